@@ -1,0 +1,102 @@
+//! What the network knows about a file.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// The unit of transfer and verification, in bytes.
+pub const CHUNK_LEN: usize = 16 * 1024;
+
+/// The largest file that can be shared, in bytes: 64 GiB.
+pub const MAX_FILE_SIZE: u64 = 1 << 36;
+
+/// The plain BLAKE3 hash of a file. Displayed and serialized as `b3sum` prints it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ContentHash(pub [u8; 32]);
+
+impl ContentHash {
+    /// Returns the value under which this file is searched for.
+    pub fn to_locator(self) -> Locator {
+        let digest = blake3::derive_key("vesna 1 locator", &self.0);
+        Locator(std::array::from_fn(|index| digest[index]))
+    }
+}
+
+impl fmt::Display for ContentHash {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for ContentHash {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl FromStr for ContentHash {
+    type Err = ParseHashError;
+
+    fn from_str(text: &str) -> Result<Self, ParseHashError> {
+        let mut bytes = [0; 32];
+        hex::decode_to_slice(text.trim(), &mut bytes).map_err(|_| ParseHashError)?;
+        Ok(Self(bytes))
+    }
+}
+
+impl Serialize for ContentHash {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for ContentHash {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+    }
+}
+
+/// The text is not a content hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a content hash must be 64 hexadecimal digits")]
+pub struct ParseHashError;
+
+/// A one-way hash of a [`ContentHash`]. A relay that reads it cannot forge a hit for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Locator(pub [u8; Self::LEN]);
+
+impl Locator {
+    /// The length of a locator, in bytes.
+    pub const LEN: usize = 24;
+}
+
+/// The description of a file that a hit carries.
+///
+/// In a search result, every field is an unauthenticated claim: `name` may contain path
+/// separators and control characters, and `size` is unproved until the last chunk verifies.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileInfo {
+    /// The hash of the content.
+    pub hash: ContentHash,
+    /// The file name, without a directory. A hit carries its first 255 bytes.
+    pub name: String,
+    /// The length of the content, in bytes.
+    pub size: u64,
+    /// The audio tags. A hit carries as much of them as fits beside the name.
+    #[serde(flatten)]
+    pub tags: Tags,
+}
+
+/// The audio tags of a file. An absent tag is empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+#[expect(missing_docs, reason = "the fields are named after the tags")]
+pub struct Tags {
+    pub title: String,
+    pub artist: String,
+    pub album: String,
+    pub date: String,
+    /// The playing time in seconds, or 0 if unknown.
+    pub duration_s: u32,
+}
