@@ -1,0 +1,1 @@
+//! The Vesna application: a node with its local API, and the command line.
