@@ -1,0 +1,47 @@
+//! The settings of a node.
+
+use std::net::{Ipv6Addr, SocketAddr};
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+/// The UDP port of [`Config::new`], and of an advertised address that names none.
+pub const DEFAULT_PORT: u16 = 47_474;
+
+/// The settings of a node. The caller stores them; all but `listen` can change while it runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Config {
+    /// The address of the UDP socket. `[::]` accepts IPv4 too.
+    pub listen: SocketAddr,
+    /// Addresses that invites name before the detected ones: `host`, `host:port` or `[ipv6]:port`.
+    pub advertised_addresses: Vec<String>,
+    /// Where downloads without an output path are saved. Created when first needed.
+    pub download_directory: PathBuf,
+    /// The limit on all sent traffic, in kbit/s.
+    pub upload_limit_kbit: Option<u64>,
+    /// The limit on all received traffic, in kbit/s.
+    pub download_limit_kbit: Option<u64>,
+    /// Whether completed downloads are shared again.
+    pub share_downloads: bool,
+    /// Whether to ask the home router, by UPnP, to forward the port.
+    ///
+    /// It lets a friend behind a symmetric NAT connect. It is off by default because it announces
+    /// the port to the local network and leaves an entry in the router. Turn it on when a friend
+    /// does not connect. See `journal/nat-traversal.md`.
+    pub port_mapping: bool,
+}
+
+impl Config {
+    /// Returns the default settings.
+    pub fn new(download_directory: impl Into<PathBuf>) -> Self {
+        Self {
+            listen: (Ipv6Addr::UNSPECIFIED, DEFAULT_PORT).into(),
+            advertised_addresses: Vec::new(),
+            download_directory: download_directory.into(),
+            upload_limit_kbit: None,
+            download_limit_kbit: None,
+            share_downloads: true,
+            port_mapping: false,
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! What a node reports as it happens.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::{BreakReason, ContentHash, FileInfo, Role};
+
+use crate::{Download, Friend};
+
+/// An item of [`crate::Handle::subscribe`]. In JSON, the field `event` names the variant.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    /// A download was requested, paused or resumed.
+    DownloadChanged(Download),
+    /// The first chunk since the download was started or resumed is verified.
+    DownloadStarted(Download),
+    /// Sent once a second for each running download that has changed.
+    DownloadProgress(Download),
+    /// The file is on disk under `path`. Sent once for each output path.
+    DownloadCompleted(Download),
+    /// The download gave up. Its verified chunks are kept, and it can be resumed.
+    DownloadFailed(Download),
+    /// The download was cancelled, or taken off the list.
+    DownloadRemoved(Download),
+    /// A circuit with an end at this node stopped working.
+    CircuitBroken(CircuitBreak),
+    /// A friend was added, connected or disconnected.
+    FriendChanged(Friend),
+    /// The set of shared files changed.
+    LibraryChanged,
+}
+
+/// A circuit that stopped working.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CircuitBreak {
+    /// The file that the circuit carried.
+    pub hash: ContentHash,
+    /// This node's end.
+    pub role: Role,
+    /// The cause.
+    pub reason: BreakReason,
+    /// When the break was detected, in seconds since the Unix epoch.
+    pub at_unix_s: u64,
+}
+
+/// An item of [`crate::Handle::start_search`].
+///
+/// A hash is reported when it is first seen, and again whenever its `source_count` grows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SearchResult {
+    /// The first hit's description. Every field is an unauthenticated claim.
+    #[serde(flatten)]
+    pub file: FileInfo,
+    /// The number of hits with this hash so far. It is 1 in the first report.
+    pub source_count: u32,
+    /// Whether this node already has the file.
+    pub is_held: bool,
+}
+
+/// An item of [`crate::Handle::add_share`]. The last one has `is_done`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShareProgress {
+    /// The canonical path of the share.
+    pub path: PathBuf,
+    /// The files that are indexed.
+    pub indexed_file_count: u64,
+    /// The files that were found.
+    pub total_file_count: u64,
+    /// The bytes that are hashed.
+    pub hashed_bytes: u64,
+    /// The bytes that need hashing.
+    pub total_bytes: u64,
+    /// The files that are left out because they are unreadable or too large.
+    pub skipped_file_count: u64,
+    /// Whether the share is indexed and searchable.
+    pub is_done: bool,
+}

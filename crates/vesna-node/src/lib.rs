@@ -1,0 +1,25 @@
+//! A Vesna node: the event loop that connects the protocol, the links and the storage.
+//!
+//! [`init`] creates a data directory, [`Node::start`] runs the loop on a thread of its own, and a
+//! [`Handle`] sends it commands from any thread or task.
+
+mod channel;
+mod config;
+mod error;
+mod event;
+mod handle;
+mod node;
+pub mod provision;
+mod status;
+
+pub use channel::{Reply, Subscription};
+pub use config::{Config, DEFAULT_PORT};
+pub use error::{Error, ErrorKind};
+pub use event::{CircuitBreak, Event, SearchResult, ShareProgress};
+pub use handle::Handle;
+pub use node::{Node, init};
+pub use status::{
+    ConnectionProblem, Download, DownloadFailure, DownloadState, Friend, Invite, LibraryFile,
+    LibraryPage, PortMapping, Share, Status, TrafficSample,
+};
+pub use vesna_proto::{BreakReason, ContentHash, FileInfo, Role, StallReason, Tags};

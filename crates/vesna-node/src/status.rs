@@ -1,0 +1,227 @@
+//! Snapshots of a node's state.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::{ContentHash, FileInfo, StallReason};
+
+use crate::CircuitBreak;
+
+/// The state of a node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// The address of the UDP socket.
+    pub listen: SocketAddr,
+    /// The addresses that an invite would name.
+    pub addresses: Vec<String>,
+    /// The state of the router's port mapping.
+    pub port_mapping: PortMapping,
+    /// The seconds since the node started.
+    pub uptime_s: u64,
+    /// The number of friends, without open invites.
+    pub friend_count: usize,
+    /// The number of friends that are connected.
+    pub online_friend_count: usize,
+    /// The number of shared files.
+    pub shared_file_count: u64,
+    /// The size of the shared files, in bytes.
+    pub shared_bytes: u64,
+    /// Whether a share is being indexed.
+    pub is_indexing: bool,
+    /// The number of downloads that are running or queued.
+    pub active_download_count: usize,
+    /// The number of circuits on which this node is the source.
+    pub upload_count: usize,
+    /// The rate at which the node allows itself to send, in kbit/s.
+    pub uplink_kbit: u64,
+    /// The IP bytes sent since the node started.
+    pub sent_bytes: u64,
+    /// The IP bytes received since the node started.
+    pub received_bytes: u64,
+    /// The latest circuit breaks of the last 10 minutes, at either end, oldest first.
+    pub recent_breaks: Vec<CircuitBreak>,
+    /// The protocol's aggregate counters, for diagnosis. Their names are not stable.
+    pub counters: std::collections::BTreeMap<String, u64>,
+}
+
+/// The state of the router's port mapping.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum PortMapping {
+    /// `Config::port_mapping` is off.
+    Disabled,
+    /// The router has not answered yet.
+    Pending,
+    /// The router forwards the port.
+    Mapped {
+        /// The router's external address.
+        address: SocketAddr,
+    },
+    /// The request failed, and will be repeated.
+    Failed {
+        /// The cause.
+        message: String,
+    },
+}
+
+/// The traffic of one second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrafficSample {
+    /// The IP bytes sent.
+    pub sent_bytes: u64,
+    /// The IP bytes received.
+    pub received_bytes: u64,
+}
+
+/// A single-use invitation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invite {
+    /// The name under which the friend will be listed.
+    pub name: String,
+    /// The text to send to the friend.
+    pub code: String,
+    /// When the code stops working, in seconds since the Unix epoch.
+    pub expires_at_unix_s: u64,
+    /// The addresses that the code names.
+    pub addresses: Vec<String>,
+}
+
+/// A friend, or an invite that has not been redeemed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Friend {
+    /// The local name. It never leaves the node.
+    pub name: String,
+    /// Whether the link is up.
+    pub online: bool,
+    /// The digits that both friends compare. Absent until both keys are known.
+    pub safety_number: Option<String>,
+    /// When the invite expires, in seconds since the Unix epoch. Absent after the first connection.
+    pub invite_expires_at_unix_s: Option<u64>,
+    /// Why the link is down. Its `Display` says what to try.
+    pub problem: Option<ConnectionProblem>,
+    /// The link's round-trip time in milliseconds, while it is up.
+    pub round_trip_ms: Option<u64>,
+}
+
+/// Why a friend is not connected. The message says what to try.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the messages describe the variants")]
+pub enum ConnectionProblem {
+    #[error("connecting")]
+    Connecting,
+    #[error(
+        "the invite has not been used yet; if your friend has accepted it, they cannot reach this \
+         computer: ask them to invite you instead, or turn on port mapping"
+    )]
+    InvitePending,
+    #[error("the invite has expired; remove this friend and make a new invite")]
+    InviteExpired,
+    #[error(
+        "the inviter does not answer; check that their node is running and that the code is \
+         unused, or send them an invite of your own"
+    )]
+    InviterUnreachable,
+    #[error("the friend's host name does not resolve; check the name and your DNS settings")]
+    HostNotFound,
+    #[error(
+        "the friend does not answer at any known address; their node may be stopped, or both \
+         routers may block incoming packets: turn on port mapping or forward the UDP port"
+    )]
+    NoResponse,
+    #[error(
+        "no friend answers; check that this computer is online and that its network allows UDP"
+    )]
+    NetworkUnreachable,
+    #[error("the friend sent invalid data; check that both of you run the same version")]
+    ProtocolViolation,
+}
+
+/// A shared directory or file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    /// The canonical path.
+    pub path: PathBuf,
+    /// The number of indexed files.
+    pub file_count: u64,
+    /// Their size, in bytes.
+    pub size: u64,
+    /// Whether the share is being indexed.
+    pub is_indexing: bool,
+}
+
+/// A part of the list of shared files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LibraryPage {
+    /// The number of files that match the filter, on all pages.
+    pub total_count: u64,
+    /// The files of this page.
+    pub files: Vec<LibraryFile>,
+}
+
+/// A complete file on this node's disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LibraryFile {
+    /// The hash, name, size and tags.
+    #[serde(flatten)]
+    pub file: FileInfo,
+    /// Where the file is.
+    pub path: PathBuf,
+}
+
+/// A request for a file. Requests for one hash to several paths share one transfer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Download {
+    /// Identifies the request, across restarts too.
+    pub id: u64,
+    /// The hash of the content.
+    pub hash: ContentHash,
+    /// The file name that the source gave, once known. Untrusted text.
+    pub name: Option<String>,
+    /// The size in bytes, once known.
+    pub size: Option<u64>,
+    /// Where the file is, when completed. Before that, the requested output path, if any.
+    pub path: Option<PathBuf>,
+    /// The stage.
+    pub state: DownloadState,
+    /// The bytes that are verified and stored.
+    pub verified_bytes: u64,
+    /// The recent rate, in bytes per second.
+    pub bytes_per_s: u64,
+    /// The estimated seconds until completion.
+    pub remaining_s: Option<u64>,
+    /// The number of circuits that are delivering data.
+    pub circuit_count: usize,
+    /// Why a running download receives no data.
+    pub stall: Option<StallReason>,
+    /// Why the download failed.
+    pub failure: Option<DownloadFailure>,
+}
+
+/// The stage of a [`Download`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DownloadState {
+    /// Queued, searching, receiving or being flushed to disk.
+    Running,
+    /// Stopped by the user.
+    Paused,
+    /// Verified and on disk under its name.
+    Completed,
+    /// Given up. It can be resumed.
+    Failed,
+}
+
+/// Why a download failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(tag = "reason", rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the messages describe the variants")]
+pub enum DownloadFailure {
+    #[error("no reachable node shares a file with this hash")]
+    NotFound,
+    #[error("no reachable copy matches the hash")]
+    CorruptData,
+    #[error("the file cannot be saved: {message}")]
+    SaveFailed { message: String },
+}
