@@ -1,0 +1,119 @@
+//! What [`Links`](crate::Links) reports to its caller.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use vesna_proto::{Lane, LinkId};
+
+use crate::friend::Friend;
+
+/// Something that the caller must act on.
+#[derive(Debug)]
+pub enum Event {
+    /// A connection is ready. For each link, `Up` and `Down` alternate.
+    Up(LinkId),
+    /// The connection has ended, and its undelivered messages are lost.
+    Down(LinkId),
+    /// A friend's message, complete and in its lane's order.
+    Message {
+        /// The link that it arrived on.
+        link: LinkId,
+        /// The lane that it arrived on.
+        lane: Lane,
+        /// Its contents.
+        message: Vec<u8>,
+    },
+    /// The pacer's rate has changed, in bits of IP packets per second.
+    UplinkRate(u64),
+    /// The rate that one link could carry by itself has changed.
+    LinkRate {
+        /// The link.
+        link: LinkId,
+        /// Its rate, in bits of IP packets per second.
+        bits_per_s: u64,
+    },
+    /// A friend's record has changed and must be stored.
+    FriendChanged {
+        /// The new record.
+        friend: Box<Friend>,
+        /// Whether its keys changed. If so, it must be on disk before the next call to
+        /// [`Links::transmit`](crate::Links::transmit); otherwise a second later will do.
+        is_urgent: bool,
+    },
+    /// A friend is about to be dialed by name. Resolve it off the loop and pass the result to
+    /// [`Links::add_candidates`](crate::Links::add_candidates).
+    ResolveHost {
+        /// The friend's link.
+        link: LinkId,
+        /// The host name.
+        host: String,
+        /// The port.
+        port: u16,
+    },
+}
+
+/// Why a friend is not connected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OfflineReason {
+    /// Nobody has redeemed the invite yet.
+    #[error("the invite has not been accepted yet")]
+    InviteOpen,
+    /// There is no address to dial.
+    #[error("no address is known for this friend")]
+    NoAddress,
+    /// Nothing has arrived from the friend.
+    #[error("no reply from any known address")]
+    NoReply,
+    /// The friend's packets arrive, but no handshake completes.
+    #[error("the friend's packets arrive, but ours do not reach the friend")]
+    OneWay,
+    /// The other end knows the link's secret but has another identity.
+    #[error("the other end has a different identity, or the invite was already used")]
+    WrongIdentity,
+    /// The friend runs another version of the wire protocol.
+    #[error("the friend uses wire protocol version {0}, which this version does not support")]
+    WireVersion(u8),
+    /// The friend's node closed the connection, usually to shut down.
+    #[error("the friend's node closed the connection")]
+    Closed,
+    /// One end closed the connection because of a malformed message.
+    #[error("the connection was closed after a malformed message")]
+    Malformed,
+}
+
+/// The state of one link, for display.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LinkStatus {
+    /// `None` while the link is up.
+    pub offline_reason: Option<OfflineReason>,
+    /// The friend's address, while the link is up.
+    pub address: Option<SocketAddr>,
+    /// The smoothed round-trip time, while the link is up.
+    pub round_trip_time: Option<Duration>,
+    /// Bytes of IP packets sent since the start.
+    pub sent_bytes: u64,
+    /// Bytes of IP packets received since the start.
+    pub received_bytes: u64,
+}
+
+/// Totals over all links since the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// Bytes of IP packets sent.
+    pub sent_bytes: u64,
+    /// Bytes of friends' IP packets received.
+    pub received_bytes: u64,
+    /// The pacer's rate, in bits of IP packets per second.
+    pub uplink_bits_per_s: u64,
+    /// How many times a link has gone down.
+    pub down_count: u64,
+}
+
+/// The owner's limits, in bits of IP packets per second. `None` is no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RateLimits {
+    /// The limit on what the node sends.
+    pub upload_bits_per_s: Option<u64>,
+    /// The limit on what friends send, which the node divides among them.
+    pub download_bits_per_s: Option<u64>,
+}

@@ -1,0 +1,139 @@
+//! The stored record of a friendship, from the invite onward.
+//!
+//! An invite code travels through a messenger, so its secret only opens the first connection. Over
+//! that connection the inviter sends the permanent secret and binds the record to the acceptor's
+//! key. Each end forgets the code's secret once it knows that the other has the permanent one, so
+//! a crash at any step leaves the two able to connect.
+
+use std::fmt;
+use std::net::SocketAddr;
+
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+use vesna_proto::LinkId;
+
+use crate::address::Address;
+use crate::identity::{Fingerprint, Identity, Secret, draw_bytes};
+use crate::invite::{Invite, InviteError};
+
+/// Everything that must be stored to connect to one friend.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Friend {
+    #[serde(with = "hex")]
+    link: [u8; LinkId::LEN],
+    /// Addresses from the invite or from the owner. They are always dialed.
+    pub addresses: Vec<Address>,
+    /// Where the friend was last connected, then what it reported about itself.
+    pub(crate) learned_addresses: Vec<SocketAddr>,
+    /// Selects each direction's keys, and whose dial wins when both ends dial at once.
+    pub(crate) is_inviter: bool,
+    /// `None` while the invite is open.
+    pub(crate) fingerprint: Option<Fingerprint>,
+    /// `None` until the inviter has sent it.
+    pub(crate) secret: Option<Secret>,
+    pub(crate) invite_secret: Option<Secret>,
+    /// In Unix seconds; `None` once the two have connected.
+    pub(crate) invite_expiry_time: Option<u64>,
+    /// No dial or beacon that we sent before the last connection has a higher serial number.
+    pub(crate) sent_serial: u64,
+    /// The friend's dials and beacons up to this serial number are replays.
+    pub(crate) received_serial: u64,
+}
+
+impl Friend {
+    /// Creates an invite that one node can redeem until `expiry_time`, in Unix seconds, and the
+    /// inviter's record for it. `addresses` are the inviter's own.
+    pub fn create_invite(
+        identity: &Identity,
+        addresses: Vec<Address>,
+        expiry_time: u64,
+        rng: &mut impl Rng,
+    ) -> (Self, Invite) {
+        let secret = Secret(draw_bytes(rng));
+        let invite = Invite::new(identity.get_fingerprint(), secret, expiry_time, addresses);
+        let friend = Self {
+            secret: Some(Secret(draw_bytes(rng))),
+            invite_secret: Some(secret),
+            invite_expiry_time: Some(expiry_time),
+            ..Self::new(true, rng)
+        };
+        (friend, invite)
+    }
+
+    /// Creates the acceptor's record for `invite`. `unix_time` is in seconds.
+    pub fn accept_invite(
+        identity: &Identity,
+        invite: &Invite,
+        unix_time: u64,
+        rng: &mut impl Rng,
+    ) -> Result<Self, InviteError> {
+        if invite.fingerprint == identity.get_fingerprint() {
+            return Err(InviteError::OwnInvite);
+        }
+        if invite.expiry_time <= unix_time {
+            return Err(InviteError::Expired);
+        }
+        Ok(Self {
+            addresses: invite.addresses.clone(),
+            fingerprint: Some(invite.fingerprint),
+            invite_secret: Some(invite.secret),
+            invite_expiry_time: Some(invite.expiry_time),
+            ..Self::new(false, rng)
+        })
+    }
+
+    /// Creates both records of a friendship without the network. Each argument is a node's
+    /// fingerprint and its own addresses; the first record is the one that the first node stores.
+    pub fn create_pair(
+        first: (Fingerprint, Vec<Address>),
+        second: (Fingerprint, Vec<Address>),
+        rng: &mut impl Rng,
+    ) -> (Self, Self) {
+        let secret = Some(Secret(draw_bytes(rng)));
+        let mut create_record = |is_inviter, (fingerprint, addresses)| Self {
+            addresses,
+            fingerprint: Some(fingerprint),
+            secret,
+            ..Self::new(is_inviter, rng)
+        };
+        (create_record(true, second), create_record(false, first))
+    }
+
+    fn new(is_inviter: bool, rng: &mut impl Rng) -> Self {
+        Self {
+            link: LinkId::generate(rng).to_bytes(),
+            addresses: Vec::new(),
+            learned_addresses: Vec::new(),
+            is_inviter,
+            fingerprint: None,
+            secret: None,
+            invite_secret: None,
+            invite_expiry_time: None,
+            sent_serial: 0,
+            received_serial: 0,
+        }
+    }
+
+    /// Returns the link number.
+    pub fn get_link(&self) -> LinkId {
+        LinkId::from_bytes(self.link)
+    }
+
+    /// Returns the friend's fingerprint, or `None` while our invite is open.
+    pub fn get_fingerprint(&self) -> Option<Fingerprint> {
+        self.fingerprint
+    }
+
+    /// Returns when the invite expires, in Unix seconds, or `None` once the two have connected.
+    ///
+    /// The caller removes the friend at that time.
+    pub fn get_invite_expiry_time(&self) -> Option<u64> {
+        self.invite_expiry_time
+    }
+}
+
+impl fmt::Debug for Friend {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Friend(..)")
+    }
+}

@@ -1,0 +1,54 @@
+//! The datagram interface that [`Links`](crate::Links) drives.
+
+use std::io;
+use std::net::SocketAddr;
+use std::task::Waker;
+use std::time::Instant;
+
+/// An unreliable datagram socket, with the only blocking call of the node's loop.
+pub trait Socket {
+    /// Sends `batch` without blocking. The caller treats an error as packet loss.
+    fn send(&mut self, batch: &SendBatch<'_>) -> io::Result<()>;
+
+    /// Passes the batches that have arrived to `handle`, oldest first, without blocking.
+    ///
+    /// Returns whether more may be waiting: one call does a bounded amount of work.
+    fn receive(&mut self, handle: &mut dyn FnMut(ReceivedBatch<'_>)) -> io::Result<bool>;
+
+    /// Blocks until `deadline`, until a waker fires or, if `wake_on_arrival` is set, until a
+    /// datagram is waiting. It may return early. A wake before the call is not lost.
+    fn wait(&mut self, deadline: Option<Instant>, wake_on_arrival: bool) -> io::Result<()>;
+
+    /// Returns a handle with which any thread can interrupt [`Socket::wait`].
+    fn create_waker(&self) -> Waker;
+
+    /// Returns the address that the socket is bound to.
+    fn get_local_address(&self) -> SocketAddr;
+}
+
+/// Datagrams for one destination, stored back to back.
+#[derive(Clone, Copy, Debug)]
+pub struct SendBatch<'a> {
+    /// Where the datagrams go.
+    pub destination: SocketAddr,
+    /// At most 64 datagrams and 65,000 bytes.
+    pub contents: &'a [u8],
+    /// The length of each datagram; the last one may be shorter. Never zero.
+    pub segment_len: usize,
+}
+
+/// Datagrams from one source, stored back to back.
+#[derive(Debug)]
+pub struct ReceivedBatch<'a> {
+    /// Where the datagrams came from. An IPv4 address is never in its IPv6-mapped form.
+    pub source: SocketAddr,
+    /// The datagrams, which the handler may overwrite.
+    pub contents: &'a mut [u8],
+    /// The length of each datagram; the last one may be shorter. Never zero.
+    pub segment_len: usize,
+    /// When the last datagram reached this machine, which may be long before it is read.
+    ///
+    /// Delay and rate estimates depend on this, so a line emulator must pass each datagram in a
+    /// batch of its own, with the time at which that datagram left the emulated line.
+    pub arrival_time: Instant,
+}
