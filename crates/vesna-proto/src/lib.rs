@@ -5,7 +5,9 @@ mod event;
 mod file;
 mod link;
 mod storage;
+pub mod terms;
 mod time;
+pub mod tree;
 
 pub use chunk_set::ChunkSet;
 pub use event::{BreakReason, DownloadError, DownloadStatus, Event, Role, SearchId, StallReason};

@@ -1,0 +1,132 @@
+//! One spelling for a word, whatever its script and romanization.
+//!
+//! Cyrillic is first romanized and then folded like any Latin text, so no folding rule can separate
+//! a Cyrillic word from its standard romanization.
+
+use unicode_normalization::UnicodeNormalization;
+
+use super::words::APOSTROPHES;
+
+/// Letters of Ukrainian and Belarusian that Russian lacks, after normalization.
+pub(super) const UKRAINIAN_LETTERS: [char; 6] = ['і', 'І', 'є', 'Є', 'ґ', 'Ґ'];
+
+/// The romanization of `а` to `я`.
+const RUSSIAN_LETTERS: [&str; 32] = [
+    "a", "b", "v", "g", "d", "e", "zh", "z", "i", "i", "k", "l", "m", "n", "o", "p", "r", "s", "t",
+    "u", "f", "kh", "ts", "ch", "sh", "shch", "", "i", "", "e", "iu", "ia",
+];
+
+/// Spellings of one sound. The first rule that matches at a position applies.
+const CONSONANT_RULES: &[(&str, &str)] = &[
+    ("schtsch", "sh"),
+    ("shch", "sh"),
+    ("tsch", "ch"),
+    ("sch", "sh"),
+    ("tch", "ch"),
+    ("cz", "ch"),
+    ("sz", "sh"),
+    ("kh", "h"),
+    ("ph", "f"),
+    ("ts", "c"),
+    ("tz", "c"),
+    ("cl", "kl"),
+    ("cr", "kr"),
+    ("ct", "kt"),
+    ("q", "k"),
+    ("w", "v"),
+    ("x", "ks"),
+    ("j", "i"),
+    ("y", "i"),
+];
+
+/// A way of writing Cyrillic in Latin letters that cannot be folded into the others, because its
+/// letter already stands for another sound.
+#[derive(Clone, Copy)]
+pub(super) enum Romanization {
+    Standard,
+    /// The standard one, except for one lower-case letter.
+    Replacing(char, &'static str),
+}
+
+impl Romanization {
+    /// Returns the other romanizations that spell `word` differently.
+    pub(super) fn list_alternatives(word: &str, is_ukrainian: bool) -> impl Iterator<Item = Self> {
+        let lowercase = word.to_lowercase();
+        [('ж', "j"), ('х', "x"), ('х', "ch")]
+            .into_iter()
+            .chain(is_ukrainian.then_some(('г', "h")))
+            .filter(move |&(letter, _)| lowercase.contains(letter))
+            .map(|(letter, latin)| Self::Replacing(letter, latin))
+    }
+}
+
+/// Returns normalized `word` in lower case, and in ASCII if its script has letter case.
+pub(super) fn romanize(word: &str, romanization: Romanization) -> String {
+    let mut output = String::with_capacity(word.len());
+    for character in word.chars().flat_map(char::to_lowercase) {
+        match (character, romanization) {
+            (_, Romanization::Replacing(letter, latin)) if character == letter => output += latin,
+            _ if APOSTROPHES.contains(&character) => {}
+            ('а'..='я', _) => output += RUSSIAN_LETTERS[character as usize - 'а' as usize],
+            // Arabic and Persian keyboards give different code points for these letters.
+            ('ي' | 'ى', _) => output.push('ی'),
+            ('ك', _) => output.push('ک'),
+            _ if character.is_lowercase() || character.is_numeric() => {
+                let ascii = any_ascii::any_ascii_char(character).chars();
+                output.extend(ascii.filter(char::is_ascii_alphanumeric));
+            }
+            _ => output.push(character),
+        }
+    }
+    output.make_ascii_lowercase();
+    output
+}
+
+/// Returns `text` with `č`, `š` and `ž` spelled as in English, if it has any of them.
+pub(super) fn expand_carons(text: &str) -> Option<String> {
+    const CARON: char = '\u{30c}';
+    text.nfd().any(|character| character == CARON).then(|| {
+        let decomposed = text.nfd().collect::<String>().to_lowercase();
+        ["c", "s", "z"].iter().fold(decomposed, |text, letter| {
+            text.replace(&format!("{letter}{CARON}"), &format!("{letter}h"))
+        })
+    })
+}
+
+/// Removes the differences between romanizations from `word`, which is lower-case ASCII.
+pub(super) fn fold_spelling(word: &str) -> Vec<u8> {
+    let mut folded = Vec::with_capacity(word.len());
+    let mut rest = word;
+    while !rest.is_empty() {
+        let (pattern, replacement) =
+            match CONSONANT_RULES.iter().find(|rule| rest.starts_with(rule.0)) {
+                Some(&rule) => rule,
+                None if rest == "off" && !folded.is_empty() => (rest, "ov"),
+                None => (&rest[..1], &rest[..1]),
+            };
+        rest = &rest[pattern.len()..];
+        for letter in replacement.bytes() {
+            push_letter(&mut folded, letter, rest);
+        }
+    }
+    folded
+}
+
+/// Appends `letter`, merging double letters and the spellings of `е` and `ё`.
+fn push_letter(folded: &mut Vec<u8>, mut letter: u8, rest: &str) {
+    let is_yo = match folded.as_slice() {
+        // A final `io` is foreign, as in `radio`.
+        [.., b'i'] => !rest.is_empty(),
+        [.., b'c' | b's' | b'z', b'h'] => rest.starts_with(['v', 'w']),
+        _ => false,
+    };
+    if letter == b'o' && is_yo {
+        letter = b'e';
+    }
+    if letter == b'e' {
+        folded.pop_if(|last| *last == b'i');
+    }
+    if folded.last() != Some(&letter) {
+        folded.push(letter);
+    }
+}
