@@ -1,0 +1,183 @@
+// The client of the local API (docs/api.md).
+//
+// The token exists in this module's memory only, because browsers write sessionStorage to disk.
+// To survive a reload, the tab stores a login code, which works once and expires in 10 minutes.
+
+/**
+ * @typedef {object} FileInfo
+ * @property {string} hash
+ * @property {string} name
+ * @property {number} size
+ * @property {string} title
+ * @property {string} artist
+ * @property {string} album
+ * @property {string} date
+ * @property {number} duration_s
+ */
+
+/**
+ * @typedef {object} Download
+ * @property {string} hash
+ * @property {string | null} name
+ * @property {number | null} size
+ * @property {number} verified_bytes
+ * @property {number} bytes_per_s
+ * @property {number | null} remaining_s
+ * @property {"running" | "paused" | "completed" | "failed"} state
+ * @property {string | null} reason
+ * @property {string | null} message
+ * @property {string | null} path
+ */
+
+/**
+ * @typedef {object} Friend
+ * @property {string} name
+ * @property {boolean} online
+ * @property {string | null} safety_number
+ * @property {string | null} reason
+ * @property {string | null} message
+ */
+
+/**
+ * @typedef {object} Status
+ * @property {string} version
+ * @property {string} listen_address
+ * @property {number} friend_count
+ * @property {number} online_friend_count
+ * @property {number} shared_file_count
+ * @property {number} download_count
+ * @property {number} sent_bytes
+ * @property {number} received_bytes
+ */
+
+/**
+ * @typedef {object} Settings
+ * @property {number} upload_limit_kbit
+ * @property {number} download_limit_kbit
+ * @property {boolean} share_downloads
+ * @property {string} download_directory
+ * @property {boolean} port_mapping
+ */
+
+/** @typedef {{ path: string, file_count: number, size: number, is_indexing: boolean }} Share */
+/** @typedef {{ code: string, qr_rows: string[], expires_in_s: number }} Invite */
+/** @typedef {{ name: string, path: string }} Directory */
+/** @typedef {{ path: string, parent: string | null, directories: Directory[] }} DirectoryListing */
+/** @typedef {{ token: string, content_token: string, link?: string | null }} Session */
+
+const LOGIN_CODE_KEY = "login-code";
+
+/** Half of a login code's lifetime. */
+const LOGIN_CODE_RENEWAL_MS = 5 * 60_000;
+
+/** @type {Session | undefined} */
+let session;
+let loginCodeIssuedAt = 0;
+
+/** A failed request. `code` is the API's error code, or `stopped` if there was no response. */
+export class ApiError extends Error {
+  /**
+   * @param {string} code
+   * @param {string} message
+   */
+  constructor(code, message = "") {
+    super(message);
+    this.code = code;
+  }
+}
+
+/**
+ * Redeems `code`, or else the stored login code. Resolves to `undefined` if neither is valid.
+ * @param {string | null} code
+ */
+export async function logIn(code) {
+  for (const candidate of [code, sessionStorage.getItem(LOGIN_CODE_KEY)]) {
+    if (!candidate || session) continue;
+    session = await sendRequest("POST", "/login", { code: candidate }).catch(() => undefined);
+  }
+  sessionStorage.removeItem(LOGIN_CODE_KEY);
+  if (session) await renewLoginCode();
+  return session;
+}
+
+/** Discards the token, and with it everything that the page displays. */
+export function logOut() {
+  sessionStorage.removeItem(LOGIN_CODE_KEY);
+  session = undefined;
+  location.reload();
+}
+
+/** Replaces the stored login code if half of its lifetime has passed. */
+export async function renewLoginCode() {
+  if (Date.now() - loginCodeIssuedAt < LOGIN_CODE_RENEWAL_MS) return;
+  const { code } = await sendRequest("POST", "/api/login-codes", {});
+  if (session) sessionStorage.setItem(LOGIN_CODE_KEY, code);
+  loginCodeIssuedAt = Date.now();
+}
+
+/**
+ * Resolves to the JSON body of the response.
+ * @param {string} method
+ * @param {string} path
+ * @param {object} [body]
+ * @returns {Promise<any>}
+ */
+export async function sendRequest(method, path, body) {
+  return (await fetchResponse(method, path, body)).json();
+}
+
+/**
+ * Posts `body` and yields the objects of the NDJSON response as they arrive.
+ * @param {string} path
+ * @param {object} body
+ * @param {AbortSignal} [signal]
+ * @returns {AsyncGenerator<any>}
+ */
+export async function* readStream(path, body, signal) {
+  const response = await fetchResponse("POST", path, body, signal);
+  const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+  let incompleteLine = "";
+  while (reader) {
+    const { value, done } = await reader.read().catch(throwStopped);
+    if (done) return;
+    const lines = (incompleteLine + value).split("\n");
+    incompleteLine = lines.pop() ?? "";
+    for (const line of lines) if (line) yield JSON.parse(line);
+  }
+}
+
+/**
+ * Returns a URL for a media element, which cannot send the `Authorization` header.
+ * @param {string} hash
+ */
+export function getContentUrl(hash) {
+  return `/api/content/${hash}?token=${session?.content_token}`;
+}
+
+/**
+ * @param {string} method
+ * @param {string} path
+ * @param {object} [body]
+ * @param {AbortSignal} [signal]
+ */
+async function fetchResponse(method, path, body, signal) {
+  const headers = new Headers();
+  if (session) headers.set("Authorization", `Bearer ${session.token}`);
+  if (body) headers.set("Content-Type", "application/json");
+  const response = await fetch(path, {
+    method,
+    headers,
+    body: JSON.stringify(body),
+    signal,
+    cache: "no-store",
+  }).catch(throwStopped);
+  if (response.ok) return response;
+  if (response.status === 401 && session) logOut();
+  const { code, message } = await response.json().catch(throwStopped);
+  throw new ApiError(code, message);
+}
+
+/** @returns {never} */
+function throwStopped() {
+  throw new ApiError("stopped");
+}

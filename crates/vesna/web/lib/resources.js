@@ -1,0 +1,117 @@
+// Polled copies of the node's state, shared by the views.
+
+import { ApiError, renewLoginCode, sendRequest } from "./api.js";
+
+/** @import { Download, Friend, Share, Status } from "./api.js" */
+
+/** While something on the screen is changing. */
+const ACTIVE_INTERVAL_MS = 1000;
+/** One sample of the traffic graph. A change of its counters refreshes the other resources. */
+const STATUS_INTERVAL_MS = 3000;
+/** Catches the changes that no counter shows, such as the reason why a friend is offline. */
+const IDLE_INTERVAL_MS = 15_000;
+
+/**
+ * A value that is polled while it has a subscriber and the page is visible. Requests never overlap.
+ * @template Value
+ */
+export class Resource {
+  /** @type {Value | undefined} */
+  value;
+  /** Whether the latest request failed. */
+  isStale = false;
+  /** @type {Set<(value: Value) => void>} */
+  #listeners = new Set();
+  #fetchValue;
+  #getIntervalMs;
+  #timer = 0;
+  #isFetching = false;
+  #isRefreshPending = false;
+
+  /**
+   * @param {() => Promise<Value>} fetchValue
+   * @param {(value: Value) => number} getIntervalMs
+   */
+  constructor(fetchValue, getIntervalMs) {
+    this.#fetchValue = fetchValue;
+    this.#getIntervalMs = getIntervalMs;
+    document.addEventListener("visibilitychange", () => this.refresh());
+  }
+
+  /**
+   * Calls `listener` with the current value, and after every request until `signal` is aborted.
+   * @param {(value: Value) => void} listener
+   * @param {AbortSignal} [signal]
+   */
+  subscribe(listener, signal) {
+    this.#listeners.add(listener);
+    signal?.addEventListener("abort", () => this.#listeners.delete(listener));
+    if (this.value !== undefined) listener(this.value);
+    if (this.#listeners.size === 1) this.refresh();
+  }
+
+  /** Fetches now, or as soon as the request in flight has ended. */
+  refresh() {
+    clearTimeout(this.#timer);
+    if (this.#listeners.size === 0 || document.hidden) return;
+    if (this.#isFetching) this.#isRefreshPending = true;
+    else void this.#update();
+  }
+
+  async #update() {
+    this.#isFetching = true;
+    this.#isRefreshPending = false;
+    let intervalMs = STATUS_INTERVAL_MS;
+    try {
+      this.value = await this.#fetchValue();
+      this.isStale = false;
+      intervalMs = this.#getIntervalMs(this.value);
+    } catch (error) {
+      if (!(error instanceof ApiError)) throw error;
+      this.isStale = true;
+    } finally {
+      this.#isFetching = false;
+      this.#timer = setTimeout(() => this.refresh(), this.#isRefreshPending ? 0 : intervalMs);
+    }
+    const { value } = this;
+    if (value !== undefined) for (const listener of this.#listeners) listener(value);
+  }
+}
+
+/** @type {Resource<Status>} */
+export const status = new Resource(fetchStatus, () => STATUS_INTERVAL_MS);
+
+/** @type {Resource<Download[]>} */
+export const downloads = new Resource(
+  async () => (await sendRequest("GET", "/api/downloads")).downloads,
+  (list) => selectInterval(list.some(({ state }) => state === "running")),
+);
+
+/** @type {Resource<Friend[]>} */
+export const friends = new Resource(
+  async () => (await sendRequest("GET", "/api/friends")).friends,
+  (list) => selectInterval(list.some(({ reason }) => reason === "connecting")),
+);
+
+/** @type {Resource<Share[]>} */
+export const shares = new Resource(
+  async () => (await sendRequest("GET", "/api/shares")).shares,
+  (list) => selectInterval(list.some(({ is_indexing }) => is_indexing)),
+);
+
+/** @param {boolean} isActive */
+function selectInterval(isActive) {
+  return isActive ? ACTIVE_INTERVAL_MS : IDLE_INTERVAL_MS;
+}
+
+async function fetchStatus() {
+  await renewLoginCode();
+  /** @type {Status} */
+  const current = await sendRequest("GET", "/api/status");
+  /** @param {keyof Status} key */
+  const hasChanged = (key) => status.value && status.value[key] !== current[key];
+  if (hasChanged("friend_count") || hasChanged("online_friend_count")) friends.refresh();
+  if (hasChanged("download_count")) downloads.refresh();
+  if (hasChanged("shared_file_count")) shares.refresh();
+  return current;
+}

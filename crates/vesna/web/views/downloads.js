@@ -1,0 +1,202 @@
+// The download list: progress, rate, time left, and the reason for a stall or a failure.
+
+import { sendRequest } from "../lib/api.js";
+import { KeyedList, createBox, createElement, setText } from "../lib/dom.js";
+import { formatRate, formatSize, formatTimeSpan, sanitizeText } from "../lib/format.js";
+import { translate } from "../lib/i18n.js";
+import { Pager } from "../lib/pager.js";
+import { downloads } from "../lib/resources.js";
+import {
+  confirmAction,
+  createButton,
+  createEmptyState,
+  createIconButton,
+  createRowElement,
+  createViewHeader,
+  describeReason,
+  setButtonLabel,
+} from "../lib/widgets.js";
+import { createCopyLinkButton, formatName, startDownload } from "./file.js";
+import { isPlayable, playFile } from "./player.js";
+
+/** @import { Download } from "../lib/api.js" */
+/** @import { Row } from "../lib/dom.js" */
+
+/** The stalls that every download passes through, which are not displayed as warnings. */
+const ROUTINE_STALLS = ["queued", "searching", "connecting"];
+
+export class DownloadsView {
+  #unfinished = new DownloadSection("downloads.unfinished", [
+    createBulkButton("downloads.pauseAll", "running", pauseDownload),
+    createBulkButton("downloads.resumeAll", "paused", startDownload),
+  ]);
+  #completed = new DownloadSection("downloads.completed", [
+    createBulkButton("downloads.clear", "completed", removeDownload),
+  ]);
+  #empty = createEmptyState("download", "downloads.none", "downloads.noneHint");
+  element = createBox(
+    "stack",
+    createViewHeader("nav.downloads"),
+    this.#unfinished.element,
+    this.#completed.element,
+    this.#empty,
+  );
+
+  /** @param {AbortSignal} signal */
+  activate(signal) {
+    this.#empty.hidden = true;
+    downloads.subscribe((list) => {
+      this.#unfinished.setItems(list.filter(({ state }) => state !== "completed"));
+      this.#completed.setItems(list.filter(({ state }) => state === "completed").reverse());
+      this.#empty.hidden = list.length > 0;
+    }, signal);
+  }
+}
+
+class DownloadSection {
+  /** @type {Download[]} */
+  #items = [];
+  #title;
+  #buttons;
+  #heading = createElement("h2", {});
+  #list = new KeyedList(({ hash }) => hash, createDownloadRow);
+  #pager = new Pager(() => this.setItems(this.#items));
+
+  /**
+   * @param {"downloads.unfinished" | "downloads.completed"} title
+   * @param {HTMLButtonElement[]} buttons Each is displayed if a download's state is its `value`.
+   */
+  constructor(title, buttons) {
+    this.#title = title;
+    this.#buttons = buttons;
+    this.element = createElement(
+      "section",
+      { className: "stack list-section", hidden: true },
+      createBox("cluster spread", this.#heading, createBox("cluster", ...buttons)),
+      this.#list.element,
+      this.#pager.element,
+    );
+  }
+
+  /** @param {Download[]} items */
+  setItems(items) {
+    this.#items = items;
+    setText(this.#heading, translate(this.#title, { count: items.length }));
+    this.#list.setItems(this.#pager.selectPage(items));
+    for (const button of this.#buttons) {
+      button.hidden = !items.some(({ state }) => state === button.value);
+    }
+    this.element.hidden = items.length === 0;
+  }
+}
+
+/**
+ * A button that applies `action` to every download in `state`, in the order of the queue.
+ * @param {import("../lib/i18n.js").MessageKey} label
+ * @param {Download["state"]} state
+ * @param {(download: Download) => Promise<void>} action
+ */
+function createBulkButton(label, state, action) {
+  const button = createButton(label, async () => {
+    for (const download of downloads.value ?? []) {
+      if (download.state === state) await action(download);
+    }
+  });
+  button.value = state;
+  return button;
+}
+
+/**
+ * @param {Download} initial
+ * @returns {Row<Download>}
+ */
+function createDownloadRow(initial) {
+  let current = initial;
+  const isCompleted = initial.state === "completed";
+  const title = createElement("p", { className: "row-title" });
+  const progress = createElement("progress", { hidden: isCompleted });
+  const facts = createElement("p", { className: "muted" });
+  const detail = createElement("p", {});
+  const toggle = createIconButton("downloads.pause", "pause", () =>
+    current.state === "running" ? pauseDownload(current) : startDownload(current),
+  );
+  const play = createButton("player.play", () => playFile(current), { icon: "play" });
+  const actions = [
+    isCompleted ? isPlayable(initial) && play : toggle,
+    createCopyLinkButton(() => current),
+    createIconButton(isCompleted ? "downloads.remove" : "downloads.cancel", "close", () =>
+      isCompleted || current.verified_bytes === 0 ? removeDownload(current) : confirmCancel(current),
+    ),
+  ];
+  return {
+    element: createRowElement(undefined, [title, progress, facts, detail], actions),
+    update(download) {
+      current = download;
+      const { state, reason, size } = download;
+      setText(title, formatName(download));
+      progress.ariaLabel = title.textContent;
+      progress.value = size ? download.verified_bytes / size : 0;
+      progress.classList.toggle("inactive", state !== "running" || reason !== null);
+      setText(facts, describeAmounts(download));
+      setText(detail, describeState(download));
+      detail.className = "muted";
+      if (state === "failed") detail.classList.add("error");
+      else if (reason && !ROUTINE_STALLS.includes(reason)) detail.classList.add("warning");
+      if (state === "running") setButtonLabel(toggle, "downloads.pause", "pause");
+      else if (state === "paused") setButtonLabel(toggle, "downloads.resume", "download");
+      else setButtonLabel(toggle, "downloads.retry", "retry");
+    },
+  };
+}
+
+/** @param {Download} download */
+function describeAmounts({ state, reason, size, verified_bytes, bytes_per_s, remaining_s }) {
+  if (size === null) return "";
+  if (state === "completed") return `${formatSize(size)} · ${translate("downloads.verified")}`;
+  const parts = [
+    translate("common.progress", { done: formatSize(verified_bytes), total: formatSize(size) }),
+  ];
+  if (state === "running" && reason === null && bytes_per_s > 0) {
+    parts.push(formatRate(bytes_per_s));
+    if (remaining_s !== null) {
+      parts.push(translate("downloads.remaining", { time: formatTimeSpan(remaining_s) }));
+    }
+  }
+  return parts.join(" · ");
+}
+
+/** @param {Download} download */
+function describeState(download) {
+  switch (download.state) {
+    case "completed":
+      return sanitizeText(download.path ?? "");
+    case "paused":
+      return translate("downloads.paused");
+    case "failed":
+      return describeReason("failure", download);
+    case "running":
+      return describeReason("stall", download);
+  }
+}
+
+/** @param {Download} download */
+function confirmCancel(download) {
+  confirmAction({
+    title: translate("downloads.cancelTitle", { name: formatName(download) }),
+    text: "downloads.cancelText",
+    submitLabel: "downloads.cancel",
+    onConfirm: () => removeDownload(download),
+  });
+}
+
+/** @param {Download} download */
+async function pauseDownload({ hash }) {
+  await sendRequest("POST", `/api/downloads/${hash}/pause`);
+  downloads.refresh();
+}
+
+/** @param {Download} download */
+async function removeDownload({ hash }) {
+  await sendRequest("DELETE", `/api/downloads/${hash}`);
+  downloads.refresh();
+}

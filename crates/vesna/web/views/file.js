@@ -1,0 +1,58 @@
+// The parts of a file's row that search, downloads and library have in common.
+
+import { sendRequest } from "../lib/api.js";
+import { createElement } from "../lib/dom.js";
+import { formatClock, formatSize, sanitizeText } from "../lib/format.js";
+import { translate } from "../lib/i18n.js";
+import { formatLink } from "../lib/link.js";
+import { downloads } from "../lib/resources.js";
+import { createIconButton, showToast } from "../lib/widgets.js";
+
+/** @import { FileInfo } from "../lib/api.js" */
+/** @typedef {{ hash: string, name: string | null }} FileReference */
+
+/** @param {FileReference} file */
+export function formatName({ hash, name }) {
+  return name ? sanitizeText(name) : translate("file.unnamed", { hash: hash.slice(0, 8) });
+}
+
+/**
+ * Returns the lines that describe `file`. Each tag is a bidirectional isolate of its own.
+ * @param {FileInfo} file
+ * @param {...string} extraFacts Displayed after the size and the playing time.
+ */
+export function createFileLines(file, ...extraFacts) {
+  const tags = [file.title, file.artist, file.album, file.date].filter(Boolean);
+  const facts = [
+    file.size >= 0 && formatSize(file.size),
+    file.duration_s > 0 && formatClock(file.duration_s),
+    ...extraFacts,
+  ];
+  return [
+    createElement("p", { className: "row-title" }, formatName(file)),
+    createElement(
+      "p",
+      { className: "muted tags" },
+      ...tags.map((tag) => createElement("bdi", {}, sanitizeText(tag))),
+    ),
+    createElement("p", { className: "muted" }, facts.filter(Boolean).join(" · ")),
+  ];
+}
+
+/** @param {() => FileReference} getFile */
+export function createCopyLinkButton(getFile) {
+  return createIconButton("file.copyLink", "link", async () => {
+    const { hash, name } = getFile();
+    await navigator.clipboard.writeText(formatLink(hash, name));
+    showToast(translate("file.linkCopied"));
+  });
+}
+
+/**
+ * Starts or resumes a download.
+ * @param {FileReference} file
+ */
+export async function startDownload({ hash, name }) {
+  await sendRequest("POST", "/api/downloads", { hash: formatLink(hash, name) });
+  downloads.refresh();
+}

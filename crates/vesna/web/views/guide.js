@@ -1,0 +1,58 @@
+// What the search view shows before a search: first-run steps, then a short explanation.
+
+import { createBox, createElement } from "../lib/dom.js";
+import { translate } from "../lib/i18n.js";
+import { createIcon } from "../lib/icons.js";
+import { status } from "../lib/resources.js";
+import { createButton, createEmptyState } from "../lib/widgets.js";
+import { createInviteButtons } from "./invite.js";
+import { openShareDialog } from "./shares.js";
+
+/** @import { MessageKey } from "../lib/i18n.js" */
+
+export function createGuide() {
+  const friendStep = createStep(1, "guide.friend", "guide.friendText", ...createInviteButtons());
+  const shareButton = createButton("shares.add", openShareDialog, { icon: "directory" });
+  const shareStep = createStep(2, "guide.share", "guide.shareText", shareButton);
+  const steps = createElement(
+    "section",
+    { className: "card stack guide", hidden: true },
+    createElement("h2", {}, translate("guide.title")),
+    createElement(
+      "ol",
+      { className: "stack" },
+      friendStep,
+      shareStep,
+      createStep(3, "guide.search", "guide.searchText"),
+    ),
+  );
+  const introduction = createEmptyState("shield", "search.intro", "search.introText");
+  introduction.hidden = true;
+  status.subscribe(({ friend_count, shared_file_count }) => {
+    friendStep.classList.toggle("done", friend_count > 0);
+    shareStep.classList.toggle("done", shared_file_count > 0);
+    steps.hidden = friend_count > 0 && shared_file_count > 0;
+    introduction.hidden = !steps.hidden;
+  });
+  return createBox("", steps, introduction);
+}
+
+/**
+ * @param {number} number
+ * @param {MessageKey} title
+ * @param {MessageKey} text
+ * @param {...HTMLElement} buttons
+ */
+function createStep(number, title, text, ...buttons) {
+  return createElement(
+    "li",
+    {},
+    createBox("badge", createElement("span", {}, String(number)), createIcon("check")),
+    createBox(
+      "",
+      createElement("h3", {}, translate(title)),
+      createElement("p", {}, translate(text)),
+      buttons.length > 0 && createBox("cluster", ...buttons),
+    ),
+  );
+}

@@ -1,0 +1,98 @@
+// The player bar. The node serves verified, complete files only, so nothing partial can be played.
+
+import { getContentUrl } from "../lib/api.js";
+import { createBox, createElement, setText } from "../lib/dom.js";
+import { formatClock } from "../lib/format.js";
+import { LANGUAGE, translate } from "../lib/i18n.js";
+import { createButton, createIconButton, createInput, setButtonLabel } from "../lib/widgets.js";
+import { formatName } from "./file.js";
+
+/** @import { FileReference } from "./file.js" */
+
+const SKIP_SECONDS = 15;
+const PLAYBACK_RATES = [0.75, 1, 1.25, 1.5, 2];
+const PLAYABLE_NAME = /\.(aac|flac|m4a|m4b|mka|mkv|mov|mp3|mp4|oga|ogg|ogv|opus|wav|webm)$/i;
+
+/** A `video` element plays audio too. It is displayed only if the file has a picture. */
+const media = createElement("video", { hidden: true, disableRemotePlayback: true, controls: true });
+const title = createElement("p", { className: "row-title" });
+const alert = createElement("p", { className: "error", role: "alert" });
+const elapsed = createElement("span", { className: "muted" });
+const duration = createElement("span", { className: "muted" });
+const position = createInput({ type: "range", ariaLabel: translate("player.position") });
+const toggle = createButton("player.pause", togglePlayback, {
+  icon: "pause",
+  variant: "primary icon-only",
+});
+const rate = createElement(
+  "select",
+  { ariaLabel: translate("player.speed"), onchange: () => (media.playbackRate = +rate.value) },
+  ...PLAYBACK_RATES.map(
+    (value) => new Option(`${value.toLocaleString(LANGUAGE)}×`, String(value), false, value === 1),
+  ),
+);
+
+export const playerElement = createElement(
+  "section",
+  { className: "player", hidden: true, ariaLabel: translate("player.title") },
+  media,
+  createBox("player-title", title, alert),
+  createBox(
+    "player-buttons",
+    createIconButton("player.rewind", "rewind", () => (media.currentTime -= SKIP_SECONDS)),
+    toggle,
+    createIconButton("player.forward", "forward", () => (media.currentTime += SKIP_SECONDS)),
+  ),
+  createBox("player-position", elapsed, position, duration),
+  rate,
+  createIconButton("player.close", "close", closePlayer),
+);
+
+media.ontimeupdate = media.ondurationchange = media.onseeking = renderPosition;
+media.onplay = () => setButtonLabel(toggle, "player.pause", "pause");
+media.onpause = () => setButtonLabel(toggle, "player.play", "play");
+media.onloadedmetadata = () => (media.hidden = media.videoWidth === 0);
+media.onerror = () => {
+  setText(alert, translate("player.error"));
+  setButtonLabel(toggle, "player.play", "play");
+};
+position.oninput = () => (media.currentTime = position.valueAsNumber);
+
+/** @param {FileReference} file */
+export function isPlayable({ name }) {
+  return PLAYABLE_NAME.test(name ?? "");
+}
+
+/** @param {FileReference} file */
+export function playFile(file) {
+  setText(title, formatName(file));
+  setText(alert, "");
+  media.src = getContentUrl(file.hash);
+  media.playbackRate = Number(rate.value);
+  playerElement.hidden = false;
+  renderPosition();
+  togglePlayback();
+  toggle.focus();
+}
+
+export function closePlayer() {
+  media.removeAttribute("src");
+  media.load();
+  media.hidden = playerElement.hidden = true;
+  setText(title, "");
+}
+
+function togglePlayback() {
+  // `play` rejects when another file replaces this one, or with a failure that `onerror` reports.
+  if (media.paused) media.play().catch(() => {});
+  else media.pause();
+}
+
+function renderPosition() {
+  const durationSeconds = Number.isFinite(media.duration) ? media.duration : 0;
+  position.max = String(Math.floor(durationSeconds));
+  position.valueAsNumber = Math.floor(media.currentTime);
+  position.ariaValueText = formatClock(media.currentTime);
+  setText(elapsed, formatClock(media.currentTime));
+  setText(duration, formatClock(durationSeconds));
+}

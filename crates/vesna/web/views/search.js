@@ -1,0 +1,262 @@
+// Search, with hits grouped by hash. The query is never in a URL or in the browser's storage.
+
+import { ApiError, readStream } from "../lib/api.js";
+import { KeyedList, createBox, createElement, setChildren, setText } from "../lib/dom.js";
+import { formatPercent, sanitizeText } from "../lib/format.js";
+import { LANGUAGE, translate } from "../lib/i18n.js";
+import { createIcon } from "../lib/icons.js";
+import { parseLink } from "../lib/link.js";
+import { Pager } from "../lib/pager.js";
+import { downloads, status } from "../lib/resources.js";
+import {
+  createButton,
+  createEmptyState,
+  createInput,
+  createNotice,
+  createRowElement,
+  createViewHeader,
+  describeError,
+  setButtonLabel,
+} from "../lib/widgets.js";
+import { createCopyLinkButton, createFileLines, startDownload } from "./file.js";
+import { createGuide } from "./guide.js";
+import { isPlayable, playFile } from "./player.js";
+
+/** @import { Download, FileInfo } from "../lib/api.js" */
+/** @import { Row } from "../lib/dom.js" */
+
+/**
+ * The hits for one hash. `hitCount` is 0 for a link, of which only the hash and a label are known.
+ * @typedef {{ file: FileInfo, hitCount: number, otherNames: string[] }} Result
+ */
+
+/** Hits arrive within about 6 s; the rest is for slow routes. */
+const SEARCH_TIMEOUT_S = 15;
+const RENDER_INTERVAL_MS = 100;
+/** Bounds on what strangers can make the page store. */
+const MAX_RESULT_COUNT = 5000;
+const MAX_OTHER_NAME_COUNT = 3;
+
+const COLLATOR = new Intl.Collator(LANGUAGE, { numeric: true });
+const NO_TAGS = { title: "", artist: "", album: "", date: "", duration_s: 0 };
+
+/**
+ * The first is the default, because it never moves a row from under the pointer.
+ * @satisfies {Record<string, (left: Result, right: Result) => number>}
+ */
+const ORDERS = {
+  "search.order.arrival": () => 0,
+  "search.order.sources": (left, right) => right.hitCount - left.hitCount,
+  "search.order.name": (left, right) => COLLATOR.compare(left.file.name, right.file.name),
+  "search.order.size": (left, right) => right.file.size - left.file.size,
+};
+
+export class SearchView {
+  /** @type {Map<string, Result>} */
+  #results = new Map();
+  /** @type {"idle" | "searching" | "finished" | "link"} */
+  #phase = "idle";
+  #controller = new AbortController();
+  #renderTimer = 0;
+  #input = createInput({
+    type: "search",
+    ariaLabel: translate("search.label"),
+    placeholder: translate("search.placeholder"),
+    oninput: () => this.#input.value === "" && this.#reset("idle"),
+  });
+  #order = createElement(
+    "select",
+    { ariaLabel: translate("search.order"), onchange: () => this.#render() },
+    ...getOrderKeys().map((key) => new Option(translate(key))),
+  );
+  #alert = createElement("div", { className: "error", role: "alert" });
+  #offline = createNotice(
+    translate("search.offline"),
+    " ",
+    createElement("a", { href: "#friends" }, translate("search.offlineLink")),
+  );
+  #spinner = createBox("spinner");
+  #summary = createElement("p", { role: "status" });
+  #toolbar = createBox("cluster toolbar", this.#spinner, this.#summary, this.#order);
+  #guide = createGuide();
+  #noResults = createEmptyState("search", "search.none", "search.noneHint");
+  #list = new KeyedList(({ file }) => file.hash, createResultRow);
+  #pager = new Pager(() => this.#render());
+  element = createBox(
+    "stack",
+    createViewHeader("nav.search"),
+    createElement(
+      "form",
+      {
+        className: "search-form",
+        role: "search",
+        onsubmit: (event) => {
+          event.preventDefault();
+          void this.submitText(this.#input.value);
+        },
+      },
+      createIcon("search"),
+      this.#input,
+      createElement("button", { className: "button primary" }, translate("search.submit")),
+    ),
+    this.#alert,
+    this.#offline,
+    this.#toolbar,
+    this.#list.element,
+    this.#pager.element,
+    this.#noResults,
+    this.#guide,
+  );
+
+  /** @param {AbortSignal} signal */
+  activate(signal) {
+    downloads.subscribe(() => this.#render(), signal);
+    status.subscribe(() => this.#render(), signal);
+    this.#render();
+  }
+
+  focusInput() {
+    this.#input.select();
+    this.#input.focus();
+  }
+
+  /**
+   * Searches for `text`, or shows the recording that it links to. A link starts no download.
+   * @param {string} text
+   */
+  async submitText(text) {
+    this.#input.value = text;
+    const link = parseLink(text);
+    const signal = this.#reset(link ? "link" : text.trim() ? "searching" : "idle");
+    if (link) {
+      const file = { ...NO_TAGS, hash: link.hash, name: link.name ?? "", size: NaN };
+      this.#results.set(link.hash, { file, hitCount: 0, otherNames: [] });
+    } else if (this.#phase === "searching") {
+      try {
+        await this.#runSearch(text, signal);
+        if (!signal.aborted) this.#phase = "finished";
+      } catch (error) {
+        if (signal.aborted) return;
+        this.#phase = "idle";
+        setChildren(this.#alert, ...describeError(error, "search"));
+      }
+    }
+    this.#render();
+  }
+
+  /**
+   * @param {string} query
+   * @param {AbortSignal} signal
+   */
+  async #runSearch(query, signal) {
+    // A damaged link or an invite must not be sent to the whole network as search terms.
+    if (/^\s*vesna[:\d-]/i.test(query)) throw new ApiError("invalid_link");
+    const body = { query, timeout_s: SEARCH_TIMEOUT_S };
+    for await (const file of readStream("/api/search", body, signal)) {
+      if (signal.aborted) return;
+      this.#addHit(file);
+      this.#renderTimer ||= setTimeout(() => this.#render(), RENDER_INTERVAL_MS);
+    }
+  }
+
+  /**
+   * Stops the running search, discards its results, and returns the signal of the next one.
+   * @param {"idle" | "searching" | "link"} phase
+   */
+  #reset(phase) {
+    this.#controller.abort();
+    this.#controller = new AbortController();
+    this.#results.clear();
+    this.#phase = phase;
+    setChildren(this.#alert);
+    this.#render();
+    return this.#controller.signal;
+  }
+
+  /** @param {FileInfo} file */
+  #addHit(file) {
+    const result = this.#results.get(file.hash);
+    if (result) {
+      result.hitCount++;
+      const isNewName = ![result.file.name, ...result.otherNames].includes(file.name);
+      if (isNewName && result.otherNames.length < MAX_OTHER_NAME_COUNT) {
+        result.otherNames.push(file.name);
+      }
+    } else if (this.#results.size < MAX_RESULT_COUNT) {
+      this.#results.set(file.hash, { file, hitCount: 1, otherNames: [] });
+    }
+  }
+
+  #render() {
+    clearTimeout(this.#renderTimer);
+    this.#renderTimer = 0;
+    const count = this.#results.size;
+    const isSearching = this.#phase === "searching";
+    const compare = ORDERS[getOrderKeys()[this.#order.selectedIndex]];
+    const downloadsByHash = new Map(downloads.value?.map((item) => [item.hash, item]));
+    const page = this.#pager.selectPage([...this.#results.values()].sort(compare));
+    this.#list.setItems(
+      page.map((result) => ({ ...result, download: downloadsByHash.get(result.file.hash) })),
+    );
+
+    const found = translate("search.found", { count });
+    const progress = count > 0 ? `${found} · ${translate("search.more")}` : translate("search.wait");
+    setText(this.#summary, isSearching ? progress : found);
+    this.#spinner.hidden = !isSearching;
+    this.#order.hidden = count < 2;
+    this.#toolbar.hidden = !isSearching && (this.#phase === "link" || count === 0);
+    this.#noResults.hidden = this.#phase !== "finished" || count > 0;
+    this.#guide.hidden = this.#phase !== "idle";
+    const isGuideShown = this.#phase === "idle" && status.value?.friend_count === 0;
+    this.#offline.hidden = status.value?.online_friend_count !== 0 || isGuideShown;
+  }
+}
+
+function getOrderKeys() {
+  return /** @type {(keyof typeof ORDERS)[]} */ (Object.keys(ORDERS));
+}
+
+/**
+ * One button leads from download through progress to playback, so it keeps the keyboard focus.
+ * @param {Result & { download?: Download }} initial
+ * @returns {Row<Result & { download?: Download }>}
+ */
+function createResultRow(initial) {
+  let current = initial;
+  const lines = createBox("");
+  const button = createButton("search.download", async () => {
+    const { file, download } = current;
+    if (download?.state === "completed" && isPlayable(download)) playFile(download);
+    else if (download && download.state !== "failed") location.hash = "downloads";
+    else await startDownload(file);
+  });
+  const actions = [createCopyLinkButton(() => current.file), button];
+  return {
+    element: createRowElement(undefined, [lines], actions),
+    update(result) {
+      current = result;
+      const { file, hitCount, otherNames, download } = result;
+      const origin = hitCount ? translate("search.sources", { count: hitCount }) : undefined;
+      const names = otherNames.map(sanitizeText).join(", ");
+      setChildren(
+        lines,
+        ...createFileLines(file, origin ?? translate("search.link"), describeProgress(download)),
+        names && createElement("p", { className: "muted" }, translate("search.aka", { names })),
+      );
+      const isCompleted = download?.state === "completed";
+      const canPlay = isCompleted && isPlayable(download);
+      button.classList.toggle("primary", canPlay);
+      if (canPlay) setButtonLabel(button, "player.play", "play");
+      else if (!download || download.state === "failed") {
+        setButtonLabel(button, "search.download", "download");
+      } else setButtonLabel(button, "search.show", isCompleted ? "check" : "next");
+    },
+  };
+}
+
+/** @param {Download | undefined} download */
+function describeProgress(download) {
+  if (!download) return "";
+  const percent = formatPercent(download.size ? download.verified_bytes / download.size : 0);
+  return translate(`search.state.${download.state}`, { percent });
+}

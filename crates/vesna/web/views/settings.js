@@ -1,0 +1,160 @@
+// Settings, traffic totals, and what the network does and does not protect.
+
+import { ApiError, logOut, sendRequest } from "../lib/api.js";
+import { createBox, createElement, setChildren, setText } from "../lib/dom.js";
+import { formatSize } from "../lib/format.js";
+import { LANGUAGE, setLanguage, translate } from "../lib/i18n.js";
+import { status } from "../lib/resources.js";
+import {
+  Dialog,
+  createButton,
+  createField,
+  createForm,
+  createInput,
+  createViewHeader,
+  describeError,
+  showToast,
+} from "../lib/widgets.js";
+import { DirectoryPicker } from "./directory-picker.js";
+import { createTrafficGraph } from "./traffic.js";
+
+/** @import { Settings } from "../lib/api.js" */
+/** @import { Child } from "../lib/dom.js" */
+/** @import { MessageKey } from "../lib/i18n.js" */
+
+/** @type {MessageKey[]} */
+const PRIVACY_NOTES = ["privacy.ends", "privacy.friends", "privacy.seizure", "privacy.limits"];
+
+export class SettingsView {
+  #form = createBox("card");
+  #totals = createElement("p", { className: "muted" });
+  #about = createElement("p", { className: "muted" });
+  element = createBox(
+    "stack",
+    createViewHeader("nav.settings", createLanguageSelect()),
+    this.#form,
+    createCard("traffic.title", createTrafficGraph(), this.#totals),
+    createCard(
+      "privacy.title",
+      createElement(
+        "ul",
+        { className: "notes" },
+        ...PRIVACY_NOTES.map((key) => createElement("li", {}, translate(key))),
+      ),
+      createBox(
+        "cluster",
+        createButton("privacy.lock", logOut, { icon: "shield" }),
+        createElement("p", { className: "muted" }, translate("privacy.lockHint")),
+      ),
+    ),
+    this.#about,
+  );
+
+  /** @param {AbortSignal} signal */
+  activate(signal) {
+    sendRequest("GET", "/api/settings").then(
+      (settings) => setChildren(this.#form, createSettingsForm(settings)),
+      (error) => setChildren(this.#form, ...describeError(error, "")),
+    );
+    status.subscribe(({ version, listen_address, sent_bytes, received_bytes }) => {
+      const totals = { sent: formatSize(sent_bytes), received: formatSize(received_bytes) };
+      setText(this.#totals, translate("traffic.totals", totals));
+      const port = listen_address.slice(listen_address.lastIndexOf(":") + 1);
+      setText(this.#about, translate("settings.about", { version, port }));
+    }, signal);
+  }
+}
+
+export function createLanguageSelect() {
+  const select = createElement(
+    "select",
+    { ariaLabel: "Language / Язык", onchange: () => setLanguage(select.value) },
+    new Option("English", "en"),
+    new Option("Русский", "ru"),
+  );
+  select.value = LANGUAGE;
+  return select;
+}
+
+/**
+ * @param {MessageKey} title
+ * @param {...Child} children
+ */
+function createCard(title, ...children) {
+  const heading = createElement("h2", {}, translate(title));
+  return createElement("section", { className: "card stack" }, heading, ...children);
+}
+
+/** @param {Settings} settings */
+function createSettingsForm(settings) {
+  const directory = createInput({ value: settings.download_directory, required: true });
+  const browseButton = createButton("settings.browse", () => chooseDirectory(directory));
+  const shareDownloads = createInput({ type: "checkbox", checked: settings.share_downloads });
+  const portMapping = createInput({ type: "checkbox", checked: settings.port_mapping });
+  const uploadLimit = createLimitInput(settings.upload_limit_kbit);
+  const downloadLimit = createLimitInput(settings.download_limit_kbit);
+  return createForm({
+    fields: [
+      createField("settings.directory", directory, { suffix: browseButton }),
+      createField("settings.share", shareDownloads, { hint: "settings.shareHint" }),
+      createBox(
+        "columns",
+        createField("settings.uploadLimit", uploadLimit),
+        createField("settings.downloadLimit", downloadLimit),
+        createElement("p", { className: "muted" }, translate("settings.limitHint")),
+      ),
+      createField("settings.portMapping", portMapping, { hint: "settings.portMappingHint" }),
+    ],
+    submitLabel: "settings.save",
+    errorContext: "settings",
+    async onSubmit() {
+      await sendRequest("PATCH", "/api/settings", {
+        download_directory: directory.value.trim(),
+        share_downloads: shareDownloads.checked,
+        port_mapping: portMapping.checked,
+        upload_limit_kbit: parseLimit(uploadLimit.value),
+        download_limit_kbit: parseLimit(downloadLimit.value),
+      });
+      showToast(translate("settings.saved"));
+    },
+  });
+}
+
+/** @param {number} limitKbit 0 is no limit. */
+function createLimitInput(limitKbit) {
+  return createInput({
+    inputMode: "decimal",
+    placeholder: translate("settings.noLimit"),
+    value: limitKbit ? (limitKbit / 1000).toLocaleString(LANGUAGE, { useGrouping: false }) : "",
+  });
+}
+
+/**
+ * Converts Mbit/s, with a decimal point or comma, to kbit/s. Empty text is 0, which is no limit;
+ * a positive value is rounded up, so that it never becomes 0.
+ * @param {string} text
+ */
+function parseLimit(text) {
+  const digits = text.replace(/\s/g, "").replace(",", ".");
+  if (!/^(\d{1,6}\.?\d*|\.\d+|)$/.test(digits)) throw new ApiError("invalid_limit");
+  return Math.ceil(Number(`${digits || 0}e3`));
+}
+
+/** @param {HTMLInputElement} input Receives the chosen path. */
+async function chooseDirectory(input) {
+  const dialog = new Dialog(translate("settings.directory"));
+  const picker = new DirectoryPicker();
+  await picker.open(input.value);
+  // The download directory does not exist before the first download.
+  if (!picker.path) await picker.open("");
+  dialog.show(
+    createForm({
+      fields: [picker.element],
+      submitLabel: "settings.choose",
+      onSubmit() {
+        input.value = picker.path;
+        dialog.close();
+      },
+    }),
+  );
+}
