@@ -1,0 +1,21 @@
+//! Scenarios and histories: what a test network does, and what its users saw.
+//!
+//! Nothing here depends on the protocol, so one scenario runs against any version, on real
+//! processes or in the simulator. `docs/testnet.md` defines both formats.
+
+mod content;
+pub mod generate;
+mod graph;
+mod history;
+mod jsonl;
+mod parse;
+mod scenario;
+
+pub use content::{hash_content, open_content};
+pub use graph::Graph;
+pub use history::{FaultPhase, HistoryEvent, NodeStats, read_history, write_history};
+pub use jsonl::{FormatError, read_records, write_records};
+pub use scenario::{
+    Action, Fault, FaultAction, Fetch, File, Header, Id, Line, LineClass, Link, MAX_FETCH_SEARCHES,
+    NodeId, SEARCH_TIMEOUT_S, Scenario, Search,
+};
