@@ -17,6 +17,7 @@
 
 /**
  * @typedef {object} Download
+ * @property {number} id
  * @property {string} hash
  * @property {string | null} name
  * @property {number | null} size
@@ -24,8 +25,8 @@
  * @property {number} bytes_per_s
  * @property {number | null} remaining_s
  * @property {"running" | "paused" | "completed" | "failed"} state
- * @property {string | null} reason
- * @property {string | null} message
+ * @property {string | null} stall
+ * @property {{ reason: string, message?: string } | null} failure
  * @property {string | null} path
  */
 
@@ -34,33 +35,37 @@
  * @property {string} name
  * @property {boolean} online
  * @property {string | null} safety_number
- * @property {string | null} reason
- * @property {string | null} message
+ * @property {string | null} problem
  */
 
 /**
  * @typedef {object} Status
  * @property {string} version
- * @property {string} listen_address
+ * @property {string} listen
+ * @property {string[]} addresses
+ * @property {{ state: "disabled" | "pending" | "mapped" | "failed" }} port_mapping
  * @property {number} friend_count
  * @property {number} online_friend_count
  * @property {number} shared_file_count
- * @property {number} download_count
+ * @property {number} active_download_count
  * @property {number} sent_bytes
  * @property {number} received_bytes
  */
 
 /**
  * @typedef {object} Settings
- * @property {number} upload_limit_kbit
- * @property {number} download_limit_kbit
+ * @property {number | null} upload_limit_kbit
+ * @property {number | null} download_limit_kbit
  * @property {boolean} share_downloads
  * @property {string} download_directory
  * @property {boolean} port_mapping
+ * @property {string[]} advertised_addresses
  */
 
+/** @typedef {FileInfo & { source_count: number, is_held: boolean }} Hit */
+/** @typedef {{ sent_bytes: number, received_bytes: number }} TrafficSample */
 /** @typedef {{ path: string, file_count: number, size: number, is_indexing: boolean }} Share */
-/** @typedef {{ code: string, qr_rows: string[], expires_in_s: number }} Invite */
+/** @typedef {{ name: string, code: string, qr_rows: string[], expires_at_unix_s: number }} Invite */
 /** @typedef {{ name: string, path: string }} Directory */
 /** @typedef {{ path: string, parent: string | null, directories: Directory[] }} DirectoryListing */
 /** @typedef {{ token: string, content_token: string, link?: string | null }} Session */

@@ -37,6 +37,16 @@ export function translate(key, parameters = {}) {
 }
 
 /**
+ * Returns the message for one of the API's codes, or `code` itself if it has none.
+ * @param {"stall" | "failure" | "friend"} prefix
+ * @param {string | null | undefined} code
+ */
+export function translateCode(prefix, code) {
+  const key = `${prefix}.${code}`;
+  return hasMessage(key) ? translate(key) : (code ?? "");
+}
+
+/**
  * @param {string} key
  * @returns {key is MessageKey}
  */

@@ -2,11 +2,11 @@
 
 import { ApiError, renewLoginCode, sendRequest } from "./api.js";
 
-/** @import { Download, Friend, Share, Status } from "./api.js" */
+/** @import { Download, Friend, Share, Status, TrafficSample } from "./api.js" */
 
 /** While something on the screen is changing. */
 const ACTIVE_INTERVAL_MS = 1000;
-/** One sample of the traffic graph. A change of its counters refreshes the other resources. */
+/** A change of the status's counters refreshes the other resources. */
 const STATUS_INTERVAL_MS = 3000;
 /** Catches the changes that no counter shows, such as the reason why a friend is offline. */
 const IDLE_INTERVAL_MS = 15_000;
@@ -15,7 +15,7 @@ const IDLE_INTERVAL_MS = 15_000;
  * A value that is polled while it has a subscriber and the page is visible. Requests never overlap.
  * @template Value
  */
-export class Resource {
+class Resource {
   /** @type {Value | undefined} */
   value;
   /** Whether the latest request failed. */
@@ -78,23 +78,28 @@ export class Resource {
   }
 }
 
-/** @type {Resource<Status>} */
 export const status = new Resource(fetchStatus, () => STATUS_INTERVAL_MS);
 
-/** @type {Resource<Download[]>} */
+export const traffic = new Resource(
+  /** @returns {Promise<TrafficSample[]>} */
+  async () => (await sendRequest("GET", "/api/traffic")).samples,
+  () => STATUS_INTERVAL_MS,
+);
+
 export const downloads = new Resource(
+  /** @returns {Promise<Download[]>} */
   async () => (await sendRequest("GET", "/api/downloads")).downloads,
   (list) => selectInterval(list.some(({ state }) => state === "running")),
 );
 
-/** @type {Resource<Friend[]>} */
 export const friends = new Resource(
+  /** @returns {Promise<Friend[]>} */
   async () => (await sendRequest("GET", "/api/friends")).friends,
-  (list) => selectInterval(list.some(({ reason }) => reason === "connecting")),
+  (list) => selectInterval(list.some(({ problem }) => problem === "connecting")),
 );
 
-/** @type {Resource<Share[]>} */
 export const shares = new Resource(
+  /** @returns {Promise<Share[]>} */
   async () => (await sendRequest("GET", "/api/shares")).shares,
   (list) => selectInterval(list.some(({ is_indexing }) => is_indexing)),
 );
@@ -104,6 +109,7 @@ function selectInterval(isActive) {
   return isActive ? ACTIVE_INTERVAL_MS : IDLE_INTERVAL_MS;
 }
 
+/** @returns {Promise<Status>} */
 async function fetchStatus() {
   await renewLoginCode();
   /** @type {Status} */
@@ -111,7 +117,7 @@ async function fetchStatus() {
   /** @param {keyof Status} key */
   const hasChanged = (key) => status.value && status.value[key] !== current[key];
   if (hasChanged("friend_count") || hasChanged("online_friend_count")) friends.refresh();
-  if (hasChanged("download_count")) downloads.refresh();
+  if (hasChanged("active_download_count")) downloads.refresh();
   if (hasChanged("shared_file_count")) shares.refresh();
   return current;
 }

@@ -94,9 +94,20 @@ export function createField(label, control, { hint, suffix } = {}) {
  * @param {() => void} [options.onCancel] Adds a button that has the initial focus.
  */
 export function createForm(options) {
-  const { fields, submitLabel, onSubmit, errorContext = "", variant = "primary", onCancel } = options;
+  const {
+    fields,
+    submitLabel,
+    onSubmit,
+    errorContext = "",
+    variant = "primary",
+    onCancel,
+  } = options;
   const alert = createElement("div", { className: "error", role: "alert" });
-  const submit = createElement("button", { className: `button ${variant}` }, translate(submitLabel));
+  const submit = createElement(
+    "button",
+    { className: `button ${variant}` },
+    translate(submitLabel),
+  );
   const cancel = onCancel && createButton("common.back", onCancel);
   const actions = createBox("cluster actions", cancel, submit);
   const form = createElement("form", { className: "stack" }, ...fields, alert, actions);
@@ -173,7 +184,9 @@ export class Dialog {
       document.body.append(this.#element);
       this.#element.showModal();
     }
-    /** @type {HTMLElement | null} */ (this.#body.querySelector("input, textarea, button"))?.focus();
+    /** @type {HTMLElement | null} */ (
+      this.#body.querySelector("input, textarea, button")
+    )?.focus();
   }
 
   close() {
@@ -245,15 +258,11 @@ export function createViewHeader(title, ...actions) {
  */
 export function createRowElement(icon, lines, actions) {
   const body = createBox("row-body", ...lines);
-  return createElement("li", { className: "row" }, icon, body, createBox("row-actions", ...actions));
-}
-
-/**
- * Returns the translation of the API's `reason`, or its English `message` for an unknown one.
- * @param {string} prefix
- * @param {{ reason: string | null, message: string | null }} item
- */
-export function describeReason(prefix, { reason, message }) {
-  const key = `${prefix}.${reason}`;
-  return hasMessage(key) ? translate(key) : sanitizeText(message ?? "");
+  return createElement(
+    "li",
+    { className: "row" },
+    icon,
+    body,
+    createBox("row-actions", ...actions),
+  );
 }

@@ -3,7 +3,7 @@
 import { sendRequest } from "../lib/api.js";
 import { KeyedList, createBox, createElement, setText } from "../lib/dom.js";
 import { formatRate, formatSize, formatTimeSpan, sanitizeText } from "../lib/format.js";
-import { translate } from "../lib/i18n.js";
+import { translate, translateCode } from "../lib/i18n.js";
 import { Pager } from "../lib/pager.js";
 import { downloads } from "../lib/resources.js";
 import {
@@ -13,10 +13,9 @@ import {
   createIconButton,
   createRowElement,
   createViewHeader,
-  describeReason,
   setButtonLabel,
 } from "../lib/widgets.js";
-import { createCopyLinkButton, formatName, startDownload } from "./file.js";
+import { createCopyLinkButton, formatName } from "./file.js";
 import { isPlayable, playFile } from "./player.js";
 
 /** @import { Download } from "../lib/api.js" */
@@ -28,7 +27,7 @@ const ROUTINE_STALLS = ["queued", "searching", "connecting"];
 export class DownloadsView {
   #unfinished = new DownloadSection("downloads.unfinished", [
     createBulkButton("downloads.pauseAll", "running", pauseDownload),
-    createBulkButton("downloads.resumeAll", "paused", startDownload),
+    createBulkButton("downloads.resumeAll", "paused", resumeDownload),
   ]);
   #completed = new DownloadSection("downloads.completed", [
     createBulkButton("downloads.clear", "completed", removeDownload),
@@ -59,7 +58,7 @@ class DownloadSection {
   #title;
   #buttons;
   #heading = createElement("h2", {});
-  #list = new KeyedList(({ hash }) => hash, createDownloadRow);
+  #list = new KeyedList(({ id }) => String(id), createDownloadRow);
   #pager = new Pager(() => this.setItems(this.#items));
 
   /**
@@ -118,30 +117,32 @@ function createDownloadRow(initial) {
   const facts = createElement("p", { className: "muted" });
   const detail = createElement("p", {});
   const toggle = createIconButton("downloads.pause", "pause", () =>
-    current.state === "running" ? pauseDownload(current) : startDownload(current),
+    current.state === "running" ? pauseDownload(current) : resumeDownload(current),
   );
   const play = createButton("player.play", () => playFile(current), { icon: "play" });
   const actions = [
     isCompleted ? isPlayable(initial) && play : toggle,
     createCopyLinkButton(() => current),
     createIconButton(isCompleted ? "downloads.remove" : "downloads.cancel", "close", () =>
-      isCompleted || current.verified_bytes === 0 ? removeDownload(current) : confirmCancel(current),
+      isCompleted || current.verified_bytes === 0
+        ? removeDownload(current)
+        : confirmCancel(current),
     ),
   ];
   return {
     element: createRowElement(undefined, [title, progress, facts, detail], actions),
     update(download) {
       current = download;
-      const { state, reason, size } = download;
+      const { state, stall, size } = download;
       setText(title, formatName(download));
       progress.ariaLabel = title.textContent;
       progress.value = size ? download.verified_bytes / size : 0;
-      progress.classList.toggle("inactive", state !== "running" || reason !== null);
+      progress.classList.toggle("inactive", state !== "running" || stall !== null);
       setText(facts, describeAmounts(download));
       setText(detail, describeState(download));
       detail.className = "muted";
       if (state === "failed") detail.classList.add("error");
-      else if (reason && !ROUTINE_STALLS.includes(reason)) detail.classList.add("warning");
+      else if (stall && !ROUTINE_STALLS.includes(stall)) detail.classList.add("warning");
       if (state === "running") setButtonLabel(toggle, "downloads.pause", "pause");
       else if (state === "paused") setButtonLabel(toggle, "downloads.resume", "download");
       else setButtonLabel(toggle, "downloads.retry", "retry");
@@ -150,13 +151,13 @@ function createDownloadRow(initial) {
 }
 
 /** @param {Download} download */
-function describeAmounts({ state, reason, size, verified_bytes, bytes_per_s, remaining_s }) {
+function describeAmounts({ state, stall, size, verified_bytes, bytes_per_s, remaining_s }) {
   if (size === null) return "";
   if (state === "completed") return `${formatSize(size)} · ${translate("downloads.verified")}`;
   const parts = [
     translate("common.progress", { done: formatSize(verified_bytes), total: formatSize(size) }),
   ];
-  if (state === "running" && reason === null && bytes_per_s > 0) {
+  if (state === "running" && stall === null && bytes_per_s > 0) {
     parts.push(formatRate(bytes_per_s));
     if (remaining_s !== null) {
       parts.push(translate("downloads.remaining", { time: formatTimeSpan(remaining_s) }));
@@ -173,9 +174,9 @@ function describeState(download) {
     case "paused":
       return translate("downloads.paused");
     case "failed":
-      return describeReason("failure", download);
+      return `${translateCode("failure", download.failure?.reason)} ${sanitizeText(download.failure?.message ?? "")}`;
     case "running":
-      return describeReason("stall", download);
+      return translateCode("stall", download.stall);
   }
 }
 
@@ -190,13 +191,19 @@ function confirmCancel(download) {
 }
 
 /** @param {Download} download */
-async function pauseDownload({ hash }) {
-  await sendRequest("POST", `/api/downloads/${hash}/pause`);
+async function pauseDownload({ id }) {
+  await sendRequest("POST", `/api/downloads/${id}/pause`);
   downloads.refresh();
 }
 
 /** @param {Download} download */
-async function removeDownload({ hash }) {
-  await sendRequest("DELETE", `/api/downloads/${hash}`);
+async function resumeDownload({ id }) {
+  await sendRequest("POST", `/api/downloads/${id}/resume`);
+  downloads.refresh();
+}
+
+/** @param {Download} download */
+async function removeDownload({ id }) {
+  await sendRequest("DELETE", `/api/downloads/${id}`);
   downloads.refresh();
 }

@@ -11,9 +11,16 @@ import { createIconButton, showToast } from "../lib/widgets.js";
 /** @import { FileInfo } from "../lib/api.js" */
 /** @typedef {{ hash: string, name: string | null }} FileReference */
 
+/**
+ * The names under which downloads were requested. The node has none until a source answers.
+ * @type {Map<string, string>}
+ */
+const labels = new Map();
+
 /** @param {FileReference} file */
 export function formatName({ hash, name }) {
-  return name ? sanitizeText(name) : translate("file.unnamed", { hash: hash.slice(0, 8) });
+  const label = name || labels.get(hash);
+  return label ? sanitizeText(label) : translate("file.unnamed", { hash: hash.slice(0, 8) });
 }
 
 /**
@@ -48,11 +55,9 @@ export function createCopyLinkButton(getFile) {
   });
 }
 
-/**
- * Starts or resumes a download.
- * @param {FileReference} file
- */
+/** @param {FileReference} file */
 export async function startDownload({ hash, name }) {
-  await sendRequest("POST", "/api/downloads", { hash: formatLink(hash, name) });
+  if (name) labels.set(hash, name);
+  await sendRequest("POST", "/api/downloads", { hash });
   downloads.refresh();
 }

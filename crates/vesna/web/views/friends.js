@@ -3,7 +3,7 @@
 import { sendRequest } from "../lib/api.js";
 import { KeyedList, createBox, createElement, setText } from "../lib/dom.js";
 import { sanitizeText } from "../lib/format.js";
-import { translate } from "../lib/i18n.js";
+import { translate, translateCode } from "../lib/i18n.js";
 import { friends, status } from "../lib/resources.js";
 import {
   confirmAction,
@@ -11,7 +11,6 @@ import {
   createIconButton,
   createRowElement,
   createViewHeader,
-  describeReason,
 } from "../lib/widgets.js";
 import { createInviteButtons, openSafetyDialog } from "./invite.js";
 
@@ -73,7 +72,10 @@ function createFriendRow(initial) {
     update(friend) {
       current = friend;
       avatar.classList.toggle("online", friend.online);
-      setText(state, friend.online ? translate("friends.online") : describeReason("friend", friend));
+      setText(
+        state,
+        friend.online ? translate("friends.online") : translateCode("friend", friend.problem),
+      );
       safetyButton.hidden = !friend.safety_number;
     },
   };

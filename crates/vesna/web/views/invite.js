@@ -3,7 +3,7 @@
 import { sendRequest } from "../lib/api.js";
 import { createBox, createElement, createSvgElement, setText } from "../lib/dom.js";
 import { formatDate, sanitizeText } from "../lib/format.js";
-import { translate } from "../lib/i18n.js";
+import { translate, translateCode } from "../lib/i18n.js";
 import { friends, status } from "../lib/resources.js";
 import {
   Dialog,
@@ -13,7 +13,6 @@ import {
   createForm,
   createInput,
   createNotice,
-  describeReason,
   setButtonLabel,
 } from "../lib/widgets.js";
 
@@ -44,8 +43,8 @@ function openInviteDialog() {
       submitLabel: "invite.create",
       errorContext: "invite",
       async onSubmit() {
-        const name = nameInput.value.trim();
-        showInvite(dialog, name, await sendRequest("POST", "/api/friends/invite", { name }));
+        const body = { name: nameInput.value };
+        showInvite(dialog, await sendRequest("POST", "/api/friends/invite", body));
       },
     }),
   );
@@ -70,8 +69,8 @@ function openAcceptDialog() {
       submitLabel: "invite.connect",
       errorContext: "accept",
       async onSubmit() {
-        const name = nameInput.value.trim();
-        await sendRequest("POST", "/api/friends/accept", { name, code: codeInput.value });
+        const body = { name: nameInput.value, code: codeInput.value };
+        const { name } = await sendRequest("POST", "/api/friends/accept", body);
         dialog.show(
           createConnectionWatcher(dialog, name),
           createElement("p", { className: "muted" }, translate("invite.background")),
@@ -89,10 +88,9 @@ function createNameField(input) {
 
 /**
  * @param {Dialog} dialog
- * @param {string} name
  * @param {Invite} invite
  */
-function showInvite(dialog, name, { code, qr_rows, expires_in_s }) {
+function showInvite(dialog, { name, code, qr_rows, expires_at_unix_s }) {
   const copyButton = createButton(
     "invite.copy",
     async () => {
@@ -101,7 +99,7 @@ function showInvite(dialog, name, { code, qr_rows, expires_in_s }) {
     },
     { icon: "copy", variant: "primary" },
   );
-  const date = formatDate(Date.now() / 1000 + expires_in_s);
+  const date = formatDate(expires_at_unix_s);
   dialog.show(
     createElement("p", {}, translate("invite.instructions", { date })),
     createBox(
@@ -128,8 +126,8 @@ function createConnectionWatcher(dialog, name) {
       if (friend?.online) {
         connected.abort();
         showSafetyNumber(dialog, friend);
-      } else if (friend?.reason === "invite_pending") setText(text, translate("invite.waiting"));
-      else if (friend) setText(text, describeReason("friend", friend));
+      } else if (friend?.problem === "invite_pending") setText(text, translate("invite.waiting"));
+      else if (friend) setText(text, translateCode("friend", friend.problem));
     },
     AbortSignal.any([dialog.signal, connected.signal]),
   );
@@ -150,7 +148,10 @@ function showSafetyNumber(dialog, { name, online, safety_number }) {
   dialog.show(
     createElement("h3", {}, heading),
     createElement("p", {}, translate("safety.instructions")),
-    createBox("safety-number monospace", ...groups.map((group) => createElement("span", {}, group))),
+    createBox(
+      "safety-number monospace",
+      ...groups.map((group) => createElement("span", {}, group)),
+    ),
     createElement("p", { className: "muted" }, translate("safety.mismatch")),
     createCloseAction(dialog),
   );

@@ -79,8 +79,8 @@ export class LibraryView {
     const query = this.#filter.value.trim();
     const parameters = new URLSearchParams({ query, offset: `${offset}`, limit: `${PAGE_SIZE}` });
     try {
-      /** @type {{ total: number, files: FileInfo[] }} */
-      const { total, files } = await sendRequest("GET", `/api/library?${parameters}`);
+      /** @type {{ total_count: number, files: FileInfo[] }} */
+      const { total_count: total, files } = await sendRequest("GET", `/api/library?${parameters}`);
       if (requestNumber !== this.#requestCount) return;
       setChildren(this.#alert);
       setText(this.#heading, translate("library.files", { count: total }));

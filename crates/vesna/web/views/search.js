@@ -2,7 +2,7 @@
 
 import { ApiError, readStream } from "../lib/api.js";
 import { KeyedList, createBox, createElement, setChildren, setText } from "../lib/dom.js";
-import { formatPercent, sanitizeText } from "../lib/format.js";
+import { formatPercent } from "../lib/format.js";
 import { LANGUAGE, translate } from "../lib/i18n.js";
 import { createIcon } from "../lib/icons.js";
 import { parseLink } from "../lib/link.js";
@@ -22,37 +22,47 @@ import { createCopyLinkButton, createFileLines, startDownload } from "./file.js"
 import { createGuide } from "./guide.js";
 import { isPlayable, playFile } from "./player.js";
 
-/** @import { Download, FileInfo } from "../lib/api.js" */
+/** @import { Download, Hit } from "../lib/api.js" */
 /** @import { Row } from "../lib/dom.js" */
+/** @import { MessageKey } from "../lib/i18n.js" */
+/** @import { IconName } from "../lib/icons.js" */
 
 /**
- * The hits for one hash. `hitCount` is 0 for a link, of which only the hash and a label are known.
- * @typedef {{ file: FileInfo, hitCount: number, otherNames: string[] }} Result
+ * `source_count` is 0 for a link, of which only the hash and a label are known.
+ * @typedef {{ file: Hit, download?: Download }} Result
  */
 
 /** Hits arrive within about 6 s; the rest is for slow routes. */
 const SEARCH_TIMEOUT_S = 15;
 const RENDER_INTERVAL_MS = 100;
-/** Bounds on what strangers can make the page store. */
+/** Bounds what strangers can make the page store. */
 const MAX_RESULT_COUNT = 5000;
-const MAX_OTHER_NAME_COUNT = 3;
 
 const COLLATOR = new Intl.Collator(LANGUAGE, { numeric: true });
-const NO_TAGS = { title: "", artist: "", album: "", date: "", duration_s: 0 };
+const UNKNOWN_FILE = {
+  size: NaN,
+  title: "",
+  artist: "",
+  album: "",
+  date: "",
+  duration_s: 0,
+  source_count: 0,
+  is_held: false,
+};
 
 /**
  * The first is the default, because it never moves a row from under the pointer.
- * @satisfies {Record<string, (left: Result, right: Result) => number>}
+ * @satisfies {Record<string, (left: Hit, right: Hit) => number>}
  */
 const ORDERS = {
   "search.order.arrival": () => 0,
-  "search.order.sources": (left, right) => right.hitCount - left.hitCount,
-  "search.order.name": (left, right) => COLLATOR.compare(left.file.name, right.file.name),
-  "search.order.size": (left, right) => right.file.size - left.file.size,
+  "search.order.sources": (left, right) => right.source_count - left.source_count,
+  "search.order.name": (left, right) => COLLATOR.compare(left.name, right.name),
+  "search.order.size": (left, right) => right.size - left.size,
 };
 
 export class SearchView {
-  /** @type {Map<string, Result>} */
+  /** @type {Map<string, Hit>} */
   #results = new Map();
   /** @type {"idle" | "searching" | "finished" | "link"} */
   #phase = "idle";
@@ -129,8 +139,7 @@ export class SearchView {
     const link = parseLink(text);
     const signal = this.#reset(link ? "link" : text.trim() ? "searching" : "idle");
     if (link) {
-      const file = { ...NO_TAGS, hash: link.hash, name: link.name ?? "", size: NaN };
-      this.#results.set(link.hash, { file, hitCount: 0, otherNames: [] });
+      this.#results.set(link.hash, { ...UNKNOWN_FILE, hash: link.hash, name: link.name ?? "" });
     } else if (this.#phase === "searching") {
       try {
         await this.#runSearch(text, signal);
@@ -154,7 +163,9 @@ export class SearchView {
     const body = { query, timeout_s: SEARCH_TIMEOUT_S };
     for await (const file of readStream("/api/search", body, signal)) {
       if (signal.aborted) return;
-      this.#addHit(file);
+      if (this.#results.size < MAX_RESULT_COUNT || this.#results.has(file.hash)) {
+        this.#results.set(file.hash, file);
+      }
       this.#renderTimer ||= setTimeout(() => this.#render(), RENDER_INTERVAL_MS);
     }
   }
@@ -173,20 +184,6 @@ export class SearchView {
     return this.#controller.signal;
   }
 
-  /** @param {FileInfo} file */
-  #addHit(file) {
-    const result = this.#results.get(file.hash);
-    if (result) {
-      result.hitCount++;
-      const isNewName = ![result.file.name, ...result.otherNames].includes(file.name);
-      if (isNewName && result.otherNames.length < MAX_OTHER_NAME_COUNT) {
-        result.otherNames.push(file.name);
-      }
-    } else if (this.#results.size < MAX_RESULT_COUNT) {
-      this.#results.set(file.hash, { file, hitCount: 1, otherNames: [] });
-    }
-  }
-
   #render() {
     clearTimeout(this.#renderTimer);
     this.#renderTimer = 0;
@@ -195,12 +192,11 @@ export class SearchView {
     const compare = ORDERS[getOrderKeys()[this.#order.selectedIndex]];
     const downloadsByHash = new Map(downloads.value?.map((item) => [item.hash, item]));
     const page = this.#pager.selectPage([...this.#results.values()].sort(compare));
-    this.#list.setItems(
-      page.map((result) => ({ ...result, download: downloadsByHash.get(result.file.hash) })),
-    );
+    this.#list.setItems(page.map((file) => ({ file, download: downloadsByHash.get(file.hash) })));
 
     const found = translate("search.found", { count });
-    const progress = count > 0 ? `${found} · ${translate("search.more")}` : translate("search.wait");
+    const progress =
+      count > 0 ? `${found} · ${translate("search.more")}` : translate("search.wait");
     setText(this.#summary, isSearching ? progress : found);
     this.#spinner.hidden = !isSearching;
     this.#order.hidden = count < 2;
@@ -218,45 +214,45 @@ function getOrderKeys() {
 
 /**
  * One button leads from download through progress to playback, so it keeps the keyboard focus.
- * @param {Result & { download?: Download }} initial
- * @returns {Row<Result & { download?: Download }>}
+ * @param {Result} initial
+ * @returns {Row<Result>}
  */
 function createResultRow(initial) {
   let current = initial;
   const lines = createBox("");
-  const button = createButton("search.download", async () => {
-    const { file, download } = current;
-    if (download?.state === "completed" && isPlayable(download)) playFile(download);
-    else if (download && download.state !== "failed") location.hash = "downloads";
-    else await startDownload(file);
-  });
-  const actions = [createCopyLinkButton(() => current.file), button];
+  const button = createButton("search.download", () => selectAction(current).run());
+  const actions = [button, createCopyLinkButton(() => current.file)];
   return {
     element: createRowElement(undefined, [lines], actions),
     update(result) {
       current = result;
-      const { file, hitCount, otherNames, download } = result;
-      const origin = hitCount ? translate("search.sources", { count: hitCount }) : undefined;
-      const names = otherNames.map(sanitizeText).join(", ");
-      setChildren(
-        lines,
-        ...createFileLines(file, origin ?? translate("search.link"), describeProgress(download)),
-        names && createElement("p", { className: "muted" }, translate("search.aka", { names })),
-      );
-      const isCompleted = download?.state === "completed";
-      const canPlay = isCompleted && isPlayable(download);
-      button.classList.toggle("primary", canPlay);
-      if (canPlay) setButtonLabel(button, "player.play", "play");
-      else if (!download || download.state === "failed") {
-        setButtonLabel(button, "search.download", "download");
-      } else setButtonLabel(button, "search.show", isCompleted ? "check" : "next");
+      const count = result.file.source_count;
+      const origin = translate(count > 0 ? "search.sources" : "search.link", { count });
+      setChildren(lines, ...createFileLines(result.file, origin, describeProgress(result)));
+      const { label, icon } = selectAction(result);
+      setButtonLabel(button, label, icon);
+      button.classList.toggle("primary", icon === "play");
     },
   };
 }
 
-/** @param {Download | undefined} download */
-function describeProgress(download) {
-  if (!download) return "";
+/**
+ * @param {Result} result
+ * @returns {{ label: MessageKey, icon: IconName, run: () => unknown }}
+ */
+function selectAction({ file, download }) {
+  if ((file.is_held || download?.state === "completed") && isPlayable(file)) {
+    return { label: "player.play", icon: "play", run: () => playFile(file) };
+  }
+  if (download) {
+    return { label: "search.show", icon: "next", run: () => (location.hash = "downloads") };
+  }
+  return { label: "search.download", icon: "download", run: () => startDownload(file) };
+}
+
+/** @param {Result} result */
+function describeProgress({ file, download }) {
+  if (!download) return file.is_held ? translate("search.held") : "";
   const percent = formatPercent(download.size ? download.verified_bytes / download.size : 0);
   return translate(`search.state.${download.state}`, { percent });
 }

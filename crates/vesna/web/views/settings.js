@@ -28,6 +28,7 @@ const PRIVACY_NOTES = ["privacy.ends", "privacy.friends", "privacy.seizure", "pr
 export class SettingsView {
   #form = createBox("card");
   #totals = createElement("p", { className: "muted" });
+  #reachability = createElement("p", { className: "muted" });
   #about = createElement("p", { className: "muted" });
   element = createBox(
     "stack",
@@ -53,14 +54,22 @@ export class SettingsView {
   /** @param {AbortSignal} signal */
   activate(signal) {
     sendRequest("GET", "/api/settings").then(
-      (settings) => setChildren(this.#form, createSettingsForm(settings)),
+      (settings) => setChildren(this.#form, createSettingsForm(settings, this.#reachability)),
       (error) => setChildren(this.#form, ...describeError(error, "")),
     );
-    status.subscribe(({ version, listen_address, sent_bytes, received_bytes }) => {
+    status.subscribe(({ version, listen, addresses, port_mapping, sent_bytes, received_bytes }) => {
       const totals = { sent: formatSize(sent_bytes), received: formatSize(received_bytes) };
       setText(this.#totals, translate("traffic.totals", totals));
-      const port = listen_address.slice(listen_address.lastIndexOf(":") + 1);
+      const port = listen.slice(listen.lastIndexOf(":") + 1);
       setText(this.#about, translate("settings.about", { version, port }));
+      const mapping =
+        port_mapping.state === "disabled"
+          ? ""
+          : translate(`settings.mapping.${port_mapping.state}`);
+      setText(
+        this.#reachability,
+        `${translate("settings.addresses", { addresses: addresses.join(", ") })} ${mapping}`,
+      );
     }, signal);
   }
 }
@@ -85,12 +94,19 @@ function createCard(title, ...children) {
   return createElement("section", { className: "card stack" }, heading, ...children);
 }
 
-/** @param {Settings} settings */
-function createSettingsForm(settings) {
+/**
+ * @param {Settings} settings
+ * @param {HTMLElement} reachability Describes the addresses in use.
+ */
+function createSettingsForm(settings, reachability) {
   const directory = createInput({ value: settings.download_directory, required: true });
   const browseButton = createButton("settings.browse", () => chooseDirectory(directory));
   const shareDownloads = createInput({ type: "checkbox", checked: settings.share_downloads });
   const portMapping = createInput({ type: "checkbox", checked: settings.port_mapping });
+  const addresses = createInput({
+    value: settings.advertised_addresses.join(", "),
+    placeholder: translate("settings.automatic"),
+  });
   const uploadLimit = createLimitInput(settings.upload_limit_kbit);
   const downloadLimit = createLimitInput(settings.download_limit_kbit);
   return createForm({
@@ -104,6 +120,8 @@ function createSettingsForm(settings) {
         createElement("p", { className: "muted" }, translate("settings.limitHint")),
       ),
       createField("settings.portMapping", portMapping, { hint: "settings.portMappingHint" }),
+      createField("settings.address", addresses, { hint: "settings.addressHint" }),
+      reachability,
     ],
     submitLabel: "settings.save",
     errorContext: "settings",
@@ -112,15 +130,17 @@ function createSettingsForm(settings) {
         download_directory: directory.value.trim(),
         share_downloads: shareDownloads.checked,
         port_mapping: portMapping.checked,
+        advertised_addresses: addresses.value.split(/[\s,;]+/).filter(Boolean),
         upload_limit_kbit: parseLimit(uploadLimit.value),
         download_limit_kbit: parseLimit(downloadLimit.value),
       });
+      status.refresh();
       showToast(translate("settings.saved"));
     },
   });
 }
 
-/** @param {number} limitKbit 0 is no limit. */
+/** @param {number | null} limitKbit */
 function createLimitInput(limitKbit) {
   return createInput({
     inputMode: "decimal",
@@ -130,14 +150,13 @@ function createLimitInput(limitKbit) {
 }
 
 /**
- * Converts Mbit/s, with a decimal point or comma, to kbit/s. Empty text is 0, which is no limit;
- * a positive value is rounded up, so that it never becomes 0.
+ * Converts Mbit/s, with a decimal point or comma, to kbit/s. Empty text and 0 are no limit.
  * @param {string} text
  */
 function parseLimit(text) {
   const digits = text.replace(/\s/g, "").replace(",", ".");
   if (!/^(\d{1,6}\.?\d*|\.\d+|)$/.test(digits)) throw new ApiError("invalid_limit");
-  return Math.ceil(Number(`${digits || 0}e3`));
+  return Math.ceil(Number(`${digits || 0}e3`)) || null;
 }
 
 /** @param {HTMLInputElement} input Receives the chosen path. */

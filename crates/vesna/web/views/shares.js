@@ -36,15 +36,20 @@ export async function openShareDialog() {
     // The picker opens here, so one stray Enter would otherwise publish every personal file.
     if (picker.path.replace(/\/+$/, "") === homeDirectory) throw new ApiError("home_directory");
     for await (const event of readStream("/api/shares/add", { path: picker.path })) {
-      if (event.event === "failed") throw new ApiError("io", event.message);
-      if (event.event === "indexed") {
-        showToast(translate("shares.added", { count: event.file_count }));
+      if (event.message) throw new ApiError(event.code, event.message);
+      if (event.is_done) {
+        const { indexed_file_count: count, skipped_file_count: skippedCount } = event;
+        const skipped = skippedCount > 0 && translate("shares.skipped", { count: skippedCount });
+        showToast(translate("shares.added", { count }), " ", skipped);
         break;
       }
       if (progress.hidden) shares.refresh();
       progress.hidden = false;
       progress.value = event.total_bytes ? event.hashed_bytes / event.total_bytes : 0;
-      const amounts = { done: formatSize(event.hashed_bytes), total: formatSize(event.total_bytes) };
+      const amounts = {
+        done: formatSize(event.hashed_bytes),
+        total: formatSize(event.total_bytes),
+      };
       setText(progressText, translate("shares.progress", amounts));
     }
     dialog.close();

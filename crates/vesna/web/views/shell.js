@@ -48,15 +48,15 @@ export function showApplication(link) {
   stoppedScreen.hidden = true;
   setChildren(document.body, shell, stoppedScreen);
 
-  status.subscribe(({ friend_count, online_friend_count: count, download_count }) => {
+  status.subscribe(({ friend_count, online_friend_count: count, active_download_count }) => {
     shell.hidden = status.isStale;
     stoppedScreen.hidden = !status.isStale;
     if (status.isStale) document.querySelector("dialog")?.close();
     const summary = translate("connection.online", { count, total: friend_count });
     setText(connection, friend_count > 0 ? summary : translate("friends.none"));
     connection.classList.toggle("online", count > 0);
-    setText(downloadCount, String(download_count));
-    downloadCount.hidden = download_count === 0;
+    setText(downloadCount, String(active_download_count));
+    downloadCount.hidden = active_download_count === 0;
   });
 
   let activation = new AbortController();
