@@ -1,1 +1,14 @@
 //! The Vesna application: a node with its local API, and the command line.
+//!
+//! `vesna run` owns the data directory and serves the [`api`]. The other commands and the web page
+//! are clients of that API, and have no other access to the node.
+
+pub mod api;
+mod cli;
+mod config;
+mod content_link;
+mod daemon;
+mod demo;
+mod paths;
+
+pub use cli::run_command_line;

@@ -1,0 +1,155 @@
+//! A blocking client of the API.
+
+use std::io::{self, BufReader, ErrorKind};
+use std::marker::PhantomData;
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use ureq::http::{Method, Request, header};
+use ureq::{Agent, BodyReader};
+
+use super::Endpoint;
+use super::types::{ErrorBody, LoginCode};
+
+/// How long a `vesna run` that a script started just before gets to publish its endpoint.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
+const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// How long a node gets to begin its response. It may still be loading, or asking for a passphrase.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Why a request failed.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// No node runs in this data directory.
+    #[error("no node is running in {}; start one with `vesna run`", .0.display())]
+    NotRunning(PathBuf),
+    /// The endpoint file is unreadable.
+    #[error("cannot find the node in {}", .0.display())]
+    Endpoint(PathBuf, #[source] io::Error),
+    /// The node rejected the request.
+    #[error("{}", .0.message)]
+    Rejected(ErrorBody),
+    /// The connection ended or timed out.
+    #[error("the node has stopped or does not respond")]
+    Transport(#[from] ureq::Error),
+    /// A body is not the expected JSON.
+    #[error(transparent)]
+    Json(#[from] serde_json::Error),
+}
+
+/// A connection to a running node. Paths are relative to `/api/`.
+pub struct Client {
+    agent: Agent,
+    endpoint: Endpoint,
+}
+
+impl Client {
+    /// Finds the node that runs, or is just starting, in `data_directory`.
+    pub fn connect(data_directory: &Path) -> Result<Self, ClientError> {
+        let deadline = Instant::now() + STARTUP_TIMEOUT;
+        loop {
+            match Endpoint::read(data_directory) {
+                Ok(endpoint) => return Ok(Self::new(endpoint)),
+                Err(error) if error.kind() != ErrorKind::NotFound => {
+                    return Err(ClientError::Endpoint(data_directory.into(), error));
+                }
+                Err(_) if Instant::now() < deadline => thread::sleep(STARTUP_POLL_INTERVAL),
+                Err(_) => return Err(ClientError::NotRunning(data_directory.into())),
+            }
+        }
+    }
+
+    /// Creates a client of `endpoint`.
+    pub fn new(endpoint: Endpoint) -> Self {
+        let config = Agent::config_builder()
+            // A proxy from the environment would receive the token and the searches.
+            .proxy(None)
+            .max_redirects(0)
+            .http_status_as_error(false)
+            .timeout_recv_response(Some(RESPONSE_TIMEOUT));
+        Self { agent: config.build().into(), endpoint }
+    }
+
+    /// Sends a `GET` request.
+    pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ClientError> {
+        self.call(Method::GET, path, &())
+    }
+
+    /// Sends a `POST` request.
+    pub fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, ClientError> {
+        self.call(Method::POST, path, body)
+    }
+
+    /// Sends a request. A `body` of `()` is no body.
+    pub fn call<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, ClientError> {
+        Ok(serde_json::from_reader(self.send_request(method, path, body)?)?)
+    }
+
+    /// Sends a request whose response is a stream.
+    pub fn open_stream<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<Lines<T>, ClientError> {
+        let lines = io::BufRead::lines(self.send_request(method, path, body)?);
+        Ok(Lines { lines, item: PhantomData })
+    }
+
+    /// Returns a URL that logs one browser in to the web page.
+    pub fn create_page_url(&self) -> Result<String, ClientError> {
+        let login: LoginCode = self.post("login-codes", &())?;
+        Ok(format!("http://{}/#login={}", self.endpoint.address, login.code))
+    }
+
+    fn send_request(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<BufReader<BodyReader<'static>>, ClientError> {
+        let body = Some(serde_json::to_vec(body)?).filter(|body| body != b"null");
+        let request = Request::builder()
+            .method(method)
+            .uri(format!("http://{}/api/{path}", self.endpoint.address))
+            .header(header::AUTHORIZATION, format!("Bearer {}", self.endpoint.token))
+            .body(body.unwrap_or_default())
+            .map_err(ureq::Error::from)?;
+        let response = self.agent.run(request)?;
+        let is_success = response.status().is_success();
+        let reader = BufReader::new(response.into_body().into_reader());
+        if is_success {
+            Ok(reader)
+        } else {
+            Err(ClientError::Rejected(serde_json::from_reader(reader)?))
+        }
+    }
+}
+
+/// The objects of a streamed response.
+pub struct Lines<T> {
+    lines: io::Lines<BufReader<BodyReader<'static>>>,
+    item: PhantomData<T>,
+}
+
+impl<T: DeserializeOwned> Iterator for Lines<T> {
+    type Item = Result<T, ClientError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let line = self.lines.next()?.map_err(|error| ClientError::Transport(error.into()));
+        Some(line.and_then(|line| Ok(serde_json::from_str(&line)?)))
+    }
+}

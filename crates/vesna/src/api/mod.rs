@@ -1,0 +1,18 @@
+//! The local HTTP API, as `docs/api.md` specifies it.
+//!
+//! It listens on loopback only. Whoever can read the [`Endpoint`] file owns the node; other users
+//! of the machine and other sites in the owner's browser get nothing but the page's assets.
+
+mod client;
+mod content;
+mod endpoint;
+mod error;
+mod guard;
+mod routes;
+mod server;
+mod settings;
+pub mod types;
+
+pub use client::{Client, ClientError, Lines};
+pub use endpoint::Endpoint;
+pub(crate) use server::{Server, lock_data_directory};

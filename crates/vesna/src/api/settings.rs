@@ -1,0 +1,47 @@
+//! Reads and changes the settings of a running node.
+
+use axum::Json;
+use serde_json::{Map, Value};
+use vesna_node::Config;
+
+use super::error::ApiError;
+use super::routes::{App, Input, JsonResult, resolve_path};
+use crate::config::{convert_limit, save_changes};
+
+pub(super) async fn get_settings(app: App) -> JsonResult<Config> {
+    Ok(Json(app.node.get_config().await?))
+}
+
+/// Applies and saves the given fields, or else changes nothing.
+pub(super) async fn patch_settings(
+    app: App,
+    Input(changes): Input<Map<String, Value>>,
+) -> JsonResult<Config> {
+    let data_directory = app.data_directory.lock().await;
+    let old = app.node.get_config().await?;
+    let new = merge_changes(&old, changes)?;
+    // The node validates the values, so they reach the file only after it has accepted them.
+    app.node.set_config(new.clone()).await?;
+    if let Err(error) = save_changes(&data_directory, &old, &new) {
+        app.node.set_config(old).await?;
+        return Err(ApiError::io(format!("{error:#}")));
+    }
+    Ok(Json(new))
+}
+
+fn merge_changes(old: &Config, changes: Map<String, Value>) -> Result<Config, ApiError> {
+    let mut config = old.clone();
+    for (name, value) in changes {
+        let mut fields = serde_json::to_value(&config).map_err(ApiError::io)?;
+        let field = fields.get_mut(&name);
+        *field.ok_or_else(|| ApiError::invalid_input(format!("{name:?} is not a setting")))? = value;
+        config = serde_json::from_value(fields)
+            .map_err(|error| ApiError::invalid_input(format!("{name}: {error}")))?;
+    }
+    Ok(Config {
+        download_directory: resolve_path("download_directory", &config.download_directory)?,
+        upload_limit_kbit: config.upload_limit_kbit.and_then(convert_limit),
+        download_limit_kbit: config.download_limit_kbit.and_then(convert_limit),
+        ..config
+    })
+}

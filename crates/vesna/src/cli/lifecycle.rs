@@ -1,0 +1,137 @@
+//! `init`, `run`, `stop` and `wipe`: the commands that own the data directory.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::ops::Range;
+use std::path::Path;
+use std::time::{Duration, Instant};
+use std::{fs, io, iter, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use tracing::level_filters::LevelFilter;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+use vesna_node::{Config, ErrorKind, Node};
+
+use super::args::PassphraseSource;
+use super::output::{print_notice, prompt_line};
+use super::passphrase::{MAX_ATTEMPT_COUNT, can_prompt, prompt_passphrase};
+use crate::api::{Client, Server, lock_data_directory};
+use crate::{config, daemon};
+
+/// Where a new node's port is drawn from, since a well-known port would name the protocol.
+/// The range is below every system's ephemeral ports, so the port is still free after a reboot.
+const PORT_RANGE: Range<u16> = 10_000..32_768;
+const MAX_PORT_ATTEMPT_COUNT: usize = 20;
+
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+pub(super) fn init_node(
+    data_directory: &Path,
+    is_default_directory: bool,
+    listen: Option<SocketAddr>,
+    source: &PassphraseSource,
+) -> Result<()> {
+    let old = config::load(data_directory)?;
+    let mut new = old.clone();
+    let has_config_file = config::get_path(data_directory).exists();
+    if listen.is_some() || !has_config_file {
+        new.listen = choose_listen_address(listen)?;
+    }
+    // A node with a data directory of its own choice keeps to that directory.
+    if is_default_directory && !has_config_file {
+        let downloads = dirs::download_dir().unwrap_or_else(|| "~/Downloads".into());
+        new.download_directory = downloads.join("Vesna");
+    }
+
+    let passphrase = source.choose_new()?;
+    vesna_node::init(data_directory, passphrase.as_deref().map(String::as_str))?;
+    config::save_changes(data_directory, &old, &new)?;
+    let protection = if passphrase.is_some() { "an encrypted" } else { "an unencrypted" };
+    print_notice(format_args!("Created {protection} identity in {}.", data_directory.display()));
+    print_notice("Start the node with `vesna run`.");
+    Ok(())
+}
+
+/// Completes `requested` with a free port. The default is all addresses, of IPv6 too if it works.
+fn choose_listen_address(requested: Option<SocketAddr>) -> Result<SocketAddr> {
+    let ip = match requested {
+        Some(address) if address.port() != 0 => return Ok(address),
+        Some(address) => address.ip(),
+        None if UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok() => Ipv6Addr::UNSPECIFIED.into(),
+        None => Ipv4Addr::UNSPECIFIED.into(),
+    };
+    let candidates: Vec<SocketAddr> = iter::repeat_with(|| rand::random_range(PORT_RANGE))
+        .map(|port| (ip, port).into())
+        .take(MAX_PORT_ATTEMPT_COUNT)
+        .collect();
+    let socket = UdpSocket::bind(&*candidates).with_context(|| format!("cannot listen on {ip}"))?;
+    Ok(socket.local_addr()?)
+}
+
+pub(super) fn run_node(
+    data_directory: &Path,
+    log_level: LevelFilter,
+    source: &PassphraseSource,
+) -> Result<()> {
+    // Other crates' messages stay off at every level: they may name a friend's address.
+    let filter = Targets::new().with_target("vesna", log_level);
+    let logger = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_target(false);
+    tracing_subscriber::registry().with(logger.log_internal_errors(false)).with(filter).init();
+
+    let config = config::load(data_directory)?;
+    let server = Server::bind(data_directory)?;
+    let node = start_node(data_directory, &config, source)?;
+    let port = node.handle().get_status().wait()?.listen.port();
+    tracing::info!("the node is running on UDP port {port}; `vesna web` opens its page");
+    daemon::serve_node(server, node)
+}
+
+/// Starts the node, and asks for the passphrase if there is one and no file has it.
+fn start_node(data_directory: &Path, config: &Config, source: &PassphraseSource) -> Result<Node> {
+    let mut passphrase = source.read_file()?;
+    let mut attempt_count = 0;
+    loop {
+        let text = passphrase.as_deref().map(String::as_str);
+        let error = match Node::start(data_directory, text, config.clone()) {
+            Err(error) if error.kind == ErrorKind::Passphrase && source.path.is_none() => error,
+            result => return Ok(result?),
+        };
+        ensure!(can_prompt(), "{error}; run in a terminal, or give --passphrase-file");
+        match attempt_count {
+            0 => {}
+            MAX_ATTEMPT_COUNT => bail!(error),
+            _ => print_notice("The passphrase is wrong."),
+        }
+        passphrase = Some(prompt_passphrase("Passphrase: ")?);
+        attempt_count += 1;
+    }
+}
+
+/// Stops the node, and waits until its process has released the data directory.
+pub(super) fn stop_node(data_directory: &Path) -> Result<()> {
+    Client::connect(data_directory)?.post::<()>("shutdown", &())?;
+    let deadline = Instant::now() + STOP_TIMEOUT;
+    while lock_data_directory(data_directory)?.is_none() {
+        ensure!(Instant::now() < deadline, "the node has not stopped within {STOP_TIMEOUT:?}");
+        thread::sleep(STOP_POLL_INTERVAL);
+    }
+    Ok(())
+}
+
+pub(super) fn wipe_node(data_directory: &Path, is_confirmed: bool) -> Result<()> {
+    if !is_confirmed {
+        ensure!(can_prompt(), "wipe cannot be undone; confirm it in a terminal, or give --yes");
+        let answer = prompt_line(&format!(
+            "Destroy the identity and the friend list in {} for good? [y/N] ",
+            data_directory.display()
+        ))?;
+        ensure!(matches!(answer.to_lowercase().as_str(), "y" | "yes"), "nothing was wiped");
+    }
+    if lock_data_directory(data_directory)?.is_none() {
+        stop_node(data_directory)?;
+    }
+    let _ = fs::remove_file(config::get_path(data_directory));
+    print_notice("Wiped. Shared files and completed downloads are still on disk.");
+    Ok(())
+}

@@ -1,0 +1,116 @@
+//! The command line.
+//!
+//! Results go to stdout; progress, notices and errors to stderr. A failure is one line and a
+//! non-zero status: 2 for wrong usage, and 1 otherwise.
+
+mod args;
+pub(crate) mod download;
+pub(crate) mod friend;
+mod lifecycle;
+pub(crate) mod output;
+pub(crate) mod passphrase;
+mod search;
+pub(crate) mod share;
+pub(crate) mod status;
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use clap::error::ErrorKind;
+use clap::{CommandFactory, Parser};
+
+use self::args::{Arguments, Command};
+use self::output::{Format, StdoutClosed, print_notice, write_stdout};
+use crate::api::Client;
+use crate::demo;
+use crate::paths::expand_home;
+
+const USAGE_EXIT_CODE: u8 = 2;
+
+/// Runs the command in the process's arguments, and returns its exit status.
+pub fn run_command_line() -> ExitCode {
+    let arguments = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) => return report_usage_error(&error),
+    };
+    match run_command(arguments) {
+        // The reader, such as `head`, has all that it asked for.
+        Err(error) if error.is::<StdoutClosed>() => ExitCode::SUCCESS,
+        Err(error) => {
+            print_notice(format_args!("error: {error:#}"));
+            ExitCode::FAILURE
+        }
+        Ok(()) => ExitCode::SUCCESS,
+    }
+}
+
+fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result<()> {
+    let format = if json { Format::Json } else { Format::Text };
+    let find_directory = || find_data_directory(data_directory.as_deref());
+    let find_existing_directory = || {
+        let directory = find_directory()?;
+        let advice = "create it with `vesna init`";
+        ensure!(directory.is_dir(), "{} is not a data directory; {advice}", directory.display());
+        Ok(directory)
+    };
+    let connect = || anyhow::Ok(Client::connect(&find_existing_directory()?)?);
+
+    match command {
+        Command::Init { listen, passphrase } => {
+            lifecycle::init_node(&find_directory()?, data_directory.is_none(), listen, &passphrase)
+        }
+        Command::Run { log_level, passphrase } => {
+            lifecycle::run_node(&find_existing_directory()?, log_level, &passphrase)
+        }
+        Command::Stop => lifecycle::stop_node(&find_existing_directory()?),
+        Command::Wipe { yes } => lifecycle::wipe_node(&find_existing_directory()?, yes),
+        Command::Web { link, no_open } => status::show_page(&connect()?, link, no_open, format),
+        Command::Friend(command) => friend::run_command(&connect()?, command, format),
+        Command::Share(command) => share::run_command(&connect()?, command, format),
+        Command::Search { words, timeout_s } => {
+            search::run_search(&connect()?, words.join(" "), timeout_s, format)
+        }
+        Command::Get { hash, output } => download::run_get(&connect()?, hash, output, format),
+        Command::Download(command) => download::run_command(&connect()?, command, format),
+        Command::Status => status::show_status(&connect()?, format),
+        Command::RotateKey => Ok(connect()?.post("rotate-key", &())?),
+        Command::Demo => demo::run_demo(),
+        Command::DemoNode => demo::run_node_process(),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Arguments::command(), "vesna", &mut script);
+            write_stdout(&script)
+        }
+    }
+}
+
+fn find_data_directory(argument: Option<&Path>) -> Result<PathBuf> {
+    match argument {
+        Some(path) => make_absolute(path),
+        None => dirs::data_local_dir()
+            .map(|directory| directory.join("vesna"))
+            .context("this user has no home directory; give --data-dir"),
+    }
+}
+
+/// Resolves a path from the command line, since the node has another working directory.
+fn make_absolute(path: &Path) -> Result<PathBuf> {
+    std::path::absolute(expand_home(path)).with_context(|| format!("invalid path {path:?}"))
+}
+
+/// Prints help in full, and an error as one line without the usage that clap appends.
+fn report_usage_error(error: &clap::Error) -> ExitCode {
+    if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
+        error.exit();
+    }
+    let text = error.to_string();
+    let paragraphs: Vec<String> = text
+        .split("\n\n")
+        .take_while(|paragraph| !paragraph.starts_with("Usage:"))
+        .filter(|paragraph| !paragraph.starts_with("For more information"))
+        .map(|paragraph| paragraph.split_whitespace().collect::<Vec<_>>().join(" "))
+        .collect();
+    print_notice(paragraphs.join("; "));
+    ExitCode::from(USAGE_EXIT_CODE)
+}

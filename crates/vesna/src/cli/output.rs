@@ -1,0 +1,155 @@
+//! Everything that a command prints.
+//!
+//! Names and tags come from strangers. Every line passes through this module, which lets no
+//! character through that could start an escape sequence, forge a line or reorder the text.
+
+use std::fmt::{Display, Write as _};
+use std::io::{self, ErrorKind, Write};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use indicatif::{DecimalBytes, ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+
+const SPINNER_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The form of a command's results.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Format {
+    Text,
+    Json,
+}
+
+impl Format {
+    /// Prints one result: `object` as JSON, or else `text`.
+    pub(crate) fn print_result(self, object: &impl Serialize, text: impl Display) -> Result<()> {
+        match self {
+            Self::Text => print_line(text),
+            Self::Json => print_json(object),
+        }
+    }
+
+    /// Prints one result: `object` as JSON, or else `text` as a notice.
+    pub(crate) fn print_outcome(self, object: &impl Serialize, text: impl Display) -> Result<()> {
+        if self == Self::Json {
+            return print_json(object);
+        }
+        print_notice(text);
+        Ok(())
+    }
+}
+
+/// The reader of stdout has exited.
+#[derive(Debug, thiserror::Error)]
+#[error("stdout is closed")]
+pub(super) struct StdoutClosed;
+
+/// Prints one line on stdout.
+pub(crate) fn print_line(text: impl Display) -> Result<()> {
+    write_stdout((sanitize_text(&text.to_string()) + "\n").as_bytes())
+}
+
+/// Prints one line of JSON on stdout.
+pub(crate) fn print_json(object: &impl Serialize) -> Result<()> {
+    write_stdout((escape_json(&serde_json::to_string(object)?) + "\n").as_bytes())
+}
+
+/// Prints one line on stderr. A failure to do so has nowhere to be reported.
+pub(crate) fn print_notice(text: impl Display) {
+    let _ = writeln!(io::stderr(), "{}", sanitize_text(&text.to_string()));
+}
+
+/// Writes trusted bytes to stdout.
+pub(super) fn write_stdout(bytes: &[u8]) -> Result<()> {
+    match io::stdout().write_all(bytes) {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Err(StdoutClosed.into()),
+        result => result.context("cannot write to stdout"),
+    }
+}
+
+/// Asks a question on stderr, and returns the line that is typed.
+pub(crate) fn prompt_line(question: &str) -> io::Result<String> {
+    write!(io::stderr(), "{}", sanitize_text(question))?;
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    Ok(answer.trim().to_owned())
+}
+
+/// Formats a number of bytes for people.
+pub(crate) fn format_size(size: u64) -> String {
+    DecimalBytes(size).to_string()
+}
+
+/// Formats a count with its regular noun: "1 file", "2 files".
+pub(crate) fn format_count(count: u64, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+/// A progress bar on stderr. It is drawn only on a terminal, and erased when dropped.
+pub(super) struct Progress(ProgressBar);
+
+impl Progress {
+    pub(super) fn new() -> Result<Self> {
+        let style = ProgressStyle::with_template("{spinner} {percent:>3}% [{bar:20}] {wide_msg}")?;
+        let bar = ProgressBar::no_length().with_style(style.progress_chars("=> "));
+        if !bar.is_hidden() {
+            bar.enable_steady_tick(SPINNER_INTERVAL);
+        }
+        Ok(Self(bar.with_finish(ProgressFinish::AndClear)))
+    }
+
+    pub(super) fn update(&self, done_bytes: u64, total_bytes: u64, message: &str) {
+        self.0.set_length(total_bytes.max(1));
+        self.0.set_position(done_bytes);
+        self.0.set_message(sanitize_text(message));
+    }
+
+    pub(super) fn is_visible(&self) -> bool {
+        !self.0.is_hidden()
+    }
+}
+
+/// Returns whether `character` is a control, a line separator or a bidirectional override.
+fn is_unsafe(character: char) -> bool {
+    character.is_control()
+        || matches!(
+            character,
+            '\u{061c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}'
+        )
+}
+
+fn sanitize_text(text: &str) -> String {
+    text.replace(is_unsafe, "\u{fffd}")
+}
+
+/// Escapes the unsafe characters that JSON allows in strings. The value stays the same.
+fn escape_json(json: &str) -> String {
+    let mut escaped = String::with_capacity(json.len());
+    for character in json.chars() {
+        if is_unsafe(character) {
+            let _ = write!(escaped, "\\u{:04x}", u32::from(character));
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOSTILE_NAME: &str = "Весна\x1b[2J\u{9b}\r\n\u{202e}3pm\x7f.exe";
+
+    #[test]
+    fn text_keeps_only_printable_characters() {
+        assert_eq!(sanitize_text(HOSTILE_NAME), "Весна�[2J����3pm�.exe");
+    }
+
+    #[test]
+    fn json_is_printable_and_keeps_its_value() {
+        let json = escape_json(&serde_json::to_string(HOSTILE_NAME).unwrap());
+        assert_eq!(sanitize_text(&json), json);
+        assert_eq!(serde_json::from_str::<String>(&json).unwrap(), HOSTILE_NAME);
+    }
+}

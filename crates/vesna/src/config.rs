@@ -1,0 +1,189 @@
+//! The configuration file, `config.toml` in the data directory.
+//!
+//! The file belongs to the user: [`save_changes`] replaces the changed values only, and keeps
+//! comments, order and every other value.
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::num::NonZeroU64;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::{Deserialize, Serialize};
+use toml_edit::{DocumentMut, Item};
+use vesna_node::Config;
+
+use crate::paths::{expand_home, stage_file};
+
+const FILE_NAME: &str = "config.toml";
+const FORMAT_VERSION: u32 = 1;
+const TEMPLATE: &str = include_str!("config.toml");
+
+/// The values in the file. TOML has no null, so a limit of 0 is no limit.
+#[derive(Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct ConfigFile {
+    version: u32,
+    listen: SocketAddr,
+    advertised_addresses: Vec<String>,
+    download_directory: PathBuf,
+    upload_limit_kbit: u64,
+    download_limit_kbit: u64,
+    share_downloads: bool,
+    port_mapping: bool,
+}
+
+impl Default for ConfigFile {
+    fn default() -> Self {
+        Self::from(&Config::new("downloads"))
+    }
+}
+
+impl From<&Config> for ConfigFile {
+    fn from(config: &Config) -> Self {
+        Self {
+            version: FORMAT_VERSION,
+            listen: config.listen,
+            advertised_addresses: config.advertised_addresses.clone(),
+            download_directory: config.download_directory.clone(),
+            upload_limit_kbit: config.upload_limit_kbit.unwrap_or(0),
+            download_limit_kbit: config.download_limit_kbit.unwrap_or(0),
+            share_downloads: config.share_downloads,
+            port_mapping: config.port_mapping,
+        }
+    }
+}
+
+/// Returns the path of the configuration file.
+pub(crate) fn get_path(data_directory: &Path) -> PathBuf {
+    data_directory.join(FILE_NAME)
+}
+
+/// Reads the configuration. An absent file or value means the default.
+pub(crate) fn load(data_directory: &Path) -> Result<Config> {
+    let path = get_path(data_directory);
+    let text = read_text(&path)?.unwrap_or_default();
+    let file = parse(&text).with_context(|| path.display().to_string())?;
+    Ok(Config {
+        listen: file.listen,
+        advertised_addresses: file.advertised_addresses,
+        download_directory: data_directory.join(expand_home(&file.download_directory)),
+        upload_limit_kbit: convert_limit(file.upload_limit_kbit),
+        download_limit_kbit: convert_limit(file.download_limit_kbit),
+        share_downloads: file.share_downloads,
+        port_mapping: file.port_mapping,
+    })
+}
+
+/// Converts a limit in which 0 means none.
+pub(crate) fn convert_limit(limit_kbit: u64) -> Option<u64> {
+    NonZeroU64::new(limit_kbit).map(NonZeroU64::get)
+}
+
+/// Stores the values in which `new` differs from `old`. An absent file is created in full.
+pub(crate) fn save_changes(data_directory: &Path, old: &Config, new: &Config) -> Result<()> {
+    let path = get_path(data_directory);
+    let text = read_text(&path)?;
+    let base = text.as_deref().unwrap_or(TEMPLATE);
+    parse(base).with_context(|| path.display().to_string())?;
+    let mut document: DocumentMut = base.parse()?;
+    let old_values = toml_edit::ser::to_document(&ConfigFile::from(old))?;
+    let new_values = toml_edit::ser::to_document(&ConfigFile::from(new))?;
+    for (key, item) in new_values.iter() {
+        if text.is_none() || old_values[key].to_string() != item.to_string() {
+            replace_value(&mut document[key], item.clone());
+        }
+    }
+    write_text(data_directory, &document.to_string())
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Replaces `target`, and keeps the comment at the end of its line.
+fn replace_value(target: &mut Item, mut item: Item) {
+    if let (Some(old), Some(new)) = (target.as_value(), item.as_value_mut()) {
+        new.decor_mut().clone_from(old.decor());
+    }
+    *target = item;
+}
+
+fn parse(text: &str) -> Result<ConfigFile> {
+    let file: ConfigFile = toml_edit::de::from_str(text).map_err(|error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line_index = text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+        let line = text.lines().nth(line_index).unwrap_or_default().trim();
+        anyhow!("line {} ({line}): {}", line_index + 1, error.message())
+    })?;
+    ensure!(
+        file.version == FORMAT_VERSION,
+        "version is {}, but this program reads version {FORMAT_VERSION}",
+        file.version
+    );
+    Ok(file)
+}
+
+fn read_text(path: &Path) -> Result<Option<String>> {
+    match fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).with_context(|| format!("cannot read {}", path.display())),
+    }
+}
+
+fn write_text(data_directory: &Path, text: &str) -> io::Result<()> {
+    let file = stage_file(data_directory, text.as_bytes())?;
+    file.as_file().sync_all()?;
+    file.persist(get_path(data_directory))?;
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tempfile::TempDir;
+
+    use super::*;
+
+    fn create_directory(text: &str) -> TempDir {
+        let directory = TempDir::new().unwrap();
+        fs::write(get_path(directory.path()), text).unwrap();
+        directory
+    }
+
+    #[test]
+    fn template_has_the_default_values() {
+        let directory = create_directory(TEMPLATE);
+        let config = load(directory.path()).unwrap();
+        let expected = Config::new(directory.path().join("downloads"));
+        assert_eq!(config, Config { listen: config.listen, ..expected });
+    }
+
+    #[test]
+    fn saving_keeps_comments_and_other_values() {
+        let text = "# mine\nupload_limit_kbit = 5 # evenings\ndownload_directory = '~/radio'\n";
+        let directory = create_directory(text);
+        let old = load(directory.path()).unwrap();
+        let new = Config { upload_limit_kbit: Some(900), port_mapping: true, ..old.clone() };
+        save_changes(directory.path(), &old, &new).unwrap();
+
+        let saved = fs::read_to_string(get_path(directory.path())).unwrap();
+        assert_eq!(saved, text.replace('5', "900") + "port_mapping = true\n");
+        assert_eq!(load(directory.path()).unwrap(), new);
+    }
+
+    #[test]
+    fn reads_a_file_saved_on_windows() {
+        let directory = create_directory("\u{feff}upload_limit_kbit = 800\r\n");
+        assert_eq!(load(directory.path()).unwrap().upload_limit_kbit, Some(800));
+    }
+
+    #[test]
+    fn errors_name_the_line() {
+        for (text, expected) in [
+            ("\nupload_limit = 5", "line 2 (upload_limit = 5): unknown field `upload_limit`"),
+            ("upload_limit_kbit = -1", "line 1 (upload_limit_kbit = -1): invalid value"),
+            ("version = 2", "version is 2"),
+        ] {
+            let error = load(create_directory(text).path()).unwrap_err();
+            assert!(format!("{error:#}").contains(expected), "{error:#}");
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Runs a node with its API until it is told to stop.
+//!
+//! The node's loop has its own thread. The calling thread serves the API, and has no timer: it
+//! sleeps until a request, an event or a signal arrives.
+
+use std::future::pending;
+use std::io;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::runtime::Runtime;
+use vesna_node::Node;
+
+use crate::api::Server;
+
+/// The threads that read files for the player and list directories. They exit when idle.
+const MAX_BLOCKING_THREAD_COUNT: usize = 4;
+
+/// How long the last responses get to reach their clients after the node has stopped.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Serves `node` on `server` until SIGTERM, SIGINT, a shutdown request or a fatal error.
+pub(crate) fn serve_node(server: Server, node: Node) -> Result<()> {
+    let runtime = build_runtime()?;
+    runtime.block_on(async {
+        let handle = node.handle();
+        let stop_node_on_signal = async {
+            wait_for_signal().await?;
+            // The outcome is reported by `join`.
+            let _ = handle.shut_down().await;
+            pending().await
+        };
+        let wait_for_drain_timeout = async {
+            let _ = handle.wait_until_stopped().await;
+            tokio::time::sleep(DRAIN_TIMEOUT).await;
+        };
+        tokio::select! {
+            biased;
+            result = stop_node_on_signal => result,
+            result = server.serve(handle.clone()) => result,
+            () = wait_for_drain_timeout => Ok(()),
+        }
+        .context("cannot serve the API")
+    })?;
+    runtime.shutdown_background();
+    Ok(node.join()?)
+}
+
+/// Creates a runtime that runs on the calling thread.
+pub(crate) fn build_runtime() -> io::Result<Runtime> {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
+        .build()
+}
+
+/// Resolves at the first request to terminate the process.
+#[cfg(unix)]
+pub(crate) async fn wait_for_signal() -> io::Result<()> {
+    use tokio::signal::unix::{SignalKind, signal};
+
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        _ = terminate.recv() => Ok(()),
+        result = tokio::signal::ctrl_c() => result,
+    }
+}
+
+/// Resolves at the first request to terminate the process.
+#[cfg(not(unix))]
+pub(crate) async fn wait_for_signal() -> io::Result<()> {
+    tokio::signal::ctrl_c().await
+}

@@ -1,0 +1,5 @@
+//! The `vesna` binary.
+
+fn main() -> std::process::ExitCode {
+    vesna::run_command_line()
+}
