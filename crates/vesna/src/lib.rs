@@ -10,5 +10,6 @@ mod content_link;
 mod daemon;
 mod demo;
 mod paths;
+mod web;
 
 pub use cli::run_command_line;

@@ -12,7 +12,7 @@ use ureq::http::{Method, Request, header};
 use ureq::{Agent, BodyReader};
 
 use super::Endpoint;
-use super::types::{ErrorBody, LoginCode};
+use super::types::{ErrorBody, LoginCode, LoginCodeRequest};
 
 /// How long a `vesna run` that a script started just before gets to publish its endpoint.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -109,9 +109,9 @@ impl Client {
         Ok(Lines { lines, item: PhantomData })
     }
 
-    /// Returns a URL that logs one browser in to the web page.
-    pub fn create_page_url(&self) -> Result<String, ClientError> {
-        let login: LoginCode = self.post("login-codes", &())?;
+    /// Returns a URL that logs one browser in to the web page, and shows it `link`.
+    pub fn create_page_url(&self, link: Option<String>) -> Result<String, ClientError> {
+        let login: LoginCode = self.post("login-codes", &LoginCodeRequest { link })?;
         Ok(format!("http://{}/#login={}", self.endpoint.address, login.code))
     }
 

@@ -57,7 +57,8 @@ pub(super) struct DirectoryQuery {
 pub(super) async fn list_directories(
     Query(query): Query<DirectoryQuery>,
 ) -> JsonResult<DirectoryList> {
-    let path = resolve_path("path", if query.path.is_empty() { "~" } else { &query.path }.as_ref())?;
+    let path =
+        resolve_path("path", if query.path.is_empty() { "~" } else { &query.path }.as_ref())?;
     let list_directory = move || {
         read_directories(&path).map(Json).map_err(|error| {
             let status = match error.kind() {

@@ -14,13 +14,13 @@ use axum::response::Response;
 use subtle::ConstantTimeEq;
 
 use super::error::ApiError;
-use super::types::Tokens;
+use super::types::Login;
 
 /// Long enough to copy a URL by hand, short enough to be useless in a browser's history.
 const LOGIN_CODE_LIFETIME: Duration = Duration::from_secs(600);
 
 /// The most unused login codes. A further one replaces the oldest.
-const MAX_LOGIN_CODE_COUNT: usize = 16;
+const MAX_LOGIN_CODE_COUNT: usize = 64;
 
 /// The secrets of one run of a node.
 pub(super) struct Guard {
@@ -28,7 +28,14 @@ pub(super) struct Guard {
     token: String,
     /// Opens content only, because an `<audio>` element has to carry it in a URL.
     content_token: String,
-    login_codes: Mutex<VecDeque<(String, Instant)>>,
+    login_codes: Mutex<VecDeque<PendingLogin>>,
+}
+
+struct PendingLogin {
+    code: String,
+    expiry: Instant,
+    /// Travels beside the code, since a URL would put it into the browser's history.
+    link: Option<String>,
 }
 
 impl Guard {
@@ -46,29 +53,33 @@ impl Guard {
     }
 
     /// Returns a code that [`Self::redeem_login_code`] accepts once.
-    pub(super) fn create_login_code(&self, now: Instant) -> String {
+    pub(super) fn create_login_code(&self, link: Option<String>, now: Instant) -> String {
         let code = generate_secret();
         let mut codes = self.lock_login_codes();
-        codes.push_front((code.clone(), now + LOGIN_CODE_LIFETIME));
+        codes.push_front(PendingLogin {
+            code: code.clone(),
+            expiry: now + LOGIN_CODE_LIFETIME,
+            link,
+        });
         codes.truncate(MAX_LOGIN_CODE_COUNT);
         code
     }
 
-    pub(super) fn redeem_login_code(&self, code: &str, now: Instant) -> Option<Tokens> {
+    pub(super) fn redeem_login_code(&self, code: &str, now: Instant) -> Option<Login> {
         let mut codes = self.lock_login_codes();
-        codes.retain(|&(_, expiry)| now < expiry);
-        codes.remove(codes.iter().position(|(expected, _)| is_secret_equal(code, expected))?);
-        Some(Tokens { token: self.token.clone(), content_token: self.content_token.clone() })
+        codes.retain(|login| now < login.expiry);
+        let index = codes.iter().position(|login| is_secret_equal(code, &login.code))?;
+        let link = codes.remove(index)?.link;
+        Some(Login { token: self.token.clone(), content_token: self.content_token.clone(), link })
     }
 
-    fn lock_login_codes(&self) -> MutexGuard<'_, VecDeque<(String, Instant)>> {
+    fn lock_login_codes(&self) -> MutexGuard<'_, VecDeque<PendingLogin>> {
         self.login_codes.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn check_request(&self, request: &Request) -> Result<(), ApiError> {
-        let get_header = |name| {
-            request.headers().get(name).map(|value| value.to_str().unwrap_or_default())
-        };
+        let get_header =
+            |name| request.headers().get(name).map(|value| value.to_str().unwrap_or_default());
         let host = get_header(header::HOST).unwrap_or_default();
         if !self.hosts.iter().any(|expected| host.eq_ignore_ascii_case(expected)) {
             let message = format!("the Host header must be {}", self.hosts.join(" or "));
@@ -128,7 +139,7 @@ mod tests {
     #[test]
     fn login_code_works_once_until_it_expires() {
         let (guard, now) = (Guard::new(1), Instant::now());
-        let [first, second] = [(); 2].map(|()| guard.create_login_code(now));
+        let [first, second] = [(); 2].map(|()| guard.create_login_code(None, now));
         assert!(guard.redeem_login_code("", now).is_none());
         assert_eq!(guard.redeem_login_code(&first, now).unwrap().token, guard.token());
         assert!(guard.redeem_login_code(&first, now).is_none());

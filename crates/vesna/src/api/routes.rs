@@ -20,8 +20,8 @@ use super::error::ApiError;
 use super::guard::Guard;
 use super::types::{
     AcceptRequest, DEFAULT_SEARCH_TIMEOUT_S, DownloadList, DownloadRequest, FriendList,
-    InviteResponse, LoginCode, MAX_PAGE_LEN, MAX_SEARCH_TIMEOUT_S, NameRequest, PathRequest,
-    SearchRequest, ShareList, StatusResponse, Tokens, TrafficList,
+    InviteResponse, Login, LoginCode, LoginCodeRequest, MAX_PAGE_LEN, MAX_SEARCH_TIMEOUT_S,
+    NameRequest, PathRequest, SearchRequest, ShareList, StatusResponse, TrafficList,
 };
 use super::{content, settings};
 use crate::content_link::parse_hash_or_link;
@@ -72,6 +72,7 @@ pub(super) fn build_router(state: AppState) -> Router {
         .route("/api/directories", get(content::list_directories))
         .route("/api/content/{hash}", get(content::get_content))
         .with_state(Arc::new(state))
+        .merge(crate::web::build_router())
 }
 
 /// A JSON body of any `Content-Type`, so that `curl -d` works. The guard stops forged requests.
@@ -84,7 +85,8 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Input<T> {
         let body = Bytes::from_request(request, state)
             .await
             .map_err(|rejection| ApiError::new(rejection.status(), rejection))?;
-        let Json(value) = Json::from_bytes(&body).map_err(ApiError::invalid_input)?;
+        let body: &[u8] = if body.is_empty() { b"{}" } else { &body };
+        let Json(value) = Json::from_bytes(body).map_err(ApiError::invalid_input)?;
         Ok(Self(value))
     }
 }
@@ -103,11 +105,15 @@ fn stream_lines(items: impl Stream<Item: Serialize> + Send + 'static) -> Respons
     ([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response()
 }
 
-async fn create_login_code(app: App) -> Json<LoginCode> {
-    Json(LoginCode { code: app.guard.create_login_code(Instant::now()) })
+async fn create_login_code(
+    app: App,
+    Input(request): Input<LoginCodeRequest>,
+) -> JsonResult<LoginCode> {
+    request.link.as_deref().map(parse_hash_or_link).transpose().map_err(ApiError::invalid_input)?;
+    Ok(Json(LoginCode { code: app.guard.create_login_code(request.link, Instant::now()) }))
 }
 
-async fn redeem_login_code(app: App, Input(login): Input<LoginCode>) -> JsonResult<Tokens> {
+async fn redeem_login_code(app: App, Input(login): Input<LoginCode>) -> JsonResult<Login> {
     app.guard.redeem_login_code(&login.code, Instant::now()).map(Json).ok_or_else(|| {
         let message = "the login code is used or expired; run `vesna web` for a new one";
         ApiError::new(StatusCode::UNAUTHORIZED, message)

@@ -34,7 +34,8 @@ fn merge_changes(old: &Config, changes: Map<String, Value>) -> Result<Config, Ap
     for (name, value) in changes {
         let mut fields = serde_json::to_value(&config).map_err(ApiError::io)?;
         let field = fields.get_mut(&name);
-        *field.ok_or_else(|| ApiError::invalid_input(format!("{name:?} is not a setting")))? = value;
+        *field.ok_or_else(|| ApiError::invalid_input(format!("{name:?} is not a setting")))? =
+            value;
         config = serde_json::from_value(fields)
             .map_err(|error| ApiError::invalid_input(format!("{name}: {error}")))?;
     }

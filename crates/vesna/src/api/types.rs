@@ -27,9 +27,15 @@ pub struct LoginCode {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Tokens {
+pub struct LoginCodeRequest {
+    pub link: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Login {
     pub token: String,
     pub content_token: String,
+    pub link: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]

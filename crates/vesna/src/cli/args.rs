@@ -48,10 +48,12 @@ pub(super) enum Command {
     /// Print the address of the web page, and open it in a browser
     Web {
         /// A vesna: link to show in the page
-        #[arg(value_parser = parse_hash_or_link)]
-        link: Option<ContentHash>,
-        /// Only print the address, which is the default without a terminal
+        link: Option<String>,
+        /// Open a browser, which is the default in a terminal
         #[arg(long)]
+        open: bool,
+        /// Only print the address
+        #[arg(long, conflicts_with = "open")]
         no_open: bool,
     },
     /// Invite, accept, list and remove friends

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use indicatif::HumanDuration;
+use qrcode::Color;
 use qrcode::render::Renderer;
 use qrcode::render::unicode::Dense1x2;
-use qrcode::Color;
 use vesna_node::Friend;
 
 use super::args::FriendCommand;
@@ -36,7 +36,8 @@ pub(super) fn run_command(client: &Client, command: FriendCommand, format: Forma
 }
 
 fn create_invite(client: &Client, name: String, format: Format) -> Result<()> {
-    let InviteResponse { invite, qr_rows } = client.post("friends/invite", &NameRequest { name })?;
+    let InviteResponse { invite, qr_rows } =
+        client.post("friends/invite", &NameRequest { name })?;
     if io::stderr().is_terminal() {
         print_qr_code(&qr_rows);
     }

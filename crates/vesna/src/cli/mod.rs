@@ -13,6 +13,7 @@ mod search;
 pub(crate) mod share;
 pub(crate) mod status;
 
+use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -65,7 +66,10 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
         }
         Command::Stop => lifecycle::stop_node(&find_existing_directory()?),
         Command::Wipe { yes } => lifecycle::wipe_node(&find_existing_directory()?, yes),
-        Command::Web { link, no_open } => status::show_page(&connect()?, link, no_open, format),
+        Command::Web { link, open, no_open } => {
+            let should_open = open || (!no_open && io::stdout().is_terminal());
+            status::show_page(&connect()?, link, should_open, format)
+        }
         Command::Friend(command) => friend::run_command(&connect()?, command, format),
         Command::Share(command) => share::run_command(&connect()?, command, format),
         Command::Search { words, timeout_s } => {

@@ -15,7 +15,9 @@ use crate::content_link::format_link;
 
 pub(super) fn run_command(client: &Client, command: ShareCommand, format: Format) -> Result<()> {
     match command {
-        ShareCommand::Add { path } => report_share(&add_share(client, make_absolute(&path)?)?, format),
+        ShareCommand::Add { path } => {
+            report_share(&add_share(client, make_absolute(&path)?)?, format)
+        }
         ShareCommand::List => list_shares(client, format),
         ShareCommand::Files => list_files(client, format),
         ShareCommand::Remove { path } => {

@@ -1,16 +1,14 @@
 //! `status` and `web`: the two views of a whole node.
 
-use std::io::{self, IsTerminal};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use indicatif::HumanDuration;
-use vesna_node::{CircuitBreak, ContentHash, PortMapping, Role};
+use vesna_node::{CircuitBreak, PortMapping, Role};
 
 use super::output::{Format, format_count, format_size, print_json, print_line, print_notice};
 use crate::api::Client;
 use crate::api::types::StatusResponse;
-use crate::content_link::format_link;
 
 /// The most circuit breaks that the text shows. The JSON has all recent ones.
 const MAX_BREAK_COUNT: usize = 5;
@@ -63,16 +61,15 @@ fn describe_break(CircuitBreak { hash, role, reason, at_unix_s }: &CircuitBreak)
 
 pub(super) fn show_page(
     client: &Client,
-    link: Option<ContentHash>,
-    is_print_only: bool,
+    link: Option<String>,
+    should_open: bool,
     format: Format,
 ) -> Result<()> {
-    let parameter = link.map(|hash| format!("&link={}", format_link(hash))).unwrap_or_default();
-    let url = client.create_page_url()? + &parameter;
+    let url = client.create_page_url(link.clone())?;
     format.print_result(&serde_json::json!({ "url": url }), &url)?;
-    if !is_print_only && io::stdout().is_terminal() {
+    if should_open {
         // The browser gets a code of its own, so the printed one stays valid.
-        open_browser(&(client.create_page_url()? + &parameter));
+        open_browser(&client.create_page_url(link)?);
     }
     Ok(())
 }

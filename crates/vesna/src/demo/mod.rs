@@ -103,11 +103,14 @@ fn connect_line(nodes: &[DemoNode]) -> Result<()> {
 fn offer_page(node: &DemoNode, name: &str, recording_path: &Path) -> Result<()> {
     print_line("")?;
     print_line(format_args!("The recording: {}", recording_path.display()))?;
-    print_line(format_args!("{name}'s page, with a player: {}", node.client.create_page_url()?))?;
+    print_line(format_args!(
+        "{name}'s page, with a player: {}",
+        node.client.create_page_url(None)?
+    ))?;
     while prompt_line("Type o to open the page, or press Enter to stop and delete the nodes: ")?
         .eq_ignore_ascii_case("o")
     {
-        open_browser(&node.client.create_page_url()?);
+        open_browser(&node.client.create_page_url(None)?);
     }
     Ok(())
 }

@@ -46,7 +46,8 @@ impl Processes {
     /// Waits until every child has started its node.
     pub(super) fn connect(&mut self) -> Result<Vec<DemoNode>> {
         let connect = |stdout| {
-            let line = BufReader::new(stdout).lines().next().context("a node failed to start")??;
+            let line =
+                BufReader::new(stdout).lines().next().context("a node failed to start")??;
             let directory: PathBuf = serde_json::from_str(&line)?;
             let client = Client::connect(&directory.join(DATA_DIRECTORY_NAME))?;
             Ok(DemoNode { client, directory })
