@@ -5,6 +5,7 @@
 
 use std::future::pending;
 use std::io;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -19,8 +20,16 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 4;
 /// How long the last responses get to reach their clients after the node has stopped.
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// Serves `node` on `server` until SIGTERM, SIGINT, a shutdown request or a fatal error.
-pub(crate) fn serve_node(server: Server, node: Node) -> Result<()> {
+/// Runs a full node with its API, until SIGTERM, SIGINT, a shutdown request or a fatal error.
+///
+/// `start_node` starts the node in `data_directory`, with [`Node::start`] or, on a socket of the
+/// caller's, with `Node::start_with_socket`. Clients that connect in the meantime wait for it.
+pub fn run_node<E: Into<anyhow::Error>>(
+    data_directory: &Path,
+    start_node: impl FnOnce() -> Result<Node, E>,
+) -> Result<()> {
+    let server = Server::bind(data_directory)?;
+    let node = start_node().map_err(Into::into)?;
     let runtime = build_runtime()?;
     runtime.block_on(async {
         let handle = node.handle();

@@ -13,3 +13,4 @@ mod paths;
 mod web;
 
 pub use cli::run_command_line;
+pub use daemon::run_node;

@@ -15,7 +15,7 @@ use vesna_node::{Config, ErrorKind, Node};
 use super::args::PassphraseSource;
 use super::output::{print_notice, prompt_line};
 use super::passphrase::{MAX_ATTEMPT_COUNT, can_prompt, prompt_passphrase};
-use crate::api::{Client, Server, lock_data_directory};
+use crate::api::{Client, lock_data_directory};
 use crate::{config, daemon};
 
 /// Where a new node's port is drawn from, since a well-known port would name the protocol.
@@ -80,11 +80,12 @@ pub(super) fn run_node(
     tracing_subscriber::registry().with(logger.log_internal_errors(false)).with(filter).init();
 
     let config = config::load(data_directory)?;
-    let server = Server::bind(data_directory)?;
-    let node = start_node(data_directory, &config, source)?;
-    let port = node.handle().get_status().wait()?.listen.port();
-    tracing::info!("the node is running on UDP port {port}; `vesna web` opens its page");
-    daemon::serve_node(server, node)
+    daemon::run_node(data_directory, || {
+        let node = start_node(data_directory, &config, source)?;
+        let port = node.handle().get_status().wait()?.listen.port();
+        tracing::info!("the node is running on UDP port {port}; `vesna web` opens its page");
+        anyhow::Ok(node)
+    })
 }
 
 /// Starts the node, and asks for the passphrase if there is one and no file has it.

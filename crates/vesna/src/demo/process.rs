@@ -12,9 +12,9 @@ use std::{env, thread};
 use anyhow::{Context, Result};
 use vesna_node::{Config, Node};
 
-use crate::api::{Client, Server};
+use crate::api::Client;
 use crate::cli::output::print_json;
-use crate::daemon::serve_node;
+use crate::daemon::run_node;
 
 const DATA_DIRECTORY_NAME: &str = "data";
 
@@ -76,14 +76,14 @@ pub(crate) fn run_node_process() -> Result<()> {
         listen: (Ipv4Addr::LOCALHOST, 0).into(),
         ..Config::new(directory.path().join("downloads"))
     };
-    let server = Server::bind(&data_directory)?;
-    let node = Node::start(&data_directory, None, config)?;
-    print_json(&directory.path())?;
-
-    let handle = node.handle().clone();
-    thread::spawn(move || {
-        let _ = io::copy(&mut io::stdin(), &mut io::sink());
-        drop(handle.shut_down());
-    });
-    serve_node(server, node)
+    run_node(&data_directory, || {
+        let node = Node::start(&data_directory, None, config)?;
+        print_json(&directory.path())?;
+        let handle = node.handle().clone();
+        thread::spawn(move || {
+            let _ = io::copy(&mut io::stdin(), &mut io::sink());
+            drop(handle.shut_down());
+        });
+        anyhow::Ok(node)
+    })
 }
