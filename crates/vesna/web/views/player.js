@@ -11,7 +11,8 @@ import { formatName } from "./file.js";
 
 const SKIP_SECONDS = 15;
 const PLAYBACK_RATES = [0.75, 1, 1.25, 1.5, 2];
-const PLAYABLE_NAME = /\.(aac|flac|m4a|m4b|mka|mkv|mov|mp3|mp4|oga|ogg|ogv|opus|wav|webm)$/i;
+/** The extensions that the node serves with a media type. */
+const PLAYABLE_NAME = /\.(aac|flac|m4a|m4b|m4v|mp3|mp4|oga|ogg|opus|wav|webm)$/i;
 
 /** A `video` element plays audio too. It is displayed only if the file has a picture. */
 const media = createElement("video", { hidden: true, disableRemotePlayback: true, controls: true });

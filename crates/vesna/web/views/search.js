@@ -5,7 +5,7 @@ import { KeyedList, createBox, createElement, setChildren, setText } from "../li
 import { formatPercent } from "../lib/format.js";
 import { LANGUAGE, translate } from "../lib/i18n.js";
 import { createIcon } from "../lib/icons.js";
-import { parseLink } from "../lib/link.js";
+import { containsCode, parseLink } from "../lib/link.js";
 import { Pager } from "../lib/pager.js";
 import { downloads, status } from "../lib/resources.js";
 import {
@@ -158,8 +158,7 @@ export class SearchView {
    * @param {AbortSignal} signal
    */
   async #runSearch(query, signal) {
-    // A damaged link or an invite must not be sent to the whole network as search terms.
-    if (/^\s*vesna[:\d-]/i.test(query)) throw new ApiError("invalid_link");
+    if (containsCode(query)) throw new ApiError("invalid_link");
     const body = { query, timeout_s: SEARCH_TIMEOUT_S };
     for await (const file of readStream("/api/search", body, signal)) {
       if (signal.aborted) return;

@@ -36,7 +36,6 @@ export async function openShareDialog() {
     // The picker opens here, so one stray Enter would otherwise publish every personal file.
     if (picker.path.replace(/\/+$/, "") === homeDirectory) throw new ApiError("home_directory");
     for await (const event of readStream("/api/shares/add", { path: picker.path })) {
-      if (event.message) throw new ApiError(event.code, event.message);
       if (event.is_done) {
         const { indexed_file_count: count, skipped_file_count: skippedCount } = event;
         const skipped = skippedCount > 0 && translate("shares.skipped", { count: skippedCount });

@@ -1,0 +1,61 @@
+// 100,000 shared files and 500 downloads on a real node. Timings are printed, never asserted.
+
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { checkLayout, clickButton, findRow, openView, useBrowser } from "./support/browser.js";
+import { TestNode } from "./support/network.js";
+
+const FILE_COUNT = 100_000;
+const DOWNLOAD_COUNT = 500;
+const PAGE_SIZE = 50;
+
+const openPage = useBrowser();
+let node;
+
+before(async () => (node = await TestNode.create()));
+after(() => node.destroy());
+
+/** Prints the time from the start of `action` until `text` is displayed. */
+async function measureAction(context, page, text, action) {
+  const start = performance.now();
+  await action();
+  await page.waitForFunction((text) => document.body.innerText.includes(text), text);
+  context.diagnostic(`"${text}" after ${Math.round(performance.now() - start)} ms`);
+}
+
+test("500 downloads are paged, paused and cancelled", async (context) => {
+  for (let index = 0; index < DOWNLOAD_COUNT; index++) {
+    await node.sendRequest("POST", "downloads", { hash: randomBytes(32).toString("hex") });
+  }
+  const page = await openPage(node);
+  await measureAction(context, page, "1–50 of 500", () => openView(page, "downloads"));
+  assert.equal(await page.locator(".row").count(), PAGE_SIZE);
+  await clickButton(page, "Pause all");
+  await page.getByRole("button", { name: "Pause all" }).waitFor({ state: "hidden" });
+  assert.equal((await node.sendRequest("GET", "status")).active_download_count, 0);
+  await clickButton(page.locator(".row").first(), "Cancel download");
+  await page.getByText("Unfinished: 499").waitFor();
+  await page.close();
+});
+
+test("a library of 100,000 files is paged and filtered", async (context) => {
+  const directory = await node.writeFiles({});
+  for (let index = 0; index < FILE_COUNT; index++) {
+    writeFileSync(join(directory, `Broadcast ${1925 + (index % 100)} n${index}x.mp3`), `${index}`);
+  }
+  await node.runCommand("share", "add", directory);
+
+  const page = await openPage(node);
+  await measureAction(context, page, "1–50 of 100,000", () => openView(page, "library"));
+  assert.equal(await findRow(page, "Broadcast").count(), PAGE_SIZE);
+  await measureAction(context, page, "51–100 of 100,000", () => clickButton(page, "Next page"));
+  const filter = page.getByRole("searchbox");
+  await measureAction(context, page, "1–50 of 1,000", () => filter.fill("broadcast 1968"));
+  await checkLayout(page, "real-library");
+  await filter.fill("n77777x");
+  await page.getByRole("heading", { name: "1 file", exact: true }).waitFor();
+  assert.equal(await findRow(page, "n77777x").count(), 1);
+});
