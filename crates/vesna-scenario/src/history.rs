@@ -32,6 +32,20 @@ pub enum HistoryEvent {
 }
 
 impl HistoryEvent {
+    /// Returns the operation that the event belongs to.
+    pub fn op(&self) -> Option<&Id> {
+        match self {
+            Self::Issued { op, .. }
+            | Self::Result { op, .. }
+            | Self::Progress { op, .. }
+            | Self::Completed { op, .. }
+            | Self::Failed { op, .. }
+            | Self::Unfinished { op, .. } => Some(op),
+            Self::CircuitBroken { op, .. } => op.as_ref(),
+            Self::Fault { .. } | Self::NodeStats(_) => None,
+        }
+    }
+
     /// Returns the time of the event.
     pub fn t_s(&self) -> f64 {
         match self {

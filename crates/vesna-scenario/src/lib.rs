@@ -9,12 +9,14 @@ mod graph;
 mod history;
 mod jsonl;
 mod parse;
+pub mod report;
 mod scenario;
 
 pub use content::{hash_content, open_content};
 pub use graph::Graph;
 pub use history::{FaultPhase, HistoryEvent, NodeStats, read_history, write_history};
 pub use jsonl::{FormatError, read_records, write_records};
+pub use report::Report;
 pub use scenario::{
     Action, Fault, FaultAction, Fetch, File, Header, Id, Line, LineClass, Link, MAX_FETCH_SEARCHES,
     NodeId, SEARCH_TIMEOUT_S, Scenario, Search,

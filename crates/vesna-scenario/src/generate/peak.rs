@@ -28,6 +28,9 @@ const TARGET_RATE_SIGMA: f64 = 0.843;
 /// The time over which the first fetches start.
 const RAMP_UP_S: f64 = 20.0;
 
+/// No fetch starts this close to the end: the rate of an unfinished fetch would be mostly search.
+const MIN_FETCH_TIME_S: f64 = 20.0;
+
 /// The size of the recording that a flash crowd fetches, in bytes.
 const CROWD_FILE_SIZE: u64 = 25_000_000;
 
@@ -143,7 +146,7 @@ impl Peak {
         let mut fetches = Vec::new();
         for _ in 0..sequence_count {
             let mut at_s = rng.random_range(0.0..RAMP_UP_S);
-            while at_s < self.duration_s {
+            while at_s < self.duration_s - MIN_FETCH_TIME_S {
                 let (node, index) = (rng.random_range(0..self.node_count), catalog.draw_file(rng));
                 let file = &mut catalog.files[index];
                 if file.holders.contains(&node) || !used_pairs.insert((node, index)) {

@@ -1,0 +1,160 @@
+//! The printed summary of a report.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::{Distribution, FaultReport, FetchReport, FetchSample, NodeUsage, Ratio, Report};
+
+/// The number of rows that the tables of slowest fetches and of faults print.
+const ROW_COUNT: usize = 8;
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let names: Vec<_> = self.scenarios.iter().map(|it| it.escape_debug().to_string()).collect();
+        writeln!(f, "{}: {} nodes", names.join(", "), self.node_count)?;
+        if self.fetch.rate_mbit.count > 0 {
+            self.fetch.fmt(f)?;
+            writeln!(f, "roofline, Mbit/s     {}", self.roofline.fair_rate_mbit)?;
+            writeln!(f, "breaks at downloaders {:?}", self.downloader_breaks)?;
+            writeln!(f, "breaks at sources    {:?}", self.source_breaks)?;
+        }
+        let search = &self.search;
+        if search.recall.total > 0 {
+            writeln!(f, "recall {}, reachable {}", search.recall, search.reachable_recall)?;
+            write!(f, "  by hops:")?;
+            search.recall_by_hops.iter().try_for_each(|(hops, it)| write!(f, " {hops}: {it}"))?;
+            writeln!(f, "\nsearch latency, s    {}", search.latency_s)?;
+        }
+        let (failed, unknown) = (search.failed_count, search.unknown_result_count);
+        writeln!(f, "failed searches {failed}, results with an unknown hash {unknown}")?;
+        self.write_timeline(f)?;
+
+        let floor = self.roofline.search_floor_mbit;
+        writeln!(f, "nodes, mean / max (search floor {floor:.2} Mbit/s):")?;
+        writeln!(f, "  all    {}", self.nodes.all)?;
+        for (class, usage) in &self.nodes.by_class {
+            writeln!(f, "  {:<6} {usage}", format!("{class:?}").to_lowercase())?;
+        }
+        let mut faults: Vec<_> = self.faults.iter().collect();
+        faults.sort_by(|left, right| left.download_mbit.p5.total_cmp(&right.download_mbit.p5));
+        faults.iter().take(ROW_COUNT).try_for_each(|fault| writeln!(f, "{fault}"))
+    }
+}
+
+impl Report {
+    fn write_timeline(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, "each 10 s: recall, % ")?;
+        for interval in &self.timeline {
+            write!(f, " {:>4}", Optional(interval.recall.share.map(|share| 100.0 * share)))?;
+        }
+        write!(f, "\n      median, Mbit/s ")?;
+        for rate in self.timeline.iter().map(|interval| interval.download_mbit) {
+            write!(f, " {:>4}", Optional((rate.count > 0).then_some(rate.median)))?;
+        }
+        writeln!(f)
+    }
+}
+
+impl Display for FetchReport {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(f, "fetch rate, Mbit/s   {}", self.rate_mbit)?;
+        writeln!(f, "  with one holder    {}", self.single_holder_rate_mbit)?;
+        writeln!(f, "  search, s          {}", self.search_s)?;
+        writeln!(f, "  first byte, s      {}", self.first_byte_s)?;
+        writeln!(f, "  ramp-up, s         {}", self.ramp_up_s)?;
+        writeln!(f, "  steady, Mbit/s     {}", self.steady_mbit)?;
+        writeln!(
+            f,
+            "completion {}, reachable {}; {} unfinished ({} stalled); {:.3} active per node",
+            self.completion,
+            self.reachable_completion,
+            self.unfinished_count,
+            self.stalled_count,
+            self.active_per_node,
+        )?;
+        self.failures.iter().try_for_each(|(why, count)| writeln!(f, "  {count} failed: {why}"))?;
+        writeln!(f, "slowest fetches:")?;
+        self.slowest.iter().take(ROW_COUNT).try_for_each(|sample| writeln!(f, "  {sample}"))
+    }
+}
+
+impl Display for FetchSample {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let (op, size_mb) = (self.op.to_string(), self.size as f64 / 1e6);
+        write!(f, "op {} {size_mb:.0} MB {:?}", op.escape_debug(), self.outcome)?;
+        write!(
+            f,
+            " {:.2} Mbit/s ({} from hit)",
+            self.rate_mbit,
+            Optional(self.rate_from_result_mbit)
+        )?;
+        let phases = [self.search_s, self.first_byte_s, self.ramp_up_s, self.steady_mbit];
+        let [search, first_byte, ramp_up, steady] = phases.map(Optional);
+        write!(
+            f,
+            " {search}+{first_byte}+{ramp_up} s then {steady}, {} breaks;",
+            self.break_count
+        )?;
+        let (up, down) = (self.node_up_kbit / 1000.0, self.node_down_kbit / 1000.0);
+        write!(
+            f,
+            " node {} up {up:.1} down {down:.0}; {} holders up",
+            self.node, self.holder_count
+        )?;
+        self.fastest_holders.iter().try_for_each(|(_, kbit)| write!(f, " {:.1}", kbit / 1000.0))
+    }
+}
+
+impl Display for NodeUsage {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let columns = [
+            ("CPU %", self.cpu_percent),
+            ("RSS MB", self.peak_rss_mb),
+            ("upload Mbit/s", self.upload_mbit),
+            ("% of uplink", self.uplink_percent),
+        ];
+        columns
+            .iter()
+            .try_for_each(|(name, it)| write!(f, " {name} {:5.2} / {:<5.1}", it.mean, it.max))
+    }
+}
+
+impl Display for FaultReport {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let (fault, rate) = (&self.fault, self.download_mbit);
+        write!(f, "{:?} of node {} at {:.0} s:", fault.action, fault.node, fault.at_s)?;
+        write!(
+            f,
+            " median {:.2}, p5 {:.2} Mbit/s, {} breaks,",
+            rate.median, rate.p5, self.break_count
+        )?;
+        write!(f, " moving within 10 s of its end {}", self.resumed)
+    }
+}
+
+impl Display for Distribution {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Self { count, p5, median, p95, .. } = self;
+        write!(f, "p5 {p5:6.2}  median {median:6.2}  p95 {p95:6.2}  n={count}")
+    }
+}
+
+impl Display for Ratio {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self.share {
+            Some(share) => write!(f, "{:.2}% of {}", 100.0 * share, self.total),
+            None => f.write_str("-"),
+        }
+    }
+}
+
+/// A number with one decimal, or none from 100 on, or a dash.
+struct Optional(Option<f64>);
+
+impl Display for Optional {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            Some(value) => f.pad(&format!("{value:.*}", usize::from(value < 99.95))),
+            None => f.pad("-"),
+        }
+    }
+}

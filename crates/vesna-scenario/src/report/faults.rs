@@ -1,0 +1,61 @@
+//! The fetches during each fault.
+//!
+//! A history does not say which routes cross a node, so these figures cover all running fetches.
+
+use serde::Serialize;
+
+use super::run::Run;
+use super::{Distribution, Ratio};
+use crate::{Fault, HistoryEvent, Id};
+
+/// The time after a fault's end within which a fetch should move again.
+const RECOVERY_S: f64 = 10.0;
+
+/// Progress records lag by up to this long, so bytes recorded within it may predate the fault.
+const RECORD_LAG_S: f64 = 1.5;
+
+/// The fetches from the beginning of a fault until 10 s after its end.
+#[derive(Clone, Debug, Serialize)]
+pub struct FaultReport {
+    /// The scenario's record.
+    pub fault: Fault,
+    /// The rates in that time of the fetches that were downloading throughout.
+    pub download_mbit: Distribution,
+    /// The three slowest of them, and their rates.
+    pub slowest: Vec<(Id, f64)>,
+    /// Of the fetches that were moving before the fault and still running at its end, those that
+    /// verified more within 10 s.
+    pub resumed: Ratio,
+    /// The circuit breaks that downloaders reported in that time.
+    pub break_count: usize,
+}
+
+pub(super) fn build_reports(run: &Run<'_>) -> Vec<FaultReport> {
+    let duration_s = run.scenario.header.duration_s;
+    let break_times_s: Vec<f64> = (run.history.iter())
+        .filter(|event| matches!(event, HistoryEvent::CircuitBroken { op: Some(_), .. }))
+        .map(HistoryEvent::t_s)
+        .collect();
+    let fetches: Vec<_> = run.get_fetches().collect();
+    let build_report = |fault: &Fault| {
+        let ended_s = fault.at_s + fault.for_s.unwrap_or(0.0);
+        let span = fault.at_s..duration_s.min(ended_s + RECOVERY_S);
+        let mut rates: Vec<_> = (fetches.iter().filter(|(_, it)| it.is_downloading(&span)))
+            .map(|(fetch, operation)| (&fetch.id, operation.compute_rate_mbit(&span)))
+            .collect();
+        rates.sort_by(|left, right| left.1.total_cmp(&right.1));
+        let settled_s = ended_s.max(fault.at_s + RECORD_LAG_S);
+        FaultReport {
+            fault: fault.clone(),
+            download_mbit: rates.iter().map(|&(_, rate)| rate).collect(),
+            slowest: rates.iter().take(3).map(|&(id, rate)| (id.clone(), rate)).collect(),
+            resumed: (fetches.iter().map(|(_, operation)| operation))
+                .filter(|it| it.is_downloading(&(fault.at_s..settled_s)) && settled_s < span.end)
+                .filter(|it| it.compute_rate_mbit(&(fault.at_s - RECOVERY_S..fault.at_s)) > 0.0)
+                .map(|it| it.get_verified_bytes(span.end) > it.get_verified_bytes(settled_s))
+                .collect(),
+            break_count: break_times_s.iter().filter(|t_s| span.contains(t_s)).count(),
+        }
+    };
+    run.scenario.faults().filter(|fault| fault.at_s < duration_s).map(build_report).collect()
+}

@@ -1,0 +1,183 @@
+//! Fetch rates, and where a fetch's time goes.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use super::run::{Operation, Run};
+use super::{Distribution, Ratio, to_mbit};
+use crate::{Fetch, Id, NodeId};
+
+/// The ramp-up ends with the first second at this share of the steady rate.
+const RAMP_UP_SHARE: f64 = 0.8;
+
+/// An unfinished fetch is stalled if it verified nothing for this long.
+const STALL_S: f64 = 30.0;
+
+/// The number of fetches in [`FetchReport::slowest`].
+const SLOWEST_COUNT: usize = 30;
+
+/// The measured fetches.
+#[derive(Clone, Debug, Serialize)]
+pub struct FetchReport {
+    /// Verified bytes over the time since `issued`. A failed fetch counts as 0.
+    pub rate_mbit: Distribution,
+    /// The same, for the files that have one holder at time 0.
+    pub single_holder_rate_mbit: Distribution,
+    /// The completed fetches among those that ended.
+    pub completion: Ratio,
+    /// The same, for those whose downloader and one of whose holders had no fault meanwhile.
+    pub reachable_completion: Ratio,
+    /// The number of fetches that were still running at the end.
+    pub unfinished_count: usize,
+    /// The number of those that verified nothing in their last 30 s.
+    pub stalled_count: usize,
+    /// The number of failed fetches by reason.
+    pub failures: BTreeMap<String, usize>,
+    /// The mean number of running fetches per node, including those issued during the warm-up.
+    pub active_per_node: f64,
+    /// From `issued` to the result.
+    pub search_s: Distribution,
+    /// From the result to the first verified chunk.
+    pub first_byte_s: Distribution,
+    /// From the first chunk to the first second at 80% of the steady rate.
+    pub ramp_up_s: Distribution,
+    /// The rate in the second half of the time after the first chunk.
+    pub steady_mbit: Distribution,
+    /// The 30 slowest fetches, slowest first.
+    pub slowest: Vec<FetchSample>,
+}
+
+/// One fetch. The phases are those of [`FetchReport`].
+#[derive(Clone, Debug, Serialize)]
+#[expect(missing_docs, reason = "the scenario format and `FetchReport` describe the fields")]
+pub struct FetchSample {
+    pub op: Id,
+    pub issued_s: f64,
+    pub size: u64,
+    pub outcome: FetchOutcome,
+    pub rate_mbit: f64,
+    /// The rate timed from the result instead of from `issued`.
+    pub rate_from_result_mbit: Option<f64>,
+    pub search_s: Option<f64>,
+    pub first_byte_s: Option<f64>,
+    pub ramp_up_s: Option<f64>,
+    pub steady_mbit: Option<f64>,
+    pub break_count: usize,
+    pub node: NodeId,
+    pub node_up_kbit: f64,
+    pub node_down_kbit: f64,
+    pub holder_count: usize,
+    /// The holders with the fastest uplinks, at most three, and their `up_kbit`.
+    pub fastest_holders: Vec<(NodeId, f64)>,
+}
+
+/// How a fetch ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the variants are named after the history's events")]
+pub enum FetchOutcome {
+    Completed,
+    Failed,
+    Unfinished,
+}
+
+impl FetchReport {
+    pub(super) fn build(runs: &[Run<'_>]) -> Self {
+        let measured: Vec<_> = (runs.iter())
+            .flat_map(|run| run.get_fetches().map(move |(fetch, it)| (run, fetch, it)))
+            .filter(|(run, fetch, _)| run.get_measured_span().contains(&fetch.at_s))
+            .collect();
+        let mut samples: Vec<_> =
+            measured.iter().map(|(run, fetch, it)| FetchSample::build(run, fetch, it)).collect();
+        samples.sort_by(|left, right| left.rate_mbit.total_cmp(&right.rate_mbit));
+        let summarize =
+            |get: fn(&FetchSample) -> Option<f64>| samples.iter().filter_map(get).collect();
+
+        let (unfinished, ended): (Vec<_>, Vec<_>) =
+            measured.into_iter().partition(|(.., it)| it.outcome == FetchOutcome::Unfinished);
+        let mut failures = BTreeMap::new();
+        for reason in ended.iter().filter_map(|(.., operation)| operation.failure) {
+            *failures.entry(reason.to_owned()).or_default() += 1;
+        }
+        Self {
+            rate_mbit: summarize(|it| Some(it.rate_mbit)),
+            single_holder_rate_mbit: summarize(|it| (it.holder_count == 1).then_some(it.rate_mbit)),
+            completion: ended.iter().map(|(.., it)| it.failure.is_none()).collect(),
+            reachable_completion: (ended.iter())
+                .filter(|(run, fetch, operation)| has_reachable_holder(run, fetch, operation))
+                .map(|(.., operation)| operation.failure.is_none())
+                .collect(),
+            unfinished_count: unfinished.len(),
+            stalled_count: unfinished.iter().filter(|(.., it)| is_stalled(it)).count(),
+            failures,
+            active_per_node: runs.iter().map(compute_active).collect::<Distribution>().mean,
+            search_s: summarize(|it| it.search_s),
+            first_byte_s: summarize(|it| it.first_byte_s),
+            ramp_up_s: summarize(|it| it.ramp_up_s),
+            steady_mbit: summarize(|it| it.steady_mbit),
+            slowest: samples.iter().take(SLOWEST_COUNT).cloned().collect(),
+        }
+    }
+}
+
+impl FetchSample {
+    fn build(run: &Run<'_>, fetch: &Fetch, operation: &Operation<'_>) -> Self {
+        let (file, lines) = (run.files[&fetch.file], &run.scenario.lines);
+        let (issued_s, ended_s) = (operation.issued_s, operation.ended_s);
+        let bytes = match operation.outcome {
+            FetchOutcome::Failed => 0.0,
+            _ => operation.get_verified_bytes(ended_s) as f64,
+        };
+        let result_s = operation.find_result(&fetch.file);
+        let first_byte_s = operation.get_first_byte_s();
+        let steady_mbit = (first_byte_s.filter(|&t_s| t_s < ended_s))
+            .map(|t_s| operation.compute_rate_mbit(&(t_s.midpoint(ended_s)..ended_s)));
+        let ramped_up_s = steady_mbit.and_then(|steady_mbit| {
+            let mut spans = operation.progress.windows(2).map(|pair| pair[0].0..pair[1].0);
+            spans.find(|span| operation.compute_rate_mbit(span) >= RAMP_UP_SHARE * steady_mbit)
+        });
+        let mut holders: Vec<_> =
+            file.holders.iter().map(|&node| (node, lines[node as usize].up_kbit)).collect();
+        holders.sort_by(|left, right| right.1.total_cmp(&left.1));
+        holders.truncate(3);
+        Self {
+            op: fetch.id.clone(),
+            issued_s,
+            size: file.size,
+            outcome: operation.outcome,
+            rate_mbit: to_mbit(bytes, ended_s - issued_s),
+            rate_from_result_mbit: result_s.map(|t_s| to_mbit(bytes, ended_s - t_s)),
+            search_s: result_s.map(|t_s| t_s - issued_s),
+            first_byte_s: first_byte_s.zip(result_s).map(|(end_s, start_s)| end_s - start_s),
+            ramp_up_s: ramped_up_s.zip(first_byte_s).map(|(span, start_s)| span.start - start_s),
+            steady_mbit,
+            break_count: operation.break_count,
+            node: fetch.node,
+            node_up_kbit: lines[fetch.node as usize].up_kbit,
+            node_down_kbit: lines[fetch.node as usize].down_kbit,
+            holder_count: file.holders.len(),
+            fastest_holders: holders,
+        }
+    }
+}
+
+fn has_reachable_holder(run: &Run<'_>, fetch: &Fetch, operation: &Operation<'_>) -> bool {
+    let span = operation.issued_s..operation.ended_s;
+    let is_available = |&node: &NodeId| run.is_available(node, &fetch.file, &span);
+    is_available(&fetch.node) && run.files[&fetch.file].holders.iter().any(is_available)
+}
+
+fn is_stalled(operation: &Operation<'_>) -> bool {
+    let since_s = operation.ended_s - STALL_S;
+    operation.issued_s <= since_s
+        && operation.get_verified_bytes(operation.ended_s) <= operation.get_verified_bytes(since_s)
+}
+
+fn compute_active(run: &Run<'_>) -> f64 {
+    let span = run.get_measured_span();
+    let active_s: f64 = (run.get_fetches())
+        .map(|(_, it)| (it.ended_s.min(span.end) - it.issued_s.max(span.start)).max(0.0))
+        .sum();
+    active_s / (span.end - span.start).max(1e-6) / run.scenario.lines.len() as f64
+}

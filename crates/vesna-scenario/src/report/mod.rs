@@ -1,0 +1,195 @@
+//! The metrics of one or more runs.
+//!
+//! Only operations issued at or after `measure_from_s` count, except in the timeline and the fault
+//! table. Several runs are pooled as samples, never as averages of percentiles.
+
+mod display;
+mod distribution;
+mod faults;
+mod fetch;
+mod nodes;
+mod roofline;
+mod run;
+mod search;
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+pub use distribution::{Distribution, Ratio};
+pub use faults::FaultReport;
+pub use fetch::{FetchOutcome, FetchReport, FetchSample};
+pub use nodes::{NodeReport, NodeUsage};
+pub use roofline::Roofline;
+pub use search::SearchReport;
+
+use crate::{HistoryEvent, Scenario};
+use run::Run;
+
+/// The length of an interval of the timeline.
+const INTERVAL_S: f64 = 10.0;
+
+/// The metrics of one or more runs. `Display` prints a summary.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// The names of the pooled scenarios.
+    pub scenarios: Vec<String>,
+    /// The number of nodes in the largest of them.
+    pub node_count: usize,
+    /// The main job.
+    pub fetch: FetchReport,
+    /// Recall and latency.
+    pub search: SearchReport,
+    /// What the nodes used.
+    pub nodes: NodeReport,
+    /// What the lines would allow.
+    pub roofline: Roofline,
+    /// The number of circuit breaks by reason, as the downloaders reported them.
+    pub downloader_breaks: BTreeMap<String, usize>,
+    /// The same, as the sources reported them.
+    pub source_breaks: BTreeMap<String, usize>,
+    /// The fetches during each fault.
+    pub faults: Vec<FaultReport>,
+    /// The whole run, warm-up included, in intervals of 10 s.
+    pub timeline: Vec<Interval>,
+}
+
+/// A part of the timeline.
+#[derive(Clone, Debug, Serialize)]
+pub struct Interval {
+    /// The start of the interval.
+    pub from_s: f64,
+    /// The recall of the searches issued in the interval that have a reachable holder.
+    pub recall: Ratio,
+    /// The rates within the interval of the fetches that were downloading throughout, in Mbit/s.
+    pub download_mbit: Distribution,
+}
+
+impl Report {
+    /// Computes the metrics of `runs`, each of which is a scenario and its history.
+    pub fn build(runs: &[(&Scenario, &[HistoryEvent])]) -> Self {
+        let runs: Vec<Run<'_>> =
+            runs.iter().map(|(scenario, history)| Run::new(scenario, history)).collect();
+        let pairs: Vec<_> = runs.iter().flat_map(search::collect_pairs).collect();
+        let duration_s = runs.iter().map(|run| run.scenario.header.duration_s).fold(0.0, f64::max);
+        let timeline = (0..(duration_s / INTERVAL_S) as u32)
+            .map(|index| {
+                let span = f64::from(index) * INTERVAL_S..f64::from(index + 1) * INTERVAL_S;
+                let issued = pairs.iter().filter(|pair| span.contains(&pair.issued_s));
+                let rates = runs.iter().flat_map(|run| run.compute_rates(&span)).map(|it| it.1);
+                Interval {
+                    from_s: span.start,
+                    recall: issued.filter(|it| it.hops.is_some()).map(|it| it.is_found).collect(),
+                    download_mbit: rates.collect(),
+                }
+            })
+            .collect();
+
+        let (mut downloader_breaks, mut source_breaks) = (BTreeMap::new(), BTreeMap::new());
+        for event in runs.iter().flat_map(|run| run.history) {
+            if let HistoryEvent::CircuitBroken { op, reason, .. } = event {
+                let counts = if op.is_some() { &mut downloader_breaks } else { &mut source_breaks };
+                *counts.entry(reason.clone()).or_default() += 1;
+            }
+        }
+        Self {
+            scenarios: runs.iter().map(|run| run.scenario.header.name.clone()).collect(),
+            node_count: runs.iter().map(|run| run.scenario.lines.len()).max().unwrap_or(0),
+            fetch: FetchReport::build(&runs),
+            search: SearchReport::build(&runs, &pairs),
+            nodes: NodeReport::build(&runs),
+            roofline: Roofline::build(&runs),
+            downloader_breaks,
+            source_breaks,
+            faults: runs.iter().flat_map(faults::build_reports).collect(),
+            timeline,
+        }
+    }
+}
+
+/// Returns the rate in Mbit/s of `bytes` in `duration_s`.
+fn to_mbit(bytes: f64, duration_s: f64) -> f64 {
+    bytes * 8.0 / 1e6 / duration_s.max(1e-6)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::read_history;
+
+    /// A line of three nodes whose middle node uploads 4 Mbit/s.
+    const SCENARIO: &str = r#"
+{"type":"scenario","name":"line","duration_s":100,"measure_from_s":10}
+{"type":"node","id":0,"up_kbit":9e4,"down_kbit":9e4,"delay_ms":1,"jitter_ms":0,"loss_percent":0,"buffer_ms":50}
+{"type":"node","id":1,"up_kbit":4e3,"down_kbit":9e4,"delay_ms":1,"jitter_ms":0,"loss_percent":0,"buffer_ms":50}
+{"type":"node","id":2,"up_kbit":9e4,"down_kbit":9e4,"delay_ms":1,"jitter_ms":0,"loss_percent":0,"buffer_ms":50}
+{"type":"link","a":0,"b":1}
+{"type":"link","a":1,"b":2}
+{"type":"file","id":0,"name":"a","size":20000000,"holders":[2]}
+{"type":"file","id":1,"name":"b","size":90000000,"holders":[2]}
+{"type":"search","id":0,"at_s":1,"node":0,"query":"a","expect":[0]}
+{"type":"search","id":1,"at_s":10,"node":0,"query":"a","expect":[0,1]}
+{"type":"fetch","id":2,"at_s":10,"node":0,"query":"a","file":0}
+{"type":"fetch","id":3,"at_s":20,"node":0,"query":"b","file":1}
+{"type":"fetch","id":4,"at_s":20,"node":1,"query":"c","file":1}
+{"type":"fault","at_s":85,"action":"kill","node":2,"for_s":2}
+{"type":"search","id":5,"at_s":86,"node":0,"query":"a","expect":[0]}
+"#;
+
+    const HISTORY: &str = r#"
+{"event":"issued","op":0,"t_s":1}
+{"event":"issued","op":1,"t_s":10}
+{"event":"issued","op":2,"t_s":10}
+{"event":"result","op":1,"t_s":13,"file":0}
+{"event":"result","op":2,"t_s":14,"file":0}
+{"event":"progress","op":2,"t_s":16,"verified_bytes":16384}
+{"event":"issued","op":3,"t_s":20}
+{"event":"issued","op":4,"t_s":20}
+{"event":"result","op":1,"t_s":20.5,"file":1}
+{"event":"failed","op":4,"t_s":21,"reason":"no result"}
+{"event":"progress","op":3,"t_s":25,"verified_bytes":16384}
+{"event":"progress","op":3,"t_s":84,"verified_bytes":9000000}
+{"event":"issued","op":5,"t_s":86}
+{"event":"completed","op":2,"t_s":90,"blake3":"00"}
+{"event":"progress","op":3,"t_s":92,"verified_bytes":9000000}
+{"event":"progress","op":3,"t_s":99,"verified_bytes":9500000}
+{"event":"unfinished","op":3,"t_s":100,"verified_bytes":10000000}
+{"event":"node_stats","node":1,"t_s":100,"cpu_s":2,"peak_rss_bytes":9,"sent_bytes":25000000,"received_bytes":0}
+"#;
+
+    fn build_report() -> Report {
+        let scenario = Scenario::read(SCENARIO.as_bytes()).unwrap();
+        Report::build(&[(&scenario, &read_history(HISTORY.as_bytes()).unwrap())])
+    }
+
+    #[test]
+    fn fetch_rate_counts_failed_as_zero_and_unfinished_by_verified_bytes() {
+        let fetch = build_report().fetch;
+        let rate = fetch.rate_mbit;
+        assert_eq!((rate.count, rate.p5, rate.median, rate.max), (3, 0.0, 1.0, 2.0));
+        assert_eq!((fetch.completion.count, fetch.completion.total), (1, 2));
+        assert_eq!((fetch.search_s.median, fetch.first_byte_s.median), (4.0, 2.0));
+    }
+
+    #[test]
+    fn recall_excludes_warm_up_and_late_results() {
+        let search = build_report().search;
+        assert_eq!((search.recall.count, search.recall.total), (1, 3));
+        assert_eq!((search.recall_by_hops[&2].count, search.recall_by_hops[&2].total), (1, 2));
+        assert_eq!((search.latency_s.count, search.latency_s.median), (1, 3.0));
+    }
+
+    #[test]
+    fn roofline_splits_bottleneck_evenly() {
+        let rate = build_report().roofline.fair_rate_mbit;
+        assert!(rate.p5 > 1.8 && rate.max < 2.2, "{rate:?}");
+    }
+
+    #[test]
+    fn fault_table_counts_fetches_that_move_within_10_s() {
+        let report = build_report();
+        assert_eq!((report.faults[0].resumed.count, report.faults[0].resumed.total), (1, 2));
+        assert_eq!(report.nodes.all.cpu_percent.mean, 2.0);
+        assert_eq!(report.nodes.all.uplink_percent.mean, 50.0);
+    }
+}

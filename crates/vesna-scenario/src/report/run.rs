@@ -1,0 +1,161 @@
+//! A scenario joined with its history.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use super::{FetchOutcome, to_mbit};
+use crate::{Fault, Fetch, File, Graph, HistoryEvent, Id, NodeId, Scenario};
+
+pub(super) struct Run<'a> {
+    pub(super) scenario: &'a Scenario,
+    pub(super) history: &'a [HistoryEvent],
+    pub(super) graph: Graph,
+    pub(super) files: HashMap<&'a Id, &'a File>,
+    pub(super) operations: HashMap<&'a Id, Operation<'a>>,
+    faults: HashMap<NodeId, Vec<&'a Fault>>,
+}
+
+/// The events of one operation that was issued.
+pub(super) struct Operation<'a> {
+    pub(super) issued_s: f64,
+    /// The end of the run, if no event ended the operation.
+    pub(super) ended_s: f64,
+    pub(super) outcome: FetchOutcome,
+    pub(super) failure: Option<&'a str>,
+    pub(super) results: Vec<(Option<&'a Id>, f64)>,
+    /// Times and verified bytes, including the final figure.
+    pub(super) progress: Vec<(f64, u64)>,
+    pub(super) break_count: usize,
+}
+
+impl<'a> Run<'a> {
+    pub(super) fn new(scenario: &'a Scenario, history: &'a [HistoryEvent]) -> Self {
+        let files: HashMap<_, _> = scenario.files.iter().map(|file| (&file.id, file)).collect();
+        let sizes: HashMap<_, _> =
+            scenario.fetches().map(|fetch| (&fetch.id, files[&fetch.file].size)).collect();
+        let mut operations = HashMap::new();
+        for event in history {
+            match (event, event.op()) {
+                (HistoryEvent::Issued { op, t_s }, _) => {
+                    operations.insert(op, Operation::new(*t_s, scenario.header.duration_s));
+                }
+                (_, Some(op)) => {
+                    let size = sizes.get(op).copied().unwrap_or(0);
+                    operations.entry(op).and_modify(|it| it.add_event(event, size));
+                }
+                (_, None) => {}
+            }
+        }
+        let mut faults: HashMap<_, Vec<_>> = HashMap::new();
+        scenario.faults().for_each(|fault| faults.entry(fault.node).or_default().push(fault));
+        let graph = Graph::new(scenario.lines.len(), &scenario.links);
+        Self { scenario, history, graph, files, operations, faults }
+    }
+
+    /// Returns the time after the warm-up.
+    pub(super) fn get_measured_span(&self) -> Range<f64> {
+        self.scenario.header.measure_from_s..self.scenario.header.duration_s
+    }
+
+    /// Returns the fetches that were issued.
+    pub(super) fn get_fetches(&self) -> impl Iterator<Item = (&'a Fetch, &Operation<'a>)> {
+        self.scenario.fetches().filter_map(|fetch| Some((fetch, self.operations.get(&fetch.id)?)))
+    }
+
+    /// Returns the rate in Mbit/s within `span` of each fetch that was downloading throughout.
+    pub(super) fn compute_rates(&self, span: &Range<f64>) -> Vec<(&'a Fetch, f64)> {
+        self.get_fetches()
+            .filter(|(_, operation)| operation.is_downloading(span))
+            .map(|(fetch, operation)| (fetch, operation.compute_rate_mbit(span)))
+            .collect()
+    }
+
+    /// Returns whether no fault takes `node` off the network, or damages its copy of `file`, at
+    /// any time within `span`.
+    pub(super) fn is_available(&self, node: NodeId, file: &Id, span: &Range<f64>) -> bool {
+        use crate::FaultAction::{CorruptFile, Cut, Kill, Pause, RotateKey, Stop, Throttle, Wipe};
+        !self.faults.get(&node).into_iter().flatten().any(|fault| {
+            let is_relevant = match fault.action {
+                Stop | Kill | Pause | Wipe => true,
+                Cut => fault.peer.is_none(),
+                CorruptFile => fault.file.as_ref() == Some(file),
+                Throttle | RotateKey => false,
+            };
+            let ended_s = fault.for_s.map_or(f64::INFINITY, |for_s| fault.at_s + for_s);
+            is_relevant && fault.at_s < span.end && span.start < ended_s
+        })
+    }
+}
+
+impl<'a> Operation<'a> {
+    fn new(issued_s: f64, ended_s: f64) -> Self {
+        Self {
+            issued_s,
+            ended_s,
+            outcome: FetchOutcome::Unfinished,
+            failure: None,
+            results: Vec::new(),
+            progress: Vec::new(),
+            break_count: 0,
+        }
+    }
+
+    fn add_event(&mut self, event: &'a HistoryEvent, size: u64) {
+        match event {
+            HistoryEvent::Result { t_s, file, .. } => self.results.push((file.as_ref(), *t_s)),
+            HistoryEvent::Progress { t_s, verified_bytes, .. } => {
+                self.progress.push((*t_s, *verified_bytes));
+            }
+            HistoryEvent::CircuitBroken { .. } => self.break_count += 1,
+            HistoryEvent::Completed { t_s, .. } => {
+                (self.outcome, self.ended_s) = (FetchOutcome::Completed, *t_s);
+                self.progress.push((*t_s, size));
+            }
+            HistoryEvent::Failed { t_s, reason, .. } => {
+                (self.outcome, self.ended_s) = (FetchOutcome::Failed, *t_s);
+                self.failure = Some(reason);
+            }
+            HistoryEvent::Unfinished { t_s, verified_bytes, .. } => {
+                self.ended_s = *t_s;
+                self.progress.extend((*verified_bytes > 0).then_some((*t_s, *verified_bytes)));
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns the time of the first result for `file`.
+    pub(super) fn find_result(&self, file: &Id) -> Option<f64> {
+        self.results.iter().find(|(found, _)| *found == Some(file)).map(|&(_, t_s)| t_s)
+    }
+
+    /// Returns the time of the first verified chunk.
+    pub(super) fn get_first_byte_s(&self) -> Option<f64> {
+        self.progress.first().map(|&(t_s, _)| t_s)
+    }
+
+    /// Returns whether the first chunk came before `span`, and the end after it.
+    pub(super) fn is_downloading(&self, span: &Range<f64>) -> bool {
+        self.get_first_byte_s().is_some_and(|t_s| t_s <= span.start) && span.end <= self.ended_s
+    }
+
+    /// Returns the verified bytes of the last record at or before `t_s`.
+    pub(super) fn get_verified_bytes(&self, t_s: f64) -> u64 {
+        let index = self.progress.partition_point(|&(recorded_s, _)| recorded_s <= t_s);
+        self.progress[..index].last().map_or(0, |&(_, bytes)| bytes)
+    }
+
+    pub(super) fn compute_rate_mbit(&self, span: &Range<f64>) -> f64 {
+        let bytes = self.interpolate_bytes(span.end) - self.interpolate_bytes(span.start);
+        to_mbit(bytes.max(0.0), span.end - span.start)
+    }
+
+    fn interpolate_bytes(&self, t_s: f64) -> f64 {
+        let index = self.progress.partition_point(|&(recorded_s, _)| recorded_s <= t_s);
+        match (self.progress[..index].last(), self.progress.get(index)) {
+            (Some(&(from_s, from)), Some(&(to_s, to))) => {
+                from as f64 + (to as f64 - from as f64) * (t_s - from_s) / (to_s - from_s)
+            }
+            _ => self.get_verified_bytes(t_s) as f64,
+        }
+    }
+}
