@@ -119,7 +119,7 @@ test("a link from `vesna web` starts nothing by itself, and is downloaded on req
   await clickButton(page, "Download");
   await clickButton(page, "Show");
   await findRow(page, LARGE_NAME)
-    .getByText(/of 12 MB · .+b\/s · .+ left/)
+    .getByText(/of 12 MB · .+bit\/s · .+ left/)
     .waitFor();
   await checkLayout(page, "real-downloads");
 });

@@ -1,11 +1,12 @@
 // Fixed API responses that show every kind of row.
 
+import { createHash } from "node:crypto";
 import { createWave } from "./network.js";
 
 const NO_TAGS = { title: "", artist: "", album: "", date: "", duration_s: 0 };
 
 export function createHit(number, name, fields) {
-  const hash = number.toString(16).padEnd(8, "f").repeat(8);
+  const hash = createHash("sha256").update(String(number)).digest("hex");
   return { hash, name, size: 1, ...NO_TAGS, source_count: 1, is_held: false, ...fields };
 }
 

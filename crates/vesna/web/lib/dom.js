@@ -84,7 +84,8 @@ export class KeyedList {
     const itemsByKey = new Map(items.map((item) => [this.#getKey(item), item]));
     for (const [key, { row }] of this.#entries) {
       if (itemsByKey.has(key)) continue;
-      if (row.element.contains(document.activeElement)) this.element.closest("main")?.focus();
+      if (row.element.contains(document.activeElement))
+        this.element.closest("main")?.focus({ preventScroll: true });
       row.element.remove();
       this.#entries.delete(key);
     }

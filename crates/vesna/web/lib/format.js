@@ -1,13 +1,14 @@
 // Formatting of quantities and of untrusted names.
 
-import { LANGUAGE } from "./i18n.js";
+import { LANGUAGE, translate } from "./i18n.js";
 
 const SIZE_FORMATS = ["byte", "kilobyte", "megabyte", "gigabyte", "terabyte"].map((unit) =>
   createUnitFormat(unit),
 );
-const RATE_FORMATS = ["kilobit", "megabit", "gigabit"].map((unit) =>
-  createUnitFormat(`${unit}-per-second`),
-);
+// Not `Intl` units: their "Mb/s" is easily read as megabytes.
+const RATE_FORMATS = /** @type {const} */ (["unit.kbit", "unit.mbit"]).map((key) => ({
+  format: (/** @type {number} */ value) => translate(key, { value: Math.round(value * 10) / 10 }),
+}));
 const TIME_FORMATS = [
   { unitSeconds: 86_400, format: createUnitFormat("day") },
   { unitSeconds: 3600, format: createUnitFormat("hour") },
@@ -27,7 +28,7 @@ function createUnitFormat(unit) {
 
 /**
  * @param {number} value
- * @param {Intl.NumberFormat[]} formats One format for each power of 1,000.
+ * @param {{ format: (value: number) => string }[]} formats One format for each power of 1,000.
  */
 function formatScaled(value, formats) {
   let index = 0;

@@ -5,6 +5,8 @@ export const ENGLISH = {
   "common.close": "Close",
   "common.done": "Done",
   "common.progress": "{done} of {total}",
+  "unit.kbit": "{value}\u00a0kbit/s",
+  "unit.mbit": "{value}\u00a0Mbit/s",
 
   "nav.search": "Search",
   "nav.downloads": "Downloads",

@@ -6,6 +6,8 @@ export const RUSSIAN = {
   "common.close": "Закрыть",
   "common.done": "Готово",
   "common.progress": "{done} из {total}",
+  "unit.kbit": "{value}\u00a0кбит/с",
+  "unit.mbit": "{value}\u00a0Мбит/с",
 
   "nav.search": "Поиск",
   "nav.downloads": "Загрузки",
@@ -218,7 +220,7 @@ export const RUSSIAN = {
     "Чем больше копий, тем быстрее запись скачивается и тем труднее её уничтожить.",
   "settings.uploadLimit": "Лимит отдачи, Мбит/с",
   "settings.downloadLimit": "Лимит приёма, Мбит/с",
-  "settings.noLimit": "Без ограничения",
+  "settings.noLimit": "Без лимита",
   "settings.limitHint":
     "Лимиты действуют на весь трафик программы, в том числе на пересылаемый для других. Низкий лимит отдачи замедляет и ваш поиск.",
   "settings.portMapping": "Открыть порт на роутере (UPnP)",

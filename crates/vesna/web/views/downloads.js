@@ -113,7 +113,7 @@ function createDownloadRow(initial) {
   let current = initial;
   const isCompleted = initial.state === "completed";
   const title = createElement("p", { className: "row-title" });
-  const progress = createElement("progress", { hidden: isCompleted });
+  const progress = createElement("progress", {});
   const facts = createElement("p", { className: "muted" });
   const detail = createElement("p", {});
   const toggle = createIconButton("downloads.pause", "pause", () =>
@@ -136,6 +136,7 @@ function createDownloadRow(initial) {
       const { state, stall, size } = download;
       setText(title, formatName(download));
       progress.ariaLabel = title.textContent;
+      progress.hidden = isCompleted || size === null;
       progress.value = size ? download.verified_bytes / size : 0;
       progress.classList.toggle("inactive", state !== "running" || stall !== null);
       setText(facts, describeAmounts(download));

@@ -73,10 +73,11 @@ export function playFile(file) {
   playerElement.hidden = false;
   renderPosition();
   togglePlayback();
-  toggle.focus();
+  toggle.focus({ preventScroll: true });
 }
 
-export function closePlayer() {
+function closePlayer() {
+  document.querySelector("main")?.focus({ preventScroll: true });
   media.removeAttribute("src");
   media.load();
   media.hidden = playerElement.hidden = true;

@@ -218,8 +218,10 @@ function getOrderKeys() {
  */
 function createResultRow(initial) {
   let current = initial;
-  const lines = createBox("");
-  const button = createButton("search.download", () => selectAction(current).run());
+  const lines = createBox("row-lines");
+  const button = createButton("search.download", () => selectAction(current).run(), {
+    icon: "download",
+  });
   const actions = [button, createCopyLinkButton(() => current.file)];
   return {
     element: createRowElement(undefined, [lines], actions),
