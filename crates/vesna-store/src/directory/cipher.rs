@@ -1,0 +1,136 @@
+//! Encryption at rest, or only checksums if the data directory has no passphrase.
+//!
+//! A random master key protects everything, and the passphrase protects only that key. Destroying
+//! its one small file therefore makes every other file unreadable, and all old copies of them.
+
+use std::io;
+use std::path::Path;
+
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use ring::rand::{SecureRandom, SystemRandom};
+use unicode_normalization::UnicodeNormalization;
+use vesna_proto::ContentHash;
+use zeroize::Zeroizing;
+
+use crate::Error;
+
+/// The length of a checksum or an authentication tag, in bytes.
+const TAG_LEN: usize = 16;
+
+const SALT_LEN: usize = 16;
+
+/// The Argon2id parameters that RFC 9106 recommends where memory is limited.
+const ARGON2_MEMORY_KIB: u32 = 64 * 1024;
+const ARGON2_PASS_COUNT: u32 = 3;
+const ARGON2_LANE_COUNT: u32 = 4;
+
+type Key = Zeroizing<[u8; 32]>;
+
+/// Protects the files of one data directory.
+pub(crate) struct Cipher {
+    master_key: Option<Key>,
+}
+
+impl Cipher {
+    /// The cipher of a data directory without a passphrase.
+    pub(crate) const PLAINTEXT: Self = Self { master_key: None };
+
+    /// Draws a master key, and also returns it sealed under `passphrase`.
+    pub(crate) fn generate(passphrase: &str) -> io::Result<(Self, Vec<u8>)> {
+        let master_key = Key::new(generate_bytes()?);
+        let salt: [u8; SALT_LEN] = generate_bytes()?;
+        let sealed_key =
+            Self::from_passphrase(passphrase, &salt)?.seal("master key", &*master_key)?;
+        Ok((Self { master_key: Some(master_key) }, [&salt[..], &sealed_key].concat()))
+    }
+
+    /// Opens a master key that [`Self::generate`] sealed, and that was read from `path`.
+    pub(crate) fn unlock(passphrase: &str, stored: &[u8], path: &Path) -> Result<Self, Error> {
+        let damaged = || Error::Damaged(path.to_owned());
+        let (salt, sealed_key) = stored.split_first_chunk().ok_or_else(damaged)?;
+        let master_key = Self::from_passphrase(passphrase, salt)
+            .map_err(|cause| Error::Io { action: "decrypt", path: path.to_owned(), cause })?
+            .open("master key", sealed_key)
+            .ok_or(Error::WrongPassphrase)?;
+        Ok(Self { master_key: Some(Key::new(master_key[..].try_into().map_err(|_| damaged())?)) })
+    }
+
+    fn from_passphrase(passphrase: &str, salt: &[u8; SALT_LEN]) -> io::Result<Self> {
+        // Keyboards differ in how they compose letters such as й.
+        let passphrase = Zeroizing::new(passphrase.nfkc().collect::<String>());
+        let mut key = Key::default();
+        argon2::Params::new(ARGON2_MEMORY_KIB, ARGON2_PASS_COUNT, ARGON2_LANE_COUNT, None)
+            .map(argon2::Argon2::from)
+            .and_then(|argon2| argon2.hash_password_into(passphrase.as_bytes(), salt, &mut *key))
+            .map_err(|error| io::Error::other(error.to_string()))?;
+        Ok(Self { master_key: Some(key) })
+    }
+
+    /// Returns `plaintext` in a form that opens only unchanged and under the same `label`.
+    pub(crate) fn seal(&self, label: &str, plaintext: &[u8]) -> io::Result<Vec<u8>> {
+        let Some(key) = self.derive_record_key() else {
+            return Ok([plaintext, &compute_checksum(label, plaintext)].concat());
+        };
+        let nonce = generate_bytes()?;
+        let mut sealed = [&nonce, plaintext, &[0; TAG_LEN]].concat();
+        let (text, tag_space) = sealed[NONCE_LEN..].split_at_mut(plaintext.len());
+        let tag = key
+            .seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), Aad::from(label), text)
+            .map_err(|_| io::Error::other("the record is too long to encrypt"))?;
+        tag_space.copy_from_slice(tag.as_ref());
+        Ok(sealed)
+    }
+
+    /// Reverses [`Self::seal`], or returns `None` if `sealed` is damaged.
+    pub(crate) fn open(&self, label: &str, sealed: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
+        let Some(key) = self.derive_record_key() else {
+            let (plaintext, checksum) = sealed.split_last_chunk()?;
+            return (compute_checksum(label, plaintext) == *checksum)
+                .then(|| Zeroizing::new(plaintext.to_vec()));
+        };
+        let (nonce, ciphertext) = sealed.split_first_chunk()?;
+        let mut buffer = Zeroizing::new(ciphertext.to_vec());
+        let nonce = Nonce::assume_unique_for_key(*nonce);
+        let len = key.open_in_place(nonce, Aad::from(label), &mut buffer).ok()?.len();
+        buffer.truncate(len);
+        Some(buffer)
+    }
+
+    /// Returns the name of the files that belong to `hash`. With a passphrase, it hides the hash.
+    pub(crate) fn derive_file_name(&self, hash: &ContentHash) -> String {
+        match self.derive_key("vesna 1 stored file name") {
+            Some(key) => blake3::keyed_hash(&key, &hash.0).to_string(),
+            None => hash.to_string(),
+        }
+    }
+
+    /// Returns a seekable keystream, for data that the content hash already authenticates.
+    pub(crate) fn derive_keystream(&self, nonce: &[u8]) -> Option<blake3::OutputReader> {
+        let key = self.derive_key("vesna 1 stored tree")?;
+        Some(blake3::Hasher::new_keyed(&key).update(nonce).finalize_xof())
+    }
+
+    fn derive_record_key(&self) -> Option<LessSafeKey> {
+        let key = self.derive_key("vesna 1 stored record")?;
+        let key = UnboundKey::new(&CHACHA20_POLY1305, &*key).expect("the key has 32 bytes");
+        Some(LessSafeKey::new(key))
+    }
+
+    fn derive_key(&self, context: &str) -> Option<Key> {
+        self.master_key.as_ref().map(|key| Key::new(blake3::derive_key(context, &**key)))
+    }
+}
+
+/// Returns random bytes from the operating system.
+pub(crate) fn generate_bytes<const LEN: usize>() -> io::Result<[u8; LEN]> {
+    let mut bytes = [0; LEN];
+    SystemRandom::new()
+        .fill(&mut bytes)
+        .map_err(|_| io::Error::other("no source of randomness"))?;
+    Ok(bytes)
+}
+
+fn compute_checksum(label: &str, plaintext: &[u8]) -> [u8; TAG_LEN] {
+    let digest = blake3::keyed_hash(blake3::hash(label.as_bytes()).as_bytes(), plaintext);
+    std::array::from_fn(|index| digest.as_bytes()[index])
+}

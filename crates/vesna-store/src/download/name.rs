@@ -1,0 +1,116 @@
+//! File names for downloads.
+//!
+//! A name from the network is arbitrary text. The result is one visible path component that is
+//! valid on Linux, macOS and Windows, because a download directory may be on any of their disks.
+
+use unicode_normalization::UnicodeNormalization;
+
+/// The longest name on common file systems, in bytes.
+const MAX_NAME_LEN: usize = 255;
+
+/// The longest ending, with its dot, that counts as an extension and survives shortening.
+const MAX_EXTENSION_LEN: usize = 16;
+
+const FALLBACK_NAME: &str = "download";
+
+/// Returns the safe file name that is closest to `name`.
+pub(super) fn sanitize_name(name: &str) -> String {
+    let replace_character = |character: char| match character {
+        '/' | '\\' | ':' | '*' | '?' | '"' | '<' | '>' | '|' => Some('_'),
+        // Invisible characters, and those that reorder text to disguise an extension.
+        '\u{61c}'
+        | '\u{200b}'
+        | '\u{200e}'
+        | '\u{200f}'
+        | '\u{202a}'..='\u{202e}'
+        | '\u{2066}'..='\u{2069}'
+        | '\u{feff}' => None,
+        _ if character.is_control() || matches!(character, '\u{2028}' | '\u{2029}') => Some(' '),
+        _ => Some(character),
+    };
+    let name: String = name.chars().filter_map(replace_character).nfc().collect();
+    match trim_name(&name) {
+        "" => FALLBACK_NAME.to_owned(),
+        // A leading hyphen would make the name an option in a shell command.
+        name if name.starts_with('-') || is_device_name(name) => {
+            insert_suffix(&format!("_{name}"), "")
+        }
+        name => insert_suffix(name, ""),
+    }
+}
+
+/// Returns the sanitized `name`, then `name (2)`, `name (3)` and so on, each with the extension.
+pub(super) fn iter_candidates(name: &str) -> impl Iterator<Item = String> {
+    let numbered = (2..u32::MAX).map(|number| insert_suffix(name, &format!(" ({number})")));
+    [name.to_owned()].into_iter().chain(numbered)
+}
+
+/// Inserts `suffix` before the extension, and shortens the stem until the name fits.
+fn insert_suffix(name: &str, suffix: &str) -> String {
+    let dot = name.rfind('.').filter(|dot| name.len() - dot <= MAX_EXTENSION_LEN);
+    let (stem, extension) = name.split_at(dot.unwrap_or(name.len()));
+    let stem = &stem[..stem.floor_char_boundary(MAX_NAME_LEN - suffix.len() - extension.len())];
+    trim_name(&format!("{stem}{suffix}{extension}")).to_owned()
+}
+
+/// A leading dot hides a file, and Windows drops trailing dots and spaces.
+fn trim_name(name: &str) -> &str {
+    name.trim_matches(|character: char| character == '.' || character.is_whitespace())
+}
+
+/// Returns whether Windows reserves `name`, with any extension, for a device.
+fn is_device_name(name: &str) -> bool {
+    let stem = name.split('.').next().unwrap_or_default().trim_end().to_ascii_uppercase();
+    let port_number = stem.strip_prefix("COM").or_else(|| stem.strip_prefix("LPT"));
+    ["AUX", "CON", "CONIN$", "CONOUT$", "NUL", "PRN"].contains(&stem.as_str())
+        || port_number.and_then(|number| number.parse().ok()).is_some_and(char::is_numeric)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::{Component, Path};
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn names_keep_what_is_safe() {
+        for (name, expected) in [
+            ("Интервью (1968).mp3", "Интервью (1968).mp3"),
+            ("../../etc/passwd", "_.._etc_passwd"),
+            ("C:\\Windows\\a.ogg", "C__Windows_a.ogg"),
+            (" .bashrc. ", "bashrc"),
+            ("..", "download"),
+            ("nul.mp3", "_nul.mp3"),
+            ("COM¹", "_COM¹"),
+            ("comedy.mp3", "comedy.mp3"),
+            ("-rf", "_-rf"),
+            ("a\u{202e}3pm.exe", "a3pm.exe"),
+            ("line\nbreak\0.mp3", "line break .mp3"),
+            ("и\u{306}.mp3", "й.mp3"),
+        ] {
+            assert_eq!(sanitize_name(name), expected);
+        }
+    }
+
+    #[test]
+    fn long_name_keeps_its_extension_and_number() {
+        let name = sanitize_name(&format!("{}.flac", "я".repeat(300)));
+        assert_eq!(name, format!("{}.flac", "я".repeat(125)));
+        assert_eq!(iter_candidates(&name).nth(1), Some(format!("{} (2).flac", "я".repeat(123))));
+    }
+
+    proptest! {
+        #[test]
+        fn result_is_one_visible_component(name in "([./\\\\ \\x00\u{200b}я-]|(?s:.)){0,300}") {
+            for candidate in iter_candidates(&sanitize_name(&name)).take(3) {
+                let components: Vec<_> = Path::new(&candidate).components().collect();
+                prop_assert_eq!(components, [Component::Normal(candidate.as_ref())]);
+                prop_assert!(candidate.len() <= MAX_NAME_LEN);
+                prop_assert!(!candidate.starts_with(['.', '-']) && !candidate.ends_with(['.', ' ']));
+                prop_assert!(!candidate.contains(char::is_control));
+            }
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! An unfinished download: a sparse file with the content, and a sparse tree.
+//!
+//! There is no list of stored chunks that could disagree with them. A chunk is stored if its data
+//! and its proof are on disk and verify. Writes go straight to the kernel, so a killed process
+//! loses nothing, and after a power loss only the chunks that reached the disk verify.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use positioned_io::WriteAt;
+use vesna_proto::{ChunkSet, ContentHash, tree};
+
+use crate::DataDirectory;
+use crate::directory::PARTIAL_DIRECTORY;
+use crate::tree_file::TreeFile;
+
+/// The two files of an unfinished download.
+pub(super) struct PartialPaths {
+    pub(super) content: PathBuf,
+    pub(super) tree: PathBuf,
+}
+
+impl PartialPaths {
+    pub(super) fn new(directory: &DataDirectory, hash: &ContentHash) -> Self {
+        let path = directory.get_content_path(PARTIAL_DIRECTORY, hash);
+        Self { content: path.with_extension("part"), tree: path.with_extension("tree") }
+    }
+
+    pub(super) fn delete_files(&self) {
+        for path in [&self.content, &self.tree] {
+            let _ = fs::remove_file(path);
+        }
+    }
+}
+
+/// An unfinished download that is open for writing.
+pub(super) struct Partial {
+    content: File,
+    tree: TreeFile,
+    /// The nodes written since the files were opened. Of a proof's nodes, two are new on average.
+    written_nodes: ChunkSet,
+}
+
+impl Partial {
+    /// Opens or creates the download of `hash`, whose `size` is proved.
+    pub(super) fn open(
+        directory: &DataDirectory,
+        hash: &ContentHash,
+        size: u64,
+    ) -> io::Result<Self> {
+        use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+
+        let paths = PartialPaths::new(directory, hash);
+        let tree = match TreeFile::open(&paths.tree, directory.cipher()) {
+            Ok(tree) if tree.content_size() == size => tree,
+            // A lack of descriptors, for example, must not cost the chunks that are stored.
+            Err(error) if !matches!(error.kind(), NotFound | InvalidData | UnexpectedEof) => {
+                return Err(error);
+            }
+            _ => TreeFile::create(&paths.tree, size, directory.cipher())?,
+        };
+        // The file keeps the default permissions, because it is renamed to its destination.
+        let content =
+            File::options().write(true).create(true).truncate(false).open(paths.content)?;
+        if content.metadata()?.len() > size {
+            content.set_len(size)?;
+        }
+        Ok(Self { content, tree, written_nodes: ChunkSet::new(tree::count_nodes(size)) })
+    }
+
+    /// Stores the verified `encoded_chunk`.
+    pub(super) fn write_chunk(&mut self, index: u32, encoded_chunk: &[u8]) -> io::Result<()> {
+        let size = self.tree.content_size();
+        let (proof, data) = (encoded_chunk.split_at_checked(tree::get_proof_len(size, index)))
+            .ok_or(io::ErrorKind::InvalidInput)?;
+        self.content.write_all_at(tree::get_chunk_offset(index), data)?;
+        for (node_index, node) in tree::iter_proof_indexes(size, index).zip(proof.as_chunks().0) {
+            if !self.written_nodes.contains(node_index) {
+                self.tree.write_nodes(node_index, &mut [*node])?;
+                self.written_nodes.insert(node_index);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the size and the stored chunks of the download of `hash`, if it has any.
+pub(super) fn recover_chunks(
+    directory: &DataDirectory,
+    hash: &ContentHash,
+    is_cancelled: &AtomicBool,
+) -> Option<(u64, ChunkSet)> {
+    let paths = PartialPaths::new(directory, hash);
+    let mut tree = TreeFile::open(&paths.tree, directory.cipher()).ok()?;
+    let content = File::open(&paths.content).ok()?;
+    let chunk_count = tree::count_chunks(tree.content_size());
+    let mut chunks = ChunkSet::new(chunk_count);
+    let mut buffer = Vec::new();
+    for index in (0..chunk_count).take_while(|_| !is_cancelled.load(Ordering::Relaxed)) {
+        buffer.clear();
+        if tree.read_chunk(&content, hash, index, &mut buffer).is_ok() {
+            chunks.insert(index);
+        }
+    }
+    (!chunks.is_empty()).then_some((tree.content_size(), chunks))
+}

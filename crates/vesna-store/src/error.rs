@@ -1,0 +1,97 @@
+//! Why an operation failed.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// Why an operation failed. The message names a path, so it is for the user and not for the log.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages describe the variants")]
+pub enum Error {
+    #[error("{0:?} has no identity; create one with `vesna init`")]
+    NotInitialized(PathBuf),
+    #[error("{0:?} already has an identity")]
+    Exists(PathBuf),
+    #[error("{0:?} is in use by a running node")]
+    Locked(PathBuf),
+    #[error("the data directory is encrypted and needs its passphrase")]
+    PassphraseRequired,
+    #[error("the passphrase is wrong")]
+    WrongPassphrase,
+    #[error("{path:?} has format version {version}, which needs a newer version of Vesna")]
+    UnsupportedVersion { path: PathBuf, version: u8 },
+    #[error("{0:?} is damaged")]
+    Damaged(PathBuf),
+    #[error("{path:?} cannot be shared: {reason}")]
+    NotShareable { path: PathBuf, reason: &'static str },
+    #[error("{0:?} is not shared")]
+    NotShared(PathBuf),
+    #[error("{0:?} already exists and has other content")]
+    DestinationExists(PathBuf),
+    #[error("the stored data does not match the hash")]
+    ContentMismatch,
+    #[error("cannot {action} {path:?}: {cause}")]
+    Io { action: &'static str, path: PathBuf, cause: io::Error },
+}
+
+/// The class of an [`Error`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorKind {
+    /// The path cannot be used for this purpose.
+    InvalidInput,
+    /// The path, the share or the identity does not exist.
+    NotFound,
+    /// The path exists or is in use.
+    Conflict,
+    /// The passphrase is absent or wrong.
+    Passphrase,
+    /// The disk or the user's quota is full. Nothing is lost, and the operation can be repeated.
+    DiskFull,
+    /// A download changed on disk after it was verified. Recover it, and fetch the rest again.
+    Corrupt,
+    /// Any other failure of the disk or of a stored file.
+    Io,
+}
+
+impl Error {
+    /// Returns the class of the failure.
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Self::NotShareable { .. } => ErrorKind::InvalidInput,
+            Self::NotInitialized(_) | Self::NotShared(_) => ErrorKind::NotFound,
+            Self::Exists(_) | Self::Locked(_) | Self::DestinationExists(_) => ErrorKind::Conflict,
+            Self::PassphraseRequired | Self::WrongPassphrase => ErrorKind::Passphrase,
+            Self::ContentMismatch => ErrorKind::Corrupt,
+            Self::Io { cause, .. } if is_disk_full(cause) => ErrorKind::DiskFull,
+            Self::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound => {
+                ErrorKind::NotFound
+            }
+            Self::Io { .. } | Self::UnsupportedVersion { .. } | Self::Damaged(_) => ErrorKind::Io,
+        }
+    }
+}
+
+pub(crate) fn is_disk_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+/// Conversions of an [`io::Result`].
+pub(crate) trait IoResultExt<T> {
+    /// Adds the verb and the path of the failed operation.
+    fn add_context(self, action: &'static str, path: &Path) -> Result<T, Error>;
+
+    /// Turns the absence of the file into `None`.
+    fn allow_missing(self) -> io::Result<Option<T>>;
+}
+
+impl<T> IoResultExt<T> for io::Result<T> {
+    fn add_context(self, action: &'static str, path: &Path) -> Result<T, Error> {
+        self.map_err(|cause| Error::Io { action, path: path.to_owned(), cause })
+    }
+
+    fn allow_missing(self) -> io::Result<Option<T>> {
+        match self {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            result => result.map(Some),
+        }
+    }
+}

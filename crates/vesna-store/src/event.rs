@@ -1,0 +1,79 @@
+//! What the background threads report to the event loop.
+
+use std::collections::VecDeque;
+use std::path::PathBuf;
+
+use parking_lot::Mutex;
+use vesna_proto::{ChunkSet, ContentHash};
+
+use crate::Error;
+
+/// The result of work that ran off the event loop.
+#[derive(Debug)]
+pub enum Event {
+    /// The indexing of a share that was added, or loaded at start, has advanced.
+    ShareProgress {
+        /// The canonical path of the share.
+        path: PathBuf,
+        /// The counts so far.
+        progress: Progress,
+        /// Whether the share is searchable and this is its last report.
+        is_done: bool,
+    },
+    /// The set of shared files changed.
+    LibraryChanged,
+    /// The answer to [`crate::Store::recover_download`].
+    Recovered {
+        /// The download.
+        hash: ContentHash,
+        /// The proved size and the stored chunks that verify, if there are any.
+        resume: Option<(u64, ChunkSet)>,
+    },
+    /// The answer to [`crate::Store::publish_download`].
+    Published {
+        /// The caller's identifier.
+        request: u64,
+        /// The path at which the file now survives a power loss.
+        result: Result<PathBuf, Error>,
+    },
+}
+
+/// How far the indexing of one share has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// The files that are indexed, including those that needed no hashing.
+    pub indexed_file_count: u64,
+    /// The files that were found.
+    pub total_file_count: u64,
+    /// The bytes that are hashed.
+    pub hashed_bytes: u64,
+    /// The bytes that need hashing.
+    pub total_bytes: u64,
+    /// The files that are left out because they are unreadable, too large or still being written.
+    pub skipped_file_count: u64,
+}
+
+/// Events that wait for the event loop.
+pub(crate) struct EventQueue {
+    events: Mutex<VecDeque<Event>>,
+    wake: Box<dyn Fn() + Send + Sync>,
+}
+
+impl EventQueue {
+    pub(crate) fn new(wake: impl Fn() + Send + Sync + 'static) -> Self {
+        Self { events: Mutex::default(), wake: Box::new(wake) }
+    }
+
+    pub(crate) fn push(&self, event: Event) {
+        self.events.lock().push_back(event);
+        (self.wake)();
+    }
+
+    pub(crate) fn pop(&self) -> Option<Event> {
+        self.events.lock().pop_front()
+    }
+
+    pub(crate) fn retain(&self, predicate: impl FnMut(&Event) -> bool) {
+        self.events.lock().retain(predicate);
+    }
+}

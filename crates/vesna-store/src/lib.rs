@@ -1,0 +1,22 @@
+//! A Vesna node's data directory, shared files and partial downloads.
+//!
+//! [`DataDirectory`] holds small documents that cannot be replaced, and writes them durably.
+//! [`Store`] holds what can be computed or fetched again. It flushes little, and instead verifies
+//! whatever it reads against a checksum or a content hash.
+
+mod directory;
+mod download;
+mod error;
+mod event;
+mod library;
+mod lru;
+mod platform;
+mod store;
+mod tree_file;
+
+pub use directory::{DataDirectory, FRIENDS, IDENTITY, SHARES, discard_volatile_state, wipe};
+pub use download::Destination;
+pub use error::{Error, ErrorKind};
+pub use event::{Event, Progress};
+pub use library::{LocalFile, Page, Share, Totals};
+pub use store::Store;

@@ -1,0 +1,167 @@
+//! Changes to the library, applied to the log, the catalog and the stored trees together.
+//!
+//! Writers take turns on one mutex, which they hold during disk I/O. The catalog's own lock is held
+//! for one batch in memory at most, so the event loop never waits for the disk here.
+
+use std::collections::HashMap;
+use std::ffi::OsString;
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use parking_lot::{Mutex, RwLock};
+use vesna_proto::{ContentHash, Term};
+
+use super::catalog::{Catalog, State};
+use super::entry::Entry;
+use super::log::{Log, MAX_BATCH_LEN, Record};
+use crate::DataDirectory;
+use crate::directory::TREE_DIRECTORY;
+use crate::tree_file::TreeFile;
+
+pub(super) struct Index {
+    pub(super) directory: DataDirectory,
+    pub(super) catalog: RwLock<Catalog>,
+    writer: Mutex<Writer>,
+}
+
+struct Writer {
+    log: Log,
+    /// The hashes of removed entries. Their trees outlive them until the end of the scan, in case
+    /// the files were only moved.
+    removed_hashes: Vec<ContentHash>,
+}
+
+impl Index {
+    pub(super) fn load(
+        directory: DataDirectory,
+        roots: Vec<PathBuf>,
+        share_downloads: bool,
+    ) -> Self {
+        let mut catalog = Catalog::default();
+        catalog.set_scope(roots, share_downloads);
+        let log = Log::load(directory.clone(), |record| drop(apply_record(&mut catalog, record)));
+        let writer = Mutex::new(Writer { log, removed_hashes: Vec::new() });
+        Self { directory, catalog: RwLock::new(catalog), writer }
+    }
+
+    pub(super) fn commit(&self, records: impl IntoIterator<Item = Record>) {
+        let mut records = records.into_iter().peekable();
+        while records.peek().is_some() {
+            let batch = records.by_ref().take(MAX_BATCH_LEN).collect();
+            self.commit_batch(&mut self.writer.lock(), batch);
+        }
+    }
+
+    /// Adds a completed download, whose tree is at `tree_path` unless the library has it already.
+    pub(super) fn commit_download(&self, entry: Entry, tree_path: Option<&Path>) -> io::Result<()> {
+        let mut writer = self.writer.lock();
+        if let Some(tree_path) = tree_path.filter(|_| entry.stamp.has_stored_tree()) {
+            self.install_tree(tree_path, &entry.hash())?;
+        }
+        self.commit_batch(&mut writer, vec![Record::from_entry(entry)]);
+        Ok(())
+    }
+
+    fn commit_batch(&self, writer: &mut Writer, mut batch: Vec<Record>) {
+        // A scan may have found a download between its rename and its record.
+        batch.retain(|record| {
+            let Record::Insert(entry @ Entry { download_name: None, .. }, _) = record else {
+                return true;
+            };
+            !self.catalog.read().find_by_path(&entry.path).is_some_and(|(_, slot)| {
+                slot.entry.download_name.is_some()
+                    && slot.entry.hash == entry.hash
+                    && slot.is_offered()
+            })
+        });
+        writer.log.append(&batch);
+        let mut catalog = self.catalog.write();
+        let removed = batch.into_iter().filter_map(|record| apply_record(&mut catalog, record));
+        let removed = removed.filter(|entry| entry.stamp.has_stored_tree());
+        writer.removed_hashes.extend(removed.map(|entry| entry.hash()));
+    }
+
+    /// Makes the records so far survive a power loss.
+    pub(super) fn flush(&self) -> io::Result<()> {
+        let file = self.writer.lock().log.open_file()?;
+        file.sync_data()
+    }
+
+    pub(super) fn request_rewrite(&self) {
+        self.writer.lock().log.request_rewrite();
+    }
+
+    pub(super) fn get_tree_path(&self, hash: &ContentHash) -> PathBuf {
+        self.directory.get_content_path(TREE_DIRECTORY, hash)
+    }
+
+    pub(super) fn install_tree(&self, temporary_path: &Path, hash: &ContentHash) -> io::Result<()> {
+        fs::create_dir_all(self.directory.path().join(TREE_DIRECTORY))?;
+        fs::rename(temporary_path, self.get_tree_path(hash))
+    }
+
+    /// Frees what removed entries leave behind. Only the scanning thread may call this, between
+    /// scans, because it changes the catalog's identifiers.
+    pub(super) fn collect_garbage(&self) -> io::Result<()> {
+        let mut writer = self.writer.lock();
+        for hash in std::mem::take(&mut writer.removed_hashes) {
+            if self.catalog.read().find_by_hash(&hash).next().is_none() {
+                let _ = fs::remove_file(self.get_tree_path(&hash));
+            }
+        }
+        self.catalog.write().compact();
+        let entry_count = self.catalog.read().len();
+        writer.log.rewrite_if_needed(entry_count, self.iter_entries())
+    }
+
+    /// Deletes the trees that a crash left without an entry, and distrusts the entries that it left
+    /// without a tree. Only the scanning thread may call this, between scans.
+    pub(super) fn check_trees(&self) {
+        let _writer = self.writer.lock();
+        let tree_directory = self.directory.path().join(TREE_DIRECTORY);
+        let mut is_used: HashMap<OsString, bool> = (fs::read_dir(&tree_directory).into_iter())
+            .flatten()
+            .filter_map(|entry| Some((entry.ok()?.file_name(), false)))
+            .collect();
+        for entry in self.iter_entries().filter(|entry| entry.stamp.has_stored_tree()) {
+            let path = self.get_tree_path(&entry.hash());
+            let expected_len = TreeFile::get_complete_len(entry.stamp.size);
+            match path.file_name().and_then(|name| is_used.get_mut(name)) {
+                Some(is_used)
+                    if fs::metadata(&path).is_ok_and(|data| data.len() == expected_len) =>
+                {
+                    *is_used = true;
+                }
+                _ => self.set_state(&entry, State::Unverified),
+            }
+        }
+        for (name, _) in is_used.into_iter().filter(|&(_, is_used)| !is_used) {
+            let _ = fs::remove_file(tree_directory.join(name));
+        }
+    }
+
+    /// Sets the state of `entry`, unless it has been replaced or is already unverified.
+    pub(super) fn set_state(&self, entry: &Entry, state: State) {
+        let mut catalog = self.catalog.write();
+        if let Some((id, slot)) = catalog.find_by_path(&entry.path)
+            && slot.entry.hash == entry.hash
+            && slot.state != State::Unverified
+        {
+            catalog.update(id, |slot| slot.state = state);
+        }
+    }
+
+    /// Returns a copy of each entry, and locks the catalog for one at a time.
+    fn iter_entries(&self) -> impl Iterator<Item = Entry> {
+        let ids = 0..self.catalog.read().next_id();
+        ids.filter_map(|id| Some(self.catalog.read().get(id)?.entry.clone()))
+    }
+}
+
+fn apply_record(catalog: &mut Catalog, record: Record) -> Option<Entry> {
+    match record {
+        Record::Insert(entry, terms) => catalog.insert(entry, terms.into_iter().map(Term)),
+        Record::Remove(path) => catalog.remove(&path),
+    }
+}

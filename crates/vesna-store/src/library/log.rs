@@ -1,0 +1,134 @@
+//! The library on disk: an append-only log of checksummed batches.
+//!
+//! The log is a cache. Loading stops at the first damaged batch, and the next scan hashes whatever
+//! that loses. After a failed write, the library stays correct in memory and the log is rewritten.
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io::{self, BufReader, Read, Write};
+use std::num::NonZeroU32;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::terms;
+
+use super::entry::Entry;
+use crate::DataDirectory;
+use crate::directory::{Format, HEADER_LEN};
+
+const NAME: &str = "index";
+
+/// The most records in a batch, which bounds both a buffer and the time that the catalog is locked.
+pub(super) const MAX_BATCH_LEN: usize = 256;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Record {
+    /// The terms are stored because extracting them would dominate the time to start.
+    Insert(Entry, Vec<NonZeroU32>),
+    Remove(Arc<OsStr>),
+}
+
+impl Record {
+    pub(super) fn from_entry(entry: Entry) -> Self {
+        let terms = terms::extract_file_terms(&entry.to_file_info());
+        Self::Insert(entry, terms.into_iter().map(|term| term.0).collect())
+    }
+}
+
+pub(super) struct Log {
+    directory: DataDirectory,
+    /// The length of the intact part, where the next batch goes.
+    len: u64,
+    record_count: usize,
+    needs_rewrite: bool,
+}
+
+impl Log {
+    /// Passes each stored record to `apply`.
+    pub(super) fn load(directory: DataDirectory, mut apply: impl FnMut(Record)) -> Self {
+        let mut log = Self { directory, len: 0, record_count: 0, needs_rewrite: false };
+        let Ok(file) = File::open(log.directory.get_file_path(NAME)) else { return log };
+        let mut reader = BufReader::new(file);
+        let mut header = [0; HEADER_LEN];
+        if reader.read_exact(&mut header).is_ok() && header == Format::Index.build_header() {
+            log.len = HEADER_LEN as u64;
+            while let Some(records) = log.read_batch(&mut reader) {
+                log.record_count += records.len();
+                records.into_iter().for_each(&mut apply);
+            }
+        }
+        log
+    }
+
+    fn read_batch(&mut self, reader: &mut impl Read) -> Option<Vec<Record>> {
+        let mut prefix = [0; size_of::<u32>()];
+        reader.read_exact(&mut prefix).ok()?;
+        let mut sealed = Vec::new();
+        reader.take(u32::from_le_bytes(prefix).into()).read_to_end(&mut sealed).ok()?;
+        let records = postcard::from_bytes(&self.directory.cipher().open(NAME, &sealed)?).ok()?;
+        self.len += (prefix.len() + sealed.len()) as u64;
+        Some(records)
+    }
+
+    fn encode_batch(&self, records: &[Record]) -> io::Result<Vec<u8>> {
+        let plaintext =
+            postcard::to_vec(records).map_err(|error| io::Error::other(error.to_string()))?;
+        let sealed = self.directory.cipher().seal(NAME, &plaintext)?;
+        Ok([&(sealed.len() as u32).to_le_bytes()[..], &sealed].concat())
+    }
+
+    pub(super) fn append(&mut self, records: &[Record]) {
+        if let Err(error) = self.write_batch(records) {
+            tracing::warn!(cause = %error.kind(), "cannot write the library index");
+            self.needs_rewrite = true;
+        }
+    }
+
+    fn write_batch(&mut self, records: &[Record]) -> io::Result<()> {
+        let mut bytes =
+            if self.len == 0 { Format::Index.build_header().to_vec() } else { Vec::new() };
+        bytes.extend(self.encode_batch(records)?);
+        let mut file = self.open_file()?;
+        // Intact batches after a damaged one must not come back to life.
+        if file.metadata()?.len() > self.len {
+            file.set_len(self.len)?;
+        }
+        positioned_io::WriteAt::write_all_at(&mut file, self.len, &bytes)?;
+        self.len += bytes.len() as u64;
+        self.record_count += records.len();
+        Ok(())
+    }
+
+    pub(super) fn open_file(&self) -> io::Result<File> {
+        crate::platform::build_private_options().open(self.directory.get_file_path(NAME))
+    }
+
+    /// Makes the next [`Self::rewrite_if_needed`] drop the records of removed files.
+    pub(super) fn request_rewrite(&mut self) {
+        self.needs_rewrite = true;
+    }
+
+    /// Replaces the log by the `entry_count` `entries` if it is incomplete or mostly obsolete.
+    pub(super) fn rewrite_if_needed(
+        &mut self,
+        entry_count: usize,
+        entries: impl Iterator<Item = Entry>,
+    ) -> io::Result<()> {
+        if !self.needs_rewrite && self.record_count <= 2 * entry_count + MAX_BATCH_LEN {
+            return Ok(());
+        }
+        let mut records = entries.map(Record::from_entry).peekable();
+        let mut len = 0;
+        self.directory.replace_with(NAME, true, |file| {
+            file.write_all(&Format::Index.build_header())?;
+            while records.peek().is_some() {
+                let batch: Vec<Record> = records.by_ref().take(MAX_BATCH_LEN).collect();
+                file.write_all(&self.encode_batch(&batch)?)?;
+            }
+            len = file.metadata()?.len();
+            Ok(())
+        })?;
+        (self.len, self.record_count, self.needs_rewrite) = (len, entry_count, false);
+        Ok(())
+    }
+}

@@ -1,0 +1,87 @@
+//! Verified reads from a complete file.
+
+use std::fs::File;
+use std::io::Read;
+use std::ops::Range;
+
+use vesna_proto::tree::{self, Tree};
+use vesna_proto::{ContentHash, ReadError};
+
+use super::entry::Entry;
+use super::index::Index;
+use crate::platform;
+use crate::tree_file::TreeFile;
+
+/// The most chunks that one announcement reads ahead, so that a peer cannot order gigabytes.
+const MAX_PREFETCH_CHUNK_COUNT: u32 = 256;
+
+pub(super) struct OpenFile {
+    pub(super) entry: Entry,
+    content: Content,
+}
+
+enum Content {
+    /// A small file, already verified as a whole.
+    InMemory(Vec<u8>, Tree),
+    OnDisk(File, Box<TreeFile>),
+}
+
+impl OpenFile {
+    pub(super) fn open(entry: Entry, index: &Index) -> Result<Self, ReadError> {
+        // Opening a named pipe that replaced the file would block.
+        if !entry.is_unchanged_on_disk() {
+            return Err(ReadError::Unavailable);
+        }
+        let file = File::open(entry.path()).map_err(|_| ReadError::Unavailable)?;
+        let content = if entry.stamp.has_stored_tree() {
+            let tree =
+                TreeFile::open(&index.get_tree_path(&entry.hash()), index.directory.cipher());
+            Content::OnDisk(file, Box::new(tree.map_err(|_| ReadError::Corrupt)?))
+        } else {
+            let mut bytes = Vec::with_capacity(entry.stamp.size as usize);
+            file.take(entry.stamp.size)
+                .read_to_end(&mut bytes)
+                .map_err(|_| ReadError::Unavailable)?;
+            let tree = Tree::build(&bytes);
+            if tree.hash() != entry.hash() {
+                return Err(ReadError::Corrupt);
+            }
+            Content::InMemory(bytes, tree)
+        };
+        Ok(Self { entry, content })
+    }
+
+    pub(super) fn has_chunk(&self, index: u32) -> bool {
+        index < tree::count_chunks(self.entry.stamp.size)
+    }
+
+    /// Appends the encoded chunk `index`, which must exist, to `output` if it verifies.
+    pub(super) fn read_chunk(&mut self, index: u32, output: &mut Vec<u8>) -> Result<(), ReadError> {
+        match &mut self.content {
+            Content::InMemory(bytes, tree) => {
+                tree.append_chunk(bytes, index, output);
+                Ok(())
+            }
+            Content::OnDisk(file, tree) => {
+                tree.read_chunk(file, &ContentHash(self.entry.hash), index, output)
+            }
+        }
+    }
+
+    pub(super) fn prefetch_chunks(&self, chunks: Range<u32>) {
+        if let Content::OnDisk(file, _) = &self.content {
+            let end = chunks.end.min(chunks.start.saturating_add(MAX_PREFETCH_CHUNK_COUNT));
+            platform::prefetch_bytes(
+                file,
+                tree::get_chunk_offset(chunks.start)..tree::get_chunk_offset(end),
+            );
+        }
+    }
+
+    /// Returns whether the first, the middle and the last chunk verify.
+    pub(super) fn verify_sample(&mut self) -> bool {
+        let last_index = tree::count_chunks(self.entry.stamp.size) - 1;
+        let indexes = [0, last_index / 2, last_index];
+        indexes.into_iter().all(|index| self.read_chunk(index, &mut Vec::new()).is_ok())
+    }
+}

@@ -1,0 +1,109 @@
+//! An inverted index from terms to files.
+//!
+//! File identifiers only grow, so appending keeps each list sorted. A removed file stays in the
+//! lists until they are renumbered, and the caller skips it.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use smallvec::SmallVec;
+use vesna_proto::Term;
+
+/// A file's position in the catalog.
+pub(super) type FileId = u32;
+
+#[derive(Default)]
+pub(super) struct TermIndex {
+    /// Most terms belong to few files, and four identifiers fit in place of a pointer.
+    postings: HashMap<Term, SmallVec<[FileId; 4]>>,
+}
+
+impl TermIndex {
+    /// Adds the distinct `terms` of the file `id`, which is greater than every earlier one.
+    pub(super) fn insert(&mut self, id: FileId, terms: impl IntoIterator<Item = Term>) {
+        for term in terms {
+            self.postings.entry(term).or_default().push(id);
+        }
+    }
+
+    /// Replaces each identifier by its element of `new_ids`, which preserves their order.
+    pub(super) fn renumber(&mut self, new_ids: &[Option<FileId>]) {
+        self.postings.retain(|_, ids| {
+            ids.retain(|id| new_ids[*id as usize].map(|new_id| *id = new_id).is_some());
+            !ids.is_empty()
+        });
+    }
+
+    /// Returns, in order, the files in `range` that have all of `terms`; none if `terms` is empty.
+    ///
+    /// The lists take turns to skip to each other's next file, so the time to exhaust the iterator
+    /// is bounded by the length of the shortest.
+    pub(super) fn intersect(
+        &self,
+        terms: &[Term],
+        range: Range<FileId>,
+    ) -> impl Iterator<Item = FileId> + use<'_> {
+        let lists = terms.iter().map(|term| self.postings.get(term).map(SmallVec::as_slice));
+        let mut lists: SmallVec<[&[FileId]; 8]> = lists.collect::<Option<_>>().unwrap_or_default();
+        lists.sort_unstable_by_key(|list| list.len());
+        let mut candidate = range.start;
+        std::iter::from_fn(move || {
+            let mut agreeing_count = 0;
+            while agreeing_count < lists.len().max(1) {
+                let next = skip_to(lists.get_mut(agreeing_count)?, candidate)?;
+                if next >= range.end {
+                    return None;
+                }
+                let is_agreeing = agreeing_count == 0 || next == candidate;
+                agreeing_count = if is_agreeing { agreeing_count + 1 } else { 0 };
+                candidate = next;
+            }
+            candidate += 1;
+            Some(candidate - 1)
+        })
+    }
+}
+
+/// Drops the identifiers below `target` from `list` by exponential search, and returns the next.
+fn skip_to(list: &mut &[FileId], target: FileId) -> Option<FileId> {
+    let mut step = 1;
+    while list.get(step).is_some_and(|&id| id < target) {
+        *list = &list[step..];
+        step *= 2;
+    }
+    *list = &list[list[..step.min(list.len())].partition_point(|&id| id < target)..];
+    list.first().copied()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn list_terms(mask: u8) -> Vec<Term> {
+        (1..=8)
+            .filter(|bit| mask >> (bit - 1) & 1 == 1)
+            .map(|bit| Term(bit.try_into().unwrap()))
+            .collect()
+    }
+
+    proptest! {
+        #[test]
+        fn intersection_equals_linear_scan(
+            files in prop::collection::vec(any::<u8>(), 0..300),
+            query: u8,
+            start in 0u32..100,
+            end in 0u32..320,
+        ) {
+            let mut index = TermIndex::default();
+            for (id, &mask) in (0..).zip(&files) {
+                index.insert(id, list_terms(mask));
+            }
+            let is_match = |id: &u32| files.get(*id as usize).is_some_and(|mask| mask & query == query);
+            let expected: Vec<u32> = (start..end).filter(is_match).filter(|_| query != 0).collect();
+            let found: Vec<u32> = index.intersect(&list_terms(query), start..end).collect();
+            prop_assert_eq!(found, expected);
+        }
+    }
+}
