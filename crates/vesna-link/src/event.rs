@@ -52,6 +52,20 @@ pub enum Event {
     },
 }
 
+impl Event {
+    pub(crate) fn get_link(&self) -> Option<LinkId> {
+        match self {
+            Self::Up(link)
+            | Self::Down(link)
+            | Self::Message { link, .. }
+            | Self::LinkRate { link, .. }
+            | Self::ResolveHost { link, .. } => Some(*link),
+            Self::FriendChanged { friend, .. } => Some(friend.get_link()),
+            Self::UplinkRate(_) => None,
+        }
+    }
+}
+
 /// Why a friend is not connected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OfflineReason {
@@ -88,7 +102,7 @@ pub struct LinkStatus {
     pub offline_reason: Option<OfflineReason>,
     /// The friend's address, while the link is up.
     pub address: Option<SocketAddr>,
-    /// The smoothed round-trip time, while the link is up.
+    /// The lowest round-trip time, while the link is up.
     pub round_trip_time: Option<Duration>,
     /// Bytes of IP packets sent since the start.
     pub sent_bytes: u64,

@@ -34,10 +34,12 @@ pub struct Friend {
     pub(crate) invite_secret: Option<Secret>,
     /// In Unix seconds; `None` once the two have connected.
     pub(crate) invite_expiry_time: Option<u64>,
-    /// No dial or beacon that we sent before the last connection has a higher serial number.
+    /// The serial number of our newest dial or beacon.
     pub(crate) sent_serial: u64,
-    /// The friend's dials and beacons up to this serial number are replays.
+    /// The friend's dials up to this serial number are replays.
     pub(crate) received_serial: u64,
+    /// The friend's beacons up to this serial number are replays.
+    pub(crate) received_beacon_serial: u64,
 }
 
 impl Friend {
@@ -111,6 +113,7 @@ impl Friend {
             invite_expiry_time: None,
             sent_serial: 0,
             received_serial: 0,
+            received_beacon_serial: 0,
         }
     }
 

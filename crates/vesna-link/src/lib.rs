@@ -9,17 +9,35 @@
 //! while let Some(event) = links.poll_event() { /* pass it to the protocol */ }
 //! links.transmit(now, &mut socket, &mut |lane, is_ready| protocol.poll_message(time, lane, is_ready));
 //! ```
-#![allow(dead_code)]
 
 mod address;
+mod beacon;
 mod codec;
+mod connection;
+mod context;
+mod delay;
+mod download_limit;
+mod envelope;
 mod event;
+mod framing;
 mod friend;
 mod identity;
 mod invite;
 mod links;
+mod mask;
+mod own_addresses;
+mod pacer;
+mod peer;
+mod quic;
+mod rate;
+mod session;
+mod signal;
 mod socket;
+mod tls;
+mod train;
 mod udp;
+mod uplink;
+mod wake;
 
 pub use address::{Address, ParseAddressError};
 pub use event::{Event, LinkStatus, OfflineReason, RateLimits, Stats};

@@ -1,101 +1,234 @@
 //! All of a node's links, behind one socket.
 
+mod receive;
+mod transmit;
+
 use std::io;
 use std::net::SocketAddr;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use vesna_proto::{Beacon, Lane, LinkId};
 
-use crate::{Event, Friend, Identity, LinkStatus, RateLimits, Socket, Stats};
+use crate::context::Context;
+use crate::event::{Event, LinkStatus, OfflineReason, RateLimits, Stats};
+use crate::friend::Friend;
+use crate::identity::Identity;
+use crate::own_addresses::{Observation, select_addresses};
+use crate::peer::Peer;
+use crate::quic::QuicConfig;
+use crate::socket::Socket;
+use crate::uplink::Uplink;
+use crate::wake::{BULK_LINGER, BULK_TICK, WakePolicy};
+
+/// The shortest sleep for a pacer. It is below the shortest burst, so the line does not run dry.
+const MIN_PACER_SLEEP: Duration = Duration::from_millis(8);
 
 /// Gives the next message on a lane, for one of the links that the predicate accepts.
+///
+/// A message must not be longer than [`vesna_proto::MAX_MESSAGE_LEN`].
 pub type MessageSource<'a> =
     dyn FnMut(Lane, &dyn Fn(LinkId) -> bool) -> Option<(LinkId, Vec<u8>)> + 'a;
 
 /// The connections to all friends. It owns no socket and reads no clock.
-pub struct Links;
+pub struct Links {
+    peers: Vec<Peer>,
+    context: Context,
+    local_addresses: Vec<SocketAddr>,
+    /// In IP bytes per second.
+    download_limit: Option<f64>,
+    wake_policy: WakePolicy,
+    /// Whether work is waiting, so that the next turn must not sleep.
+    is_turn_due: bool,
+    /// When a pacer that ran out of budget has drained.
+    resume_time: Option<Instant>,
+    next_epoch_time: Instant,
+    next_division_time: Instant,
+}
 
-#[expect(unused_variables)]
 impl Links {
-    /// Creates a set of links with no friends. `wall_time` is the wall clock at `now`.
+    /// Creates a set of links with no friends. `wall_time` is the wall clock at `now`, and `seed`
+    /// must be secret and random.
     pub fn new(identity: &Identity, seed: [u8; 32], now: Instant, wall_time: SystemTime) -> Self {
-        todo!()
+        let unix_time = wall_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let context = Context {
+            quic_config: QuicConfig::new(identity),
+            rng: StdRng::from_seed(seed),
+            events: Default::default(),
+            uplink: Uplink::new(now),
+            stats: Stats::default(),
+            closed_sessions: Vec::new(),
+            is_topology_changed: false,
+            last_bulk_time: None,
+            clock: (now, unix_time),
+            buffers: Default::default(),
+        };
+        Self {
+            peers: Vec::new(),
+            context,
+            local_addresses: Vec::new(),
+            download_limit: None,
+            wake_policy: WakePolicy::new(now),
+            is_turn_due: true,
+            resume_time: None,
+            next_epoch_time: now,
+            next_division_time: now,
+        }
     }
+
     /// Adds a friend or an open invite and dials at once. For a known link, only
     /// [`Friend::addresses`] is taken over.
     pub fn add_friend(&mut self, now: Instant, friend: Friend) {
-        todo!()
+        match find_peer(&mut self.peers, friend.get_link()) {
+            Some(peer) => {
+                peer.friend.addresses = friend.addresses;
+                peer.dial_now(now);
+            }
+            None => self.peers.push(Peer::new(now, friend)),
+        }
+        self.is_turn_due = true;
     }
+
     /// Closes the connection and forgets the friend. No further event names `link`.
     pub fn remove_friend(&mut self, now: Instant, link: LinkId) {
-        todo!()
+        self.disconnect(now, link, OfflineReason::Closed);
+        self.peers.retain(|peer| peer.link != link);
+        self.context.events.retain(|event| event.get_link() != Some(link));
     }
-    /// Closes the connection after a malformed message. The friend is dialed again with backoff.
+
+    /// Closes the connection after a malformed message, and drops its later messages. The friend is
+    /// dialed again after a pause.
     pub fn reject_message(&mut self, now: Instant, link: LinkId) {
-        todo!()
+        let events = &mut self.context.events;
+        let end = events.iter().position(|event| matches!(event, Event::Down(id) if *id == link));
+        let mut index = 0;
+        events.retain(|event| {
+            index += 1;
+            let is_message = matches!(event, Event::Message { link: id, .. } if *id == link);
+            !is_message || end.is_some_and(|end| index > end)
+        });
+        if end.is_none() {
+            self.disconnect(now, link, OfflineReason::Malformed);
+        }
     }
+
     /// Tells all friends that the node is stopping.
     pub fn close(&mut self, now: Instant, socket: &mut impl Socket) {
-        todo!()
+        for mut peer in self.peers.drain(..) {
+            peer.disconnect(now, OfflineReason::Closed, &mut self.context);
+        }
+        self.flush_closed_sessions(now, socket);
     }
-    /// Applies the owner's limits.
+
+    /// Applies the owner's limits. An upload limit below 32 kbit/s counts as that, and so does a
+    /// download limit below 8 kbit/s for each connected friend.
     pub fn set_rate_limits(&mut self, limits: RateLimits) {
-        todo!()
+        let convert = |limit: Option<u64>| limit.map(|bits_per_s| bits_per_s as f64 / 8.0);
+        self.context.uplink.set_limit(convert(limits.upload_bits_per_s).unwrap_or(f64::INFINITY));
+        self.download_limit = convert(limits.download_bits_per_s);
+        (self.context.is_topology_changed, self.is_turn_due) = (true, true);
     }
+
     /// Sets the addresses of this node's interfaces and port mappings, which friends are told.
     pub fn set_local_addresses(&mut self, addresses: Vec<SocketAddr>) {
-        todo!()
+        self.context.is_topology_changed |= addresses != self.local_addresses;
+        self.local_addresses = addresses;
     }
+
     /// Returns this node's addresses: those that friends observe, then the local ones.
     pub fn get_own_addresses(&self) -> Vec<SocketAddr> {
-        todo!()
+        let connections = self.peers.iter().filter_map(|peer| peer.connection.as_ref());
+        let observations: Vec<_> = connections
+            .filter_map(|connection| {
+                let observed = connection.observed_address?;
+                Some(Observation { observer: connection.get_address(), observed })
+            })
+            .collect();
+        select_addresses(&observations, &self.local_addresses)
     }
+
     /// Adds addresses at which to dial `link`, without storing them, and dials new ones at once.
     pub fn add_candidates(&mut self, now: Instant, link: LinkId, addresses: &[SocketAddr]) {
-        todo!()
+        if let Some(peer) = find_peer(&mut self.peers, link) {
+            peer.add_candidates(now, addresses);
+        }
     }
+
     /// Seals this node's addresses for one friend. Works for open and accepted invites too.
     pub fn seal_beacon(&mut self, now: Instant, link: LinkId) -> Option<Beacon> {
-        todo!()
+        let addresses = self.get_own_addresses();
+        find_peer(&mut self.peers, link)?.seal_beacon(now, &addresses, &mut self.context)
     }
+
     /// If `beacon` is fresh and from a friend who is offline, dials its addresses and returns the
     /// link. Answer with a beacon of our own, so that both ends dial.
     pub fn handle_beacon(&mut self, now: Instant, beacon: &Beacon) -> Option<LinkId> {
-        todo!()
+        let mut offline = self.peers.iter_mut().filter(|peer| peer.connection.is_none());
+        offline.find_map(|peer| {
+            peer.handle_beacon(now, beacon, &mut self.context).then_some(peer.link)
+        })
     }
+
     /// Blocks until the next turn of the loop is due. `deadline` is the caller's own timer, which
-    /// a busy node serves up to one tick late.
+    /// a busy node serves up to 20 ms late.
     pub fn wait(
         &mut self,
         now: Instant,
         socket: &mut impl Socket,
         deadline: Option<Instant>,
     ) -> io::Result<()> {
-        todo!()
+        if self.is_turn_due || !self.context.events.is_empty() {
+            return socket.wait(Some(now), false);
+        }
+        let turn_time = self.wake_policy.turn_time;
+        let resume_time = self.resume_time.map(|time| time.max(turn_time + MIN_PACER_SLEEP));
+        let tick = self.wake_policy.get_tick(self.has_bulk(now));
+        let timer_time = match tick {
+            Some(tick) => {
+                let deadline = deadline.map(|time| time.max(turn_time + BULK_TICK));
+                Some(deadline.map_or(turn_time + tick, |time| time.min(turn_time + tick)))
+            }
+            None => self.get_timeout().into_iter().chain(deadline).min(),
+        };
+        socket.wait(timer_time.into_iter().chain(resume_time).min(), tick.is_none())
     }
-    /// Reads the socket and runs the timers. Follow it with [`Links::poll_event`].
-    pub fn receive(&mut self, now: Instant, socket: &mut impl Socket) -> io::Result<()> {
-        todo!()
-    }
+
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<Event> {
-        todo!()
+        self.context.events.pop_front()
     }
-    /// Pulls as many messages from `source` as the lines can take now, and sends them.
-    pub fn transmit(
-        &mut self,
-        now: Instant,
-        socket: &mut impl Socket,
-        source: &mut MessageSource<'_>,
-    ) {
-        todo!()
-    }
+
     /// Returns the state of `link`, or `None` if it is unknown.
     pub fn get_status(&self, link: LinkId) -> Option<LinkStatus> {
-        todo!()
+        self.peers.iter().find(|peer| peer.link == link).map(Peer::get_status)
     }
+
     /// Returns the totals over all links.
     pub fn get_stats(&self) -> Stats {
-        todo!()
+        self.context.stats
     }
+
+    fn disconnect(&mut self, now: Instant, link: LinkId, reason: OfflineReason) {
+        if let Some(peer) = find_peer(&mut self.peers, link) {
+            peer.disconnect(now, reason, &mut self.context);
+            self.is_turn_due = true;
+        }
+    }
+
+    fn has_bulk(&self, now: Instant) -> bool {
+        self.context.last_bulk_time.is_some_and(|time| now < time + BULK_LINGER)
+    }
+
+    fn get_timeout(&mut self) -> Option<Instant> {
+        let get_timeouts = |peer: &mut Peer| {
+            let connection = peer.connection.as_mut();
+            [connection.map(|one| one.get_timeout(&self.context)), peer.get_dial_timeout()]
+        };
+        self.peers.iter_mut().flat_map(get_timeouts).flatten().min()
+    }
+}
+
+fn find_peer(peers: &mut [Peer], link: LinkId) -> Option<&mut Peer> {
+    peers.iter_mut().find(|peer| peer.link == link)
 }

@@ -9,7 +9,7 @@ use std::os::unix::net::UnixDatagram as WakeSocket;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Wake, Waker};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Instant, SystemTime};
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -26,9 +26,6 @@ const SLOT_COUNT: usize = 16;
 /// The longest batch that receive offload produces. Untouched pages cost no memory.
 const SLOT_LEN: usize = 1 << 16;
 
-/// Kernel timestamps use the wall clock. An age above this means that the clock was stepped.
-const MAX_ARRIVAL_AGE: Duration = Duration::from_secs(2);
-
 /// One UDP socket. Bound to `[::]`, it serves both IPv6 and IPv4.
 pub struct UdpSocket {
     socket: socket2::Socket,
@@ -36,6 +33,9 @@ pub struct UdpSocket {
     local_address: SocketAddr,
     slots: Box<[u8]>,
     signal: Arc<WakeSignal>,
+    /// When the socket was last seen empty. This bounds the error from a step of the wall clock,
+    /// which kernel timestamps follow.
+    empty_time: Instant,
 }
 
 impl UdpSocket {
@@ -55,6 +55,7 @@ impl UdpSocket {
             local_address,
             slots: vec![0; SLOT_COUNT * SLOT_LEN].into(),
             signal: Arc::new(WakeSignal::new()?),
+            empty_time: Instant::now(),
         })
     }
 }
@@ -80,9 +81,10 @@ impl Socket for UdpSocket {
         let mut buffers: [_; SLOT_COUNT] =
             std::array::from_fn(|_| IoSliceMut::new(slots.next().map_or(&mut [], |slot| slot)));
         let mut metas = [RecvMeta::default(); SLOT_COUNT];
+        let read_time = Instant::now();
         let count = match self.state.recv((&self.socket).into(), &mut buffers, &mut metas) {
             Ok(count) => count,
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
             // Windows reports an ICMP error for an earlier datagram this way.
             Err(error) if error.kind() == io::ErrorKind::ConnectionReset => return Ok(true),
             Err(error) => return Err(error),
@@ -91,17 +93,21 @@ impl Socket for UdpSocket {
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         for (buffer, meta) in buffers.iter_mut().zip(&metas[..count]) {
             let age = meta.timestamp.and_then(|timestamp| unix_time.checked_sub(timestamp));
-            let age = age.filter(|&age| age < MAX_ARRIVAL_AGE).unwrap_or_default();
+            let age = age.unwrap_or_default().min(now - self.empty_time);
             let mut source = meta.addr;
             source.set_ip(source.ip().to_canonical());
             handle(ReceivedBatch {
                 source,
                 contents: &mut buffer[..meta.len],
                 segment_len: meta.stride.max(1),
-                arrival_time: now.checked_sub(age).unwrap_or(now),
+                arrival_time: now - age,
             });
         }
-        Ok(count == SLOT_COUNT.min(quinn_udp::BATCH_SIZE))
+        let is_empty = count < SLOT_COUNT.min(quinn_udp::BATCH_SIZE);
+        if is_empty {
+            self.empty_time = read_time;
+        }
+        Ok(!is_empty)
     }
 
     fn wait(&mut self, deadline: Option<Instant>, wake_on_arrival: bool) -> io::Result<()> {

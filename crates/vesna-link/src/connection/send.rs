@@ -1,0 +1,193 @@
+//! The sending half of a connection.
+//!
+//! A turn has two phases. First the scheduler pushes messages and grants bytes; then
+//! [`Connection::flush`] hands QUIC exactly those bytes and sends them in one batch. QUIC therefore
+//! never sits on bulk data, which would ride on, and inflate, every acknowledgment.
+
+use std::time::{Duration, Instant};
+
+use vesna_proto::Lane;
+
+use super::Connection;
+use crate::context::{Context, count_ip_bytes};
+use crate::envelope::MAX_SEALED_LEN;
+use crate::framing::{BULK_STREAM, get_stream_index};
+use crate::socket::Socket;
+use crate::uplink::MIN_TRAIN_LIMIT;
+
+/// QUIC's header, its tag and one stream frame's header.
+const PACKET_OVERHEAD: usize = 28;
+
+/// Room in a batch for an ACK frame and the other streams' frame headers.
+const BATCH_OVERHEAD: usize = 24;
+
+/// The window covers the round trip and this many seconds of ticks, delayed ACKs and queues on the
+/// way back. The pacers set the rate; the window only stops a link whose feedback has stopped.
+const WINDOW_SLACK: f64 = 0.25;
+const MIN_WINDOW: usize = 32 << 10;
+
+/// Half of the socket buffer that a friend requests, so an overloaded friend drops nothing.
+const MAX_WINDOW: usize = 2 << 20;
+
+/// Keeps a turn's data in the processor's cache, and other links' waits short.
+const MAX_GRANT: usize = 256 << 10;
+
+/// With this much unacknowledged, an ACK is not delayed, since the friend's window may be full.
+const MAX_UNACKED_LEN: usize = 192 << 10;
+
+/// More unacknowledged data than this is a transfer, whose losses must be reported quickly.
+const TRANSFER_LEN: usize = 4 << 10;
+
+/// An ACK waits for a packet to ride on: in a transfer, and otherwise, when the next search batch
+/// is at most a tick away. On a slow uplink it waits for as long as that many bytes take to send.
+const TRANSFER_ACK_DELAY: (Duration, f64) = (Duration::from_millis(15), 4e3);
+const SPARSE_ACK_DELAY: (Duration, f64) = (Duration::from_millis(60), 12e3);
+const MAX_ACK_DELAY: Duration = Duration::from_secs(1);
+
+impl Connection {
+    pub(crate) fn start_turn(&mut self, now: Instant) {
+        self.pacer.advance(now, self.controller.get_rate().min(self.friend_limit));
+        self.search_pacer.advance(now, self.friend_limit.min(f64::from(u32::MAX)) / 2.0);
+    }
+
+    /// Returns whether the link can take a message on `lane` in this turn.
+    pub(crate) fn is_ready(&self, lane: Lane) -> bool {
+        let has_priority_budget = || {
+            let outbox_len = self.get_priority_len();
+            self.pacer.get_priority_budget() > outbox_len
+                && self.get_window() + MIN_WINDOW > self.in_flight_bytes + outbox_len
+        };
+        match lane {
+            Lane::Control => has_priority_budget(),
+            Lane::Search => has_priority_budget() && self.search_pacer.get_priority_budget() > 0,
+            Lane::Bulk => self.get_ungranted_len() == 0 && self.get_bulk_budget() > 0,
+        }
+    }
+
+    pub(crate) fn push_message(&mut self, lane: Lane, message: &[u8]) {
+        self.session.streams.push(get_stream_index(lane), message);
+        if lane == Lane::Search {
+            self.search_pacer.charge(message.len());
+        }
+    }
+
+    /// Lets waiting bulk and lost data use at most `budget` bytes. Returns how many they use.
+    pub(crate) fn grant_bulk(&mut self, budget: usize) -> usize {
+        let len = self.get_ungranted_len().min(self.get_bulk_budget()).min(budget);
+        self.grant += len;
+        len
+    }
+
+    /// Lets one packet of lost data pass bulk, since it may hold up control or search messages.
+    pub(crate) fn grant_repair(&mut self) {
+        if self.is_ready(Lane::Control) {
+            self.grant = self.grant.max(self.quic_backlog.min(MAX_SEALED_LEN));
+        }
+    }
+
+    /// Returns when the link's own pacer will have room again, if that is what holds it back.
+    pub(crate) fn get_resume_time(&self) -> Option<Instant> {
+        let is_paced = self.pacer.get_bulk_budget() == 0 || self.get_ungranted_len() > 0;
+        (is_paced && self.in_flight_bytes < self.get_window()).then(|| self.pacer.get_drain_time())
+    }
+
+    /// Returns whether the turn's grant has reached its maximum, so another turn is due at once.
+    pub(crate) fn is_grant_full(&self) -> bool {
+        self.grant >= MAX_GRANT
+    }
+
+    /// Sends the turn's messages, and an acknowledgment if one is due.
+    pub(crate) fn flush(&mut self, now: Instant, socket: &mut dyn Socket, context: &mut Context) {
+        let grant = std::mem::take(&mut self.grant);
+        let is_ack_due = self.get_ack_time(context).is_some_and(|time| time <= now);
+        let min_count = std::mem::take(&mut self.forced_packet_count).max(is_ack_due.into());
+        if grant + min_count + self.get_priority_len() == 0 {
+            return;
+        }
+        let mtu = self.session.quic.connection.as_ref().map_or(1200, |quic| quic.current_mtu());
+        let payload_len = usize::from(mtu) - PACKET_OVERHEAD;
+        let repair_len = grant.min(self.quic_backlog);
+        let is_backlog_granted = repair_len == self.quic_backlog;
+        let mut written_len: usize =
+            (0..BULK_STREAM).map(|index| self.session.write_stream(index, usize::MAX)).sum();
+        let total_len = written_len + grant + BATCH_OVERHEAD;
+        let packet_count = total_len.div_ceil(payload_len);
+        if grant > repair_len {
+            let bulk_len = grant - repair_len + packet_count * payload_len - total_len;
+            written_len += self.session.write_stream(BULK_STREAM, bulk_len);
+        }
+
+        let sent_bytes = self.session.sent_bytes;
+        let max_count = packet_count.max(min_count) + usize::from(is_backlog_granted);
+        let is_drained = self.session.send_packets(now, max_count, socket, context);
+        let sent_len = (self.session.sent_bytes - sent_bytes) as usize;
+        let data_len = self.quic_backlog + written_len;
+        self.in_flight_bytes += data_len.min(sent_len);
+        self.quic_backlog = if is_drained { 0 } else { data_len.saturating_sub(sent_len).max(1) };
+        self.pacer.charge(sent_len);
+        self.controller.usage.sent += sent_len as f64;
+        (self.unacked_time, self.unacked_len) = (None, 0);
+        if sent_len > 0 {
+            self.last_send_time = now;
+        }
+    }
+
+    /// Returns whether this link has a measurement to complete, and may send a train for it.
+    pub(crate) fn is_train_pending(&self) -> bool {
+        self.remaining_train_count > 0 && self.friend_limit >= MIN_TRAIN_LIMIT
+    }
+
+    pub(crate) fn send_train(
+        &mut self,
+        now: Instant,
+        socket: &mut dyn Socket,
+        context: &mut Context,
+    ) {
+        self.remaining_train_count -= 1;
+        context.uplink.record_train(now);
+        let ip_len = count_ip_bytes(self.get_address(), MAX_SEALED_LEN, MAX_SEALED_LEN);
+        let stamp = self.session.delays.get_stamp(now);
+        let probe = self.train_sender.start(stamp, ip_len, context.uplink.get_capacity());
+        // Some queues keep a batch together, so a train needs many batches to be spread out.
+        let batch_count = probe.packet_count.div_ceil(32);
+        let mut datagrams = Vec::new();
+        for index in 1..=probe.packet_count {
+            self.session.sealer.seal_probe(probe, MAX_SEALED_LEN, &mut context.rng, &mut datagrams);
+            if index % batch_count == 0 || index == probe.packet_count {
+                self.session.send_datagrams(&datagrams, MAX_SEALED_LEN, socket, context);
+                datagrams.clear();
+            }
+        }
+    }
+
+    pub(super) fn get_ack_time(&self, context: &Context) -> Option<Instant> {
+        let (min_delay, spacing_len) = match self.unacked_len {
+            MAX_UNACKED_LEN.. => return self.unacked_time,
+            TRANSFER_LEN.. => TRANSFER_ACK_DELAY,
+            _ => SPARSE_ACK_DELAY,
+        };
+        let time = self.unacked_time?;
+        let delay = Duration::from_secs_f64(spacing_len / context.uplink.pacer.get_rate());
+        Some(time + delay.clamp(min_delay, MAX_ACK_DELAY))
+    }
+
+    fn get_priority_len(&self) -> usize {
+        (0..BULK_STREAM).map(|index| self.session.streams.get_outbox_len(index)).sum()
+    }
+
+    fn get_ungranted_len(&self) -> usize {
+        self.quic_backlog + self.session.streams.get_outbox_len(BULK_STREAM) - self.grant
+    }
+
+    fn get_bulk_budget(&self) -> usize {
+        let window_budget = self.get_window().saturating_sub(self.in_flight_bytes);
+        let budget = self.pacer.get_bulk_budget().min(window_budget);
+        budget.saturating_sub(self.get_priority_len()).min(MAX_GRANT).saturating_sub(self.grant)
+    }
+
+    fn get_window(&self) -> usize {
+        let round_trip = self.session.quic.connection.as_ref().map(|quic| quic.min_rtt());
+        let duration = round_trip.unwrap_or_default().as_secs_f64() + WINDOW_SLACK;
+        ((self.pacer.get_rate() * duration) as usize).clamp(MIN_WINDOW, MAX_WINDOW)
+    }
+}

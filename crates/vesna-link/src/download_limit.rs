@@ -1,0 +1,60 @@
+//! The owner's download limit, which friends enforce: each is told its share, and paces to it.
+//!
+//! Shares are max-min fair by recent use, and always sum to the limit. Rates are in IP bytes per
+//! second.
+
+use std::time::{Duration, Instant};
+
+use crate::connection::MIN_FRIEND_LIMIT;
+use crate::peer::Peer;
+use crate::signal::Signal;
+
+/// The time between two divisions of the limit.
+pub(crate) const DIVISION_INTERVAL: Duration = Duration::from_secs(1);
+
+/// One friend's share.
+#[derive(Default)]
+pub(crate) struct DownloadShare {
+    /// What the friend was last told; `None` is no limit.
+    rate: Option<f64>,
+    /// The time of the last division, and the bytes received until then.
+    baseline: Option<(Instant, u64)>,
+}
+
+impl DownloadShare {
+    /// Returns what the friend would use; infinite if it uses most of its share.
+    fn measure_demand(&mut self, now: Instant, received_bytes: u64) -> f64 {
+        let baseline = self.baseline.replace((now, received_bytes));
+        let Some(((time, bytes), rate)) = baseline.zip(self.rate) else { return f64::INFINITY };
+        let used = (received_bytes - bytes) as f64 / (now - time).as_secs_f64();
+        // Searches alone stop at half of a share, and need no more than that.
+        if used < 0.75 * rate { (1.5 * used).max(MIN_FRIEND_LIMIT) } else { f64::INFINITY }
+    }
+}
+
+/// Divides `limit` among the connected friends, and signals the shares that have changed.
+pub(crate) fn divide_limit(now: Instant, limit: Option<f64>, peers: &mut [Peer]) {
+    let mut demands: Vec<_> = peers
+        .iter_mut()
+        .filter(|peer| peer.connection.is_some())
+        .map(|peer| (peer.download_share.measure_demand(now, peer.received_bytes), peer))
+        .collect();
+    demands.sort_by(|left, right| left.0.total_cmp(&right.0));
+    let (mut remainder, count) = (limit.unwrap_or_default(), demands.len());
+    for (index, (demand, _)) in demands.iter_mut().enumerate() {
+        *demand = demand.min(remainder / (count - index) as f64);
+        remainder -= *demand;
+    }
+    for (share, peer) in demands {
+        let rate = limit.map(|_| share + remainder / count as f64);
+        let is_changed = match (peer.download_share.rate, rate) {
+            (Some(old), Some(new)) => !(0.98 * old..1.05 * old).contains(&new),
+            (old, new) => old != new,
+        };
+        if let (true, Some(connection)) = (is_changed, &mut peer.connection) {
+            peer.download_share.rate = rate;
+            let signal = Signal::RateLimit(rate.map_or(u32::MAX, |rate| rate as u32));
+            connection.session.push_signal(&signal);
+        }
+    }
+}

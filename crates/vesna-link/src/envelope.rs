@@ -1,0 +1,153 @@
+//! The plaintext of a sealed datagram: version (1 byte), kind (1), dial serial (8), then a body.
+//!
+//! QUIC's handshake datagrams have well-known lengths. Each is therefore cut in two at a random
+//! offset, and each fragment is padded to a random length.
+
+use rand::{Rng, RngExt};
+
+use crate::codec::Reader;
+use crate::mask::{SEAL_OVERHEAD, SealKeys};
+
+/// The version of everything inside the seal, including the protocol's messages.
+pub(crate) const WIRE_VERSION: u8 = 1;
+
+/// The longest sealed datagram. It fits the smallest MTU of IPv6.
+pub(crate) const MAX_SEALED_LEN: usize = 1232;
+
+const FRAGMENT_OVERHEAD: usize = SEAL_OVERHEAD + 14;
+const MAX_FRAGMENT_LEN: usize = MAX_SEALED_LEN - FRAGMENT_OVERHEAD;
+
+const FROM_DIALER: u8 = 0;
+const FROM_LISTENER: u8 = 1;
+const PROBE: u8 = 2;
+
+/// A decoded plaintext. `serial` names the dial that started the session.
+pub(crate) enum Envelope<'a> {
+    Handshake(HandshakePacket<'a>),
+    Probe { serial: u64, probe: Probe },
+    OtherVersion(u8),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct HandshakePacket<'a> {
+    pub(crate) serial: u64,
+    pub(crate) is_from_dialer: bool,
+    pub(crate) fragment: Fragment<'a>,
+}
+
+/// Half of a handshake datagram.
+#[derive(Clone, Copy)]
+pub(crate) struct Fragment<'a> {
+    datagram_index: u8,
+    is_tail: bool,
+    contents: &'a [u8],
+}
+
+/// One packet of a train, which measures a path's rate.
+#[derive(Clone, Copy)]
+pub(crate) struct Probe {
+    pub(crate) train_index: u16,
+    pub(crate) packet_count: u16,
+}
+
+impl<'a> Envelope<'a> {
+    pub(crate) fn decode(plaintext: &'a [u8]) -> Option<Self> {
+        let mut reader = Reader(plaintext);
+        let version = reader.read_u8()?;
+        if version != WIRE_VERSION {
+            return Some(Self::OtherVersion(version));
+        }
+        let (kind, serial) = (reader.read_u8()?, reader.read_u64()?);
+        match kind {
+            FROM_DIALER | FROM_LISTENER => {
+                let (datagram_index, is_tail) = (reader.read_u8()?, reader.read_u8()? != 0);
+                let len = reader.read_u16()?.into();
+                let fragment = Fragment { datagram_index, is_tail, contents: reader.0.get(..len)? };
+                let is_from_dialer = kind == FROM_DIALER;
+                Some(Self::Handshake(HandshakePacket { serial, is_from_dialer, fragment }))
+            }
+            PROBE => {
+                let (train_index, packet_count) = (reader.read_u16()?, reader.read_u16()?);
+                Some(Self::Probe { serial, probe: Probe { train_index, packet_count } })
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Seals one session's handshake datagrams and probes, and reassembles the friend's.
+pub(crate) struct Sealer {
+    keys: SealKeys,
+    serial: u64,
+    is_dialer: bool,
+    next_datagram_index: u8,
+    /// Fragments that wait for their other half, by `datagram_index` modulo the length.
+    halves: [Option<(u8, bool, Vec<u8>)>; 4],
+}
+
+impl Sealer {
+    pub(crate) fn new(keys: SealKeys, serial: u64, is_dialer: bool) -> Self {
+        Self { keys, serial, is_dialer, next_datagram_index: 0, halves: Default::default() }
+    }
+
+    /// Returns whether `packet` belongs to this session.
+    pub(crate) fn is_addressee(&self, packet: &HandshakePacket<'_>) -> bool {
+        self.serial == packet.serial && self.is_dialer != packet.is_from_dialer
+    }
+
+    pub(crate) fn get_serial(&self) -> u64 {
+        self.serial
+    }
+
+    /// Returns the two sealed datagrams that carry the QUIC `datagram`.
+    pub(crate) fn seal_handshake(&mut self, datagram: &[u8], rng: &mut impl Rng) -> [Vec<u8>; 2] {
+        let index = self.next_datagram_index;
+        self.next_datagram_index = index.wrapping_add(1);
+        let max_head_len = datagram.len().min(MAX_FRAGMENT_LEN);
+        let (head, tail) =
+            datagram.split_at(rng.random_range(datagram.len() - max_head_len..=max_head_len));
+        [(head, 0), (tail, 1)].map(|(contents, is_tail)| {
+            let mut plaintext =
+                self.encode_header(if self.is_dialer { FROM_DIALER } else { FROM_LISTENER });
+            plaintext.extend([index, is_tail]);
+            plaintext.extend((contents.len() as u16).to_le_bytes());
+            plaintext.extend(contents);
+            let min_len = contents.len() + FRAGMENT_OVERHEAD;
+            let len = rng.random_range(min_len..=MAX_SEALED_LEN.min(min_len + 400));
+            let mut sealed = Vec::with_capacity(len);
+            self.keys.seal(&plaintext, len, rng, &mut sealed);
+            sealed
+        })
+    }
+
+    /// Appends a probe of `len` bytes to `output`.
+    pub(crate) fn seal_probe(
+        &self,
+        probe: Probe,
+        len: usize,
+        rng: &mut impl Rng,
+        output: &mut Vec<u8>,
+    ) {
+        let mut plaintext = self.encode_header(PROBE);
+        plaintext.extend([probe.train_index, probe.packet_count].map(u16::to_le_bytes).concat());
+        self.keys.seal(&plaintext, len, rng, output);
+    }
+
+    /// Returns the QUIC datagram that `fragment` completes.
+    pub(crate) fn reassemble(&mut self, fragment: Fragment<'_>) -> Option<Vec<u8>> {
+        let Fragment { datagram_index, is_tail, contents } = fragment;
+        let slot = &mut self.halves[usize::from(datagram_index) % 4];
+        match slot.take_if(|half| half.0 == datagram_index && half.1 != is_tail) {
+            Some((_, _, head)) if is_tail => Some([&head, contents].concat()),
+            Some((_, _, tail)) => Some([contents, &tail].concat()),
+            None => {
+                *slot = Some((datagram_index, is_tail, contents.to_vec()));
+                None
+            }
+        }
+    }
+
+    fn encode_header(&self, kind: u8) -> Vec<u8> {
+        [&[WIRE_VERSION, kind][..], &self.serial.to_le_bytes()].concat()
+    }
+}

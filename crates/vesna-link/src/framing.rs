@@ -1,0 +1,180 @@
+//! Messages on QUIC streams, each behind a little-endian 16-bit length.
+//!
+//! Each end opens four unidirectional streams: one for [`Signal`](crate::signal::Signal)s, then
+//! one for each lane, in order of priority.
+
+use bytes::{BufMut, BytesMut};
+use quinn_proto::{Connection, Dir, ReadError, StreamId};
+use vesna_proto::{Lane, MAX_MESSAGE_LEN};
+
+pub(crate) const STREAM_COUNT: usize = 4;
+pub(crate) const SIGNAL_STREAM: usize = 0;
+pub(crate) const BULK_STREAM: usize = get_stream_index(Lane::Bulk);
+
+const PREFIX_LEN: usize = 2;
+
+pub(crate) const fn get_stream_index(lane: Lane) -> usize {
+    match lane {
+        Lane::Control => 1,
+        Lane::Search => 2,
+        Lane::Bulk => 3,
+    }
+}
+
+/// The friend broke the framing, or ended a stream.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Malformed;
+
+/// Both directions of all streams.
+#[derive(Default)]
+pub(crate) struct Streams {
+    /// Framed bytes that QUIC has not been given yet.
+    outboxes: [BytesMut; STREAM_COUNT],
+    decoders: [Decoder; STREAM_COUNT],
+    /// How many incoming streams the friend has opened.
+    accepted_count: usize,
+}
+
+impl Streams {
+    /// Opens the outgoing streams, which fails if the friend allows too few.
+    pub(crate) fn open(connection: &mut Connection) -> Result<(), Malformed> {
+        for index in 0..STREAM_COUNT as i32 {
+            let id = connection.streams().open(Dir::Uni).ok_or(Malformed)?;
+            connection.send_stream(id).set_priority(-index).map_err(|_| Malformed)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn push(&mut self, index: usize, message: &[u8]) {
+        assert!(message.len() <= MAX_MESSAGE_LEN, "message of {} bytes", message.len());
+        let outbox = &mut self.outboxes[index];
+        outbox.reserve(PREFIX_LEN + message.len());
+        outbox.put_u16_le(message.len() as u16);
+        outbox.put_slice(message);
+    }
+
+    pub(crate) fn get_outbox_len(&self, index: usize) -> usize {
+        self.outboxes[index].len()
+    }
+
+    /// Gives QUIC at most `max_len` bytes of an outbox, and returns how many it took.
+    pub(crate) fn write(
+        &mut self,
+        connection: &mut Connection,
+        index: usize,
+        max_len: usize,
+    ) -> usize {
+        let outbox = &mut self.outboxes[index];
+        let len = max_len.min(outbox.len());
+        if len == 0 {
+            return 0;
+        }
+        let id = StreamId::new(connection.side(), Dir::Uni, index as u64);
+        let mut chunks = [outbox.split_to(len).freeze()];
+        let written = connection.send_stream(id).write_chunks(&mut chunks);
+        let written_len = written.map_or(0, |written| written.bytes);
+        if written_len < len {
+            *outbox = [&chunks[0][..], outbox].concat().as_slice().into();
+        } else if outbox.is_empty() {
+            // An empty buffer would keep its allocation alive after QUIC has released it.
+            *outbox = BytesMut::new();
+        }
+        written_len
+    }
+
+    /// Passes each message that has become complete on an incoming stream to `deliver`, and
+    /// returns the bytes read.
+    pub(crate) fn read(
+        &mut self,
+        connection: &mut Connection,
+        index: usize,
+        mut deliver: impl FnMut(Vec<u8>),
+    ) -> Result<usize, Malformed> {
+        while self.accepted_count <= index {
+            if connection.streams().accept(Dir::Uni).is_none() {
+                return Ok(0);
+            }
+            self.accepted_count += 1;
+        }
+        let id = StreamId::new(!connection.side(), Dir::Uni, index as u64);
+        let mut stream = connection.recv_stream(id);
+        let mut chunks = stream.read(true).map_err(|_| Malformed)?;
+        let mut read_len = 0;
+        loop {
+            match chunks.next(usize::MAX) {
+                Ok(Some(chunk)) => {
+                    read_len += chunk.bytes.len();
+                    self.decoders[index].decode(&chunk.bytes, &mut deliver)?;
+                }
+                Err(ReadError::Blocked) => return Ok(read_len),
+                Ok(None) | Err(ReadError::Reset(_)) => return Err(Malformed),
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+enum Decoder {
+    #[default]
+    Start,
+    HalfPrefix(u8),
+    Body(Vec<u8>, usize),
+}
+
+impl Decoder {
+    fn decode(
+        &mut self,
+        mut input: &[u8],
+        deliver: &mut impl FnMut(Vec<u8>),
+    ) -> Result<(), Malformed> {
+        while let [byte, rest @ ..] = input {
+            match self {
+                Self::Start => (*self, input) = (Self::HalfPrefix(*byte), rest),
+                Self::HalfPrefix(low) => {
+                    let len = usize::from(u16::from_le_bytes([*low, *byte]));
+                    if len > MAX_MESSAGE_LEN {
+                        return Err(Malformed);
+                    }
+                    (*self, input) = (Self::Body(Vec::with_capacity(len), len), rest);
+                }
+                Self::Body(message, len) => {
+                    let (head, tail) = input.split_at(input.len().min(*len - message.len()));
+                    message.extend_from_slice(head);
+                    input = tail;
+                }
+            }
+            if let Self::Body(message, len) = self
+                && message.len() == *len
+            {
+                deliver(std::mem::take(message));
+                *self = Self::Start;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_survive_any_segmentation() {
+        let expected = [vec![], vec![7], vec![9; MAX_MESSAGE_LEN], vec![], vec![1, 2, 3]];
+        let mut streams = Streams::default();
+        expected.iter().for_each(|message| streams.push(0, message));
+        for segment_len in [1, 2, 3, 1400, usize::MAX] {
+            let (mut decoder, mut messages) = (Decoder::default(), Vec::new());
+            for segment in streams.outboxes[0].chunks(segment_len) {
+                decoder.decode(segment, &mut |message| messages.push(message)).unwrap();
+            }
+            assert_eq!(messages, expected);
+        }
+    }
+
+    #[test]
+    fn oversized_length_is_rejected_before_its_body() {
+        let prefix = (MAX_MESSAGE_LEN as u16 + 1).to_le_bytes();
+        assert_eq!(Decoder::default().decode(&prefix, &mut drop), Err(Malformed));
+    }
+}

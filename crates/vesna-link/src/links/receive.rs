@@ -1,0 +1,133 @@
+//! The first half of a turn: reading the socket, and the periodic work.
+
+use std::io;
+use std::time::Instant;
+
+use super::Links;
+use crate::context::count_ip_bytes;
+use crate::download_limit::{DIVISION_INTERVAL, divide_limit};
+use crate::event::Event;
+use crate::rate::EPOCH;
+use crate::signal::Signal;
+use crate::socket::{ReceivedBatch, Socket};
+
+/// A turn stops reading after this many bytes or calls, so that a flood of datagrams cannot keep
+/// the node from sending.
+const MAX_TURN_LEN: usize = 512 << 10;
+const MAX_TURN_READ_COUNT: usize = 64;
+
+/// While a queue is suspected, this many quiet links are pinged to show whose queue it is.
+const WITNESS_COUNT: usize = 2;
+
+impl Links {
+    /// Reads the socket and runs the timers. Follow it with [`Links::poll_event`].
+    pub fn receive(&mut self, now: Instant, socket: &mut impl Socket) -> io::Result<()> {
+        let (mut batch_count, mut len) = (0, 0);
+        for _ in 0..MAX_TURN_READ_COUNT {
+            self.is_turn_due = socket.receive(&mut |batch| {
+                batch_count += 1;
+                len += batch.contents.len();
+                self.handle_batch(batch);
+            })?;
+            if !self.is_turn_due || len >= MAX_TURN_LEN {
+                break;
+            }
+        }
+        self.wake_policy.record_turn(now, batch_count, len);
+        for peer in &mut self.peers {
+            peer.advance(now, &mut self.context);
+        }
+        let is_topology_changed = std::mem::take(&mut self.context.is_topology_changed);
+        if is_topology_changed {
+            self.advertise_addresses();
+        }
+        if is_topology_changed || (self.download_limit.is_some() && now >= self.next_division_time)
+        {
+            self.next_division_time = now + DIVISION_INTERVAL;
+            divide_limit(now, self.download_limit, &mut self.peers);
+        }
+        if now >= self.next_epoch_time {
+            // Early by a tenth, so that two search ticks make an epoch.
+            self.next_epoch_time = now + EPOCH - EPOCH / 10;
+            self.end_epoch(now);
+        }
+        self.report_rates();
+        Ok(())
+    }
+
+    fn handle_batch(&mut self, batch: ReceivedBatch<'_>) {
+        let ReceivedBatch { source, contents, segment_len, arrival_time: time } = batch;
+        let Self { peers, context, .. } = self;
+        let mut expected_index = peers.iter().position(|peer| {
+            peer.connection.as_ref().is_some_and(|connection| connection.get_address() == source)
+        });
+        for datagram in contents.chunks_mut(segment_len) {
+            expected_index = expected_index.into_iter().chain(0..peers.len()).find(|&index| {
+                peers[index].handle_masked(time, source, datagram, context)
+                    || peers[index].handle_other(time, source, datagram, context)
+            });
+            if let Some(index) = expected_index {
+                let ip_len = count_ip_bytes(source, datagram.len(), segment_len) as u64;
+                peers[index].received_bytes += ip_len;
+                context.stats.received_bytes += ip_len;
+            }
+        }
+    }
+
+    fn advertise_addresses(&mut self) {
+        let own = self.get_own_addresses();
+        for connection in self.peers.iter_mut().filter_map(|peer| peer.connection.as_mut()) {
+            let signal = Signal::Addresses { observed: connection.get_address(), own: own.clone() };
+            if connection.advertisement.as_ref() != Some(&signal) {
+                connection.session.push_signal(&signal);
+                connection.advertisement = Some(signal);
+            }
+        }
+    }
+
+    fn end_epoch(&mut self, now: Instant) {
+        let mut connections: Vec<_> =
+            self.peers.iter_mut().filter_map(|peer| peer.connection.as_mut()).collect();
+        let uplink = &mut self.context.uplink;
+        if uplink.controller.is_queue_suspected() {
+            for connection in connections.iter_mut().take(WITNESS_COUNT + 1) {
+                connection.request_sample(now, EPOCH);
+            }
+        }
+        uplink.end_epoch(now, connections.len());
+        for connection in &mut connections {
+            connection.end_epoch(now, uplink.controller.get_queue_delay());
+        }
+        if uplink.is_train_due(now) {
+            // The friend with the fastest line is the least likely to be the bottleneck.
+            let fastest = connections.iter_mut().max_by_key(|one| one.controller.get_peak() as u64);
+            fastest.into_iter().for_each(|connection| connection.restart_trains());
+        }
+    }
+
+    fn report_rates(&mut self) {
+        let context = &mut self.context;
+        let uplink_rate = context.uplink.get_capacity();
+        if update_rate(&mut context.stats.uplink_bits_per_s, uplink_rate) {
+            context.events.push_back(Event::UplinkRate(context.stats.uplink_bits_per_s));
+        }
+        for peer in &mut self.peers {
+            if let Some(connection) = &peer.connection
+                && update_rate(&mut peer.reported_rate, connection.get_capacity().min(uplink_rate))
+            {
+                let event = Event::LinkRate { link: peer.link, bits_per_s: peer.reported_rate };
+                context.events.push_back(event);
+            }
+        }
+    }
+}
+
+/// Replaces `reported_bits_per_s` if `bytes_per_s` differs by more than 5%, and returns whether.
+fn update_rate(reported_bits_per_s: &mut u64, bytes_per_s: f64) -> bool {
+    let bits_per_s = (bytes_per_s * 8.0) as u64;
+    let is_changed = bits_per_s.abs_diff(*reported_bits_per_s) > bits_per_s / 20;
+    if is_changed {
+        *reported_bits_per_s = bits_per_s;
+    }
+    is_changed
+}

@@ -1,0 +1,90 @@
+//! The second half of a turn: sharing the uplink.
+//!
+//! The caller owns all queues. This pulls control messages, then search messages, continues the
+//! bulk messages that have been started, and pulls new ones only with the budget that is left. So
+//! the order in which the caller hands out bulk decides each link's share.
+
+use std::time::Instant;
+
+use vesna_proto::Lane;
+
+use super::{Links, MessageSource};
+use crate::connection::Connection;
+use crate::socket::Socket;
+
+impl Links {
+    /// Pulls as many messages from `source` as the lines can take now, and sends them.
+    pub fn transmit(
+        &mut self,
+        now: Instant,
+        socket: &mut impl Socket,
+        source: &mut MessageSource<'_>,
+    ) {
+        self.context.uplink.advance(now);
+        self.flush_closed_sessions(now, socket);
+        let context = &mut self.context;
+        let mut connections = Vec::with_capacity(self.peers.len());
+        for peer in &mut self.peers {
+            peer.flush_handshakes(now, socket, context);
+            connections.extend(peer.connection.as_deref_mut());
+        }
+        connections.iter_mut().for_each(|connection| connection.start_turn(now));
+
+        let pacer = &context.uplink.pacer;
+        let (priority_budget, mut used) = (pacer.get_priority_budget(), 0);
+        for lane in [Lane::Control, Lane::Search] {
+            while used < priority_budget
+                && let Some((_, len)) = pull_message(lane, &mut connections, source)
+            {
+                used += len;
+            }
+        }
+        if context.uplink.is_train_allowed(now)
+            && let Some(connection) = connections.iter_mut().find(|one| one.is_train_pending())
+        {
+            connection.send_train(now, socket, context);
+        }
+        let mut budget = context.uplink.pacer.get_bulk_budget().saturating_sub(used);
+        for connection in &mut connections {
+            budget -= connection.grant_bulk(budget);
+            if used < priority_budget {
+                connection.grant_repair();
+            }
+        }
+        while budget > 0
+            && let Some((connection, _)) = pull_message(Lane::Bulk, &mut connections, source)
+        {
+            budget -= connection.grant_bulk(budget);
+            context.last_bulk_time = Some(now);
+        }
+
+        for connection in &mut connections {
+            self.is_turn_due |= connection.is_grant_full();
+            connection.flush(now, socket, context);
+        }
+        let pacer = &context.uplink.pacer;
+        self.resume_time = match budget {
+            0 => Some(pacer.get_drain_time()),
+            _ => connections.iter().filter_map(|one| one.get_resume_time()).min(),
+        };
+    }
+
+    pub(super) fn flush_closed_sessions(&mut self, now: Instant, socket: &mut impl Socket) {
+        for mut session in std::mem::take(&mut self.context.closed_sessions) {
+            session.send_packets(now, usize::MAX, socket, &mut self.context);
+        }
+    }
+}
+
+/// Moves one message from `source` to its connection, and returns that and the message's length.
+fn pull_message<'a>(
+    lane: Lane,
+    connections: &'a mut [&mut Connection],
+    source: &mut MessageSource<'_>,
+) -> Option<(&'a mut Connection, usize)> {
+    let is_ready = |link| connections.iter().any(|one| one.link == link && one.is_ready(lane));
+    let (link, message) = source(lane, &is_ready)?;
+    let connection = connections.iter_mut().find(|connection| connection.link == link)?;
+    connection.push_message(lane, &message);
+    Some((connection, message.len()))
+}

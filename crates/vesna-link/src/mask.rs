@@ -1,0 +1,132 @@
+//! The outer layer of every datagram, which makes it look random to all but one friend.
+//!
+//! - A *sealed* datagram is `nonce || AES-128-GCM(plaintext)` under a key of the friendship. It
+//!   carries handshakes and probes.
+//! - A *masked* datagram is a 1-RTT QUIC packet and a [`Trailer`], under a key of the session.
+//!   Such a packet is already pseudorandom, except for three bits of its first byte. One AES block
+//!   covers the trailer, four zero bytes and the last six bytes of the packet's tag; one of those
+//!   six masks the first byte. QUIC's own tag then authenticates the rest.
+
+use aes::cipher::{BlockCipherDecrypt, BlockCipherEncrypt, KeyInit};
+use aes::{Aes128Dec, Aes128Enc};
+use rand::Rng;
+use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+
+use crate::identity::{Secret, derive_bytes, draw_bytes};
+
+/// The bytes that masking adds to a packet.
+pub(crate) const MASK_OVERHEAD: usize = 10;
+
+/// The bytes that sealing adds to a plaintext.
+pub(crate) const SEAL_OVERHEAD: usize = NONCE_LEN + 16;
+
+const BLOCK_LEN: usize = 16;
+
+/// Derives the key for one purpose and one direction of a friendship.
+pub(crate) fn derive_key<const N: usize>(
+    context: &str,
+    secret: Secret,
+    is_from_inviter: bool,
+    serial: u64,
+) -> [u8; N] {
+    let material = [&secret.0[..], &[is_from_inviter.into()], &serial.to_le_bytes()].concat();
+    derive_bytes(context, &material)
+}
+
+/// Both directions' keys for sealed datagrams.
+#[derive(Clone)]
+pub(crate) struct SealKeys {
+    send: LessSafeKey,
+    receive: LessSafeKey,
+}
+
+impl SealKeys {
+    pub(crate) fn new(secret: Secret, is_inviter: bool) -> Self {
+        let [send, receive] = [is_inviter, !is_inviter].map(|direction| {
+            let key: [u8; 16] = derive_key("vesna link seal", secret, direction, 0);
+            LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &key).expect("the key has 16 bytes"))
+        });
+        Self { send, receive }
+    }
+
+    /// Appends a datagram of `len` bytes to `output`: `plaintext`, padded with zeros and sealed.
+    pub(crate) fn seal(
+        &self,
+        plaintext: &[u8],
+        len: usize,
+        rng: &mut impl Rng,
+        output: &mut Vec<u8>,
+    ) {
+        let nonce = draw_bytes(rng);
+        output.extend(nonce);
+        let start = output.len();
+        output.extend(plaintext);
+        output.resize(start + len - SEAL_OVERHEAD, 0);
+        let nonce = Nonce::assume_unique_for_key(nonce);
+        let tag = self.send.seal_in_place_separate_tag(nonce, Aad::empty(), &mut output[start..]);
+        output.extend(tag.expect("a datagram is shorter than the GCM limit").as_ref());
+    }
+
+    /// Returns the padded plaintext of `datagram`, if the friend sealed it.
+    pub(crate) fn open<'a>(&self, datagram: &[u8], buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+        let (nonce, ciphertext) = datagram.split_first_chunk()?;
+        ciphertext.clone_into(buffer);
+        let nonce = Nonce::assume_unique_for_key(*nonce);
+        Some(self.receive.open_in_place(nonce, Aad::empty(), buffer).ok()?)
+    }
+}
+
+/// One-way delay feedback. All fields are [`Stamp`](crate::delay::Stamp) units, and wrap.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Trailer {
+    /// When this packet was sent, on its sender's clock.
+    pub(crate) send_stamp: u16,
+    /// The `send_stamp` of the least delayed packet that the sender received recently.
+    pub(crate) echo_stamp: u16,
+    /// That packet's arrival time minus its `send_stamp`, including the offset of the two clocks.
+    pub(crate) echo_delay: u16,
+}
+
+/// Both directions' keys for one session's masked datagrams.
+pub(crate) struct MaskKeys {
+    send: Aes128Enc,
+    receive: Aes128Dec,
+}
+
+impl MaskKeys {
+    pub(crate) fn new(secret: Secret, is_inviter: bool, session: u64) -> Self {
+        let [send, receive]: [[u8; 16]; 2] = [is_inviter, !is_inviter]
+            .map(|direction| derive_key("vesna 1 link mask", secret, direction, session));
+        Self { send: Aes128Enc::new(&send.into()), receive: Aes128Dec::new(&receive.into()) }
+    }
+
+    /// Appends the masked form of the 1-RTT `packet` to `output`.
+    pub(crate) fn mask(&self, packet: &[u8], trailer: Trailer, output: &mut Vec<u8>) {
+        let start = output.len();
+        output.extend_from_slice(packet);
+        let fields = [trailer.send_stamp, trailer.echo_stamp, trailer.echo_delay, 0, 0];
+        output.extend_from_slice(fields.map(u16::to_le_bytes).as_flattened());
+        if let Some(([first, ..], block)) = output[start..].split_last_chunk_mut::<BLOCK_LEN>() {
+            *first ^= block[0];
+            self.send.encrypt_block(block.into());
+        }
+    }
+
+    /// Restores the packet in the first `datagram.len() - MASK_OVERHEAD` bytes of `datagram`.
+    /// Leaves `datagram` as it was if it belongs to another session.
+    pub(crate) fn unmask(&self, datagram: &mut [u8]) -> Option<Trailer> {
+        let ([first, ..], ciphertext) = datagram.split_last_chunk_mut::<BLOCK_LEN>()? else {
+            return None;
+        };
+        let mut block = *ciphertext;
+        self.receive.decrypt_block((&mut block).into());
+        if block[12..] != [0; 4] {
+            return None;
+        }
+        *first ^= block[0];
+        *ciphertext = block;
+        let [send_stamp, echo_stamp, echo_delay] =
+            [6, 8, 10].map(|index| u16::from_le_bytes([block[index], block[index + 1]]));
+        Some(Trailer { send_stamp, echo_stamp, echo_delay })
+    }
+}

@@ -1,0 +1,59 @@
+//! A model of a queue that drains at a set rate. Rates are in IP bytes per second.
+
+use std::time::{Duration, Instant};
+
+/// How much unused time is made up later, so that a late wake-up costs no throughput.
+const MAX_CREDIT: f64 = 0.003;
+
+/// Bulk leaves in bursts of this many seconds of the rate: one wake-up each. Slow lines have deep
+/// buffers; fast ones may hold only 20 ms.
+const SLOW_BURST: f64 = 0.025;
+const FAST_BURST: f64 = 0.010;
+const FAST_RATE: f64 = 30e6 / 8.0;
+
+/// Control and search messages pass bulk, until this many seconds are queued.
+const MAX_PRIORITY_BACKLOG: f64 = 0.1;
+
+pub(crate) struct Pacer {
+    rate: f64,
+    /// Bytes sent and not yet drained; negative for credit.
+    backlog: f64,
+    update_time: Instant,
+}
+
+impl Pacer {
+    pub(crate) fn new(now: Instant, rate: f64) -> Self {
+        Self { rate, backlog: 0.0, update_time: now }
+    }
+
+    pub(crate) fn get_rate(&self) -> f64 {
+        self.rate
+    }
+
+    /// Drains the queue up to `now`, and applies `rate` from then on.
+    pub(crate) fn advance(&mut self, now: Instant, rate: f64) {
+        let elapsed = now.saturating_duration_since(self.update_time).as_secs_f64();
+        self.backlog = (self.backlog - elapsed * self.rate).max(-MAX_CREDIT * rate);
+        (self.rate, self.update_time) = (rate, now);
+    }
+
+    pub(crate) fn charge(&mut self, len: usize) {
+        self.backlog += len as f64;
+    }
+
+    /// Returns the bytes of bulk that may leave now.
+    pub(crate) fn get_bulk_budget(&self) -> usize {
+        let burst = if self.rate < FAST_RATE { SLOW_BURST } else { FAST_BURST };
+        (self.rate * burst - self.backlog) as usize
+    }
+
+    /// Returns the bytes of control and search messages that may leave now.
+    pub(crate) fn get_priority_budget(&self) -> usize {
+        (self.rate * MAX_PRIORITY_BACKLOG - self.backlog) as usize
+    }
+
+    /// Returns when the queue will be empty.
+    pub(crate) fn get_drain_time(&self) -> Instant {
+        self.update_time + Duration::from_secs_f64(self.backlog.max(0.0) / self.rate)
+    }
+}

@@ -1,0 +1,270 @@
+//! One friend: its record, its handshakes and its connection.
+
+mod dial;
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use vesna_proto::{Beacon, LinkId};
+
+use crate::beacon::BeaconKeys;
+use crate::connection::Connection;
+use crate::context::Context;
+use crate::download_limit::DownloadShare;
+use crate::envelope::Envelope;
+use crate::event::{Event, LinkStatus, OfflineReason};
+use crate::friend::Friend;
+use crate::identity::Secret;
+use crate::mask::SealKeys;
+use crate::own_addresses::is_dialable;
+use crate::signal::Signal;
+
+use dial::Dialer;
+
+/// Longer than the longest pause between a friend's dials.
+const EVIDENCE_LIFETIME: Duration = Duration::from_secs(60);
+
+pub(crate) struct Peer {
+    pub(crate) link: LinkId,
+    pub(crate) friend: Friend,
+    /// One entry for each secret in `friend`.
+    keys: Vec<Keys>,
+    dialer: Dialer,
+    pub(crate) connection: Option<Box<Connection>>,
+    offline_reason: OfflineReason,
+    offline_reason_time: Instant,
+    /// IP bytes, without those of the current connection.
+    sent_bytes: u64,
+    /// IP bytes.
+    pub(crate) received_bytes: u64,
+    pub(crate) download_share: DownloadShare,
+    /// The last [`Event::LinkRate`].
+    pub(crate) reported_rate: u64,
+}
+
+struct Keys {
+    secret: Secret,
+    seal: SealKeys,
+    beacon: BeaconKeys,
+}
+
+impl Peer {
+    pub(crate) fn new(now: Instant, friend: Friend) -> Self {
+        Self {
+            link: friend.get_link(),
+            keys: derive_keys(&friend),
+            friend,
+            dialer: Dialer::new(now),
+            connection: None,
+            offline_reason: OfflineReason::NoReply,
+            offline_reason_time: now,
+            sent_bytes: 0,
+            received_bytes: 0,
+            download_share: DownloadShare::default(),
+            reported_rate: 0,
+        }
+    }
+
+    pub(crate) fn get_status(&self) -> LinkStatus {
+        let connection = self.connection.as_deref();
+        let quic = connection.and_then(|connection| connection.session.quic.connection.as_ref());
+        LinkStatus {
+            offline_reason: connection.is_none().then(|| self.get_offline_reason()),
+            address: connection.map(Connection::get_address),
+            round_trip_time: quic.map(|quic| quic.min_rtt()),
+            sent_bytes: self.sent_bytes + connection.map_or(0, |up| up.session.sent_bytes),
+            received_bytes: self.received_bytes,
+        }
+    }
+
+    /// Returns whether `datagram` is a masked packet of this friend's connection.
+    pub(crate) fn handle_masked(
+        &mut self,
+        time: Instant,
+        source: SocketAddr,
+        datagram: &mut [u8],
+        context: &mut Context,
+    ) -> bool {
+        let Some(connection) = &mut self.connection else { return false };
+        let Some(trailer) = connection.session.mask.unmask(datagram) else { return false };
+        if connection.session.handle_unmasked(time, datagram) {
+            let old_address = std::mem::replace(&mut connection.session.addresses[0], source);
+            if old_address.ip() != source.ip() {
+                connection.session.delays.reset_base();
+            }
+            connection.handle_trailer(time, trailer, context);
+            if old_address != source {
+                self.learn_addresses(None, context);
+            }
+        }
+        true
+    }
+
+    /// Returns whether `datagram` is sealed by this friend or belongs to one of its handshakes.
+    pub(crate) fn handle_other(
+        &mut self,
+        time: Instant,
+        source: SocketAddr,
+        datagram: &mut [u8],
+        context: &mut Context,
+    ) -> bool {
+        if self.dialer.handle_masked(time, datagram) {
+            return true;
+        }
+        let mut buffer = std::mem::take(&mut context.buffers[0]);
+        let opened = self.keys.iter().find_map(|keys| {
+            keys.seal.open(datagram, &mut buffer).map(|plaintext| (keys.secret, plaintext.len()))
+        });
+        if let Some((secret, len)) = opened {
+            match (Envelope::decode(&buffer[..len]), &mut self.connection) {
+                (Some(Envelope::Handshake(packet)), Some(connection))
+                    if connection.session.sealer.is_addressee(&packet) =>
+                {
+                    connection.session.handle_fragment(time, packet.fragment);
+                }
+                (Some(Envelope::Handshake(packet)), _) => {
+                    self.handle_handshake(time, source, secret, packet, context);
+                }
+                (Some(Envelope::Probe { serial, probe }), Some(connection))
+                    if connection.session.sealer.get_serial() == serial =>
+                {
+                    connection.train_receiver.handle_probe(time, probe);
+                }
+                (Some(Envelope::OtherVersion(version)), None) => {
+                    self.set_offline_reason(time, OfflineReason::WireVersion(version));
+                }
+                _ => {}
+            }
+        }
+        context.buffers[0] = buffer;
+        opened.is_some()
+    }
+
+    /// Acts on what has arrived, and runs the timers.
+    pub(crate) fn advance(&mut self, now: Instant, context: &mut Context) {
+        self.advance_handshakes(now, context);
+        if let Err(reason) = self.advance_connection(now, context) {
+            self.disconnect(now, reason, context);
+        }
+        self.start_due_dial(now, context);
+    }
+
+    /// Ends the connection, if there is one.
+    pub(crate) fn disconnect(
+        &mut self,
+        now: Instant,
+        reason: OfflineReason,
+        context: &mut Context,
+    ) {
+        let Some(connection) = self.connection.take() else { return };
+        tracing::debug!(%reason, "link down");
+        self.sent_bytes += connection.session.sent_bytes;
+        connection.session.close(now, reason, context);
+        (self.offline_reason, self.offline_reason_time) = (reason, now);
+        self.dialer.reset_backoff(now, reason);
+        context.stats.down_count += 1;
+        context.is_topology_changed = true;
+        context.events.push_back(Event::Down(self.link));
+    }
+
+    pub(crate) fn seal_beacon(
+        &mut self,
+        now: Instant,
+        addresses: &[SocketAddr],
+        context: &mut Context,
+    ) -> Option<Beacon> {
+        let serial = self.take_serial(now, context);
+        self.report_change(false, context);
+        let index = self.dialer.beacon_count.checked_rem(self.keys.len())?;
+        self.dialer.beacon_count += 1;
+        Some(self.keys[index].beacon.seal(serial, addresses))
+    }
+
+    /// Returns whether `beacon` is a fresh one from this friend.
+    pub(crate) fn handle_beacon(
+        &mut self,
+        now: Instant,
+        beacon: &Beacon,
+        context: &mut Context,
+    ) -> bool {
+        let opened = self.keys.iter().find_map(|keys| keys.beacon.open(beacon));
+        let Some((serial, addresses)) = opened else { return false };
+        if serial <= self.friend.received_beacon_serial {
+            return false;
+        }
+        self.friend.received_beacon_serial = serial;
+        self.report_change(false, context);
+        self.dialer.add_candidates(addresses.into_iter().filter(is_dialable));
+        self.dial_now(now);
+        true
+    }
+
+    fn advance_connection(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+    ) -> Result<(), OfflineReason> {
+        let Some(connection) = &mut self.connection else { return Ok(()) };
+        connection.advance(now, context)?;
+        let mut advertised = None;
+        while let Some(signal) = connection.session.signals.pop_front() {
+            match signal {
+                Signal::Hello(_) => return Err(OfflineReason::Malformed),
+                Signal::Addresses { observed, own } => {
+                    connection.observed_address = Some(observed);
+                    advertised = Some(own);
+                }
+                Signal::TrainReport(report) => connection.handle_train_report(report, context),
+                Signal::RateLimit(rate) => connection.set_friend_limit(rate),
+            }
+        }
+        if advertised.is_some() {
+            self.learn_addresses(advertised, context);
+        }
+        Ok(())
+    }
+
+    /// Stores the connection's address, followed by those that the friend has advertised.
+    fn learn_addresses(&mut self, advertised: Option<Vec<SocketAddr>>, context: &mut Context) {
+        let Some(connection) = &self.connection else { return };
+        let current = connection.get_address();
+        let old = &self.friend.learned_addresses;
+        let others = advertised.unwrap_or_else(|| old.iter().skip(1).copied().collect());
+        let others =
+            others.into_iter().filter(|address| *address != current && is_dialable(address));
+        let addresses: Vec<_> = [current].into_iter().chain(others).collect();
+        context.is_topology_changed = true;
+        if addresses != *old {
+            self.friend.learned_addresses = addresses;
+            self.report_change(false, context);
+        }
+    }
+
+    /// An unanswered dial says less than any other evidence, so it replaces only old evidence.
+    fn set_offline_reason(&mut self, now: Instant, reason: OfflineReason) {
+        if reason != OfflineReason::NoReply || now >= self.offline_reason_time + EVIDENCE_LIFETIME {
+            (self.offline_reason, self.offline_reason_time) = (reason, now);
+        }
+    }
+
+    fn take_serial(&mut self, now: Instant, context: &Context) -> u64 {
+        self.friend.sent_serial = context.get_next_serial(now, self.friend.sent_serial);
+        self.friend.sent_serial
+    }
+
+    fn report_change(&self, is_urgent: bool, context: &mut Context) {
+        let friend = Box::new(self.friend.clone());
+        context.events.push_back(Event::FriendChanged { friend, is_urgent });
+    }
+}
+
+fn derive_keys(friend: &Friend) -> Vec<Keys> {
+    // Nobody but the inviter knows the permanent secret while the invite is open.
+    let secret = friend.fingerprint.and(friend.secret);
+    let derive = |secret| Keys {
+        secret,
+        seal: SealKeys::new(secret, friend.is_inviter),
+        beacon: BeaconKeys::new(secret, friend.is_inviter),
+    };
+    [secret, friend.invite_secret].into_iter().flatten().map(derive).collect()
+}

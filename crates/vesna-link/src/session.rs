@@ -1,0 +1,210 @@
+//! One dial and the QUIC connection that grows out of it, with its keys and its address.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Instant;
+
+use bytes::{Bytes, BytesMut};
+use quinn_proto::{Connection, ConnectionError};
+
+use crate::context::Context;
+use crate::delay::{DelayMeter, Departure};
+use crate::envelope::{Fragment, Sealer};
+use crate::event::OfflineReason;
+use crate::framing::{Malformed, SIGNAL_STREAM, Streams};
+use crate::identity::Secret;
+use crate::mask::{MASK_OVERHEAD, MaskKeys, SealKeys};
+use crate::quic::Quic;
+use crate::signal::Signal;
+use crate::socket::{SendBatch, Socket};
+
+/// The most full packets that fit one send call.
+const MAX_BATCH_PACKET_COUNT: usize = 44;
+
+const LONG_HEADER_BIT: u8 = 0x80;
+
+/// The reasons that a close frame can carry, indexed by its error code.
+const CLOSE_REASONS: [OfflineReason; 3] =
+    [OfflineReason::Closed, OfflineReason::Malformed, OfflineReason::WrongIdentity];
+
+pub(crate) struct Session {
+    pub(crate) quic: Quic,
+    pub(crate) sealer: Sealer,
+    pub(crate) mask: MaskKeys,
+    /// Every candidate address until the friend replies; from then on exactly one.
+    pub(crate) addresses: Vec<SocketAddr>,
+    pub(crate) streams: Streams,
+    pub(crate) delays: DelayMeter,
+    /// Signals that have arrived and have not been handled.
+    pub(crate) signals: VecDeque<Signal>,
+    /// IP bytes.
+    pub(crate) sent_bytes: u64,
+}
+
+/// What identifies a session.
+#[derive(Clone, Copy)]
+pub(crate) struct Dial {
+    pub(crate) secret: Secret,
+    pub(crate) serial: u64,
+    pub(crate) is_inviter: bool,
+    pub(crate) is_dialer: bool,
+}
+
+impl Session {
+    pub(crate) fn new(
+        now: Instant,
+        dial: Dial,
+        addresses: Vec<SocketAddr>,
+        context: &mut Context,
+    ) -> Self {
+        let Dial { secret, serial, is_inviter, is_dialer } = dial;
+        let session = serial << 1 | u64::from(is_inviter == is_dialer);
+        Self {
+            quic: Quic::new(&context.quic_config, is_dialer, now, &mut context.rng),
+            sealer: Sealer::new(SealKeys::new(secret, is_inviter), serial, is_dialer),
+            mask: MaskKeys::new(secret, is_inviter, session),
+            addresses,
+            streams: Streams::default(),
+            delays: DelayMeter::new(now),
+            signals: VecDeque::new(),
+            sent_bytes: 0,
+        }
+    }
+
+    /// Returns whether `fragment` completed an authentic datagram.
+    pub(crate) fn handle_fragment(&mut self, time: Instant, fragment: Fragment<'_>) -> bool {
+        let datagram = self.sealer.reassemble(fragment);
+        datagram.is_some_and(|datagram| self.quic.handle_datagram(time, datagram[..].into()))
+    }
+
+    /// Passes a datagram that [`MaskKeys::unmask`] accepted to QUIC. Returns whether it was
+    /// authentic and not a replay.
+    pub(crate) fn handle_unmasked(&mut self, time: Instant, datagram: &[u8]) -> bool {
+        let packet = BytesMut::from(&datagram[..datagram.len() - MASK_OVERHEAD]);
+        self.quic.handle_datagram(time, packet)
+    }
+
+    /// Drains QUIC's events and reads signals. Fails if the connection has ended.
+    pub(crate) fn poll_signals(&mut self) -> Result<(), OfflineReason> {
+        let Some(connection) = &mut self.quic.connection else { return Ok(()) };
+        while connection.poll_endpoint_events().is_some() {}
+        while let Some(event) = connection.poll() {
+            match event {
+                quinn_proto::Event::Connected => Streams::open(connection)?,
+                quinn_proto::Event::ConnectionLost { reason } => {
+                    return Err(classify_error(reason));
+                }
+                _ => {}
+            }
+        }
+        let mut is_valid = true;
+        self.streams.read(connection, SIGNAL_STREAM, |message| match Signal::decode(&message) {
+            Some(signal) => self.signals.push_back(signal),
+            None => is_valid = false,
+        })?;
+        is_valid.then_some(()).ok_or(OfflineReason::Malformed)
+    }
+
+    pub(crate) fn push_signal(&mut self, signal: &Signal) {
+        self.streams.push(SIGNAL_STREAM, &signal.encode());
+    }
+
+    /// Gives QUIC at most `max_len` bytes of a stream's outbox, and returns how many it took.
+    pub(crate) fn write_stream(&mut self, index: usize, max_len: usize) -> usize {
+        let write = |connection| self.streams.write(connection, index, max_len);
+        self.quic.connection.as_mut().map_or(0, write)
+    }
+
+    pub(crate) fn get_timeout(&mut self) -> Option<Instant> {
+        self.quic.connection.as_mut().and_then(Connection::poll_timeout)
+    }
+
+    /// Runs QUIC's timers that are due at `time`, and returns whether there were any.
+    pub(crate) fn handle_timeout(&mut self, time: Instant) -> bool {
+        let is_due = self.get_timeout().is_some_and(|timeout| timeout <= time);
+        if let (true, Some(connection)) = (is_due, &mut self.quic.connection) {
+            connection.handle_timeout(time);
+        }
+        is_due
+    }
+
+    /// Ends the session, and tells the friend if `reason` has an error code.
+    pub(crate) fn close(mut self, now: Instant, reason: OfflineReason, context: &mut Context) {
+        let code = CLOSE_REASONS.iter().position(|&known| known == reason);
+        if let (Some(code), Some(connection)) = (code, &mut self.quic.connection)
+            && !connection.is_closed()
+        {
+            connection.close(now, (code as u32).into(), Bytes::new());
+            context.closed_sessions.push(self);
+        }
+    }
+
+    /// Sends at most `max_count` QUIC datagrams. Returns whether QUIC had fewer.
+    pub(crate) fn send_packets(
+        &mut self,
+        now: Instant,
+        mut max_count: usize,
+        socket: &mut dyn Socket,
+        context: &mut Context,
+    ) -> bool {
+        let [mut packets, mut datagrams] = std::mem::take(&mut context.buffers);
+        while max_count > 0 {
+            packets.clear();
+            datagrams.clear();
+            let batch_count = max_count.min(MAX_BATCH_PACKET_COUNT);
+            let connection = self.quic.connection.as_mut();
+            let Some(transmit) =
+                connection.and_then(|quic| quic.poll_transmit(now, batch_count, &mut packets))
+            else {
+                break;
+            };
+            let packet_len = transmit.segment_size.unwrap_or(transmit.size);
+            let (link_bytes, node_bytes) = (self.sent_bytes, context.stats.sent_bytes);
+            let trailer =
+                self.delays.record_departure(Departure { time: now, link_bytes, node_bytes });
+            for packet in packets.chunks(packet_len) {
+                max_count = max_count.saturating_sub(1);
+                if packet[0] & LONG_HEADER_BIT == 0 {
+                    self.mask.mask(packet, trailer, &mut datagrams);
+                    continue;
+                }
+                for fragment in self.sealer.seal_handshake(packet, &mut context.rng) {
+                    self.send_datagrams(&fragment, fragment.len(), socket, context);
+                }
+            }
+            self.send_datagrams(&datagrams, packet_len + MASK_OVERHEAD, socket, context);
+        }
+        context.buffers = [packets, datagrams];
+        max_count > 0
+    }
+
+    pub(crate) fn send_datagrams(
+        &mut self,
+        contents: &[u8],
+        segment_len: usize,
+        socket: &mut dyn Socket,
+        context: &mut Context,
+    ) {
+        for &destination in &self.addresses {
+            let batch = SendBatch { destination, contents, segment_len };
+            self.sent_bytes += context.send_batch(socket, &batch) as u64;
+        }
+    }
+}
+
+impl From<Malformed> for OfflineReason {
+    fn from(_: Malformed) -> Self {
+        Self::Malformed
+    }
+}
+
+fn classify_error(error: ConnectionError) -> OfflineReason {
+    match error {
+        ConnectionError::ApplicationClosed(close) => {
+            let reason = CLOSE_REASONS.get(close.error_code.into_inner() as usize);
+            reason.copied().unwrap_or(OfflineReason::Closed)
+        }
+        ConnectionError::TransportError(_) => OfflineReason::Malformed,
+        _ => OfflineReason::Closed,
+    }
+}

@@ -1,0 +1,136 @@
+//! Packet trains, which measure a path's rate before any bulk has moved.
+//!
+//! A train is a burst of padding. The narrowest line on the path spreads it out, and the receiver
+//! reports the spacing. The first train on a link is short, and each next one is sized from the
+//! last result, until one lasts long enough for jitter not to matter.
+
+use std::time::{Duration, Instant};
+
+use crate::delay::{DelayMeter, Stamp};
+use crate::envelope::Probe;
+
+/// A train should take this many seconds to pass the bottleneck.
+const TARGET_DURATION: f64 = 0.035;
+
+/// A result is final if the train took at least this many seconds.
+const MIN_DURATION: f64 = 0.02;
+
+const MIN_PACKET_COUNT: u16 = 6;
+const FIRST_PACKET_COUNT: u16 = 12;
+
+/// 24 ms at 100 Mbit/s. Faster paths are left to the rate controller.
+const MAX_PACKET_COUNT: u16 = 256;
+
+/// The receiver reports an incomplete train after this much silence.
+const REPORT_TIMEOUT: Duration = Duration::from_millis(80);
+
+/// What the receiver saw.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct TrainReport {
+    pub(crate) train_index: u16,
+    pub(crate) packet_count: u16,
+    /// The last arrival, on the receiver's clock.
+    pub(crate) last_stamp: Stamp,
+    /// The mean time between arrivals, without the train's head and tail.
+    pub(crate) gap_nanos: u32,
+}
+
+/// A measured rate, in IP bytes per second.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct TrainResult {
+    pub(crate) rate: f64,
+    /// Whether the train was long enough to be accurate.
+    pub(crate) is_final: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct TrainSender {
+    next_index: u16,
+    last_rate: Option<f64>,
+    /// The unreported train, its send stamp and the IP length of its packets.
+    pending: Option<(Probe, Stamp, usize)>,
+}
+
+impl TrainSender {
+    /// Plans a train of packets with `packet_len` IP bytes, for a path no faster than `max_rate`
+    /// is expected to be.
+    pub(crate) fn start(&mut self, stamp: Stamp, packet_len: usize, max_rate: f64) -> Probe {
+        let count_packets = |rate: f64| (rate * TARGET_DURATION / packet_len as f64) as u16;
+        let packet_count = match self.last_rate {
+            Some(rate) => count_packets(rate),
+            None => count_packets(max_rate).min(FIRST_PACKET_COUNT),
+        };
+        let packet_count = packet_count.clamp(MIN_PACKET_COUNT, MAX_PACKET_COUNT);
+        self.next_index = self.next_index.wrapping_add(1);
+        let probe = Probe { train_index: self.next_index, packet_count };
+        self.pending = Some((probe, stamp, packet_len));
+        probe
+    }
+
+    pub(crate) fn handle_report(
+        &mut self,
+        report: TrainReport,
+        delays: &DelayMeter,
+    ) -> Option<TrainResult> {
+        let (probe, stamp, packet_len) =
+            self.pending.take_if(|(probe, ..)| probe.train_index == report.train_index)?;
+        let received_count = f64::from(report.packet_count.min(probe.packet_count));
+        if received_count < 4.0 {
+            return None;
+        }
+        // Another queue on the path can compress the train, but cannot make it arrive earlier.
+        let transit = delays.subtract_base(report.last_stamp.wrapping_sub(stamp))?.as_secs_f64();
+        let spread = f64::from(report.gap_nanos) * 1e-9 * received_count;
+        let duration = spread.max(transit / 1.3).max(0.001);
+        let rate = received_count * packet_len as f64 / duration;
+        let is_final = probe.packet_count == MAX_PACKET_COUNT
+            || (duration >= MIN_DURATION && self.last_rate.is_some())
+            || duration >= 2.0 * MIN_DURATION;
+        self.last_rate = (!is_final).then_some(rate.min(8.0 * self.last_rate.unwrap_or(rate)));
+        Some(TrainResult { rate, is_final })
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct TrainReceiver {
+    current: Option<Probe>,
+    arrival_times: Vec<Instant>,
+    is_reported: bool,
+}
+
+impl TrainReceiver {
+    pub(crate) fn handle_probe(&mut self, time: Instant, probe: Probe) {
+        let age = self.current.map_or(1, |old| probe.train_index.wrapping_sub(old.train_index));
+        if age as i16 > 0 {
+            *self = Self { current: Some(probe), ..Self::default() };
+        } else if age != 0 {
+            return;
+        }
+        if !self.is_reported && self.arrival_times.len() < MAX_PACKET_COUNT.into() {
+            self.arrival_times.push(time);
+        }
+    }
+
+    pub(crate) fn get_report_time(&self) -> Option<Instant> {
+        let is_complete = self.arrival_times.len() >= self.current?.packet_count.into();
+        Some(
+            *self.arrival_times.last()? + if is_complete { Duration::ZERO } else { REPORT_TIMEOUT },
+        )
+    }
+
+    pub(crate) fn poll_report(&mut self, now: Instant, delays: &DelayMeter) -> Option<TrainReport> {
+        self.get_report_time().filter(|&time| time <= now)?;
+        let times = std::mem::take(&mut self.arrival_times);
+        self.is_reported = true;
+        // A shaper lets the head pass at once, and jitter smears both ends.
+        let middle = &times[times.len() / 4..times.len() - times.len() / 10];
+        let span = middle.last()?.saturating_duration_since(*middle.first()?);
+        let gap = span / (middle.len() as u32 - 1).max(1);
+        Some(TrainReport {
+            train_index: self.current?.train_index,
+            packet_count: times.len() as u16,
+            last_stamp: delays.get_stamp(*times.last()?),
+            gap_nanos: gap.as_nanos().try_into().unwrap_or(u32::MAX),
+        })
+    }
+}

@@ -1,0 +1,135 @@
+//! The node's own line: one pacer for all links, and the search for its rate.
+//!
+//! A queue in the modem delays every link, and a queue at a friend's downlink delays one. So the
+//! uplink's controller takes the lowest delay over all links, and believes a queue only when two
+//! links show it. Rates are in IP bytes per second.
+
+use std::time::{Duration, Instant};
+
+use vesna_proto::LinkId;
+
+use crate::pacer::Pacer;
+use crate::rate::{Load, RateController, Sample, Scope};
+use crate::train::TrainResult;
+
+/// The rate until the first train has been reported: 1.6 Mbit/s.
+const INITIAL_RATE: f64 = 200e3;
+
+/// The lowest limit that is applied: 32 kbit/s. Acknowledgments and keepalives need about half.
+pub(crate) const MIN_LIMIT: f64 = 4e3;
+
+/// Under a limit below 1 Mbit/s, no train is sent, since one would break the limit.
+pub(crate) const MIN_TRAIN_LIMIT: f64 = 125e3;
+
+/// A second link that has not shown a queue after this long is not waited for.
+const MAX_CONFIRMATION_DELAY: Duration = Duration::from_millis(600);
+
+/// How often an uplink with spare rate is measured again: if it is well below its peak, and if not.
+const RECOVERY_TRAIN_INTERVAL: Duration = Duration::from_secs(3);
+const ROUTINE_TRAIN_INTERVAL: Duration = Duration::from_secs(300);
+
+/// The longest wait for a train's report.
+const TRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) struct Uplink {
+    pub(crate) controller: RateController,
+    pub(crate) pacer: Pacer,
+    limit: f64,
+    /// Whether any train has given a final result.
+    is_measured: bool,
+    /// The first link with a sample in this epoch, and whether another link has one too.
+    sources: Option<(LinkId, bool)>,
+    last_epoch_time: Instant,
+    last_load: Load,
+    last_train_time: Option<Instant>,
+    is_train_pending: bool,
+}
+
+impl Uplink {
+    pub(crate) fn new(now: Instant) -> Self {
+        Self {
+            controller: RateController::new(now, INITIAL_RATE),
+            pacer: Pacer::new(now, INITIAL_RATE),
+            limit: f64::INFINITY,
+            is_measured: false,
+            sources: None,
+            last_epoch_time: now,
+            last_load: Load::Unknown,
+            last_train_time: None,
+            is_train_pending: false,
+        }
+    }
+
+    pub(crate) fn set_limit(&mut self, limit: f64) {
+        self.limit = limit.max(MIN_LIMIT);
+    }
+
+    /// Returns the rate that the node can use when no queue stands.
+    pub(crate) fn get_capacity(&self) -> f64 {
+        self.controller.get_capacity().min(self.limit)
+    }
+
+    pub(crate) fn advance(&mut self, now: Instant) {
+        self.pacer.advance(now, self.controller.get_rate().min(self.limit));
+    }
+
+    pub(crate) fn charge(&mut self, ip_len: usize) {
+        self.pacer.charge(ip_len);
+        self.controller.usage.sent += ip_len as f64;
+    }
+
+    pub(crate) fn record_sample(&mut self, link: LinkId, sample: Sample) {
+        let (first, is_confirmed) = self.sources.get_or_insert((link, false));
+        *is_confirmed |= *first != link;
+        self.controller.record_sample(sample);
+    }
+
+    /// Ends the epoch, unless it shows a queue that no second link has confirmed yet.
+    pub(crate) fn end_epoch(&mut self, now: Instant, link_count: usize) {
+        let is_confirmed = link_count < 2 || self.sources.is_some_and(|(_, confirmed)| confirmed);
+        let is_overdue = now - self.last_epoch_time > MAX_CONFIRMATION_DELAY;
+        if is_confirmed || is_overdue || !self.controller.is_queue_suspected() {
+            (self.sources, self.last_epoch_time) = (None, now);
+            match self.controller.end_epoch(now, Scope::Uplink) {
+                Load::Unknown => {}
+                load => self.last_load = load,
+            }
+        }
+    }
+
+    /// Returns whether a train may leave now. Trains must not overlap in the modem.
+    pub(crate) fn is_train_allowed(&self, now: Instant) -> bool {
+        let is_overdue = self.last_train_time.is_none_or(|time| now - time > TRAIN_TIMEOUT);
+        self.limit >= MIN_TRAIN_LIMIT
+            && (!self.is_train_pending || is_overdue)
+            && self.pacer.get_bulk_budget() > 0
+    }
+
+    /// Returns whether the uplink should be measured again, because no bulk is doing so.
+    pub(crate) fn is_train_due(&self, now: Instant) -> bool {
+        let capacity = self.controller.get_capacity();
+        let is_reduced = capacity < 0.8 * self.controller.get_peak() || !self.is_measured;
+        let interval = if is_reduced { RECOVERY_TRAIN_INTERVAL } else { ROUTINE_TRAIN_INTERVAL };
+        self.last_load == Load::Light
+            && capacity < self.limit
+            && self.last_train_time.is_some_and(|time| now - time > interval)
+    }
+
+    pub(crate) fn record_train(&mut self, now: Instant) {
+        (self.last_train_time, self.is_train_pending) = (Some(now), true);
+    }
+
+    /// A train may have met a narrower line than ours, so only the first result lowers the rate.
+    pub(crate) fn handle_train_result(&mut self, result: Option<TrainResult>) {
+        self.is_train_pending = false;
+        let Some(TrainResult { rate, is_final }) = result else { return };
+        let (capacity, peak) = (self.controller.get_capacity(), self.controller.get_peak());
+        match (is_final, self.is_measured) {
+            (true, false) => self.controller.set_estimates(rate, rate),
+            // The peak decays, so that a line that stays slower is not measured for ever.
+            (true, true) => self.controller.set_estimates(capacity.max(rate), peak * 0.99),
+            (false, _) => self.controller.set_estimates(capacity.max(rate / 2.0), peak),
+        }
+        self.is_measured |= is_final;
+    }
+}

@@ -1,0 +1,60 @@
+//! When the node's loop runs.
+//!
+//! A wake-up costs more than the packets that it handles, so a busy node ignores arrivals and reads
+//! its socket once a tick. Kernel timestamps keep delay samples exact all the same.
+
+use std::time::{Duration, Instant};
+
+/// Longer than the protocol's 50 ms search tick, so that one wake-up serves both.
+const SEARCH_TICK: Duration = Duration::from_millis(55);
+
+/// A relay adds half of this to each hop, on average. It is also how late a timer may run.
+pub(crate) const BULK_TICK: Duration = Duration::from_millis(20);
+
+/// How long after the last bulk message the shorter tick stays.
+pub(crate) const BULK_LINGER: Duration = Duration::from_millis(300);
+
+/// Below this many batches per second, waking for each costs no more than a tick.
+const MIN_BUSY_BATCH_RATE: f64 = 50.0;
+
+/// A tick is shortened so that about this much arrives in it, which fits Linux's default limit
+/// for a socket buffer.
+const MAX_TICK_LEN: f64 = 160e3;
+
+/// Below this tick, the node wakes on arrival again.
+const MIN_TICK: Duration = Duration::from_millis(2);
+
+/// The time constants of the batch rate and of the byte rate, in seconds.
+const BATCH_RATE_MEMORY: f64 = 0.5;
+const BYTE_RATE_MEMORY: f64 = 0.05;
+
+pub(crate) struct WakePolicy {
+    pub(crate) turn_time: Instant,
+    batch_rate: f64,
+    byte_rate: f64,
+}
+
+impl WakePolicy {
+    pub(crate) fn new(now: Instant) -> Self {
+        Self { turn_time: now, batch_rate: 0.0, byte_rate: 0.0 }
+    }
+
+    /// Records a turn that read `batch_count` batches from friends, with `len` bytes.
+    pub(crate) fn record_turn(&mut self, now: Instant, batch_count: usize, len: usize) {
+        let elapsed = now.saturating_duration_since(self.turn_time).as_secs_f64();
+        let update = |rate: f64, amount: usize, memory: f64| {
+            (rate * memory + amount as f64) / (memory + elapsed)
+        };
+        self.batch_rate = update(self.batch_rate, batch_count, BATCH_RATE_MEMORY);
+        self.byte_rate = update(self.byte_rate, len, BYTE_RATE_MEMORY);
+        self.turn_time = now;
+    }
+
+    /// Returns the time between reads, or `None` to wake on arrival.
+    pub(crate) fn get_tick(&self, has_bulk: bool) -> Option<Duration> {
+        let max_tick = if has_bulk { BULK_TICK } else { SEARCH_TICK };
+        let tick = (MAX_TICK_LEN / self.byte_rate).min(max_tick.as_secs_f64());
+        let tick = Duration::from_secs_f64(tick);
+        (self.batch_rate >= MIN_BUSY_BATCH_RATE && tick >= MIN_TICK).then_some(tick)
+    }
+}

@@ -1,0 +1,118 @@
+//! Links over UDP on the loopback interface.
+#![allow(clippy::unwrap_used)]
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant, SystemTime};
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use vesna_link::{Event, Friend, Identity, Links, SendBatch, Socket, UdpSocket};
+use vesna_proto::{Lane, MAX_MESSAGE_LEN};
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+struct Node {
+    socket: UdpSocket,
+    links: Links,
+    outbox: Vec<Vec<u8>>,
+    inbox: Vec<Vec<u8>>,
+    friend: Friend,
+}
+
+impl Node {
+    fn run_turn(&mut self) {
+        let deadline = Instant::now() + Duration::from_millis(1);
+        self.links.wait(Instant::now(), &mut self.socket, Some(deadline)).unwrap();
+        let now = Instant::now();
+        self.links.receive(now, &mut self.socket).unwrap();
+        while let Some(event) = self.links.poll_event() {
+            if let Event::Message { message, .. } = event {
+                self.inbox.push(message);
+            }
+        }
+        let link = self.friend.get_link();
+        self.links.transmit(now, &mut self.socket, &mut |lane, is_ready| {
+            (lane == Lane::Bulk && is_ready(link)).then(|| Some((link, self.outbox.pop()?)))?
+        });
+    }
+}
+
+fn bind_socket(address: &str) -> UdpSocket {
+    UdpSocket::bind(address.parse().unwrap()).unwrap()
+}
+
+/// Creates two friends. Only the second knows the other's address, which is on `first_ip`.
+fn create_nodes(sockets: [UdpSocket; 2], first_ip: &str) -> [Node; 2] {
+    let mut rng = StdRng::seed_from_u64(1);
+    let identities = [Identity::generate(&mut rng), Identity::generate(&mut rng)];
+    let address = SocketAddr::new(first_ip.parse().unwrap(), sockets[0].get_local_address().port());
+    let first = (identities[0].get_fingerprint(), vec![address.into()]);
+    let friends = Friend::create_pair(first, (identities[1].get_fingerprint(), vec![]), &mut rng);
+    let mut parts = identities.into_iter().zip(<[Friend; 2]>::from(friends));
+    sockets.map(|socket| {
+        let (identity, friend) = parts.next().unwrap();
+        let mut links = Links::new(&identity, rng.random(), Instant::now(), SystemTime::now());
+        links.add_friend(Instant::now(), friend.clone());
+        Node { socket, links, outbox: Vec::new(), inbox: Vec::new(), friend }
+    })
+}
+
+fn transfer_messages(nodes: &mut [Node; 2], message_count: usize) {
+    let mut rng = StdRng::seed_from_u64(2);
+    let mut generate = |_| vec![rng.random(); rng.random_range(0..=MAX_MESSAGE_LEN)];
+    let expected: Vec<Vec<u8>> = (0..message_count).map(&mut generate).collect();
+    for node in nodes.iter_mut() {
+        (node.outbox, node.inbox) = (expected.iter().rev().cloned().collect(), Vec::new());
+    }
+    let deadline = Instant::now() + TIMEOUT;
+    while nodes.iter().any(|node| node.inbox.len() < message_count) {
+        assert!(Instant::now() < deadline, "the transfer did not complete");
+        nodes.iter_mut().for_each(Node::run_turn);
+    }
+    assert!(nodes.iter().all(|node| node.inbox == expected));
+}
+
+#[test]
+fn messages_cross_ipv4_in_both_directions() {
+    let sockets = [bind_socket("127.0.0.1:0"), bind_socket("127.0.0.1:0")];
+    transfer_messages(&mut create_nodes(sockets, "127.0.0.1"), 500);
+}
+
+#[test]
+fn one_socket_serves_ipv4_and_ipv6() {
+    for (address, ip) in [("127.0.0.1:0", "127.0.0.1"), ("[::1]:0", "::1")] {
+        let sockets = [bind_socket("[::]:0"), bind_socket(address)];
+        transfer_messages(&mut create_nodes(sockets, ip), 20);
+    }
+}
+
+#[test]
+fn junk_and_plain_quic_get_no_reply() {
+    let sockets = [bind_socket("127.0.0.1:0"), bind_socket("127.0.0.1:0")];
+    let mut nodes = create_nodes(sockets, "127.0.0.1");
+    let destination = nodes[0].socket.get_local_address();
+    let (mut stranger, mut rng) = (bind_socket("127.0.0.1:0"), StdRng::seed_from_u64(3));
+    // A QUIC server answers a long header of version 1, or of an unknown version.
+    for prefix in [&[][..], &[0xc3, 0, 0, 0, 1, 8], &[0xc3, 0x1a, 0x2a, 0x3a, 0x4a, 8], &[0x43]] {
+        for len in [6, 16, 17, 28, 100, 1200, 1452] {
+            let mut contents: Vec<u8> = (0..len).map(|_| rng.random()).collect();
+            contents[..prefix.len()].copy_from_slice(prefix);
+            stranger
+                .send(&SendBatch { destination, contents: &contents, segment_len: len })
+                .unwrap();
+        }
+    }
+    transfer_messages(&mut nodes, 5);
+    stranger.receive(&mut |batch| panic!("reply of {} bytes", batch.contents.len())).unwrap();
+}
+
+#[test]
+fn a_waker_interrupts_a_wait_without_deadline() {
+    let mut socket = bind_socket("127.0.0.1:0");
+    for wake_on_arrival in [false, true] {
+        let waker = socket.create_waker();
+        let thread = std::thread::spawn(move || waker.wake());
+        socket.wait(None, wake_on_arrival).unwrap();
+        thread.join().unwrap();
+    }
+}

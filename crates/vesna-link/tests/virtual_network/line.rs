@@ -1,0 +1,51 @@
+//! Home lines in virtual time.
+
+use std::time::{Duration, Instant};
+
+/// One node's access line.
+#[derive(Clone, Copy, Debug)]
+pub struct Line {
+    pub up_mbit: f64,
+    pub down_mbit: f64,
+    pub delay_ms: f64,
+    pub jitter_ms: f64,
+    pub loss_percent: f64,
+    pub buffer_ms: f64,
+}
+
+impl Line {
+    pub const FAST_FIBER: Self = Self::new([100.0, 100.0, 3.0, 1.0, 0.1, 20.0]);
+    pub const FIBER: Self = Self::new([40.0, 100.0, 10.0, 1.0, 0.1, 20.0]);
+    pub const CABLE: Self = Self::new([12.0, 50.0, 14.0, 4.0, 0.3, 100.0]);
+    pub const FAST_MOBILE: Self = Self::new([12.0, 40.0, 45.0, 15.0, 1.5, 150.0]);
+    pub const MOBILE: Self = Self::new([3.0, 12.0, 30.0, 10.0, 1.5, 500.0]);
+    pub const ADSL: Self = Self::new([2.6, 16.0, 20.0, 3.0, 0.4, 300.0]);
+    pub const SLOW_ADSL: Self = Self::new([0.8, 6.0, 32.0, 5.0, 0.8, 600.0]);
+
+    pub const fn new(fields: [f64; 6]) -> Self {
+        let [up_mbit, down_mbit, delay_ms, jitter_ms, loss_percent, buffer_ms] = fields;
+        Self { up_mbit, down_mbit, delay_ms, jitter_ms, loss_percent, buffer_ms }
+    }
+}
+
+/// A drop-tail queue.
+pub struct Queue {
+    pub free_time: Instant,
+    pub drop_count: u64,
+}
+
+impl Queue {
+    /// Returns when a datagram of `len` bytes leaves the queue, or `None` if it is dropped.
+    pub fn push(&mut self, now: Instant, len: usize, mbit: f64, buffer_ms: f64) -> Option<Instant> {
+        if self.free_time > now + convert_millis(buffer_ms) {
+            self.drop_count += 1;
+            return None;
+        }
+        self.free_time = self.free_time.max(now) + convert_millis((len + 28) as f64 * 0.008 / mbit);
+        Some(self.free_time)
+    }
+}
+
+pub fn convert_millis(millis: f64) -> Duration {
+    Duration::from_secs_f64(millis / 1e3)
+}
