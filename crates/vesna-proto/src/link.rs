@@ -1,11 +1,15 @@
 //! The vocabulary that the protocol shares with the link layer.
 
 use std::fmt;
+use std::time::Duration;
 
 use rand::Rng;
 
 /// The longest message on any lane, in bytes.
 pub const MAX_MESSAGE_LEN: usize = 18 * 1024;
+
+/// The longest time that a message waits in a transmit queue.
+pub(crate) const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
 
 /// The length of a [`Beacon`], in bytes.
 pub const BEACON_LEN: usize = 55;

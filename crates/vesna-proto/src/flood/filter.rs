@@ -1,0 +1,157 @@
+//! The duplicate filter: a node's only memory of the searches that it has relayed.
+//!
+//! Its size is fixed. An entry holds a keyed fingerprint of a query ID, a coarse time and one flag,
+//! and names no link. Entries are overwritten with zeros within 56 s. A full bucket refuses new
+//! queries and never evicts, because a forgotten query would flood again.
+
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use foldhash::quality::FixedState;
+
+use super::query::QueryId;
+use crate::Time;
+
+/// The unit of an entry's time.
+const STEP: Duration = Duration::from_millis(250);
+
+/// The steps for which a query counts as requested, and as seen.
+const REQUESTED_STEP_COUNT: u64 = 4;
+const SEEN_STEP_COUNT: u64 = 52 * 4;
+
+const SWEEP_INTERVAL: Duration = Duration::from_secs(4);
+
+/// An entry is `fingerprint (22 bits) | seen (1) | step modulo 512 (9)`, or zero if free.
+const STEP_MASK: u32 = 0x1ff;
+const SEEN_FLAG: u32 = 0x200;
+const FINGERPRINT_MASK: u32 = !0x3ff;
+
+/// The entries of one cache line.
+const BUCKET_LEN: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lookup {
+    /// The query is unknown, or the friend that was asked for it did not deliver in time.
+    Absent,
+    Requested,
+    /// The query was seen, or there is no room to record it.
+    Refused,
+}
+
+pub(super) struct Filter {
+    buckets: Vec<[u32; BUCKET_LEN]>,
+    hasher: FixedState,
+    /// When the last sweep was. `None` while the filter is empty.
+    swept_at: Option<Time>,
+}
+
+impl Filter {
+    pub(super) fn new(bucket_count: usize, seed: u64) -> Self {
+        let buckets = vec![[0; BUCKET_LEN]; bucket_count];
+        Self { buckets, hasher: FixedState::with_seed(seed), swept_at: None }
+    }
+
+    /// Marks a query as requested if it is absent, and returns its previous state.
+    pub(super) fn mark_requested(&mut self, now: Time, id: QueryId) -> Lookup {
+        let step = to_step(now);
+        let Some((entry, fingerprint)) = self.find_entry(now, id) else { return Lookup::Refused };
+        if *entry != 0 && get_age(*entry, step) < REQUESTED_STEP_COUNT {
+            return Lookup::Requested;
+        }
+        *entry = fingerprint | step as u32 & STEP_MASK;
+        Lookup::Absent
+    }
+
+    /// Marks a query as seen, and returns whether it is new.
+    pub(super) fn mark_seen(&mut self, now: Time, id: QueryId) -> bool {
+        let Some((entry, fingerprint)) = self.find_entry(now, id) else { return false };
+        *entry = fingerprint | SEEN_FLAG | to_step(now) as u32 & STEP_MASK;
+        true
+    }
+
+    pub(super) fn handle_timeout(&mut self, now: Time) {
+        let Some(swept_at) = self.swept_at.filter(|&at| now >= at + SWEEP_INTERVAL) else { return };
+        // Ages are taken at a step that no entry is newer than, so a long pause cannot wrap them.
+        let newest_step = to_step(swept_at + SWEEP_INTERVAL);
+        let max_age = SEEN_STEP_COUNT.saturating_sub(to_step(now) - newest_step);
+        let mut remaining = 0;
+        for entry in self.buckets.as_flattened_mut() {
+            *entry = if get_age(*entry, newest_step) < max_age { *entry } else { 0 };
+            remaining |= *entry;
+        }
+        self.swept_at = (remaining != 0).then_some(now);
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Time> {
+        self.swept_at.map(|swept_at| swept_at + SWEEP_INTERVAL)
+    }
+
+    pub(super) fn count_entries(&self) -> usize {
+        self.buckets.as_flattened().iter().filter(|&&entry| entry != 0).count()
+    }
+
+    /// Returns the entry that marks `id` as requested, or else a free one, and its fingerprint.
+    fn find_entry(&mut self, now: Time, id: QueryId) -> Option<(&mut u32, u32)> {
+        self.handle_timeout(now);
+        self.swept_at.get_or_insert(now);
+        let digest = self.hasher.hash_one(id);
+        let fingerprint = (digest as u32 & FINGERPRINT_MASK).max(SEEN_FLAG << 1);
+        let bucket_index = ((digest >> 32) * self.buckets.len() as u64) >> 32;
+        let bucket = &mut self.buckets[bucket_index as usize];
+        let index = (bucket.iter().position(|entry| entry & FINGERPRINT_MASK == fingerprint))
+            .or_else(|| bucket.iter().position(|&entry| entry == 0))?;
+        (bucket[index] & SEEN_FLAG == 0).then_some((&mut bucket[index], fingerprint))
+    }
+}
+
+fn to_step(time: Time) -> u64 {
+    time.as_micros() / STEP.as_micros() as u64
+}
+
+fn get_age(entry: u32, step: u64) -> u64 {
+    ((step as u32).wrapping_sub(entry) & STEP_MASK).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at_millis(millis: u64) -> Time {
+        Time::from_micros(millis * 1000)
+    }
+
+    #[test]
+    fn undelivered_request_does_not_suppress_a_query() {
+        let mut filter = Filter::new(16, 1);
+        assert_eq!(filter.mark_requested(at_millis(0), 7), Lookup::Absent);
+        assert_eq!(filter.mark_requested(at_millis(500), 7), Lookup::Requested);
+        assert_eq!(filter.mark_requested(at_millis(1100), 7), Lookup::Absent);
+        assert!(filter.mark_seen(at_millis(1200), 7));
+        assert!(!filter.mark_seen(at_millis(1300), 7));
+        assert_eq!(filter.mark_requested(at_millis(5000), 7), Lookup::Refused);
+    }
+
+    #[test]
+    fn entry_outlives_the_query_and_is_erased_within_60_s() {
+        for pause_ms in [100, 3900, 50_000, 128_000, 3_600_000] {
+            let mut filter = Filter::new(16, 1);
+            assert!(filter.mark_seen(at_millis(0), 7));
+            for millis in (0..3_700_000).step_by(pause_ms) {
+                filter.handle_timeout(at_millis(millis));
+                match millis {
+                    ..=51_000 => assert_eq!(filter.count_entries(), 1, "at {millis} ms"),
+                    60_000.. => assert_eq!(filter.count_entries(), 0, "at {millis} ms"),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn full_filter_refuses_and_never_evicts() {
+        let mut filter = Filter::new(4, 1);
+        let accepted: Vec<_> = (0..1000).filter(|&id| filter.mark_seen(Time::ZERO, id)).collect();
+        assert_eq!(accepted.len(), 4 * BUCKET_LEN);
+        assert!(accepted.iter().all(|&id| !filter.mark_seen(at_millis(45_000), id)));
+    }
+}

@@ -1,0 +1,214 @@
+//! The flood that carries every query to every node once.
+//!
+//! A query has no hop limit: the duplicate filter ends its flood. Links exchange IDs before
+//! queries, so a node receives each query about once and not once per friend. Nothing here knows
+//! whether the node has a match, so a source forwards exactly like any other node.
+
+use std::time::Duration;
+
+use rand::{Rng, RngExt};
+
+use self::admission::Admission;
+use self::filter::{Filter, Lookup};
+use self::offer_queue::OfferQueue;
+use self::query::{Answer, Batch};
+use crate::rate::{MBIT, TokenBucket};
+use crate::route::{Purpose, Router, draw_exponential};
+use crate::wire::DecodeError;
+use crate::{LinkId, Time, Tuning};
+
+mod admission;
+mod filter;
+mod offer_queue;
+pub(crate) mod query;
+
+pub(crate) use offer_queue::TRANSIT_TIME;
+pub(crate) use query::{MAX_LIFETIME, Query, QueryId, Question, Scope};
+
+/// Leaves time for the offer, its answer and the query within the queue's limit.
+const MAX_HOLD: Duration = Duration::from_millis(1250);
+
+/// The bytes of headers in the packet that carries a batch.
+const PACKET_OVERHEAD: f64 = 75.0;
+
+/// The share of the uplink that those headers may take before the tick is lengthened.
+const MAX_OVERHEAD_SHARE: f64 = 0.06;
+const MAX_TICK_MULTIPLE: f64 = 3.0;
+
+pub(crate) struct Flood {
+    filter: Filter,
+    admission: Admission,
+    /// One for each link that is up.
+    queues: Vec<OfferQueue>,
+    /// The links that have not sent their batch in this tick. The last one is next.
+    pending_links: Vec<LinkId>,
+    /// Offers stop while this is empty, so a weak line sheds work before a query is requested.
+    budget: TokenBucket,
+    uplink_rate: f64,
+    mean_hold: Duration,
+    base_tick: Duration,
+    tick_at: Option<Time>,
+}
+
+impl Flood {
+    pub(crate) fn new(tuning: &Tuning, rng: &mut impl Rng) -> Self {
+        Self {
+            filter: Filter::new(tuning.filter_bucket_count, rng.random()),
+            admission: Admission::new(tuning.max_queries_per_s),
+            queues: Vec::new(),
+            pending_links: Vec::new(),
+            budget: TokenBucket::new(0.0, 0.0),
+            uplink_rate: 0.0,
+            mean_hold: Duration::ZERO,
+            base_tick: Duration::from_millis(tuning.search_tick_ms),
+            tick_at: None,
+        }
+    }
+
+    pub(crate) fn add_link(&mut self, link: LinkId, seed: u64) {
+        self.queues.push(OfferQueue::new(link, seed));
+    }
+
+    pub(crate) fn remove_link(&mut self, link: LinkId) {
+        self.queues.retain(|queue| queue.link != link);
+        self.pending_links.retain(|&pending| pending != link);
+    }
+
+    /// Sets the budget and the hold. A longer hold on weak lines steers routes around them.
+    pub(crate) fn set_uplink_rate(&mut self, rate: f64, tuning: &Tuning) {
+        self.uplink_rate = rate;
+        let search_rate = rate * tuning.search_share;
+        self.budget.set_rate(search_rate, (search_rate / 4.0).max(2.0 * Query::LEN as f64));
+        let hold_ms = (1000.0 * tuning.hold_scale_s * MBIT / rate) as u64;
+        self.mean_hold =
+            Duration::from_millis(hold_ms.clamp(tuning.min_hold_ms, tuning.max_hold_ms));
+    }
+
+    /// Handles a batch from a friend, and returns the queries that this node sees first.
+    pub(crate) fn handle_batch(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        message: &[u8],
+    ) -> Result<Vec<(QueryId, Query)>, DecodeError> {
+        let batch = Batch::decode(message)?;
+        self.schedule_tick(now);
+        self.admission.update(now);
+        let Some(queue) = self.queues.iter_mut().find(|queue| queue.link == link) else {
+            return Ok(Vec::new());
+        };
+        for answer in batch.answers {
+            queue.handle_answer(now, answer)?;
+        }
+        for id in batch.offers {
+            let lookup =
+                self.admission.is_admitted(id).then(|| self.filter.mark_requested(now, id));
+            let answer = match lookup {
+                Some(Lookup::Absent) => Answer::Send,
+                Some(Lookup::Requested) => Answer::Later,
+                Some(Lookup::Refused) | None => Answer::Drop,
+            };
+            queue.answer_offer(id, answer)?;
+        }
+        let queries = batch.queries.into_iter().map(|query| (query.question.compute_id(), query));
+        Ok(queries.filter(|&(id, _)| self.admit_query(now, id)).collect())
+    }
+
+    /// Adds the proof of work to one of this node's own questions, and records it as seen.
+    pub(crate) fn register_question(&mut self, now: Time, question: &mut Question) -> QueryId {
+        let id = question.add_work(self.admission.take_work(now));
+        self.admit_query(now, id);
+        id
+    }
+
+    /// Queues a query for every friend but the one that it arrived from.
+    pub(crate) fn forward(
+        &mut self,
+        now: Time,
+        arrival: LinkId,
+        (id, query): (QueryId, &Query),
+        router: &Router,
+        rng: &mut impl Rng,
+    ) {
+        self.schedule_tick(now);
+        for queue in self.queues.iter_mut().filter(|queue| queue.link != arrival) {
+            let mut sealed = Box::new(query.clone());
+            router.push(&mut sealed.route, arrival, queue.link, Purpose::Hit);
+            queue.push(now, draw_exponential(self.mean_hold, MAX_HOLD, rng), id, sealed);
+        }
+    }
+
+    /// Returns the batch of the next link that is ready and has not sent one in this tick.
+    pub(crate) fn poll_message(
+        &mut self,
+        now: Time,
+        is_ready: &dyn Fn(LinkId) -> bool,
+    ) -> Option<(LinkId, Vec<u8>)> {
+        loop {
+            let index = self.pending_links.iter().rposition(|&link| is_ready(link))?;
+            let link = self.pending_links.remove(index);
+            let queue = self.queues.iter_mut().find(|queue| queue.link == link)?;
+            let share = self.budget.refill(now).max(0.0) / (self.pending_links.len() + 1) as f64;
+            let batch =
+                queue.take_batch(now, (share / queue.estimate_offer_cost()).ceil() as usize);
+            if batch.is_empty() {
+                continue;
+            }
+            if batch.queries.len() == Batch::MAX_QUERY_COUNT {
+                self.pending_links.insert(0, link);
+            }
+            let message = batch.encode();
+            self.budget.take(message.len() as f64 + PACKET_OVERHEAD);
+            return Some((link, message));
+        }
+    }
+
+    pub(crate) fn handle_timeout(&mut self, now: Time) {
+        self.filter.handle_timeout(now);
+        if self.tick_at.take_if(|tick_at| *tick_at <= now).is_none() {
+            return;
+        }
+        for queue in &mut self.queues {
+            queue.advance(now);
+        }
+        if !self.queues.is_empty() {
+            self.queues.rotate_left(1);
+        }
+        self.pending_links.clear();
+        let busy_queues = self.queues.iter().filter(|queue| !queue.is_idle());
+        self.pending_links.extend(busy_queues.map(|queue| queue.link));
+        if !self.pending_links.is_empty() {
+            self.schedule_tick(now);
+        }
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Time> {
+        self.tick_at.or(self.filter.poll_timeout())
+    }
+
+    /// Returns the number of filter entries, and of queries in transmit queues.
+    pub(crate) fn count_records(&self) -> (usize, usize) {
+        (self.filter.count_entries(), self.queues.iter().map(OfferQueue::count_queries).sum())
+    }
+
+    fn admit_query(&mut self, now: Time, id: QueryId) -> bool {
+        let is_new = self.admission.is_admitted(id) && self.filter.mark_seen(now, id);
+        if is_new {
+            self.admission.record_admitted();
+        }
+        is_new
+    }
+
+    /// Schedules the next tick. Ticks lie on a fixed grid, so their phase shows no event's time.
+    fn schedule_tick(&mut self, now: Time) {
+        if self.tick_at.is_none() {
+            let overhead =
+                PACKET_OVERHEAD * self.queues.len() as f64 / self.base_tick.as_secs_f64();
+            let multiple = overhead / (self.uplink_rate * MAX_OVERHEAD_SHARE);
+            let multiple = multiple.ceil().clamp(1.0, MAX_TICK_MULTIPLE) as u64;
+            let tick_micros = self.base_tick.as_micros() as u64 * multiple;
+            self.tick_at =
+                Some(Time::from_micros((now.as_micros() + 1).next_multiple_of(tick_micros)));
+        }
+    }
+}

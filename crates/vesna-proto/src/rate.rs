@@ -1,0 +1,72 @@
+//! Measuring and limiting rates.
+
+use std::time::Duration;
+
+use crate::Time;
+
+/// One Mbit/s in bytes per second, the unit of every rate inside this crate.
+pub(crate) const MBIT: f64 = 125_000.0;
+
+/// A token bucket that may go into debt.
+pub(crate) struct TokenBucket {
+    rate: f64,
+    capacity: f64,
+    tokens: f64,
+    updated_at: Time,
+}
+
+impl TokenBucket {
+    /// Creates a full bucket that gains `rate` tokens a second.
+    pub(crate) fn new(rate: f64, capacity: f64) -> Self {
+        Self { rate, capacity, tokens: capacity, updated_at: Time::ZERO }
+    }
+
+    pub(crate) fn set_rate(&mut self, rate: f64, capacity: f64) {
+        (self.rate, self.capacity) = (rate, capacity);
+    }
+
+    /// Adds the tokens gained until `now`, and returns the balance.
+    pub(crate) fn refill(&mut self, now: Time) -> f64 {
+        let gained = self.rate * (now - self.updated_at).as_secs_f64();
+        self.tokens = self.capacity.min(self.tokens + gained);
+        self.updated_at = now;
+        self.tokens
+    }
+
+    /// Takes `amount` tokens, whether or not the bucket has them.
+    pub(crate) fn take(&mut self, amount: f64) {
+        self.tokens -= amount;
+    }
+
+    /// Takes one token if the bucket has one.
+    pub(crate) fn try_take_one(&mut self, now: Time) -> bool {
+        let is_available = self.refill(now) >= 1.0;
+        self.take(f64::from(is_available));
+        is_available
+    }
+
+    /// Returns when the balance reaches `amount`.
+    pub(crate) fn get_ready_time(&self, amount: f64) -> Time {
+        self.updated_at + Duration::from_secs_f64((amount - self.tokens).max(0.0) / self.rate)
+    }
+}
+
+/// An exponentially weighted average of an amount per second.
+#[derive(Default)]
+pub(crate) struct RateMeter {
+    rate: f64,
+    updated_at: Time,
+}
+
+impl RateMeter {
+    const TIME_CONSTANT_S: f64 = 0.3;
+
+    pub(crate) fn record(&mut self, now: Time, amount: usize) {
+        self.rate = self.get_rate(now) + amount as f64 / Self::TIME_CONSTANT_S;
+        self.updated_at = now;
+    }
+
+    pub(crate) fn get_rate(&self, now: Time) -> f64 {
+        self.rate * (-(now - self.updated_at).as_secs_f64() / Self::TIME_CONSTANT_S).exp()
+    }
+}

@@ -1,0 +1,335 @@
+//! The transmit queues for cells.
+//!
+//! Each link has bounded queues of its own, so a slow link never blocks another. A cell waits at
+//! most [`MAX_QUEUE_DELAY`], already sealed for its link. The node's own cells are queued, marked
+//! and dropped exactly like relayed ones.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use self::queue::FairQueue;
+use self::shedder::Shedder;
+use crate::rate::{MBIT, RateMeter, TokenBucket};
+use crate::{BreakReason, CHUNK_LEN, Lane, LinkId, MAX_MESSAGE_LEN, MAX_QUEUE_DELAY, Time};
+
+mod cell;
+mod queue;
+mod shedder;
+
+pub(crate) use cell::{Body, Cell, Kind, Label, Marks, RouteError, Routed};
+
+/// The bytes of all queues together.
+const MAX_QUEUED_BYTES: usize = 6 << 20;
+const MAX_QUEUED_ERRORS: usize = 1024;
+
+/// The hits of one query that wait for a link. A broad query loses the rest.
+const MAX_HITS_PER_FLOW: usize = 64;
+
+/// The share of a line's rate that remains after IP, UDP and QUIC headers.
+const PAYLOAD_SHARE: f64 = 0.94;
+
+/// The most bytes of hits a second, on any line.
+const MAX_HIT_RATE: f64 = 1.0 * MBIT;
+
+const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Class {
+    Control,
+    Hit,
+    Bulk,
+}
+
+impl Class {
+    const ALL: [Self; 3] = [Self::Control, Self::Hit, Self::Bulk];
+
+    fn from_kind(kind: Kind) -> Self {
+        match kind {
+            Kind::Open | Kind::Request | Kind::Status => Self::Control,
+            Kind::Hit => Self::Hit,
+            Kind::Data => Self::Bulk,
+        }
+    }
+
+    /// Returns the most bytes that wait for a link that sends `rate` bytes a second.
+    fn compute_limit(self, rate: f64) -> usize {
+        let sendable_bytes = (rate * MAX_QUEUE_DELAY.as_secs_f64()) as usize;
+        match self {
+            Self::Control => (sendable_bytes / 4).clamp(16 << 10, 256 << 10),
+            Self::Hit => 128 << 10,
+            Self::Bulk => sendable_bytes.max(2 * MAX_MESSAGE_LEN),
+        }
+    }
+}
+
+/// The queues of a link that is up.
+struct LinkQueues {
+    id: LinkId,
+    /// For each [`Class`].
+    queues: [FairQueue; 3],
+    /// For each [`Class`], the virtual time at which this link is served next.
+    start_tags: [f64; 3],
+    errors: VecDeque<(Time, RouteError)>,
+    shedder: Shedder,
+    rate: f64,
+    sent: RateMeter,
+}
+
+/// Decides which cell the uplink carries next.
+pub(crate) struct Scheduler {
+    links: Vec<LinkQueues>,
+    virtual_times: [f64; 3],
+    uplink_rate: f64,
+    sent: RateMeter,
+    hit_budget: TokenBucket,
+    expire_at: Option<Time>,
+    dropped_count: u64,
+}
+
+impl Scheduler {
+    pub(crate) fn new() -> Self {
+        Self {
+            links: Vec::new(),
+            virtual_times: [0.0; 3],
+            uplink_rate: 0.0,
+            sent: RateMeter::default(),
+            hit_budget: TokenBucket::new(MAX_HIT_RATE, 0.0),
+            expire_at: None,
+            dropped_count: 0,
+        }
+    }
+
+    pub(crate) fn add_link(&mut self, id: LinkId, seed: u64) {
+        self.links.push(LinkQueues {
+            id,
+            queues: Default::default(),
+            start_tags: [0.0; 3],
+            errors: VecDeque::new(),
+            shedder: Shedder::new(seed),
+            rate: f64::INFINITY,
+            sent: RateMeter::default(),
+        });
+    }
+
+    /// Drops the link's cells. The next cell of each circuit gets the error.
+    pub(crate) fn remove_link(&mut self, id: LinkId) {
+        self.links.retain(|link| link.id != id);
+    }
+
+    pub(crate) fn has_link(&self, id: LinkId) -> bool {
+        self.links.iter().any(|link| link.id == id)
+    }
+
+    pub(crate) fn has_any_link(&self) -> bool {
+        !self.links.is_empty()
+    }
+
+    pub(crate) fn set_uplink_rate(&mut self, rate: f64, hit_share: f64) {
+        self.uplink_rate = rate * PAYLOAD_SHARE;
+        let hit_rate = (rate * hit_share).min(MAX_HIT_RATE);
+        self.hit_budget.set_rate(hit_rate, hit_rate);
+    }
+
+    /// Returns the bytes of messages that the uplink carries in a second.
+    pub(crate) fn get_uplink_rate(&self) -> f64 {
+        self.uplink_rate
+    }
+
+    pub(crate) fn get_spare_rate(&self, now: Time) -> f64 {
+        self.uplink_rate - self.sent.get_rate(now)
+    }
+
+    pub(crate) fn set_link_rate(&mut self, id: LinkId, rate: f64) {
+        if let Some(link) = self.find_link(id) {
+            link.rate = rate * PAYLOAD_SHARE;
+        }
+    }
+
+    /// Returns the bytes that this node's own flow `label` can add before the queue drops them.
+    pub(crate) fn get_bulk_room(&self, id: LinkId, label: Label) -> usize {
+        let Some(link) = self.links.iter().find(|link| link.id == id) else { return 1 };
+        let limit = Class::Bulk.compute_limit(link.rate.min(self.uplink_rate));
+        let queued_bytes = link.queues[Class::Bulk as usize].count_cells(label) * CHUNK_LEN;
+        limit.min(MAX_QUEUED_BYTES).saturating_sub(queued_bytes)
+    }
+
+    /// Checks whether a cell that arrived on `arrival` may be queued for `next`.
+    pub(crate) fn check_admission(
+        &mut self,
+        now: Time,
+        arrival: LinkId,
+        next: LinkId,
+        cell: &Cell,
+    ) -> Result<(), BreakReason> {
+        if !self.has_link(next) {
+            return Err(BreakReason::LinkDown);
+        }
+        // A request is also refused on behalf of the link that its data would take, so that no
+        // hop before the slow one carries that data in vain.
+        let is_affected = |link: &&mut LinkQueues| match cell.kind {
+            Kind::Hit => false,
+            kind => link.id == next || (link.id == arrival && kind.is_from_downloader()),
+        };
+        for link in self.links.iter_mut().filter(is_affected) {
+            link.shedder.recover(now, link.queues.iter().all(FairQueue::is_empty));
+            if !link.shedder.is_admitted(cell) {
+                return Err(BreakReason::Congested);
+            }
+        }
+        Ok(())
+    }
+
+    /// Queues a cell that is sealed for `next`. A full queue drops from its longest flow.
+    pub(crate) fn push_cell(&mut self, now: Time, arrival: LinkId, next: LinkId, cell: Cell) {
+        let uplink_rate = self.uplink_rate;
+        let class = Class::from_kind(cell.kind);
+        let Some(link) = self.find_link(next) else { return };
+        let max_flow_len = if class == Class::Hit { MAX_HITS_PER_FLOW } else { usize::MAX };
+        link.queues[class as usize].push(now, arrival, cell, max_flow_len);
+
+        let mut dropped_count = 0;
+        let limit = class.compute_limit(link.rate.min(uplink_rate));
+        while link.queues[class as usize].get_queued_bytes() > limit {
+            link.drop_cell(class);
+            dropped_count += 1;
+        }
+        while self.get_queued_bytes() > MAX_QUEUED_BYTES
+            && let Some(link) = self
+                .links
+                .iter_mut()
+                .max_by_key(|link| link.queues[class as usize].get_queued_bytes())
+            && !link.queues[class as usize].is_empty()
+        {
+            link.drop_cell(class);
+            dropped_count += 1;
+        }
+        self.dropped_count += dropped_count;
+        self.expire_at.get_or_insert(now + MAX_QUEUE_DELAY);
+    }
+
+    /// Queues an error. If the queue is full, the endpoint's timer reports the break instead.
+    pub(crate) fn push_error(&mut self, now: Time, next: LinkId, error: RouteError) {
+        let Some(link) = self.find_link(next) else { return };
+        let is_repeated = link.errors.iter().any(|(_, queued)| queued.label == error.label);
+        if link.errors.len() < MAX_QUEUED_ERRORS && !is_repeated {
+            link.errors.push_back((now, error));
+            self.expire_at.get_or_insert(now + MAX_QUEUE_DELAY);
+        }
+    }
+
+    /// Returns the next message of the control or bulk lane for one of the ready links.
+    pub(crate) fn poll_message(
+        &mut self,
+        now: Time,
+        lane: Lane,
+        is_ready: &dyn Fn(LinkId) -> bool,
+    ) -> Option<(LinkId, Vec<u8>)> {
+        self.expire_at?;
+        if lane == Lane::Bulk {
+            return self.pop_cell(now, Class::Bulk, is_ready);
+        }
+        if let Some(message) = self.pop_cell(now, Class::Control, is_ready) {
+            return Some(message);
+        }
+        if self.hit_budget.refill(now) >= 0.0
+            && let Some((id, message)) = self.pop_cell(now, Class::Hit, is_ready)
+        {
+            self.hit_budget.take(message.len() as f64);
+            return Some((id, message));
+        }
+        let link =
+            self.links.iter_mut().find(|link| !link.errors.is_empty() && is_ready(link.id))?;
+        link.errors.pop_front().map(|(_, error)| (link.id, error.encode()))
+    }
+
+    /// Records a message of any lane, for the estimate of spare capacity.
+    pub(crate) fn record_sent(&mut self, now: Time, id: LinkId, len: usize) {
+        self.sent.record(now, len);
+        if let Some(link) = self.find_link(id) {
+            link.sent.record(now, len);
+        }
+    }
+
+    pub(crate) fn handle_timeout(&mut self, now: Time) {
+        if self.expire_at.is_none_or(|expire_at| now < expire_at) {
+            return;
+        }
+        for link in &mut self.links {
+            link.errors.retain(|(queued_at, _)| now - *queued_at < MAX_QUEUE_DELAY);
+            for class in Class::ALL {
+                let (dropped_count, starved_count) = link.queues[class as usize].drop_expired(now);
+                self.dropped_count += dropped_count;
+                if class != Class::Hit {
+                    link.shedder.record_starved(starved_count);
+                }
+            }
+        }
+        let has_errors = self.links.iter().any(|link| !link.errors.is_empty());
+        let is_busy = has_errors || self.get_queued_bytes() > 0;
+        self.expire_at = is_busy.then_some(now + EXPIRY_INTERVAL);
+    }
+
+    pub(crate) fn poll_timeout(&self, now: Time) -> Option<Time> {
+        let has_hits = self.links.iter().any(|link| !link.queues[Class::Hit as usize].is_empty());
+        let budget_at = Some(self.hit_budget.get_ready_time(1.0));
+        [self.expire_at, budget_at.filter(|&at| has_hits && at > now)].into_iter().flatten().min()
+    }
+
+    pub(crate) fn get_queued_bytes(&self) -> usize {
+        self.links.iter().flat_map(|link| &link.queues).map(FairQueue::get_queued_bytes).sum()
+    }
+
+    pub(crate) fn get_dropped_count(&self) -> u64 {
+        self.dropped_count
+    }
+
+    fn pop_cell(
+        &mut self,
+        now: Time,
+        class: Class,
+        is_ready: &dyn Fn(LinkId) -> bool,
+    ) -> Option<(LinkId, Vec<u8>)> {
+        let index = class as usize;
+        let (link_index, _) = (self.links.iter().enumerate())
+            .filter(|(_, link)| !link.queues[index].is_empty() && is_ready(link.id))
+            .min_by(|(_, a), (_, b)| a.start_tags[index].total_cmp(&b.start_tags[index]))?;
+        let spare_rate = self.estimate_available_rate(now, &self.links[link_index], class);
+
+        let link = &mut self.links[link_index];
+        let weight = link.queues[index].get_weight();
+        let (queue_delay, mut cell) = link.queues[index].pop(now)?;
+        // A link that was idle or blocked gains no credit for that time.
+        self.virtual_times[index] = self.virtual_times[index].max(link.start_tags[index]);
+        link.start_tags[index] = self.virtual_times[index] + cell.get_encoded_len() as f64 / weight;
+        match class {
+            Class::Bulk => cell.marks.record_hop(spare_rate, queue_delay),
+            Class::Hit => cell.marks.record_hop(spare_rate, Duration::ZERO),
+            Class::Control => {}
+        }
+        Some((link.id, cell.encode()))
+    }
+
+    /// Returns the rate that a circuit could add on `link`: the spare capacity, or for a new
+    /// circuit, which a hit stands for, at least its fair share.
+    fn estimate_available_rate(&self, now: Time, link: &LinkQueues, class: Class) -> f64 {
+        let spare_rate = self.get_spare_rate(now).min(link.rate - link.sent.get_rate(now));
+        if class != Class::Hit {
+            return spare_rate;
+        }
+        let get_weight = |link: &LinkQueues| link.queues[Class::Bulk as usize].get_weight();
+        let total_weight: f64 = self.links.iter().map(get_weight).sum();
+        let uplink_share = self.uplink_rate / (total_weight.max(1.0) + 1.0);
+        spare_rate.max(uplink_share.min(link.rate / (get_weight(link).max(1.0) + 1.0)))
+    }
+
+    fn find_link(&mut self, id: LinkId) -> Option<&mut LinkQueues> {
+        self.links.iter_mut().find(|link| link.id == id)
+    }
+}
+
+impl LinkQueues {
+    fn drop_cell(&mut self, class: Class) {
+        let is_starved = self.queues[class as usize].drop_from_longest();
+        self.shedder.record_starved((is_starved && class != Class::Hit).into());
+    }
+}

@@ -1,0 +1,137 @@
+//! One link's queue of cells: weighted fair queueing that remembers nothing once it is empty.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::cell::{Cell, Label};
+use crate::{LinkId, MAX_QUEUE_DELAY, Time};
+
+/// The most weight that the flows from one arrival link, or to one link, have together. It bounds
+/// what a friend gains by using many labels.
+const MAX_GROUP_WEIGHT: f64 = 4.0;
+
+/// The queued cells with one label from one arrival link. Never empty.
+struct Flow {
+    label: Label,
+    arrival: LinkId,
+    weight: f64,
+    /// The virtual time at which the first cell is due.
+    finish_tag: f64,
+    cells: VecDeque<(Time, Cell)>,
+    has_sent: bool,
+}
+
+impl Flow {
+    /// Returns whether dropping cells leaves this flow with no service at all.
+    fn is_starved(&self) -> bool {
+        self.cells.is_empty() && !self.has_sent
+    }
+}
+
+/// A self-clocked fair queue.
+#[derive(Default)]
+pub(super) struct FairQueue {
+    flows: Vec<Flow>,
+    virtual_time: f64,
+    queued_bytes: usize,
+}
+
+impl FairQueue {
+    /// Appends a cell, unless its flow already has `max_flow_len`.
+    pub(super) fn push(&mut self, now: Time, arrival: LinkId, cell: Cell, max_flow_len: usize) {
+        let (label, weight, len) = (cell.label, cell.marks.get_weight(), cell.get_encoded_len());
+        let index = self.find_flow(label, arrival).unwrap_or_else(|| {
+            let finish_tag = self.virtual_time + self.compute_cost(arrival, len, weight);
+            let cells = VecDeque::new();
+            let flow = Flow { label, arrival, weight, finish_tag, cells, has_sent: false };
+            self.flows.push(flow);
+            self.flows.len() - 1
+        });
+        let flow = &mut self.flows[index];
+        if flow.cells.len() < max_flow_len {
+            flow.weight = weight;
+            flow.cells.push_back((now, cell));
+            self.queued_bytes += len;
+        }
+    }
+
+    /// Removes the next cell, and returns it with the time that it waited.
+    pub(super) fn pop(&mut self, now: Time) -> Option<(Duration, Cell)> {
+        let flows = self.flows.iter().enumerate();
+        let (index, _) = flows.min_by(|(_, a), (_, b)| a.finish_tag.total_cmp(&b.finish_tag))?;
+        let flow = &mut self.flows[index];
+        let (queued_at, cell) = flow.cells.pop_front()?;
+        let len = cell.get_encoded_len();
+        flow.has_sent = true;
+        self.queued_bytes -= len;
+        self.virtual_time = flow.finish_tag;
+        if flow.cells.is_empty() {
+            self.flows.swap_remove(index);
+        } else {
+            let (arrival, weight) = (flow.arrival, flow.weight);
+            self.flows[index].finish_tag += self.compute_cost(arrival, len, weight);
+        }
+        Some((now - queued_at, cell))
+    }
+
+    /// Drops the newest cell of the longest flow, and returns whether that starved the flow.
+    ///
+    /// Among equals, the flow that is due last loses.
+    pub(super) fn drop_from_longest(&mut self) -> bool {
+        let longest = self.flows.iter_mut().enumerate().max_by(|(_, a), (_, b)| {
+            a.cells.len().cmp(&b.cells.len()).then(a.finish_tag.total_cmp(&b.finish_tag))
+        });
+        let Some((index, flow)) = longest else { return false };
+        let len = flow.cells.pop_back().map_or(0, |(_, cell)| cell.get_encoded_len());
+        self.queued_bytes -= len;
+        let is_starved = flow.is_starved();
+        if flow.cells.is_empty() {
+            self.flows.swap_remove(index);
+        }
+        is_starved
+    }
+
+    /// Drops the cells that have waited too long. Returns their number and that of starved flows.
+    pub(super) fn drop_expired(&mut self, now: Time) -> (u64, u32) {
+        let (mut dropped_count, mut starved_count) = (0, 0);
+        self.flows.retain_mut(|flow| {
+            while let Some((_, cell)) =
+                flow.cells.pop_front_if(|(queued_at, _)| now - *queued_at >= MAX_QUEUE_DELAY)
+            {
+                self.queued_bytes -= cell.get_encoded_len();
+                dropped_count += 1;
+            }
+            starved_count += u32::from(flow.is_starved());
+            !flow.cells.is_empty()
+        });
+        (dropped_count, starved_count)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.flows.is_empty()
+    }
+
+    pub(super) fn get_queued_bytes(&self) -> usize {
+        self.queued_bytes
+    }
+
+    pub(super) fn count_cells(&self, label: Label) -> usize {
+        self.flows.iter().filter(|flow| flow.label == label).map(|flow| flow.cells.len()).sum()
+    }
+
+    /// Returns the weight of this queue against those of other links.
+    pub(super) fn get_weight(&self) -> f64 {
+        self.flows.iter().map(|flow| flow.weight).sum::<f64>().min(MAX_GROUP_WEIGHT)
+    }
+
+    fn find_flow(&self, label: Label, arrival: LinkId) -> Option<usize> {
+        self.flows.iter().position(|flow| flow.label == label && flow.arrival == arrival)
+    }
+
+    /// Returns the virtual time that sending `len` bytes takes a flow.
+    fn compute_cost(&self, arrival: LinkId, len: usize, weight: f64) -> f64 {
+        let group = self.flows.iter().filter(|flow| flow.arrival == arrival);
+        let group_weight: f64 = group.map(|flow| flow.weight).sum();
+        len as f64 / weight * (group_weight / MAX_GROUP_WEIGHT).max(1.0)
+    }
+}

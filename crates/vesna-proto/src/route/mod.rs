@@ -1,0 +1,242 @@
+//! Sealed routes.
+//!
+//! Routing is a pure function of the route keys, the friend table, the arrival link and the
+//! message. Nothing here changes when a message passes.
+//!
+//! A layer names the link on which its message arrived, and is sealed for the link on which the
+//! message leaves, so it opens only for the friend that it was handed to. An endpoint's innermost
+//! layer names [`LOCAL`], and each of its virtual hops adds a layer that names [`LOOPBACK`].
+
+use std::io;
+use std::time::Duration;
+
+use rand::Rng;
+
+use self::keys::{MAX_KEY_COUNT, RETENTION};
+use self::layer::{CARRY_LEN, LayerCipher};
+use crate::{LinkId, Role, Storage, Time, Tuning};
+
+mod keys;
+mod layer;
+#[cfg(test)]
+mod tests;
+mod virtual_hops;
+
+pub use keys::KeyRing;
+pub(crate) use layer::{Purpose, Route};
+pub(crate) use virtual_hops::{VirtualHops, draw_exponential};
+
+/// The link number of the node itself. It appears only inside layers, so it need not be secret.
+pub(crate) const LOCAL: LinkId = LinkId::from_bytes([0; LinkId::LEN]);
+const LOOPBACK: LinkId = LinkId::from_bytes([0xff; LinkId::LEN]);
+
+/// The age at which an endpoint refuses its own route.
+const MAX_ROUTE_AGE: Duration = Duration::from_secs(11 * 60);
+
+/// The age at which a sender stops using a route, so that its cells arrive before that.
+pub(crate) const ROUTE_LIFETIME: Duration = Duration::from_secs(10 * 60 + 30);
+
+/// The most uptime that a crash loses.
+const SAVE_INTERVAL: Duration = Duration::from_secs(4 * 60);
+const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Where a route leads from this node.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum NextHop {
+    Friend(LinkId),
+    Local(Origin),
+    /// The route ends here, but is expired or was altered inside the virtual hops.
+    Discard,
+    /// The outer layer does not open.
+    Invalid,
+}
+
+/// The innermost bytes of a route: issue time (2), random bytes (6) and a tag (2).
+///
+/// The tag binds the route to the query, circuit or file that it was issued for. Without it, a
+/// friend could present one file's ticket on another file's route, and so link their sources.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Origin([u8; CARRY_LEN]);
+
+impl Origin {
+    const TAG_OFFSET: usize = 8;
+
+    fn encode_time(time: Time) -> u16 {
+        (time.as_micros() / 1_000_000) as u16
+    }
+
+    fn is_expired(&self, now: Time) -> bool {
+        let issued_s = u16::from_be_bytes([self.0[0], self.0[1]]);
+        // After a crash the clock resumes from the stored uptime, so the age may be negative.
+        let age_s = Self::encode_time(now).wrapping_sub(issued_s).cast_signed();
+        u64::from(age_s.unsigned_abs()) > MAX_ROUTE_AGE.as_secs()
+    }
+
+    fn compute_tag(&self, secret: &[u8; 32], subject: &[u8]) -> [u8; 2] {
+        let mut hasher = blake3::Hasher::new_keyed(secret);
+        let digest = hasher.update(&self.0[..Self::TAG_OFFSET]).update(subject).finalize();
+        [digest.as_bytes()[0], digest.as_bytes()[1]]
+    }
+}
+
+/// The route keys and the friend table.
+pub(crate) struct Router {
+    ring: KeyRing,
+    /// The friends and [`LOOPBACK`].
+    links: Vec<LinkId>,
+    /// For each of `links`, each key from the newest to the oldest, and each [`Purpose`].
+    ciphers: Vec<Vec<[LayerCipher; 2]>>,
+    started_at: Time,
+    save_at: Time,
+}
+
+impl Router {
+    pub(crate) fn new(ring: KeyRing) -> Self {
+        let now = ring.uptime;
+        let mut router =
+            Self { ring, links: Vec::new(), ciphers: Vec::new(), started_at: now, save_at: now };
+        router.add_link(LOOPBACK);
+        router
+    }
+
+    pub(crate) fn add_link(&mut self, link: LinkId) {
+        if !self.links.contains(&link) {
+            self.links.push(link);
+            self.ciphers.push(self.derive_ciphers(link));
+        }
+    }
+
+    pub(crate) fn remove_link(&mut self, link: LinkId) {
+        if let Some(index) = self.find_link(link) {
+            self.links.remove(index);
+            self.ciphers.remove(index);
+        }
+    }
+
+    /// Adds the layer for a message that arrived on `from` and leaves on the friend `to`.
+    pub(crate) fn push(&self, route: &mut Route, from: LinkId, to: LinkId, purpose: Purpose) {
+        if let Some(index) = self.find_link(to) {
+            self.ciphers[index][0][purpose as usize].push(route, from);
+        }
+    }
+
+    /// Removes this node's layers from a route that arrived on `arrival`.
+    pub(crate) fn pop(
+        &self,
+        now: Time,
+        route: &mut Route,
+        arrival: LinkId,
+        purpose: Purpose,
+        rng: &mut impl Rng,
+    ) -> NextHop {
+        let mut link = arrival;
+        loop {
+            let is_known = |next| match next {
+                LOCAL | LOOPBACK => true,
+                friend => friend != arrival && link == arrival && self.links.contains(&friend),
+            };
+            let ciphers = self.find_link(link).map_or(&[][..], |index| &self.ciphers[index]);
+            match ciphers.iter().find_map(|key| key[purpose as usize].pop(route, is_known, rng)) {
+                Some(LOOPBACK) => link = LOOPBACK,
+                Some(LOCAL) => {
+                    let origin = Origin(std::array::from_fn(|index| route.0[index]));
+                    return match origin.is_expired(now) {
+                        true => NextHop::Discard,
+                        false => NextHop::Local(origin),
+                    };
+                }
+                Some(friend) => return NextHop::Friend(friend),
+                None if link == LOOPBACK => return NextHop::Discard,
+                None => return NextHop::Invalid,
+            }
+        }
+    }
+
+    /// Starts a route to this node, for `subject`, behind `hops`.
+    ///
+    /// Returns the link from which the caller pushes the outermost layer, as a relay would.
+    pub(crate) fn start_route(
+        &self,
+        now: Time,
+        subject: &[u8],
+        hops: &VirtualHops,
+        purpose: Purpose,
+        rng: &mut impl Rng,
+    ) -> (Route, LinkId) {
+        // Pushing is deterministic, so repeated start bytes would show each relay's rotation.
+        let mut route = Route([0; Route::LEN]);
+        rng.fill_bytes(&mut route.0);
+        route.0[..2].copy_from_slice(&Origin::encode_time(now).to_be_bytes());
+        let origin = Origin(std::array::from_fn(|index| route.0[index]));
+        let tag = origin.compute_tag(&self.ring.node_secret, subject);
+        route.0[Origin::TAG_OFFSET..CARRY_LEN].copy_from_slice(&tag);
+
+        let mut from = LOCAL;
+        for _ in 0..hops.count {
+            self.push(&mut route, from, LOOPBACK, purpose);
+            from = LOOPBACK;
+        }
+        (route, from)
+    }
+
+    /// Returns whether the route that ended in `origin` was started for `subject`.
+    pub(crate) fn is_issued_for(&self, origin: &Origin, subject: &[u8]) -> bool {
+        origin.compute_tag(&self.ring.node_secret, subject) == origin.0[Origin::TAG_OFFSET..]
+    }
+
+    pub(crate) fn derive_hops(&self, role: Role, subject: &[u8], tuning: &Tuning) -> VirtualHops {
+        VirtualHops::derive(&self.ring.node_secret, role, subject, tuning)
+    }
+
+    /// Returns the live keys, newest first, for deriving other keys that rotate with them.
+    pub(crate) fn iter_keys(&self) -> impl Iterator<Item = &[u8; 32]> {
+        self.ring.keys.iter().map(|key| &*key.secret)
+    }
+
+    /// Returns whether an honest route could fail to open because the disk was old or empty.
+    pub(crate) fn may_have_lost_keys(&self, now: Time) -> bool {
+        now - self.started_at < RETENTION
+    }
+
+    /// Stores the keys, after adding one if `is_rotating`. A key is stored before its first use.
+    pub(crate) fn save(
+        &mut self,
+        now: Time,
+        is_rotating: bool,
+        storage: &mut dyn Storage,
+        rng: &mut impl Rng,
+    ) -> io::Result<()> {
+        self.save_at = now + SAVE_RETRY_INTERVAL;
+        let mut ring = self.ring.clone();
+        ring.advance(now);
+        if is_rotating || ring.get_rotation_time() <= now {
+            if ring.keys.len() == MAX_KEY_COUNT {
+                let message = format!("{MAX_KEY_COUNT} route keys are live; try again later");
+                return Err(io::Error::other(message));
+            }
+            ring.add_key(rng);
+        }
+        storage.save_keys(&ring.encode())?;
+
+        let next_change = ring.get_erase_time().into_iter().chain([ring.get_rotation_time()]);
+        self.save_at = next_change.fold(now + SAVE_INTERVAL, Time::min);
+        self.ring = ring;
+        self.ciphers = self.links.iter().map(|&link| self.derive_ciphers(link)).collect();
+        Ok(())
+    }
+
+    /// Returns when [`Self::save`] is next due.
+    pub(crate) fn get_save_time(&self) -> Time {
+        self.save_at
+    }
+
+    fn find_link(&self, link: LinkId) -> Option<usize> {
+        self.links.iter().position(|&known| known == link)
+    }
+
+    fn derive_ciphers(&self, link: LinkId) -> Vec<[LayerCipher; 2]> {
+        let purposes = [Purpose::Hit, Purpose::Circuit];
+        let derive_pair = |key| purposes.map(|purpose| LayerCipher::derive(key, link, purpose));
+        self.iter_keys().map(derive_pair).collect()
+    }
+}

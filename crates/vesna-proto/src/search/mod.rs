@@ -1,0 +1,248 @@
+//! The two ends of a search. Nothing here is stored on disk.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rand::RngExt;
+
+use self::hit::{Hit, QueryKey};
+use crate::endpoint::{Context, DelayQueue, Path};
+use crate::flood::{Flood, MAX_LIFETIME, Query, QueryId, Question, Scope, TRANSIT_TIME};
+use crate::relay::Cell;
+use crate::route::{Purpose, VirtualHops, draw_exponential};
+use crate::terms::{extract_file_terms, extract_terms};
+use crate::transfer::Source;
+use crate::{Beacon, ContentHash, Event, LinkId, Role, SearchId, Term, Time};
+
+pub(crate) mod hit;
+mod responder;
+
+pub(crate) use responder::Responder;
+
+/// The longest search text, in bytes.
+pub const MAX_SEARCH_LEN: usize = 1024;
+
+/// A query lives this long, plus an exponential time with the mean below.
+const MIN_LIFETIME: Duration = Duration::from_secs(15);
+const MEAN_EXTRA_LIFETIME: Duration = Duration::from_secs(5);
+
+/// How long the key of a query is kept for its hits.
+const HIT_TIMEOUT: Duration = Duration::from_secs(55);
+
+/// The most own queries that wait for hits. One more ends the oldest.
+const MAX_QUERY_COUNT: usize = 8192;
+
+/// The most hits that are opened for one query.
+const MAX_HIT_COUNT: usize = 512;
+
+/// A sample is repeated in full if it has fewer hits than this, some time after one that has more.
+const MAX_NARROW_HIT_COUNT: usize = 12;
+const BREADTH_DELAY: Duration = Duration::from_millis(1200);
+
+/// The most of the node's own files that a search reports.
+const MAX_OWN_RESULT_COUNT: usize = 256;
+
+/// Why a search was not started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SearchError {
+    /// The text has no letter or digit.
+    #[error("the search text has no word")]
+    NoTerms,
+    /// The text is longer than [`MAX_SEARCH_LEN`].
+    #[error("the search text is longer than {MAX_SEARCH_LEN} bytes")]
+    TooLong,
+}
+
+#[derive(Clone)]
+enum Goal {
+    Terms { search: SearchId, terms: Vec<Term> },
+    File(ContentHash),
+}
+
+/// One of this node's own queries.
+struct OwnQuery {
+    goal: Goal,
+    key: QueryKey,
+    hops: VirtualHops,
+    hit_count: usize,
+    /// Whether a hit that has more matches can still lead to a query of [`Scope::Full`].
+    may_repeat: bool,
+}
+
+/// Sends this node's queries and opens their hits.
+pub(crate) struct Searcher {
+    queries: BTreeMap<QueryId, OwnQuery>,
+    /// Oldest first.
+    expiries: VecDeque<(Time, QueryId)>,
+    repeats: DelayQueue<QueryId>,
+    /// The searches whose results are reported, and until when.
+    active_searches: BTreeMap<SearchId, Time>,
+    search_count: u64,
+    pub(crate) sent_query_count: u64,
+    pub(crate) sent_locator_count: u64,
+}
+
+impl Searcher {
+    pub(crate) fn new() -> Self {
+        Self {
+            queries: BTreeMap::new(),
+            expiries: VecDeque::new(),
+            repeats: DelayQueue::new(),
+            active_searches: BTreeMap::new(),
+            search_count: 0,
+            sent_query_count: 0,
+            sent_locator_count: 0,
+        }
+    }
+
+    pub(crate) fn start_search(
+        &mut self,
+        context: &mut Context<'_>,
+        flood: &mut Flood,
+        text: &str,
+    ) -> Result<SearchId, SearchError> {
+        if text.len() > MAX_SEARCH_LEN {
+            return Err(SearchError::TooLong);
+        }
+        let terms = extract_terms(text);
+        if terms.is_empty() {
+            return Err(SearchError::NoTerms);
+        }
+        self.search_count += 1;
+        let search = SearchId(self.search_count);
+        self.active_searches.insert(search, context.now + HIT_TIMEOUT);
+        let own_files = context.storage.find_by_terms(&terms, MAX_OWN_RESULT_COUNT, 0).files;
+        context
+            .events
+            .extend(own_files.into_iter().map(|file| Event::SearchResult { search, file }));
+        self.send_query(context, flood, Scope::Sample, Goal::Terms { search, terms });
+        Ok(search)
+    }
+
+    pub(crate) fn stop_search(&mut self, search: SearchId) {
+        self.active_searches.remove(&search);
+    }
+
+    pub(crate) fn send_locator(
+        &mut self,
+        context: &mut Context<'_>,
+        flood: &mut Flood,
+        hash: ContentHash,
+    ) {
+        self.sent_locator_count += 1;
+        self.send_query(context, flood, Scope::Locator, Goal::File(hash));
+    }
+
+    pub(crate) fn send_beacon(context: &mut Context<'_>, flood: &mut Flood, beacon: &Beacon) {
+        let question = Question::from_beacon(beacon, context.rng.random());
+        flood_question(context, flood, question);
+    }
+
+    /// Opens a hit that arrived on `link`, reports it, and returns the way to its source.
+    pub(crate) fn handle_hit(
+        &mut self,
+        context: &mut Context<'_>,
+        link: LinkId,
+        mut cell: Cell,
+    ) -> Option<Source> {
+        let query = self.queries.get_mut(&cell.label)?;
+        query.hit_count += 1;
+        if query.hit_count > MAX_HIT_COUNT {
+            return None;
+        }
+        let hit = Hit::open(cell.body.as_mut_slice(), &query.key)?;
+        if hit.has_more && std::mem::take(&mut query.may_repeat) {
+            let delay = BREADTH_DELAY + query.hops.round_trip;
+            self.repeats.push(context.now + delay, cell.label);
+        }
+        match &query.goal {
+            Goal::File(hash) if *hash != hit.file.hash => return None,
+            Goal::File(_) => {}
+            Goal::Terms { search, terms } => {
+                // The query carried only the first terms, and the source may lie.
+                let file_terms = extract_file_terms(&hit.file);
+                if !hit.may_be_cut() && !terms.iter().all(|term| file_terms.contains(term)) {
+                    return None;
+                }
+                if self.active_searches.contains_key(search) {
+                    let (search, file) = (*search, hit.file.clone());
+                    context.events.push_back(Event::SearchResult { search, file });
+                }
+            }
+        }
+        let path = Path::from_reverse(link, cell.reverse, query.hops, context.rng);
+        Some(Source::new(context.now, hit.file, hit.grant, path, cell.marks))
+    }
+
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context<'_>, flood: &mut Flood) {
+        let now = context.now;
+        while let Some((_, id)) = self.expiries.pop_front_if(|(expires_at, _)| *expires_at <= now) {
+            self.queries.remove(&id);
+        }
+        while let Some(entry) = self.active_searches.first_entry().filter(|at| *at.get() <= now) {
+            entry.remove();
+        }
+        while let Some(id) = self.repeats.pop_due(now) {
+            if let Some(query) = self.queries.get(&id)
+                && query.hit_count < MAX_NARROW_HIT_COUNT
+                && let Goal::Terms { search, .. } = &query.goal
+                && self.active_searches.contains_key(search)
+            {
+                self.send_query(context, flood, Scope::Full, query.goal.clone());
+            }
+        }
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Time> {
+        let expires_at = self.expiries.front().map(|&(expires_at, _)| expires_at);
+        expires_at.into_iter().chain(self.repeats.poll_timeout()).min()
+    }
+
+    pub(crate) fn count_queries(&self) -> usize {
+        self.queries.len()
+    }
+
+    fn send_query(
+        &mut self,
+        context: &mut Context<'_>,
+        flood: &mut Flood,
+        scope: Scope,
+        goal: Goal,
+    ) {
+        let target = match &goal {
+            Goal::Terms { terms, .. } => Question::encode_terms(terms),
+            Goal::File(hash) => hash.to_locator().0,
+        };
+        let (key, public_key) = QueryKey::generate(context.rng);
+        let question = Question { scope, public_key, target, nonce: [0; 3] };
+        let (id, hops) = flood_question(context, flood, question);
+        self.sent_query_count += 1;
+
+        if self.expiries.len() == MAX_QUERY_COUNT
+            && let Some((_, oldest)) = self.expiries.pop_front()
+        {
+            self.queries.remove(&oldest);
+        }
+        let may_repeat = scope == Scope::Sample;
+        self.queries.insert(id, OwnQuery { goal, key, hops, hit_count: 0, may_repeat });
+        self.expiries.push_back((context.now + HIT_TIMEOUT, id));
+    }
+}
+
+/// Floods a question as if it had arrived from behind the virtual hops.
+fn flood_question(
+    context: &mut Context<'_>,
+    flood: &mut Flood,
+    mut question: Question,
+) -> (QueryId, VirtualHops) {
+    let Context { now, router, .. } = *context;
+    let id = flood.register_question(now, &mut question);
+    let hops = router.derive_hops(Role::Downloader, &question.target, context.tuning);
+    let (route, arrival) =
+        router.start_route(now, &id.to_be_bytes(), &hops, Purpose::Hit, context.rng);
+    let extra = draw_exponential(MEAN_EXTRA_LIFETIME, MAX_LIFETIME - MIN_LIFETIME, context.rng);
+    let spent = hops.query_delay + TRANSIT_TIME * hops.count.into();
+    let query = Query { question, lifetime: (MIN_LIFETIME + extra).saturating_sub(spent), route };
+    flood.forward(now, arrival, (id, &query), router, context.rng);
+    (id, hops)
+}

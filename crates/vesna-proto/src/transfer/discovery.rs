@@ -1,0 +1,114 @@
+//! When a download floods a locator, and when it gives up.
+//!
+//! A flood costs every node in the network one query, so each reason for one has a budget.
+
+use std::time::Duration;
+
+use rand::{Rng, RngExt};
+
+use crate::{BreakReason, DownloadError, Time, Tuning};
+
+/// The wait for a locator's hits. It grows with each locator that leads to no chunk.
+const HIT_WAIT: Duration = Duration::from_secs(8);
+const MAX_BACKOFF: Duration = Duration::from_secs(10 * 60);
+
+/// The locators after which a file that nobody serves counts as missing.
+const MAX_FRUITLESS_COUNT: u32 = 3;
+
+/// The remaining time below which the hits of a locator would come too late to help.
+const MIN_REMAINING_TIME: Duration = Duration::from_secs(25);
+
+/// The further time after which a download that is still slow earns another locator.
+const EXTRA_FLOOD_INTERVAL: Duration = Duration::from_secs(120);
+
+/// What a download has to work with.
+pub(super) enum Supply {
+    /// Circuits that together will need this long, or `None` if they are fast enough.
+    Flowing { slow_remaining_time: Option<Duration> },
+    /// Routes that are broken and may recover.
+    Broken,
+    /// No route.
+    Empty,
+}
+
+pub(super) struct Discovery {
+    /// When the last locator was sent.
+    flooded_at: Option<Time>,
+    /// Since when no chunk has arrived.
+    delivered_at: Time,
+    /// The locators since the last chunk.
+    fruitless_count: u32,
+    /// The locators that were sent for more speed.
+    extra_count: u32,
+    /// Scales the waits, so that downloads that break together do not search together.
+    jitter: f64,
+    /// The error with which the download ends if no source turns up. `None` waits indefinitely.
+    error: Option<DownloadError>,
+}
+
+impl Discovery {
+    /// A resumed download waits for its holder to return. A new one may have a mistyped hash.
+    pub(super) fn new(now: Time, is_resumed: bool, rng: &mut impl Rng) -> Self {
+        Self {
+            flooded_at: None,
+            delivered_at: now,
+            fruitless_count: 0,
+            extra_count: 0,
+            jitter: rng.random_range(1.0..3.0),
+            error: (!is_resumed).then_some(DownloadError::NotFound),
+        }
+    }
+
+    pub(super) fn record_chunk(&mut self, now: Time) {
+        (self.delivered_at, self.fruitless_count, self.error) = (now, 0, None);
+    }
+
+    pub(super) fn record_break(&mut self, reason: BreakReason) {
+        match reason {
+            BreakReason::CorruptData => self.error = Some(DownloadError::CorruptData),
+            BreakReason::SourceUnavailable => {
+                self.error.get_or_insert(DownloadError::NotFound);
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns whether to flood a locator now.
+    pub(super) fn is_flood_due(
+        &self,
+        now: Time,
+        supply: &Supply,
+        tuning: &Tuning,
+    ) -> Result<bool, DownloadError> {
+        let since_flood = self.flooded_at.map_or(Duration::MAX, |at| now - at);
+        let backoff = (HIT_WAIT * (1 << self.fruitless_count.min(8))).min(MAX_BACKOFF);
+        match (supply, self.error) {
+            (Supply::Flowing { slow_remaining_time }, _) => {
+                let wait = match self.extra_count.checked_sub(tuning.max_extra_flood_count) {
+                    None => HIT_WAIT,
+                    Some(_) if tuning.max_extra_flood_count == 0 => return Ok(false),
+                    Some(excess_count) => EXTRA_FLOOD_INTERVAL * (excess_count + 1),
+                };
+                let is_worthwhile = slow_remaining_time.is_some_and(|t| t >= MIN_REMAINING_TIME);
+                Ok(is_worthwhile && since_flood >= wait)
+            }
+            (Supply::Broken, _) => {
+                Ok(since_flood.min(now - self.delivered_at) >= backoff.mul_f64(self.jitter))
+            }
+            (Supply::Empty, None) => Ok(since_flood >= backoff / 2),
+            (Supply::Empty, Some(_)) if since_flood < HIT_WAIT => Ok(false),
+            (Supply::Empty, Some(error)) if self.fruitless_count >= MAX_FRUITLESS_COUNT => {
+                Err(error)
+            }
+            (Supply::Empty, Some(_)) => Ok(true),
+        }
+    }
+
+    pub(super) fn record_flood(&mut self, now: Time, supply: &Supply) {
+        self.flooded_at = Some(now);
+        match supply {
+            Supply::Flowing { .. } => self.extra_count += 1,
+            Supply::Broken | Supply::Empty => self.fruitless_count += 1,
+        }
+    }
+}

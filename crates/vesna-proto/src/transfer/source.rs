@@ -1,0 +1,70 @@
+//! A way to a holder of a file, and when to try it again.
+
+use std::time::Duration;
+
+use rand::{Rng, RngExt};
+
+use super::CELL_LEN;
+use super::controller::MIN_RATE;
+use super::grant::Grant;
+use crate::endpoint::Path;
+use crate::relay::Marks;
+use crate::route::ROUTE_LIFETIME;
+use crate::{BreakReason, FileInfo, Time};
+
+/// The failures that are retried at the shortest interval, about two minutes' worth.
+const QUICK_RETRY_COUNT: u32 = 40;
+
+/// What a hit provides for opening a circuit. Nothing in it identifies the holder.
+#[derive(Clone)]
+pub(crate) struct Source {
+    pub(super) file: FileInfo,
+    pub(super) grant: Grant,
+    pub(super) path: Path,
+    /// When the route and the grant arrived.
+    pub(super) issued_at: Time,
+    /// The rate at which a circuit starts, in chunks per second.
+    pub(super) rate: f64,
+    pub(super) retry_at: Time,
+    /// The circuits that broke since the last one delivered a chunk.
+    pub(super) failure_count: u32,
+}
+
+impl Source {
+    pub(crate) fn new(now: Time, file: FileInfo, grant: Grant, path: Path, marks: Marks) -> Self {
+        let rate = (marks.get_spare_rate() / CELL_LEN).max(MIN_RATE);
+        Self { file, grant, path, issued_at: now, rate, retry_at: now, failure_count: 0 }
+    }
+
+    pub(super) fn is_expired(&self, now: Time) -> bool {
+        now - self.issued_at >= ROUTE_LIFETIME
+    }
+
+    /// Schedules the next attempt after a break, or returns `None` if there should be none.
+    ///
+    /// A restarted relay still opens the route, so retrying it spares the network a search.
+    pub(super) fn into_retry(
+        mut self,
+        now: Time,
+        reason: BreakReason,
+        rng: &mut impl Rng,
+    ) -> Option<Self> {
+        let delay_s = match reason {
+            BreakReason::LinkDown if self.failure_count < QUICK_RETRY_COUNT => 0.5..3.0,
+            BreakReason::Timeout if self.failure_count < QUICK_RETRY_COUNT / 4 => 0.0..1.0,
+            BreakReason::SourceBusy => 4.0..12.0,
+            BreakReason::Congested if self.failure_count == 0 => 4.0..12.0,
+            BreakReason::LinkDown | BreakReason::Timeout | BreakReason::Congested => 15.0..45.0,
+            BreakReason::InvalidRoute
+            | BreakReason::RouteExpired
+            | BreakReason::SourceUnavailable
+            | BreakReason::CorruptData => return None,
+        };
+        if reason == BreakReason::Congested {
+            self.rate = MIN_RATE;
+        }
+        self.retry_at = now + Duration::from_secs_f64(rng.random_range(delay_s));
+        self.failure_count += 1;
+        Some(self)
+    }
+}

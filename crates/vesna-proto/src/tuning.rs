@@ -1,0 +1,81 @@
+//! The parameters that the simulator varies.
+
+use serde::{Deserialize, Serialize};
+
+/// Protocol parameters. A node always runs with the default, and its user cannot change them:
+/// the other values exist to measure what each mechanism gains.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// The mean hold of an offer, in seconds, at a node with an uplink of 1 Mbit/s.
+    pub hold_scale_s: f64,
+    /// The lower bound of the mean hold.
+    pub min_hold_ms: u64,
+    /// The upper bound of the mean hold. It keeps weak nodes relaying, which is their cover.
+    pub max_hold_ms: u64,
+    /// The shortest interval between two search batches on a link.
+    pub search_tick_ms: u64,
+    /// The share of the uplink for search batches.
+    pub search_share: f64,
+    /// The share of the uplink for hits.
+    pub hit_share: f64,
+    /// The rate of queries above which those with the least proof of work are dropped.
+    pub max_queries_per_s: f64,
+    /// The size of the duplicate filter, in buckets of 64 bytes.
+    pub filter_bucket_count: usize,
+
+    /// The relative frequency of each number of virtual hops, from zero up.
+    pub virtual_hop_weights: Vec<u32>,
+    /// The virtual hops that a source adds to those.
+    pub source_extra_hop_count: u8,
+    /// The share of nodes that add no such hops, which makes them deniable.
+    pub source_exception_share: f64,
+    /// The mean round trip of a cell across one virtual hop.
+    pub virtual_round_trip_ms: u64,
+    /// The mean time that a query takes to cross one virtual hop, beyond that round trip.
+    pub virtual_query_delay_ms: u64,
+
+    /// The most circuits that one download uses at once.
+    pub max_circuit_count: usize,
+    /// Whether the circuits of a download share one weight in relays' queues.
+    pub is_coupled: bool,
+    /// Whether circuits start and grow by the spare capacity that relays mark on cells.
+    pub uses_spare_marks: bool,
+    /// The queueing delay that a circuit maintains at its bottleneck.
+    pub target_queue_delay_ms: u64,
+    /// The most locator queries that a download sends because it is slow.
+    pub max_extra_flood_count: u32,
+    /// The rate below which a download is slow, in Mbit/s.
+    pub slow_download_mbit: f64,
+    /// The circuits for one file beyond which a source with a full uplink refuses more.
+    pub source_slot_count: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            hold_scale_s: 4.0,
+            min_hold_ms: 150,
+            max_hold_ms: 700,
+            search_tick_ms: 50,
+            search_share: 0.40,
+            hit_share: 0.08,
+            max_queries_per_s: 1200.0,
+            filter_bucket_count: 16 * 1024,
+
+            virtual_hop_weights: vec![10, 9, 17, 33, 62, 118, 224, 425, 808],
+            source_extra_hop_count: 4,
+            source_exception_share: 0.004,
+            virtual_round_trip_ms: 80,
+            virtual_query_delay_ms: 140,
+
+            max_circuit_count: 6,
+            is_coupled: true,
+            uses_spare_marks: true,
+            target_queue_delay_ms: 250,
+            max_extra_flood_count: 3,
+            slow_download_mbit: 4.0,
+            source_slot_count: 4,
+        }
+    }
+}
