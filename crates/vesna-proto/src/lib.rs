@@ -13,6 +13,8 @@ mod route;
 mod search;
 mod storage;
 pub mod terms;
+#[cfg(test)]
+mod testing;
 mod time;
 mod transfer;
 pub mod tree;

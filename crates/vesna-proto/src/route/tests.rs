@@ -1,1 +1,180 @@
+use proptest::prelude::*;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
+use super::*;
+use crate::testing::MemoryStorage;
+
+const SUBJECT: &[u8] = b"subject";
+
+/// Routers in a line. Each calls its link toward index 0 `back`, and the other `ahead`.
+struct Line {
+    nodes: Vec<Node>,
+    rng: StdRng,
+}
+
+struct Node {
+    router: Router,
+    storage: MemoryStorage,
+    back: LinkId,
+    ahead: LinkId,
+}
+
+impl Line {
+    fn new(node_count: usize, seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let create_node = |_| {
+            let mut router = Router::new(KeyRing::generate(&mut rng));
+            let (back, ahead) = (LinkId::generate(&mut rng), LinkId::generate(&mut rng));
+            router.add_link(back);
+            router.add_link(ahead);
+            Node { router, storage: MemoryStorage::default(), back, ahead }
+        };
+        Self { nodes: (0..node_count).map(create_node).collect(), rng }
+    }
+
+    /// Returns a route to the first node, as the last one hands it on.
+    fn build_route(&mut self, now: Time, virtual_count: u8, purpose: Purpose) -> Route {
+        let (round_trip, query_delay) = Default::default();
+        let hops = VirtualHops { count: virtual_count, round_trip, query_delay };
+        let first = &self.nodes[0];
+        let (mut route, from) =
+            first.router.start_route(now, SUBJECT, &hops, purpose, &mut self.rng);
+        first.router.push(&mut route, from, first.ahead, purpose);
+        for node in &self.nodes[1..] {
+            node.router.push(&mut route, node.back, node.ahead, purpose);
+        }
+        route
+    }
+
+    /// Returns whether `route` reaches the first node. Panics if it leads anywhere else.
+    fn follow_route(&mut self, now: Time, mut route: Route, purpose: Purpose) -> bool {
+        for (index, node) in self.nodes.iter().enumerate().rev() {
+            match node.router.pop(now, &mut route, node.ahead, purpose, &mut self.rng) {
+                NextHop::Friend(link) => assert!(index > 0 && link == node.back, "misrouted"),
+                NextHop::Local(origin) => {
+                    assert_eq!(index, 0, "delivered to a relay");
+                    return node.router.is_issued_for(&origin, SUBJECT);
+                }
+                NextHop::Discard | NextHop::Invalid => return false,
+            }
+        }
+        unreachable!("the first node never forwards")
+    }
+
+    /// Runs every node's key timer from `start` to `end`, in steps of a second.
+    fn advance(&mut self, start_s: u64, end_s: u64) {
+        for now in (start_s..=end_s).map(at_seconds) {
+            for node in self.nodes.iter_mut().filter(|node| now >= node.router.get_save_time()) {
+                node.router.save(now, false, &mut node.storage, &mut self.rng).unwrap();
+            }
+        }
+    }
+}
+
+fn at_seconds(seconds: u64) -> Time {
+    Time::from_micros(seconds * 1_000_000)
+}
+
+proptest! {
+    #[test]
+    fn route_works_exactly_when_its_layers_fit(
+        seed: u64,
+        node_count in 1usize..36,
+        virtual_count in 0u8..13,
+        erased_count in 0u8..9,
+    ) {
+        let mut line = Line::new(node_count, seed);
+        let mut route = line.build_route(Time::ZERO, virtual_count, Purpose::Circuit);
+        route.erase_slots(erased_count, &mut line.rng);
+        let slot_count = node_count + usize::from(virtual_count + erased_count);
+        prop_assert_eq!(line.follow_route(Time::ZERO, route, Purpose::Circuit), slot_count <= 32);
+    }
+
+    #[test]
+    fn layer_opens_only_for_its_link_and_purpose(seed: u64, node_count in 1usize..12) {
+        let mut line = Line::new(node_count, seed);
+        let route = line.build_route(Time::ZERO, 3, Purpose::Hit);
+        let Node { router, back, ahead, .. } = &line.nodes[node_count - 1];
+        let stranger = LinkId::generate(&mut line.rng);
+        for (link, purpose) in [(*back, Purpose::Hit), (stranger, Purpose::Hit), (*ahead, Purpose::Circuit)] {
+            let next = router.pop(Time::ZERO, &mut route.clone(), link, purpose, &mut line.rng);
+            prop_assert_eq!(next, NextHop::Invalid);
+        }
+        prop_assert!(line.follow_route(Time::ZERO, route, Purpose::Hit));
+    }
+
+    #[test]
+    fn altered_route_fails_exactly_in_its_used_bytes(
+        seed: u64,
+        node_count in 1usize..12,
+        virtual_count in 0u8..13,
+        bit in 0..Route::LEN * 8,
+    ) {
+        let mut line = Line::new(node_count, seed);
+        let mut route = line.build_route(Time::ZERO, virtual_count, Purpose::Circuit);
+        route.0[bit / 8] ^= 1 << (bit % 8);
+        let used_len = (node_count + usize::from(virtual_count)) * LinkId::LEN + CARRY_LEN;
+        prop_assert_eq!(line.follow_route(Time::ZERO, route, Purpose::Circuit), bit / 8 >= used_len);
+    }
+
+    #[test]
+    fn route_lives_from_10_to_12_minutes_at_every_phase(seed: u64, issued_s in 0u64..1800) {
+        let mut line = Line::new(4, seed);
+        line.advance(0, issued_s);
+        let route = line.build_route(at_seconds(issued_s), 2, Purpose::Circuit);
+        let alive_s = issued_s + ROUTE_LIFETIME.as_secs() + 20;
+        line.advance(issued_s, alive_s);
+        prop_assert!(line.follow_route(at_seconds(alive_s), route.clone(), Purpose::Circuit));
+        prop_assert!(!line.follow_route(at_seconds(issued_s + 720), route, Purpose::Circuit));
+    }
+
+    #[test]
+    fn route_survives_forced_rotations_and_restarts(seed: u64, rotation_count in 1usize..20) {
+        let mut line = Line::new(8, seed);
+        line.advance(0, 200);
+        let route = line.build_route(at_seconds(200), 5, Purpose::Hit);
+        for node in &mut line.nodes {
+            for _ in 0..rotation_count {
+                node.router.save(at_seconds(201), true, &mut node.storage, &mut line.rng).unwrap();
+            }
+            node.router = Router::new(KeyRing::decode(&node.storage.keys).unwrap());
+            node.router.add_link(node.ahead);
+            node.router.add_link(node.back);
+        }
+        line.advance(201, 800);
+        prop_assert!(line.follow_route(at_seconds(800), route, Purpose::Hit));
+    }
+}
+
+#[test]
+fn keys_are_erased_22_minutes_after_their_first_use() {
+    let mut line = Line::new(1, 1);
+    let first_key = *line.nodes[0].router.iter_keys().next().unwrap();
+    let is_stored =
+        |line: &Line| line.nodes[0].storage.keys.windows(32).any(|key| key == first_key);
+    line.advance(0, 22 * 60 - 1);
+    assert!(is_stored(&line));
+    line.advance(22 * 60, 22 * 60);
+    assert!(!is_stored(&line));
+}
+
+#[test]
+fn key_that_cannot_be_stored_is_not_used() {
+    let Line { mut nodes, mut rng } = Line::new(1, 1);
+    let node = &mut nodes[0];
+    node.storage.is_full = true;
+    assert!(node.router.save(Time::ZERO, true, &mut node.storage, &mut rng).is_err());
+    assert_eq!(node.router.iter_keys().count(), 1);
+}
+
+#[test]
+fn route_is_bound_to_its_subject() {
+    let mut line = Line::new(1, 1);
+    let mut route = line.build_route(Time::ZERO, 4, Purpose::Circuit);
+    let Node { router, ahead, .. } = &line.nodes[0];
+    let next = router.pop(Time::ZERO, &mut route, *ahead, Purpose::Circuit, &mut line.rng);
+    let NextHop::Local(origin) = next else { panic!("expected a local route, got {next:?}") };
+    assert!(router.is_issued_for(&origin, SUBJECT));
+    assert!(!router.is_issued_for(&origin, b"another file"));
+}

@@ -1,5 +1,8 @@
 //! The bounds-checked reader behind every decoder.
 
+#[cfg(test)]
+mod tests;
+
 /// Bytes from a friend, an endpoint or the disk do not follow their format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {

@@ -1,0 +1,41 @@
+//! Fixtures for this crate's unit tests.
+
+use std::io;
+use std::ops::Range;
+
+use crate::{ContentHash, FileInfo, Locator, Matches, ReadError, Storage, Term, WriteError};
+
+/// The disk of a node that shares and downloads nothing.
+#[derive(Default)]
+pub(crate) struct MemoryStorage {
+    pub(crate) keys: Vec<u8>,
+    pub(crate) is_full: bool,
+}
+
+impl Storage for MemoryStorage {
+    fn find_by_terms(&mut self, _: &[Term], _: usize, _: u64) -> Matches {
+        Matches::default()
+    }
+
+    fn find_by_locator(&mut self, _: &Locator) -> Option<FileInfo> {
+        None
+    }
+
+    fn prefetch_chunks(&mut self, _: &ContentHash, _: Range<u32>) {}
+
+    fn read_chunk(&mut self, _: &ContentHash, _: u32, _: &mut Vec<u8>) -> Result<(), ReadError> {
+        Err(ReadError::Unavailable)
+    }
+
+    fn write_chunk(&mut self, _: &ContentHash, _: u64, _: u32, _: &[u8]) -> Result<(), WriteError> {
+        Err(WriteError::Failed)
+    }
+
+    fn save_keys(&mut self, encoded_keys: &[u8]) -> io::Result<()> {
+        if self.is_full {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.keys = encoded_keys.to_vec();
+        Ok(())
+    }
+}
