@@ -48,7 +48,16 @@ struct Inner {
     cipher: Cipher,
     /// Writers of one document share its temporary file.
     write_lock: Mutex<()>,
-    _lock_file: File,
+    _lock_file: LockFile,
+}
+
+/// Unlocks explicitly, because a child process holds a copy of the descriptor until it executes.
+struct LockFile(File);
+
+impl Drop for LockFile {
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
 }
 
 impl DataDirectory {
@@ -91,7 +100,7 @@ impl DataDirectory {
         Self::new(path, cipher, lock_file)
     }
 
-    fn new(path: &Path, cipher: Cipher, lock_file: File) -> Result<Self, Error> {
+    fn new(path: &Path, cipher: Cipher, lock_file: LockFile) -> Result<Self, Error> {
         platform::restrict_to_owner(path).add_context("restrict access to", path)?;
         let path = path.canonicalize().add_context("open", path)?;
         Ok(Self(Arc::new(Inner {
@@ -233,11 +242,11 @@ fn build_file_path(directory: &Path, name: &str) -> PathBuf {
     directory.join(format!("{name}.{EXTENSION}"))
 }
 
-fn lock_directory(directory: &Path) -> Result<File, Error> {
+fn lock_directory(directory: &Path) -> Result<LockFile, Error> {
     let path = directory.join(LOCK_FILE);
     let file = platform::build_private_options().open(&path).add_context("open", &path)?;
     match file.try_lock() {
-        Ok(()) => Ok(file),
+        Ok(()) => Ok(LockFile(file)),
         Err(TryLockError::WouldBlock) => Err(Error::Locked(directory.to_owned())),
         Err(TryLockError::Error(cause)) => Err(cause).add_context("lock", &path),
     }

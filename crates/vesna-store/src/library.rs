@@ -3,7 +3,7 @@
 //! The index is only a hint. A file's stamp is checked before it is offered, and every chunk is
 //! verified before it is served, so a change that no scan has seen yet gives no wrong answer.
 //!
-//! Locks are taken in this order: `open_files`, `control`, the index's writer, the catalog.
+//! Locks are taken in this order: `open_files`, the schedule, the index's writer, the catalog.
 
 mod catalog;
 mod entry;
@@ -14,6 +14,7 @@ mod log;
 mod reader;
 mod rules;
 mod scan;
+mod schedule;
 mod tags;
 mod term_index;
 mod watcher;
@@ -25,15 +26,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use vesna_proto::{ContentHash, FileInfo, Locator, Matches, ReadError, Tags, Term, terms};
 
 pub use self::catalog::Totals;
 use self::catalog::{Slot, State};
 use self::entry::{Entry, Stamp};
 use self::index::Index;
-use self::indexer::{Control, ShareState};
 use self::reader::OpenFile;
+use self::schedule::{Schedule, ShareState};
 use crate::error::IoResultExt;
 use crate::event::EventQueue;
 use crate::lru::Lru;
@@ -87,10 +88,7 @@ pub(crate) struct Library {
     events: Arc<EventQueue>,
     /// The files that are being served, and the catalog's revision when they were opened.
     open_files: Mutex<(Lru<OpenFile>, u64)>,
-    control: Mutex<Control>,
-    control_changed: Condvar,
-    /// Ends the running scan. Set only while `control` is locked.
-    is_cancelled: AtomicBool,
+    schedule: Arc<Schedule>,
     share_downloads: AtomicBool,
 }
 
@@ -102,15 +100,12 @@ impl Library {
         events: Arc<EventQueue>,
     ) -> Result<(Arc<Self>, JoinHandle<()>), Error> {
         let roots: Vec<PathBuf> = directory.load(SHARES)?.unwrap_or_default();
-        let mut control = Control::default();
-        control.shares = roots.iter().cloned().map(ShareState::new).collect();
         let library = Arc::new(Self {
-            index: Index::load(directory.clone(), roots, share_downloads),
+            index: Index::load(directory.clone(), roots.clone(), share_downloads),
             events,
             open_files: Mutex::new((Lru::new(), 0)),
-            control: Mutex::new(control),
-            control_changed: Condvar::new(),
-            is_cancelled: AtomicBool::new(false),
+            schedule: Arc::new(Schedule::new(roots)),
+
             share_downloads: AtomicBool::new(share_downloads),
         });
         let indexer = library.clone();
@@ -119,26 +114,17 @@ impl Library {
     }
 
     pub(crate) fn stop_indexer(&self) {
-        self.restart_scan(|control| control.is_stopping = true);
-    }
-
-    /// Applies `change`, and replaces the running scan by one that sees it.
-    fn restart_scan(&self, change: impl FnOnce(&mut Control)) {
-        let mut control = self.control.lock();
-        change(&mut control);
-        control.is_scan_requested = true;
-        self.is_cancelled.store(true, Ordering::Relaxed);
-        self.control_changed.notify_one();
+        self.schedule.restart_scan(|control| control.is_stopping = true);
     }
 
     pub(crate) fn add_share(&self, path: &Path) -> Result<PathBuf, Error> {
         let root = rules::check_share(path, &self.index.directory)?;
-        let mut roots = self.control.lock().list_roots();
+        let mut roots = self.schedule.lock().list_roots();
         if !roots.contains(&root) {
             roots.push(root.clone());
             self.save_roots(roots)?;
         }
-        self.restart_scan(|control| {
+        self.schedule.restart_scan(|control| {
             match control.shares.iter_mut().find(|share| share.root == root) {
                 Some(share) => share.is_pending = true,
                 None => control.shares.push(ShareState::new(root.clone())),
@@ -152,7 +138,7 @@ impl Library {
     }
 
     pub(crate) fn remove_share(&self, path: &Path) -> Result<(), Error> {
-        let mut roots = self.control.lock().list_roots();
+        let mut roots = self.schedule.lock().list_roots();
         // The share itself may be gone, and one of its ancestors may be a symbolic link.
         let canonical_path = path.ancestors().find_map(|ancestor| {
             Some(ancestor.canonicalize().ok()?.join(path.strip_prefix(ancestor).ok()?))
@@ -162,7 +148,7 @@ impl Library {
             .ok_or_else(|| Error::NotShared(path.to_owned()))?;
         roots.remove(position);
         self.save_roots(roots)?;
-        self.restart_scan(|control| {
+        self.schedule.restart_scan(|control| {
             control.shares.remove(position);
             control.is_purge_requested = true;
         });
@@ -177,16 +163,17 @@ impl Library {
 
     pub(crate) fn set_share_downloads(&self, share_downloads: bool) {
         if self.share_downloads.swap(share_downloads, Ordering::Relaxed) != share_downloads {
-            let roots = self.control.lock().list_roots();
+            let roots = self.schedule.lock().list_roots();
             self.index.catalog.write().set_scope(roots, share_downloads);
             self.events.push(Event::LibraryChanged);
         }
     }
 
     pub(crate) fn list_shares(&self) -> Vec<Share> {
-        let control = self.control.lock();
+        let control = self.schedule.lock();
         let describe_share = |share: &ShareState| {
-            let Totals { file_count, size } = self.index.catalog.read().sum_offered(&share.root);
+            let Totals { file_count, size } =
+                self.index.catalog.read().get_share_totals(&share.root);
             let progress = share.progress.or(share.is_pending.then(Progress::default));
             Share {
                 path: share.root.clone(),
@@ -200,7 +187,7 @@ impl Library {
     }
 
     pub(crate) fn is_indexing(&self) -> bool {
-        self.control.lock().shares.iter().any(|share| share.is_pending || share.progress.is_some())
+        self.schedule.lock().shares.iter().any(|share| share.is_pending || share.progress.is_some())
     }
 
     pub(crate) fn get_totals(&self) -> Totals {
@@ -218,10 +205,13 @@ impl Library {
         page
     }
 
-    /// Returns a file with `hash`, whether or not it is offered.
+    /// Returns an offered file or a completed download with `hash`.
     pub(crate) fn find_file(&self, hash: &ContentHash) -> Option<LocalFile> {
-        let entry = self.find_copy(hash.to_locator(), |slot| slot.state == State::Present)?;
-        Some((&entry).into())
+        let is_held = |slot: &Slot| {
+            slot.is_offered()
+                || (slot.state == State::Present && slot.entry.download_name.is_some())
+        };
+        Some((&self.find_copy(hash.to_locator(), is_held)?).into())
     }
 
     pub(crate) fn find_by_locator(&self, locator: &Locator) -> Option<FileInfo> {
@@ -272,7 +262,7 @@ impl Library {
     /// Stops offering `entry` until a scan has examined its file.
     fn withdraw_entry(&self, entry: &Entry, state: State) {
         self.index.set_state(entry, state);
-        self.schedule_scan();
+        self.schedule.report_change();
     }
 
     /// Stops offering the file at `path`, which was found not to match its hash.
@@ -316,7 +306,7 @@ impl Library {
             files.clear();
         }
         if files.is_empty() {
-            self.schedule_close();
+            self.schedule.request_close();
         }
         let mut last_error = ReadError::Unavailable;
         for _ in 0..MAX_CHANGED_FILE_COUNT {

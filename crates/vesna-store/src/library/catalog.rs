@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
-use std::ops::Bound;
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -53,7 +53,8 @@ pub(super) struct Catalog {
     /// Keyed by a prefix of the locator. Copies of a file have the same one.
     by_locator: BTreeSet<(u64, FileId)>,
     by_term: TermIndex,
-    roots: Vec<PathBuf>,
+    /// Each share, and the totals of its offered files.
+    shares: Vec<(PathBuf, Totals)>,
     share_downloads: bool,
     offered: Totals,
     /// Changes whenever a file starts or stops being offered.
@@ -63,11 +64,15 @@ pub(super) struct Catalog {
 impl Catalog {
     /// Sets which entries may be offered.
     pub(super) fn set_scope(&mut self, roots: Vec<PathBuf>, share_downloads: bool) {
-        (self.roots, self.share_downloads) = (roots, share_downloads);
+        self.shares = roots.into_iter().map(|root| (root, Totals::default())).collect();
+        (self.share_downloads, self.offered) = (share_downloads, Totals::default());
+        self.revision += 1;
         for id in 0..self.next_id() {
-            if let Some(is_in_scope) = self.get(id).map(|slot| self.is_in_scope(&slot.entry)) {
-                self.update(id, |slot| slot.is_in_scope = is_in_scope);
-            }
+            let Some(is_in_scope) = self.get(id).map(|slot| self.is_in_scope(&slot.entry)) else {
+                continue;
+            };
+            self.slots[id as usize].iter_mut().for_each(|slot| slot.is_in_scope = false);
+            self.update(id, |slot| slot.is_in_scope = is_in_scope);
         }
     }
 
@@ -75,7 +80,8 @@ impl Catalog {
         let is_shared_download = self.share_downloads
             && entry.download_name.is_some()
             && !entry.path().file_name().is_some_and(rules::is_hidden);
-        is_shared_download || self.roots.iter().any(|root| rules::is_in_share(root, entry.path()))
+        is_shared_download
+            || self.shares.iter().any(|(root, _)| rules::is_in_share(root, entry.path()))
     }
 
     /// Adds a present file, and returns the entry that it replaces.
@@ -108,16 +114,16 @@ impl Catalog {
         let Some(slot) = &mut self.slots[id as usize] else { return };
         let was_offered = slot.is_offered();
         change(slot);
-        let Totals { file_count, size } = self.offered;
-        self.offered = match (was_offered, slot.is_offered()) {
-            (false, true) => {
-                Totals { file_count: file_count + 1, size: size + slot.entry.stamp.size }
-            }
-            (true, false) => {
-                Totals { file_count: file_count - 1, size: size - slot.entry.stamp.size }
-            }
-            _ => return,
-        };
+        let sign = i64::from(slot.is_offered()) - i64::from(was_offered);
+        if sign == 0 {
+            return;
+        }
+        let shares = self.shares.iter_mut();
+        let shares = shares.filter(|(root, _)| rules::is_in_share(root, slot.entry.path()));
+        for totals in shares.map(|(_, totals)| totals).chain([&mut self.offered]) {
+            totals.file_count = totals.file_count.wrapping_add_signed(sign);
+            totals.size = totals.size.wrapping_add_signed(sign * slot.entry.stamp.size as i64);
+        }
         self.revision += 1;
     }
 
@@ -195,16 +201,8 @@ impl Catalog {
     }
 
     /// Returns the totals of the offered files in the share `root`.
-    pub(super) fn sum_offered(&self, root: &Path) -> Totals {
-        let prefix = root.as_os_str();
-        (self.by_path.range::<OsStr, _>((Bound::Included(prefix), Bound::Unbounded)))
-            .take_while(|(path, _)| path.as_encoded_bytes().starts_with(prefix.as_encoded_bytes()))
-            .filter_map(|(_, &id)| self.get_offered(id))
-            .filter(|entry| rules::is_in_share(root, entry.path()))
-            .fold(Totals::default(), |totals, entry| Totals {
-                file_count: totals.file_count + 1,
-                size: totals.size + entry.stamp.size,
-            })
+    pub(super) fn get_share_totals(&self, root: &Path) -> Totals {
+        self.shares.iter().find(|share| share.0 == root).map(|share| share.1).unwrap_or_default()
     }
 
     fn get_offered(&self, id: FileId) -> Option<&Entry> {

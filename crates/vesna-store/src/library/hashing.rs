@@ -112,7 +112,7 @@ impl Hashing<'_> {
             .filter(|entry| entry.hash() == hash && entry.download_name.is_some());
         let (tags, download_name) = match previous {
             Some(download) => (download.tags, download.download_name),
-            None if job.share.is_some() => (tags::read_tags(&file), None),
+            None if job.share.is_some() => (tags::read_tags(&file, path), None),
             // The user has saved something else over a download, and never chose to share that.
             None => return Ok(Record::Remove(job.path.clone())),
         };

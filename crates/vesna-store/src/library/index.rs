@@ -101,8 +101,8 @@ impl Index {
         fs::rename(temporary_path, self.get_tree_path(hash))
     }
 
-    /// Frees what removed entries leave behind. Only the scanning thread may call this, between
-    /// scans, because it changes the catalog's identifiers.
+    /// Frees what removed entries leave behind. Only the scanning thread may call this, because
+    /// it changes the catalog's identifiers.
     pub(super) fn collect_garbage(&self) -> io::Result<()> {
         let mut writer = self.writer.lock();
         for hash in std::mem::take(&mut writer.removed_hashes) {

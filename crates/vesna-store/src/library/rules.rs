@@ -33,7 +33,8 @@ pub(super) fn is_in_share(root: &Path, path: &Path) -> bool {
     let root = root.as_os_str().as_encoded_bytes();
     path.as_os_str().as_encoded_bytes().strip_prefix(root).is_some_and(|rest| {
         (rest.first().is_none_or(is_separator) || root.last().is_some_and(is_separator))
-            && !rest.split(is_separator).any(|name| name.starts_with(b"."))
+            && rest.first() != Some(&b'.')
+            && !rest.array_windows().any(|[left, right]| *right == b'.' && is_separator(left))
     })
 }
 

@@ -3,9 +3,10 @@
 //! Every scan covers the whole library. A move, even between shares, is then simply a file that
 //! vanished and a file that appeared with the same stamp.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs;
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use vesna_proto::MAX_FILE_SIZE;
 use walkdir::WalkDir;
 
-use super::catalog::State;
+use super::catalog::{Slot, State};
 use super::entry::{Entry, Stamp};
 use super::index::Index;
 use super::log::Record;
@@ -63,8 +64,11 @@ impl<'a> Scan<'a> {
         }
         scan.visit_downloads();
         scan.drop_repeated_jobs();
-        scan.apply_moves();
+        let moved = scan.remove_moved();
         scan.apply_deletions();
+        // Freeing the old entries first keeps a move of the whole library from doubling its memory.
+        index.catalog.write().compact();
+        index.commit(moved.into_iter().map(Record::from_entry));
         for job in &scan.jobs {
             if let Some(share) = job.share {
                 scan.progress[share].total_bytes += job.stamp.size;
@@ -98,9 +102,9 @@ impl<'a> Scan<'a> {
     }
 
     fn visit_downloads(&mut self) {
-        for (_, entry) in
-            self.iter_unseen(|entry| entry.download_name.is_some()).collect::<Vec<_>>()
-        {
+        let downloads: Vec<_> =
+            self.iter_unseen(|slot| slot.entry.download_name.is_some()).collect();
+        for (_, entry) in downloads {
             if let Some(stamp) = Stamp::read(entry.path()) {
                 self.visit_file(entry.path(), stamp, None);
             }
@@ -139,7 +143,7 @@ impl<'a> Scan<'a> {
 
     /// A file is visited twice if one share contains another, or if it is a changed download.
     fn drop_repeated_jobs(&mut self) {
-        let mut paths = std::collections::HashSet::new();
+        let mut paths = HashSet::new();
         self.jobs.retain(|job| {
             let is_first = paths.insert(job.path.clone());
             if let Some(share) = job.share.filter(|_| !is_first) {
@@ -149,36 +153,35 @@ impl<'a> Scan<'a> {
         });
     }
 
-    /// Gives new paths to the entries whose files were renamed, moved or remounted.
-    fn apply_moves(&mut self) {
+    /// Removes the entries whose files were renamed, moved or remounted, and their jobs. Returns
+    /// the entries with their new paths and stamps.
+    fn remove_moved(&mut self) -> Vec<Entry> {
         if self.jobs.is_empty() {
-            return;
+            return Vec::new();
         }
-        let mut by_identity = HashMap::new();
-        let mut by_version = HashMap::new();
-        let vanished: Vec<(FileId, Entry)> = self.iter_unseen(|_| true).collect();
-        for (id, entry) in &vanished {
-            if self
-                .index
-                .catalog
-                .read()
-                .get(*id)
-                .is_some_and(|slot| slot.state != State::Unverified)
-            {
-                by_identity.insert(entry.stamp.identity(), entry);
-                by_version.insert((entry.stamp.version(), entry.path().file_name()), entry);
-            }
+        // Keys are 64-bit digests, because a whole library may move at once.
+        let hasher = RandomState::new();
+        let digest_identity = |stamp: &Stamp| hasher.hash_one(stamp.identity());
+        let digest_version = |stamp: &Stamp, path: &OsStr| {
+            hasher.hash_one((stamp.version(), Path::new(path).file_name()))
+        };
+        let (mut by_identity, mut by_version) = (HashMap::new(), HashMap::new());
+        for (id, entry) in self.iter_unseen(|slot| slot.state != State::Unverified) {
+            by_identity.insert(digest_identity(&entry.stamp), id);
+            by_version.insert(digest_version(&entry.stamp, &entry.path), id);
         }
         let mut moved = Vec::new();
         let mut old_paths = Vec::new();
         self.jobs.retain(|job| {
-            let same_file = by_identity.get(&job.stamp.identity());
-            let file_name = Path::new(&*job.path).file_name();
-            let Some(&old) = same_file.or(by_version.get(&(job.stamp.version(), file_name))) else {
+            let same_file = by_identity.get(&digest_identity(&job.stamp));
+            let id = same_file.or(by_version.get(&digest_version(&job.stamp, &job.path)));
+            let Some(old) =
+                id.and_then(|&id| Some(self.index.catalog.read().get(id)?.entry.clone()))
+            else {
                 return true;
             };
             let mut entry = Entry { path: job.path.clone(), stamp: job.stamp, ..old.clone() };
-            if file_name != old.path().file_name() {
+            if entry.path().file_name() != old.path().file_name() {
                 entry.download_name = None;
             }
             // Another inode with the same name, size and time is almost certainly a copy.
@@ -192,18 +195,18 @@ impl<'a> Scan<'a> {
             if let Some(share) = job.share {
                 self.progress[share].indexed_file_count += 1;
             }
-            old_paths.push(old.path.clone());
+            old_paths.push(old.path);
             moved.push(entry);
             false
         });
         self.index.commit(old_paths.into_iter().map(Record::Remove));
-        self.index.commit(moved.into_iter().map(Record::from_entry));
+        moved
     }
 
     fn apply_deletions(&self) {
         let mut pending_paths = None;
         let deleted = self.iter_unseen(|_| true).filter_map(|(_, entry)| {
-            let pending_paths: &std::collections::HashSet<&OsStr> = pending_paths
+            let pending_paths: &HashSet<&OsStr> = pending_paths
                 .get_or_insert_with(|| self.jobs.iter().map(|job| &*job.path).collect());
             if pending_paths.contains(&*entry.path) || self.is_unreachable(&entry) {
                 self.index.set_state(&entry, State::Missing);
@@ -231,14 +234,10 @@ impl<'a> Scan<'a> {
     }
 
     /// Returns copies of the selected entries that were not found unchanged.
-    fn iter_unseen(
-        &self,
-        is_selected: impl Fn(&Entry) -> bool,
-    ) -> impl Iterator<Item = (FileId, Entry)> {
+    fn iter_unseen(&self, is_selected: fn(&Slot) -> bool) -> impl Iterator<Item = (FileId, Entry)> {
         (0..).zip(&self.is_seen).filter(|(_, is_seen)| !**is_seen).filter_map(move |(id, _)| {
             let catalog = self.index.catalog.read();
-            let entry = &catalog.get(id)?.entry;
-            is_selected(entry).then(|| (id, entry.clone()))
+            Some((id, catalog.get(id).filter(|slot| is_selected(slot))?.entry.clone()))
         })
     }
 }

@@ -3,7 +3,8 @@
 use std::borrow::Cow;
 use std::ffi::OsStr;
 use std::fs::File;
-use std::io::{BufReader, Seek};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::path::Path;
 
 use encoding_rs::{WINDOWS_1251, WINDOWS_1252};
 use lofty::config::ParseOptions;
@@ -15,10 +16,18 @@ use vesna_proto::Tags;
 /// The longest tag that is kept, in bytes. A hit carries no more, and memory is per file.
 const MAX_TAG_LEN: usize = 255;
 
+/// The most seeks that parsing one file may make, which take about a millisecond from the page
+/// cache. The parser would otherwise search all of a damaged file for audio frames, at 100 MB/s.
+const MAX_SEEK_COUNT: u64 = 1024;
+
 /// Returns the tags of `file`, or `None` if it has none or is not in a known audio format.
-pub(crate) fn read_tags(file: &File) -> Option<Box<Tags>> {
+pub(crate) fn read_tags(file: &File, path: &Path) -> Option<Box<Tags>> {
+    // Raw AAC has no header with its duration, so the parser must visit every frame.
+    let is_aac = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("aac"));
+    let max_seek_count = if is_aac { u64::MAX } else { MAX_SEEK_COUNT };
+    let parse = |with_duration| parse_audio(file, with_duration, max_seek_count);
     // A malformed file must cost its tags only.
-    let audio = std::panic::catch_unwind(|| parse_audio(file)).ok()??;
+    let audio = std::panic::catch_unwind(|| parse(true).or_else(|| parse(false))).ok()??;
     let find_text = |keys: &[ItemKey]| {
         (audio.primary_tag().into_iter().chain(audio.tags()))
             .flat_map(|tag| keys.iter().filter_map(|&key| tag.get_string(key)))
@@ -36,10 +45,33 @@ pub(crate) fn read_tags(file: &File) -> Option<Box<Tags>> {
     (tags != Tags::default()).then(|| Box::new(tags))
 }
 
-fn parse_audio(mut file: &File) -> Option<TaggedFile> {
+fn parse_audio(file: &File, with_duration: bool, max_seek_count: u64) -> Option<TaggedFile> {
+    let mut file = SeekLimitedFile { file, remaining_seek_count: max_seek_count };
     file.rewind().ok()?;
-    let options = ParseOptions::new().read_cover_art(false);
-    Probe::new(BufReader::new(file)).options(options).guess_file_type().ok()?.read().ok()
+    let options = ParseOptions::new().read_cover_art(false).read_properties(with_duration);
+    let probe = Probe::new(BufReader::new(&mut file)).options(options);
+    let audio = probe.guess_file_type().ok()?.read().ok()?;
+    // The parser ignores some errors, and then returns a wrong duration.
+    (file.remaining_seek_count > 0).then_some(audio)
+}
+
+struct SeekLimitedFile<'a> {
+    file: &'a File,
+    remaining_seek_count: u64,
+}
+
+impl Read for SeekLimitedFile<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.file.read(buffer)
+    }
+}
+
+impl Seek for SeekLimitedFile<'_> {
+    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
+        self.remaining_seek_count =
+            self.remaining_seek_count.checked_sub(1).ok_or(io::ErrorKind::QuotaExceeded)?;
+        self.file.seek(position)
+    }
 }
 
 fn clean_tag(text: &str) -> String {

@@ -1,0 +1,106 @@
+use std::fs;
+
+use vesna_proto::Storage;
+use vesna_store::{DataDirectory, Error, FRIENDS, IDENTITY, discard_volatile_state, wipe};
+
+use crate::fixture::{Fixture, LARGE_SIZE, Recording, damage_file, flip_middle_byte, list_files};
+
+#[test]
+fn directory_is_created_once_and_opened_by_one_node() {
+    let root = tempfile::tempdir().unwrap();
+    let path = root.path().join("a/b");
+    assert!(matches!(DataDirectory::open(&path, None), Err(Error::NotInitialized(_))));
+    let directory = DataDirectory::create(&path, None).unwrap();
+    directory.save(IDENTITY, &7).unwrap();
+    assert!(matches!(DataDirectory::create(&path, None), Err(Error::Exists(_))));
+    assert!(matches!(DataDirectory::open(&path, None), Err(Error::Locked(_))));
+    assert!(matches!(wipe(&path), Err(Error::Locked(_))));
+    drop(directory);
+
+    let directory = DataDirectory::open(&path, None).unwrap();
+    assert_eq!(directory.load(IDENTITY).unwrap(), Some(7));
+    assert_eq!(directory.load::<u32>(FRIENDS).unwrap(), None);
+    #[cfg(unix)]
+    assert_eq!(std::os::unix::fs::MetadataExt::mode(&path.metadata().unwrap()) & 0o777, 0o700);
+}
+
+#[test]
+fn damaged_or_newer_document_is_an_error() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = DataDirectory::create(root.path(), None).unwrap();
+    directory.save(FRIENDS, &[1; 40][..]).unwrap();
+    let path = root.path().join("friends.vesna");
+    damage_file(&path, flip_middle_byte);
+    assert!(matches!(directory.load::<Vec<u8>>(FRIENDS), Err(Error::Damaged(_))));
+    damage_file(&path, |content| content[7] = 2);
+    let result = directory.load::<Vec<u8>>(FRIENDS);
+    assert!(matches!(result, Err(Error::UnsupportedVersion { version: 2, .. })));
+}
+
+#[test]
+fn passphrase_hides_names_hashes_and_keys() {
+    let mut fixture = Fixture::with_passphrase(Some("тайный"));
+    let shared = fixture.write_recording("share/samizdat.ogg", LARGE_SIZE);
+    let partial = Recording::new("partial.ogg", LARGE_SIZE);
+    fixture.index_share("share");
+    fixture.write_chunks(&partial, [91, 5]);
+    fixture.store.save_keys(b"secret keys").unwrap();
+
+    let mut fixture = fixture.restart(|root| {
+        let data = root.join("data");
+        let mut secrets = vec![b"secret".to_vec(), b"samizdat".to_vec(), b"/share".to_vec()];
+        for recording in [&shared, &partial] {
+            let hash = recording.info.hash;
+            let node = recording.encode_chunk(5)[..32].to_vec();
+            secrets.extend([hash.0.to_vec(), hash.to_string().into_bytes(), node]);
+        }
+        for path in list_files(&data) {
+            let name = path.file_name().unwrap().as_encoded_bytes();
+            let stored = [name, &fs::read(&path).unwrap()].concat();
+            for secret in &secrets {
+                assert!(!stored.windows(secret.len()).any(|window| window == secret), "{path:?}");
+            }
+        }
+        assert!(matches!(DataDirectory::open(&data, None), Err(Error::PassphraseRequired)));
+        assert!(matches!(DataDirectory::open(&data, Some("other")), Err(Error::WrongPassphrase)));
+        let directory = DataDirectory::open(&data, Some("таи\u{306}ныи\u{306}")).unwrap();
+        assert_eq!(*directory.load_keys().unwrap().unwrap(), b"secret keys");
+    });
+    assert_eq!(fixture.serve(&shared), Ok(()));
+    assert_eq!(fixture.recover(&partial).unwrap().1.len(), 2);
+}
+
+#[test]
+fn node_with_only_its_identity_and_shares_indexes_again() {
+    let mut fixture = Fixture::new();
+    let recording = fixture.write_recording("share/a.ogg", LARGE_SIZE);
+    fixture.index_share("share");
+    fixture.store.save_keys(b"keys").unwrap();
+    let mut fixture = fixture.restart(|root| {
+        let data = root.join("data");
+        discard_volatile_state(&data).unwrap();
+        let expected = ["identity.vesna", "shares.vesna", "vesna.lock"].map(|name| data.join(name));
+        assert_eq!(list_files(&data), expected);
+    });
+    assert_eq!(fixture.wait_for_share(&fixture.get_path("share")).hashed_bytes, LARGE_SIZE as u64);
+    assert_eq!(fixture.serve(&recording), Ok(()));
+}
+
+#[test]
+fn wipe_overwrites_the_state_and_keeps_other_files() {
+    let mut fixture = Fixture::new();
+    fixture.write_recording("share/a.ogg", LARGE_SIZE);
+    fixture.write_recording("data/partial/notes.txt", 1);
+    fixture.index_share("share");
+    fixture.write_chunks(&Recording::new("b.ogg", LARGE_SIZE), [91]);
+    fixture.restart(|root| {
+        let data = root.join("data");
+        fs::hard_link(data.join("identity.vesna"), root.join("old blocks")).unwrap();
+        wipe(&data).unwrap();
+        assert_eq!(list_files(&data), [data.join("partial/notes.txt")]);
+        assert!(fs::read(root.join("old blocks")).unwrap().iter().all(|&byte| byte == 0));
+        assert!(root.join("share/a.ogg").exists());
+        assert!(matches!(wipe(&root.join("share")), Err(Error::NotInitialized(_))));
+        DataDirectory::create(&data, None).unwrap().save(IDENTITY, "new").unwrap();
+    });
+}

@@ -1,0 +1,7 @@
+//! Tests of the store through its public interface, on a real file system.
+#![allow(clippy::unwrap_used, reason = "the fixture is test code too")]
+
+mod directory;
+mod downloads;
+mod fixture;
+mod library;
