@@ -1,0 +1,29 @@
+//! Runs the shipped [`vesna_proto::Protocol`] on simulated networks, in seeded virtual time.
+//!
+//! A [`Network`] executes a [`vesna_scenario::Scenario`]. The same scenario and seed give the same
+//! history on any number of threads. `docs/simulator.md` describes the model of lines and links.
+
+mod catalog;
+mod client;
+mod disk;
+mod interceptor;
+mod line;
+mod link;
+mod message;
+mod network;
+mod node;
+mod packet;
+mod summary;
+mod traffic;
+mod tuning;
+
+pub use catalog::Catalog;
+pub use disk::Disk;
+pub use interceptor::{Context, Interceptor, Verdict};
+pub use message::{BatchView, Message, MessageKind, QUERY_LEN};
+pub use network::Network;
+pub use node::Node;
+pub use summary::Summary;
+pub use traffic::Traffic;
+pub use tuning::parse_tuning;
+pub use vesna_scenario::NodeId;

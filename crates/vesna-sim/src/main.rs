@@ -1,0 +1,121 @@
+//! The command line of the simulator.
+
+use std::fs::{self, File};
+use std::io::{BufReader, BufWriter};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use clap::{Args, Parser};
+use indicatif::ProgressBar;
+use rayon::prelude::*;
+use vesna_proto::Tuning;
+use vesna_scenario::{HistoryEvent, Report, Scenario, write_history};
+use vesna_sim::{Network, Summary, parse_tuning};
+
+/// Most messages are freed by another thread than the one that allocated them.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs the Vesna protocol on simulated networks, in seeded virtual time.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Runs scenarios, and prints their pooled report.
+    Run(RunArguments),
+}
+
+#[derive(Args)]
+struct RunArguments {
+    /// Scenario files, as `vesna-testnet generate` writes them.
+    #[arg(required = true)]
+    scenarios: Vec<PathBuf>,
+    /// Where to write history.jsonl, report.json and summary.json.
+    #[arg(long)]
+    output_directory: Option<PathBuf>,
+    /// Changes one field of the protocol's tuning.
+    #[arg(long = "set", value_name = "FIELD=VALUE")]
+    settings: Vec<String>,
+    /// Seeds the nodes and the lines.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// The number of threads, or 0 for one per core. It does not change the results.
+    #[arg(long, default_value_t = 0)]
+    threads: usize,
+}
+
+struct Run {
+    scenario: Scenario,
+    history: Vec<HistoryEvent>,
+    summary: Summary,
+}
+
+fn main() -> ExitCode {
+    let result = match Command::parse() {
+        Command::Run(arguments) => run_scenarios(&arguments),
+    };
+    if let Err(error) = &result {
+        eprintln!("vesna-sim: {error:#}");
+    }
+    ExitCode::from(u8::from(result.is_err()))
+}
+
+fn run_scenarios(arguments: &RunArguments) -> anyhow::Result<()> {
+    let tuning = parse_tuning(&arguments.settings)?;
+    rayon::ThreadPoolBuilder::new().num_threads(arguments.threads).build_global()?;
+    let scenarios: Vec<Scenario> =
+        arguments.scenarios.iter().map(|path| read_scenario(path)).collect::<Result<_, _>>()?;
+    if let Some(directory) = &arguments.output_directory {
+        fs::create_dir_all(directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+    }
+
+    let started_at = Instant::now();
+    let progress = ProgressBar::new(scenarios.iter().map(|it| it.header.duration_s as u64).sum());
+    let runs: Vec<Run> = (scenarios.into_par_iter())
+        .map(|scenario| run_scenario(scenario, &tuning, arguments.seed, &progress))
+        .collect();
+    progress.finish_and_clear();
+
+    let pairs: Vec<_> = runs.iter().map(|run| (&run.scenario, &run.history[..])).collect();
+    let report = Report::build(&pairs);
+    println!("{report}\n{}:\n{}", runs[0].scenario.header.name, runs[0].summary);
+    eprintln!("simulated in {:.1} s", started_at.elapsed().as_secs_f64());
+    match &arguments.output_directory {
+        Some(directory) => write_output(directory, &runs, &report)
+            .with_context(|| format!("cannot write to {}", directory.display())),
+        None => Ok(()),
+    }
+}
+
+fn read_scenario(path: &Path) -> anyhow::Result<Scenario> {
+    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    Scenario::read(BufReader::new(file)).with_context(|| path.display().to_string())
+}
+
+fn run_scenario(scenario: Scenario, tuning: &Tuning, seed: u64, progress: &ProgressBar) -> Run {
+    let mut network = Network::new(&scenario, tuning, seed);
+    let advance = |network: &mut Network, end_s: f64| {
+        let end = Duration::from_secs_f64(end_s);
+        while network.now() < end {
+            network.run_until(end.min(network.now() + Duration::from_secs(1)));
+            progress.inc(1);
+        }
+    };
+    advance(&mut network, scenario.header.measure_from_s);
+    network.reset_traffic();
+    advance(&mut network, scenario.header.duration_s);
+    Run { history: network.collect_history(), summary: Summary::build(&network), scenario }
+}
+
+fn write_output(directory: &Path, runs: &[Run], report: &Report) -> anyhow::Result<()> {
+    let create_file = |name: &str| File::create(directory.join(name)).map(BufWriter::new);
+    for (index, run) in runs.iter().enumerate() {
+        let suffix = if runs.len() == 1 { String::new() } else { format!("-{}", index + 1) };
+        write_history(create_file(&format!("history{suffix}.jsonl"))?, &run.history)?;
+        let summary = serde_json::to_vec_pretty(&run.summary)?;
+        fs::write(directory.join(format!("summary{suffix}.json")), summary)?;
+    }
+    Ok(fs::write(directory.join("report.json"), serde_json::to_vec_pretty(report)?)?)
+}

@@ -1,0 +1,195 @@
+//! The network, and the loop that advances it on all cores.
+//!
+//! No packet arrives sooner than the shortest link's delay after it was sent. So all nodes can run
+//! through a window of that length independently, and the result is the same on any number of
+//! threads.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use rayon::prelude::*;
+use vesna_proto::{LinkId, Tuning};
+use vesna_scenario::{Action, FaultAction, HistoryEvent, Scenario};
+
+use crate::link::LinkEnd;
+use crate::packet::Mailbox;
+use crate::{Catalog, Node, NodeId};
+
+/// The delay of a link between lines that have none.
+const MIN_LINK_DELAY: Duration = Duration::from_millis(1);
+
+/// The fewest nodes that are worth a thread.
+const MIN_NODES_PER_TASK: usize = 16;
+
+/// A running scenario.
+pub struct Network {
+    nodes: Vec<Node>,
+    mailboxes: Vec<Mailbox>,
+    /// For each node, a time before which it has nothing to do but read its mailbox.
+    due_times: Vec<Duration>,
+    catalog: Arc<Catalog>,
+    window: Duration,
+    now: Duration,
+    traffic_since: Duration,
+}
+
+impl Network {
+    /// Creates the network at time 0, with every link up and every action scheduled.
+    pub fn new(scenario: &Scenario, tuning: &Tuning, seed: u64) -> Self {
+        Self::with_catalog(
+            scenario,
+            Arc::new(Catalog::new(&scenario.files)),
+            |_| tuning.clone(),
+            seed,
+        )
+    }
+
+    /// Like [`Self::new`], but reuses the `catalog` of the scenario's files and tunes each node.
+    pub fn with_catalog(
+        scenario: &Scenario,
+        catalog: Arc<Catalog>,
+        get_tuning: impl Fn(NodeId) -> Tuning + Sync,
+        seed: u64,
+    ) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let links = create_links(scenario, &mut rng);
+        let window = links.iter().flatten().map(|link| link.delay).min().unwrap_or(MIN_LINK_DELAY);
+        let mut shared_files = vec![Vec::new(); scenario.lines.len()];
+        for (file_index, file) in (0..).zip(&scenario.files) {
+            file.holders.iter().for_each(|&node| shared_files[node as usize].push(file_index));
+        }
+        let seeds: Vec<[u8; 32]> = scenario.lines.iter().map(|_| rng.random()).collect();
+        let nodes: Vec<Node> = (links.into_par_iter().enumerate())
+            .map(|(index, links)| {
+                let (id, share) = (index as NodeId, (&catalog, &shared_files[index][..]));
+                Node::new(id, scenario.lines[index], links, share, get_tuning(id), seeds[index])
+            })
+            .collect();
+        let mailboxes = nodes.iter().map(|_| Mailbox::new()).collect();
+        let due_times = vec![Duration::ZERO; nodes.len()];
+        let mut network = Self {
+            nodes,
+            mailboxes,
+            due_times,
+            catalog,
+            window,
+            now: Duration::ZERO,
+            traffic_since: Duration::ZERO,
+        };
+        scenario.actions.iter().for_each(|action| network.schedule(action.clone()));
+        network
+    }
+
+    /// Returns the virtual time.
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    /// Returns the scenario's files.
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        &self.catalog
+    }
+
+    /// Returns all nodes, by their ID.
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    /// Returns one node.
+    pub fn node(&self, node: NodeId) -> &Node {
+        &self.nodes[node as usize]
+    }
+
+    /// Returns one node for a change, which it notices at the current time.
+    pub fn node_mut(&mut self, node: NodeId) -> &mut Node {
+        self.due_times[node as usize] = self.now;
+        let node = &mut self.nodes[node as usize];
+        node.wake(self.now);
+        node
+    }
+
+    /// Adds an action to the scenario. If its time has passed, it happens now.
+    pub fn schedule(&mut self, action: Action) {
+        if let Action::Fault(fault) = &action
+            && fault.action == FaultAction::Cut
+        {
+            let friends: Vec<NodeId> = self.node(fault.node).friends().collect();
+            for friend in friends.into_iter().filter(|&it| fault.peer.is_none_or(|peer| peer == it))
+            {
+                self.node_mut(fault.node).schedule_cut(friend, fault);
+                self.node_mut(friend).schedule_cut(fault.node, fault);
+            }
+        }
+        self.node_mut(action.node()).schedule_action(action);
+    }
+
+    /// Sets every node's [`Traffic`](crate::Traffic) to zero, to exclude a warm-up.
+    pub fn reset_traffic(&mut self) {
+        self.nodes.iter_mut().for_each(Node::reset_traffic);
+        self.traffic_since = self.now;
+    }
+
+    /// Returns the time that the nodes' [`Traffic`](crate::Traffic) covers.
+    pub fn get_traffic_duration(&self) -> Duration {
+        self.now - self.traffic_since
+    }
+
+    /// Advances the virtual time by `duration`.
+    pub fn run_for(&mut self, duration: Duration) {
+        self.run_until(self.now + duration);
+    }
+
+    /// Advances the virtual time to `end`.
+    pub fn run_until(&mut self, end: Duration) {
+        // On a pool's own thread, a window costs no round trip through the pool's queue.
+        rayon::scope(|_| {
+            while self.now < end {
+                self.now = self.run_window(end.min(self.now + self.window)).min(end);
+            }
+        });
+    }
+
+    /// Runs every node up to `end`, and returns the time of the next event.
+    fn run_window(&mut self, end: Duration) -> Duration {
+        let mailboxes = &self.mailboxes;
+        (&mut self.nodes, &mut self.due_times, mailboxes)
+            .into_par_iter()
+            .with_min_len(MIN_NODES_PER_TASK)
+            .map(|(node, due_time, mailbox)| {
+                if mailbox.get_earliest_arrival().min(*due_time) < end {
+                    *due_time = node.run_until(end, mailboxes);
+                }
+                mailbox.get_earliest_arrival().min(*due_time)
+            })
+            .min()
+            .unwrap_or(Duration::MAX)
+    }
+
+    /// Returns what the users have seen, closed as if the scenario ended now.
+    pub fn collect_history(&self) -> Vec<HistoryEvent> {
+        let mut history = Vec::new();
+        self.nodes.iter().for_each(|node| node.append_history(self.now, &mut history));
+        history.par_sort_by(|left, right| left.t_s().total_cmp(&right.t_s()));
+        history
+    }
+}
+
+/// Returns each node's link ends.
+fn create_links(scenario: &Scenario, rng: &mut StdRng) -> Vec<Vec<LinkEnd>> {
+    let mut ends: Vec<Vec<LinkEnd>> = scenario.lines.iter().map(|_| Vec::new()).collect();
+    for link in &scenario.links {
+        let [a, b] = [link.a, link.b].map(|node| &scenario.lines[node as usize]);
+        let delay = Duration::from_secs_f64((a.delay_ms + b.delay_ms) / 1000.0).max(MIN_LINK_DELAY);
+        let jitter = Duration::from_secs_f64((a.jitter_ms + b.jitter_ms) / 1000.0);
+        let [index_at_a, index_at_b] = [link.a, link.b].map(|node| ends[node as usize].len());
+        for (node, friend, remote_index) in
+            [(link.a, link.b, index_at_b), (link.b, link.a, index_at_a)]
+        {
+            let id = LinkId::generate(rng);
+            ends[node as usize].push(LinkEnd::new(id, friend, remote_index, delay, jitter));
+        }
+    }
+    ends
+}

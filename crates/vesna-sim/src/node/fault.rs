@@ -1,0 +1,141 @@
+//! Starting, stopping and the other faults of a node.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use vesna_proto::{KeyRing, Protocol};
+use vesna_scenario::{Fault, FaultAction, FaultPhase, HistoryEvent};
+
+use super::{Input, Node, Process};
+use crate::NodeId;
+use crate::link::Window;
+
+/// The end of a fault that has no duration. Far enough to add to without overflow.
+const NEVER: Duration = Duration::from_secs(1 << 32);
+
+impl Node {
+    /// Starts a stopped node from its disk.
+    pub fn start(&mut self) {
+        let Process::Stopped(disk) = &self.process else { return };
+        let keys = match disk.get_encoded_keys() {
+            Some(encoded_keys) => KeyRing::decode(encoded_keys).expect("saved keys decode"),
+            None => KeyRing::generate(&mut self.rng),
+        };
+        let uptime = keys.uptime();
+        let mut protocol =
+            Protocol::new(keys, disk.clone(), self.rng.random(), self.tuning.clone())
+                .expect("a simulated disk saves keys");
+        protocol.set_uplink_rate(self.uplink.get_paced_bits_per_s());
+        for link in &self.links {
+            protocol.add_link(link.id);
+            if link.connection.is_up() {
+                protocol.handle_link_up(uptime, link.id);
+            }
+        }
+        self.process = Process::Running { protocol: Box::new(protocol), uptime, since: self.now };
+        if let Some(mut session) = self.process.open_session(self.now) {
+            self.client.handle_restart(&mut session);
+        }
+        self.next_turn_at = self.now;
+    }
+
+    /// Ends the process without warning. Only its disk remains.
+    pub fn kill(&mut self) {
+        self.process = Process::Stopped(self.disk_mut().clone());
+        self.paused_until = Duration::ZERO;
+        self.inbox.clear();
+        self.uplink.retain_bulk(|_| false);
+        for link in &mut self.links {
+            link.connection.reset();
+            link.window = Window::default();
+        }
+    }
+
+    /// Ends the process in order: it saves its keys and closes its links.
+    pub fn stop(&mut self) {
+        let Some((protocol, uptime)) = self.protocol_mut() else { return };
+        protocol.save_keys(uptime).expect("a simulated disk saves keys");
+        self.kill();
+        (0..self.links.len()).for_each(|link_index| self.send_heartbeat(link_index));
+    }
+
+    /// Moves the protocol's clock forward by `step`, as after the machine was suspended.
+    ///
+    /// The protocol reads no wall clock, and its own goes back only at a restart.
+    pub fn step_clock(&mut self, step: Duration) {
+        if let Process::Running { uptime, .. } = &mut self.process {
+            *uptime = *uptime + step;
+        }
+    }
+
+    /// Loses every packet that this node sends to `friend` before the virtual time `until`.
+    pub fn cut_outgoing(&mut self, friend: NodeId, until: Duration) {
+        for link in self.links.iter_mut().filter(|link| link.friend == friend) {
+            link.cut_until = link.cut_until.max(until);
+        }
+    }
+
+    /// Schedules this node's part in the `cut` of one of its links.
+    pub(crate) fn schedule_cut(&mut self, friend: NodeId, fault: &Fault) {
+        let input = Input::Cut { friend, until: get_end_time(fault) };
+        self.schedule(Duration::from_secs_f64(fault.at_s), input);
+    }
+
+    pub(super) fn begin_fault(&mut self, fault: Fault) {
+        self.record_fault(&fault, FaultPhase::Begin);
+        match fault.action {
+            FaultAction::Stop => self.stop(),
+            FaultAction::Kill => self.kill(),
+            FaultAction::Pause => self.paused_until = get_end_time(&fault),
+            FaultAction::Wipe => {
+                self.kill();
+                self.disk_mut().wipe();
+                self.client.handle_wipe(self.now);
+            }
+            // The network has scheduled it at both ends of each link.
+            FaultAction::Cut => {}
+            FaultAction::Throttle => self.set_line_rate(fault.up_kbit.unwrap_or(self.line.up_kbit)),
+            FaultAction::RotateKey => {
+                if let Some((protocol, uptime)) = self.protocol_mut() {
+                    protocol.rotate_key(uptime).expect("a simulated disk saves keys");
+                }
+            }
+            FaultAction::CorruptFile => {
+                if let Some(file) = &fault.file {
+                    self.disk_mut().corrupt_file(file);
+                }
+            }
+        }
+        if !fault.action.is_instantaneous() {
+            self.schedule(get_end_time(&fault), Input::EndFault(Box::new(fault)));
+        }
+    }
+
+    pub(super) fn end_fault(&mut self, fault: &Fault) {
+        self.record_fault(fault, FaultPhase::End);
+        match fault.action {
+            FaultAction::Stop | FaultAction::Kill | FaultAction::Wipe => self.start(),
+            FaultAction::Throttle => self.set_line_rate(self.line.up_kbit),
+            _ => {}
+        }
+    }
+
+    fn set_line_rate(&mut self, up_kbit: f64) {
+        self.uplink.advance(self.now);
+        self.uplink.set_line_rate(up_kbit);
+        let bits_per_s = self.uplink.get_paced_bits_per_s();
+        if let Some((protocol, _)) = self.protocol_mut() {
+            protocol.set_uplink_rate(bits_per_s);
+        }
+        self.next_turn_at = self.now;
+    }
+
+    fn record_fault(&mut self, fault: &Fault, phase: FaultPhase) {
+        let (t_s, action, node) = (self.now.as_secs_f64(), fault.action, self.id);
+        self.client.history.push(HistoryEvent::Fault { t_s, action, node, phase });
+    }
+}
+
+fn get_end_time(fault: &Fault) -> Duration {
+    fault.for_s.map_or(NEVER, |for_s| Duration::from_secs_f64(fault.at_s + for_s))
+}
