@@ -12,6 +12,10 @@ use futures_core::Stream;
 
 use crate::Error;
 
+/// How far a subscriber may fall behind: several events for each of 2,000 circuits at once.
+/// The buffer grows on demand, to about 2 MB.
+const MAX_BACKLOG_LEN: usize = 8192;
+
 /// The pending result of a command: `.await` it, or call [`Self::wait`].
 ///
 /// The command is already sent. Dropping the reply does not cancel it.
@@ -19,12 +23,21 @@ use crate::Error;
 pub struct Reply<T: 'static> {
     receiver: flume::Receiver<Result<T, Error>>,
     future: RecvFut<'static, Result<T, Error>>,
+    /// Gives the result if the loop drops its end.
+    get_fallback: fn() -> Result<T, Error>,
 }
 
 impl<T> Reply<T> {
+    pub(crate) fn new(
+        receiver: flume::Receiver<Result<T, Error>>,
+        get_fallback: fn() -> Result<T, Error>,
+    ) -> Self {
+        Self { future: receiver.clone().into_recv_async(), receiver, get_fallback }
+    }
+
     /// Blocks the thread until the result arrives.
     pub fn wait(self) -> Result<T, Error> {
-        self.receiver.recv().unwrap_or_else(|_| Err(Error::stopped()))
+        self.receiver.recv().unwrap_or_else(|_| (self.get_fallback)())
     }
 }
 
@@ -35,7 +48,7 @@ impl<T> Future for Reply<T> {
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let received = Pin::new(&mut self.future).poll(context);
-        received.map(|result| result.unwrap_or_else(|_| Err(Error::stopped())))
+        received.map(|result| result.unwrap_or_else(|_| (self.get_fallback)()))
     }
 }
 
@@ -67,5 +80,86 @@ impl<T> Stream for Subscription<T> {
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<T>> {
         Pin::new(&mut self.stream).poll_next(context)
+    }
+}
+
+/// Creates the two ends of a reply.
+pub(crate) fn create_reply<T>() -> (Responder<T>, Reply<T>) {
+    let (sender, receiver) = flume::bounded(1);
+    (Responder(sender), Reply::new(receiver, || Err(Error::stopped())))
+}
+
+/// The loop's end of a [`Reply`]. Dropping it reports that the node has stopped.
+pub(crate) struct Responder<T>(flume::Sender<Result<T, Error>>);
+
+impl<T> Responder<T> {
+    pub(crate) fn send(self, result: Result<T, Error>) {
+        // The caller may have dropped the reply.
+        let _ = self.0.try_send(result);
+    }
+}
+
+/// Creates the two ends of a subscription.
+pub(crate) fn create_subscription<T>() -> (Publisher<T>, Subscription<T>) {
+    let (sender, receiver) = flume::bounded(MAX_BACKLOG_LEN);
+    (Publisher(sender), Subscription { stream: receiver.clone().into_stream(), receiver })
+}
+
+/// The loop's end of a [`Subscription`]. Dropping it ends the stream.
+pub(crate) struct Publisher<T>(flume::Sender<T>);
+
+impl<T> Publisher<T> {
+    /// Returns `false` if the subscriber has gone or fallen behind, and must be dropped.
+    #[must_use]
+    pub(crate) fn send(&self, item: T) -> bool {
+        self.0.try_send(item).is_ok()
+    }
+}
+
+/// The subscribers to one kind of item.
+pub(crate) struct Publishers<T>(Vec<Publisher<T>>);
+
+impl<T: Clone> Publishers<T> {
+    pub(crate) fn new() -> Self {
+        Self(Vec::new())
+    }
+
+    pub(crate) fn add(&mut self, publisher: Publisher<T>) {
+        self.0.retain(|publisher| !publisher.0.is_disconnected());
+        self.0.push(publisher);
+    }
+
+    pub(crate) fn publish(&mut self, item: T) {
+        self.0.retain(|publisher| publisher.send(item.clone()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ErrorKind;
+
+    #[test]
+    fn stalled_subscriber_gets_a_gapless_prefix_and_does_not_affect_others() {
+        let mut publishers = Publishers::new();
+        let [mut stalled, mut reading] = [(); 2].map(|()| {
+            let (publisher, subscription) = create_subscription();
+            publishers.add(publisher);
+            subscription
+        });
+        for index in 0..2 * MAX_BACKLOG_LEN {
+            publishers.publish(index);
+            assert_eq!(reading.recv_timeout(Duration::ZERO), Some(index));
+        }
+        let received = std::iter::from_fn(|| stalled.recv_timeout(Duration::ZERO));
+        assert!(received.eq(0..MAX_BACKLOG_LEN));
+        assert!(stalled.receiver.is_disconnected());
+    }
+
+    #[test]
+    fn dropped_responder_reports_a_stopped_node() {
+        let (responder, reply) = create_reply::<()>();
+        drop(responder);
+        assert_eq!(reply.wait().unwrap_err().kind, ErrorKind::Stopped);
     }
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-/// The UDP port of [`Config::new`], and of an advertised address that names none.
+/// The UDP port of [`Config::new`].
 pub const DEFAULT_PORT: u16 = 47_474;
 
 /// The settings of a node. The caller stores them; all but `listen` can change while it runs.
@@ -14,6 +14,7 @@ pub struct Config {
     /// The address of the UDP socket. `[::]` accepts IPv4 too.
     pub listen: SocketAddr,
     /// Addresses that invites name before the detected ones: `host`, `host:port` or `[ipv6]:port`.
+    /// The default port is the socket's.
     pub advertised_addresses: Vec<String>,
     /// Where downloads without an output path are saved. Created when first needed.
     pub download_directory: PathBuf,

@@ -1,5 +1,7 @@
 //! Why a command failed.
 
+use std::path::Path;
+
 use serde::{Deserialize, Serialize};
 
 /// Why a command failed: a class for programs, and one line for the user that names the cause.
@@ -24,7 +26,7 @@ pub enum ErrorKind {
     Conflict,
     /// The data directory is encrypted, and the passphrase is absent or wrong.
     Passphrase,
-    /// Too many searches are running. Try again later.
+    /// Too many searches or downloads are running. Try again later.
     Busy,
     /// The disk or the socket failed.
     Io,
@@ -40,4 +42,29 @@ impl Error {
     pub(crate) fn stopped() -> Self {
         Self::new(ErrorKind::Stopped, "the node has stopped")
     }
+}
+
+impl From<vesna_store::Error> for Error {
+    fn from(error: vesna_store::Error) -> Self {
+        use vesna_store::ErrorKind as StoreKind;
+        let kind = match error.kind() {
+            StoreKind::InvalidInput => ErrorKind::InvalidInput,
+            StoreKind::NotFound => ErrorKind::NotFound,
+            StoreKind::Conflict => ErrorKind::Conflict,
+            StoreKind::Passphrase => ErrorKind::Passphrase,
+            StoreKind::DiskFull | StoreKind::Corrupt | StoreKind::Io => ErrorKind::Io,
+        };
+        Self::new(kind, error)
+    }
+}
+
+/// Refuses a `path` that cannot be stored, or that depends on the node's working directory.
+pub(crate) fn check_path(path: &Path, parameter_name: &str) -> Result<(), Error> {
+    let requirement = match (path.is_absolute(), path.to_str()) {
+        (true, Some(_)) => return Ok(()),
+        (false, _) => "an absolute path",
+        (_, None) => "valid Unicode",
+    };
+    let message = format!("the {parameter_name} {path:?} is not {requirement}");
+    Err(Error::new(ErrorKind::InvalidInput, message))
 }

@@ -3,21 +3,34 @@
 //! [`init`] creates a data directory, [`Node::start`] runs the loop on a thread of its own, and a
 //! [`Handle`] sends it commands from any thread or task.
 
+mod beacons;
 mod channel;
 mod config;
+mod documents;
+mod downloads;
 mod error;
 mod event;
+mod event_loop;
+mod friends;
 mod handle;
+mod library;
+mod mailbox;
 mod node;
+mod port_mapping;
 pub mod provision;
+mod reachability;
+mod searches;
+mod state;
 mod status;
+mod traffic;
+mod worker;
 
 pub use channel::{Reply, Subscription};
 pub use config::{Config, DEFAULT_PORT};
 pub use error::{Error, ErrorKind};
 pub use event::{CircuitBreak, Event, SearchResult, ShareProgress};
 pub use handle::Handle;
-pub use node::{Node, init};
+pub use node::{Node, init, wipe};
 pub use status::{
     ConnectionProblem, Download, DownloadFailure, DownloadState, Friend, Invite, LibraryFile,
     LibraryPage, PortMapping, Share, Status, TrafficSample,

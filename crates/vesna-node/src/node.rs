@@ -1,30 +1,57 @@
 //! Creating, starting and stopping a node.
-#![allow(unused_variables, dead_code)]
 
 use std::path::Path;
+use std::thread::{self, JoinHandle};
 
-use crate::{Config, Error, Handle};
+use vesna_link::{Identity, Socket, UdpSocket};
+use vesna_store::DataDirectory;
+
+use crate::channel::create_reply;
+use crate::event_loop::EventLoop;
+use crate::mailbox::Mailbox;
+use crate::state::{NodeState, create_rng};
+use crate::{Config, Error, ErrorKind, Handle};
 
 /// Creates a data directory with a new identity, encrypted if there is a `passphrase`.
 pub fn init(data_directory: &Path, passphrase: Option<&str>) -> Result<(), Error> {
-    todo!()
+    let identity = Identity::generate(&mut create_rng()?);
+    Ok(DataDirectory::create(data_directory, passphrase)?.save(vesna_store::IDENTITY, &identity)?)
+}
+
+/// Destroys the identity, friends, keys, index and partial downloads of a stopped node.
+pub fn wipe(data_directory: &Path) -> Result<(), Error> {
+    Ok(vesna_store::wipe(data_directory)?)
 }
 
 /// A running node. Dropping it shuts the node down and waits for that.
 pub struct Node {
     handle: Handle,
+    thread: Option<JoinHandle<Result<(), Error>>>,
 }
 
 impl Node {
     /// Opens `data_directory`, binds `config.listen` and starts the loop on a new thread.
-    ///
-    /// `start_with_socket` takes a `vesna_link::Socket` as a fourth argument instead of binding.
     pub fn start(
         data_directory: &Path,
         passphrase: Option<&str>,
         config: Config,
     ) -> Result<Self, Error> {
-        todo!()
+        // The directory comes first: "a node is running" explains more than "address in use".
+        let directory = DataDirectory::open(data_directory, passphrase)?;
+        let socket = UdpSocket::bind(config.listen).map_err(|error| {
+            Error::new(ErrorKind::Io, format!("cannot listen on {}: {error}", config.listen))
+        })?;
+        Self::spawn_loop(directory, config, socket)
+    }
+
+    /// Like [`Self::start`], on a socket of the caller's, such as an emulated line.
+    pub fn start_with_socket(
+        data_directory: &Path,
+        passphrase: Option<&str>,
+        config: Config,
+        socket: impl Socket + Send + 'static,
+    ) -> Result<Self, Error> {
+        Self::spawn_loop(DataDirectory::open(data_directory, passphrase)?, config, socket)
     }
 
     /// Returns a handle for commands.
@@ -33,7 +60,43 @@ impl Node {
     }
 
     /// Blocks until the loop ends, after [`Handle::shut_down`] or a fatal error.
-    pub fn join(self) -> Result<(), Error> {
-        todo!()
+    pub fn join(mut self) -> Result<(), Error> {
+        self.join_thread()
+    }
+
+    fn spawn_loop(
+        directory: DataDirectory,
+        config: Config,
+        socket: impl Socket + Send + 'static,
+    ) -> Result<Self, Error> {
+        let (mailbox, commands) = Mailbox::new(socket.create_waker());
+        let (exit_sender, exit_receiver) = flume::bounded(0);
+        let handle = Handle::new(mailbox.clone(), exit_receiver);
+        let (responder, start_reply) = create_reply();
+        let run_loop = move || {
+            let _exit_sender = exit_sender;
+            let state = NodeState::load(directory, config, socket.get_local_address(), mailbox);
+            responder.send(state.as_ref().map(drop).map_err(Error::clone));
+            EventLoop::new(state?, socket, commands).run()
+        };
+        let thread =
+            thread::Builder::new().name("loop".into()).spawn(run_loop).map_err(|error| {
+                Error::new(ErrorKind::Io, format!("cannot start the event loop's thread: {error}"))
+            })?;
+        let node = Self { handle, thread: Some(thread) };
+        start_reply.wait().map(|()| node)
+    }
+
+    fn join_thread(&mut self) -> Result<(), Error> {
+        let Some(thread) = self.thread.take() else { return Ok(()) };
+        thread.join().unwrap_or_else(|_| Err(Error::new(ErrorKind::Stopped, "the loop panicked")))
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        drop(self.handle.shut_down());
+        // A caller that needs the result calls `join`.
+        let _ = self.join_thread();
     }
 }

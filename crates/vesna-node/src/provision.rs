@@ -2,12 +2,17 @@
 //!
 //! Keys are derived from a network seed and node indexes, so each machine provisions its own nodes
 //! without talking to the others. Anyone who knows the seed knows every key.
-#![allow(unused_variables)]
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use crate::Error;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use vesna_link::Identity;
+use vesna_store::DataDirectory;
+
+use crate::friends::FriendRecord;
+use crate::{Error, ErrorKind};
 
 /// The contents of one node's data directory.
 #[derive(Clone, Debug, Default)]
@@ -22,14 +27,48 @@ pub struct NodeSpec {
     pub shares: Vec<PathBuf>,
 }
 
+impl NodeSpec {
+    fn derive_identity(&self, index: u32) -> Identity {
+        Identity::generate(&mut self.derive_rng(&[index]))
+    }
+
+    fn derive_rng(&self, indexes: &[u32]) -> StdRng {
+        let bytes: Vec<u8> = indexes.iter().flat_map(|index| index.to_le_bytes()).collect();
+        StdRng::from_seed(blake3::keyed_hash(&self.network_seed, &bytes).into())
+    }
+}
+
 /// Creates `data_directory` from `spec`.
 pub fn provision_node(data_directory: &Path, spec: &NodeSpec) -> Result<(), Error> {
-    todo!()
+    let identity = spec.derive_identity(spec.index);
+    let fingerprint = identity.get_fingerprint();
+    let create_record = |&(index, address): &(u32, SocketAddr)| {
+        let own = (fingerprint, Vec::new());
+        let other = (spec.derive_identity(index).get_fingerprint(), vec![address.into()]);
+        let mut rng = spec.derive_rng(&[spec.index.min(index), spec.index.max(index)]);
+        let is_inviter = spec.index < index;
+        let link = match is_inviter {
+            true => vesna_link::Friend::create_pair(own, other, &mut rng).0,
+            false => vesna_link::Friend::create_pair(other, own, &mut rng).1,
+        };
+        FriendRecord { name: index.to_string(), is_inviter, link }
+    };
+    let friends: Vec<FriendRecord> = spec.friends.iter().map(create_record).collect();
+    let canonicalize = |path: &PathBuf| {
+        (path.canonicalize())
+            .map_err(|error| Error::new(ErrorKind::Io, format!("cannot share {path:?}: {error}")))
+    };
+    let shares = spec.shares.iter().map(canonicalize).collect::<Result<Vec<_>, _>>()?;
+
+    let directory = DataDirectory::create(data_directory, None)?;
+    directory.save_unsynced(vesna_store::FRIENDS, &friends)?;
+    directory.save_unsynced(vesna_store::SHARES, &shares)?;
+    Ok(directory.save_unsynced(vesna_store::IDENTITY, &identity)?)
 }
 
 /// Deletes all of a stopped node's state but its identity, its friends and its list of shares.
 ///
 /// Files that the node did not create, such as a configuration file, are left alone.
 pub fn discard_volatile_state(data_directory: &Path) -> Result<(), Error> {
-    todo!()
+    Ok(vesna_store::discard_volatile_state(data_directory)?)
 }

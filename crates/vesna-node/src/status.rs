@@ -1,9 +1,9 @@
 //! Snapshots of a node's state.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use vesna_proto::{ContentHash, FileInfo, StallReason};
 
 use crate::CircuitBreak;
@@ -134,6 +134,17 @@ pub enum ConnectionProblem {
         "no friend answers; check that this computer is online and that its network allows UDP"
     )]
     NetworkUnreachable,
+    #[error("the friend's node was shut down; it connects again when it starts")]
+    Stopped,
+    #[error(
+        "the friend's packets arrive, but ours do not reach them; check the firewall at both ends"
+    )]
+    OneWay,
+    #[error(
+        "the other end has a different identity, or the invite was already used; remove this \
+         friend and exchange a new invite"
+    )]
+    WrongIdentity,
     #[error("the friend sent invalid data; check that both of you run the same version")]
     ProtocolViolation,
 }
@@ -149,6 +160,8 @@ pub struct Share {
     pub size: u64,
     /// Whether the share is being indexed.
     pub is_indexing: bool,
+    /// Whether the path does not exist now, as when its disk is unplugged.
+    pub is_missing: bool,
 }
 
 /// A part of the list of shared files.
@@ -167,6 +180,7 @@ pub struct LibraryFile {
     #[serde(flatten)]
     pub file: FileInfo,
     /// Where the file is.
+    #[serde(serialize_with = "serialize_path_lossily")]
     pub path: PathBuf,
 }
 
@@ -224,4 +238,9 @@ pub enum DownloadFailure {
     CorruptData,
     #[error("the file cannot be saved: {message}")]
     SaveFailed { message: String },
+}
+
+/// Old archives have names in legacy encodings, and one such name must not fail a whole page.
+fn serialize_path_lossily<S: Serializer>(path: &Path, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(&path.display())
 }

@@ -1,0 +1,166 @@
+//! Decides when to flood a beacon for a friend whose link is down.
+//!
+//! A beacon reaches every node, so the budget is the whole network's. A beacon is sent only after
+//! a change that could make it useful, never on a period, and two limits apply:
+//!
+//! - Per link, each unanswered beacon quadruples the time before the next.
+//! - Per network, all waiting nodes share one controller without talking to each other. Each sees
+//!   every locator query, beacons included, and sends with a probability that starts tiny, grows
+//!   while the locator rate is below a ceiling, and shrinks above it.
+//!
+//! `journal/beacon-schedule.md` has the alternatives and their figures.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use rand::{Rng, RngExt};
+use vesna_proto::LinkId;
+
+/// The controller's period: about the time that a flood takes to reach most nodes.
+const STEP: Duration = Duration::from_secs(4);
+
+/// The first and lowest probability per step. 40,000 waiting nodes send 2.4 beacons a second.
+const MIN_PROBABILITY: f64 = 1.0 / 4096.0;
+
+/// The locator queries per step up to which beacons are added: 80 a second. The reference peak
+/// has about 50, beside 400 searches.
+const MAX_LOCATOR_COUNT: u32 = 320;
+
+/// A friend that crashed or lost its line is usually back sooner, and then sends its own beacon.
+const LINK_LOSS_DELAY: Duration = Duration::from_secs(10 * 60);
+
+/// How long plain dials get before the beacon of an answer or of an accepted invite.
+const DIAL_DELAY: Duration = Duration::from_secs(3);
+
+/// The wait after a link's first unanswered beacon, and its limit.
+const MIN_BACKOFF: Duration = Duration::from_secs(5 * 60);
+const MAX_BACKOFF: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// The least time between a beacon and an answer on one link, so that answers do not echo.
+const MIN_ANSWER_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Why a beacon may help.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Trigger {
+    /// This node joined the network, or its address changed.
+    OwnChange,
+    /// The link went silent.
+    LinkLoss,
+    /// The friend is known to be waiting: its beacon arrived, or the user accepted its invite.
+    FriendWaiting,
+}
+
+pub(crate) struct BeaconSchedule {
+    links: BTreeMap<LinkId, LinkState>,
+    probability: f64,
+    /// The end of the current step, while the controller runs.
+    step_end: Option<Instant>,
+    locator_count: u32,
+    /// The earliest time at which [`Self::poll_beacon`] has work.
+    deadline: Option<Instant>,
+}
+
+#[derive(Default)]
+struct LinkState {
+    /// When the beacon starts to wait for the controller.
+    paced_at: Option<Instant>,
+    /// When the beacon is sent regardless of the controller.
+    urgent_at: Option<Instant>,
+    last_sent_at: Option<Instant>,
+    backoff: Duration,
+}
+
+impl BeaconSchedule {
+    pub(crate) fn new() -> Self {
+        Self {
+            links: BTreeMap::new(),
+            probability: MIN_PROBABILITY,
+            step_end: None,
+            locator_count: 0,
+            deadline: None,
+        }
+    }
+
+    /// Schedules one beacon for `link`, which is down.
+    pub(crate) fn schedule(&mut self, now: Instant, link: LinkId, trigger: Trigger) {
+        let state = self.links.entry(link).or_default();
+        let (slot, delay, interval) = match trigger {
+            Trigger::OwnChange => (&mut state.paced_at, Duration::ZERO, state.backoff),
+            Trigger::LinkLoss => (&mut state.paced_at, LINK_LOSS_DELAY, state.backoff),
+            Trigger::FriendWaiting => (&mut state.urgent_at, DIAL_DELAY, Duration::ZERO),
+        };
+        let is_echo = trigger == Trigger::FriendWaiting
+            && state.last_sent_at.is_some_and(|sent_at| now < sent_at + MIN_ANSWER_INTERVAL);
+        if !is_echo {
+            let allowed_at = state.last_sent_at.map_or(now, |sent_at| sent_at + interval);
+            let due_at = allowed_at.max(now + delay);
+            *slot = Some(slot.map_or(due_at, |earlier| earlier.min(due_at)));
+            self.update_deadline();
+        }
+    }
+
+    /// Forgets `link`, which is up or removed.
+    pub(crate) fn cancel(&mut self, link: LinkId) {
+        self.links.remove(&link);
+        self.update_deadline();
+    }
+
+    /// Counts a locator query, which may be anybody's beacon.
+    pub(crate) fn count_locator(&mut self) {
+        self.locator_count = self.locator_count.saturating_add(1);
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Instant> {
+        self.deadline
+    }
+
+    /// Returns a link whose beacon is to be flooded now.
+    pub(crate) fn poll_beacon(&mut self, now: Instant, rng: &mut impl Rng) -> Option<LinkId> {
+        if self.deadline.is_none_or(|deadline| now < deadline) {
+            return None;
+        }
+        let link = self.find_due(now, |state| state.urgent_at).or_else(|| self.run_step(now, rng));
+        if let Some(state) = link.and_then(|link| self.links.get_mut(&link)) {
+            let backoff = (state.backoff * 4).clamp(MIN_BACKOFF, MAX_BACKOFF);
+            *state = LinkState { last_sent_at: Some(now), backoff, ..LinkState::default() };
+        }
+        self.update_deadline();
+        link
+    }
+
+    fn run_step(&mut self, now: Instant, rng: &mut impl Rng) -> Option<LinkId> {
+        let Some(link) = self.find_due(now, |state| state.paced_at) else {
+            (self.step_end, self.probability) = (None, MIN_PROBABILITY);
+            return None;
+        };
+        let locator_count = std::mem::take(&mut self.locator_count);
+        // The first step has a random length, so that nodes that start together fall out of phase.
+        let Some(_) = self.step_end else {
+            self.step_end = Some(now + STEP.mul_f64(rng.random()));
+            return None;
+        };
+        self.step_end = Some(now + STEP);
+        // The square root damps the loop, whose feedback is one step late.
+        let gain = (f64::from(MAX_LOCATOR_COUNT) / f64::from(locator_count.max(1))).sqrt();
+        self.probability = (self.probability * gain.min(2.0)).clamp(MIN_PROBABILITY, 1.0);
+        rng.random_bool(self.probability).then_some(link)
+    }
+
+    fn find_due(
+        &self,
+        now: Instant,
+        get_due_time: impl Fn(&LinkState) -> Option<Instant>,
+    ) -> Option<LinkId> {
+        let is_due = |state| get_due_time(state).is_some_and(|due_at| due_at <= now);
+        self.links.iter().find(|(_, state)| is_due(state)).map(|(&link, _)| link)
+    }
+
+    fn update_deadline(&mut self) {
+        let urgent_at = self.links.values().filter_map(|state| state.urgent_at).min();
+        let paced_at = self.links.values().filter_map(|state| state.paced_at).min();
+        self.deadline = urgent_at.into_iter().chain(self.step_end.or(paced_at)).min();
+    }
+}
+
+#[cfg(test)]
+mod tests;

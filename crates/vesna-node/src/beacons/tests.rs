@@ -1,0 +1,162 @@
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use super::*;
+
+const LINK: LinkId = LinkId::from_bytes([0; 6]);
+
+/// Returns the times of the beacons that `schedule` sends from `start` on, in a silent network.
+fn collect_beacon_times(schedule: &mut BeaconSchedule, start: Instant) -> Vec<Duration> {
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut times = Vec::new();
+    while let Some(now) = schedule.poll_timeout() {
+        times.extend(schedule.poll_beacon(now, &mut rng).map(|_| now - start));
+    }
+    times
+}
+
+#[test]
+fn trigger_sends_one_beacon_and_then_needs_no_timer() {
+    let (mut schedule, start) = (BeaconSchedule::new(), Instant::now());
+    schedule.schedule(start, LINK, Trigger::OwnChange);
+    schedule.schedule(start, LINK, Trigger::LinkLoss);
+    let times = collect_beacon_times(&mut schedule, start);
+    assert!(matches!(times[..], [time] if time <= 13 * STEP), "{times:?}");
+}
+
+#[test]
+fn link_that_returns_soon_after_a_loss_costs_no_beacon() {
+    let (mut schedule, start) = (BeaconSchedule::new(), Instant::now());
+    schedule.schedule(start, LINK, Trigger::LinkLoss);
+    assert_eq!(schedule.poll_timeout(), Some(start + LINK_LOSS_DELAY));
+    schedule.cancel(LINK);
+    assert_eq!(schedule.poll_timeout(), None);
+}
+
+#[test]
+fn answer_is_not_answered() {
+    let (mut schedule, start) = (BeaconSchedule::new(), Instant::now());
+    schedule.schedule(start, LINK, Trigger::FriendWaiting);
+    assert_eq!(collect_beacon_times(&mut schedule, start), [DIAL_DELAY]);
+    schedule.schedule(start + 5 * DIAL_DELAY, LINK, Trigger::FriendWaiting);
+    assert_eq!(schedule.poll_timeout(), None);
+}
+
+#[test]
+fn address_that_changes_constantly_costs_five_beacons_on_the_first_day() {
+    let (mut schedule, start) = (BeaconSchedule::new(), Instant::now());
+    let mut rng = StdRng::seed_from_u64(1);
+    let times = (0..MAX_BACKOFF.as_secs()).map(|second| start + Duration::from_secs(second));
+    let beacons = times.filter_map(|now| {
+        schedule.schedule(now, LINK, Trigger::OwnChange);
+        schedule.poll_beacon(now, &mut rng)
+    });
+    assert_eq!(beacons.count(), 5);
+}
+
+/// 40,000 schedules that see each other's beacons 3 s late, on top of the downloads' locators.
+struct Network {
+    /// The nodes start evenly over this many seconds, each with 3 offline friends.
+    start_period_s: usize,
+    download_locators_per_s: u32,
+    duration_s: usize,
+}
+
+struct Outcome {
+    /// The beacons of each second.
+    beacon_counts: Vec<u32>,
+    /// The seconds from a node's start to each of its beacons, sorted.
+    delays_s: Vec<usize>,
+}
+
+impl Network {
+    const NODE_COUNT: usize = 40_000;
+    const FLOOD_DELAY_S: usize = 3;
+
+    fn simulate(&self) -> Outcome {
+        let (epoch, mut rng) = (Instant::now(), StdRng::seed_from_u64(1));
+        let get_start_s = |index: usize| index * self.start_period_s / Self::NODE_COUNT;
+        let mut timers = BinaryHeap::new();
+        let mut nodes: Vec<(BeaconSchedule, u32)> = (0..Self::NODE_COUNT)
+            .map(|index| {
+                let mut schedule = BeaconSchedule::new();
+                let start = epoch + Duration::from_secs(get_start_s(index) as u64);
+                for link in 0..3 {
+                    schedule.schedule(start, LinkId::from_bytes([link; 6]), Trigger::OwnChange);
+                }
+                timers.push(Reverse((start, index)));
+                (schedule, 0)
+            })
+            .collect();
+
+        let mut outcome = Outcome { beacon_counts: vec![0; self.duration_s], delays_s: Vec::new() };
+        let mut locator_total = 0;
+        for second in 0..self.duration_s {
+            let flood_start_s = second.checked_sub(Self::FLOOD_DELAY_S);
+            locator_total += flood_start_s.map_or(0, |second| outcome.beacon_counts[second]);
+            locator_total += self.download_locators_per_s;
+            let end = epoch + Duration::from_secs(second as u64 + 1);
+            while let Some(&Reverse((now, index))) = timers.peek().filter(|timer| timer.0.0 < end) {
+                timers.pop();
+                let (schedule, seen_total) = &mut nodes[index];
+                schedule.locator_count =
+                    locator_total - std::mem::replace(seen_total, locator_total);
+                if schedule.poll_beacon(now, &mut rng).is_some() {
+                    outcome.beacon_counts[second] += 1;
+                    outcome.delays_s.push(second - get_start_s(index));
+                }
+                timers.extend(schedule.poll_timeout().map(|time| Reverse((time, index))));
+            }
+        }
+        outcome.delays_s.sort_unstable();
+        outcome
+    }
+}
+
+impl Outcome {
+    /// Returns the highest rate of beacons over any 10 s, per second.
+    fn get_peak_rate(&self) -> u32 {
+        self.beacon_counts.windows(10).map(|counts| counts.iter().sum::<u32>() / 10).max().unwrap()
+    }
+}
+
+#[test]
+fn mass_start_stays_near_the_locator_ceiling() {
+    let ceiling_per_s = MAX_LOCATOR_COUNT / STEP.as_secs() as u32;
+    for (start_period_s, download_locators_per_s) in [(1, 0), (120, 50)] {
+        let outcome =
+            Network { start_period_s, download_locators_per_s, duration_s: 200 }.simulate();
+        let peak_rate = outcome.get_peak_rate() + download_locators_per_s;
+        assert!(
+            (ceiling_per_s * 9 / 10..ceiling_per_s * 3 / 2).contains(&peak_rate),
+            "{peak_rate}"
+        );
+    }
+}
+
+#[test]
+#[ignore = "prints the table of journal/beacon-schedule.md"]
+fn print_network_figures() {
+    for (start_period_s, download_locators_per_s, duration_s) in [
+        (86_400, 0, 86_400),
+        (86_400, 50, 86_400),
+        (86_400, 100, 86_400),
+        (1, 0, 2400),
+        (600, 0, 2400),
+        (1, 50, 6000),
+    ] {
+        let outcome = Network { start_period_s, download_locators_per_s, duration_s }.simulate();
+        let delays_s = &outcome.delays_s;
+        println!(
+            "start over {start_period_s} s, {download_locators_per_s} locators/s: {} beacons, \
+             peak {}/s, delay median {} s, p95 {} s",
+            delays_s.len(),
+            outcome.get_peak_rate(),
+            delays_s[delays_s.len() / 2],
+            delays_s[delays_s.len() * 95 / 100],
+        );
+    }
+}

@@ -1,0 +1,87 @@
+//! Asks the home router, by UPnP, to forward the node's UDP port.
+
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::thread;
+use std::time::Duration;
+
+use igd_next::{Gateway, PortMappingProtocol, SearchOptions};
+
+use crate::PortMapping;
+
+/// After a crash, the entry stays in the router for this long at most.
+const LEASE_DURATION_S: u32 = 20 * 60;
+
+/// The period of renewals and of retries.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(5 * 60);
+
+/// Routers show and log the description, so it does not name the program.
+const DESCRIPTION: &str = "UDP";
+
+/// How long a shutdown waits for the router to delete the entry.
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Keeps a mapping alive from a thread of its own. Dropping it removes the mapping.
+pub(crate) struct PortMapper {
+    stop_sender: flume::Sender<()>,
+    /// Disconnects when the thread has ended.
+    exit_receiver: flume::Receiver<()>,
+}
+
+impl PortMapper {
+    /// Maps `port`, and calls `report` with the result of every attempt.
+    pub(crate) fn start(port: u16, report: impl Fn(PortMapping) + Send + 'static) -> Self {
+        let (stop_sender, stop_receiver) = flume::bounded(1);
+        let (exit_sender, exit_receiver) = flume::bounded(0);
+        thread::spawn(move || {
+            let _exit_sender = exit_sender;
+            let mut mapping: Option<(Gateway, SocketAddr)> = None;
+            loop {
+                let external_port = mapping.as_ref().map_or(port, |(_, address)| address.port());
+                match add_mapping(port, external_port) {
+                    Ok((gateway, address)) => {
+                        mapping = Some((gateway, address));
+                        report(PortMapping::Mapped { address });
+                    }
+                    Err(error) => report(PortMapping::Failed { message: error.to_string() }),
+                }
+                let wait_result = stop_receiver.recv_timeout(RENEWAL_INTERVAL);
+                if wait_result != Err(flume::RecvTimeoutError::Timeout) {
+                    break;
+                }
+            }
+            if let Some((gateway, address)) = mapping {
+                // If this fails, the lease expires.
+                let _ = gateway.remove_port(PortMappingProtocol::UDP, address.port());
+            }
+        });
+        Self { stop_sender, exit_receiver }
+    }
+
+    /// Removes the mapping, and waits briefly for the router's answer.
+    pub(crate) fn stop(self) {
+        drop(self.stop_sender);
+        let _ = self.exit_receiver.recv_timeout(REMOVAL_TIMEOUT);
+    }
+}
+
+/// Maps `external_port` to `port`, or any external port if that one is taken.
+fn add_mapping(
+    port: u16,
+    external_port: u16,
+) -> Result<(Gateway, SocketAddr), Box<dyn std::error::Error>> {
+    let gateway = igd_next::search_gateway(SearchOptions::default())
+        .map_err(|error| format!("no router answers UPnP: {error}"))?;
+    // Connecting sends nothing. It selects the interface that reaches the router.
+    let probe = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
+    probe.connect(gateway.addr)?;
+    let local_address = SocketAddr::new(probe.local_addr()?.ip(), port);
+    let protocol = PortMappingProtocol::UDP;
+    let external_ip = gateway.get_external_ip()?;
+    let external_port = gateway
+        .add_port(protocol, external_port, local_address, LEASE_DURATION_S, DESCRIPTION)
+        .map(|()| external_port)
+        .or_else(|_| {
+            gateway.add_any_port(protocol, local_address, LEASE_DURATION_S, DESCRIPTION)
+        })?;
+    Ok((gateway, SocketAddr::new(external_ip, external_port)))
+}
