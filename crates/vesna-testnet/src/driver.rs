@@ -1,0 +1,272 @@
+//! Waits until the network is ready, and then starts each action at its time.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use vesna::api::types::StatusResponse;
+use vesna_node::{ContentHash, Status};
+use vesna_scenario::{
+    Action, Fault, FaultAction, FaultPhase, Fetch, HistoryEvent, Id, NodeId, Scenario,
+};
+
+use crate::operations::{Fetcher, perform_search};
+use crate::recorder::{Record, Recorder};
+use crate::session::Session;
+use crate::setup::LocalFiles;
+use crate::shard::Shard;
+use crate::supervisor::{FileCopy, Instruction};
+use crate::usage::{MachineReport, MachineSample};
+
+/// How long links get to come up after the last share is indexed. A line that loses every packet
+/// must not keep the run from starting.
+const LINK_TIMEOUT: Duration = Duration::from_secs(60);
+
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(300);
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) struct NodeHandle {
+    pub(crate) session: Arc<Session>,
+    pub(crate) instructions: mpsc::UnboundedSender<Instruction>,
+}
+
+enum Step<'a> {
+    Begin(&'a Action),
+    End(&'a Fault),
+}
+
+pub(crate) struct Driver<'a> {
+    shard: &'a Shard<'a>,
+    scenario: &'a Scenario,
+    recorder: Arc<Recorder>,
+    hashes: HashMap<Id, ContentHash>,
+    corrupted_paths: HashMap<(NodeId, Id), PathBuf>,
+    /// What was recorded before the run was resumed.
+    earlier_records: Vec<Record>,
+    nodes: HashMap<NodeId, NodeHandle>,
+}
+
+impl<'a> Driver<'a> {
+    pub(crate) fn new(
+        shard: &'a Shard<'a>,
+        scenario: &'a Scenario,
+        files: &LocalFiles<'_>,
+        recorder: Arc<Recorder>,
+        earlier_records: Vec<Record>,
+    ) -> Self {
+        let mut hashes = HashMap::new();
+        for record in &earlier_records {
+            if let Record::FileHash { file, hash } = record {
+                hashes.insert(file.clone(), *hash);
+            }
+        }
+        if !shard.is_resumed {
+            hashes = files.compute_hashes();
+            for (file, &hash) in &hashes {
+                recorder.record(&Record::FileHash { file: file.clone(), hash });
+            }
+        }
+        let corrupted_paths = files.find_corrupted_paths();
+        let nodes = HashMap::new();
+        Self { shard, scenario, recorder, hashes, corrupted_paths, earlier_records, nodes }
+    }
+
+    pub(crate) fn add_node(&mut self, node: NodeHandle) {
+        self.nodes.insert(node.session.node, node);
+    }
+
+    /// Runs the scenario to its end.
+    pub(crate) async fn run(self) -> Result<MachineReport> {
+        let mut operations = JoinSet::new();
+        let mut first_s = 0.0;
+        if self.shard.is_resumed {
+            self.recorder.start_clock(self.shard.start_time.map_or_else(Instant::now, to_instant));
+            first_s = self.recorder.get_time_s();
+            self.resume_fetches(&mut operations);
+        } else {
+            self.wait_for_time_zero().await;
+            self.instruct_all(|| Instruction::ResetUsage);
+        }
+        let (max_lateness_s, report) =
+            tokio::join!(self.perform_steps(first_s, &mut operations), self.monitor_machine());
+        self.instruct_all(|| Instruction::RecordUsage);
+        operations.join_all().await;
+
+        let mut counters = BTreeMap::new();
+        for status in self.fetch_statuses(self.nodes.keys().copied()).await.into_values().flatten()
+        {
+            for (name, count) in status.counters {
+                *counters.entry(name).or_default() += count;
+            }
+        }
+        Ok(MachineReport { max_lateness_s, counters, ..report? })
+    }
+
+    async fn wait_for_time_zero(&self) {
+        let began = Instant::now();
+        let start = self.shard.start_time.map(to_instant);
+        let mut link_deadline = began + LINK_TIMEOUT;
+        let mut unready: Vec<NodeId> = self.nodes.keys().copied().collect();
+        while !unready.is_empty()
+            && Instant::now() + STATUS_TIMEOUT < start.unwrap_or(link_deadline)
+        {
+            sleep(READINESS_POLL_INTERVAL).await;
+            let statuses = self.fetch_statuses(unready.iter().copied()).await;
+            if statuses.values().flatten().any(|status| status.is_indexing) {
+                link_deadline = Instant::now() + LINK_TIMEOUT;
+            }
+            let is_ready =
+                |it: &Status| !it.is_indexing && it.online_friend_count == it.friend_count;
+            unready.retain(|node| !statuses[node].as_ref().is_some_and(is_ready));
+        }
+        if let Some(node) = unready.first() {
+            let count = unready.len();
+            self.recorder.warn(format!("{count} nodes, such as {node}, were not ready at time 0"));
+        }
+        let (ready_count, elapsed_s) =
+            (self.nodes.len() - unready.len(), began.elapsed().as_secs_f64());
+        eprintln!("{ready_count} nodes ready {elapsed_s:.1} s after their start");
+        let time_zero = start.unwrap_or_else(Instant::now);
+        sleep_until(time_zero).await;
+        self.recorder.start_clock(time_zero);
+    }
+
+    /// Performs the steps from `first_s` on, and returns the greatest lateness in seconds.
+    async fn perform_steps(&self, first_s: f64, operations: &mut JoinSet<()>) -> f64 {
+        let mut steps = Vec::new();
+        for action in &self.scenario.actions {
+            steps.push((action.at_s(), Step::Begin(action)));
+            if let Action::Fault(fault @ Fault { for_s: Some(for_s), .. }) = action {
+                steps.push((fault.at_s + for_s, Step::End(fault)));
+            }
+        }
+        steps.retain(|(at_s, _)| (first_s..self.recorder.duration_s).contains(at_s));
+        steps.sort_by(|left, right| left.0.total_cmp(&right.0));
+
+        let mut max_lateness_s: f64 = 0.0;
+        for (at_s, step) in steps {
+            if self.recorder.get_time_s() < at_s {
+                sleep_until(self.recorder.to_instant(at_s)).await;
+            }
+            max_lateness_s = max_lateness_s.max(self.recorder.get_time_s() - at_s);
+            match step {
+                Step::Begin(Action::Search(search)) => {
+                    let session = self.nodes[&search.node].session.clone();
+                    operations.spawn(perform_search(session, search.clone()));
+                }
+                Step::Begin(Action::Fetch(fetch)) => {
+                    operations.spawn(self.create_fetcher(fetch).perform());
+                }
+                Step::Begin(Action::Fault(fault)) => {
+                    self.instruct(
+                        fault.node,
+                        Instruction::Begin(fault.clone(), self.find_copy(fault)),
+                    );
+                }
+                Step::End(fault) => self.instruct(fault.node, Instruction::End(fault.clone())),
+            }
+            while operations.try_join_next().is_some() {}
+        }
+        max_lateness_s
+    }
+
+    /// Samples the machine and flushes the records each second, until the end of the scenario.
+    async fn monitor_machine(&self) -> Result<MachineReport> {
+        let (began, end) = (Instant::now(), self.recorder.to_instant(self.recorder.duration_s));
+        let first = MachineSample::read();
+        let (mut last, mut peak_cpu_percent) = (first, 0.0);
+        while Instant::now() + Duration::from_secs(1) < end {
+            sleep(Duration::from_secs(1)).await;
+            self.recorder.flush()?;
+            let previous = std::mem::replace(&mut last, MachineSample::read());
+            peak_cpu_percent = last.compute_cpu_percent(&previous).max(peak_cpu_percent);
+        }
+        sleep_until(end).await;
+        let harness_cpu_s = last.harness_cpu_s - first.harness_cpu_s;
+        Ok(MachineReport {
+            host_index: self.shard.host_index,
+            node_count: self.nodes.len(),
+            core_count: std::thread::available_parallelism()?.get(),
+            cpu_percent: last.compute_cpu_percent(&first),
+            peak_cpu_percent,
+            harness_cpu_percent: 100.0 * harness_cpu_s / began.elapsed().as_secs_f64().max(1.0),
+            kernel_drop_count: last.kernel_drop_count.saturating_sub(first.kernel_drop_count),
+            ..MachineReport::default()
+        })
+    }
+
+    /// Records the outage as a `kill` of every node, and follows the fetches that it interrupted.
+    fn resume_fetches(&self, operations: &mut JoinSet<()>) {
+        let (mut open_operations, mut last_s) = (HashSet::new(), 0.0);
+        for record in &self.earlier_records {
+            let Record::Event(event) = record else { continue };
+            last_s = event.t_s().max(last_s);
+            match event {
+                HistoryEvent::Issued { op, .. } => _ = open_operations.insert(op),
+                HistoryEvent::Completed { op, .. } | HistoryEvent::Failed { op, .. } => {
+                    open_operations.remove(op);
+                }
+                _ => {}
+            }
+        }
+        let outage = [(FaultPhase::Begin, last_s), (FaultPhase::End, self.recorder.get_time_s())];
+        for (&node, (phase, t_s)) in self.nodes.keys().flat_map(|it| outage.map(|end| (it, end))) {
+            let event = HistoryEvent::Fault { t_s, action: FaultAction::Kill, node, phase };
+            self.recorder.record(&Record::Event(event));
+        }
+        for fetch in self.scenario.fetches().filter(|fetch| open_operations.contains(&fetch.id)) {
+            operations.spawn(self.create_fetcher(fetch).resume());
+        }
+    }
+
+    fn create_fetcher(&self, fetch: &Fetch) -> Fetcher {
+        let session = self.nodes[&fetch.node].session.clone();
+        Fetcher::new(session, fetch.clone(), self.hashes[&fetch.file], self.shard.deletes_downloads)
+    }
+
+    fn find_copy(&self, fault: &Fault) -> Option<FileCopy> {
+        let file = fault.file.as_ref().filter(|_| fault.action == FaultAction::CorruptFile)?;
+        Some(match self.corrupted_paths.get(&(fault.node, file.clone())) {
+            Some(path) => FileCopy::Shared(path.clone()),
+            None => FileCopy::Downloaded(self.hashes[file]),
+        })
+    }
+
+    /// Returns `None` for a node that does not answer within 2 s.
+    async fn fetch_statuses(
+        &self,
+        nodes: impl Iterator<Item = NodeId>,
+    ) -> HashMap<NodeId, Option<Status>> {
+        let fetch_status = async |node| {
+            let request = self.nodes[&node].session.retry_request(async |client| {
+                client.get_json::<StatusResponse>("/api/status").await
+            });
+            let response = timeout(STATUS_TIMEOUT, request).await;
+            (node, response.ok().and_then(|response| Some(response.ok()?.status)))
+        };
+        join_all(nodes.map(fetch_status)).await.into_iter().collect()
+    }
+
+    fn instruct(&self, node: NodeId, instruction: Instruction) {
+        // A supervisor ends early only with an error, which ends the run.
+        _ = self.nodes[&node].instructions.send(instruction);
+    }
+
+    fn instruct_all(&self, build_instruction: impl Fn() -> Instruction) {
+        self.nodes.keys().for_each(|&node| self.instruct(node, build_instruction()));
+    }
+}
+
+fn to_instant(time: SystemTime) -> Instant {
+    match time.elapsed() {
+        Ok(age) => Instant::now() - age,
+        Err(lead) => Instant::now() + lead.duration(),
+    }
+}

@@ -1,0 +1,129 @@
+//! The `generate` command.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::{Args, ValueEnum, value_parser};
+use vesna_scenario::Scenario;
+use vesna_scenario::generate::{
+    Burst, LineMix, Peak, build_busy_relay, build_idle_hops, build_slow_hop, build_unshaped_relay,
+};
+
+use crate::merge::create_output;
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Preset {
+    /// The reference peak on mixed lines
+    Peak,
+    /// Slow lines, with a fifth of the fetches
+    SlowLines,
+    /// The peak without fetches
+    SearchesOnly,
+    /// The peak with a twentieth of the nodes leaving each minute
+    Churn,
+    /// The peak with each of the eight faults, once for every 100 nodes
+    Faults,
+    /// Four times the peak's searches during the first third of the measured time
+    Overload,
+    /// One node adds 1,200 searches/s during the first third of the measured time
+    Flooder,
+    /// 30% of the nodes fetch a new recording from one 10 Mbit/s holder, during the peak's searches
+    FlashCrowd,
+    /// 5, 20 and 200 MB across 7 idle hops
+    IdleHops,
+    /// Fast circuits through a relay whose slow hop carries many others
+    SlowHop,
+    /// Key rotation and restart of a relay with many circuits
+    BusyRelay,
+    /// One relay on lines that limit nothing
+    UnshapedRelay,
+}
+
+#[derive(Args)]
+pub(crate) struct GenerateArgs {
+    preset: Preset,
+    /// The file to write, instead of standard output
+    #[arg(long, short)]
+    output: Option<PathBuf>,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// The size of the network, in the presets that are based on the peak
+    #[arg(long, default_value_t = 200, value_parser = value_parser!(u32).range(2..=400_000))]
+    nodes: u32,
+    /// The length of the run, in those presets
+    #[arg(long, default_value_t = 150, value_parser = value_parser!(u32).range(1..=86_400))]
+    duration_s: u32,
+    /// The length of the warm-up, in those presets
+    #[arg(long, default_value_t = 30)]
+    measure_from_s: u32,
+    /// Multiplies searches and fetches, in those presets
+    #[arg(long, default_value_t = 1.0)]
+    load: f64,
+    /// Multiplies fetches only, in those presets
+    #[arg(long, default_value_t = 1.0)]
+    fetch_load: f64,
+    /// The number of circuits in slow-hop and busy-relay
+    #[arg(long, default_value_t = 2000, value_parser = value_parser!(u32).range(..=100_000))]
+    circuits: u32,
+}
+
+impl GenerateArgs {
+    pub(crate) fn write_scenario(&self) -> Result<()> {
+        ensure!(
+            self.measure_from_s < self.duration_s,
+            "--measure-from-s must be below --duration-s"
+        );
+        ensure!(
+            [self.load, self.fetch_load].iter().all(|load| (0.0..=16.0).contains(load)),
+            "--load and --fetch-load must be between 0 and 16"
+        );
+        let scenario = self.build_scenario();
+        match &self.output {
+            Some(path) => scenario.write(create_output(path)?)?,
+            None => scenario.write(std::io::BufWriter::new(std::io::stdout().lock()))?,
+        }
+        Ok(())
+    }
+
+    fn build_scenario(&self) -> Scenario {
+        let reference = Peak::default();
+        let mut peak = Peak {
+            seed: self.seed,
+            node_count: self.nodes,
+            duration_s: self.duration_s.into(),
+            measure_from_s: self.measure_from_s.into(),
+            searches_per_s: reference.searches_per_s * self.load,
+            downloads_per_node: reference.downloads_per_node * self.load * self.fetch_load,
+            ..reference
+        };
+        let burst = Burst {
+            from_s: peak.measure_from_s,
+            until_s: peak.measure_from_s + (peak.duration_s - peak.measure_from_s) / 3.0,
+            searches_per_s: 3.0 * peak.searches_per_s,
+            is_from_one_node: false,
+        };
+        match self.preset {
+            Preset::Peak => {}
+            Preset::SlowLines => {
+                peak.line_mix = LineMix::Slow;
+                peak.downloads_per_node /= 5.0;
+            }
+            Preset::SearchesOnly => peak.downloads_per_node = 0.0,
+            Preset::Churn => peak.churn_per_minute = 0.05,
+            Preset::Faults => peak.faults_per_action = self.nodes.div_ceil(100),
+            Preset::Overload => peak.burst = Some(burst),
+            Preset::Flooder => peak.burst = Some(Burst { is_from_one_node: true, ..burst }),
+            Preset::FlashCrowd => (peak.crowd_share, peak.downloads_per_node) = (0.3, 0.0),
+            Preset::IdleHops => return build_idle_hops(),
+            Preset::SlowHop => return build_slow_hop(self.circuits as usize),
+            Preset::BusyRelay => return build_busy_relay(self.circuits as usize),
+            Preset::UnshapedRelay => return build_unshaped_relay(),
+        }
+        let mut scenario = peak.generate();
+        if let Some(preset) = self.preset.to_possible_value() {
+            scenario.header.name =
+                format!("{}-{}-seed-{}", preset.get_name(), self.nodes, self.seed);
+        }
+        scenario
+    }
+}

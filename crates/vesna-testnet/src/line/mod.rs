@@ -1,0 +1,13 @@
+//! The emulated access line, below the code that ships.
+//!
+//! It needs no thread and no timer of its own. The sender computes when a packet would leave its
+//! uplink, and sends it at once with the remaining delay in a header. The receiver adds that to the
+//! kernel's receive time, passes the packet through its own delay and downlink, and holds it until
+//! then. The delay is relative, so machines need no common clock.
+
+mod control;
+mod model;
+mod socket;
+
+pub(crate) use control::LineControl;
+pub(crate) use socket::EmulatedSocket;

@@ -1,0 +1,347 @@
+//! A [`Socket`] that passes another's datagrams through an emulated line.
+//!
+//! On the real network, a datagram holds as many frames as fit the MTU. A frame is the remaining
+//! delay in microseconds (4 bytes), the packet's length (2 bytes), both little-endian, and the
+//! packet.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Wake, Waker};
+use std::time::{Duration, Instant};
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use vesna_link::{ReceivedBatch, SendBatch, Socket};
+use vesna_scenario::Line;
+
+use super::LineControl;
+use super::model::Direction;
+
+/// The IPv4 and UDP headers, which count towards a line's rate.
+const IP_OVERHEAD: usize = 28;
+
+const FRAME_HEADER_LEN: usize = 6;
+
+/// The packets that one call of [`Socket::receive`] delivers.
+const MAX_DELIVERY_COUNT: usize = 512;
+
+/// The reads of the real socket in one pass, which bounds the pass when a sender keeps up with it.
+const MAX_READ_COUNT: usize = 32;
+
+/// A socket behind an emulated line.
+pub(crate) struct EmulatedSocket<S> {
+    inner: S,
+    line: Line,
+    delay: Duration,
+    control: LineControl,
+    friends: Vec<SocketAddr>,
+    mtu: usize,
+    rng: StdRng,
+    uplink: Direction,
+    downlink: Direction,
+    /// Packets that have not reached the downlink's queue yet.
+    in_flight: BinaryHeap<Reverse<Packet>>,
+    /// Packets that the downlink accepted, in the order of their exit.
+    queued: VecDeque<Packet>,
+    packet_count: u64,
+    frames: Vec<u8>,
+    wake_flag: Arc<WakeFlag>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Packet {
+    /// When the packet leaves the stage that holds it.
+    due: Instant,
+    /// Keeps packets with equal times in order.
+    number: u64,
+    source: SocketAddr,
+    contents: Box<[u8]>,
+}
+
+/// Tells a return of the inner `wait` that a waker caused from one that a datagram caused.
+struct WakeFlag {
+    is_set: AtomicBool,
+    inner: Waker,
+}
+
+impl Wake for WakeFlag {
+    fn wake(self: Arc<Self>) {
+        self.is_set.store(true, Ordering::Release);
+        self.inner.wake_by_ref();
+    }
+}
+
+impl<S: Socket> EmulatedSocket<S> {
+    /// Wraps `inner`. The upload rate and the cuts to `friends` are read from `control`.
+    pub(crate) fn new(
+        inner: S,
+        line: Line,
+        control: LineControl,
+        friends: Vec<SocketAddr>,
+        mtu: usize,
+    ) -> Self {
+        let now = Instant::now();
+        let wake_flag = WakeFlag { is_set: AtomicBool::new(false), inner: inner.create_waker() };
+        Self {
+            inner,
+            line,
+            delay: Duration::from_secs_f64(line.delay_ms / 1e3),
+            control,
+            friends,
+            mtu,
+            rng: rand::make_rng(),
+            uplink: Direction::new(&line, now),
+            downlink: Direction::new(&line, now),
+            in_flight: BinaryHeap::new(),
+            queued: VecDeque::new(),
+            packet_count: 0,
+            frames: Vec::new(),
+            wake_flag: Arc::new(wake_flag),
+        }
+    }
+
+    fn is_cut(&self, address: SocketAddr) -> bool {
+        self.control.is_cut(self.friends.iter().position(|&friend| friend == address))
+    }
+
+    /// Reads the real socket, and returns whether it may hold more.
+    fn read_frames(&mut self) -> io::Result<bool> {
+        let mut handle_batch = |batch: ReceivedBatch<'_>| {
+            for mut datagram in batch.contents.chunks(batch.segment_len) {
+                while let Some((delay, contents)) = split_frame(&mut datagram) {
+                    self.packet_count += 1;
+                    self.in_flight.push(Reverse(Packet {
+                        due: batch.arrival_time + delay + self.delay,
+                        number: self.packet_count,
+                        source: batch.source,
+                        contents: contents.into(),
+                    }));
+                }
+            }
+        };
+        for _ in 0..MAX_READ_COUNT {
+            if !self.inner.receive(&mut handle_batch)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Passes the packets that reach the downlink by `horizon` to its queue.
+    ///
+    /// Every packet that reaches it by then must have been read.
+    fn fill_downlink(&mut self, horizon: Instant) {
+        while self.in_flight.peek().is_some_and(|Reverse(packet)| packet.due <= horizon)
+            && let Some(Reverse(packet)) = self.in_flight.pop()
+        {
+            let ip_len = packet.contents.len() + IP_OVERHEAD;
+            if !self.is_cut(packet.source)
+                && let Some(due) =
+                    self.downlink.enqueue(packet.due, ip_len, self.line.down_kbit, &mut self.rng)
+            {
+                self.queued.push_back(Packet { due, ..packet });
+            }
+        }
+    }
+
+    /// Reads the real socket and fills the downlink. Returns the time at which it started, and
+    /// whether the real socket may hold more.
+    fn advance(&mut self) -> io::Result<(Instant, bool)> {
+        let now = Instant::now();
+        let has_more = self.read_frames()?;
+        // Whatever is sent after `now` takes at least this line's delay.
+        self.fill_downlink(now + self.delay);
+        Ok((now, has_more))
+    }
+}
+
+impl<S: Socket> Socket for EmulatedSocket<S> {
+    fn send(&mut self, batch: &SendBatch<'_>) -> io::Result<()> {
+        let now = Instant::now();
+        let (up_kbit, is_cut) = (self.control.get_up_kbit(), self.is_cut(batch.destination));
+        let mut sent_bytes = 0;
+        self.frames.clear();
+        for packet in batch.contents.chunks(batch.segment_len) {
+            let ip_len = packet.len() + IP_OVERHEAD;
+            sent_bytes += ip_len as u64;
+            // A packet that is lost on the line has used its share of the uplink.
+            if let Some(exit) = self.uplink.enqueue(now, ip_len, up_kbit, &mut self.rng)
+                && !is_cut
+                && !self.rng.random_bool(self.line.loss_percent / 100.0)
+            {
+                let delay_us = (exit + self.delay - now).as_micros().try_into().unwrap_or(u32::MAX);
+                self.frames.extend_from_slice(&delay_us.to_le_bytes());
+                self.frames.extend_from_slice(&(packet.len() as u16).to_le_bytes());
+                self.frames.extend_from_slice(packet);
+            }
+        }
+        self.control.get_sent_bytes().fetch_add(sent_bytes, Ordering::Relaxed);
+        if self.frames.is_empty() {
+            return Ok(());
+        }
+        let frame_len = FRAME_HEADER_LEN + batch.segment_len;
+        let segment_len = frame_len * ((self.mtu - IP_OVERHEAD) / frame_len).max(1);
+        let segment_len = segment_len.min(self.frames.len());
+        self.inner.send(&SendBatch { contents: &self.frames, segment_len, ..*batch })
+    }
+
+    fn receive(&mut self, handle: &mut dyn FnMut(ReceivedBatch<'_>)) -> io::Result<bool> {
+        let (now, has_more) = self.advance()?;
+        for _ in 0..MAX_DELIVERY_COUNT {
+            let Some(mut packet) = self.queued.pop_front_if(|packet| packet.due <= now) else {
+                return Ok(has_more);
+            };
+            let segment_len = packet.contents.len();
+            let ip_len = (segment_len + IP_OVERHEAD) as u64;
+            self.control.get_received_bytes().fetch_add(ip_len, Ordering::Relaxed);
+            let (source, arrival_time) = (packet.source, packet.due);
+            handle(ReceivedBatch {
+                source,
+                contents: &mut packet.contents,
+                segment_len,
+                arrival_time,
+            });
+        }
+        Ok(true)
+    }
+
+    fn wait(&mut self, deadline: Option<Instant>, wake_on_arrival: bool) -> io::Result<()> {
+        if !wake_on_arrival {
+            self.inner.wait(deadline, false)?;
+            self.wake_flag.is_set.swap(false, Ordering::AcqRel);
+            return Ok(());
+        }
+        let mut now = Instant::now();
+        loop {
+            let next_packet = self.queued.front().or(self.in_flight.peek().map(|it| &it.0));
+            let wake_time = deadline.into_iter().chain(next_packet.map(|packet| packet.due)).min();
+            // A datagram that arrives from now on is not due within this line's delay.
+            let is_imminent = wake_time.is_some_and(|time| time <= now + self.delay);
+            self.inner.wait(wake_time, !is_imminent)?;
+            if self.wake_flag.is_set.swap(false, Ordering::AcqRel) || is_imminent {
+                return Ok(());
+            }
+            (now, _) = self.advance()?;
+        }
+    }
+
+    fn create_waker(&self) -> Waker {
+        self.wake_flag.clone().into()
+    }
+
+    fn get_local_address(&self) -> SocketAddr {
+        self.inner.get_local_address()
+    }
+}
+
+/// Removes the first frame from `datagram`, and returns its delay and its packet.
+fn split_frame<'a>(datagram: &mut &'a [u8]) -> Option<(Duration, &'a [u8])> {
+    let (&[a, b, c, d, len_low, len_high], rest) = datagram.split_first_chunk()?;
+    let (packet, rest) = rest.split_at_checked(u16::from_le_bytes([len_low, len_high]).into())?;
+    *datagram = rest;
+    let delay = Duration::from_micros(u32::from_le_bytes([a, b, c, d]).into());
+    (!packet.is_empty()).then_some((delay, packet))
+}
+
+#[cfg(test)]
+mod tests {
+    use vesna_link::UdpSocket;
+
+    use super::*;
+
+    /// A packet of `PACKET_LEN` takes 1 ms.
+    const LINE: Line = Line {
+        up_kbit: 8000.0,
+        down_kbit: 8000.0,
+        delay_ms: 20.0,
+        jitter_ms: 0.0,
+        loss_percent: 0.0,
+        buffer_ms: 1000.0,
+    };
+    const PACKET_LEN: usize = 1000 - IP_OVERHEAD;
+
+    fn create_pair(lines: [Line; 2], mtu: usize) -> [EmulatedSocket<UdpSocket>; 2] {
+        let sockets = lines.map(|it| (UdpSocket::bind(([127, 0, 0, 1], 0).into()).unwrap(), it));
+        let addresses = sockets.each_ref().map(|(socket, _)| socket.get_local_address());
+        sockets.map(|(socket, line)| {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            let control = LineControl::open(file.path(), 2).unwrap();
+            control.set_up_kbit(line.up_kbit);
+            EmulatedSocket::new(socket, line, control, addresses.to_vec(), mtu)
+        })
+    }
+
+    fn send_packets(pair: &mut [EmulatedSocket<UdpSocket>; 2], numbers: std::ops::Range<u8>) {
+        let contents: Vec<u8> = numbers.flat_map(|number| [number; PACKET_LEN]).collect();
+        let destination = pair[1].get_local_address();
+        let batch = SendBatch { destination, contents: &contents, segment_len: PACKET_LEN };
+        pair[0].send(&batch).unwrap();
+    }
+
+    /// Returns each packet's number and arrival time. Loopback has delivered when `send` returns.
+    fn receive_packets(socket: &mut EmulatedSocket<UdpSocket>) -> Vec<(u8, Instant)> {
+        let mut packets = Vec::new();
+        loop {
+            let mut handle_batch = |batch: ReceivedBatch<'_>| {
+                assert!(batch.contents.len() == PACKET_LEN && batch.arrival_time <= Instant::now());
+                packets.push((batch.contents[0], batch.arrival_time));
+            };
+            socket.receive(&mut handle_batch).unwrap();
+            if socket.queued.is_empty() && socket.in_flight.is_empty() {
+                return packets;
+            }
+            socket.wait(None, true).unwrap();
+        }
+    }
+
+    #[test]
+    fn packets_arrive_after_both_delays_at_downlink_rate() {
+        for mtu in [1500, 9000] {
+            let mut pair = create_pair([LINE, Line { down_kbit: 2000.0, ..LINE }], mtu);
+            let start = Instant::now();
+            send_packets(&mut pair, 0..20);
+            let packets = receive_packets(&mut pair[1]);
+            assert!(packets.iter().map(|packet| packet.0).eq(0..20));
+            assert!(packets[0].1 - start > Duration::from_millis(44));
+            assert!(packets[19].1 - packets[0].1 > Duration::from_millis(75));
+            assert_eq!(pair[0].control.get_sent_bytes().load(Ordering::Relaxed), 20_000);
+            assert_eq!(pair[1].control.get_received_bytes().load(Ordering::Relaxed), 20_000);
+        }
+    }
+
+    #[test]
+    fn full_uplink_queue_and_loss_drop_packets() {
+        for (line, expected_count) in
+            [(Line { buffer_ms: 10.5, ..LINE }, 10), (Line { loss_percent: 100.0, ..LINE }, 0)]
+        {
+            let mut pair = create_pair([line, LINE], 1500);
+            send_packets(&mut pair, 0..20);
+            assert_eq!(receive_packets(&mut pair[1]).len(), expected_count);
+        }
+    }
+
+    #[test]
+    fn cut_at_either_end_drops_packets_until_cleared() {
+        for (end, friend_index) in [(0, Some(1)), (1, Some(0)), (1, None)] {
+            let mut pair = create_pair([LINE; 2], 1500);
+            pair[end].control.get_cut_count(friend_index).fetch_add(1, Ordering::Relaxed);
+            send_packets(&mut pair, 0..3);
+            assert!(receive_packets(&mut pair[1]).is_empty());
+            pair[end].control.clear_cuts();
+            send_packets(&mut pair, 3..6);
+            assert_eq!(receive_packets(&mut pair[1]).len(), 3);
+        }
+    }
+
+    #[test]
+    fn wake_before_wait_is_not_lost() {
+        let [mut socket, _] = create_pair([LINE; 2], 1500);
+        socket.create_waker().wake();
+        socket.wait(None, true).unwrap();
+        assert!(!socket.wake_flag.is_set.load(Ordering::Acquire));
+    }
+}

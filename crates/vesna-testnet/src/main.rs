@@ -1,0 +1,211 @@
+//! Runs scenarios on real Vesna processes over emulated home lines. Linux only.
+//!
+//! `docs/testnet.md` describes the commands, the formats and the emulation.
+
+mod client;
+mod driver;
+mod generate;
+mod line;
+mod merge;
+mod node_process;
+mod operations;
+mod placement;
+mod recorder;
+mod session;
+mod setup;
+mod shard;
+mod supervisor;
+mod usage;
+
+use std::fs;
+use std::net::{IpAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use clap::{Args, Parser, value_parser};
+use vesna_scenario::{Report, Scenario, read_history};
+
+use generate::GenerateArgs;
+use merge::{HISTORY_FILE_NAME, SCENARIO_FILE_NAME, create_output, merge_shards, open_input};
+use shard::Shard;
+
+const ETHERNET_MTU: u16 = 1500;
+
+/// Runs scenarios on real Vesna processes over emulated home lines
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Writes a scenario
+    Generate(GenerateArgs),
+    /// Runs a scenario on this machine, and writes history.jsonl and report.json
+    Run(RunArgs),
+    /// Runs one machine's part of a scenario, and writes shard-INDEX.jsonl
+    Shard(ShardArgs),
+    /// Writes history.jsonl and report.json from the shards of one run
+    Merge {
+        scenario: PathBuf,
+        /// The shards' files, which may be compressed with gzip
+        #[arg(required = true)]
+        shards: Vec<PathBuf>,
+        #[arg(long)]
+        output_directory: PathBuf,
+    },
+    /// Prints the pooled metrics of one or more runs
+    Report {
+        /// The runs' output directories
+        #[arg(required = true)]
+        directories: Vec<PathBuf>,
+        /// Prints JSON instead of a summary
+        #[arg(long)]
+        json: bool,
+    },
+    /// Runs one node. The harness starts this for each node
+    #[command(hide = true)]
+    Node { directory: PathBuf, harness_pid: i32 },
+}
+
+#[derive(Args)]
+struct RunArgs {
+    /// A scenario in JSON Lines, which may be compressed with gzip
+    scenario: PathBuf,
+    #[arg(long)]
+    output_directory: PathBuf,
+    /// Where the nodes' files are kept during the run [default: the temporary directory]
+    #[arg(long)]
+    work_directory: Option<PathBuf>,
+    /// Deletes each download after hashing it. That saves disk space, but no node shares a
+    /// download again
+    #[arg(long)]
+    delete_downloads: bool,
+}
+
+#[derive(Args)]
+struct ShardArgs {
+    #[command(flatten)]
+    run: RunArgs,
+    /// The names or IPv4 addresses of all machines, separated by commas, the same on each
+    #[arg(long, required = true, value_delimiter = ',', value_parser = resolve_host)]
+    hosts: Vec<IpAddr>,
+    /// This machine's index in --hosts, from 0
+    #[arg(long)]
+    index: usize,
+    /// Time 0, in seconds since the Unix epoch. It must leave time for the set-up
+    #[arg(long)]
+    start_time: u32,
+    /// The MTU between the machines. Above 1500, one datagram carries several emulated packets
+    #[arg(long, default_value_t = ETHERNET_MTU, value_parser = value_parser!(u16).range(1500..))]
+    mtu: u16,
+    /// Continues a shard whose processes were all killed, as by a power loss
+    #[arg(long)]
+    resume: bool,
+}
+
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Generate(args) => args.write_scenario(),
+        Command::Run(args) => run_scenario(&args),
+        Command::Shard(args) => run_shard(&args),
+        Command::Merge { scenario: path, shards, output_directory } => {
+            read_scenario(&path).and_then(|it| write_outputs(&it, &shards, &output_directory))
+        }
+        Command::Report { directories, json } => print_pooled_report(&directories, json),
+        Command::Node { directory, harness_pid } => {
+            node_process::run_node_process(&directory, harness_pid)
+        }
+    };
+    if let Err(error) = &outcome {
+        eprintln!("error: {}", format!("{error:#}").replace(char::is_control, " "));
+    }
+    ExitCode::from(u8::from(outcome.is_err()))
+}
+
+fn run_scenario(args: &RunArgs) -> Result<()> {
+    let scenario = read_scenario(&args.scenario)?;
+    let work_directory =
+        tempfile::TempDir::with_prefix_in("vesna-testnet-", args.create_work_root()?)?;
+    // A loopback address of its own lets a run share the machine with others.
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    let shard = Shard {
+        hosts: &[IpAddr::from([127, high + 1, middle, low])],
+        host_index: 0,
+        start_time: None,
+        mtu: ETHERNET_MTU.into(),
+        work_directory: work_directory.path(),
+        output_directory: &args.output_directory,
+        deletes_downloads: args.delete_downloads,
+        is_resumed: false,
+    };
+    let records_path = shard.run(&scenario)?;
+    write_outputs(&scenario, std::slice::from_ref(&records_path), &args.output_directory)?;
+    fs::remove_file(records_path)?;
+    Ok(work_directory.close()?)
+}
+
+fn run_shard(args: &ShardArgs) -> Result<()> {
+    let scenario = read_scenario(&args.run.scenario)?;
+    // The name is predictable, so that `--resume` finds what a killed shard left.
+    let name = format!("vesna-testnet-{}-{}", args.start_time, args.index);
+    let work_directory = args.run.create_work_root()?.join(name);
+    if !args.resume {
+        fs::create_dir(&work_directory)
+            .with_context(|| format!("cannot create {}", work_directory.display()))?;
+    }
+    let shard = Shard {
+        hosts: &args.hosts,
+        host_index: args.index,
+        start_time: Some(SystemTime::UNIX_EPOCH + Duration::from_secs(args.start_time.into())),
+        mtu: args.mtu.into(),
+        work_directory: &work_directory,
+        output_directory: &args.run.output_directory,
+        deletes_downloads: args.run.delete_downloads,
+        is_resumed: args.resume,
+    };
+    let outcome = shard.run(&scenario);
+    let removal = fs::remove_dir_all(&work_directory);
+    outcome?;
+    Ok(removal?)
+}
+
+impl RunArgs {
+    fn create_work_root(&self) -> Result<PathBuf> {
+        let root = self.work_directory.clone().unwrap_or_else(std::env::temp_dir);
+        fs::create_dir_all(&root).with_context(|| format!("cannot create {}", root.display()))?;
+        Ok(root)
+    }
+}
+
+/// Writes the history, the report, and a copy of the scenario for later reports.
+fn write_outputs(scenario: &Scenario, shards: &[PathBuf], output_directory: &Path) -> Result<()> {
+    fs::create_dir_all(output_directory)?;
+    let copy_path = output_directory.join(SCENARIO_FILE_NAME);
+    // The user's own file may be there, with fields that a copy would lose.
+    if !read_scenario(&copy_path).is_ok_and(|existing| existing == *scenario) {
+        scenario.write(create_output(&copy_path)?)?;
+    }
+    merge_shards(scenario, shards, output_directory)
+}
+
+fn print_pooled_report(directories: &[PathBuf], is_json: bool) -> Result<()> {
+    let mut runs = Vec::new();
+    for directory in directories {
+        let path = directory.join(HISTORY_FILE_NAME);
+        let history =
+            read_history(open_input(&path)?).with_context(|| path.display().to_string())?;
+        runs.push((read_scenario(&directory.join(SCENARIO_FILE_NAME))?, history));
+    }
+    let runs: Vec<_> = runs.iter().map(|(scenario, history)| (scenario, &history[..])).collect();
+    let report = Report::build(&runs);
+    let text = if is_json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
+    Ok(std::io::Write::write_all(&mut std::io::stdout(), text.as_bytes())?)
+}
+
+fn read_scenario(path: &Path) -> Result<Scenario> {
+    Scenario::read(open_input(path)?).with_context(|| path.display().to_string())
+}
+
+fn resolve_host(host: &str) -> Result<IpAddr> {
+    let mut addresses = (host, 0).to_socket_addrs()?.map(|address| address.ip());
+    addresses.find(IpAddr::is_ipv4).context("the host has no IPv4 address")
+}

@@ -1,0 +1,159 @@
+//! Turns the shards' records into one history and its report.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use flate2::read::MultiGzDecoder;
+use rayon::prelude::*;
+use serde::Serialize;
+use vesna_node::ContentHash;
+use vesna_scenario::{
+    HistoryEvent, Id, Report, Scenario, hash_content, read_records, write_history,
+};
+
+use crate::recorder::Record;
+use crate::setup::MAX_SMALL_FILE_SIZE;
+use crate::usage::MachineReport;
+
+pub(crate) const SCENARIO_FILE_NAME: &str = "scenario.jsonl";
+pub(crate) const HISTORY_FILE_NAME: &str = "history.jsonl";
+const REPORT_FILE_NAME: &str = "report.json";
+
+/// Above this CPU use, nodes wait for a core and the figures describe the machine.
+const OVERLOAD_CPU_PERCENT: f64 = 85.0;
+
+/// The number of warnings that are printed. The report has all of them.
+const PRINTED_WARNING_COUNT: usize = 10;
+
+/// The contents of `report.json`.
+#[derive(Serialize)]
+struct RunReport {
+    #[serde(flatten)]
+    metrics: Report,
+    /// The nodes' diagnostic counters, summed.
+    counters: BTreeMap<String, u64>,
+    machines: Vec<MachineReport>,
+    warnings: Vec<String>,
+}
+
+/// Opens a file for reading, and decompresses it if its name ends in `.gz`.
+pub(crate) fn open_input(path: &Path) -> Result<Box<dyn BufRead>> {
+    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    Ok(match path.extension().is_some_and(|extension| extension == "gz") {
+        true => Box::new(BufReader::new(MultiGzDecoder::new(file))),
+        false => Box::new(BufReader::with_capacity(1 << 16, file)),
+    })
+}
+
+pub(crate) fn create_output(path: &Path) -> Result<BufWriter<File>> {
+    let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+    Ok(BufWriter::with_capacity(1 << 16, file))
+}
+
+pub(crate) fn read_shard(path: &Path) -> Result<Vec<Record>> {
+    let mut records = Vec::new();
+    let add_record = |record| {
+        records.push(record);
+        Ok(())
+    };
+    read_records(open_input(path)?, add_record).with_context(|| path.display().to_string())?;
+    Ok(records)
+}
+
+/// Writes the scenario, the history and the report to `output_directory`, and prints a summary.
+pub(crate) fn merge_shards(
+    scenario: &Scenario,
+    shard_paths: &[PathBuf],
+    output_directory: &Path,
+) -> Result<()> {
+    let shards: Vec<_> = shard_paths.par_iter().map(|it| read_shard(it)).collect::<Result<_>>()?;
+    let files_by_hash = index_files(scenario, &shards);
+    let (mut history, mut machines, mut warnings) = (Vec::new(), Vec::new(), Vec::new());
+    for record in shards.into_iter().flatten() {
+        match record {
+            Record::Event(event) => history.push(event),
+            Record::Hit { t_s, .. } if t_s > scenario.header.duration_s => {}
+            Record::Hit { op, t_s, hash } => {
+                let unknown = [None];
+                let files = files_by_hash.get(&hash).map_or(&unknown[..], Vec::as_slice);
+                let to_event = |file| HistoryEvent::Result { op: op.clone(), t_s, file };
+                history.extend(files.iter().cloned().map(to_event));
+            }
+            Record::FileHash { .. } => {}
+            Record::Warning(warning) => warnings.push(warning),
+            Record::Machine(machine) => machines.push(machine),
+        }
+    }
+    history.sort_by(|left, right| left.t_s().total_cmp(&right.t_s()));
+    machines.sort_by_key(|machine| machine.host_index);
+    let reported_count: usize = machines.iter().map(|machine| machine.node_count).sum();
+    if reported_count != scenario.lines.len() {
+        let node_count = scenario.lines.len();
+        warnings.push(format!("the finished shards have {reported_count} of {node_count} nodes"));
+    }
+    let overloaded_count =
+        machines.iter().filter(|it| it.cpu_percent > OVERLOAD_CPU_PERCENT).count();
+    if overloaded_count > 0 {
+        warnings
+            .push(format!("{overloaded_count} machines were above {OVERLOAD_CPU_PERCENT}% CPU"));
+    }
+    let mut counters = BTreeMap::new();
+    for (name, count) in machines.iter_mut().flat_map(|it| std::mem::take(&mut it.counters)) {
+        *counters.entry(name).or_default() += count;
+    }
+
+    std::fs::create_dir_all(output_directory)?;
+    write_history(create_output(&output_directory.join(HISTORY_FILE_NAME))?, &history)?;
+    let report =
+        RunReport { metrics: Report::build(&[(scenario, &history)]), counters, machines, warnings };
+    let mut writer = create_output(&output_directory.join(REPORT_FILE_NAME))?;
+    serde_json::to_writer_pretty(&mut writer, &report)?;
+    writer.flush()?;
+    Ok(print_summary(&mut std::io::stdout().lock(), &report)?)
+}
+
+/// Returns the files that have each hash. Empty and very short files can share one.
+fn index_files(
+    scenario: &Scenario,
+    shards: &[Vec<Record>],
+) -> HashMap<ContentHash, Vec<Option<Id>>> {
+    let mut hashes: HashMap<&Id, ContentHash> = (scenario.files.par_iter())
+        .filter(|file| file.size <= MAX_SMALL_FILE_SIZE)
+        .map(|file| (&file.id, ContentHash(hash_content(&file.id, file.size))))
+        .collect();
+    for record in shards.iter().flatten() {
+        if let Record::FileHash { file, hash } = record {
+            hashes.insert(file, *hash);
+        }
+    }
+    let mut files_by_hash: HashMap<_, Vec<_>> = HashMap::new();
+    for (file, hash) in hashes {
+        files_by_hash.entry(hash).or_default().push(Some(file.clone()));
+    }
+    files_by_hash
+}
+
+fn print_summary(output: &mut impl Write, report: &RunReport) -> std::io::Result<()> {
+    let machines = &report.machines;
+    let find_max = |get: fn(&MachineReport) -> f64| machines.iter().map(get).fold(0.0, f64::max);
+    write!(output, "{}", report.metrics)?;
+    writeln!(
+        output,
+        "{} machines: CPU {:.0}% mean, {:.0}% on the busiest ({:.0}% in its peak second); harness \
+         {:.0}% of a core, at most {:.3} s late; {} kernel drops",
+        machines.len(),
+        machines.iter().map(|it| it.cpu_percent).sum::<f64>() / machines.len().max(1) as f64,
+        find_max(|it| it.cpu_percent),
+        find_max(|it| it.peak_cpu_percent),
+        find_max(|it| it.harness_cpu_percent),
+        find_max(|it| it.max_lateness_s),
+        machines.iter().map(|it| it.kernel_drop_count).sum::<u64>(),
+    )?;
+    for warning in report.warnings.iter().take(PRINTED_WARNING_COUNT) {
+        writeln!(output, "warning: {}", warning.replace(char::is_control, " "))?;
+    }
+    Ok(())
+}

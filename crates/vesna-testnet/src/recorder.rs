@@ -1,0 +1,86 @@
+//! The scenario's clock, and the file in which one machine records what its nodes' users saw.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::{Mutex, OnceLock, PoisonError};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use vesna_node::ContentHash;
+use vesna_scenario::{HistoryEvent, Id};
+
+use crate::usage::MachineReport;
+
+/// A line of a shard's output.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Record {
+    Event(HistoryEvent),
+    /// A `result` event before its hash is resolved: only the holder's machine knows the hash of a
+    /// large file.
+    Hit {
+        op: Id,
+        t_s: f64,
+        hash: ContentHash,
+    },
+    FileHash {
+        file: Id,
+        hash: ContentHash,
+    },
+    /// Something that casts doubt on the run, such as a node that crashed.
+    Warning(String),
+    Machine(MachineReport),
+}
+
+/// Appends records to a file. Only whole lines are written, so a killed shard leaves valid output.
+pub(crate) struct Recorder {
+    file: File,
+    pending: Mutex<Vec<u8>>,
+    time_zero: OnceLock<Instant>,
+    pub(crate) duration_s: f64,
+}
+
+impl Recorder {
+    pub(crate) fn open(path: &Path, duration_s: f64) -> io::Result<Self> {
+        let file = File::options().create(true).append(true).open(path)?;
+        Ok(Self { file, pending: Mutex::default(), time_zero: OnceLock::new(), duration_s })
+    }
+
+    /// Starts the scenario's clock. It is monotonic, so steps of the wall clock do not move it.
+    pub(crate) fn start_clock(&self, time_zero: Instant) {
+        self.time_zero.get_or_init(|| time_zero);
+    }
+
+    /// Returns the time on the scenario's clock to a millisecond, or 0 before it starts.
+    pub(crate) fn get_time_s(&self) -> f64 {
+        self.time_zero.get().map_or(0.0, |zero| zero.elapsed().as_millis() as f64 / 1000.0)
+    }
+
+    /// Converts a time on the scenario's clock.
+    pub(crate) fn to_instant(&self, t_s: f64) -> Instant {
+        self.time_zero.get().copied().unwrap_or_else(Instant::now) + Duration::from_secs_f64(t_s)
+    }
+
+    pub(crate) fn record(&self, record: &Record) {
+        let mut pending = self.pending.lock().unwrap_or_else(PoisonError::into_inner);
+        serde_json::to_writer(&mut *pending, record).expect("records have only string keys");
+        pending.push(b'\n');
+    }
+
+    /// Records the event that `build_event` makes from the current time.
+    pub(crate) fn record_event(&self, build_event: impl FnOnce(f64) -> HistoryEvent) {
+        self.record(&Record::Event(build_event(self.get_time_s())));
+    }
+
+    pub(crate) fn warn(&self, message: String) {
+        self.record(&Record::Warning(format!("at {:.1} s: {message}", self.get_time_s())));
+    }
+
+    pub(crate) fn flush(&self) -> io::Result<()> {
+        let lines =
+            std::mem::take(&mut *self.pending.lock().unwrap_or_else(PoisonError::into_inner));
+        (&self.file).write_all(&lines)
+    }
+}

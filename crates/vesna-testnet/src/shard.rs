@@ -1,0 +1,143 @@
+//! Sets up one machine's part of a scenario, runs it and cleans up.
+
+use std::collections::{HashMap, HashSet};
+use std::fs;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, bail};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use vesna_scenario::{Graph, NodeId, Scenario};
+
+use crate::driver::{Driver, NodeHandle};
+use crate::merge::read_shard;
+use crate::node_process::{NodePaths, NodeSettings};
+use crate::placement::place_nodes;
+use crate::recorder::{Record, Recorder};
+use crate::session::Session;
+use crate::setup::{LocalFiles, LocalNode, provision_nodes};
+use crate::supervisor::Supervisor;
+
+/// The harness only relays small messages, and must leave the cores to the nodes.
+const WORKER_THREAD_COUNT: usize = 2;
+
+/// The part of a scenario that one machine runs.
+pub(crate) struct Shard<'a> {
+    pub(crate) hosts: &'a [IpAddr],
+    pub(crate) host_index: usize,
+    /// Time 0. Without it, the run starts when every link is up and every share is indexed.
+    pub(crate) start_time: Option<SystemTime>,
+    pub(crate) mtu: usize,
+    /// Holds the nodes' directories. It must be empty unless `is_resumed`.
+    pub(crate) work_directory: &'a Path,
+    pub(crate) output_directory: &'a Path,
+    pub(crate) deletes_downloads: bool,
+    /// Whether to continue a run whose processes were all killed, as by a power loss.
+    pub(crate) is_resumed: bool,
+}
+
+impl Shard<'_> {
+    /// Runs the shard, and returns the path of its records. No node outlives this call.
+    pub(crate) fn run(&self, scenario: &Scenario) -> Result<PathBuf> {
+        let file_limit = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: file_limit, maximum: file_limit })?;
+        let runtime = (tokio::runtime::Builder::new_multi_thread().enable_all())
+            .worker_threads(WORKER_THREAD_COUNT)
+            .build()?;
+        let _context = runtime.enter();
+        // Handling these from now on lets the caller remove the work directory.
+        let (mut interrupts, mut terminations) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+
+        let records_path = self.output_directory.join(format!("shard-{}.jsonl", self.host_index));
+        let log_directory = self.output_directory.join("logs");
+        fs::create_dir_all(&log_directory)
+            .with_context(|| format!("cannot create {}", log_directory.display()))?;
+        let nodes = self.describe_nodes(scenario)?;
+        let scenario = select_part(scenario, &nodes);
+        let files = LocalFiles::new(&scenario, &nodes);
+        let mut earlier_records = Vec::new();
+        if self.is_resumed {
+            earlier_records = read_shard(&records_path)?;
+        } else {
+            fs::File::create(&records_path)?;
+            files.write_copies()?;
+            provision_nodes(&nodes)?;
+        }
+        let recorder = Arc::new(Recorder::open(&records_path, scenario.header.duration_s)?);
+        let mut driver = Driver::new(self, &scenario, &files, recorder.clone(), earlier_records);
+
+        let mut supervisors = JoinSet::new();
+        for (id, node) in nodes {
+            let session = Session::start(id, node.paths.data.clone(), recorder.clone());
+            let log_path = log_directory.join(format!("{id}.log"));
+            let (instructions, receiver) = mpsc::unbounded_channel();
+            supervisors.spawn(Supervisor::new(node, session.clone(), log_path)?.run(receiver));
+            driver.add_node(NodeHandle { session, instructions });
+        }
+        runtime.block_on(async {
+            let outcome = tokio::select! {
+                report = driver.run() => report,
+                Some(Ok(Err(error))) = supervisors.join_next() => Err(error),
+                _ = interrupts.recv() => Err(anyhow::anyhow!("interrupted")),
+                _ = terminations.recv() => Err(anyhow::anyhow!("terminated")),
+            };
+            // The driver is dropped, which tells every supervisor to kill its node.
+            let outcomes = supervisors.join_all().await;
+            recorder.record(&Record::Machine(outcome?));
+            recorder.flush()?;
+            outcomes.into_iter().collect::<Result<()>>()
+        })?;
+        Ok(records_path)
+    }
+
+    fn describe_nodes(&self, scenario: &Scenario) -> Result<HashMap<NodeId, LocalNode>> {
+        if self.host_index >= self.hosts.len() {
+            bail!("the index is {}, but there are {} hosts", self.host_index, self.hosts.len());
+        }
+        let graph = Graph::new(scenario.lines.len(), &scenario.links);
+        let locations = place_nodes(&graph, self.hosts)?;
+        let work_directory = self.work_directory.canonicalize()?;
+        let describe_node = |id: NodeId| LocalNode {
+            paths: NodePaths::new(work_directory.join(id.to_string())),
+            settings: NodeSettings {
+                listen: locations[id as usize].address,
+                line: scenario.lines[id as usize],
+                friends: (graph.friends(id).iter())
+                    .map(|&friend| (friend, locations[friend as usize].address))
+                    .collect(),
+                mtu: self.mtu,
+            },
+        };
+        Ok((0..)
+            .zip(&locations)
+            .filter(|(_, location)| location.host_index == self.host_index)
+            .map(|(id, _)| (id, describe_node(id)))
+            .collect())
+    }
+}
+
+/// Returns the actions of `nodes` before the end of the run, and the files that they use.
+fn select_part(scenario: &Scenario, nodes: &HashMap<NodeId, LocalNode>) -> Scenario {
+    let header = scenario.header.clone();
+    let actions = (scenario.actions.iter())
+        .filter(|action| nodes.contains_key(&action.node()) && action.at_s() < header.duration_s)
+        .cloned()
+        .collect();
+    let part = Scenario { header, lines: vec![], links: vec![], files: vec![], actions };
+    let used_files: HashSet<_> = (part.fetches().map(|fetch| &fetch.file))
+        .chain(part.faults().filter_map(|fault| fault.file.as_ref()))
+        .collect();
+    let files = (scenario.files.iter())
+        .filter(|it| {
+            it.holders.iter().any(|it| nodes.contains_key(it)) || used_files.contains(&it.id)
+        })
+        .cloned()
+        .collect();
+    Scenario { files, ..part }
+}

@@ -1,0 +1,145 @@
+//! Runs the `vesna-testnet` binary on small networks of real processes.
+#![allow(clippy::unwrap_used)]
+
+use std::fs;
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant, SystemTime};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use vesna_scenario::{FaultAction, FaultPhase, HistoryEvent, Id, hash_content, read_history};
+
+const FILE_SIZE: u64 = 300_000;
+
+/// Writes a scenario on a line of `node_count` nodes, in which node 2 holds the file `news`.
+fn write_scenario(directory: &Path, node_count: u32, duration_s: u32, records: &[Value]) {
+    let header = json!({"type": "scenario", "name": "test", "duration_s": duration_s});
+    let nodes = (0..node_count).map(|id| {
+        json!({"type": "node", "id": id, "up_kbit": 20_000, "down_kbit": 20_000, "delay_ms": 5,
+               "jitter_ms": 1, "loss_percent": 0.1, "buffer_ms": 100})
+    });
+    let links = (1..node_count).map(|b| json!({"type": "link", "a": b - 1, "b": b}));
+    let file = json!({"type": "file", "id": "news", "name": "Вечерние новости.mp3",
+                      "size": FILE_SIZE, "holders": [2]});
+    let lines =
+        [header].into_iter().chain(nodes).chain(links).chain([file]).chain(records.to_vec());
+    let text: String = lines.map(|record| format!("{record}\n")).collect();
+    fs::write(directory.join("input.jsonl"), text).unwrap();
+}
+
+fn spawn_harness(directory: &Path, arguments: &str) -> Child {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_vesna-testnet"));
+    command.current_dir(directory).args(arguments.split(' ')).stdout(Stdio::null()).spawn().unwrap()
+}
+
+fn spawn_run(directory: &Path) -> Child {
+    spawn_harness(directory, "run input.jsonl --output-directory out --work-directory work")
+}
+
+fn load_history(directory: &Path) -> Vec<HistoryEvent> {
+    read_history(&fs::read(directory.join("out/history.jsonl")).unwrap()[..]).unwrap()
+}
+
+fn build_fetch(at_s: u32) -> Value {
+    json!({"type": "fetch", "id": "f", "at_s": at_s, "node": 0, "query": "новости", "file": "news"})
+}
+
+fn assert_delivered(history: &[HistoryEvent]) {
+    let file = Id::Text("news".into());
+    let expected = blake3::Hash::from(hash_content(&file, FILE_SIZE)).to_string();
+    let has_event = |predicate: &dyn Fn(&HistoryEvent) -> bool| history.iter().any(predicate);
+    assert!(has_event(
+        &|it| matches!(it, HistoryEvent::Result { file: Some(id), .. } if *id == file)
+    ));
+    assert!(
+        has_event(
+            &|it| matches!(it, HistoryEvent::Completed { blake3, .. } if *blake3 == expected)
+        ),
+        "{history:#?}"
+    );
+}
+
+/// Returns the number of live processes whose command line names `directory`.
+fn count_node_processes(directory: &Path) -> usize {
+    let needle = directory.canonicalize().unwrap().join("work").display().to_string();
+    (fs::read_dir("/proc").unwrap())
+        .filter_map(|entry| fs::read_to_string(entry.ok()?.path().join("cmdline")).ok())
+        .filter(|command_line| command_line.contains(&needle))
+        .count()
+}
+
+fn wait_until(condition: impl Fn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition did not hold within 60 s");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn run_injects_every_fault_and_delivers_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let decoy = json!({"type": "file", "id": 9, "name": "x.mp3", "size": 99, "holders": [2, 3]});
+    let faults = FaultAction::ALL.map(|action| {
+        json!({"type": "fault", "at_s": 1, "action": action, "node": 3, "for_s": 2, "up_kbit": 100,
+               "file": 9})
+    });
+    write_scenario(directory.path(), 4, 30, &[&[decoy, build_fetch(0)], &faults[..]].concat());
+    assert!(spawn_run(directory.path()).wait().unwrap().success());
+
+    let history = load_history(directory.path());
+    assert_delivered(&history);
+    for expected in FaultAction::ALL {
+        let phases = history.iter().filter_map(|event| match *event {
+            HistoryEvent::Fault { action, phase, .. } => (action == expected).then_some(phase),
+            _ => None,
+        });
+        assert!(phases.eq([FaultPhase::Begin, FaultPhase::End]), "{expected:?}");
+    }
+    let sent_bytes: Vec<_> = (history.iter())
+        .filter_map(|event| match event {
+            HistoryEvent::NodeStats(stats) => Some(stats.sent_bytes),
+            _ => None,
+        })
+        .collect();
+    assert_eq!(sent_bytes.len(), 4);
+    assert_eq!(sent_bytes.iter().filter(|&&bytes| bytes > FILE_SIZE).count(), 2);
+    let report = fs::read(directory.path().join("out/report.json")).unwrap();
+    let report: Value = serde_json::from_slice(&report).unwrap();
+    assert_eq!(report["fetch"]["completion"]["count"], 1);
+    assert!(!report["warnings"].to_string().contains("node"), "{}", report["warnings"]);
+    assert_eq!(fs::read_dir(directory.path().join("work")).unwrap().count(), 0);
+}
+
+#[test]
+fn shards_merge_into_one_history() {
+    let directory = tempfile::tempdir().unwrap();
+    write_scenario(directory.path(), 3, 30, &[build_fetch(0)]);
+    let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let shards = [0, 1].map(|index| {
+        let arguments = format!(
+            "shard input.jsonl --output-directory out --work-directory work --index {index} \
+             --hosts 127.200.{high}.{low},127.201.{high}.{low} --start-time {start_time}"
+        );
+        spawn_harness(directory.path(), &arguments)
+    });
+    assert!(shards.map(|mut shard| shard.wait().unwrap()).iter().all(|status| status.success()));
+    let arguments = "merge input.jsonl out/shard-0.jsonl out/shard-1.jsonl --output-directory out";
+    assert!(spawn_harness(directory.path(), arguments).wait().unwrap().success());
+    assert_delivered(&load_history(directory.path()));
+}
+
+#[test]
+fn no_node_outlives_harness() {
+    for signal in [Signal::INT, Signal::KILL] {
+        let directory = tempfile::tempdir().unwrap();
+        write_scenario(directory.path(), 3, 600, &[]);
+        let mut harness = spawn_run(directory.path());
+        wait_until(|| count_node_processes(directory.path()) == 3);
+        kill_process(Pid::from_child(&harness), signal).unwrap();
+        assert!(!harness.wait().unwrap().success());
+        wait_until(|| count_node_processes(directory.path()) == 0);
+    }
+}
