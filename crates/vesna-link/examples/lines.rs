@@ -2,12 +2,12 @@
 //!
 //! `cargo run --release -p vesna-link --example lines`
 
-#[path = "../tests/virtual_network/mod.rs"]
-mod virtual_network;
+#[path = "../tests/virtual_time/network/mod.rs"]
+mod network;
 
 use std::time::Instant;
 
-use virtual_network::{Line, Star};
+use network::{Line, Star};
 
 const SEED_COUNT: u64 = 8;
 

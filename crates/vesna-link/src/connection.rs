@@ -11,6 +11,7 @@ use crate::context::Context;
 use crate::event::{Event, OfflineReason};
 use crate::framing::get_stream_index;
 use crate::mask::Trailer;
+use crate::migration::Migration;
 use crate::pacer::Pacer;
 use crate::quic::AckCounters;
 use crate::rate::{Load, RateController, Sample, Scope};
@@ -42,6 +43,7 @@ pub(crate) struct Connection {
     pub(crate) link: LinkId,
     pub(crate) session: Session,
     pub(crate) controller: RateController,
+    migration: Migration,
     pacer: Pacer,
     /// Keeps searches to half of `friend_limit`.
     search_pacer: Pacer,
@@ -80,6 +82,7 @@ impl Connection {
             counters: session.quic.get_ack_counters(),
             session,
             controller: RateController::new(now, INITIAL_RATE),
+            migration: Migration::default(),
             pacer: Pacer::new(now, INITIAL_RATE),
             search_pacer: Pacer::new(now, INITIAL_RATE),
             friend_limit: f64::INFINITY,
@@ -110,13 +113,15 @@ impl Connection {
         self.controller.get_capacity().min(self.friend_limit)
     }
 
-    /// Takes the feedback of a packet that QUIC has authenticated.
+    /// Takes the feedback of a packet that QUIC has authenticated. Returns whether the connection
+    /// has moved to `source`.
     pub(crate) fn handle_trailer(
         &mut self,
         time: Instant,
+        source: SocketAddr,
         trailer: Trailer,
         context: &mut Context,
-    ) {
+    ) -> bool {
         self.has_input = true;
         self.unacked_time.get_or_insert(time);
         if let Some((departure, delay)) = self.session.delays.record_arrival(time, trailer) {
@@ -126,6 +131,15 @@ impl Connection {
             let sample = Sample { sent_bytes: departure.node_bytes, ..sample };
             context.uplink.record_sample(self.link, sample);
         }
+        if source == self.get_address() {
+            self.migration.record_current(trailer.send_stamp);
+        } else if self.migration.record_other(time, source, trailer.send_stamp) {
+            self.session.addresses = vec![source];
+            self.session.delays.reset_base();
+            self.send_ping(time);
+            return true;
+        }
+        false
     }
 
     /// Delivers what has arrived and runs the timers. Leaves signals in the session.

@@ -116,6 +116,7 @@ impl DelayMeter {
     }
 }
 
-fn is_less(left: Stamp, right: Stamp) -> bool {
+/// Compares two stamps that are less than half of their range apart.
+pub(crate) fn is_less(left: Stamp, right: Stamp) -> bool {
     (left.wrapping_sub(right) as i16) < 0
 }

@@ -114,7 +114,7 @@ impl Streams {
 }
 
 #[derive(Default)]
-enum Decoder {
+pub(crate) enum Decoder {
     #[default]
     Start,
     HalfPrefix(u8),
@@ -122,7 +122,7 @@ enum Decoder {
 }
 
 impl Decoder {
-    fn decode(
+    pub(crate) fn decode(
         &mut self,
         mut input: &[u8],
         deliver: &mut impl FnMut(Vec<u8>),

@@ -76,7 +76,7 @@ impl Invite {
         self.fingerprint
     }
 
-    fn decode(mut reader: Reader<'_>) -> Option<Self> {
+    pub(crate) fn decode(mut reader: Reader<'_>) -> Option<Self> {
         let secret = Secret(reader.read_array()?);
         let fingerprint = Fingerprint(reader.read_array()?);
         let expiry_time = u64::from(reader.read_u32()?) * 60;

@@ -21,10 +21,13 @@ mod envelope;
 mod event;
 mod framing;
 mod friend;
+#[cfg(test)]
+mod fuzz;
 mod identity;
 mod invite;
 mod links;
 mod mask;
+mod migration;
 mod own_addresses;
 mod pacer;
 mod peer;

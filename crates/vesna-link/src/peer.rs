@@ -87,15 +87,10 @@ impl Peer {
     ) -> bool {
         let Some(connection) = &mut self.connection else { return false };
         let Some(trailer) = connection.session.mask.unmask(datagram) else { return false };
-        if connection.session.handle_unmasked(time, datagram) {
-            let old_address = std::mem::replace(&mut connection.session.addresses[0], source);
-            if old_address.ip() != source.ip() {
-                connection.session.delays.reset_base();
-            }
-            connection.handle_trailer(time, trailer, context);
-            if old_address != source {
-                self.learn_addresses(None, context);
-            }
+        if connection.session.handle_unmasked(time, datagram)
+            && connection.handle_trailer(time, source, trailer, context)
+        {
+            self.learn_addresses(None, context);
         }
         true
     }

@@ -84,12 +84,14 @@ pub(crate) struct RateController {
     peak: f64,
     /// The last epoch's queueing delay in seconds, or zero if it was below the threshold.
     queue_delay: f64,
-    /// The mean of the epochs' delays under light load, in seconds.
+    /// The median of the epochs' delays under light load, in seconds.
     jitter: f64,
     full_epoch_count: i32,
+    /// The epochs since the rate was last mostly used.
+    idle_epoch_count: u8,
     /// This epoch's sample with the lowest delay.
     lowest: Option<Sample>,
-    /// An earlier sample of the queue that stands now.
+    /// An earlier sample of the queue that stands now, or the last one before it.
     anchor: Option<Sample>,
     epoch_start: Instant,
     pub(crate) usage: Usage,
@@ -105,6 +107,7 @@ impl RateController {
             queue_delay: 0.0,
             jitter: 0.002,
             full_epoch_count: 0,
+            idle_epoch_count: 0,
             lowest: None,
             anchor: None,
             epoch_start: now,
@@ -159,27 +162,33 @@ impl RateController {
             Scope::Uplink => (0.0, true),
             Scope::Link { uplink_delay } => (uplink_delay, false),
         };
-        if sample.delay > self.get_threshold() + 2.0 * uplink_delay {
-            self.handle_queue(sample, overflow_rate, is_uplink);
-        } else {
-            (self.queue_delay, self.anchor) = (0.0, None);
-            match overflow_rate {
-                _ if uplink_delay > 0.0 => return Load::Unknown,
-                Some(rate) if !is_uplink && utilization > 0.5 => self.handle_overflow(rate),
-                _ if utilization > 0.85 => {
-                    self.grow();
-                    return Load::Full;
-                }
-                _ => {
-                    self.record_jitter(sample, utilization);
-                    self.full_epoch_count = (self.full_epoch_count - 1).max(0);
-                    return Load::Light;
-                }
+        self.update_jitter(sample, utilization);
+        let load = if sample.delay > self.get_threshold() + 2.0 * uplink_delay {
+            if self.queue_delay == 0.0 && self.idle_epoch_count < 3 {
+                // A short burst ends before its queue can be measured, so it takes back the growth.
+                self.lower_capacity(self.capacity * (1.0 - 4.0 * MIN_GROWTH));
             }
+            self.handle_queue(sample, overflow_rate, is_uplink);
+            Load::Congested
+        } else {
+            (self.queue_delay, self.anchor) = (0.0, Some(sample));
+            match overflow_rate {
+                _ if uplink_delay > 0.0 => Load::Unknown,
+                Some(rate) if !is_uplink && utilization > 0.5 => {
+                    self.handle_overflow(rate);
+                    Load::Congested
+                }
+                _ if utilization > 0.85 => Load::Full,
+                _ => Load::Light,
+            }
+        };
+        match load {
+            Load::Full => self.grow(),
+            Load::Light => self.full_epoch_count /= 2,
+            Load::Congested => self.full_epoch_count = 0,
+            Load::Unknown => {}
         }
-        self.record_jitter(sample, utilization);
-        self.full_epoch_count = 0;
-        Load::Congested
+        load
     }
 
     fn get_threshold(&self) -> f64 {
@@ -187,9 +196,13 @@ impl RateController {
         MIN_THRESHOLD + jitter_allowance + FULL_PACKET_LEN / self.capacity
     }
 
-    fn record_jitter(&mut self, sample: Sample, utilization: f64) {
-        if utilization < 0.7 {
-            self.jitter += (sample.delay.min(self.get_threshold()) - self.jitter) / 16.0;
+    /// Tracks the median, in epochs whose delay cannot come from our own traffic.
+    fn update_jitter(&mut self, sample: Sample, utilization: f64) {
+        self.idle_epoch_count =
+            if utilization < 0.7 { self.idle_epoch_count.saturating_add(1) } else { 0 };
+        if self.idle_epoch_count > 4 {
+            let factor = if sample.delay > self.jitter { 1.05 } else { 1.0 / 1.05 };
+            self.jitter = (self.jitter * factor).clamp(MIN_THRESHOLD / 16.0, MAX_JITTER_ALLOWANCE);
         }
     }
 
@@ -206,7 +219,7 @@ impl RateController {
     }
 
     fn handle_queue(&mut self, sample: Sample, overflow_rate: Option<f64>, is_uplink: bool) {
-        self.queue_delay = sample.delay;
+        let had_queue = std::mem::replace(&mut self.queue_delay, sample.delay) > 0.0;
         if let Some(rate) = overflow_rate {
             self.lower_capacity(rate);
         }
@@ -214,18 +227,19 @@ impl RateController {
         let send_span = sample.send_time.saturating_duration_since(anchor.send_time).as_secs_f64();
         let growth = sample.delay - anchor.delay;
         let bytes = sample.sent_bytes.saturating_sub(anchor.sent_bytes) as f64;
-        if growth < 0.0 || send_span > 1.0 {
-            self.anchor = Some(sample);
-        } else if growth > self.get_threshold() / 2.0 && send_span + growth > 0.08 {
-            self.anchor = Some(sample);
+        let is_growing = growth > self.get_threshold() / 2.0 && send_span + growth > 0.08;
+        if is_growing {
             // A queue that grows slowly while we send far below the capacity is somebody else's,
-            // and so is one on a link that carries a few packets.
-            let is_overdriven =
-                bytes > 0.85 * self.capacity * send_span || growth > 0.1 * send_span;
+            // and so is one on a link that carries a few packets. Before a queue stood, the line
+            // may have been idle, unless we kept it busy.
+            let is_busy = bytes > 0.9 * self.capacity * send_span;
             let min_bytes = if is_uplink { 2.0 } else { 8.0 } * FULL_PACKET_LEN;
-            if is_overdriven && bytes > min_bytes {
+            if (is_busy || (had_queue && growth > 0.1 * send_span)) && bytes > min_bytes {
                 self.lower_capacity(bytes / (send_span + growth));
             }
+        }
+        if is_growing || !had_queue || growth < 0.0 || send_span > 1.0 {
+            self.anchor = Some(sample);
         }
     }
 

@@ -31,12 +31,17 @@ const ROUTINE_TRAIN_INTERVAL: Duration = Duration::from_secs(300);
 /// The longest wait for a train's report.
 const TRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// How many trains decide the first estimate. Later ones can only raise it.
+const MAX_TRAIN_RATE_COUNT: usize = 12;
+
 pub(crate) struct Uplink {
     pub(crate) controller: RateController,
     pub(crate) pacer: Pacer,
     limit: f64,
-    /// Whether any train has given a final result.
-    is_measured: bool,
+    /// The final results of the first trains, in ascending order.
+    train_rates: Vec<f64>,
+    /// Whether the controller has met the line's limit, which says more than any train.
+    is_load_tested: bool,
     /// The first link with a sample in this epoch, and whether another link has one too.
     sources: Option<(LinkId, bool)>,
     last_epoch_time: Instant,
@@ -51,7 +56,8 @@ impl Uplink {
             controller: RateController::new(now, INITIAL_RATE),
             pacer: Pacer::new(now, INITIAL_RATE),
             limit: f64::INFINITY,
-            is_measured: false,
+            train_rates: Vec::new(),
+            is_load_tested: false,
             sources: None,
             last_epoch_time: now,
             last_load: Load::Unknown,
@@ -94,6 +100,8 @@ impl Uplink {
                 Load::Unknown => {}
                 load => self.last_load = load,
             }
+            self.is_load_tested |=
+                self.last_load == Load::Congested && !self.train_rates.is_empty();
         }
     }
 
@@ -108,7 +116,7 @@ impl Uplink {
     /// Returns whether the uplink should be measured again, because no bulk is doing so.
     pub(crate) fn is_train_due(&self, now: Instant) -> bool {
         let capacity = self.controller.get_capacity();
-        let is_reduced = capacity < 0.8 * self.controller.get_peak() || !self.is_measured;
+        let is_reduced = capacity < 0.8 * self.controller.get_peak() || self.train_rates.is_empty();
         let interval = if is_reduced { RECOVERY_TRAIN_INTERVAL } else { ROUTINE_TRAIN_INTERVAL };
         self.last_load == Load::Light
             && capacity < self.limit
@@ -119,17 +127,22 @@ impl Uplink {
         (self.last_train_time, self.is_train_pending) = (Some(now), true);
     }
 
-    /// A train may have met a narrower line than ours, so only the first result lowers the rate.
     pub(crate) fn handle_train_result(&mut self, result: Option<TrainResult>) {
         self.is_train_pending = false;
         let Some(TrainResult { rate, is_final }) = result else { return };
         let (capacity, peak) = (self.controller.get_capacity(), self.controller.get_peak());
-        match (is_final, self.is_measured) {
-            (true, false) => self.controller.set_estimates(rate, rate),
+        if !is_final {
+            self.controller.set_estimates(capacity.max(rate / 2.0), peak);
+        } else if self.train_rates.len() < MAX_TRAIN_RATE_COUNT && !self.is_load_tested {
+            // Results far below the best have met a narrower line than ours; the rest are noisy.
+            let rates = &mut self.train_rates;
+            rates.insert(rates.partition_point(|&other| other < rate), rate);
+            let start = rates.partition_point(|&other| other < 0.65 * rates[rates.len() - 1]);
+            let median = rates[start.midpoint(rates.len())];
+            self.controller.set_estimates(median, median);
+        } else {
             // The peak decays, so that a line that stays slower is not measured for ever.
-            (true, true) => self.controller.set_estimates(capacity.max(rate), peak * 0.99),
-            (false, _) => self.controller.set_estimates(capacity.max(rate / 2.0), peak),
+            self.controller.set_estimates(capacity.max(0.9 * rate), 0.99 * peak);
         }
-        self.is_measured |= is_final;
     }
 }

@@ -193,6 +193,9 @@ impl Peer {
         if packet.is_from_dialer && packet.serial > self.friend.received_serial && !has_chosen {
             self.friend.received_serial = packet.serial;
             self.report_change(false, context);
+            if self.dialer.handshakes.iter().any(|one| !one.is_dialer) {
+                self.set_offline_reason(time, OfflineReason::OneWay);
+            }
             self.dialer.add_candidates([source].into_iter());
             let dial = Dial { secret, serial: packet.serial, is_inviter, is_dialer: false };
             self.dialer.start_handshake(time, dial, vec![source], context);

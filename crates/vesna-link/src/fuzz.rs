@@ -1,0 +1,106 @@
+//! Seeded fuzzing of the decoders that a friend's bytes reach.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::codec::Reader;
+use crate::delay::{DelayMeter, Departure};
+use crate::envelope::{Envelope, Sealer, WIRE_VERSION};
+use crate::framing::Decoder;
+use crate::identity::Secret;
+use crate::invite::Invite;
+use crate::mask::{SealKeys, Trailer};
+use crate::signal::{Hello, Signal};
+use crate::train::{TrainReceiver, TrainReport, TrainSender};
+
+const ROUND_COUNT: usize = 100_000;
+
+/// Small values are frequent, since those are the valid tags and lengths.
+fn generate_bytes(rng: &mut StdRng) -> Vec<u8> {
+    let len = rng.random_range(0..80);
+    (0..len).map(|_| rng.random::<u8>() >> [0, 5, 7][rng.random_range(0..3)]).collect()
+}
+
+#[test]
+fn signals_decode_only_from_their_own_encoding() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut valid_count = 0;
+    for _ in 0..ROUND_COUNT {
+        let bytes = generate_bytes(&mut rng);
+        if let Some(signal) = Signal::decode(&bytes) {
+            assert_eq!(signal.encode(), bytes);
+            valid_count += 1;
+        }
+    }
+    assert!(valid_count > 100);
+    let address: SocketAddr = "[2001:db8::1]:4710".parse().unwrap();
+    for signal in [
+        Signal::Hello(Hello { sent_serial: 1, received_serial: 2, secret: Some(Secret([3; 16])) }),
+        Signal::Addresses { observed: address, own: vec![address; 6] },
+    ] {
+        assert_eq!(Signal::decode(&signal.encode()), Some(signal));
+    }
+}
+
+#[test]
+fn envelopes_of_any_content_are_handled() {
+    let (mut rng, now) = (StdRng::seed_from_u64(2), Instant::now());
+    let mut sealer = Sealer::new(SealKeys::new(Secret([0; 16]), true), 1, true);
+    let (mut trains, delays) = (TrainReceiver::default(), DelayMeter::new(now));
+    for round in 0..ROUND_COUNT {
+        let (bytes, time) = (generate_bytes(&mut rng), now + Duration::from_millis(round as u64));
+        match Envelope::decode(&bytes) {
+            Some(Envelope::Handshake(packet)) => drop(sealer.reassemble(packet.fragment)),
+            Some(Envelope::Probe { probe, .. }) => trains.handle_probe(time, probe),
+            Some(Envelope::OtherVersion(version)) => assert_eq!(version, bytes[0]),
+            None => assert!(bytes.first().is_none_or(|&version| version == WIRE_VERSION)),
+        }
+        trains.poll_report(time, &delays);
+    }
+}
+
+#[test]
+fn any_feedback_gives_a_positive_finite_rate() {
+    let (mut rng, mut time) = (StdRng::seed_from_u64(3), Instant::now());
+    let (mut delays, mut trains) = (DelayMeter::new(time), TrainSender::default());
+    for _ in 0..ROUND_COUNT {
+        time += Duration::from_micros(rng.random_range(0..100_000));
+        let stamp =
+            delays.record_departure(Departure { time, link_bytes: 0, node_bytes: 0 }).send_stamp;
+        let echo_stamp = if rng.random() { stamp } else { rng.random() };
+        let trailer = Trailer { send_stamp: rng.random(), echo_stamp, echo_delay: rng.random() };
+        delays.record_arrival(time, trailer);
+        let report = TrainReport {
+            train_index: trains.start(stamp, 1260, 1e6).train_index,
+            packet_count: rng.random::<u16>() >> rng.random_range(0..16),
+            last_stamp: rng.random(),
+            gap_nanos: rng.random::<u32>() >> rng.random_range(0..32),
+        };
+        let result = trains.handle_report(report, &delays);
+        assert!(result.is_none_or(|result| result.rate.is_finite() && result.rate > 0.0));
+    }
+}
+
+#[test]
+fn streams_never_deliver_more_than_they_receive() {
+    let mut rng = StdRng::seed_from_u64(4);
+    for _ in 0..ROUND_COUNT {
+        let (bytes, mut delivered_len) = (generate_bytes(&mut rng), 0);
+        let mut deliver = |message: Vec<u8>| delivered_len += 2 + message.len();
+        let _ = Decoder::default().decode(&bytes, &mut deliver);
+        assert!(delivered_len <= bytes.len());
+    }
+}
+
+#[test]
+fn invites_with_a_valid_checksum_decode_to_valid_invites() {
+    let mut rng = StdRng::seed_from_u64(5);
+    for _ in 0..ROUND_COUNT {
+        if let Some(invite) = Invite::decode(Reader(&generate_bytes(&mut rng))) {
+            assert_eq!(invite.to_string().parse(), Ok(invite));
+        }
+    }
+}

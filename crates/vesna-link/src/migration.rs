@@ -1,0 +1,46 @@
+//! When a connection moves to another address.
+//!
+//! One authentic packet from a new address proves little: an observer can copy a packet and
+//! deliver it first, to see whether the node answers. So the connection moves only when the
+//! friend's newest packets have kept coming from there, and from nowhere else, for a while.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use crate::delay::{Stamp, is_less};
+
+/// Longer than a copy can be ahead of its original.
+const MIGRATION_DELAY: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub(crate) struct Migration {
+    newest_stamp: Option<Stamp>,
+    /// The new address, and when its first packet arrived.
+    candidate: Option<(SocketAddr, Instant)>,
+}
+
+impl Migration {
+    /// Records an authentic packet from the current address.
+    pub(crate) fn record_current(&mut self, stamp: Stamp) {
+        self.record_stamp(stamp);
+        self.candidate = None;
+    }
+
+    /// Records an authentic packet from another address. Returns whether to move there.
+    pub(crate) fn record_other(&mut self, time: Instant, source: SocketAddr, stamp: Stamp) -> bool {
+        if !self.record_stamp(stamp) {
+            return false;
+        }
+        self.candidate.take_if(|(address, _)| *address != source);
+        time >= self.candidate.get_or_insert((source, time)).1 + MIGRATION_DELAY
+    }
+
+    /// Returns whether `stamp` is the newest so far.
+    fn record_stamp(&mut self, stamp: Stamp) -> bool {
+        let is_newest = self.newest_stamp.is_none_or(|newest| is_less(newest, stamp));
+        if is_newest {
+            self.newest_stamp = Some(stamp);
+        }
+        is_newest
+    }
+}

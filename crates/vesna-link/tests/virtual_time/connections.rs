@@ -1,0 +1,179 @@
+//! Delivery, link loss and reconnection.
+
+use rand::RngExt;
+use vesna_link::{Friend, Identity, OfflineReason};
+use vesna_proto::{Lane, MAX_MESSAGE_LEN};
+
+use crate::network::{Line, Network};
+use crate::{CLEAN_LINE, assert_connected, connect_pair};
+
+#[test]
+fn every_lane_delivers_in_order_through_loss_and_reordering() {
+    let (mut network, ends) = connect_pair(1, Line::FAST_MOBILE);
+    network.is_reordering = true;
+    network.nodes.iter_mut().for_each(|node| node.line.loss_percent = 10.0);
+    let rng = &mut network.rng;
+    let mut expected: Vec<_> = (0..300)
+        .map(|index| (Lane::ALL[index % 3], vec![index as u8; rng.random_range(0..6000)]))
+        .collect();
+    expected.extend([(Lane::Bulk, vec![1; MAX_MESSAGE_LEN]), (Lane::Control, Vec::new())]);
+    for end in ends {
+        network.get_friend(end).outbox = expected.clone().into();
+    }
+    network.run_for(30.0);
+    expected.sort_by_key(|(lane, _)| *lane as u8);
+    for end in ends {
+        let inbox = &mut network.get_friend(end).inbox;
+        inbox.sort_by_key(|(lane, _)| *lane as u8);
+        assert!(*inbox == expected);
+    }
+}
+
+#[test]
+fn simultaneous_dials_give_one_connection() {
+    for seed in 0..40 {
+        let line = Line { loss_percent: 5.0, ..Line::MOBILE };
+        let mut network = Network::new(seed, &[line, Line::FIBER]);
+        network.is_reordering = true;
+        let ends = network.add_friendship(seed as usize % 2, 1 - seed as usize % 2);
+        network.run_for(8.0);
+        assert_connected(&mut network, ends);
+        assert_eq!(ends.map(|end| network.get_friend(end).up_count), [1, 1], "seed {seed}");
+    }
+}
+
+#[test]
+fn an_idle_lossy_link_stays_up() {
+    let (mut network, ends) = connect_pair(2, Line { loss_percent: 3.0, ..Line::MOBILE });
+    network.run_for(3600.0);
+    assert_eq!(ends.map(|end| network.get_friend(end).up_count), [1, 1]);
+}
+
+#[test]
+fn a_cut_in_either_direction_is_reported_at_both_ends_and_heals() {
+    for cuts in [vec![(0, 1)], vec![(1, 0)], vec![(0, 1), (1, 0)]] {
+        let (mut network, ends) = connect_pair(3, CLEAN_LINE);
+        network.cuts = cuts.clone();
+        network.run_for(3.0);
+        assert!(ends.iter().all(|&end| network.get_friend(end).is_up));
+        network.run_for(2.2);
+        assert!(ends.iter().all(|&end| !network.get_friend(end).is_up));
+        network.run_for(20.0);
+        for end in ends {
+            let is_heard = cuts.iter().all(|&(_, receiver)| receiver != end.node);
+            let expected = if is_heard { OfflineReason::OneWay } else { OfflineReason::NoReply };
+            assert_eq!(network.get_offline_reason(end), Some(expected));
+        }
+        network.cuts.clear();
+        network.run_for(5.0);
+        assert_connected(&mut network, ends);
+    }
+}
+
+#[test]
+fn a_restarted_node_replaces_its_stale_connection_at_once() {
+    for (node, offset_hours) in [(0, 0), (1, 0), (0, 7), (1, -7), (0, -7)] {
+        let (mut network, ends) = connect_pair(4, CLEAN_LINE);
+        network.restart(node, offset_hours);
+        network.run_for(0.5);
+        assert_eq!(ends.map(|end| network.get_friend(end).up_count), [2, 2]);
+        assert_connected(&mut network, ends);
+    }
+}
+
+#[test]
+fn a_node_with_an_old_record_and_a_slow_clock_reconnects() {
+    let mut network = Network::new(5, &[CLEAN_LINE; 2]);
+    let ends = network.add_friendship(0, 1);
+    let old_record = network.get_friend(ends[1]).record.clone();
+    network.run_for(4.0);
+    network.get_friend(ends[1]).record = old_record;
+    network.restart(1, -7);
+    network.run_for(7.0);
+    assert_connected(&mut network, ends);
+}
+
+#[test]
+fn a_paused_node_reconnects_once() {
+    let (mut network, ends) = connect_pair(6, CLEAN_LINE);
+    network.nodes[1].is_running = false;
+    network.run_for(30.0);
+    network.nodes[1].is_running = true;
+    network.run_for(1.0);
+    assert_connected(&mut network, ends);
+    assert_eq!(ends.map(|end| network.get_friend(end).up_count), [2, 2]);
+}
+
+#[test]
+fn a_shutdown_is_reported_at_once() {
+    let (mut network, ends) = connect_pair(7, CLEAN_LINE);
+    let node = &mut network.nodes[0];
+    node.links.close(network.now, &mut node.socket);
+    network.flush_socket(0);
+    network.run_for(0.2);
+    assert_eq!(network.get_offline_reason(ends[1]), Some(OfflineReason::Closed));
+}
+
+#[test]
+fn a_rejected_message_costs_only_its_link() {
+    let mut network = Network::new(8, &[CLEAN_LINE; 3]);
+    let [bad, good] = [1, 2].map(|friend| network.add_friendship(0, friend));
+    network.run_for(2.0);
+    network.nodes[0].links.reject_message(network.now, bad[0].link);
+    network.run_for(1.0);
+    assert_eq!(bad.map(|end| network.get_offline_reason(end)), [Some(OfflineReason::Malformed); 2]);
+    assert_connected(&mut network, good);
+    network.run_for(4.0);
+    assert_connected(&mut network, bad);
+    assert_eq!(network.get_friend(good[0]).up_count, 1);
+}
+
+#[test]
+fn a_removed_friend_stays_disconnected() {
+    let (mut network, ends) = connect_pair(9, CLEAN_LINE);
+    network.nodes[0].links.remove_friend(network.now, ends[0].link);
+    network.run_for(90.0);
+    assert_eq!(network.nodes[0].links.get_status(ends[0].link), None);
+    assert_eq!(network.get_offline_reason(ends[1]), Some(OfflineReason::NoReply));
+}
+
+#[test]
+fn the_secret_alone_does_not_make_a_friend() {
+    for (honest, impostor) in [(0, 1), (1, 0)] {
+        let mut network = Network::new(10, &[CLEAN_LINE; 2]);
+        let ends = network.add_friendship(0, 1);
+        network.nodes[impostor].identity = Identity::generate(&mut network.rng);
+        network.restart(impostor, 0);
+        network.run_for(10.0);
+        assert_eq!(network.get_offline_reason(ends[honest]), Some(OfflineReason::WrongIdentity));
+        assert_eq!(ends.map(|end| network.get_friend(end).up_count), [0, 0]);
+    }
+}
+
+#[test]
+fn a_friend_without_an_address_says_so() {
+    let mut network = Network::new(11, &[CLEAN_LINE; 2]);
+    let [first, second] =
+        [0, 1].map(|node| (network.nodes[node].identity.get_fingerprint(), vec![]));
+    let records = Friend::create_pair(first, second, &mut network.rng);
+    let ends = [network.add_friend(0, records.0), network.add_friend(1, records.1)];
+    network.run_for(5.0);
+    assert_eq!(network.get_offline_reason(ends[0]), Some(OfflineReason::NoAddress));
+    let address = network.nodes[1].socket.address;
+    network.nodes[0].links.add_candidates(network.now, ends[0].link, &[address]);
+    network.run_for(0.5);
+    assert_connected(&mut network, ends);
+}
+
+#[test]
+fn a_path_with_a_small_mtu_carries_bulk() {
+    for is_small_at_start in [true, false] {
+        let mut network = Network::new(12, &[CLEAN_LINE; 2]);
+        let ends = network.add_friendship(0, 1);
+        network.run_for(if is_small_at_start { 0.0 } else { 5.0 });
+        network.max_datagram_len = 1232;
+        network.get_friend(ends[0]).bulk_count = 200;
+        network.run_for(20.0);
+        assert_eq!(network.get_friend(ends[1]).received_bulk_len, 200 * 17_000);
+    }
+}

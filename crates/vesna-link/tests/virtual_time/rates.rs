@@ -1,0 +1,112 @@
+//! The rate search, the pacers and the owner's limits. The `lines` example has the exact figures.
+
+use std::time::Duration;
+
+use vesna_link::RateLimits;
+
+use crate::network::{Line, Star};
+
+const FRIENDS: [Line; 4] = [Line::FIBER, Line::ADSL, Line::CABLE, Line::MOBILE];
+
+fn start_star(line: Line) -> Star {
+    let mut star = Star::new(1, line, &FRIENDS);
+    star.network.run_for(5.0);
+    star
+}
+
+/// Returns the IP Mbit/s that the center sends and receives in the next `seconds`.
+fn measure_traffic(star: &mut Star, seconds: f64) -> [f64; 2] {
+    let start = star.network.nodes[0].links.get_stats();
+    star.network.run_for(seconds);
+    let end = star.network.nodes[0].links.get_stats();
+    [end.sent_bytes - start.sent_bytes, end.received_bytes - start.received_bytes]
+        .map(|bytes| bytes as f64 * 8e-6 / seconds)
+}
+
+#[track_caller]
+fn assert_ratio(actual: f64, expected: f64, min_ratio: f64, max_ratio: f64) {
+    assert!((min_ratio..=max_ratio).contains(&(actual / expected)), "{actual} for {expected}");
+}
+
+fn get_median_search_delay(star: &mut Star, index: usize) -> Duration {
+    let delays = &mut star.network.get_friend(star.ends[index][1]).search_delays;
+    delays.sort();
+    delays[delays.len() / 2]
+}
+
+#[test]
+fn the_uplink_is_found_without_bulk_and_filled_at_once() {
+    for line in [Line::FIBER, Line::CABLE, Line::FAST_MOBILE, Line::SLOW_ADSL] {
+        let mut star = start_star(line);
+        assert_ratio(star.network.get_uplink_mbit(0), line.up_mbit, 0.7, 1.3);
+        star.set_bulk(0, 4);
+        assert_ratio(measure_traffic(&mut star, 1.0)[0], line.up_mbit, 0.7, 1.3);
+        let goodput: f64 = star.measure_goodput(10.0).iter().sum();
+        let search_mbit = 4.0 * 20.0 * (star.network.nodes[0].search_len + 70) as f64 * 8e-6;
+        assert_ratio(goodput, line.up_mbit - search_mbit, 0.83, 1.0);
+        assert!(get_median_search_delay(&mut star, 0) < Duration::from_millis(200));
+    }
+}
+
+#[test]
+fn a_slow_friend_does_not_slow_the_others() {
+    let slow_line = Line { down_mbit: 1.0, ..Line::ADSL };
+    let mut star = Star::new(2, Line::CABLE, &[slow_line, Line::FIBER]);
+    star.set_bulk(0, 2);
+    star.network.run_for(5.0);
+    let goodput = star.measure_goodput(10.0);
+    assert_ratio(goodput[0], 1.0, 0.7, 1.0);
+    assert_ratio(goodput[1], 11.0, 0.85, 1.0);
+    assert_ratio(star.network.get_friend(star.ends[0][0]).bits_per_s as f64, 1e6, 0.7, 1.3);
+}
+
+#[test]
+fn a_throttle_is_followed_both_ways_with_and_without_bulk() {
+    for (bulk_link_count, slow_mbit) in [(4, 1.0), (0, 0.25)] {
+        let mut star = start_star(Line::CABLE);
+        star.set_bulk(0, bulk_link_count);
+        for mbit in [slow_mbit, Line::CABLE.up_mbit] {
+            star.network.nodes[0].line.up_mbit = mbit;
+            star.network.run_for(12.0);
+            assert_ratio(star.network.get_uplink_mbit(0), mbit, 0.6, 1.4);
+        }
+        assert_eq!(star.network.nodes[0].links.get_stats().down_count, 0);
+    }
+}
+
+#[test]
+fn limits_hold_and_drop_no_link() {
+    for limit in [4_000_000, 400_000, 40_000] {
+        for (side, limits) in [
+            (0, RateLimits { upload_bits_per_s: Some(limit), download_bits_per_s: None }),
+            (1, RateLimits { upload_bits_per_s: None, download_bits_per_s: Some(limit) }),
+        ] {
+            let mut star = Star::new(3, Line::FIBER, &FRIENDS);
+            star.network.nodes[0].links.set_rate_limits(limits);
+            // The protocol keeps searches to half of the uplink, but knows no download limit.
+            star.network.nodes[0].search_len = if limit < 1_000_000 { 0 } else { 450 };
+            star.set_bulk(side, 1);
+            star.network.run_for(10.0);
+            assert_ratio(measure_traffic(&mut star, 60.0)[side], limit as f64 / 1e6, 0.7, 1.03);
+            assert!(star.network.get_friend(star.ends[0][1 - side]).received_bulk_len > 0);
+            assert_eq!(star.network.nodes[0].links.get_stats().down_count, 0);
+
+            star.network.nodes[0].links.set_rate_limits(RateLimits::default());
+            star.network.run_for(6.0);
+            assert_ratio(measure_traffic(&mut star, 1.0)[side], 40.0, 0.7, 1.1);
+        }
+    }
+}
+
+#[test]
+fn a_busy_node_wakes_once_a_tick_and_an_idle_one_rarely() {
+    for (search_len, max_turn_count) in [(450, 220), (0, 120)] {
+        let mut star = Star::new(4, Line::CABLE, &FRIENDS);
+        star.network.nodes.iter_mut().for_each(|node| node.search_len = search_len);
+        star.network.run_for(10.0);
+        star.network.nodes[0].turn_count = 0;
+        star.network.run_for(10.0);
+        let turn_count = star.network.nodes[0].turn_count;
+        assert!(turn_count <= max_turn_count, "{turn_count} turns");
+    }
+}
