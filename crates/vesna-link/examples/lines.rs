@@ -36,7 +36,7 @@ const FRIENDS: [Line; 9] = [
 type Experiment = fn(u64, Line) -> Vec<f64>;
 
 fn main() {
-    let experiments: [(&str, Experiment); 6] = [
+    let experiments: [(&str, Experiment); 7] = [
         ("Searches only: estimate % at 2 s, 5 s and 60 s; wake-ups/s; packets/s", measure_idle),
         (
             "Upload to 9 friends: goodput % in the first second, then; line use %; \
@@ -44,6 +44,10 @@ fn main() {
             |seed, line| measure_upload(seed, line, 9),
         ),
         ("Upload to 1 friend of 9: the same columns", |seed, line| measure_upload(seed, line, 1)),
+        (
+            "Upload from fiber to 1 friend on this line: goodput % of its downlink in the first second, then",
+            measure_single_download,
+        ),
         (
             "Download from 9 friends: goodput %; queue ms p50, p95; dropped %; \
              uplink kbit/s beyond searches",
@@ -109,6 +113,14 @@ fn measure_upload(seed: u64, line: Line, link_count: usize) -> Vec<f64> {
         [first_mbit, load[0], sent_mbit].map(|mbit| 100.0 * mbit / line.up_mbit);
     // Each observation wakes the node once.
     vec![first, steady, used, load[1], load[2], load[3], center.turn_count as f64 / 20.0 - 10.0]
+}
+
+fn measure_single_download(seed: u64, line: Line) -> Vec<f64> {
+    let mut star = Star::new(seed, Line::FAST_FIBER, &[&[line], &FRIENDS[1..]].concat());
+    star.network.run_for(10.0);
+    star.set_bulk(0, 1);
+    star.network.run_for(0.1);
+    [1.0, 10.0].map(|seconds| 100.0 * star.measure_goodput(seconds)[0] / line.down_mbit).to_vec()
 }
 
 fn measure_download(seed: u64, line: Line) -> Vec<f64> {

@@ -30,13 +30,20 @@ const DRAIN_TIME: f64 = 0.4;
 /// Against a queue that other traffic keeps full, this share of the rate is kept.
 const MIN_DRAIN_FACTOR: f64 = 0.5;
 
-/// Random loss on a bad mobile line is up to 3%. More than this is taken for overflow.
+/// More loss than this is taken for overflow. It leaves room for two bad lines, unless a standing
+/// queue makes overflow likely.
 const MAX_RANDOM_LOSS: f64 = 0.07;
+const MAX_RANDOM_LOSS_WITH_QUEUE: f64 = 0.02;
 
 /// The growth per epoch: slow for the first epochs after a queue, then accelerating.
 const MIN_GROWTH: f64 = 0.005;
 const MAX_GROWTH: f64 = 0.25;
 const SLOW_EPOCH_COUNT: i32 = 6;
+
+/// After this many epochs of load, one epoch is sent at a lower rate. That empties a queue which is
+/// below the threshold, and which would otherwise become part of the base delay.
+const PAUSE_PERIOD: u8 = 80;
+const PAUSE_FACTOR: f64 = 0.8;
 
 const FULL_PACKET_LEN: f64 = 1480.0;
 
@@ -72,8 +79,8 @@ pub(crate) enum Load {
 /// Where a controller sits, which decides how it reads ambiguous evidence.
 #[derive(Clone, Copy)]
 pub(crate) enum Scope {
-    /// Loss without delay is left to the links, since one of them may cause all of it.
-    Uplink,
+    /// Loss without delay counts only if `is_loss_shared`, since one link may cause all of it.
+    Uplink { is_loss_shared: bool },
     /// A queue is the link's own only if it is well above `uplink_delay`, in seconds.
     Link { uplink_delay: f64 },
 }
@@ -89,10 +96,14 @@ pub(crate) struct RateController {
     full_epoch_count: i32,
     /// The epochs since the rate was last mostly used.
     idle_epoch_count: u8,
+    /// The epochs since the rate was last mostly unused, modulo [`PAUSE_PERIOD`].
+    busy_epoch_count: u8,
     /// This epoch's sample with the lowest delay.
     lowest: Option<Sample>,
     /// An earlier sample of the queue that stands now, or the last one before it.
     anchor: Option<Sample>,
+    /// Whether the last epoch had more than random loss.
+    pub(crate) is_overflowing: bool,
     epoch_start: Instant,
     pub(crate) usage: Usage,
     /// The usage and duration of recent epochs, with exponential decay.
@@ -108,8 +119,10 @@ impl RateController {
             jitter: 0.002,
             full_epoch_count: 0,
             idle_epoch_count: 0,
+            busy_epoch_count: 0,
             lowest: None,
             anchor: None,
+            is_overflowing: false,
             epoch_start: now,
             usage: Usage::default(),
             history: Default::default(),
@@ -131,7 +144,8 @@ impl RateController {
     /// Returns the rate at which to send.
     pub(crate) fn get_rate(&self) -> f64 {
         let excess = (self.queue_delay - self.get_threshold() / 2.0).max(0.0);
-        self.capacity * (1.0 - excess / DRAIN_TIME).max(MIN_DRAIN_FACTOR)
+        let max_factor = if self.busy_epoch_count == PAUSE_PERIOD - 1 { PAUSE_FACTOR } else { 1.0 };
+        self.capacity * (1.0 - excess / DRAIN_TIME).clamp(MIN_DRAIN_FACTOR, max_factor)
     }
 
     /// Replaces the estimates.
@@ -157,10 +171,11 @@ impl RateController {
         let usage = std::mem::take(&mut self.usage);
         let utilization = usage.sent / (self.get_rate() * duration);
         let overflow_rate = self.update_history(usage, duration);
+        self.is_overflowing = overflow_rate.is_some();
 
-        let (uplink_delay, is_uplink) = match scope {
-            Scope::Uplink => (0.0, true),
-            Scope::Link { uplink_delay } => (uplink_delay, false),
+        let (uplink_delay, is_uplink, is_own_loss) = match scope {
+            Scope::Uplink { is_loss_shared } => (0.0, true, is_loss_shared),
+            Scope::Link { uplink_delay } => (uplink_delay, false, utilization > 0.5),
         };
         self.update_jitter(sample, utilization);
         let load = if sample.delay > self.get_threshold() + 2.0 * uplink_delay {
@@ -174,7 +189,7 @@ impl RateController {
             (self.queue_delay, self.anchor) = (0.0, Some(sample));
             match overflow_rate {
                 _ if uplink_delay > 0.0 => Load::Unknown,
-                Some(rate) if !is_uplink && utilization > 0.5 => {
+                Some(rate) if is_own_loss => {
                     self.handle_overflow(rate);
                     Load::Congested
                 }
@@ -192,14 +207,16 @@ impl RateController {
     }
 
     fn get_threshold(&self) -> f64 {
-        let jitter_allowance = (2.5 * self.jitter).min(MAX_JITTER_ALLOWANCE);
+        let jitter_allowance = (3.5 * self.jitter).min(MAX_JITTER_ALLOWANCE);
         MIN_THRESHOLD + jitter_allowance + FULL_PACKET_LEN / self.capacity
     }
 
     /// Tracks the median, in epochs whose delay cannot come from our own traffic.
     fn update_jitter(&mut self, sample: Sample, utilization: f64) {
-        self.idle_epoch_count =
-            if utilization < 0.7 { self.idle_epoch_count.saturating_add(1) } else { 0 };
+        (self.idle_epoch_count, self.busy_epoch_count) = match utilization < 0.7 {
+            true => (self.idle_epoch_count.saturating_add(1), 0),
+            false => (0, (self.busy_epoch_count + 1) % PAUSE_PERIOD),
+        };
         if self.idle_epoch_count > 4 {
             let factor = if sample.delay > self.jitter { 1.05 } else { 1.0 / 1.05 };
             self.jitter = (self.jitter * factor).clamp(MIN_THRESHOLD / 16.0, MAX_JITTER_ALLOWANCE);
@@ -213,7 +230,9 @@ impl RateController {
         history.acked = history.acked * decay + usage.acked;
         history.lost = history.lost * decay + usage.lost;
         *history_duration = *history_duration * decay + duration;
-        let expected_loss = MAX_RANDOM_LOSS * (history.acked + history.lost);
+        let max_loss =
+            if self.queue_delay > 0.0 { MAX_RANDOM_LOSS_WITH_QUEUE } else { MAX_RANDOM_LOSS };
+        let expected_loss = max_loss * (history.acked + history.lost);
         let is_overflow = usage.lost > 0.0 && history.lost > expected_loss + 3.0 * FULL_PACKET_LEN;
         is_overflow.then_some(history.acked / *history_duration)
     }

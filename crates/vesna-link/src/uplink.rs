@@ -90,13 +90,15 @@ impl Uplink {
         self.controller.record_sample(sample);
     }
 
-    /// Ends the epoch, unless it shows a queue that no second link has confirmed yet.
-    pub(crate) fn end_epoch(&mut self, now: Instant, link_count: usize) {
+    /// Ends the epoch, unless it shows a queue that no second link has confirmed yet. Of the
+    /// `link_count` links that are up, `overflow_count` have heavy loss.
+    pub(crate) fn end_epoch(&mut self, now: Instant, link_count: usize, overflow_count: usize) {
         let is_confirmed = link_count < 2 || self.sources.is_some_and(|(_, confirmed)| confirmed);
         let is_overdue = now - self.last_epoch_time > MAX_CONFIRMATION_DELAY;
         if is_confirmed || is_overdue || !self.controller.is_queue_suspected() {
             (self.sources, self.last_epoch_time) = (None, now);
-            match self.controller.end_epoch(now, Scope::Uplink) {
+            let is_loss_shared = overflow_count >= link_count.min(2);
+            match self.controller.end_epoch(now, Scope::Uplink { is_loss_shared }) {
                 Load::Unknown => {}
                 load => self.last_load = load,
             }

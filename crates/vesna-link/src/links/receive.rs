@@ -94,7 +94,8 @@ impl Links {
                 connection.request_sample(now, EPOCH);
             }
         }
-        uplink.end_epoch(now, connections.len());
+        let overflow_count = connections.iter().filter(|one| one.controller.is_overflowing).count();
+        uplink.end_epoch(now, connections.len(), overflow_count);
         for connection in &mut connections {
             connection.end_epoch(now, uplink.controller.get_queue_delay());
         }

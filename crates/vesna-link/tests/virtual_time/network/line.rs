@@ -32,17 +32,26 @@ impl Line {
 pub struct Queue {
     pub free_time: Instant,
     pub drop_count: u64,
+    /// When the newest packet has passed the jitter that follows the queue.
+    pub exit_time: Instant,
 }
 
 impl Queue {
-    /// Returns when a datagram of `len` bytes leaves the queue, or `None` if it is dropped.
-    pub fn push(&mut self, now: Instant, len: usize, mbit: f64, buffer_ms: f64) -> Option<Instant> {
+    /// Adds a datagram of `len` bytes. Returns `None` if it is dropped.
+    pub fn push(&mut self, now: Instant, len: usize, mbit: f64, buffer_ms: f64) -> Option<()> {
         if self.free_time > now + convert_millis(buffer_ms) {
             self.drop_count += 1;
             return None;
         }
         self.free_time = self.free_time.max(now) + convert_millis((len + 28) as f64 * 0.008 / mbit);
-        Some(self.free_time)
+        Some(())
+    }
+
+    /// Delays the newest packet by `jitter_ms`, and returns when it leaves.
+    pub fn add_jitter(&mut self, jitter_ms: f64, is_reordering: bool) -> Instant {
+        let time = self.free_time + convert_millis(jitter_ms);
+        self.exit_time = if is_reordering { time } else { time.max(self.exit_time) };
+        self.exit_time
     }
 }
 

@@ -4,7 +4,7 @@
 mod line;
 mod node;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -42,7 +42,7 @@ pub struct Network {
     pub cuts: Vec<(usize, usize)>,
     /// Every datagram sent, while this is `Some`.
     pub capture: Option<Vec<Datagram>>,
-    /// Whether jitter may reorder a path's packets.
+    /// Whether jitter may reorder packets.
     pub is_reordering: bool,
     /// Longer datagrams are dropped.
     pub max_datagram_len: usize,
@@ -50,7 +50,6 @@ pub struct Network {
     /// By time and sequence number: the receiver, and whether its downlink has been passed.
     in_transit: BTreeMap<(Instant, u64), (usize, bool, Datagram)>,
     sequence: u64,
-    last_arrival_times: HashMap<(usize, usize), Instant>,
 }
 
 impl Network {
@@ -72,7 +71,6 @@ impl Network {
             start_time: now,
             in_transit: BTreeMap::new(),
             sequence: 0,
-            last_arrival_times: HashMap::new(),
         }
     }
 
@@ -165,7 +163,9 @@ impl Network {
         {
             mappings.push(datagram.destination);
         }
-        let departure_time = node.up_queue.push(self.now, len, line.up_mbit, line.buffer_ms)?;
+        node.up_queue.push(self.now, len, line.up_mbit, line.buffer_ms)?;
+        let jitter_ms = line.jitter_ms * self.rng.random::<f64>();
+        let departure_time = node.up_queue.add_jitter(jitter_ms, self.is_reordering);
         let receiver = self.find_node(datagram.destination)?;
         if self.rng.random_bool(line.loss_percent / 100.0)
             || self.cuts.contains(&(sender, receiver))
@@ -173,14 +173,8 @@ impl Network {
         {
             return None;
         }
-        let lines = [line, self.nodes[receiver].line];
-        let delays = lines.map(|line| line.delay_ms + line.jitter_ms * self.rng.random::<f64>());
-        let mut time = departure_time + convert_millis(delays[0] + delays[1]);
-        if !self.is_reordering {
-            let last_time = self.last_arrival_times.entry((sender, receiver)).or_insert(time);
-            time = time.max(*last_time);
-            *last_time = time;
-        }
+        let time =
+            departure_time + convert_millis(line.delay_ms + self.nodes[receiver].line.delay_ms);
         self.schedule(time, (receiver, false, datagram));
         Some(())
     }
@@ -191,8 +185,10 @@ impl Network {
         if has_passed {
             node.socket.arrived.push_back((self.now, datagram));
         } else if node.nat_mappings.as_ref().is_none_or(|all| all.contains(&datagram.source))
-            && let Some(time) = node.down_queue.push(self.now, len, line.down_mbit, line.buffer_ms)
+            && node.down_queue.push(self.now, len, line.down_mbit, line.buffer_ms).is_some()
         {
+            let jitter_ms = line.jitter_ms * self.rng.random::<f64>();
+            let time = node.down_queue.add_jitter(jitter_ms, self.is_reordering);
             self.schedule(time, (receiver, true, datagram));
         }
     }

@@ -62,7 +62,7 @@ impl Node {
         line: Line,
         seed: [u8; 32],
     ) -> Self {
-        let create_queue = || Queue { free_time: now, drop_count: 0 };
+        let create_queue = || Queue { free_time: now, exit_time: now, drop_count: 0 };
         Self {
             links: Links::new(&identity, seed, now, SystemTime::now()),
             identity,
