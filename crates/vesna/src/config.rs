@@ -16,7 +16,7 @@ use vesna_node::Config;
 
 use crate::paths::{expand_home, stage_file};
 
-const FILE_NAME: &str = "config.toml";
+pub(crate) const FILE_NAME: &str = "config.toml";
 const FORMAT_VERSION: u32 = 1;
 const TEMPLATE: &str = include_str!("config.toml");
 

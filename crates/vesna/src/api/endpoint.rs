@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::paths::stage_file;
 
-const FILE_NAME: &str = "api.json";
+pub(crate) const ENDPOINT_FILE_NAME: &str = "api.json";
 const FORMAT_VERSION: u32 = 1;
 
 /// The address and the token of a running node's API.
@@ -35,7 +35,7 @@ impl Endpoint {
     ///
     /// The error is of the kind [`ErrorKind::NotFound`] if none does.
     pub fn read(data_directory: &Path) -> io::Result<Self> {
-        let file = File::open(data_directory.join(FILE_NAME))?;
+        let file = File::open(data_directory.join(ENDPOINT_FILE_NAME))?;
         if !has_shared_lock(&file)? {
             return Err(ErrorKind::NotFound.into());
         }
@@ -51,7 +51,7 @@ impl Endpoint {
 
     /// Writes the file, which exists and is locked until the result is dropped.
     pub(super) fn publish(&self, data_directory: &Path) -> io::Result<EndpointFile> {
-        let path = data_directory.join(FILE_NAME);
+        let path = data_directory.join(ENDPOINT_FILE_NAME);
         let file = stage_file(data_directory, &serde_json::to_vec(self)?)?;
         file.as_file().lock_shared()?;
         Ok(EndpointFile { _lock: file.persist(&path)?, path })

@@ -14,5 +14,6 @@ mod settings;
 pub mod types;
 
 pub use client::{Client, ClientError, Lines};
+pub(crate) use endpoint::ENDPOINT_FILE_NAME;
 pub use endpoint::Endpoint;
-pub(crate) use server::{Server, lock_data_directory};
+pub(crate) use server::{LOCK_FILE_NAME, Server, lock_data_directory};

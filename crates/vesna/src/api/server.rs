@@ -20,7 +20,7 @@ use super::error::convert_rejection;
 use super::guard::{Guard, guard_request};
 use super::routes::{AppState, build_router};
 
-const LOCK_FILE_NAME: &str = "run.lock";
+pub(crate) const LOCK_FILE_NAME: &str = "run.lock";
 
 /// The longest request body, in bytes. The longest valid one holds a path.
 const MAX_BODY_LEN: usize = 64 * 1024;

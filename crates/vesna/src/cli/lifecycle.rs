@@ -15,7 +15,7 @@ use vesna_node::{Config, ErrorKind, Node};
 use super::args::PassphraseSource;
 use super::output::{print_notice, prompt_line};
 use super::passphrase::{MAX_ATTEMPT_COUNT, can_prompt, prompt_passphrase};
-use crate::api::{Client, lock_data_directory};
+use crate::api::{Client, ENDPOINT_FILE_NAME, LOCK_FILE_NAME, lock_data_directory};
 use crate::{config, daemon};
 
 /// Where a new node's port is drawn from, since a well-known port would name the protocol.
@@ -132,7 +132,15 @@ pub(super) fn wipe_node(data_directory: &Path, is_confirmed: bool) -> Result<()>
     if lock_data_directory(data_directory)?.is_none() {
         stop_node(data_directory)?;
     }
-    let _ = fs::remove_file(config::get_path(data_directory));
+    vesna_node::wipe(data_directory)?;
+    for name in [config::FILE_NAME, ENDPOINT_FILE_NAME, LOCK_FILE_NAME] {
+        let path = data_directory.join(name);
+        if path.exists() {
+            fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?;
+        }
+    }
+    // This fails, as it should, if downloads or other files of the user's are in the directory.
+    let _ = fs::remove_dir(data_directory);
     print_notice("Wiped. Shared files and completed downloads are still on disk.");
     Ok(())
 }

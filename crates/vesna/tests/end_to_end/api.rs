@@ -1,0 +1,170 @@
+//! The API's guards and limits, seen through raw HTTP.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use serde_json::{Value, json};
+use vesna::api::Endpoint;
+
+use crate::harness::TestNode;
+
+struct Response {
+    status: u16,
+    /// The status line and the headers, in lower case.
+    head: String,
+    body: String,
+}
+
+impl Response {
+    fn parse_json(&self) -> Value {
+        serde_json::from_str(&self.body).unwrap()
+    }
+}
+
+fn read_endpoint(node: &TestNode) -> Endpoint {
+    Endpoint::read(&node.resolve_path("data")).unwrap()
+}
+
+/// Sends `request`, such as `GET /`, with the right `Host` unless `headers` has one.
+fn send_request(node: &TestNode, request: &str, headers: &[&str], body: &str) -> Response {
+    let address = read_endpoint(node).address;
+    let mut lines = vec![format!("{request} HTTP/1.1"), "Connection: close".to_owned()];
+    lines.push(format!("Content-Length: {}", body.len()));
+    lines.extend(headers.iter().map(|&header| header.to_owned()));
+    if !headers.iter().any(|header| header.starts_with("Host:")) {
+        lines.push(format!("Host: {address}"));
+    }
+    let mut stream = TcpStream::connect(address).unwrap();
+    stream.write_all(format!("{}\r\n\r\n{body}", lines.join("\r\n")).as_bytes()).unwrap();
+    let mut text = String::new();
+    stream.read_to_string(&mut text).unwrap();
+    let (head, body) = text.split_once("\r\n\r\n").unwrap();
+    Response { status: head[9..12].parse().unwrap(), head: head.to_lowercase(), body: body.into() }
+}
+
+fn send_as_owner(node: &TestNode, request: &str, headers: &[&str], body: &str) -> Response {
+    let authorization = format!("Authorization: Bearer {}", read_endpoint(node).token);
+    send_request(node, request, &[headers, &[&authorization]].concat(), body)
+}
+
+/// Logs in as the page does, and returns the request's body and the response.
+fn log_in(node: &TestNode, link: &[&str]) -> (String, Value) {
+    let url = node.expect_success(&[&["web"], link].concat());
+    let body = json!({ "code": url.trim().split_once("/#login=").unwrap().1 }).to_string();
+    let login = send_request(node, "POST /login", &[], &body).parse_json();
+    (body, login)
+}
+
+#[test]
+fn only_the_owner_passes_the_guard() {
+    let node = TestNode::start();
+    let Endpoint { address, token, .. } = read_endpoint(&node);
+    assert!(address.ip().is_loopback());
+    #[cfg(unix)]
+    {
+        use std::os::unix::fs::MetadataExt;
+        assert_eq!(node.resolve_path("data/api.json").metadata().unwrap().mode() & 0o077, 0);
+    }
+
+    for header in ["Accept: */*", "Authorization: Bearer ", "Authorization: Bearer 00"] {
+        let response = send_request(&node, "GET /api/status", &[header], "");
+        assert_eq!(
+            (response.status, &response.parse_json()["code"]),
+            (401, &json!("unauthorized"))
+        );
+    }
+    assert_eq!(send_request(&node, &format!("GET /api/status?token={token}"), &[], "").status, 401);
+    assert_eq!(send_request(&node, "GET /", &[], "").status, 200);
+
+    let port = address.port();
+    for (header, expected) in [
+        (format!("Host: localhost:{port}"), 200),
+        (format!("Origin: http://{address}"), 200),
+        (format!("Host: rebound.example:{port}"), 403),
+        (format!("Origin: http://127.0.0.1:{}", port - 1), 403),
+        ("Origin: null".to_owned(), 403),
+    ] {
+        for request in ["GET /api/status", "GET /"] {
+            let status = send_as_owner(&node, request, &[&header], "").status;
+            assert_eq!(status, expected, "{request} with {header}");
+        }
+    }
+}
+
+#[test]
+fn login_code_works_once_and_carries_the_link() {
+    let node = TestNode::start();
+    let link = format!("vesna:{}", "ab".repeat(32));
+    let (request_body, login) = log_in(&node, &[&link]);
+    assert_eq!([&login["token"], &login["link"]], [&read_endpoint(&node).token, &link]);
+    assert_eq!(send_request(&node, "POST /login", &[], &request_body).status, 401);
+}
+
+#[test]
+fn bad_requests_get_a_json_error_that_names_the_cause() {
+    let node = TestNode::start();
+    let oversized_body = " ".repeat(64 * 1024 + 1);
+    for (request, body, expected_status, expected_text) in [
+        ("POST /api/search", "{", 400, "EOF"),
+        ("POST /api/search", "{}", 400, "query"),
+        ("POST /api/search", r#"{"query":"a","timeout_s":1e300}"#, 400, "timeout"),
+        ("POST /api/search", &oversized_body, 413, "limit"),
+        ("POST /api/downloads", r#"{"hash":"abc"}"#, 400, "hash"),
+        ("POST /api/shares/add", r#"{"path":"radio"}"#, 400, "absolute"),
+        ("GET /api/downloads/x", "", 400, "x"),
+        ("GET /api/library?limit=1001", "", 400, "1000"),
+        ("PATCH /api/settings", r#"{"upload_limit":1}"#, 400, "upload_limit"),
+        ("PATCH /api/settings", r#"{"port_mapping":"yes"}"#, 400, "port_mapping"),
+        ("GET /api/absent", "", 404, "Not Found"),
+    ] {
+        let response = send_as_owner(&node, request, &[], body);
+        assert_eq!(response.status, expected_status, "{request}: {}", response.body);
+        let error = response.parse_json();
+        assert!(error["message"].as_str().unwrap().contains(expected_text), "{request}: {error}");
+    }
+}
+
+#[test]
+fn content_is_seekable_and_cannot_run() {
+    let node = TestNode::start();
+    let token = log_in(&node, &[]).1["content_token"].as_str().unwrap().to_owned();
+    for (name, content, expected_type) in [
+        ("talk.MP3", "0123456789", "audio/mpeg"),
+        ("page.html", "<script>alert(1)</script>", "application/octet-stream"),
+    ] {
+        let hash = node.share_file(name, content.as_bytes());
+        let request = format!("GET /api/content/{hash}?token={token}");
+        let response = send_request(&node, &request, &["Range: bytes=2-4"], "");
+        assert_eq!((response.status, response.body.as_str()), (206, &content[2..=4]));
+        for header in [
+            &format!("content-type: {expected_type}"),
+            "content-disposition: attachment",
+            "content-security-policy: sandbox",
+            "x-content-type-options: nosniff",
+            "cache-control: no-store",
+        ] {
+            assert!(response.head.contains(header), "{}", response.head);
+        }
+        assert_eq!(send_request(&node, &request, &["Range: bytes=99-"], "").status, 416);
+    }
+    let request = format!("GET /api/content/{}?token={token}", "00".repeat(32));
+    assert_eq!(send_request(&node, &request, &[], "").status, 404);
+    assert_eq!(
+        send_request(&node, &format!("GET /api/friends?token={token}"), &[], "").status,
+        401
+    );
+}
+
+#[test]
+fn settings_survive_a_crash_and_keep_the_comments() {
+    let mut node = TestNode::start();
+    let original = String::from_utf8(node.read_file("data/config.toml")).unwrap();
+    let changed = send_as_owner(&node, "PATCH /api/settings", &[], r#"{"upload_limit_kbit":900}"#);
+    assert_eq!(changed.parse_json()["upload_limit_kbit"], 900);
+
+    node.kill();
+    node.run(&[]);
+    assert_eq!(send_as_owner(&node, "GET /api/settings", &[], "").body, changed.body);
+    let expected = original.replace("upload_limit_kbit = 0", "upload_limit_kbit = 900");
+    assert_eq!(String::from_utf8(node.read_file("data/config.toml")).unwrap(), expected);
+}

@@ -1,0 +1,174 @@
+//! Runs nodes and commands as a user would.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+use tempfile::TempDir;
+use vesna::api::Endpoint;
+
+/// Bounds a hung test. It is far above what any step takes on a loaded machine.
+const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// A home directory with a data directory in it, and perhaps a running node.
+pub(crate) struct TestNode {
+    process: Option<Child>,
+    home: TempDir,
+}
+
+impl TestNode {
+    /// Creates a home directory only.
+    pub(crate) fn new() -> Self {
+        Self { process: None, home: TempDir::new().unwrap() }
+    }
+
+    /// Creates and starts a node.
+    pub(crate) fn start() -> Self {
+        let mut node = Self::new();
+        node.init(&[]);
+        node.run(&[]);
+        node
+    }
+
+    pub(crate) fn init(&self, options: &[&str]) {
+        self.expect_success(&[&["init", "--listen", "127.0.0.1"], options].concat());
+    }
+
+    /// Starts `vesna run`, and waits until it has published its endpoint.
+    pub(crate) fn run(&mut self, options: &[&str]) {
+        self.process = Some(self.build_command(&["run"]).args(options).spawn().unwrap());
+        wait_until(|| Endpoint::read(&self.resolve_path("data")).is_ok());
+    }
+
+    /// Ends the node as a crash would.
+    pub(crate) fn kill(&mut self) {
+        if let Some(mut process) = self.process.take() {
+            process.kill().unwrap();
+            process.wait().unwrap();
+        }
+    }
+
+    pub(crate) fn expect_clean_exit(&mut self) {
+        assert!(self.process.take().unwrap().wait().unwrap().success());
+    }
+
+    pub(crate) fn get_process_id(&self) -> u32 {
+        self.process.as_ref().unwrap().id()
+    }
+
+    /// Returns the absolute form of a path in the home directory, where commands run.
+    pub(crate) fn resolve_path(&self, path: impl AsRef<Path>) -> PathBuf {
+        self.home.path().canonicalize().unwrap().join(path)
+    }
+
+    pub(crate) fn write_file(&self, path: &str, content: &[u8]) {
+        let path = self.resolve_path(path);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, content).unwrap();
+    }
+
+    pub(crate) fn read_file(&self, path: &str) -> Vec<u8> {
+        fs::read(self.resolve_path(path)).unwrap()
+    }
+
+    /// Shares one file in the directory `radio`, and returns its hash.
+    pub(crate) fn share_file(&self, name: &str, content: &[u8]) -> String {
+        self.write_file(&format!("radio/{name}"), content);
+        self.expect_success(&["share", "add", "radio"]);
+        blake3::hash(content).to_string()
+    }
+
+    pub(crate) fn build_command(&self, arguments: &[&str]) -> Command {
+        let mut command = build_binary_command();
+        command.args(["--data-dir", "data"]).args(arguments);
+        command.current_dir(self.home.path()).env("HOME", self.home.path());
+        command
+    }
+
+    /// Runs a command that must succeed, and returns its stdout.
+    pub(crate) fn expect_success(&self, arguments: &[&str]) -> String {
+        let Output { status, stdout, stderr } = self.build_command(arguments).output().unwrap();
+        assert!(status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&stderr));
+        String::from_utf8(stdout).unwrap()
+    }
+
+    /// Runs a command that must fail with one line on stderr, which contains `expected`.
+    pub(crate) fn expect_failure(&self, arguments: &[&str], expected: &str) {
+        let Output { status, stdout, stderr } = self.build_command(arguments).output().unwrap();
+        let stderr = String::from_utf8(stderr).unwrap();
+        assert!(matches!(status.code(), Some(1 | 2)), "{arguments:?}: {status}: {stderr}");
+        assert!(stderr.contains(expected), "{arguments:?}: {stderr}");
+        assert_eq!((stderr.lines().count(), stdout.len()), (1, 0), "{arguments:?}: {stderr}");
+    }
+
+    /// Runs a command with `--json`, and returns its objects.
+    pub(crate) fn query_json(&self, arguments: &[&str]) -> Vec<Value> {
+        let stdout = self.expect_success(&[arguments, &["--json"]].concat());
+        stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    /// Returns the first line that a search prints, without waiting for its timeout.
+    pub(crate) fn search_first_line(&self, arguments: &[&str]) -> String {
+        let mut command = self.build_command(&["search", "--timeout", "60"]);
+        let mut process = command.args(arguments).stdout(Stdio::piped()).spawn().unwrap();
+        let stdout = std::io::BufReader::new(process.stdout.take().unwrap());
+        let line = std::io::BufRead::lines(stdout).next();
+        process.kill().unwrap();
+        process.wait().unwrap();
+        line.expect("the search found nothing").unwrap()
+    }
+
+    pub(crate) fn wait_for_friends(&self) {
+        wait_until(|| self.query_json(&["friend", "list"]).iter().all(|row| row["online"] == true));
+    }
+}
+
+impl Drop for TestNode {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+/// Returns a command for the binary that has no terminal and none of the caller's settings.
+pub(crate) fn build_binary_command() -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_vesna"));
+    command.stdin(Stdio::null()).env_remove("VESNA_PASSPHRASE_FILE").env("VESNA_LOG_LEVEL", "warn");
+    command
+}
+
+/// Starts nodes in a line. Each knows its neighbours as `previous` and `next`.
+pub(crate) fn start_line<const NODE_COUNT: usize>() -> [TestNode; NODE_COUNT] {
+    let nodes = std::array::from_fn(|_| TestNode::start());
+    for pair in nodes.windows(2) {
+        let code = pair[0].expect_success(&["friend", "invite", "next"]);
+        pair[1].expect_success(&["friend", "accept", "previous", code.trim()]);
+    }
+    nodes.iter().for_each(TestNode::wait_for_friends);
+    nodes
+}
+
+/// Returns `len` pseudorandom bytes.
+pub(crate) fn generate_content(len: usize) -> Vec<u8> {
+    let mut content = vec![0; len];
+    blake3::Hasher::new().update(&len.to_le_bytes()).finalize_xof().fill(&mut content);
+    content
+}
+
+#[track_caller]
+pub(crate) fn wait_until(mut is_done: impl FnMut() -> bool) {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    while !is_done() {
+        assert!(Instant::now() < deadline, "the condition is false after {WAIT_TIMEOUT:?}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Sends the signal `name` to a process that the test started.
+#[cfg(unix)]
+pub(crate) fn send_signal(name: &str, process_id: u32) {
+    let script = format!("kill -s {name} {process_id}");
+    assert!(Command::new("sh").args(["-c", &script]).status().unwrap().success());
+}

@@ -1,0 +1,8 @@
+//! Tests of the `vesna` binary, as real processes on loopback.
+#![expect(clippy::unwrap_used, reason = "a panic in a helper fails the test that called it")]
+
+mod api;
+mod commands;
+mod demo;
+mod fetch;
+mod harness;
