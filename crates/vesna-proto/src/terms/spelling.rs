@@ -46,17 +46,25 @@ pub(super) enum Romanization {
     Standard,
     /// The standard one, except for one lower-case letter.
     Replacing(char, &'static str),
+    /// The scientific one (`Čajkovskij`), as it looks once its diacritics are removed.
+    Scientific,
 }
+
+/// A shorter word would too often become another one without its carons: `шок` and `сок`.
+const MIN_SCIENTIFIC_LETTER_COUNT: usize = 7;
 
 impl Romanization {
     /// Returns the other romanizations that spell `word` differently.
     pub(super) fn list_alternatives(word: &str, is_ukrainian: bool) -> impl Iterator<Item = Self> {
         let lowercase = word.to_lowercase();
+        let has_carons = lowercase.contains(['ж', 'ч', 'ш', 'щ'])
+            && lowercase.chars().count() >= MIN_SCIENTIFIC_LETTER_COUNT;
         [('ж', "j"), ('х', "x"), ('х', "ch")]
             .into_iter()
             .chain(is_ukrainian.then_some(('г', "h")))
             .filter(move |&(letter, _)| lowercase.contains(letter))
             .map(|(letter, latin)| Self::Replacing(letter, latin))
+            .chain(has_carons.then_some(Self::Scientific))
     }
 }
 
@@ -66,6 +74,10 @@ pub(super) fn romanize(word: &str, romanization: Romanization) -> String {
     for character in word.chars().flat_map(char::to_lowercase) {
         match (character, romanization) {
             (_, Romanization::Replacing(letter, latin)) if character == letter => output += latin,
+            ('ж', Romanization::Scientific) => output += "z",
+            ('ч', Romanization::Scientific) => output += "c",
+            ('ш', Romanization::Scientific) => output += "s",
+            ('щ', Romanization::Scientific) => output += "sc",
             _ if APOSTROPHES.contains(&character) => {}
             ('а'..='я', _) => output += RUSSIAN_LETTERS[character as usize - 'а' as usize],
             // Arabic and Persian keyboards give different code points for these letters.
@@ -96,7 +108,12 @@ pub(super) fn expand_carons(text: &str) -> Option<String> {
 /// Removes the differences between romanizations from `word`, which is lower-case ASCII.
 pub(super) fn fold_spelling(word: &str) -> Vec<u8> {
     let mut folded = Vec::with_capacity(word.len());
-    let mut rest = word;
+    // Only at the end of a word does `yo` for `ё` differ from `io`.
+    let word = word
+        .strip_suffix("yo")
+        .or(word.strip_suffix("jo"))
+        .map_or(word.into(), |start| format!("{start}e"));
+    let mut rest = word.as_str();
     while !rest.is_empty() {
         let (pattern, replacement) =
             match CONSONANT_RULES.iter().find(|rule| rest.starts_with(rule.0)) {

@@ -63,6 +63,7 @@ fn romanizations_find_cyrillic_names() {
             ("Россия восход счастье", "Rossiya voshod schastye, Rosija voskhod"),
             ("Григорій Київ", "Hryhoriy Kyiv, Grigorij"),
             ("Радио Свобода", "Radio Svoboda"),
+            ("всё Чайковский Солженицын", "vsyo Čajkovskij Solženicyn"),
             ("Pasternak Zhivago", "Пастернак Живаго"),
             ("Karel Čapek", "Capek, Chapek, Чапек"),
         ],
