@@ -31,7 +31,7 @@ const MIN_PACER_SLEEP: Duration = Duration::from_millis(8);
 pub type MessageSource<'a> =
     dyn FnMut(Lane, &dyn Fn(LinkId) -> bool) -> Option<(LinkId, Vec<u8>)> + 'a;
 
-/// The connections to all friends. It owns no socket and reads no clock.
+/// The connections to all friends. All input, output and time come through its arguments.
 pub struct Links {
     peers: Vec<Peer>,
     context: Context,
@@ -128,6 +128,12 @@ impl Links {
         self.context.uplink.set_limit(convert(limits.upload_bits_per_s).unwrap_or(f64::INFINITY));
         self.download_limit = convert(limits.download_bits_per_s);
         (self.context.is_topology_changed, self.is_turn_due) = (true, true);
+    }
+
+    /// Starts from an earlier run's [`Stats::uplink_bits_per_s`], until the first measurement.
+    pub fn set_initial_uplink_rate(&mut self, bits_per_s: u64) {
+        let rate = bits_per_s as f64 / 8.0;
+        self.context.uplink.controller.set_estimates(rate, rate);
     }
 
     /// Sets the addresses of this node's interfaces and port mappings, which friends are told.

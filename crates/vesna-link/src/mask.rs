@@ -104,8 +104,9 @@ impl MaskKeys {
     pub(crate) fn mask(&self, packet: &[u8], trailer: Trailer, output: &mut Vec<u8>) {
         let start = output.len();
         output.extend_from_slice(packet);
-        let fields = [trailer.send_stamp, trailer.echo_stamp, trailer.echo_delay, 0, 0];
-        output.extend_from_slice(fields.map(u16::to_le_bytes).as_flattened());
+        for field in [trailer.send_stamp, trailer.echo_stamp, trailer.echo_delay, 0, 0] {
+            output.extend_from_slice(&field.to_le_bytes());
+        }
         if let Some(([first, ..], block)) = output[start..].split_last_chunk_mut::<BLOCK_LEN>() {
             *first ^= block[0];
             self.send.encrypt_block(block.into());
@@ -125,8 +126,11 @@ impl MaskKeys {
         }
         *first ^= block[0];
         *ciphertext = block;
-        let [send_stamp, echo_stamp, echo_delay] =
-            [6, 8, 10].map(|index| u16::from_le_bytes([block[index], block[index + 1]]));
-        Some(Trailer { send_stamp, echo_stamp, echo_delay })
+        let read_field = |index: usize| u16::from_le_bytes([block[index], block[index + 1]]);
+        Some(Trailer {
+            send_stamp: read_field(6),
+            echo_stamp: read_field(8),
+            echo_delay: read_field(10),
+        })
     }
 }

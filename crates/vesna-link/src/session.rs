@@ -160,8 +160,8 @@ impl Session {
             };
             let packet_len = transmit.segment_size.unwrap_or(transmit.size);
             let (link_bytes, node_bytes) = (self.sent_bytes, context.stats.sent_bytes);
-            let trailer =
-                self.delays.record_departure(Departure { time: now, link_bytes, node_bytes });
+            let departure = Departure { time: socket.get_time(), link_bytes, node_bytes };
+            let trailer = self.delays.record_departure(departure);
             for packet in packets.chunks(packet_len) {
                 max_count = max_count.saturating_sub(1);
                 if packet[0] & LONG_HEADER_BIT == 0 {

@@ -24,6 +24,12 @@ pub trait Socket {
 
     /// Returns the address that the socket is bound to.
     fn get_local_address(&self) -> SocketAddr;
+
+    /// Reads the clock of [`ReceivedBatch::arrival_time`]. Packets are stamped with it as they
+    /// leave, so that a slow turn does not look like a queue.
+    fn get_time(&self) -> Instant {
+        Instant::now()
+    }
 }
 
 /// Datagrams for one destination, stored back to back.

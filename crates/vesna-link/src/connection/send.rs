@@ -146,7 +146,7 @@ impl Connection {
         self.remaining_train_count -= 1;
         context.uplink.record_train(now);
         let ip_len = count_ip_bytes(self.get_address(), MAX_SEALED_LEN, MAX_SEALED_LEN);
-        let stamp = self.session.delays.get_stamp(now);
+        let stamp = self.session.delays.get_stamp(socket.get_time());
         let probe = self.train_sender.start(stamp, ip_len, context.uplink.get_capacity());
         // Some queues keep a batch together, so a train needs many batches to be spread out.
         let batch_count = probe.packet_count.div_ceil(32);

@@ -29,7 +29,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause between dials is this fraction of the time offline, up to a maximum that is below the
 /// 30 s for which most NATs keep a mapping.
 const BACKOFF_DIVISOR: u32 = 10;
-const MAX_BACKOFF: Duration = Duration::from_secs(20);
+const MAX_BACKOFF: Duration = Duration::from_secs(18);
 
 /// The pause after a connection that ended because of an error, which may well repeat.
 const ERROR_BACKOFF: Duration = Duration::from_secs(5);

@@ -73,6 +73,7 @@ impl Node {
                 arrived: VecDeque::new(),
                 deadline: Some(now),
                 wake_on_arrival: false,
+                now,
             },
             is_running: true,
             nat_mappings: None,
@@ -125,6 +126,7 @@ impl Node {
 
     pub fn run_turn(&mut self, now: Instant, start_time: Instant) {
         self.turn_count += 1;
+        self.socket.now = now;
         self.links.receive(now, &mut self.socket).unwrap();
         while let Some(event) = self.links.poll_event() {
             self.handle_event(event, now - start_time);
@@ -207,6 +209,7 @@ pub struct VirtualSocket {
     pub arrived: VecDeque<(Instant, Datagram)>,
     pub deadline: Option<Instant>,
     wake_on_arrival: bool,
+    now: Instant,
 }
 
 impl Socket for VirtualSocket {
@@ -235,6 +238,10 @@ impl Socket for VirtualSocket {
 
     fn create_waker(&self) -> Waker {
         Waker::noop().clone()
+    }
+
+    fn get_time(&self) -> Instant {
+        self.now
     }
 
     fn get_local_address(&self) -> SocketAddr {
