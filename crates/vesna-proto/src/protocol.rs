@@ -114,7 +114,7 @@ impl<S: Storage> Protocol<S> {
     pub fn handle_link_up(&mut self, now: Time, link: LinkId) {
         self.handle_link_down(now, link);
         self.add_link(link);
-        self.flood.add_link(link, self.shared.rng.random());
+        self.flood.add_link(link);
         self.shared.scheduler.add_link(link, self.shared.rng.random());
     }
 
@@ -168,7 +168,7 @@ impl<S: Storage> Protocol<S> {
         is_ready: impl Fn(LinkId) -> bool,
     ) -> Option<(LinkId, Vec<u8>)> {
         let (link, message) = match lane {
-            Lane::Search => self.flood.poll_message(now, &is_ready),
+            Lane::Search => self.flood.poll_message(now, &is_ready, &self.shared.router),
             Lane::Control | Lane::Bulk => self.shared.scheduler.poll_message(now, lane, &is_ready),
         }?;
         self.shared.scheduler.record_sent(now, link, message.len());

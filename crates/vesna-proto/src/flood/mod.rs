@@ -10,16 +10,18 @@ use rand::{Rng, RngExt};
 
 use self::admission::Admission;
 use self::filter::{Filter, Lookup};
-use self::offer_queue::OfferQueue;
+use self::offer_queue::{Offer, OfferQueue};
+use self::pool::Pool;
 use self::query::{Answer, Batch};
 use crate::rate::{MBIT, TokenBucket};
-use crate::route::{Purpose, Router, draw_exponential};
+use crate::route::{Router, draw_exponential};
 use crate::wire::DecodeError;
 use crate::{LinkId, Time, Tuning};
 
 mod admission;
 mod filter;
 mod offer_queue;
+mod pool;
 pub(crate) mod query;
 
 pub(crate) use offer_queue::TRANSIT_TIME;
@@ -38,6 +40,7 @@ const MAX_TICK_MULTIPLE: f64 = 3.0;
 pub(crate) struct Flood {
     filter: Filter,
     admission: Admission,
+    pool: Pool,
     /// One for each link that is up.
     queues: Vec<OfferQueue>,
     /// The links that have not sent their batch in this tick. The last one is next.
@@ -55,6 +58,7 @@ impl Flood {
         Self {
             filter: Filter::new(tuning.filter_bucket_count, rng.random()),
             admission: Admission::new(tuning.max_queries_per_s),
+            pool: Pool::new(rng.random()),
             queues: Vec::new(),
             pending_links: Vec::new(),
             budget: TokenBucket::new(0.0, 0.0),
@@ -65,8 +69,8 @@ impl Flood {
         }
     }
 
-    pub(crate) fn add_link(&mut self, link: LinkId, seed: u64) {
-        self.queues.push(OfferQueue::new(link, seed));
+    pub(crate) fn add_link(&mut self, link: LinkId) {
+        self.queues.push(OfferQueue::new(link));
     }
 
     pub(crate) fn remove_link(&mut self, link: LinkId) {
@@ -101,14 +105,20 @@ impl Flood {
             queue.handle_answer(now, answer)?;
         }
         for id in batch.offers {
-            let lookup =
-                self.admission.is_admitted(id).then(|| self.filter.mark_requested(now, id));
-            let answer = match lookup {
-                Some(Lookup::Absent) => Answer::Send,
-                Some(Lookup::Requested) => Answer::Later,
-                Some(Lookup::Refused) | None => Answer::Drop,
+            // Most offers are of a query that is still queued, and so cost no access to the filter.
+            let lookup = match self.pool.find_serial(id) {
+                Some(serial) => {
+                    queue.cancel(serial);
+                    Lookup::Refused
+                }
+                None if self.admission.is_admitted(id) => self.filter.mark_requested(now, id),
+                None => Lookup::Refused,
             };
-            queue.answer_offer(id, answer)?;
+            queue.push_answer(match lookup {
+                Lookup::Absent => Answer::Send,
+                Lookup::Requested => Answer::Later,
+                Lookup::Refused => Answer::Drop,
+            })?;
         }
         let queries = batch.queries.into_iter().map(|query| (query.question.compute_id(), query));
         Ok(queries.filter(|&(id, _)| self.admit_query(now, id)).collect())
@@ -131,10 +141,12 @@ impl Flood {
         rng: &mut impl Rng,
     ) {
         self.schedule_tick(now);
+        let Some(serial) = self.pool.push(now, id, query) else { return };
         for queue in self.queues.iter_mut().filter(|queue| queue.link != arrival) {
-            let mut sealed = Box::new(query.clone());
-            router.push(&mut sealed.route, arrival, queue.link, Purpose::Hit);
-            queue.push(now, draw_exponential(self.mean_hold, MAX_HOLD, rng), id, sealed);
+            if let Some(head) = router.seal_head(&query.route, arrival, queue.link) {
+                let due_at = now + draw_exponential(self.mean_hold, MAX_HOLD, rng);
+                queue.push(Offer { serial, due_at, head });
+            }
         }
     }
 
@@ -143,14 +155,15 @@ impl Flood {
         &mut self,
         now: Time,
         is_ready: &dyn Fn(LinkId) -> bool,
+        router: &Router,
     ) -> Option<(LinkId, Vec<u8>)> {
         loop {
             let index = self.pending_links.iter().rposition(|&link| is_ready(link))?;
             let link = self.pending_links.remove(index);
             let queue = self.queues.iter_mut().find(|queue| queue.link == link)?;
             let share = self.budget.refill(now).max(0.0) / (self.pending_links.len() + 1) as f64;
-            let batch =
-                queue.take_batch(now, (share / queue.estimate_offer_cost()).ceil() as usize);
+            let max_offer_count = (share / queue.estimate_offer_cost()).ceil() as usize;
+            let batch = queue.take_batch(now, max_offer_count, &self.pool, router);
             if batch.is_empty() {
                 continue;
             }
@@ -165,11 +178,12 @@ impl Flood {
 
     pub(crate) fn handle_timeout(&mut self, now: Time) {
         self.filter.handle_timeout(now);
+        self.pool.remove_expired(now);
         if self.tick_at.take_if(|tick_at| *tick_at <= now).is_none() {
             return;
         }
         for queue in &mut self.queues {
-            queue.advance(now);
+            queue.remove_expired(&self.pool);
         }
         if !self.queues.is_empty() {
             self.queues.rotate_left(1);
@@ -183,12 +197,12 @@ impl Flood {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Time> {
-        self.tick_at.or(self.filter.poll_timeout())
+        self.tick_at.or(self.pool.poll_timeout()).or(self.filter.poll_timeout())
     }
 
     /// Returns the number of filter entries, and of queries in transmit queues.
     pub(crate) fn count_records(&self) -> (usize, usize) {
-        (self.filter.count_entries(), self.queues.iter().map(OfferQueue::count_queries).sum())
+        (self.filter.count_entries(), self.pool.len())
     }
 
     fn admit_query(&mut self, now: Time, id: QueryId) -> bool {

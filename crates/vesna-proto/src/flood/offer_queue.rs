@@ -1,19 +1,16 @@
 //! One link's transmit queue for queries.
 //!
 //! A query is sealed for the link, held for a random time, offered by ID, and sent if the friend
-//! asks for it. It leaves the queue within [`MAX_QUEUE_DELAY`] at whichever stage it is.
+//! asks for it. It leaves the queue when it leaves the [`Pool`], at whichever stage it is.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use foldhash::fast::FixedState;
-
+use super::pool::{Pool, Serial};
 use super::query::{Answer, Batch, Query, QueryId};
+use crate::route::{Router, SealedHead};
 use crate::wire::DecodeError;
 use crate::{LinkId, MAX_QUEUE_DELAY, Time};
-
-const MAX_QUERY_COUNT: usize = 2048;
 
 /// The most answers that wait for a friend that sends offers and does not read.
 const MAX_ANSWER_COUNT: usize = 1 << 16;
@@ -21,23 +18,28 @@ const MAX_ANSWER_COUNT: usize = 1 << 16;
 /// The wait before a query that the friend expects from another friend is offered again.
 const REOFFER_DELAY: Duration = Duration::from_millis(500);
 
+/// The time that an offer's answer takes. A later offer would promise a query that has expired.
+const ANSWER_TIME: Duration = Duration::from_millis(350);
+
 /// Deducted from a query's lifetime for crossing the link, beyond its time in this queue.
 pub(crate) const TRANSIT_TIME: Duration = Duration::from_millis(200);
 
-/// A query's expiry time and ID.
-type Handle = (Time, QueryId);
+#[derive(Clone, Copy)]
+pub(super) struct Offer {
+    pub(super) serial: Serial,
+    /// The end of the hold.
+    pub(super) due_at: Time,
+    pub(super) head: SealedHead,
+}
 
 pub(super) struct OfferQueue {
     pub(super) link: LinkId,
-    /// A handle in the lists below is cancelled by removing its query from here.
-    queries: HashMap<QueryId, Box<Query>, FixedState>,
-    /// By the end of the hold.
-    held: BinaryHeap<Reverse<(Time, Handle)>>,
-    due: VecDeque<Handle>,
-    offered: VecDeque<Handle>,
+    /// Sorted by serial.
+    held: Vec<Offer>,
+    offered: VecDeque<Offer>,
     /// The offers that expired unanswered. They precede `offered`.
     expired_offer_count: usize,
-    requested: VecDeque<Handle>,
+    requested: VecDeque<Offer>,
     /// The answers to the friend's offers.
     answers: VecDeque<Answer>,
     /// The recent share of offers that the friend asked for.
@@ -45,12 +47,10 @@ pub(super) struct OfferQueue {
 }
 
 impl OfferQueue {
-    pub(super) fn new(link: LinkId, seed: u64) -> Self {
+    pub(super) fn new(link: LinkId) -> Self {
         Self {
             link,
-            queries: HashMap::with_hasher(FixedState::with_seed(seed)),
-            held: BinaryHeap::new(),
-            due: VecDeque::new(),
+            held: Vec::new(),
             offered: VecDeque::new(),
             expired_offer_count: 0,
             requested: VecDeque::new(),
@@ -59,20 +59,23 @@ impl OfferQueue {
         }
     }
 
-    /// Queues a query, unless the queue is full.
-    pub(super) fn push(&mut self, now: Time, hold: Duration, id: QueryId, query: Box<Query>) {
-        if self.queries.len() < MAX_QUERY_COUNT {
-            self.queries.insert(id, query);
-            self.held.push(Reverse((now + hold, (now + MAX_QUEUE_DELAY, id))));
+    /// Queues the offer of the pool's newest query.
+    pub(super) fn push(&mut self, offer: Offer) {
+        self.held.push(offer);
+    }
+
+    /// Drops the offer of a query that the friend has.
+    pub(super) fn cancel(&mut self, serial: Serial) {
+        if let Ok(index) = self.find_held(serial) {
+            self.held.remove(index);
         }
     }
 
-    /// Queues the answer to the friend's offer, which also shows that it needs no offer itself.
-    pub(super) fn answer_offer(&mut self, id: QueryId, answer: Answer) -> Result<(), DecodeError> {
+    /// Queues the answer to the friend's next offer.
+    pub(super) fn push_answer(&mut self, answer: Answer) -> Result<(), DecodeError> {
         if self.answers.len() == MAX_ANSWER_COUNT {
             return Err(DecodeError::InvalidField("offer_count"));
         }
-        self.queries.remove(&id);
         self.answers.push_back(answer);
         Ok(())
     }
@@ -83,37 +86,25 @@ impl OfferQueue {
             self.expired_offer_count -= 1;
             return Ok(());
         }
-        let handle = self.offered.pop_front().ok_or(DecodeError::InvalidField("answer_count"))?;
+        let offer = self.offered.pop_front().ok_or(DecodeError::InvalidField("answer_count"))?;
         self.request_ratio += (f64::from(answer == Answer::Send) - self.request_ratio) / 32.0;
         match answer {
-            Answer::Send => self.requested.push_back(handle),
-            Answer::Later if now + REOFFER_DELAY < handle.0 => {
-                self.held.push(Reverse((now + REOFFER_DELAY, handle)));
+            Answer::Send => self.requested.push_back(offer),
+            Answer::Later => {
+                let (Ok(index) | Err(index)) = self.find_held(offer.serial);
+                self.held.insert(index, Offer { due_at: now + REOFFER_DELAY, ..offer });
             }
-            Answer::Later | Answer::Drop => drop(self.queries.remove(&handle.1)),
+            Answer::Drop => {}
         }
         Ok(())
     }
 
-    /// Ends the holds that are over, and drops the queries that have waited too long.
-    pub(super) fn advance(&mut self, now: Time) {
-        while let Some(&Reverse((hold_end, handle))) = self.held.peek()
-            && hold_end <= now
-        {
-            self.held.pop();
-            self.due.push_back(handle);
-        }
-        let mut is_live = |&(expires_at, id): &Handle| {
-            let is_live = now < expires_at;
-            if !is_live {
-                self.queries.remove(&id);
-            }
-            is_live
-        };
-        self.due.retain(&mut is_live);
-        self.requested.retain(&mut is_live);
+    /// Drops the queries that have left the `pool`.
+    pub(super) fn remove_expired(&mut self, pool: &Pool) {
+        self.held.drain(..self.held.partition_point(|offer| pool.is_expired(offer.serial)));
+        self.requested.retain(|offer| !pool.is_expired(offer.serial));
         // An offer keeps its position until those before it are answered or have expired too.
-        while self.offered.pop_front_if(|handle| !is_live(handle)).is_some() {
+        while self.offered.pop_front_if(|offer| pool.is_expired(offer.serial)).is_some() {
             self.expired_offer_count += 1;
         }
     }
@@ -124,38 +115,52 @@ impl OfferQueue {
     }
 
     /// Takes the answers, the requested queries, and up to `max_offer_count` offers.
-    pub(super) fn take_batch(&mut self, now: Time, max_offer_count: usize) -> Batch {
+    ///
+    /// The oldest offers go first. A friend rarely asks for those, so a line that falls behind
+    /// sends fewer queries, and only those that the friend has from nobody else.
+    pub(super) fn take_batch(
+        &mut self,
+        now: Time,
+        max_offer_count: usize,
+        pool: &Pool,
+        router: &Router,
+    ) -> Batch {
         let answer_count = self.answers.len().min(Batch::MAX_COUNT);
         let mut batch =
             Batch { answers: self.answers.drain(..answer_count).collect(), ..Batch::default() };
         while batch.queries.len() < Batch::MAX_QUERY_COUNT
-            && let Some((expires_at, id)) = self.requested.pop_front()
+            && let Some(offer) = self.requested.pop_front()
         {
-            let Some(mut query) = self.queries.remove(&id) else { continue };
-            let elapsed = (now + MAX_QUEUE_DELAY) - expires_at + TRANSIT_TIME;
-            if let Some(lifetime) = query.lifetime.checked_sub(elapsed) {
-                query.lifetime = lifetime;
-                batch.queries.push(*query);
-            }
+            batch.queries.extend(self.build_query(now, offer, pool, router));
         }
-        while batch.offers.len() < max_offer_count.min(Batch::MAX_COUNT)
-            && let Some(handle) = self.due.pop_front()
-        {
-            if self.queries.contains_key(&handle.1) {
-                batch.offers.push(handle.1);
-                self.offered.push_back(handle);
-            }
+        let due_offers =
+            self.held.extract_if(.., |offer| offer.due_at <= now).filter_map(|offer| {
+                let entry = pool.get(offer.serial)?;
+                (now - entry.queued_at + ANSWER_TIME < MAX_QUEUE_DELAY).then_some((offer, entry.id))
+            });
+        for (offer, id) in due_offers.take(max_offer_count.min(Batch::MAX_COUNT)) {
+            batch.offers.push(id);
+            self.offered.push_back(offer);
         }
         batch
-    }
-
-    pub(super) fn count_queries(&self) -> usize {
-        self.queries.len()
     }
 
     pub(super) fn is_idle(&self) -> bool {
         self.held.is_empty()
             && self.answers.is_empty()
-            && [&self.due, &self.offered, &self.requested].iter().all(|list| list.is_empty())
+            && self.offered.is_empty()
+            && self.requested.is_empty()
+    }
+
+    fn build_query(&self, now: Time, offer: Offer, pool: &Pool, router: &Router) -> Option<Query> {
+        let entry = pool.get(offer.serial)?;
+        let lifetime = entry.query.lifetime.checked_sub(now - entry.queued_at + TRANSIT_TIME)?;
+        let mut query = Query { lifetime, ..entry.query.clone() };
+        router.push_head(&mut query.route, offer.head, self.link)?;
+        Some(query)
+    }
+
+    fn find_held(&self, serial: Serial) -> Result<usize, usize> {
+        self.held.binary_search_by_key(&serial, |offer| offer.serial)
     }
 }

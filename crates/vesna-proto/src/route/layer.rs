@@ -37,6 +37,10 @@ pub(crate) enum Purpose {
     Circuit,
 }
 
+/// The first cipher block of a layer: the only part that holds a link number.
+#[derive(Clone, Copy)]
+pub(crate) struct SealedHead(Block);
+
 /// The cipher for the layers that one route key hands to one link for one purpose.
 pub(super) struct LayerCipher {
     head: Aes128,
@@ -58,11 +62,28 @@ impl LayerCipher {
 
     /// Adds a layer that names `link`.
     pub(super) fn push(&self, route: &mut Route, link: LinkId) {
-        route.0.copy_within(..Route::LEN - LinkId::LEN, LinkId::LEN);
-        route.0[..LinkId::LEN].copy_from_slice(&link.to_bytes());
-        let mut head = get_head(route);
+        self.push_head(route, self.seal_head(route, link));
+    }
+
+    /// Returns the head of the layer that names `link` on `route`.
+    pub(super) fn seal_head(&self, route: &Route, link: LinkId) -> SealedHead {
+        let mut head = Block::default();
+        head[..LinkId::LEN].copy_from_slice(&link.to_bytes());
+        head[LinkId::LEN..].copy_from_slice(&route.0[..CARRY_LEN]);
         self.head.encrypt_block(&mut head);
-        route.0[..HEAD_LEN].copy_from_slice(&head);
+        SealedHead(head)
+    }
+
+    /// Returns whether this cipher sealed `head` for `route`.
+    pub(super) fn has_sealed(&self, route: &Route, SealedHead(mut head): SealedHead) -> bool {
+        self.head.decrypt_block(&mut head);
+        head[LinkId::LEN..] == route.0[..CARRY_LEN]
+    }
+
+    /// Adds the layer that starts with `head`.
+    pub(super) fn push_head(&self, route: &mut Route, head: SealedHead) {
+        route.0.copy_within(CARRY_LEN..Route::LEN - LinkId::LEN, HEAD_LEN);
+        route.0[..HEAD_LEN].copy_from_slice(&head.0);
         self.apply_keystream(route);
     }
 

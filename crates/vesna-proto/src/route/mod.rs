@@ -23,7 +23,7 @@ mod tests;
 mod virtual_hops;
 
 pub use keys::KeyRing;
-pub(crate) use layer::{Purpose, Route};
+pub(crate) use layer::{Purpose, Route, SealedHead};
 pub(crate) use virtual_hops::{VirtualHops, draw_exponential};
 
 /// The link number of the node itself. It appears only inside layers, so it need not be secret.
@@ -118,6 +118,19 @@ impl Router {
         if let Some(index) = self.find_link(to) {
             self.ciphers[index][0][purpose as usize].push(route, from);
         }
+    }
+
+    /// Does the part of [`Self::push`] that needs `from`, for a query that may not be sent.
+    pub(crate) fn seal_head(&self, route: &Route, from: LinkId, to: LinkId) -> Option<SealedHead> {
+        Some(self.ciphers[self.find_link(to)?][0][Purpose::Hit as usize].seal_head(route, from))
+    }
+
+    /// Does the rest, with the key that sealed `head`, which may have been rotated since.
+    pub(crate) fn push_head(&self, route: &mut Route, head: SealedHead, to: LinkId) -> Option<()> {
+        let mut ciphers =
+            self.ciphers[self.find_link(to)?].iter().map(|key| &key[Purpose::Hit as usize]);
+        ciphers.find(|cipher| cipher.has_sealed(route, head))?.push_head(route, head);
+        Some(())
     }
 
     /// Removes this node's layers from a route that arrived on `arrival`.
