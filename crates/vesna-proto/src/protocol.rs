@@ -171,6 +171,9 @@ impl<S: Storage> Protocol<S> {
             Lane::Search => self.flood.poll_message(now, &is_ready, &self.shared.router),
             Lane::Control | Lane::Bulk => self.shared.scheduler.poll_message(now, lane, &is_ready),
         }?;
+        if lane == Lane::Control && message.first() == Some(&(Kind::Hit as u8)) {
+            self.flood.record_hit(message.len());
+        }
         self.shared.scheduler.record_sent(now, link, message.len());
         Some((link, message))
     }

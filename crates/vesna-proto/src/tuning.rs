@@ -15,9 +15,9 @@ pub struct Tuning {
     pub max_hold_ms: u64,
     /// The shortest interval between two search batches on a link.
     pub search_tick_ms: u64,
-    /// The share of the uplink for search batches.
+    /// The share of the uplink for search batches and hits together.
     pub search_share: f64,
-    /// The share of the uplink for hits.
+    /// The most of the uplink that hits take. They go before offers.
     pub hit_share: f64,
     /// The rate of queries above which those with the least proof of work are dropped.
     pub max_queries_per_s: f64,
@@ -58,8 +58,8 @@ impl Default for Tuning {
             min_hold_ms: 150,
             max_hold_ms: 700,
             search_tick_ms: 50,
-            search_share: 0.40,
-            hit_share: 0.08,
+            search_share: 0.49,
+            hit_share: 0.30,
             max_queries_per_s: 1200.0,
             filter_bucket_count: 16 * 1024,
 

@@ -176,6 +176,11 @@ impl Flood {
         }
     }
 
+    /// Charges a hit to the budget. Shedding offers also sheds the hits that would follow them.
+    pub(crate) fn record_hit(&mut self, len: usize) {
+        self.budget.take(len as f64 + PACKET_OVERHEAD);
+    }
+
     pub(crate) fn handle_timeout(&mut self, now: Time) {
         self.filter.handle_timeout(now);
         self.pool.remove_expired(now);

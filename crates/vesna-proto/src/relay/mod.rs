@@ -29,7 +29,7 @@ const MAX_HITS_PER_FLOW: usize = 64;
 const PAYLOAD_SHARE: f64 = 0.94;
 
 /// The most bytes of hits a second, on any line.
-const MAX_HIT_RATE: f64 = 1.0 * MBIT;
+const MAX_HIT_RATE: f64 = 4.0 * MBIT;
 
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
 
