@@ -49,7 +49,7 @@ impl<S: Socket> EventLoop<S> {
         let state = &mut self.state;
         state.links.close(state.now, &mut self.socket);
         state.handle_link_events();
-        state.save_later(Document::UplinkRate);
+        state.save_uplink_rate();
         if state.downloads.poll_timeout().is_some() {
             state.save_later(Document::Downloads);
         }
@@ -114,7 +114,7 @@ impl<S: Socket> EventLoop<S> {
             && save_time + UPLINK_SAVE_INTERVAL <= state.now
         {
             self.saved_uplink = (rate, state.now);
-            state.save_later(Document::UplinkRate);
+            state.save_uplink_rate();
         }
     }
 }
@@ -128,6 +128,13 @@ impl NodeState {
             let stats = self.links.get_stats();
             TrafficSample { sent_bytes: stats.sent_bytes, received_bytes: stats.received_bytes }
         });
+    }
+
+    /// Under the owner's limit, the pacer's rate says nothing about the line.
+    fn save_uplink_rate(&mut self) {
+        if self.config.upload_limit_kbit.is_none_or(|kbit| kbit == 0) {
+            self.save_later(Document::UplinkRate);
+        }
     }
 
     fn poll_timeout(&self) -> Option<Instant> {

@@ -69,7 +69,7 @@ impl NodeState {
             directory.load(Document::Friends.get_name())?.unwrap_or_default();
         let requests = directory.load(Document::Downloads.get_name())?.unwrap_or_default();
         // The rate is a hint, and lost route keys cost routes only, so neither stops the node.
-        let _uplink_rate: Option<u64> =
+        let uplink_rate: Option<u64> =
             directory.load(Document::UplinkRate.get_name()).ok().flatten();
         let stored_keys = directory.load_keys()?.and_then(|bytes| KeyRing::decode(&bytes).ok());
         let keys = stored_keys.unwrap_or_else(|| KeyRing::generate(&mut rng));
@@ -80,7 +80,10 @@ impl NodeState {
         let (now, time) = (Instant::now(), keys.uptime());
         let protocol = Protocol::new(keys, store, rng.random(), Tuning::default())
             .map_err(create_key_error)?;
-        let links = Links::new(&identity, rng.random(), now, SystemTime::now());
+        let mut links = Links::new(&identity, rng.random(), now, SystemTime::now());
+        if let Some(bits_per_s) = uplink_rate {
+            links.set_initial_uplink_rate(bits_per_s);
+        }
 
         let mut state = Self {
             now,

@@ -1,0 +1,194 @@
+//! Searches, and download requests from start to end.
+
+use std::fs;
+use std::time::Duration;
+
+use vesna_node::{ContentHash, Download, DownloadFailure, DownloadState, ErrorKind, Event, Role};
+
+use crate::harness::{TestNode, WAIT_TIMEOUT, connect, start_pair, wait_until};
+
+/// At [`SLOW_LIMIT_KBIT`], a file of this length takes longer than any test waits.
+const LARGE_LEN: usize = 8 << 20;
+const SLOW_LIMIT_KBIT: u64 = 500;
+
+fn set_upload_limit(node: &TestNode, upload_limit_kbit: Option<u64>) {
+    node.set_config(vesna_node::Config { upload_limit_kbit, ..node.config.clone() })
+        .wait()
+        .unwrap();
+}
+
+fn read_completed(download: Download) -> Vec<u8> {
+    assert_eq!((download.state, download.failure), (DownloadState::Completed, None));
+    fs::read(download.path.unwrap()).unwrap()
+}
+
+/// Starts a download that cannot finish, and returns it once it has a verified chunk.
+fn start_slow_download(source: &TestNode, downloader: &TestNode) -> (Download, Vec<u8>) {
+    set_upload_limit(source, Some(SLOW_LIMIT_KBIT));
+    let (hash, content) = source.share_file("concert.flac", LARGE_LEN);
+    let id = downloader.start_download(hash, None).wait().unwrap().id;
+    wait_until(|| downloader.get_download(id).wait().unwrap().verified_bytes > 0);
+    (downloader.get_download(id).wait().unwrap(), content)
+}
+
+#[test]
+fn search_counts_the_sources_of_a_hash_and_names_its_download() {
+    let (anna, boris) = start_pair();
+    let vera = TestNode::start();
+    connect((&vera, "Vera"), (&anna, "Anna"));
+    let [(hash, _), _] = [&boris, &vera].map(|node| node.share_file("Интервью.mp3", 5000));
+
+    let mut results = anna.start_search("intervyu".into(), WAIT_TIMEOUT).wait().unwrap();
+    for expected_count in [1, 2] {
+        let result = results.recv_timeout(WAIT_TIMEOUT).unwrap();
+        assert_eq!((result.file.hash, result.source_count), (hash, expected_count));
+    }
+    let download = anna.start_download(hash, None).wait().unwrap();
+    assert_eq!((download.name.as_deref(), download.size), (Some("Интервью.mp3"), Some(5000)));
+
+    let error = anna.start_search("?!".into(), Duration::ZERO).wait().map(drop).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::InvalidInput);
+}
+
+#[test]
+fn requests_for_one_hash_share_a_transfer() {
+    let (anna, boris) = start_pair();
+    let (hash, content) = boris.share_file("interview.mp3", 100_000);
+    let mut events = anna.subscribe();
+    let paths = [None, Some(anna.resolve_path("copy.mp3")), None];
+    let ids =
+        paths.map(|path| anna.start_download(hash, path)).map(|reply| reply.wait().unwrap().id);
+    assert!(ids[0] != ids[1] && ids[0] == ids[2], "{ids:?}");
+
+    let mut paths = Vec::new();
+    while paths.len() < 2 {
+        if let Event::DownloadCompleted(download) = events.recv_timeout(WAIT_TIMEOUT).unwrap() {
+            paths.extend(download.path.clone());
+            assert_eq!(read_completed(download), content);
+        }
+    }
+    assert_eq!(paths, ["downloads/interview.mp3", "copy.mp3"].map(|path| anna.resolve_path(path)));
+    assert_eq!(anna.get_counter("own_locator_count"), 1);
+}
+
+#[test]
+fn held_file_completes_without_the_network() {
+    let anna = TestNode::start();
+    let (hash, content) = anna.share_file("interview.mp3", 100_000);
+    let id = anna.start_download(hash, Some(anna.resolve_path("copy.mp3"))).wait().unwrap().id;
+    assert_eq!(read_completed(anna.wait_for_download(id)), content);
+}
+
+#[test]
+fn held_file_that_has_rotted_is_fetched_again() {
+    let (anna, boris) = start_pair();
+    let [(hash, mut content), _] = [&anna, &boris].map(|node| node.share_file("talk.mp3", 100_000));
+    let path = anna.resolve_path("share/talk.mp3");
+    let modification_time = fs::metadata(&path).unwrap().modified().unwrap();
+    content[50_000] ^= 1;
+    fs::write(&path, &content).unwrap();
+    fs::File::options().write(true).open(&path).unwrap().set_modified(modification_time).unwrap();
+    content[50_000] ^= 1;
+
+    let id = anna.start_download(hash, None).wait().unwrap().id;
+    assert_eq!(read_completed(anna.wait_for_download(id)), content);
+}
+
+#[test]
+fn deleted_download_is_fetched_again_by_the_same_request() {
+    let (anna, boris) = start_pair();
+    let (hash, content) = boris.share_file("interview.mp3", 1000);
+    let first = anna.wait_for_download(anna.start_download(hash, None).wait().unwrap().id);
+    fs::remove_file(first.path.unwrap()).unwrap();
+    assert_eq!(anna.start_download(hash, None).wait().unwrap().id, first.id);
+    assert_eq!(read_completed(anna.wait_for_download(first.id)), content);
+}
+
+#[test]
+fn unusable_output_path_is_refused_at_once() {
+    let anna = TestNode::start();
+    fs::write(anna.resolve_path("taken"), "other").unwrap();
+    anna.start_download(ContentHash([1; 32]), Some(anna.resolve_path("requested"))).wait().unwrap();
+    for (path, expected) in [
+        ("relative".into(), ErrorKind::InvalidInput),
+        (anna.resolve_path("absent/file"), ErrorKind::NotFound),
+        (anna.resolve_path("taken"), ErrorKind::Conflict),
+        (anna.resolve_path("requested"), ErrorKind::Conflict),
+    ] {
+        let error = anna.start_download(ContentHash([2; 32]), Some(path)).wait().unwrap_err();
+        assert_eq!(error.kind, expected, "{error}");
+    }
+}
+
+#[test]
+fn failure_to_save_keeps_the_data_for_a_resume() {
+    let (anna, mut boris) = start_pair();
+    let (hash, content) = boris.share_file("interview.mp3", 100_000);
+    fs::write(&anna.config.download_directory, "not a directory").unwrap();
+    let failed = anna.wait_for_download(anna.start_download(hash, None).wait().unwrap().id);
+    assert!(matches!(failed.failure, Some(DownloadFailure::SaveFailed { .. })), "{failed:?}");
+
+    boris.stop();
+    fs::remove_file(&anna.config.download_directory).unwrap();
+    anna.resume_download(failed.id).wait().unwrap();
+    assert_eq!(read_completed(anna.wait_for_download(failed.id)), content);
+}
+
+#[test]
+fn unknown_hash_fails_as_not_found() {
+    let (anna, _boris) = start_pair();
+    let id = anna.start_download(ContentHash([1; 32]), None).wait().unwrap().id;
+    assert_eq!(anna.wait_for_download(id).failure, Some(DownloadFailure::NotFound));
+}
+
+#[test]
+fn paused_download_stays_paused_and_keeps_its_chunks_across_a_restart() {
+    let (mut anna, boris) = start_pair();
+    let (download, content) = start_slow_download(&boris, &anna);
+    let paused = anna.pause_download(download.id).wait().unwrap();
+    anna.stop();
+    anna.run();
+    assert_eq!(anna.list_downloads().wait().unwrap(), std::slice::from_ref(&paused));
+
+    set_upload_limit(&boris, None);
+    let mut events = anna.subscribe();
+    anna.resume_download(download.id).wait().unwrap();
+    loop {
+        match events.recv_timeout(WAIT_TIMEOUT).unwrap() {
+            Event::DownloadStarted(download) | Event::DownloadProgress(download) => {
+                assert!(download.verified_bytes >= paused.verified_bytes);
+            }
+            Event::DownloadCompleted(download) => {
+                break assert_eq!(read_completed(download), content);
+            }
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn removed_download_leaves_no_file() {
+    let (anna, boris) = start_pair();
+    let (download, _) = start_slow_download(&boris, &anna);
+    let count_partial_files = || fs::read_dir(anna.resolve_path("data/partial")).unwrap().count();
+    assert!(count_partial_files() > 0);
+    anna.remove_download(download.id).wait().unwrap();
+    wait_until(|| count_partial_files() == 0);
+    assert_eq!(anna.get_download(download.id).wait().unwrap_err().kind, ErrorKind::NotFound);
+    assert!(!anna.config.download_directory.exists());
+}
+
+#[test]
+fn break_is_shown_at_both_ends() {
+    let [anna, mut relay, vera] = [(); 3].map(|()| TestNode::start());
+    connect((&relay, "Relay"), (&anna, "Anna"));
+    connect((&relay, "Relay"), (&vera, "Vera"));
+    let (download, _) = start_slow_download(&vera, &anna);
+    relay.stop();
+    for (node, role) in [(&anna, Role::Downloader), (&vera, Role::Source)] {
+        let list_breaks = || node.get_status().wait().unwrap().recent_breaks;
+        wait_until(|| !list_breaks().is_empty());
+        assert_eq!((list_breaks()[0].hash, list_breaks()[0].role), (download.hash, role));
+    }
+    wait_until(|| anna.get_download(download.id).wait().unwrap().stall.is_some());
+}

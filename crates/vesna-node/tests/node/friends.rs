@@ -1,0 +1,101 @@
+//! Invites, the friend list, and finding a friend again.
+
+use vesna_node::{ConnectionProblem, ErrorKind};
+
+use crate::harness::{TestNode, connect, start_pair, wait_until};
+
+#[test]
+fn names_are_validated_and_unique() {
+    let (anna, _boris) = start_pair();
+    let get_error_kind = |name: &str| anna.create_invite(name.into()).wait().unwrap_err().kind;
+    for name in ["", "  ", "a\nb", &"я".repeat(65)] {
+        assert_eq!(get_error_kind(name), ErrorKind::InvalidInput, "{name:?}");
+    }
+    assert_eq!(get_error_kind(" boris "), ErrorKind::Conflict);
+    assert_eq!(anna.remove_friend("Vera".into()).wait().unwrap_err().kind, ErrorKind::NotFound);
+    anna.remove_friend("BORIS".into()).wait().unwrap();
+    assert_eq!(anna.list_friends().wait().unwrap(), []);
+}
+
+#[test]
+fn accepting_a_code_twice_keeps_the_friendship() {
+    let (anna, boris) = (TestNode::start(), TestNode::start());
+    let code = anna.create_invite("Boris".into()).wait().unwrap().code;
+    assert_eq!(anna.get_friend("Boris").problem, Some(ConnectionProblem::InvitePending));
+    boris.accept_invite("Anna".into(), code.clone()).wait().unwrap();
+    wait_until(|| boris.get_friend("Anna").invite_expires_at_unix_s.is_none());
+    for name in ["Anna", "Anya"] {
+        let error = boris.accept_invite(name.into(), code.clone()).wait().unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Conflict);
+    }
+    assert!(boris.get_friend("Anna").online);
+}
+
+#[test]
+fn new_invite_revokes_the_unused_one_of_that_name() {
+    let [anna, boris, thief] = [(); 3].map(|()| TestNode::start());
+    let revoked = anna.create_invite("Boris".into()).wait().unwrap();
+    connect((&anna, "Anna"), (&boris, "Boris"));
+    thief.accept_invite("Anna".into(), revoked.code).wait().unwrap();
+    wait_until(|| thief.get_friend("Anna").problem == Some(ConnectionProblem::InviterUnreachable));
+    assert_eq!(anna.get_friend("Boris").safety_number, boris.get_friend("Anna").safety_number);
+}
+
+#[test]
+fn mutual_invites_become_one_friendship() {
+    let (mut anna, mut boris) = (TestNode::start(), TestNode::start());
+    let anna_code = anna.create_invite("Boris".into()).wait().unwrap().code;
+    let boris_code = boris.create_invite("Anna".into()).wait().unwrap().code;
+    // Each accepts while the other is stopped, as if NATs had held both dials back.
+    boris.stop();
+    anna.accept_invite("Boris".into(), boris_code).wait().unwrap();
+    anna.stop();
+    boris.run();
+    boris.accept_invite("Anna".into(), anna_code).wait().unwrap();
+    anna.run();
+
+    let (hash, _) = anna.share_file("interview.mp3", 1000);
+    let id = boris.start_download(hash, None).wait().unwrap().id;
+    assert_eq!(boris.wait_for_download(id).failure, None);
+    for node in [&anna, &boris] {
+        let status = node.get_status().wait().unwrap();
+        assert_eq!((status.friend_count, status.online_friend_count), (1, 1));
+    }
+}
+
+#[test]
+fn invite_names_the_advertised_address_first() {
+    let anna =
+        TestNode::start_with(|config| config.advertised_addresses = vec!["localhost".into()]);
+    let invite = anna.create_invite("Boris".into()).wait().unwrap();
+    let port = anna.config.listen.port();
+    assert_eq!(invite.addresses, [format!("localhost:{port}"), format!("127.0.0.1:{port}")]);
+}
+
+#[test]
+fn restart_reconnects_without_a_beacon() {
+    let (mut anna, boris) = start_pair();
+    anna.stop();
+    wait_until(|| boris.get_friend("Anna").problem == Some(ConnectionProblem::Stopped));
+    anna.config.listen.set_port(0);
+    anna.run();
+    boris.wait_for_friends();
+    assert_eq!(anna.get_counter("sent_beacon_count") + boris.get_counter("sent_beacon_count"), 0);
+}
+
+#[test]
+fn friends_that_both_moved_find_each_other_through_the_mesh() {
+    let (mut anna, mut boris) = start_pair();
+    let vera = TestNode::start();
+    connect((&vera, "Vera"), (&anna, "Anna"));
+    connect((&vera, "Vera"), (&boris, "Boris"));
+    anna.stop();
+    boris.stop();
+    for node in [&mut anna, &mut boris] {
+        node.config.listen.set_port(0);
+        node.run();
+    }
+    anna.wait_for_friends();
+    assert!(anna.get_counter("sent_beacon_count") + boris.get_counter("sent_beacon_count") >= 1);
+    assert_eq!(vera.get_counter("sent_beacon_count"), 0);
+}

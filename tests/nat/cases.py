@@ -1,0 +1,169 @@
+"""The cases of docs/connecting.md, each in a network of its own, all at once."""
+
+import os
+import sys
+import time
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+
+from network import PORT, Network, wait_until
+
+
+def wait_for_link(first, second):
+    description = f"{first.friend_name} and {second.friend_name} are connected"
+    wait_until(lambda: first.get_friend(second)["online"] and second.get_friend(first)["online"], description)
+
+
+def make_friends(inviter, acceptor):
+    acceptor.accept_invite(inviter, inviter.create_invite(acceptor))
+    wait_for_link(inviter, acceptor)
+
+
+def count_beacons(*hosts):
+    return sum(host.get_status()["counters"]["sent_beacon_count"] for host in hosts)
+
+
+def start_triangle(network, ip_version=4, is_anna_symmetric=False):
+    """Returns Anna and Boris, who are at home and not friends yet, and their public friend Vera."""
+    anna = network.add_home_host("anna", ip_version, is_anna_symmetric)
+    boris = network.add_home_host("boris", ip_version)
+    vera = network.add_public_host("vera", ip_version)
+    for host in (anna, boris, vera):
+        host.start()
+    for host in (anna, boris):
+        make_friends(vera, host)
+    return anna, boris, vera
+
+
+def fetch_file(source, downloader):
+    content = os.urandom(300_000)
+    share = source.directory.with_name("share")
+    share.mkdir()
+    (share / "interview.mp3").write_bytes(content)
+    source.run_vesna("share", "add", share)
+    [file] = source.query_json("share", "files")
+    output_path = share.with_name("output")
+    downloader.run_vesna("get", file["hash"], "--output", output_path)
+    assert output_path.read_bytes() == content
+
+
+def test_symmetric_nat_reaches_a_public_friend(network):
+    anna, vera = network.add_home_host("anna", is_symmetric=True), network.add_public_host("vera")
+    anna.start()
+    vera.start()
+    make_friends(vera, anna)
+    fetch_file(anna, vera)
+
+
+def test_two_nats_connect_through_a_beacon(network, ip_version=4):
+    anna, boris, vera = start_triangle(network, ip_version)
+    make_friends(anna, boris)
+    assert (count_beacons(anna, boris), len(vera.query_json("friend", "list"))) == (1, 2)
+    vera.stop()
+    fetch_file(anna, boris)
+
+    # The stored addresses are enough after a restart.
+    anna.stop()
+    anna.router.run("conntrack", "--flush")
+    boris.router.run("conntrack", "--flush")
+    anna.start()
+    wait_for_link(anna, boris)
+
+
+def test_two_ipv6_firewalls_connect_through_a_beacon(network):
+    test_two_nats_connect_through_a_beacon(network, ip_version=6)
+
+
+def test_two_nats_without_a_mesh_connect_by_mutual_invites(network):
+    anna, boris = network.add_home_host("anna"), network.add_home_host("boris")
+    for host in (anna, boris):
+        host.start(advertised_addresses=[host.router.public_ip])
+    anna_code, boris_code = anna.create_invite(boris), boris.create_invite(anna)
+    anna.accept_invite(boris, boris_code)
+    assert anna.get_friend(boris)["problem"] in ("connecting", "inviter_unreachable")
+    boris.accept_invite(anna, anna_code)
+    wait_for_link(anna, boris)
+    fetch_file(anna, boris)
+
+
+def test_changed_address_is_found_through_a_beacon(network):
+    anna, boris, _ = start_triangle(network)
+    make_friends(anna, boris)
+    anna.router.change_public_ip("203.0.113.99")
+    wait_until(lambda: not boris.get_friend(anna)["online"], "the link is down")
+    wait_for_link(anna, boris)
+    assert count_beacons(anna) >= 1
+
+
+def test_two_changed_addresses_are_found_after_a_restart(network):
+    anna, boris, _ = start_triangle(network)
+    make_friends(anna, boris)
+    for host, public_ip in ((anna, "203.0.113.98"), (boris, "203.0.113.99")):
+        host.stop()
+        host.router.change_public_ip(public_ip)
+    anna.start()
+    boris.start()
+    wait_for_link(anna, boris)
+
+
+def test_host_name_follows_a_changed_address(network):
+    anna, vera = network.add_home_host("anna"), network.add_public_host("vera")
+    anna.set_host_names({"vera.example": vera.public_ip})
+    anna.start()
+    vera.start(advertised_addresses=["vera.example"])
+    make_friends(vera, anna)
+
+    anna.set_host_names({})
+    vera.configure(f"address del {vera.public_ip}/24 dev wan", "address add 203.0.113.99/24 dev wan")
+    wait_until(lambda: anna.get_friend(vera)["problem"] == "host_not_found", "the name is reported")
+    anna.set_host_names({"vera.example": "203.0.113.99"})
+    wait_for_link(anna, vera)
+
+
+def test_symmetric_nat_and_another_nat_need_port_mapping(network):
+    anna, boris, _ = start_triangle(network, is_anna_symmetric=True)
+    boris.router.start_upnp_mock()
+    anna.accept_invite(boris, boris.create_invite(anna))
+    wait_until(lambda: count_beacons(anna) and count_beacons(boris), "both have sent a beacon")
+    time.sleep(10)
+    assert anna.get_friend(boris)["problem"] == "inviter_unreachable"
+    assert boris.router.list_port_mappings() == []
+
+    boris.stop()
+    boris.start(port_mapping=True)
+    wait_for_link(anna, boris)
+    expected = {"state": "mapped", "address": f"{boris.router.public_ip}:{PORT}"}
+    assert boris.get_status()["port_mapping"] == expected
+    boris.stop()
+    wait_until(lambda: boris.router.list_port_mappings() == [], "the mapping is removed")
+
+
+def test_port_mapping_without_upnp_is_reported(network):
+    anna = network.add_home_host("anna")
+    anna.start(port_mapping=True)
+    wait_until(lambda: anna.get_status()["port_mapping"]["state"] == "failed", "the failure is reported")
+
+
+def run_case(index, name):
+    start_time = time.monotonic()
+    try:
+        with Network(index) as network:
+            globals()[name](network)
+    except Exception:
+        print(f"FAILED {name}\n{traceback.format_exc()}", flush=True)
+        return False
+    print(f"ok     {name} ({time.monotonic() - start_time:.0f} s)", flush=True)
+    return True
+
+
+def main():
+    filters = sys.argv[1:] or [""]
+    names = [name for name in globals() if name.startswith("test_") and any(text in name for text in filters)]
+    if not names:
+        sys.exit(f"no case matches {filters}")
+    with ThreadPoolExecutor(len(names)) as executor:
+        sys.exit(0 if all(list(executor.map(run_case, range(len(names)), names))) else 1)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,79 @@
+"""The UPnP gateway of a test router: upnp_mock.py LAN_IP PUBLIC_IP.
+
+It runs in the router's namespace, and turns port mappings into nftables rules.
+"""
+
+import re
+import socket
+import subprocess
+import sys
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+LAN_IP, PUBLIC_IP = sys.argv[1:]
+HTTP_PORT = 5000
+SERVICE = "urn:schemas-upnp-org:service:WANIPConnection:1"
+
+ARGUMENT_NAMES = {
+    "AddPortMapping": "RemoteHost ExternalPort Protocol InternalPort InternalClient Enabled "
+    "PortMappingDescription LeaseDuration",
+    "DeletePortMapping": "RemoteHost ExternalPort Protocol",
+}
+
+
+def format_action(action, names):
+    arguments = "".join(
+        f"<argument><name>New{name}</name><direction>in</direction></argument>" for name in names.split()
+    )
+    return f"<action><name>{action}</name><argumentList>{arguments}</argumentList></action>"
+
+
+DOCUMENTS = {
+    "/root.xml": f"<root><device><serviceList><service><serviceType>{SERVICE}</serviceType>"
+    "<SCPDURL>/schema.xml</SCPDURL><controlURL>/control</controlURL></service></serviceList></device></root>",
+    "/schema.xml": "<scpd><actionList>"
+    + "".join(format_action(*item) for item in ARGUMENT_NAMES.items())
+    + "</actionList></scpd>",
+}
+
+
+class Handler(BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.send_xml(DOCUMENTS[self.path])
+
+    def do_POST(self):
+        action = self.headers["SOAPAction"].strip('"').split("#")[1]
+        body = self.rfile.read(int(self.headers["Content-Length"])).decode()
+        arguments = dict(re.findall(r"<New(\w+)>([^<]*)<", body))
+        if action in ARGUMENT_NAMES:
+            script = "flush chain inet router port_mappings\n"
+            if action == "AddPortMapping":
+                script += (
+                    'add rule inet router port_mappings iifname "wan" udp dport {ExternalPort} '
+                    "dnat ip to {InternalClient}:{InternalPort}"
+                ).format(**arguments)
+            subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+        self.send_xml(
+            '<s:Envelope xmlns:s="http://schemas.xmlsoap.org/soap/envelope/"><s:Body>'
+            f'<u:{action}Response xmlns:u="{SERVICE}"><NewExternalIPAddress>{PUBLIC_IP}</NewExternalIPAddress>'
+            f"</u:{action}Response></s:Body></s:Envelope>"
+        )
+
+    def send_xml(self, text):
+        self.send_response(200)
+        self.send_header("Content-Length", len(text))
+        self.end_headers()
+        self.wfile.write(text.encode())
+
+    def log_message(self, *_):
+        pass
+
+
+threading.Thread(target=HTTPServer((LAN_IP, HTTP_PORT), Handler).serve_forever, daemon=True).start()
+discovery = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+membership = socket.inet_aton("239.255.255.250") + socket.inet_aton(LAN_IP)
+discovery.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, membership)
+discovery.bind(("", 1900))
+while True:
+    _, source = discovery.recvfrom(1500)
+    discovery.sendto(f"HTTP/1.1 200 OK\r\nLOCATION: http://{LAN_IP}:{HTTP_PORT}/root.xml\r\n\r\n".encode(), source)
