@@ -61,14 +61,14 @@ impl Publication<'_> {
     pub(super) fn move_from(&self, source: &Path) -> Result<PathBuf, Error> {
         let content =
             File::options().read(true).write(true).open(source).add_context("read", source)?;
-        if !self.copy_and_verify(&content, io::sink()).add_context("read", source)? {
-            return Err(Error::ContentMismatch);
-        }
         self.create_directory()?;
         let get_device =
             |path| fs::metadata(path).ok().map(|data| platform::get_device_and_inode(&data).0);
         if get_device(source) != get_device(self.destination.directory()) {
             return self.copy_from(source);
+        }
+        if !self.copy_and_verify(&content, io::sink()).add_context("read", source)? {
+            return Err(Error::ContentMismatch);
         }
         content.sync_all().add_context("flush", source)?;
         drop(content);
