@@ -91,7 +91,7 @@ test("markup in a name stays text, and downloaded HTML never runs", async () => 
   await clickButton(findRow(page, MARKUP_NAME), "Download");
   await openView(page, "downloads");
   await findRow(page, "onerror").getByText("verified").waitFor();
-  assert.equal(await page.locator("main img").count(), 0);
+  assert.equal(await page.locator(".shell main img").count(), 0);
 
   const hash = await nodes[7].getHash(MARKUP_NAME);
   const download = page.waitForEvent("download");

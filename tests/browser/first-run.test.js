@@ -94,7 +94,7 @@ test("a directory is shared, but never the whole home directory", async () => {
   await activateByKeyboard(page, "Share a folder");
   await page.getByText("tags (title, artist, album, date) travel with the files").waitFor();
   await page.keyboard.press("Enter");
-  await page.getByText("This is your whole home folder").waitFor();
+  await page.getByText("your whole home folder").waitFor();
   await activateByKeyboard(page, "Recordings");
   await page.getByText("No subfolders").waitFor();
   await checkLayout(page, "share");
@@ -126,7 +126,7 @@ test("settings accept a decimal comma, refuse text, and are saved", async () => 
   assert.match(config, /^upload_limit_kbit = 2007$/m);
   assert.match(config, /^share_downloads = false$/m);
 
-  await page.getByLabel("Language").selectOption("en");
+  await page.getByRole("combobox", { name: "Language" }).selectOption("en");
   assert.equal(await page.getByLabel("Upload limit").inputValue(), "2.007");
 });
 
@@ -137,7 +137,7 @@ test("a stopped friend is explained, and can be removed", async () => {
 
   await openView(inviteePage, "friends");
   const row = findRow(inviteePage, "Анна");
-  await row.getByText(/probably off|No friend answers/).waitFor();
+  await row.getByText("they have shut Vesna down").waitFor();
   await clickButton(row, "Remove friend");
   await clickButton(inviteePage.getByRole("dialog"), "Remove friend");
   await inviteePage.getByRole("heading", { name: "No friends yet" }).waitFor();

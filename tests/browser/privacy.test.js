@@ -11,6 +11,7 @@ import {
   clickButton,
   findRow,
   openView,
+  setHidden,
   submitSearch,
   useBrowser,
 } from "./support/browser.js";
@@ -119,16 +120,10 @@ test("a hidden page sends no request, and an idle one about 40 a minute", async 
     }
     return page.evaluate(() => window.requestCount);
   }
-  function setHidden(value) {
-    return page.evaluate((value) => {
-      Object.defineProperty(document, "hidden", { value, configurable: true });
-      document.dispatchEvent(new Event("visibilitychange"));
-    }, value);
-  }
 
-  await setHidden(true);
+  await setHidden(page, true);
   assert.equal(await countRequestsInOneMinute(), 0);
-  await setHidden(false);
+  await setHidden(page, false);
   const requestCount = await countRequestsInOneMinute();
   assert.ok(requestCount >= 30 && requestCount <= 45, `${requestCount} requests`);
 });

@@ -66,7 +66,7 @@ test("forged names and tags stay text, and stay inside their rows", async () => 
     "a\ufffd3pm.exe\ufffd\ufffd\ufffd[2J",
     `Recording ${hits[6].hash.slice(0, 8)}`,
   ]);
-  assert.equal(await page.locator("main :is(img, script, a:not([href^='#']))").count(), 0);
+  assert.equal(await page.locator(".shell main :is(img, script, a:not([href^='#']))").count(), 0);
   await checkLayout(page, "forged");
 });
 

@@ -9,6 +9,7 @@ import { checkLayout, clickButton, findRow, openView, useBrowser } from "./suppo
 import { TestNode } from "./support/network.js";
 
 const FILE_COUNT = 100_000;
+const FIRST_NUMBER = 500_000;
 const DOWNLOAD_COUNT = 500;
 const PAGE_SIZE = 50;
 
@@ -33,8 +34,10 @@ test("500 downloads are paged, paused and cancelled", async (context) => {
   const page = await openPage(node);
   await measureAction(context, page, "1–50 of 500", () => openView(page, "downloads"));
   assert.equal(await page.locator(".row").count(), PAGE_SIZE);
+  const start = performance.now();
   await clickButton(page, "Pause all");
   await page.getByRole("button", { name: "Pause all" }).waitFor({ state: "hidden" });
+  context.diagnostic(`all paused after ${Math.round(performance.now() - start)} ms`);
   assert.equal((await node.sendRequest("GET", "status")).active_download_count, 0);
   await clickButton(page.locator(".row").first(), "Cancel download");
   await page.getByText("Unfinished: 499").waitFor();
@@ -44,7 +47,10 @@ test("500 downloads are paged, paused and cancelled", async (context) => {
 test("a library of 100,000 files is paged and filtered", async (context) => {
   const directory = await node.writeFiles({});
   for (let index = 0; index < FILE_COUNT; index++) {
-    writeFileSync(join(directory, `Broadcast ${1925 + (index % 100)} n${index}x.mp3`), `${index}`);
+    writeFileSync(
+      join(directory, `Broadcast ${1925 + (index % 100)} ${FIRST_NUMBER + index}.mp3`),
+      `${index}`,
+    );
   }
   await node.runCommand("share", "add", directory);
 
@@ -55,7 +61,7 @@ test("a library of 100,000 files is paged and filtered", async (context) => {
   const filter = page.getByRole("searchbox");
   await measureAction(context, page, "1–50 of 1,000", () => filter.fill("broadcast 1968"));
   await checkLayout(page, "real-library");
-  await filter.fill("n77777x");
+  await filter.fill("577777");
   await page.getByRole("heading", { name: "1 file", exact: true }).waitFor();
-  assert.equal(await findRow(page, "n77777x").count(), 1);
+  assert.equal(await findRow(page, "577777").count(), 1);
 });

@@ -42,7 +42,7 @@ export function useBrowser() {
     });
     await prepare?.(page);
     await page.goto(url);
-    await page.locator("main h1").waitFor();
+    await page.locator(".shell h1").waitFor();
     return page;
   };
 }
@@ -64,6 +64,14 @@ export function findRow(page, text) {
 
 export function clickButton(parent, name) {
   return parent.getByRole("button", { name, exact: true }).click();
+}
+
+/** Emulates the Page Visibility API, because a headless page is always visible. */
+export function setHidden(page, isHidden) {
+  return page.evaluate((value) => {
+    Object.defineProperty(document, "hidden", { value, configurable: true });
+    document.dispatchEvent(new Event("visibilitychange"));
+  }, isHidden);
 }
 
 export function readClipboard(page) {

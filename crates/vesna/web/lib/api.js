@@ -62,9 +62,17 @@
  * @property {string[]} advertised_addresses
  */
 
+/**
+ * @typedef {object} Share
+ * @property {string} path
+ * @property {number} file_count
+ * @property {number} size
+ * @property {boolean} is_indexing
+ * @property {boolean} is_missing
+ */
+
 /** @typedef {FileInfo & { source_count: number, is_held: boolean }} Hit */
 /** @typedef {{ sent_bytes: number, received_bytes: number }} TrafficSample */
-/** @typedef {{ path: string, file_count: number, size: number, is_indexing: boolean }} Share */
 /** @typedef {{ name: string, code: string, qr_rows: string[], expires_at_unix_s: number }} Invite */
 /** @typedef {{ name: string, path: string }} Directory */
 /** @typedef {{ path: string, parent: string | null, directories: Directory[] }} DirectoryListing */

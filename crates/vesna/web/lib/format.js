@@ -23,7 +23,13 @@ const UNSAFE_CHARACTERS = /[\p{Cc}\p{Zl}\p{Zp}\u202a-\u202e\u2066-\u2069]/gu;
 
 /** @param {string} unit */
 function createUnitFormat(unit) {
-  return new Intl.NumberFormat(LANGUAGE, { style: "unit", unit, maximumFractionDigits: 1 });
+  const unitDisplay = unit === "byte" ? "long" : "short";
+  return new Intl.NumberFormat(LANGUAGE, {
+    style: "unit",
+    unit,
+    unitDisplay,
+    maximumFractionDigits: 1,
+  });
 }
 
 /**

@@ -111,6 +111,7 @@ export function createForm(options) {
   const cancel = onCancel && createButton("common.back", onCancel);
   const actions = createBox("cluster actions", cancel, submit);
   const form = createElement("form", { className: "stack" }, ...fields, alert, actions);
+  form.oninput = () => setChildren(alert);
   form.onsubmit = (event) => {
     event.preventDefault();
     setChildren(alert);

@@ -35,7 +35,7 @@ export const ENGLISH = {
     "Choose a folder. Others can find and download its files without being told whose they are.",
   "guide.search": "Search and listen",
   "guide.searchText":
-    "Type a few words above. A recording can be played once it is downloaded and verified.",
+    "Type a few words above, but nothing personal: the words are not secret. A recording can be played once it is downloaded and verified.",
 
   "search.label": "Words or a vesna: link",
   "search.placeholder": "Title, speaker, year or a link",
@@ -45,7 +45,7 @@ export const ENGLISH = {
     "A search passes from friend to friend without your name or address. Others can work out its words, so put nothing personal in it. This page keeps no search history.",
   "search.offline": "No friend is online, so a search cannot leave this computer.",
   "search.offlineLink": "See why",
-  "search.wait": "Searching. The first results take about 5 seconds.",
+  "search.wait": "Searching. The first results take 5 to 10 seconds.",
   "search.more": "still searching",
   "search.found": { one: "{count} recording found", other: "{count} recordings found" },
   "search.none": "Nothing found",
@@ -124,6 +124,7 @@ export const ENGLISH = {
   "library.noneHint":
     "Sharing is optional. Each extra copy keeps a recording available while its other holders are offline.",
   "library.filter": "Find in your library",
+  "library.noMatch": "Type whole words from a file’s name or tags.",
   "library.files": { one: "{count} file", other: "{count} files" },
 
   "shares.add": "Share a folder",
@@ -134,6 +135,7 @@ export const ENGLISH = {
   "shares.progress": "Reading files: {done} of {total}. You can close this window.",
   "shares.added": { one: "{count} file is now shared.", other: "{count} files are now shared." },
   "shares.skipped": { one: "{count} file was skipped.", other: "{count} files were skipped." },
+  "shares.missing": "This folder cannot be found. Is its disk connected?",
   "shares.remove": "Stop sharing",
   "shares.removeTitle": "Stop sharing {path}?",
   "shares.removeText": "The files stay on your disk. Others will no longer find them here.",
@@ -165,6 +167,11 @@ export const ENGLISH = {
     "Offline. Their computer or Vesna is probably off. If it is on, both routers block the connection: one of you should let Vesna open a port in Settings.",
   "friend.network_unreachable":
     "No friend answers. Check your internet connection. Some workplace, hotel and mobile networks block Vesna’s traffic (UDP): try another network.",
+  "friend.stopped": "Offline: they have shut Vesna down. You will reconnect when they start it.",
+  "friend.one_way":
+    "Their data reaches you, but yours does not reach them. Check the firewall on both computers.",
+  "friend.wrong_identity":
+    "Either the invite was already used, or Vesna was set up anew on their computer. Ask them which, then remove this friend and exchange a new invite.",
   "friend.protocol_violation":
     "Their computer sent data that Vesna does not understand. Check that you both have the same version.",
 
@@ -248,7 +255,7 @@ export const ENGLISH = {
     "This is not a complete link to a recording. Copy it again. If it is an invite, enter it under Friends.",
   "error.invalid_limit": "A limit must be a number, such as 2 or 0.5, or empty.",
   "error.home_directory":
-    "This is your whole home folder, with your personal files. Open the folder that holds the recordings.",
+    "This would share your whole home folder, with your personal files. Open the folder that holds the recordings.",
   "error.search.invalid_input":
     "These words cannot be searched for. Use a few words of letters or digits.",
   "error.directory.not_found": "There is no such folder.",

@@ -41,6 +41,7 @@ export class DirectoryPicker {
       const listing = await sendRequest("GET", `/api/directories${query}`);
       this.#listing = listing;
       if (this.#input.value === textBefore) this.#input.value = listing.path;
+      this.#input.dispatchEvent(new Event("input", { bubbles: true }));
       this.#upButton.disabled = listing.parent === null;
       const entries = listing.directories.map((directory) => this.#createEntry(directory));
       const placeholder = createElement("p", { className: "muted" }, translate("picker.empty"));

@@ -5,7 +5,7 @@ import { KeyedList, createBox, createElement, setText } from "../lib/dom.js";
 import { formatRate, formatSize, formatTimeSpan, sanitizeText } from "../lib/format.js";
 import { translate, translateCode } from "../lib/i18n.js";
 import { Pager } from "../lib/pager.js";
-import { downloads } from "../lib/resources.js";
+import { downloads, status } from "../lib/resources.js";
 import {
   confirmAction,
   createButton,
@@ -20,17 +20,18 @@ import { isPlayable, playFile } from "./player.js";
 
 /** @import { Download } from "../lib/api.js" */
 /** @import { Row } from "../lib/dom.js" */
+/** @typedef {"pause" | "resume" | "remove"} Command */
 
 /** The stalls that every download passes through, which are not displayed as warnings. */
 const ROUTINE_STALLS = ["queued", "searching", "connecting"];
 
 export class DownloadsView {
   #unfinished = new DownloadSection("downloads.unfinished", [
-    createBulkButton("downloads.pauseAll", "running", pauseDownload),
-    createBulkButton("downloads.resumeAll", "paused", resumeDownload),
+    createBulkButton("downloads.pauseAll", "running", "pause"),
+    createBulkButton("downloads.resumeAll", "paused", "resume"),
   ]);
   #completed = new DownloadSection("downloads.completed", [
-    createBulkButton("downloads.clear", "completed", removeDownload),
+    createBulkButton("downloads.clear", "completed", "remove"),
   ]);
   #empty = createEmptyState("download", "downloads.none", "downloads.noneHint");
   element = createBox(
@@ -45,7 +46,7 @@ export class DownloadsView {
   activate(signal) {
     this.#empty.hidden = true;
     downloads.subscribe((list) => {
-      this.#unfinished.setItems(list.filter(({ state }) => state !== "completed"));
+      this.#unfinished.setItems(list.filter(({ state }) => state !== "completed").map(selectStall));
       this.#completed.setItems(list.filter(({ state }) => state === "completed").reverse());
       this.#empty.hidden = list.length > 0;
     }, signal);
@@ -90,16 +91,25 @@ class DownloadSection {
 }
 
 /**
- * A button that applies `action` to every download in `state`, in the order of the queue.
+ * The node reports the latest break. With no friend online, the user can act only on that.
+ * @param {Download} download
+ */
+function selectStall(download) {
+  const isOffline = status.value?.online_friend_count === 0 && download.stall !== null;
+  return isOffline && download.state === "running" ? { ...download, stall: "offline" } : download;
+}
+
+/**
+ * A button that applies `command` to every download in `state`.
  * @param {import("../lib/i18n.js").MessageKey} label
  * @param {Download["state"]} state
- * @param {(download: Download) => Promise<void>} action
+ * @param {Command} command
  */
-function createBulkButton(label, state, action) {
-  const button = createButton(label, async () => {
-    for (const download of downloads.value ?? []) {
-      if (download.state === state) await action(download);
-    }
+function createBulkButton(label, state, command) {
+  const button = createButton(label, () => {
+    const targets = (downloads.value ?? []).filter((download) => download.state === state);
+    // From the head of the queue, each pause would start the next download and its search.
+    return sendCommand(command, ...(command === "pause" ? targets.reverse() : targets));
   });
   button.value = state;
   return button;
@@ -117,7 +127,7 @@ function createDownloadRow(initial) {
   const facts = createElement("p", { className: "muted" });
   const detail = createElement("p", {});
   const toggle = createIconButton("downloads.pause", "pause", () =>
-    current.state === "running" ? pauseDownload(current) : resumeDownload(current),
+    sendCommand(current.state === "running" ? "pause" : "resume", current),
   );
   const play = createButton("player.play", () => playFile(current), { icon: "play" });
   const actions = [
@@ -125,7 +135,7 @@ function createDownloadRow(initial) {
     createCopyLinkButton(() => current),
     createIconButton(isCompleted ? "downloads.remove" : "downloads.cancel", "close", () =>
       isCompleted || current.verified_bytes === 0
-        ? removeDownload(current)
+        ? sendCommand("remove", current)
         : confirmCancel(current),
     ),
   ];
@@ -187,24 +197,19 @@ function confirmCancel(download) {
     title: translate("downloads.cancelTitle", { name: formatName(download) }),
     text: "downloads.cancelText",
     submitLabel: "downloads.cancel",
-    onConfirm: () => removeDownload(download),
+    onConfirm: () => sendCommand("remove", download),
   });
 }
 
-/** @param {Download} download */
-async function pauseDownload({ id }) {
-  await sendRequest("POST", `/api/downloads/${id}/pause`);
+/**
+ * @param {Command} command
+ * @param {...Download} targets
+ */
+async function sendCommand(command, ...targets) {
+  for (const { id } of targets) {
+    if (command === "remove") await sendRequest("DELETE", `/api/downloads/${id}`);
+    else await sendRequest("POST", `/api/downloads/${id}/${command}`);
+  }
   downloads.refresh();
-}
-
-/** @param {Download} download */
-async function resumeDownload({ id }) {
-  await sendRequest("POST", `/api/downloads/${id}/resume`);
-  downloads.refresh();
-}
-
-/** @param {Download} download */
-async function removeDownload({ id }) {
-  await sendRequest("DELETE", `/api/downloads/${id}`);
-  downloads.refresh();
+  status.refresh();
 }

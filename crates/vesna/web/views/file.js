@@ -12,7 +12,7 @@ import { createIconButton, showToast } from "../lib/widgets.js";
 /** @typedef {{ hash: string, name: string | null }} FileReference */
 
 /**
- * The names under which downloads were requested. The node has none until a source answers.
+ * The names under which downloads were requested. For a link, the node has none at first.
  * @type {Map<string, string>}
  */
 const labels = new Map();

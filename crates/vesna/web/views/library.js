@@ -30,6 +30,7 @@ export class LibraryView {
   #pager = new Pager(() => this.#loadPage());
   #heading = createElement("h2", { ariaLive: "polite" });
   #alert = createElement("div", { className: "error", role: "alert" });
+  #noMatch = createElement("p", { className: "muted", hidden: true }, translate("library.noMatch"));
   #filter = createInput({
     type: "search",
     ariaLabel: translate("library.filter"),
@@ -45,6 +46,7 @@ export class LibraryView {
     { className: "stack list-section", hidden: true },
     createBox("cluster spread library-toolbar", this.#heading, this.#filter),
     this.#alert,
+    this.#noMatch,
     this.#fileList.element,
     this.#pager.element,
   );
@@ -85,6 +87,7 @@ export class LibraryView {
       setChildren(this.#alert);
       setText(this.#heading, translate("library.files", { count: total }));
       this.#fileList.setItems(files);
+      this.#noMatch.hidden = total > 0;
       this.#pager.setTotal(total);
       if (this.#pager.offset !== offset) await this.#loadPage();
     } catch (error) {

@@ -32,8 +32,8 @@ import { isPlayable, playFile } from "./player.js";
  * @typedef {{ file: Hit, download?: Download }} Result
  */
 
-/** Hits arrive within about 6 s; the rest is for slow routes. */
-const SEARCH_TIMEOUT_S = 15;
+/** Most hits arrive within 10 s; the rest of the time is for slow routes. */
+const SEARCH_TIMEOUT_S = 20;
 const RENDER_INTERVAL_MS = 100;
 /** Bounds what strangers can make the page store. */
 const MAX_RESULT_COUNT = 5000;

@@ -34,7 +34,9 @@ export async function openShareDialog() {
 
   async function addShare() {
     // The picker opens here, so one stray Enter would otherwise publish every personal file.
-    if (picker.path.replace(/\/+$/, "") === homeDirectory) throw new ApiError("home_directory");
+    const prefix = `${picker.path.replace(/\/+$/, "")}/`;
+    if (prefix === "~/" || `${homeDirectory}/`.startsWith(prefix))
+      throw new ApiError("home_directory");
     for await (const event of readStream("/api/shares/add", { path: picker.path })) {
       if (event.is_done) {
         const { indexed_file_count: count, skipped_file_count: skippedCount } = event;
@@ -87,10 +89,11 @@ function createShareRow({ path }) {
   );
   return {
     element: createRowElement(createIcon("directory"), [title, facts], [removeButton]),
-    update({ file_count, size, is_indexing }) {
+    update({ file_count, size, is_indexing, is_missing }) {
       const parts = [translate("library.files", { count: file_count }), formatSize(size)];
       if (is_indexing) parts.push(translate("shares.busy"));
-      setText(facts, parts.join(" · "));
+      setText(facts, is_missing ? translate("shares.missing") : parts.join(" · "));
+      facts.classList.toggle("warning", is_missing);
     },
   };
 }

@@ -91,8 +91,9 @@ export function showApplication(link) {
  * @param {MessageKey} text
  */
 export function createGate(title, text) {
-  return createBox(
-    "gate stack",
+  return createElement(
+    "main",
+    { className: "gate stack" },
     createBrand(),
     createElement("h1", {}, translate(title)),
     createElement("p", {}, translate(text)),
