@@ -56,6 +56,20 @@ pub(crate) fn get_device_and_inode(metadata: &Metadata) -> (u64, u64) {
     }
 }
 
+/// Returns the bytes that are free on the file system of `file`, if the system reports them.
+pub(crate) fn get_free_space(file: &File) -> Option<u64> {
+    cfg_select! {
+        unix => {
+            let status = rustix::fs::fstatvfs(file).ok().filter(|status| status.f_blocks > 0)?;
+            Some(status.f_bavail.saturating_mul(status.f_frsize))
+        }
+        _ => {
+            let _ = file;
+            None
+        }
+    }
+}
+
 /// Returns whether the file system marks the file as hidden, whatever its name.
 pub(crate) fn has_hidden_attribute(entry: &walkdir::DirEntry) -> bool {
     cfg_select! {
