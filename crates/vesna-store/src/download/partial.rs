@@ -12,9 +12,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use positioned_io::WriteAt;
 use vesna_proto::{ChunkSet, ContentHash, tree};
 
-use crate::{DataDirectory, platform};
 use crate::directory::PARTIAL_DIRECTORY;
 use crate::tree_file::TreeFile;
+use crate::{DataDirectory, platform};
 
 /// The space, in bytes, that downloads leave free. The node must still be able to save its friends
 /// and its list of downloads, if only to cancel one.
@@ -77,9 +77,9 @@ impl Partial {
     /// Stores the verified `encoded_chunk`.
     pub(super) fn write_chunk(&mut self, index: u32, encoded_chunk: &[u8]) -> io::Result<()> {
         if platform::get_free_space(&self.content).is_some_and(|space| space < RESERVED_SPACE) {
- return Err(io::ErrorKind::StorageFull.into());
-}
-let size = self.tree.content_size();
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let size = self.tree.content_size();
         let (proof, data) = (encoded_chunk.split_at_checked(tree::get_proof_len(size, index)))
             .ok_or(io::ErrorKind::InvalidInput)?;
         self.content.write_all_at(tree::get_chunk_offset(index), data)?;

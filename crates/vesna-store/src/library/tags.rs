@@ -13,6 +13,8 @@ use lofty::probe::Probe;
 use lofty::tag::ItemKey;
 use vesna_proto::Tags;
 
+use crate::panic::confine_panic;
+
 /// The longest tag that is kept, in bytes. A hit carries no more, and memory is per file.
 const MAX_TAG_LEN: usize = 255;
 
@@ -27,7 +29,7 @@ pub(crate) fn read_tags(file: &File, path: &Path) -> Option<Box<Tags>> {
     let max_seek_count = if is_aac { u64::MAX } else { MAX_SEEK_COUNT };
     let parse = |with_duration| parse_audio(file, with_duration, max_seek_count);
     // A malformed file must cost its tags only.
-    let audio = std::panic::catch_unwind(|| parse(true).or_else(|| parse(false))).ok()??;
+    let audio = confine_panic(|| parse(true).or_else(|| parse(false)))??;
     let find_text = |keys: &[ItemKey]| {
         (audio.primary_tag().into_iter().chain(audio.tags()))
             .flat_map(|tag| keys.iter().filter_map(|&key| tag.get_string(key)))

@@ -129,6 +129,18 @@ fn tags_and_duration_are_read() {
 }
 
 #[test]
+fn file_that_crashes_the_tag_parser_is_shared_without_tags() {
+    let build_page =
+        |packet: &[u8]| [b"OggS", &[0; 22][..], &[1, packet.len() as u8], packet].concat();
+    // The parser panics on an Opus stream with no channels.
+    let content = [b"OpusHead\x01\0\0\0\x80\x3e\0\0\0\0\0", &b"OpusTags\0\0\0\0\0\0\0\0"[..]];
+    let mut fixture = Fixture::new();
+    fs::write(fixture.get_path("share/a.opus"), content.map(build_page).concat()).unwrap();
+    fixture.index_share("share");
+    assert_eq!(fixture.search("opus"), ["a.opus"]);
+}
+
+#[test]
 fn restart_and_moves_hash_nothing_again() {
     let mut fixture = Fixture::new();
     let recordings = ["a", "b", "c", "d"]
