@@ -33,7 +33,6 @@ pub(crate) struct Session<'a> {
 
 struct FetchState {
     query: String,
-    file_index: FileIndex,
     hash: ContentHash,
     search_count: u32,
     is_downloading: bool,
@@ -75,7 +74,6 @@ impl Client {
             (Some(_), Some(file)) => {
                 let state = FetchState {
                     query,
-                    file_index: self.catalog.get_index(file),
                     hash: self.catalog.get_info(file).hash,
                     search_count: 0,
                     is_downloading: false,
@@ -234,7 +232,7 @@ impl Client {
 
 impl FetchState {
     fn start_download(&self, session: &mut Session) {
-        let resume = session.protocol.storage().get_resume(self.file_index);
+        let resume = session.protocol.storage().get_resume(&self.hash);
         session.protocol.start_download(session.uptime, self.hash, resume);
     }
 

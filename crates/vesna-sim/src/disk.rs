@@ -22,6 +22,8 @@ pub struct Disk {
     pub is_full: bool,
     /// The chunk index from which the node serves wrong data without noticing.
     pub lie_from_chunk: Option<u32>,
+    /// If set, receives the index of every chunk that the node serves.
+    pub read_log: Option<Vec<u32>>,
     catalog: Arc<Catalog>,
     copies: HashMap<Locator, SharedCopy>,
     /// Each term of each shared file, sorted.
@@ -43,6 +45,7 @@ impl Disk {
         let mut disk = Self {
             is_full: false,
             lie_from_chunk: None,
+            read_log: None,
             catalog,
             copies: HashMap::default(),
             postings: Vec::new(),
@@ -70,7 +73,9 @@ impl Disk {
         self.encoded_keys.as_deref()
     }
 
-    pub(crate) fn get_resume(&self, file_index: FileIndex) -> Option<Resume> {
+    /// Returns the stored part of a download.
+    pub fn get_resume(&self, hash: &ContentHash) -> Option<Resume> {
+        let file_index = self.catalog.find_index(hash)?;
         let size = self.catalog.get_entry(file_index).info.size;
         self.partials.get(&file_index).map(|verified| Resume { size, verified: verified.clone() })
     }
@@ -143,6 +148,7 @@ impl Storage for Disk {
             return Err(ReadError::Corrupt);
         }
         entry.append_chunk(index, output);
+        self.read_log.iter_mut().for_each(|log| log.push(index));
         if self.lie_from_chunk.is_some_and(|first_index| index >= first_index)
             && let Some(last_byte) = output.last_mut()
         {

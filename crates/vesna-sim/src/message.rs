@@ -14,6 +14,10 @@ const CELL_ID_LEN: usize = 13;
 /// The length of an encoded query, in bytes.
 pub const QUERY_LEN: usize = 264;
 
+/// The bytes of a query that no relay changes, and the key under which they hash to its ID.
+const QUESTION_LEN: usize = 60;
+const QUERY_ID_KEY: &[u8; 32] = b"vesna 1 query ID                ";
+
 /// A message on a link, with ground truth that no real node has.
 #[derive(Clone, Debug)]
 pub struct Message {
@@ -53,6 +57,16 @@ pub struct BatchView<'a> {
     pub offers: &'a [[u8; 8]],
     /// The queries.
     pub queries: &'a [[u8; QUERY_LEN]],
+}
+
+impl BatchView<'_> {
+    /// Returns the ID of each of the queries.
+    pub fn iter_query_ids(&self) -> impl Iterator<Item = u64> {
+        self.queries.iter().map(|query| {
+            let digest = blake3::keyed_hash(QUERY_ID_KEY, &query[..QUESTION_LEN]);
+            u64::from_be_bytes(std::array::from_fn(|index| digest.as_bytes()[index]))
+        })
+    }
 }
 
 impl Message {

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use vesna_proto::{Lane, Protocol, Time, Tuning};
+use vesna_proto::{Lane, LinkId, Protocol, Time, Tuning};
 use vesna_scenario::{Action, Fault, HistoryEvent, Line, NodeStats};
 
 use self::send::BulkTransfer;
@@ -31,10 +31,10 @@ use crate::{Context, Disk, Interceptor, Message, NodeId, Traffic};
 const READ_TICK: Duration = Duration::from_millis(50);
 
 /// The interval at which a node reads while it carries Bulk messages.
-const BULK_READ_TICK: Duration = Duration::from_millis(12);
+const BULK_READ_TICK: Duration = Duration::from_millis(20);
 
 /// How long after its last Bulk message a node keeps the shorter tick.
-const BULK_MODE_DURATION: Duration = Duration::from_millis(500);
+const BULK_MODE_DURATION: Duration = Duration::from_millis(300);
 
 /// The shortest time between two turns for the protocol's timers.
 const TIMER_GRANULARITY: Duration = Duration::from_millis(5);
@@ -160,6 +160,11 @@ impl Node {
     /// Returns the node's friends.
     pub fn friends(&self) -> impl Iterator<Item = NodeId> {
         self.links.iter().map(|link| link.friend)
+    }
+
+    /// Returns the link number under which the protocol knows `friend`.
+    pub fn get_link_id(&self, friend: NodeId) -> Option<LinkId> {
+        self.links.iter().find(|link| link.friend == friend).map(|link| link.id)
     }
 
     /// Returns what the node has sent.

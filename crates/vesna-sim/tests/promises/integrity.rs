@@ -1,0 +1,103 @@
+//! A download delivers the right bytes or fails with a reason.
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use vesna_proto::{BreakReason, CHUNK_LEN, DownloadError, StallReason};
+use vesna_scenario::Link;
+use vesna_sim::{Context, Interceptor, Message, MessageKind, Network, NodeId, Verdict};
+
+use crate::recorder::Recorder;
+use crate::support::*;
+
+const CHUNK_COUNT: u32 = 200;
+const FILE_SIZE: u64 = CHUNK_COUNT as u64 * CHUNK_LEN as u64 - 1000;
+
+/// Makes the copy on `node` rot, or makes `node` lie from some chunk on.
+fn spoil_source(rng: &mut StdRng, network: &mut Network, node: NodeId) {
+    let disk = network.node_mut(node).disk_mut();
+    match rng.random() {
+        true => disk.corrupt_file(&FILE),
+        false => disk.lie_from_chunk = Some(rng.random_range(0..CHUNK_COUNT)),
+    }
+}
+
+#[test]
+fn download_from_a_bad_source_fails_with_a_reason() {
+    check_seeds(24, |rng| {
+        let scenario = build_chain(rng, 3, FILE_SIZE);
+        let mut network = start_network(rng, &scenario);
+        spoil_source(rng, &mut network, 3);
+        start_fetch(&mut network, 0);
+        wait_until(&mut network, 200.0, "the download ends", |network| {
+            Recorder::get(network, 0).outcome.is_some()
+        });
+        let recorder = Recorder::get(&network, 0);
+        assert_eq!(recorder.outcome, Some(Err(DownloadError::CorruptData)));
+        assert!(recorder.breaks.iter().any(|it| it.1 == BreakReason::CorruptData));
+    });
+}
+
+#[test]
+fn download_takes_the_honest_source_among_bad_ones() {
+    check_seeds(24, |rng| {
+        let links = [(0, 1), (1, 2), (1, 3), (1, 4), (4, 5)].map(|(a, b)| Link { a, b }).to_vec();
+        let scenario = build_scenario(rng, links, &[2, 3, 5], FILE_SIZE);
+        let mut network = start_network(rng, &scenario);
+        spoil_source(rng, &mut network, 2);
+        spoil_source(rng, &mut network, 3);
+        start_fetch(&mut network, 0);
+        wait_for_completion(&mut network, 0, 120.0);
+    });
+}
+
+#[test]
+fn relay_that_alters_and_replays_cells_delivers_no_wrong_byte() {
+    #[derive(Default)]
+    struct Tamperer {
+        data_count: usize,
+    }
+
+    impl Interceptor for Tamperer {
+        fn on_send(
+            &mut self,
+            context: &mut Context,
+            friend: NodeId,
+            message: &mut Message,
+        ) -> Verdict {
+            if message.get_kind() != MessageKind::Batch {
+                context.send(friend, message.lane, message.bytes.clone());
+            }
+            if message.get_kind() == MessageKind::Data {
+                self.data_count += 1;
+                let index = message.bytes.len() - 1 - self.data_count * 997 % CHUNK_LEN / 2;
+                message.bytes[index] ^= u8::from(self.data_count.is_multiple_of(3));
+            }
+            Verdict::Pass
+        }
+    }
+
+    check_seeds(8, |rng| {
+        let scenario = build_chain(rng, 3, FILE_SIZE);
+        let mut network = start_network(rng, &scenario);
+        network.node_mut(rng.random_range(1..3)).set_interceptor(Tamperer::default());
+        start_fetch(&mut network, 0);
+        wait_for_completion(&mut network, 0, 600.0);
+    });
+}
+
+#[test]
+fn full_disk_stalls_the_download_until_there_is_room() {
+    check_seeds(8, |rng| {
+        let mut scenario = build_chain(rng, 3, FILE_SIZE);
+        limit_uplinks(&mut scenario, 1500.0);
+        let mut network = start_network(rng, &scenario);
+        start_fetch(&mut network, 0);
+        wait_for_progress(&mut network, 0, rng.random_range(1..FILE_SIZE / 2));
+        network.node_mut(0).disk_mut().is_full = true;
+        network.run_for(to_duration(rng.random_range(10.0..900.0)));
+        let status = network.node(0).protocol().unwrap().get_download_status(&get_hash(&network));
+        assert_eq!(status.unwrap().stall, Some(StallReason::DiskFull));
+        network.node_mut(0).disk_mut().is_full = false;
+        wait_for_completion(&mut network, 0, 120.0);
+    });
+}

@@ -1,0 +1,18 @@
+//! The protocol's promises, each checked on many seeded networks.
+//!
+//! A failure names its seed. `VESNA_SEED=N` runs that seed alone, and `VESNA_SEED_FACTOR=N` runs
+//! `N` times as many. In every test, the simulated disks also reject a chunk that is wrong or is
+//! stored twice.
+
+#![expect(clippy::unwrap_used, reason = "the helpers are test code too")]
+
+mod breaks;
+mod engine;
+mod flood;
+mod fuzz;
+mod integrity;
+mod overload;
+mod recorder;
+mod routes;
+mod scale;
+mod support;

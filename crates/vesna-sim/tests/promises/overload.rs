@@ -1,0 +1,103 @@
+//! Overload costs results only.
+//!
+//! The searches and the admission limit are a tenth of the real ones. `docs/simulator.md` has the
+//! same scenarios at full size.
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use vesna_proto::Tuning;
+use vesna_scenario::generate::{Burst, Peak};
+use vesna_scenario::{Report, Scenario};
+
+use crate::recorder::{Recorder, check_routing};
+use crate::support::*;
+
+const SCALE: f64 = 0.1;
+const PEAK_RATE: f64 = 400.0 * SCALE;
+
+/// The most bytes that a node's cell queues hold, and the most entries of its filter and queues.
+const MAX_QUEUED_BYTES: usize = 6 << 20;
+const MAX_RECORD_COUNT: usize = 16 * 1024 + 4096 + 8192;
+
+/// Returns 40 nodes at peak, with `extra_rate` more searches a second from 5 s to 20 s.
+fn build_overload(rng: &mut StdRng, extra_rate: f64, is_from_one_node: bool) -> Scenario {
+    let burst = Burst { from_s: 5.0, until_s: 20.0, searches_per_s: extra_rate, is_from_one_node };
+    let peak = Peak {
+        seed: rng.random(),
+        node_count: 40,
+        duration_s: 60.0,
+        measure_from_s: 0.0,
+        searches_per_s: PEAK_RATE,
+        downloads_per_node: 0.0,
+        burst: Some(burst),
+        ..Peak::default()
+    };
+    peak.generate()
+}
+
+/// Runs `scenario`, checks routes and memory, and returns the recall of each 10 s.
+fn measure_recall(rng: &mut StdRng, scenario: &Scenario) -> Vec<f64> {
+    let max_queries_per_s = Tuning::default().max_queries_per_s * SCALE;
+    let tuning = Tuning { max_queries_per_s, filter_bucket_count: 1024, ..Tuning::default() };
+    let mut network = start_tuned_network(rng, scenario, &tuning);
+    while network.now().as_secs_f64() < scenario.header.duration_s + 10.0 {
+        network.run_for(to_duration(5.0));
+        for protocol in network.nodes().iter().filter_map(|node| node.protocol()) {
+            assert!(protocol.get_stats().queued_bytes <= MAX_QUEUED_BYTES);
+            assert!(protocol.count_search_records() <= MAX_RECORD_COUNT);
+        }
+    }
+    check_routing(&network);
+    let mut scenario = scenario.clone();
+    scenario.header.duration_s += 10.0;
+    let report = Report::build(&[(&scenario, &network.collect_history())]);
+    report.timeline.iter().filter_map(|interval| interval.recall.share).collect()
+}
+
+#[test]
+fn twice_the_peak_keeps_its_recall() {
+    check_seeds(1, |rng| {
+        let scenario = build_overload(rng, PEAK_RATE, false);
+        let recall = measure_recall(rng, &scenario);
+        assert!(recall.iter().all(|&share| share >= 0.95), "{recall:?}");
+    });
+}
+
+#[test]
+fn recall_is_normal_within_30_s_of_four_times_the_peak() {
+    check_seeds(1, |rng| {
+        let scenario = build_overload(rng, 3.0 * PEAK_RATE, false);
+        let recall = measure_recall(rng, &scenario);
+        assert!(recall[5] >= 0.99, "{recall:?}");
+    });
+}
+
+#[test]
+fn one_flooder_leaves_the_others_their_recall() {
+    check_seeds(2, |rng| {
+        let scenario = build_overload(rng, 20.0 * PEAK_RATE, true);
+        let recall = measure_recall(rng, &scenario);
+        assert!(recall.iter().all(|&share| share >= 0.95) && recall[5] >= 0.99, "{recall:?}");
+    });
+}
+
+#[test]
+fn broad_queries_stall_no_download() {
+    check_seeds(2, |rng| {
+        let holders: Vec<_> = (30..60).collect();
+        let mut scenario = build_mesh(rng, 60, &holders[..1], 5_000_000);
+        for index in 1..=300usize {
+            let (name, holders) = (format!("Interview {index}.mp3"), vec![holders[index % 30]]);
+            scenario.files.push(vesna_scenario::File { id: index.into(), name, size: 32, holders });
+        }
+        let create_broad_search =
+            |id| create_search(id, (id - 100) as f64 / 10.0, id as u32 % 30, "interview");
+        scenario.actions.extend((100..400).map(create_broad_search));
+        let mut network = start_network(rng, &scenario);
+        network.run_for(to_duration(5.0));
+        start_fetch(&mut network, 0);
+        wait_for_completion(&mut network, 0, 120.0);
+        assert_eq!(Recorder::get(&network, 0).breaks, []);
+        assert!(check_routing(&network).0 > 1000);
+    });
+}
