@@ -88,8 +88,15 @@ pub(crate) fn save_changes(data_directory: &Path, old: &Config, new: &Config) ->
     let base = text.as_deref().unwrap_or(TEMPLATE);
     parse(base).with_context(|| path.display().to_string())?;
     let mut document: DocumentMut = base.parse()?;
-    let old_values = toml_edit::ser::to_document(&ConfigFile::from(old))?;
-    let new_values = toml_edit::ser::to_document(&ConfigFile::from(new))?;
+    let serialize = |config: &Config| {
+        let mut file = ConfigFile::from(config);
+        // A relative path lets the data directory be moved.
+        if let Ok(relative_path) = config.download_directory.strip_prefix(data_directory) {
+            file.download_directory = relative_path.to_owned();
+        }
+        toml_edit::ser::to_document(&file)
+    };
+    let (old_values, new_values) = (serialize(old)?, serialize(new)?);
     for (key, item) in new_values.iter() {
         if text.is_none() || old_values[key].to_string() != item.to_string() {
             replace_value(&mut document[key], item.clone());
@@ -112,7 +119,7 @@ fn parse(text: &str) -> Result<ConfigFile> {
         let offset = error.span().map_or(0, |span| span.start);
         let line_index = text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
         let line = text.lines().nth(line_index).unwrap_or_default().trim();
-        anyhow!("line {} ({line}): {}", line_index + 1, error.message())
+        anyhow!("line {} ({line:.60}): {}", line_index + 1, error.message())
     })?;
     ensure!(
         file.version == FORMAT_VERSION,
@@ -167,6 +174,16 @@ mod tests {
         let saved = fs::read_to_string(get_path(directory.path())).unwrap();
         assert_eq!(saved, text.replace('5', "900") + "port_mapping = true\n");
         assert_eq!(load(directory.path()).unwrap(), new);
+    }
+
+    #[test]
+    fn new_file_is_the_template_with_the_port() {
+        let directory = TempDir::new().unwrap();
+        let old = load(directory.path()).unwrap();
+        let new = Config { listen: "[::]:20000".parse().unwrap(), ..old.clone() };
+        save_changes(directory.path(), &old, &new).unwrap();
+        let saved = fs::read_to_string(get_path(directory.path())).unwrap();
+        assert_eq!(saved, TEMPLATE.replace("[::]:0", "[::]:20000"));
     }
 
     #[test]

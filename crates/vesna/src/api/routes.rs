@@ -25,7 +25,7 @@ use super::types::{
 };
 use super::{content, settings};
 use crate::content_link::parse_hash_or_link;
-use crate::paths::expand_home;
+use crate::paths::{expand_home, is_system_root};
 
 const DEFAULT_PAGE_LEN: usize = 100;
 
@@ -203,7 +203,12 @@ async fn list_shares(app: App) -> JsonResult<ShareList> {
 }
 
 async fn add_share(app: App, Input(request): Input<PathRequest>) -> Result<Response, ApiError> {
-    Ok(stream_lines(app.node.add_share(resolve_path("path", &request.path)?).await?))
+    let path = resolve_path("path", &request.path)?;
+    if is_system_root(&path) {
+        let message = format!("{} is the whole computer; share a directory", path.display());
+        return Err(ApiError::invalid_input(message));
+    }
+    Ok(stream_lines(app.node.add_share(path).await?))
 }
 
 async fn remove_share(app: App, Input(request): Input<PathRequest>) -> JsonResult<()> {

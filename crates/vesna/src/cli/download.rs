@@ -6,7 +6,7 @@ use std::fs;
 use std::path::{self, Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanDuration;
 use ureq::http::Method;
 use vesna_node::{ContentHash, Download, DownloadState, Event, StallReason};
@@ -14,8 +14,8 @@ use vesna_node::{ContentHash, Download, DownloadState, Event, StallReason};
 use super::args::{DownloadCommand, DownloadId};
 use super::make_absolute;
 use super::output::{Format, Progress, format_size, print_notice};
-use crate::api::Client;
-use crate::api::types::{DownloadList, DownloadRequest};
+use crate::api::{Client, Lines};
+use crate::api::types::{DownloadList, DownloadRequest, FriendList};
 
 pub(super) fn run_get(
     client: &Client,
@@ -45,35 +45,32 @@ pub(crate) fn fetch_file(
     hash: ContentHash,
     output: Option<PathBuf>,
 ) -> Result<Download> {
+    // Subscribing comes first, so that no change is missed.
+    let mut events = client.open_stream(Method::GET, "events", &())?;
     let mut download: Download =
         client.post("downloads", &DownloadRequest { hash: hash.to_string(), output })?;
-    let id = download.id;
     let progress = Progress::new()?;
-    let mut reported_stall = None;
+    let mut previous_stall = None;
     loop {
-        // The state is read after subscribing, so that no change falls between the two.
-        let mut events = client.open_stream(Method::GET, "events", &())?;
-        if download.state == DownloadState::Running {
-            download = client.get(&format!("downloads/{id}"))?;
+        match download.state {
+            DownloadState::Completed => return Ok(download),
+            DownloadState::Failed => bail!("{}", describe_state(&download)),
+            DownloadState::Paused => bail!("the download was paused; `get` resumes it"),
+            DownloadState::Running => {}
         }
-        loop {
-            match download.state {
-                DownloadState::Completed => return Ok(download),
-                DownloadState::Failed => bail!("{}", describe_state(&download)),
-                DownloadState::Paused => bail!("the download was paused; `get` resumes it"),
-                DownloadState::Running => show_progress(&progress, &download, &mut reported_stall),
-            }
-            match wait_for_change(&mut events, id)? {
-                Some(changed) => download = changed,
-                None => break,
-            }
+        if let Some(stall) = download.stall.filter(|&stall| previous_stall != Some(stall)) {
+            report_stall(client, &progress, stall)?;
         }
+        previous_stall = download.stall;
+        let message = format!("{}, {}", describe_amount(&download), describe_state(&download));
+        progress.update(download.verified_bytes, download.size.unwrap_or(0), &message);
+        download = wait_for_change(client, &mut events, download.id)?;
     }
 }
 
-/// Returns the next state of the download `id`, or `None` if the stream has ended.
-fn wait_for_change(events: &mut crate::api::Lines<Event>, id: u64) -> Result<Option<Download>> {
-    for event in events {
+/// Returns the next state of the download `id`.
+fn wait_for_change(client: &Client, events: &mut Lines<Event>, id: u64) -> Result<Download> {
+    for event in &mut *events {
         match event? {
             Event::DownloadRemoved(download) if download.id == id => {
                 bail!("the download was cancelled")
@@ -85,25 +82,28 @@ fn wait_for_change(events: &mut crate::api::Lines<Event>, id: u64) -> Result<Opt
             | Event::DownloadFailed(download)
                 if download.id == id =>
             {
-                return Ok(Some(download));
+                return Ok(download);
             }
             _ => {}
         }
     }
-    Ok(None)
+    // The node ends the stream of a client that falls behind, as a suspended one does.
+    *events = client.open_stream(Method::GET, "events", &())?;
+    Ok(client.get(&format!("downloads/{id}"))?)
 }
 
-/// Updates the bar. Without one, reports each stall that only the user can end.
-fn show_progress(progress: &Progress, download: &Download, reported: &mut Option<StallReason>) {
-    let message = format!("{}, {}", describe_amount(download), describe_state(download));
-    progress.update(download.verified_bytes, download.size.unwrap_or(0), &message);
-    if let Some(stall @ (StallReason::Offline | StallReason::DiskFull | StallReason::WriteFailed)) =
-        download.stall
-        && !progress.is_visible()
-        && reported.replace(stall) != Some(stall)
-    {
+/// Reports a stall that only the user can end, unless the bar shows it.
+fn report_stall(client: &Client, progress: &Progress, stall: StallReason) -> Result<()> {
+    if stall == StallReason::Offline {
+        let FriendList { friends } = client.get("friends")?;
+        ensure!(!friends.is_empty(), "this node has no friends; the download waits for the first");
+    }
+    let needs_user =
+        matches!(stall, StallReason::Offline | StallReason::DiskFull | StallReason::WriteFailed);
+    if needs_user && !progress.is_visible() {
         print_notice(format_args!("Waiting: {stall}."));
     }
+    Ok(())
 }
 
 pub(super) fn run_command(client: &Client, command: DownloadCommand, format: Format) -> Result<()> {

@@ -12,6 +12,7 @@ use super::output::{Format, Progress, format_count, format_size, print_notice};
 use crate::api::Client;
 use crate::api::types::{MAX_PAGE_LEN, PathRequest, ShareList};
 use crate::content_link::format_link;
+use crate::paths::contains_home;
 
 pub(super) fn run_command(client: &Client, command: ShareCommand, format: Format) -> Result<()> {
     match command {
@@ -54,6 +55,9 @@ fn report_share(share: &ShareProgress, format: Format) -> Result<()> {
         let files = format_count(share.skipped_file_count, "file");
         print_notice(format_args!("Skipped {files}: unreadable, or larger than 64 GiB."));
     }
+    if contains_home(&share.path) {
+        print_notice("Warning: this shares your home directory. `vesna share remove` undoes it.");
+    }
     print_notice(
         "File names and audio tags (title, artist, album, date) travel with the files. \
          Remove any that could identify you.",
@@ -67,12 +71,16 @@ fn list_shares(client: &Client, format: Format) -> Result<()> {
         print_notice("No shares yet. Add one with `vesna share add PATH`.");
     }
     shares.iter().try_for_each(|share| {
+        let state = match (share.is_missing, share.is_indexing) {
+            (true, _) => ", missing",
+            (false, true) => ", indexing",
+            (false, false) => "",
+        };
         let text = format_args!(
-            "{}  {}, {}{}",
+            "{}  {}, {}{state}",
             share.path.display(),
             format_count(share.file_count, "file"),
             format_size(share.size),
-            if share.is_indexing { ", indexing" } else { "" }
         );
         format.print_result(share, text)
     })

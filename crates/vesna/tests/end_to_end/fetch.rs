@@ -33,6 +33,11 @@ fn empty_file_is_fetched_by_link_without_a_search() {
 }
 
 #[test]
+fn get_fails_on_a_node_without_friends() {
+    TestNode::start().expect_failure(&["get", &"ab".repeat(32)], "no friends");
+}
+
+#[test]
 fn existing_files_are_never_overwritten() {
     let [downloader, source] = &start_line();
     let hash = source.share_file("news.mp3", b"theirs");
