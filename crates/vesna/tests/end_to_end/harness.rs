@@ -39,7 +39,12 @@ impl TestNode {
 
     /// Starts `vesna run`, and waits until it has published its endpoint.
     pub(crate) fn run(&mut self, options: &[&str]) {
-        self.process = Some(self.build_command(&["run"]).args(options).spawn().unwrap());
+        self.run_with_stderr(options, Stdio::inherit());
+    }
+
+    pub(crate) fn run_with_stderr(&mut self, options: &[&str], stderr: impl Into<Stdio>) {
+        let mut command = self.build_command(&["run"]);
+        self.process = Some(command.args(options).stderr(stderr).spawn().unwrap());
         wait_until(|| Endpoint::read(&self.resolve_path("data")).is_ok());
     }
 

@@ -6,3 +6,4 @@ mod commands;
 mod demo;
 mod fetch;
 mod harness;
+mod relays;
