@@ -28,6 +28,7 @@ pub fn run_node<E: Into<anyhow::Error>>(
     data_directory: &Path,
     start_node: impl FnOnce() -> Result<Node, E>,
 ) -> Result<()> {
+    vesna_store::install_panic_hook();
     let server = Server::bind(data_directory)?;
     let node = start_node().map_err(Into::into)?;
     let runtime = build_runtime()?;

@@ -4,7 +4,7 @@
 //! may now belong to another user's program, which must not receive a search.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, BufReader, ErrorKind};
+use std::io::{self, BufReader, ErrorKind, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -12,7 +12,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::paths::stage_file;
 
-pub(crate) const ENDPOINT_FILE_NAME: &str = "api.json";
+const FILE_NAME: &str = "api.json";
+
+/// The file's names while the node runs, and between runs. Reusing its disk block lets a node start
+/// on a full disk.
+pub(crate) const ENDPOINT_FILE_NAMES: [&str; 2] = [FILE_NAME, "api.spare"];
+
 const FORMAT_VERSION: u32 = 1;
 
 /// The address and the token of a running node's API.
@@ -35,7 +40,7 @@ impl Endpoint {
     ///
     /// The error is of the kind [`ErrorKind::NotFound`] if none does.
     pub fn read(data_directory: &Path) -> io::Result<Self> {
-        let file = File::open(data_directory.join(ENDPOINT_FILE_NAME))?;
+        let file = File::open(data_directory.join(FILE_NAME))?;
         if !has_shared_lock(&file)? {
             return Err(ErrorKind::NotFound.into());
         }
@@ -51,10 +56,19 @@ impl Endpoint {
 
     /// Writes the file, which exists and is locked until the result is dropped.
     pub(super) fn publish(&self, data_directory: &Path) -> io::Result<EndpointFile> {
-        let path = data_directory.join(ENDPOINT_FILE_NAME);
-        let file = stage_file(data_directory, &serde_json::to_vec(self)?)?;
-        file.as_file().lock_shared()?;
-        Ok(EndpointFile { _lock: file.persist(&path)?, path })
+        let [path, spare_path] = ENDPOINT_FILE_NAMES.map(|name| data_directory.join(name));
+        if path.exists() {
+            fs::rename(&path, &spare_path)?;
+        } else if !spare_path.exists() {
+            stage_file(data_directory, &[])?.persist(&spare_path)?;
+        }
+        let contents = serde_json::to_vec(self)?;
+        let mut file = File::options().read(true).write(true).open(&spare_path)?;
+        file.write_all(&contents)?;
+        file.set_len(contents.len() as u64)?;
+        file.lock_shared()?;
+        fs::rename(&spare_path, &path)?;
+        Ok(EndpointFile { path, spare_path, _lock: file })
     }
 }
 
@@ -68,15 +82,16 @@ fn has_shared_lock(file: &File) -> io::Result<bool> {
     }
 }
 
-/// A published [`Endpoint`]. Dropping it removes the file.
+/// A published [`Endpoint`]. Dropping it withdraws the file.
 pub(super) struct EndpointFile {
     path: PathBuf,
+    spare_path: PathBuf,
     _lock: File,
 }
 
 impl Drop for EndpointFile {
     fn drop(&mut self) {
         // A file that remains is unlocked, and so ignored.
-        let _ = fs::remove_file(&self.path);
+        let _ = fs::rename(&self.path, &self.spare_path);
     }
 }

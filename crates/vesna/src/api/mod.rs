@@ -14,6 +14,6 @@ mod settings;
 pub mod types;
 
 pub use client::{Client, ClientError, Lines};
-pub(crate) use endpoint::ENDPOINT_FILE_NAME;
+pub(crate) use endpoint::ENDPOINT_FILE_NAMES;
 pub use endpoint::Endpoint;
 pub(crate) use server::{LOCK_FILE_NAME, Server, lock_data_directory};

@@ -14,8 +14,8 @@ use vesna_node::{ContentHash, Download, DownloadState, Event, StallReason};
 use super::args::{DownloadCommand, DownloadId};
 use super::make_absolute;
 use super::output::{Format, Progress, format_size, print_notice};
-use crate::api::{Client, Lines};
 use crate::api::types::{DownloadList, DownloadRequest, FriendList};
+use crate::api::{Client, Lines};
 
 pub(super) fn run_get(
     client: &Client,

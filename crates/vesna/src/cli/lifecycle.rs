@@ -15,7 +15,7 @@ use vesna_node::{Config, ErrorKind, Node};
 use super::args::PassphraseSource;
 use super::output::{print_notice, prompt_line};
 use super::passphrase::{MAX_ATTEMPT_COUNT, can_prompt, prompt_passphrase};
-use crate::api::{Client, ENDPOINT_FILE_NAME, LOCK_FILE_NAME, lock_data_directory};
+use crate::api::{Client, ENDPOINT_FILE_NAMES, LOCK_FILE_NAME, lock_data_directory};
 use crate::{config, daemon};
 
 /// Where a new node's port is drawn from, since a well-known port would name the protocol.
@@ -133,7 +133,7 @@ pub(super) fn wipe_node(data_directory: &Path, is_confirmed: bool) -> Result<()>
         stop_node(data_directory)?;
     }
     vesna_node::wipe(data_directory)?;
-    for name in [config::FILE_NAME, ENDPOINT_FILE_NAME, LOCK_FILE_NAME] {
+    for name in [config::FILE_NAME, LOCK_FILE_NAME].into_iter().chain(ENDPOINT_FILE_NAMES) {
         let path = data_directory.join(name);
         if path.exists() {
             fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?;
