@@ -222,7 +222,8 @@ impl<S: Socket> Socket for EmulatedSocket<S> {
             // A datagram that arrives from now on is not due within this line's delay.
             let is_imminent = wake_time.is_some_and(|time| time <= now + self.delay);
             self.inner.wait(wake_time, !is_imminent)?;
-            if self.wake_flag.is_set.swap(false, Ordering::AcqRel) || is_imminent {
+            let is_due = is_imminent || wake_time.is_some_and(|time| time <= Instant::now());
+            if self.wake_flag.is_set.swap(false, Ordering::AcqRel) || is_due {
                 return Ok(());
             }
             (now, _) = self.advance()?;
@@ -294,7 +295,7 @@ mod tests {
             if socket.queued.is_empty() && socket.in_flight.is_empty() {
                 return packets;
             }
-            socket.wait(None, true).unwrap();
+            socket.wait(Some(Instant::now() + Duration::from_millis(100)), true).unwrap();
         }
     }
 
