@@ -63,7 +63,7 @@ impl<S: Storage> Protocol<S> {
     pub fn new(keys: KeyRing, mut storage: S, seed: [u8; 32], tuning: Tuning) -> io::Result<Self> {
         let mut rng = StdRng::from_seed(seed);
         let now = keys.uptime();
-        let mut router = Router::new(keys);
+        let mut router = Router::new(keys, &tuning);
         router.save(now, false, &mut storage, &mut rng)?;
         let mut protocol = Self {
             flood: Flood::new(&tuning, &mut rng),

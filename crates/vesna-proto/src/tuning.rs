@@ -26,14 +26,16 @@ pub struct Tuning {
 
     /// The relative frequency of each number of virtual hops, from zero up.
     pub virtual_hop_weights: Vec<u32>,
-    /// The virtual hops that a source adds to those.
-    pub source_extra_hop_count: u8,
-    /// The share of nodes that add no such hops, which makes them deniable.
-    pub source_exception_share: f64,
+    /// The same for the hops that a source adds to those, which are the same for all its files.
+    pub source_hop_weights: Vec<u32>,
     /// The mean round trip of a cell across one virtual hop.
     pub virtual_round_trip_ms: u64,
     /// The mean time that a query takes to cross one virtual hop, beyond that round trip.
     pub virtual_query_delay_ms: u64,
+    /// The mean of the random part of a query's lifetime.
+    pub mean_extra_lifetime_ms: u64,
+    /// Whether an end refuses an old route before any relay's key expires.
+    pub limits_route_age: bool,
 
     /// The most circuits that one download uses at once.
     pub max_circuit_count: usize,
@@ -64,10 +66,11 @@ impl Default for Tuning {
             filter_bucket_count: 16 * 1024,
 
             virtual_hop_weights: vec![10, 9, 17, 33, 62, 118, 224, 425, 808],
-            source_extra_hop_count: 4,
-            source_exception_share: 0.004,
+            source_hop_weights: vec![4, 0, 0, 0, 996],
             virtual_round_trip_ms: 80,
             virtual_query_delay_ms: 140,
+            mean_extra_lifetime_ms: 5000,
+            limits_route_age: true,
 
             max_circuit_count: 6,
             is_coupled: true,

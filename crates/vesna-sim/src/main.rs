@@ -12,7 +12,7 @@ use indicatif::ProgressBar;
 use rayon::prelude::*;
 use vesna_proto::Tuning;
 use vesna_scenario::{HistoryEvent, Report, Scenario, write_history};
-use vesna_sim::{Network, Summary, parse_tuning};
+use vesna_sim::{Network, Summary, anonymity, parse_tuning};
 
 /// Most messages are freed by another thread than the one that allocated them.
 #[global_allocator]
@@ -24,6 +24,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Runs scenarios, and prints their pooled report.
     Run(RunArguments),
+    /// Measures how well one curious friend can tell that its neighbour is an end.
+    Anonymity(anonymity::Arguments),
 }
 
 #[derive(Args)]
@@ -54,6 +56,7 @@ struct Run {
 fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Run(arguments) => run_scenarios(&arguments),
+        Command::Anonymity(arguments) => arguments.run(),
     };
     if let Err(error) = &result {
         eprintln!("vesna-sim: {error:#}");

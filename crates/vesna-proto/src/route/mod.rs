@@ -88,13 +88,20 @@ pub(crate) struct Router {
     ciphers: Vec<Vec<[LayerCipher; 2]>>,
     started_at: Time,
     save_at: Time,
+    limits_route_age: bool,
 }
 
 impl Router {
-    pub(crate) fn new(ring: KeyRing) -> Self {
+    pub(crate) fn new(ring: KeyRing, tuning: &Tuning) -> Self {
         let now = ring.uptime;
-        let mut router =
-            Self { ring, links: Vec::new(), ciphers: Vec::new(), started_at: now, save_at: now };
+        let mut router = Self {
+            ring,
+            links: Vec::new(),
+            ciphers: Vec::new(),
+            started_at: now,
+            save_at: now,
+            limits_route_age: tuning.limits_route_age,
+        };
         router.add_link(LOOPBACK);
         router
     }
@@ -153,7 +160,7 @@ impl Router {
                 Some(LOOPBACK) => link = LOOPBACK,
                 Some(LOCAL) => {
                     let origin = Origin(std::array::from_fn(|index| route.0[index]));
-                    return match origin.is_expired(now) {
+                    return match self.limits_route_age && origin.is_expired(now) {
                         true => NextHop::Discard,
                         false => NextHop::Local(origin),
                     };

@@ -24,7 +24,7 @@ impl Line {
     fn new(node_count: usize, seed: u64) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let create_node = |_| {
-            let mut router = Router::new(KeyRing::generate(&mut rng));
+            let mut router = Router::new(KeyRing::generate(&mut rng), &Tuning::default());
             let (back, ahead) = (LinkId::generate(&mut rng), LinkId::generate(&mut rng));
             router.add_link(back);
             router.add_link(ahead);
@@ -138,7 +138,7 @@ proptest! {
             for _ in 0..rotation_count {
                 node.router.save(at_seconds(201), true, &mut node.storage, &mut line.rng).unwrap();
             }
-            node.router = Router::new(KeyRing::decode(&node.storage.keys).unwrap());
+            node.router = Router::new(KeyRing::decode(&node.storage.keys).unwrap(), &Tuning::default());
             node.router.add_link(node.ahead);
             node.router.add_link(node.back);
         }

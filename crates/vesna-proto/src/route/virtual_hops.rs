@@ -30,21 +30,25 @@ impl VirtualHops {
             hasher.update(secret).update(&[role as u8]).update(subject);
             StdRng::from_seed(hasher.finalize().into())
         };
-        let mut rng = create_rng(subject);
-        let mut count = draw_index(&tuning.virtual_hop_weights, &mut rng);
-        if role == Role::Source && !create_rng(&[]).random_bool(tuning.source_exception_share) {
-            count += tuning.source_extra_hop_count;
+        let mut hops = Self { count: 0, round_trip: Duration::ZERO, query_delay: Duration::ZERO };
+        hops.extend(&tuning.virtual_hop_weights, tuning, &mut create_rng(subject));
+        if role == Role::Source {
+            hops.extend(&tuning.source_hop_weights, tuning, &mut create_rng(&[]));
         }
+        hops
+    }
+
+    /// Adds a number of hops that is drawn by `weights`.
+    fn extend(&mut self, weights: &[u32], tuning: &Tuning, rng: &mut impl Rng) {
+        let count = draw_index(weights, rng);
         // One hop takes a constant half of the mean, plus an exponential other half.
         let mut draw_delay = |mean_ms: u64| -> Duration {
             let half = Duration::from_millis(mean_ms) / 2;
-            (0..count).map(|_| half + draw_exponential(half, half * 4, &mut rng)).sum()
+            (0..count).map(|_| half + draw_exponential(half, half * 4, rng)).sum()
         };
-        Self {
-            count,
-            round_trip: draw_delay(tuning.virtual_round_trip_ms),
-            query_delay: draw_delay(tuning.virtual_query_delay_ms),
-        }
+        self.count += count;
+        self.round_trip += draw_delay(tuning.virtual_round_trip_ms);
+        self.query_delay += draw_delay(tuning.virtual_query_delay_ms);
     }
 
     /// Returns the round trip of one cell, with the jitter that real hops would add.

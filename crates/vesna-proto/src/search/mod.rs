@@ -22,9 +22,8 @@ pub(crate) use responder::Responder;
 /// The longest search text, in bytes.
 pub const MAX_SEARCH_LEN: usize = 1024;
 
-/// A query lives this long, plus an exponential time with the mean below.
+/// A query lives this long, plus an exponential time.
 const MIN_LIFETIME: Duration = Duration::from_secs(15);
-const MEAN_EXTRA_LIFETIME: Duration = Duration::from_secs(5);
 
 /// How long the key of a query is kept for its hits.
 const HIT_TIMEOUT: Duration = Duration::from_secs(55);
@@ -240,7 +239,8 @@ fn flood_question(
     let hops = router.derive_hops(Role::Downloader, &question.target, context.tuning);
     let (route, arrival) =
         router.start_route(now, &id.to_be_bytes(), &hops, Purpose::Hit, context.rng);
-    let extra = draw_exponential(MEAN_EXTRA_LIFETIME, MAX_LIFETIME - MIN_LIFETIME, context.rng);
+    let mean_extra = Duration::from_millis(context.tuning.mean_extra_lifetime_ms);
+    let extra = draw_exponential(mean_extra, MAX_LIFETIME - MIN_LIFETIME, context.rng);
     let spent = hops.query_delay + TRANSIT_TIME * hops.count.into();
     let query = Query { question, lifetime: (MIN_LIFETIME + extra).saturating_sub(spent), route };
     flood.forward(now, arrival, (id, &query), router, context.rng);
