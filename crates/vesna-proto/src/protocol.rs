@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 use crate::endpoint::{Context, DelayQueue, Transit};
-use crate::flood::Flood;
+use crate::flood::{Flood, Scope};
 use crate::rate::{MBIT, TokenBucket};
 use crate::relay::{Cell, Kind, RouteError, Routed, Scheduler};
 use crate::route::{NextHop, Origin, Purpose, Router};
@@ -153,6 +153,9 @@ impl<S: Storage> Protocol<S> {
         }
         for (id, query) in self.flood.handle_batch(now, link, &message)? {
             self.seen_query_count += 1;
+            if query.question.scope == Scope::Locator {
+                self.downloads.record_locator(now);
+            }
             let mut context = self.shared.borrow_context(now);
             self.flood.forward(now, link, (id, &query), context.router, context.rng);
             self.responder.handle_query(&mut context, link, id, &query);

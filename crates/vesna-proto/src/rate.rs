@@ -52,21 +52,23 @@ impl TokenBucket {
 }
 
 /// An exponentially weighted average of an amount per second.
-#[derive(Default)]
 pub(crate) struct RateMeter {
+    time_constant_s: f64,
     rate: f64,
     updated_at: Time,
 }
 
 impl RateMeter {
-    const TIME_CONSTANT_S: f64 = 0.3;
+    pub(crate) fn new(time_constant: Duration) -> Self {
+        Self { time_constant_s: time_constant.as_secs_f64(), rate: 0.0, updated_at: Time::ZERO }
+    }
 
     pub(crate) fn record(&mut self, now: Time, amount: usize) {
-        self.rate = self.get_rate(now) + amount as f64 / Self::TIME_CONSTANT_S;
+        self.rate = self.get_rate(now) + amount as f64 / self.time_constant_s;
         self.updated_at = now;
     }
 
     pub(crate) fn get_rate(&self, now: Time) -> f64 {
-        self.rate * (-(now - self.updated_at).as_secs_f64() / Self::TIME_CONSTANT_S).exp()
+        self.rate * (-(now - self.updated_at).as_secs_f64() / self.time_constant_s).exp()
     }
 }

@@ -47,7 +47,13 @@ pub struct Tuning {
     pub target_queue_delay_ms: u64,
     /// The most locator queries that a download sends because it is slow.
     pub max_extra_flood_count: u32,
-    /// The rate below which a download is slow, in Mbit/s.
+    /// The rate of locators in the whole network at which no download counts as slow any more.
+    pub max_locators_per_s: f64,
+    /// The share of its download's rate below which a circuit is not worth its relays' capacity.
+    pub min_circuit_share: f64,
+    /// The time constant with which a circuit's rate follows a lower measurement.
+    pub rate_decay_ms: u64,
+    /// The rate below which a download is slow while there are no locators, in Mbit/s.
     pub slow_download_mbit: f64,
     /// The circuits for one file beyond which a source with a full uplink refuses more.
     pub source_slot_count: usize,
@@ -72,13 +78,16 @@ impl Default for Tuning {
             mean_extra_lifetime_ms: 5000,
             limits_route_age: true,
 
-            max_circuit_count: 6,
+            max_circuit_count: 4,
             is_coupled: true,
             uses_spare_marks: true,
             target_queue_delay_ms: 250,
             max_extra_flood_count: 3,
-            slow_download_mbit: 4.0,
-            source_slot_count: 4,
+            max_locators_per_s: 80.0,
+            min_circuit_share: 0.1,
+            rate_decay_ms: 1500,
+            slow_download_mbit: 12.0,
+            source_slot_count: 3,
         }
     }
 }

@@ -73,7 +73,7 @@ pub(crate) struct Marks {
 }
 
 impl Marks {
-    pub(crate) const WEIGHT_CLASS_COUNT: u8 = 4;
+    const WEIGHT_CLASS_COUNT: u8 = 4;
     /// 22.6 Mbit/s. Higher values would tell a path of strong lines from a single one.
     const MAX_SPARE_CLASS: u8 = 14;
     const MIN_SPARE: f64 = 0.25 * MBIT;

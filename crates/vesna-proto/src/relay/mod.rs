@@ -31,6 +31,9 @@ const PAYLOAD_SHARE: f64 = 0.94;
 /// The most bytes of hits a second, on any line.
 const MAX_HIT_RATE: f64 = 4.0 * MBIT;
 
+/// The time over which the use of a line is averaged.
+const USAGE_TIME_CONSTANT: Duration = Duration::from_millis(300);
+
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -92,7 +95,7 @@ impl Scheduler {
             links: Vec::new(),
             virtual_times: [0.0; 3],
             uplink_rate: 0.0,
-            sent: RateMeter::default(),
+            sent: RateMeter::new(USAGE_TIME_CONSTANT),
             hit_budget: TokenBucket::new(MAX_HIT_RATE, 0.0),
             expire_at: None,
             dropped_count: 0,
@@ -107,7 +110,7 @@ impl Scheduler {
             errors: VecDeque::new(),
             shedder: Shedder::new(seed),
             rate: f64::INFINITY,
-            sent: RateMeter::default(),
+            sent: RateMeter::new(USAGE_TIME_CONSTANT),
         });
     }
 

@@ -14,9 +14,10 @@ use super::CELL_LEN;
 use super::frame::MAX_REQUEST_LEN;
 use crate::rate::TokenBucket;
 use crate::relay::Marks;
-use crate::{MAX_QUEUE_DELAY, Time, Tuning};
+use crate::{Time, Tuning};
 
-pub(super) const MIN_RATE: f64 = 1.0;
+/// Less than one chunk per round trip, so that 30 circuits fit into each Mbit/s.
+pub(super) const MIN_RATE: f64 = 0.25;
 
 /// The arrivals from which the delivered rate is measured: this long, and at least this many.
 const SAMPLE_WINDOW: Duration = Duration::from_millis(700);
@@ -44,6 +45,7 @@ pub(super) struct Controller {
     queue_delay: Duration,
     /// Arrival times and queueing delays. The first one precedes the sample window.
     samples: VecDeque<(Time, Duration)>,
+    lost_at: Option<Time>,
     /// Whether requests have timed out since the last arrival.
     is_stalled: bool,
     has_round_trip: bool,
@@ -60,6 +62,7 @@ impl Controller {
             round_trip,
             queue_delay: Duration::ZERO,
             samples: VecDeque::new(),
+            lost_at: None,
             is_stalled: false,
             has_round_trip: false,
             pacer: TokenBucket::new(rate, 0.0),
@@ -86,10 +89,9 @@ impl Controller {
             self.has_round_trip = true;
         }
         if is_loss {
-            // A queue that is bounded by memory overflows before its delay is high.
-            self.samples.iter_mut().for_each(|(_, delay)| *delay = MAX_QUEUE_DELAY);
+            self.lost_at = Some(now);
         }
-        self.samples.push_back((now, if is_loss { MAX_QUEUE_DELAY } else { self.queue_delay }));
+        self.samples.push_back((now, self.queue_delay));
         while self.samples.len() > MIN_SAMPLE_COUNT && now - self.samples[1].0 >= SAMPLE_WINDOW {
             self.samples.pop_front();
         }
@@ -98,9 +100,31 @@ impl Controller {
             return;
         }
 
+        // A queue that is bounded by memory overflows before its delay is high.
+        let has_loss = self.lost_at.is_some_and(|lost_at| now - lost_at < span);
+        let delays = self.samples.iter().skip(1).map(|&(_, delay)| delay);
+        let least_delay = delays.min().unwrap_or_default();
         let delivered_rate = (self.samples.len() - 1) as f64 / span.as_secs_f64();
+        // Retransmissions on each hop bunch the arrivals, and a window that followed every dip
+        // would drain the queue. Only a long queue shows that a lower rate is real.
+        let target = Duration::from_millis(tuning.target_queue_delay_ms);
+        let elapsed = now - self.samples[self.samples.len() - 2].0;
+        let retained =
+            (-elapsed.div_duration_f64(Duration::from_millis(tuning.rate_decay_ms.max(1)))).exp();
+        let delivered_rate = match self.delivered_rate {
+            Some(previous)
+                if previous > delivered_rate && least_delay < 2 * target && !has_loss =>
+            {
+                delivered_rate + (previous - delivered_rate) * retained
+            }
+            _ => delivered_rate,
+        };
         self.delivered_rate = Some(delivered_rate);
-        if self.samples.iter().rev().take(self.samples.len() - 1).all(|s| s.1 >= QUEUED_DELAY) {
+        if has_loss {
+            // Lost chunks free the window, so only the pacer can end the loss.
+            return self.set_rate(delivered_rate, 1.0);
+        }
+        if least_delay >= QUEUED_DELAY {
             // The window limits the circuit now. The pacer only smooths its requests.
             return self.set_rate(delivered_rate, PROBE_GAIN);
         }

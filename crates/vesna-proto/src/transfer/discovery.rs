@@ -16,7 +16,10 @@ const MAX_BACKOFF: Duration = Duration::from_secs(10 * 60);
 const MAX_FRUITLESS_COUNT: u32 = 3;
 
 /// The remaining time below which the hits of a locator would come too late to help.
-const MIN_REMAINING_TIME: Duration = Duration::from_secs(25);
+const MIN_REMAINING_TIME: Duration = Duration::from_secs(15);
+
+/// The interval between the first locators of a slow download: about one search.
+const MIN_EXTRA_FLOOD_INTERVAL: Duration = Duration::from_secs(6);
 
 /// The further time after which a download that is still slow earns another locator.
 const EXTRA_FLOOD_INTERVAL: Duration = Duration::from_secs(120);
@@ -85,7 +88,7 @@ impl Discovery {
         match (supply, self.error) {
             (Supply::Flowing { slow_remaining_time }, _) => {
                 let wait = match self.extra_count.checked_sub(tuning.max_extra_flood_count) {
-                    None => HIT_WAIT,
+                    None => MIN_EXTRA_FLOOD_INTERVAL,
                     Some(_) if tuning.max_extra_flood_count == 0 => return Ok(false),
                     Some(excess_count) => EXTRA_FLOOD_INTERVAL * (excess_count + 1),
                 };

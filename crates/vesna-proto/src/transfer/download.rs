@@ -14,15 +14,15 @@ use crate::rate::MBIT;
 use crate::relay::{Cell, Label, RouteError};
 use crate::tree::verify_chunk;
 use crate::{
-    BreakReason, CHUNK_LEN, ContentHash, DownloadError, DownloadStatus, Event, LinkId, Role,
-    StallReason, Time, WriteError,
+    BreakReason, ContentHash, DownloadError, DownloadStatus, Event, LinkId, Role, StallReason,
+    Time, WriteError,
 };
 
 /// The most unused sources that are kept. The slowest is dropped.
 const MAX_SOURCE_COUNT: usize = 16;
 
 /// The rate, in chunks per second, from which a download opens no further circuit.
-const SUFFICIENT_RATE: f64 = 32.0 * MBIT / CELL_LEN;
+const SUFFICIENT_RATE: f64 = 24.0 * MBIT / CELL_LEN;
 
 /// The age at which a circuit has shown its rate, and may be replaced by a better source.
 const TRIAL_TIME: Duration = Duration::from_secs(8);
@@ -141,8 +141,9 @@ impl Download {
 
         self.obstacle = pool.find_obstacle(context).filter(|_| self.circuits.is_empty());
         if self.obstacle.is_none() && now >= self.paused_until {
+            self.close_negligible_circuit(context, pool);
             while self.open_circuit(context, pool).is_some() {}
-            let supply = self.assess_supply(context);
+            let supply = self.assess_supply(context, pool);
             match self.discovery.is_flood_due(now, &supply, context.tuning) {
                 Ok(true) if pool.request_locator(now, self.hash) => {
                     self.discovery.record_flood(now, &supply);
@@ -239,6 +240,18 @@ impl Download {
         Some(())
     }
 
+    /// Closes a circuit that adds little here, and whose weak hop may be all that others have.
+    fn close_negligible_circuit(&mut self, context: &mut Context<'_>, pool: &mut Pool) {
+        let min_rate = context.tuning.min_circuit_share * self.get_rate();
+        if let Some(position) = self.circuits.iter().position(|circuit| {
+            circuit.controller.get_measured_rate().is_some_and(|rate| rate < min_rate)
+                && context.now - circuit.opened_at >= TRIAL_TIME / 2
+        }) {
+            let source = self.close_circuit(context, pool, position);
+            self.add_source(source);
+        }
+    }
+
     /// Opens a circuit on the best source that is ready, if the download gains by one.
     fn open_circuit(&mut self, context: &mut Context<'_>, pool: &mut Pool) -> Option<()> {
         let now = context.now;
@@ -255,7 +268,13 @@ impl Download {
         if !self.circuits.is_empty() {
             let rate = self.get_rate();
             let has_work = f64::from(self.progress.as_ref()?.count_unclaimed()) > rate;
-            if !has_work || rate >= SUFFICIENT_RATE || !pool.has_room_for_extra(context) {
+            let is_useful =
+                self.sources[best].rate >= 2.0 * context.tuning.min_circuit_share * rate;
+            if !has_work
+                || !is_useful
+                || rate >= SUFFICIENT_RATE
+                || !pool.has_room_for_extra(context)
+            {
                 return None;
             }
         }
@@ -330,13 +349,13 @@ impl Download {
         (runs, true)
     }
 
-    fn assess_supply(&self, context: &Context<'_>) -> Supply {
+    fn assess_supply(&self, context: &Context<'_>, pool: &Pool) -> Supply {
         // A circuit that retries a broken route says nothing until it delivers.
         let is_flowing = self.circuits.iter().any(|circuit| circuit.source.failure_count == 0);
         match &self.progress {
             Some(progress) if is_flowing => {
                 let rate = self.get_rate();
-                let is_slow = rate * (CHUNK_LEN as f64) < context.tuning.slow_download_mbit * MBIT;
+                let is_slow = rate < pool.get_slow_rate(context);
                 let is_settled = self.circuits.iter().any(|circuit| circuit.delivered_at.is_some());
                 let remaining =
                     Duration::from_secs_f64(f64::from(progress.count_unclaimed()) / rate);

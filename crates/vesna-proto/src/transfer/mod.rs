@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use self::download::Download;
 use crate::endpoint::Context;
-use crate::rate::{MBIT, TokenBucket};
+use crate::rate::{MBIT, RateMeter, TokenBucket};
 use crate::relay::{Cell, Label, RouteError};
 use crate::route::{Origin, ROUTE_LIFETIME};
 use crate::{CHUNK_LEN, ContentHash, DownloadStatus, Event, LinkId, StallReason, Time};
@@ -49,6 +49,8 @@ struct Pool {
     /// The download of each circuit.
     circuits: BTreeMap<Label, ContentHash>,
     locator_budget: TokenBucket,
+    /// The locators of all nodes, each of which reaches this one.
+    network_locators: RateMeter,
     locators: Vec<ContentHash>,
 }
 
@@ -63,6 +65,14 @@ impl Pool {
 
     fn has_room_for_extra(&self, context: &Context<'_>) -> bool {
         self.circuits.len() < get_circuit_limit(context) / 2
+    }
+
+    /// Returns the rate, in chunks per second, below which a download may flood for more routes.
+    ///
+    /// It falls as the network's locators approach their budget, which leaves that to the slowest.
+    fn get_slow_rate(&self, context: &Context<'_>) -> f64 {
+        let load = self.network_locators.get_rate(context.now) / context.tuning.max_locators_per_s;
+        (1.0 - load) * context.tuning.slow_download_mbit * MBIT / CHUNK_LEN as f64
     }
 
     /// Queues a locator, and returns whether the budget allowed it.
@@ -90,11 +100,15 @@ pub(crate) struct Downloads {
 
 impl Downloads {
     pub(crate) fn new() -> Self {
-        let locator_budget = TokenBucket::new(LOCATOR_RATE, LOCATOR_BURST);
         Self {
             downloads: BTreeMap::new(),
             order: Vec::new(),
-            pool: Pool { circuits: BTreeMap::new(), locator_budget, locators: Vec::new() },
+            pool: Pool {
+                circuits: BTreeMap::new(),
+                locator_budget: TokenBucket::new(LOCATOR_RATE, LOCATOR_BURST),
+                network_locators: RateMeter::new(Duration::from_secs(5)),
+                locators: Vec::new(),
+            },
             recent_sources: VecDeque::new(),
             poll_at: None,
         }
@@ -138,6 +152,11 @@ impl Downloads {
             self.recent_sources.pop_front();
         }
         self.recent_sources.push_back(source);
+    }
+
+    /// Records another node's locator.
+    pub(crate) fn record_locator(&mut self, now: Time) {
+        self.pool.network_locators.record(now, 1);
     }
 
     /// Handles a status or data cell.

@@ -15,6 +15,9 @@ use crate::{BreakReason, FileInfo, Time};
 /// The failures that are retried at the shortest interval, about two minutes' worth.
 const QUICK_RETRY_COUNT: u32 = 40;
 
+/// In chunks per second: half of the lowest rate that marks can express.
+const MIN_INITIAL_RATE: f64 = 1.0;
+
 /// What a hit provides for opening a circuit. Nothing in it identifies the holder.
 #[derive(Clone)]
 pub(crate) struct Source {
@@ -32,7 +35,7 @@ pub(crate) struct Source {
 
 impl Source {
     pub(crate) fn new(now: Time, file: FileInfo, grant: Grant, path: Path, marks: Marks) -> Self {
-        let rate = (marks.get_spare_rate() / CELL_LEN).max(MIN_RATE);
+        let rate = (marks.get_spare_rate() / CELL_LEN).max(MIN_INITIAL_RATE);
         Self { file, grant, path, issued_at: now, rate, retry_at: now, failure_count: 0 }
     }
 
@@ -54,7 +57,7 @@ impl Source {
             BreakReason::Timeout if self.failure_count < QUICK_RETRY_COUNT / 4 => 0.0..1.0,
             BreakReason::SourceBusy => 4.0..12.0,
             BreakReason::Congested if self.failure_count == 0 => 4.0..12.0,
-            BreakReason::LinkDown | BreakReason::Timeout | BreakReason::Congested => 15.0..45.0,
+            BreakReason::LinkDown | BreakReason::Timeout | BreakReason::Congested => 15.0..60.0,
             BreakReason::InvalidRoute
             | BreakReason::RouteExpired
             | BreakReason::SourceUnavailable
