@@ -156,6 +156,15 @@ fn measure_restart(root: &Path) -> Result {
     let started_at = Instant::now();
     black_box(node.store.list_files("", 99_000, 100));
     println!("list a page: {:.1?}", started_at.elapsed());
+    let files = node.store.list_files("", 0, 5000).files;
+    let started_at = Instant::now();
+    let term_count: usize =
+        files.iter().map(|local| terms::extract_file_terms(&local.file).len()).sum();
+    println!(
+        "extract {} terms from a name: {:.1?}",
+        term_count / files.len(),
+        started_at.elapsed() / files.len() as u32
+    );
     let started_at = Instant::now();
     black_box(node.store.list_shares());
     println!("list the shares: {:.1?}", started_at.elapsed());

@@ -27,7 +27,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 impl Library {
     /// The body of the indexer thread.
     pub(super) fn run_indexer(self: Arc<Self>) {
-        let mut watcher = Watcher::default();
+        let mut watcher = Watcher::new(self.index.directory.path().to_owned());
         let mut revision = self.index.catalog.read().revision();
         let (mut earliest_at, mut periodic_at) = (Instant::now(), Instant::now());
         self.index.check_trees();

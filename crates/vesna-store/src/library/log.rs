@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use vesna_proto::terms;
@@ -20,6 +21,10 @@ const NAME: &str = "index";
 
 /// The most records in a batch, which bounds both a buffer and the time that the catalog is locked.
 pub(super) const MAX_BATCH_LEN: usize = 256;
+
+/// How long the names of deleted files may stay in the log, for each entry that a rewrite must
+/// copy: under a second in a small library, and 10 minutes with 100,000 files.
+const PURGE_DELAY_PER_ENTRY: Duration = Duration::from_millis(6);
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Record {
@@ -41,12 +46,19 @@ pub(super) struct Log {
     len: u64,
     record_count: usize,
     needs_rewrite: bool,
+    rewritten_at: Instant,
 }
 
 impl Log {
     /// Passes each stored record to `apply`.
     pub(super) fn load(directory: DataDirectory, mut apply: impl FnMut(Record)) -> Self {
-        let mut log = Self { directory, len: 0, record_count: 0, needs_rewrite: false };
+        let mut log = Self {
+            directory,
+            len: 0,
+            record_count: 0,
+            needs_rewrite: false,
+            rewritten_at: Instant::now(),
+        };
         let Ok(file) = File::open(log.directory.get_file_path(NAME)) else { return log };
         let mut reader = BufReader::new(file);
         let mut header = [0; HEADER_LEN];
@@ -108,13 +120,15 @@ impl Log {
         self.needs_rewrite = true;
     }
 
-    /// Replaces the log by the `entry_count` `entries` if it is incomplete or mostly obsolete.
+    /// Replaces the log by the `entry_count` `entries` if it is incomplete or has obsolete records.
     pub(super) fn rewrite_if_needed(
         &mut self,
         entry_count: usize,
         entries: impl Iterator<Item = Entry>,
     ) -> io::Result<()> {
-        if !self.needs_rewrite && self.record_count <= 2 * entry_count + MAX_BATCH_LEN {
+        let may_purge = self.rewritten_at.elapsed() >= PURGE_DELAY_PER_ENTRY * entry_count as u32;
+        let max_record_count = if may_purge { entry_count } else { 2 * entry_count };
+        if !self.needs_rewrite && self.record_count <= max_record_count {
             return Ok(());
         }
         let mut records = entries.map(Record::from_entry).peekable();
@@ -129,6 +143,7 @@ impl Log {
             Ok(())
         })?;
         (self.len, self.record_count, self.needs_rewrite) = (len, entry_count, false);
+        self.rewritten_at = Instant::now();
         Ok(())
     }
 }

@@ -13,14 +13,19 @@ use super::rules;
 /// A share as it was when the watch began. A remount or a replacement ends that watch.
 type Target = (PathBuf, Option<(u64, u64)>);
 
-#[derive(Default)]
 pub(super) struct Watcher {
+    /// It may lie in a share, and every chunk of a download changes it.
+    data_directory: PathBuf,
     targets: Vec<Target>,
     watcher: Option<RecommendedWatcher>,
     is_incomplete: bool,
 }
 
 impl Watcher {
+    pub(super) fn new(data_directory: PathBuf) -> Self {
+        Self { data_directory, targets: Vec::new(), watcher: None, is_incomplete: false }
+    }
+
     /// Watches `roots`, unless they are watched already. `on_change` runs on another thread.
     pub(super) fn watch_roots(&mut self, roots: &[PathBuf], on_change: impl Fn() + Send + 'static) {
         let identify =
@@ -36,10 +41,12 @@ impl Watcher {
         if roots.is_empty() {
             return;
         }
-        let watched_roots = roots.to_vec();
+        let (watched_roots, data_directory) = (roots.to_vec(), self.data_directory.clone());
         let is_relevant = move |event: &notify::Event| {
-            let is_shared =
-                |path: &PathBuf| watched_roots.iter().any(|root| rules::is_in_share(root, path));
+            let is_shared = |path: &PathBuf| {
+                !path.starts_with(&data_directory)
+                    && watched_roots.iter().any(|root| rules::is_in_share(root, path))
+            };
             event.need_rescan() || event.paths.iter().any(is_shared)
         };
         let handler = move |event: notify::Result<notify::Event>| {

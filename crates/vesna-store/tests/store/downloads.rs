@@ -171,6 +171,17 @@ fn file_saved_over_a_download_is_not_shared() {
 }
 
 #[test]
+fn deleted_download_leaves_no_name_in_the_index() {
+    let mut fixture = Fixture::new();
+    fs::remove_file(fixture.download(&Recording::new("samizdat.ogg", LARGE_SIZE))).unwrap();
+    fixture.index_share("share");
+    fixture.restart(|root| {
+        assert!(list_files(&root.join("data/trees")).is_empty());
+        assert_eq!(fs::read(root.join("data/index.vesna")).unwrap(), b"vesna-I\x01");
+    });
+}
+
+#[test]
 fn unusable_output_path_is_rejected_early() {
     let fixture = Fixture::new();
     fixture.write_recording("file", 1);
