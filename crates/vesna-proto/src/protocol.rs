@@ -115,7 +115,7 @@ impl<S: Storage> Protocol<S> {
         self.handle_link_down(now, link);
         self.add_link(link);
         self.flood.add_link(link);
-        self.shared.scheduler.add_link(link, self.shared.rng.random());
+        self.shared.scheduler.add_link(now, link, self.shared.rng.random());
     }
 
     /// Drops what is queued for a friend whose connection has ended.

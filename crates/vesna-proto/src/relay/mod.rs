@@ -9,12 +9,14 @@ use std::time::Duration;
 
 use self::queue::FairQueue;
 use self::shedder::Shedder;
-use crate::rate::{MBIT, RateMeter, TokenBucket};
+use self::usage::Usage;
+use crate::rate::{MBIT, TokenBucket};
 use crate::{BreakReason, CHUNK_LEN, Lane, LinkId, MAX_MESSAGE_LEN, MAX_QUEUE_DELAY, Time};
 
 mod cell;
 mod queue;
 mod shedder;
+mod usage;
 
 pub(crate) use cell::{Body, Cell, Kind, Label, Marks, RouteError, Routed};
 
@@ -31,8 +33,8 @@ const PAYLOAD_SHARE: f64 = 0.94;
 /// The most bytes of hits a second, on any line.
 const MAX_HIT_RATE: f64 = 4.0 * MBIT;
 
-/// The time over which the use of a line is averaged.
-const USAGE_TIME_CONSTANT: Duration = Duration::from_millis(300);
+/// The bytes of data that may wait for a link that has not sent any yet: one full request.
+const MAX_INITIAL_BURST: usize = 64 * MAX_MESSAGE_LEN;
 
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -53,16 +55,6 @@ impl Class {
             Kind::Data => Self::Bulk,
         }
     }
-
-    /// Returns the most bytes that wait for a link that sends `rate` bytes a second.
-    fn compute_limit(self, rate: f64) -> usize {
-        let sendable_bytes = (rate * MAX_QUEUE_DELAY.as_secs_f64()) as usize;
-        match self {
-            Self::Control => (sendable_bytes / 4).clamp(16 << 10, 256 << 10),
-            Self::Hit => 128 << 10,
-            Self::Bulk => sendable_bytes.max(2 * MAX_MESSAGE_LEN),
-        }
-    }
 }
 
 /// The queues of a link that is up.
@@ -75,7 +67,7 @@ struct LinkQueues {
     errors: VecDeque<(Time, RouteError)>,
     shedder: Shedder,
     rate: f64,
-    sent: RateMeter,
+    usage: Usage,
 }
 
 /// Decides which cell the uplink carries next.
@@ -83,7 +75,7 @@ pub(crate) struct Scheduler {
     links: Vec<LinkQueues>,
     virtual_times: [f64; 3],
     uplink_rate: f64,
-    sent: RateMeter,
+    usage: Usage,
     hit_budget: TokenBucket,
     expire_at: Option<Time>,
     dropped_count: u64,
@@ -95,22 +87,22 @@ impl Scheduler {
             links: Vec::new(),
             virtual_times: [0.0; 3],
             uplink_rate: 0.0,
-            sent: RateMeter::new(USAGE_TIME_CONSTANT),
+            usage: Usage::new(),
             hit_budget: TokenBucket::new(MAX_HIT_RATE, 0.0),
             expire_at: None,
             dropped_count: 0,
         }
     }
 
-    pub(crate) fn add_link(&mut self, id: LinkId, seed: u64) {
+    pub(crate) fn add_link(&mut self, now: Time, id: LinkId, seed: u64) {
         self.links.push(LinkQueues {
             id,
             queues: Default::default(),
             start_tags: [0.0; 3],
             errors: VecDeque::new(),
-            shedder: Shedder::new(seed),
+            shedder: Shedder::new(now, seed),
             rate: f64::INFINITY,
-            sent: RateMeter::new(USAGE_TIME_CONSTANT),
+            usage: Usage::new(),
         });
     }
 
@@ -139,7 +131,7 @@ impl Scheduler {
     }
 
     pub(crate) fn get_spare_rate(&self, now: Time) -> f64 {
-        self.uplink_rate - self.sent.get_rate(now)
+        self.uplink_rate - self.usage.get_rate(now)
     }
 
     pub(crate) fn set_link_rate(&mut self, id: LinkId, rate: f64) {
@@ -149,9 +141,9 @@ impl Scheduler {
     }
 
     /// Returns the bytes that this node's own flow `label` can add before the queue drops them.
-    pub(crate) fn get_bulk_room(&self, id: LinkId, label: Label) -> usize {
+    pub(crate) fn get_bulk_room(&self, now: Time, id: LinkId, label: Label) -> usize {
         let Some(link) = self.links.iter().find(|link| link.id == id) else { return 1 };
-        let limit = Class::Bulk.compute_limit(link.rate.min(self.uplink_rate));
+        let limit = link.compute_limit(now, Class::Bulk, self.uplink_rate);
         let queued_bytes = link.queues[Class::Bulk as usize].count_cells(label) * CHUNK_LEN;
         limit.min(MAX_QUEUED_BYTES).saturating_sub(queued_bytes)
     }
@@ -174,7 +166,7 @@ impl Scheduler {
             kind => link.id == next || (link.id == arrival && kind.is_from_downloader()),
         };
         for link in self.links.iter_mut().filter(is_affected) {
-            link.shedder.recover(now, link.queues.iter().all(FairQueue::is_empty));
+            link.shedder.update(now, link.queues.iter().all(FairQueue::is_empty));
             if !link.shedder.is_admitted(cell) {
                 return Err(BreakReason::Congested);
             }
@@ -191,7 +183,7 @@ impl Scheduler {
         link.queues[class as usize].push(now, arrival, cell, max_flow_len);
 
         let mut dropped_count = 0;
-        let limit = class.compute_limit(link.rate.min(uplink_rate));
+        let limit = link.compute_limit(now, class, uplink_rate);
         while link.queues[class as usize].get_queued_bytes() > limit {
             link.drop_cell(class);
             dropped_count += 1;
@@ -247,9 +239,9 @@ impl Scheduler {
 
     /// Records a message of any lane, for the estimate of spare capacity.
     pub(crate) fn record_sent(&mut self, now: Time, id: LinkId, len: usize) {
-        self.sent.record(now, len);
+        self.usage.record_bytes(now, len);
         if let Some(link) = self.find_link(id) {
-            link.sent.record(now, len);
+            link.usage.record_bytes(now, len);
         }
     }
 
@@ -305,24 +297,25 @@ impl Scheduler {
         self.virtual_times[index] = self.virtual_times[index].max(link.start_tags[index]);
         link.start_tags[index] = self.virtual_times[index] + cell.get_encoded_len() as f64 / weight;
         match class {
-            Class::Bulk => cell.marks.record_hop(spare_rate, queue_delay),
+            Class::Bulk => {
+                cell.marks.record_hop(spare_rate, queue_delay);
+                link.shedder.record_sent();
+                link.usage.record_circuit(cell.label);
+                self.usage.record_circuit(cell.label);
+            }
             Class::Hit => cell.marks.record_hop(spare_rate, Duration::ZERO),
             Class::Control => {}
         }
         Some((link.id, cell.encode()))
     }
 
-    /// Returns the rate that a circuit could add on `link`: the spare capacity, or for a new
-    /// circuit, which a hit stands for, at least its fair share.
+    /// Returns the rate that a circuit could add on `link`. A hit stands for a new circuit.
     fn estimate_available_rate(&self, now: Time, link: &LinkQueues, class: Class) -> f64 {
-        let spare_rate = self.get_spare_rate(now).min(link.rate - link.sent.get_rate(now));
-        if class != Class::Hit {
-            return spare_rate;
-        }
-        let get_weight = |link: &LinkQueues| link.queues[Class::Bulk as usize].get_weight();
-        let total_weight: f64 = self.links.iter().map(get_weight).sum();
-        let uplink_share = self.uplink_rate / (total_weight.max(1.0) + 1.0);
-        spare_rate.max(uplink_share.min(link.rate / (get_weight(link).max(1.0) + 1.0)))
+        let estimate = match class {
+            Class::Hit => Usage::estimate_initial_rate,
+            Class::Control | Class::Bulk => Usage::estimate_spare_rate,
+        };
+        estimate(&self.usage, now, self.uplink_rate).min(estimate(&link.usage, now, link.rate))
     }
 
     fn find_link(&mut self, id: LinkId) -> Option<&mut LinkQueues> {
@@ -331,6 +324,21 @@ impl Scheduler {
 }
 
 impl LinkQueues {
+    /// Returns the most bytes of `class` that wait for this link.
+    fn compute_limit(&self, now: Time, class: Class, uplink_rate: f64) -> usize {
+        let to_bytes = |rate: f64| (rate * MAX_QUEUE_DELAY.as_secs_f64()) as usize;
+        let sendable_bytes = to_bytes(self.rate.min(uplink_rate));
+        match class {
+            Class::Control => (sendable_bytes / 4).clamp(16 << 10, 256 << 10),
+            Class::Hit => 128 << 10,
+            // The friend's line may be far slower than the uplink, which only sending shows.
+            Class::Bulk => {
+                let proven_bytes = to_bytes(self.usage.get_rate(now)).max(MAX_INITIAL_BURST);
+                sendable_bytes.clamp(2 * MAX_MESSAGE_LEN, proven_bytes)
+            }
+        }
+    }
+
     fn drop_cell(&mut self, class: Class) {
         let is_starved = self.queues[class as usize].drop_from_longest();
         self.shedder.record_starved((is_starved && class != Class::Hit).into());

@@ -1,55 +1,74 @@
-//! Shedding whole circuits from an overloaded link, with one number of state.
+//! Shedding whole circuits from an overloaded link, without a list of them.
 
 use std::hash::BuildHasher;
 use std::time::Duration;
 
 use foldhash::quality::FixedState;
 
-use super::cell::{Cell, Marks};
+use super::cell::Cell;
 use crate::Time;
 
-/// The factor by which each starved flow lowers the threshold.
-const DECREASE_FACTOR: f64 = 0.98;
-const MIN_THRESHOLD: f64 = 1e-4;
+/// About one round trip, the time that circuits need to slow down by themselves.
+const UPDATE_INTERVAL: Duration = Duration::from_secs(2);
 
-/// The time in which the threshold doubles while cells are queued, and while none are.
-const BUSY_DOUBLING_TIME: Duration = Duration::from_secs(8);
-const IDLE_DOUBLING_TIME: Duration = Duration::from_secs(1);
+/// Fewer starved flows in an interval are chance, or a few circuits on a very slow line.
+const MIN_STARVED_COUNT: u32 = 6;
+
+/// The link is overloaded if it sends fewer cells than this share of those sent and starved.
+const MIN_SERVED_SHARE: f64 = 0.6;
+
+/// The growth of the threshold per interval while cells are queued, and while none are.
+const BUSY_GROWTH: f64 = 1.2;
+const IDLE_GROWTH: f64 = 2.0;
+
+const MIN_THRESHOLD: f64 = 1e-4;
 
 /// Admits the circuits whose rank is below a threshold that follows the load.
 ///
-/// The rank is a keyed hash of the label, so all cells of a circuit get the same answer. Circuits
-/// with a low weight have other routes beside them, and rank last.
+/// The rank is a keyed hash of the label, so all cells of a circuit get the same answer. A circuit
+/// with a low weight has other routes beside it, and meets a lower threshold.
 pub(super) struct Shedder {
     hasher: FixedState,
     threshold: f64,
+    sent_count: u32,
+    starved_count: u32,
     updated_at: Time,
 }
 
 impl Shedder {
-    pub(super) fn new(seed: u64) -> Self {
-        Self { hasher: FixedState::with_seed(seed), threshold: 1.0, updated_at: Time::ZERO }
+    pub(super) fn new(now: Time, seed: u64) -> Self {
+        let hasher = FixedState::with_seed(seed);
+        Self { hasher, threshold: 1.0, sent_count: 0, starved_count: 0, updated_at: now }
     }
 
     pub(super) fn is_admitted(&self, cell: &Cell) -> bool {
-        let fraction = (self.hasher.hash_one(cell.label) >> 11) as f64 / (1u64 << 53) as f64;
-        let rank = f64::from(cell.marks.get_weight_class()) + fraction;
-        rank < self.threshold * f64::from(Marks::WEIGHT_CLASS_COUNT)
+        let rank = (self.hasher.hash_one(cell.label) >> 11) as f64 / (1u64 << 53) as f64;
+        rank < self.threshold.powi(1 + i32::from(cell.marks.get_weight_class()))
+    }
+
+    /// Records a data cell that the link has sent.
+    pub(super) fn record_sent(&mut self) {
+        self.sent_count += 1;
     }
 
     /// Records flows that left the queue without sending a cell.
     pub(super) fn record_starved(&mut self, flow_count: u32) {
-        let factor = DECREASE_FACTOR.powf(flow_count.into());
-        self.threshold = (self.threshold * factor).max(MIN_THRESHOLD);
+        self.starved_count += flow_count;
     }
 
-    /// Raises the threshold for the time that has passed.
-    pub(super) fn recover(&mut self, now: Time, is_idle: bool) {
-        if self.threshold < 1.0 {
-            let doubling_time = if is_idle { IDLE_DOUBLING_TIME } else { BUSY_DOUBLING_TIME };
-            let doublings = (now - self.updated_at).div_duration_f64(doubling_time);
-            self.threshold = (self.threshold * doublings.exp2()).min(1.0);
+    /// Lowers the threshold to the share of circuits that the link has served, or raises it.
+    pub(super) fn update(&mut self, now: Time, is_idle: bool) {
+        let interval_count = (now - self.updated_at).div_duration_f64(UPDATE_INTERVAL);
+        if interval_count < 1.0 {
+            return;
         }
-        self.updated_at = now;
+        let served_share =
+            f64::from(self.sent_count + 1) / f64::from(self.sent_count + 1 + self.starved_count);
+        let factor = match self.starved_count >= MIN_STARVED_COUNT {
+            true => (served_share / MIN_SERVED_SHARE).min(BUSY_GROWTH),
+            false => (if is_idle { IDLE_GROWTH } else { BUSY_GROWTH }).powf(interval_count),
+        };
+        self.threshold = (self.threshold * factor).clamp(MIN_THRESHOLD, 1.0);
+        (self.sent_count, self.starved_count, self.updated_at) = (0, 0, now);
     }
 }

@@ -11,7 +11,7 @@ use rand::RngExt;
 
 use super::controller::Controller;
 use super::frame::{CircuitNonce, Frame, FrameKey};
-use super::liveness::{BREAK_TIMEOUT, KEEPALIVE_INTERVAL, Liveness};
+use super::liveness::{KEEPALIVE_INTERVAL, Liveness};
 use super::progress::Progress;
 use super::source::Source;
 use crate::endpoint::{Context, Path, Payload};
@@ -20,6 +20,9 @@ use crate::{BreakReason, LinkId, MAX_QUEUE_DELAY, Time};
 
 /// A generous guess at the round trip beyond this node's own virtual hops.
 const INITIAL_REMOTE_ROUND_TRIP: Duration = Duration::from_millis(1600);
+
+/// Longer than the timeout of keepalives, so that a break is reported as what it is.
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(16);
 
 /// The lateness at which a silent circuit's chunks are worth requesting elsewhere too.
 const OVERDUE_MARGIN: Duration = Duration::from_millis(700);
@@ -142,9 +145,9 @@ impl Circuit {
         if now >= self.liveness.get_deadline() {
             return Err(BreakReason::Timeout);
         }
-        if self.waiting_since.is_some_and(|since| now - since >= BREAK_TIMEOUT + KEEPALIVE_INTERVAL)
-        {
-            // Keepalives pass, but no chunk does.
+        // Keepalives pass, but no chunk does. Each retry waits longer, for a very slow line.
+        let chunk_timeout = CHUNK_TIMEOUT * (1 + self.source.failure_count.min(3));
+        if self.waiting_since.is_some_and(|since| now - since >= chunk_timeout) {
             return Err(BreakReason::Congested);
         }
         let timeout = self.controller.get_latency() + MAX_QUEUE_DELAY;

@@ -279,7 +279,7 @@ impl Upload {
             self.state = State::Open { since: context.now };
         }
         // Chunks that the queue would drop are not read. The downloader sees the same loss.
-        let room = context.scheduler.get_bulk_room(self.path.link, self.label);
+        let room = context.scheduler.get_bulk_room(context.now, self.path.link, self.label);
         for index in runs.into_iter().flatten().take(room.div_ceil(CELL_LEN as usize)) {
             let mut body = self.start_body(&Frame::Data { index, encoded_chunk: &[] });
             if let Err(error) = context.storage.read_chunk(&self.hash, index, body.as_output()) {

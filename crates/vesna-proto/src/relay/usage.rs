@@ -1,0 +1,62 @@
+//! How much of a line is in use, and by about how many circuits.
+
+use std::time::Duration;
+
+use super::cell::Label;
+use crate::Time;
+use crate::rate::RateMeter;
+
+const TIME_CONSTANT: Duration = Duration::from_millis(300);
+
+/// The time over which circuits are counted.
+const COUNT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Most circuits have their bottleneck elsewhere. This share is assumed to take spare capacity.
+const GROWING_SHARE: f64 = 0.25;
+
+const BIT_COUNT: f64 = u128::BITS as f64;
+
+/// The recent traffic of one link or of the whole uplink.
+pub(super) struct Usage {
+    sent: RateMeter,
+    /// Seven bits of each recent label, for linear counting. Too few to recognize a circuit by.
+    label_bits: u128,
+    circuit_count: f64,
+    counted_at: Time,
+}
+
+impl Usage {
+    pub(super) fn new() -> Self {
+        let sent = RateMeter::new(TIME_CONSTANT);
+        Self { sent, label_bits: 0, circuit_count: 0.0, counted_at: Time::ZERO }
+    }
+
+    pub(super) fn record_bytes(&mut self, now: Time, len: usize) {
+        self.sent.record(now, len);
+        if now - self.counted_at >= COUNT_INTERVAL {
+            let empty_share = f64::from(self.label_bits.count_zeros()).max(0.1) / BIT_COUNT;
+            let is_recent = now - self.counted_at < 2 * COUNT_INTERVAL;
+            self.circuit_count = if is_recent { -BIT_COUNT * empty_share.ln() } else { 0.0 };
+            (self.label_bits, self.counted_at) = (0, now);
+        }
+    }
+
+    pub(super) fn record_circuit(&mut self, label: Label) {
+        self.label_bits |= 1 << (label % Label::from(u128::BITS));
+    }
+
+    pub(super) fn get_rate(&self, now: Time) -> f64 {
+        self.sent.get_rate(now)
+    }
+
+    /// Returns the rate that one circuit can add on a line of `capacity`, if the others do too.
+    pub(super) fn estimate_spare_rate(&self, now: Time, capacity: f64) -> f64 {
+        (capacity - self.get_rate(now)) / (self.circuit_count * GROWING_SHARE).max(1.0)
+    }
+
+    /// Returns the rate that a new circuit gets: what is spare, or else its fair share.
+    pub(super) fn estimate_initial_rate(&self, now: Time, capacity: f64) -> f64 {
+        let fair_share = capacity / (self.circuit_count.max(1.0) + 1.0);
+        self.estimate_spare_rate(now, capacity).max(fair_share)
+    }
+}
