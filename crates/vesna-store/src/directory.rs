@@ -65,7 +65,7 @@ impl DataDirectory {
     pub fn create(path: &Path, passphrase: Option<&str>) -> Result<Self, Error> {
         let path = std::path::absolute(path).add_context("create", path)?;
         platform::create_durable_directory(&path).add_context("create", &path)?;
-        let check_absence = || match build_file_path(&path, IDENTITY).exists() {
+        let check_absence = || match is_initialized(&path) {
             true => Err(Error::Exists(path.clone())),
             false => Ok(()),
         };
@@ -209,11 +209,16 @@ impl DataDirectory {
     }
 }
 
+/// Returns whether the directory at `path` has an identity.
+pub fn is_initialized(path: &Path) -> bool {
+    build_file_path(path, IDENTITY).exists()
+}
+
 /// Overwrites and deletes the identity, friends, keys and index, and deletes partial downloads.
 ///
 /// Shared files, completed downloads and files that this crate did not create are left alone.
 pub fn wipe(path: &Path) -> Result<(), Error> {
-    if !path.join(LOCK_FILE).exists() && !build_file_path(path, IDENTITY).exists() {
+    if !path.join(LOCK_FILE).exists() && !is_initialized(path) {
         return Err(Error::NotInitialized(path.to_owned()));
     }
     let lock_file = lock_directory(path)?;

@@ -15,7 +15,9 @@ mod platform;
 mod store;
 mod tree_file;
 
-pub use directory::{DataDirectory, FRIENDS, IDENTITY, SHARES, discard_volatile_state, wipe};
+pub use directory::{
+    DataDirectory, FRIENDS, IDENTITY, SHARES, discard_volatile_state, is_initialized, wipe,
+};
 pub use download::Destination;
 pub use error::{Error, ErrorKind};
 pub use event::{Event, Progress};
