@@ -16,6 +16,7 @@ use vesna_store::Destination;
 
 use self::transfer::Transfer;
 use crate::documents::Document;
+use crate::error::check_path;
 use crate::state::NodeState;
 use crate::{Download, DownloadState, Error, ErrorKind, Event};
 
@@ -210,7 +211,7 @@ impl NodeState {
 
     /// Refuses now a path that would fail only after the transfer.
     fn check_output_path(&self, hash: &ContentHash, path: &Path) -> Result<(), Error> {
-        crate::error::check_path(path, "output path")?;
+        check_path(path, "output path")?;
         if let Destination::Directory(_) = Destination::resolve(path)? {
             return Ok(());
         }

@@ -79,6 +79,8 @@ impl<S: Socket> EventLoop<S> {
         let state = &mut self.state;
         state.links.receive(state.now, &mut self.socket)?;
         state.handle_link_events();
+        // A command must not find a download running that the protocol has just ended.
+        state.handle_protocol_events();
 
         let commands = self.commands.try_iter().take(MAX_COMMAND_COUNT);
         if commands.map(|command| command(state)).count() == MAX_COMMAND_COUNT {

@@ -2,7 +2,7 @@
 //!
 //! The other modules add their commands and event handlers to [`NodeState`].
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
@@ -16,6 +16,7 @@ use vesna_store::{DataDirectory, Store};
 use crate::channel::{Publisher, Publishers};
 use crate::documents::{Document, Documents};
 use crate::downloads::Downloads;
+use crate::error::check_path;
 use crate::friends::{FriendEntry, FriendRecord};
 use crate::mailbox::Mailbox;
 use crate::reachability::{Reachability, parse_advertised_address};
@@ -116,7 +117,7 @@ impl NodeState {
     }
 
     pub(crate) fn set_config(&mut self, config: Config) -> Result<(), Error> {
-        crate::error::check_path(&config.download_directory, "download directory")?;
+        check_path(&config.download_directory, "download directory")?;
         let port = self.reachability.listen.port();
         let texts = config.advertised_addresses.iter();
         self.reachability.advertised_addresses =
@@ -142,10 +143,9 @@ impl NodeState {
     pub(crate) fn get_status(&self) -> Status {
         let (store, link_stats) = (self.protocol.storage(), self.links.get_stats());
         let (totals, protocol_stats) = (store.get_totals(), self.protocol.get_stats());
-        let mut counters: std::collections::BTreeMap<String, u64> =
-            serde_json::to_value(protocol_stats)
-                .and_then(serde_json::from_value)
-                .unwrap_or_default();
+        let mut counters: BTreeMap<String, u64> = serde_json::to_value(protocol_stats)
+            .and_then(serde_json::from_value)
+            .unwrap_or_default();
         counters.insert("link_down_count".into(), link_stats.down_count);
         counters.insert("sent_beacon_count".into(), self.sent_beacon_count);
         counters.insert("turn_count".into(), self.turn_count);

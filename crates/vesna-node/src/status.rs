@@ -1,5 +1,6 @@
 //! Snapshots of a node's state.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -42,7 +43,7 @@ pub struct Status {
     /// The latest circuit breaks of the last 10 minutes, at either end, oldest first.
     pub recent_breaks: Vec<CircuitBreak>,
     /// The protocol's aggregate counters, for diagnosis. Their names are not stable.
-    pub counters: std::collections::BTreeMap<String, u64>,
+    pub counters: BTreeMap<String, u64>,
 }
 
 /// The state of the router's port mapping.

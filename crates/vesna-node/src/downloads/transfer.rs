@@ -7,6 +7,7 @@
 //! A file that the node already holds starts at `Publishing`. Every path to a completed request
 //! goes through that stage, which hashes the whole file once more.
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -182,7 +183,7 @@ impl NodeState {
         }
         let hashes: Vec<ContentHash> = self.downloads.transfers.keys().copied().collect();
         self.downloads.report_time = (!hashes.is_empty()).then(|| self.now + REPORT_INTERVAL);
-        let mut progress = std::collections::HashMap::new();
+        let mut progress = HashMap::new();
         for hash in hashes {
             if let Some(Transfer { stage: Stage::AwaitingSpace { file, retry_time }, .. }) =
                 self.downloads.transfers.get(&hash)
@@ -232,6 +233,12 @@ impl NodeState {
             let name = request.download.name.clone().unwrap_or_else(|| hash.to_string());
             FileInfo { hash, name, size, tags: Tags::default() }
         });
+        for Request { download, .. } in self.downloads.iter_requests_mut(hash) {
+            if download.is_running() {
+                download.set_state(DownloadState::Running);
+                download.verified_bytes = size;
+            }
+        }
         self.publish_file(file);
     }
 
