@@ -31,13 +31,13 @@ pub struct Speed {
 
 impl Speed {
     pub(super) fn from_searches(report: &Report) -> Self {
-        let search_latency_s = Some(report.search.latency_s.clone());
+        let search_latency_s = Some(report.search.latency_s);
         Self { recall: report.search.recall.share, search_latency_s, fetch_rate_mbit: None }
     }
 
     pub(super) fn from_fetches(report: &Report) -> Self {
-        let search_latency_s = Some(report.fetch.search_s.clone());
-        let fetch_rate_mbit = Some(report.fetch.rate_mbit.clone());
+        let search_latency_s = Some(report.fetch.search_s);
+        let fetch_rate_mbit = Some(report.fetch.rate_mbit);
         Self { recall: None, search_latency_s, fetch_rate_mbit }
     }
 }
