@@ -15,7 +15,7 @@ use vesna_node::{Config, ErrorKind, Node};
 use super::args::PassphraseSource;
 use super::output::{print_notice, prompt_line};
 use super::passphrase::{MAX_ATTEMPT_COUNT, can_prompt, prompt_passphrase};
-use crate::api::{Client, ENDPOINT_FILE_NAMES, LOCK_FILE_NAME, lock_data_directory};
+use crate::api::{Client, ENDPOINT_FILE_NAMES, Endpoint, LOCK_FILE_NAME, lock_data_directory};
 use crate::{config, daemon};
 
 /// Where a new node's port is drawn from, since a well-known port would name the protocol.
@@ -32,6 +32,11 @@ pub(super) fn init_node(
     listen: Option<SocketAddr>,
     source: &PassphraseSource,
 ) -> Result<()> {
+    ensure!(
+        !vesna_store::is_initialized(data_directory),
+        "{} already has an identity",
+        data_directory.display()
+    );
     let old = config::load(data_directory)?;
     let mut new = old.clone();
     let has_config_file = config::get_path(data_directory).exists();
@@ -129,7 +134,7 @@ pub(super) fn wipe_node(data_directory: &Path, is_confirmed: bool) -> Result<()>
         ))?;
         ensure!(matches!(answer.to_lowercase().as_str(), "y" | "yes"), "nothing was wiped");
     }
-    if lock_data_directory(data_directory)?.is_none() {
+    if Endpoint::read(data_directory).is_ok() {
         stop_node(data_directory)?;
     }
     vesna_node::wipe(data_directory)?;

@@ -51,8 +51,11 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
     let find_directory = || find_data_directory(data_directory.as_deref());
     let find_existing_directory = || {
         let directory = find_directory()?;
-        let advice = "create it with `vesna init`";
-        ensure!(directory.is_dir(), "{} is not a data directory; {advice}", directory.display());
+        ensure!(
+            vesna_store::is_initialized(&directory),
+            "there is no identity in {}; create one with `vesna init`",
+            directory.display()
+        );
         Ok(directory)
     };
     let connect = || anyhow::Ok(Client::connect(&find_existing_directory()?)?);
@@ -65,7 +68,8 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
             lifecycle::run_node(&find_existing_directory()?, log_level, &passphrase)
         }
         Command::Stop => lifecycle::stop_node(&find_existing_directory()?),
-        Command::Wipe { yes } => lifecycle::wipe_node(&find_existing_directory()?, yes),
+        // An interrupted wipe may have left files but no identity.
+        Command::Wipe { yes } => lifecycle::wipe_node(&find_directory()?, yes),
         Command::Web { link, open, no_open } => {
             let should_open = open || (!no_open && io::stdout().is_terminal());
             status::show_page(&connect()?, link, should_open, format)
