@@ -158,7 +158,12 @@ impl<S: Storage> Protocol<S> {
             }
             let mut context = self.shared.borrow_context(now);
             self.flood.forward(now, link, (id, &query), context.router, context.rng);
-            self.responder.handle_query(&mut context, link, id, &query);
+            self.responder.handle_query(
+                &mut context,
+                link,
+                (id, &query),
+                self.flood.get_hit_weight(id),
+            );
         }
         Ok(())
     }

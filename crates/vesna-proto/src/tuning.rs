@@ -21,6 +21,8 @@ pub struct Tuning {
     pub hit_share: f64,
     /// The rate of queries above which those with the least proof of work are dropped.
     pub max_queries_per_s: f64,
+    /// The nonces that a node tries per second for its own queries, about 1% of a core.
+    pub nonces_per_s: f64,
     /// The size of the duplicate filter, in buckets of 64 bytes.
     pub filter_bucket_count: usize,
 
@@ -66,9 +68,10 @@ impl Default for Tuning {
             min_hold_ms: 150,
             max_hold_ms: 700,
             search_tick_ms: 50,
-            search_share: 0.49,
+            search_share: 0.48,
             hit_share: 0.30,
             max_queries_per_s: 1200.0,
+            nonces_per_s: 100_000.0,
             filter_bucket_count: 16 * 1024,
 
             virtual_hop_weights: vec![10, 9, 17, 33, 62, 118, 224, 425, 808],

@@ -7,19 +7,27 @@
 
 use std::time::Duration;
 
-use super::query::QueryId;
-use crate::Time;
+use super::query::{QueryId, Question};
 use crate::rate::TokenBucket;
+use crate::{Time, Tuning};
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 
-/// The nonces that a node tries per second, about 1% of a core, and the most that it saves up.
-const WORK_RATE: f64 = 100_000.0;
-const WORK_CAPACITY: f64 = 1_000_000.0;
+/// The share of IDs that is admitted without overload. It limits what one core can send.
+const MAX_THRESHOLD: f64 = 1.0 / 1024.0;
+const MIN_THRESHOLD: f64 = 1e-12;
 
-/// The nonces tried for one query when the network is below, and above, 60% of the limit.
-const IDLE_WORK: f64 = 1024.0;
-const BUSY_WORK: f64 = 8192.0;
+/// A searcher stays below the threshold by a margin, because the threshold differs among nodes and
+/// may fall during the flood.
+const IDLE_MARGIN: f64 = 4.0;
+const BUSY_MARGIN: f64 = 16.0;
+
+/// The share of the limit from which the network counts as busy.
+const BUSY_SHARE: f64 = 0.8;
+
+/// The time for which a node saves up work, and the most of its savings that one query takes.
+const WORK_SAVING_S: f64 = 10.0;
+const MAX_WORK_SHARE: f64 = 1.0 / 8.0;
 
 pub(super) struct Admission {
     max_rate: f64,
@@ -28,23 +36,29 @@ pub(super) struct Admission {
     admitted_count: u32,
     admitted_rate: f64,
     updated_at: Time,
+    /// In nonces.
     work_budget: TokenBucket,
 }
 
 impl Admission {
-    pub(super) fn new(max_rate: f64) -> Self {
+    pub(super) fn new(tuning: &Tuning) -> Self {
         Self {
-            max_rate,
-            threshold: 1.0,
+            max_rate: tuning.max_queries_per_s,
+            threshold: MAX_THRESHOLD,
             admitted_count: 0,
             admitted_rate: 0.0,
             updated_at: Time::ZERO,
-            work_budget: TokenBucket::new(WORK_RATE, WORK_CAPACITY),
+            work_budget: TokenBucket::new(tuning.nonces_per_s, tuning.nonces_per_s * WORK_SAVING_S),
         }
     }
 
     pub(super) fn is_admitted(&self, id: QueryId) -> bool {
-        id as f64 <= self.threshold * QueryId::MAX as f64
+        id <= to_max_id(self.threshold)
+    }
+
+    /// Returns 1 for an ID that keeps the full margin, and less for one that barely passes.
+    pub(super) fn get_weight(&self, id: QueryId) -> f64 {
+        (to_max_id(self.threshold / BUSY_MARGIN) as f64 / id.max(1) as f64).min(1.0)
     }
 
     pub(super) fn record_admitted(&mut self) {
@@ -56,19 +70,28 @@ impl Admission {
         let elapsed = now - self.updated_at;
         if elapsed >= UPDATE_INTERVAL {
             let rate = f64::from(self.admitted_count) / elapsed.as_secs_f64();
-            let factor = (self.max_rate / rate).clamp(0.25, 1.5);
-            self.threshold = (self.threshold * factor).clamp(1e-9, 1.0);
+            // An idle node misses updates, and makes up for them here.
+            let max_factor = 1.5_f64.powf(elapsed.div_duration_f64(UPDATE_INTERVAL).min(100.0));
+            let factor = (self.max_rate / rate).clamp(0.25, max_factor);
+            self.threshold = (self.threshold * factor).clamp(MIN_THRESHOLD, MAX_THRESHOLD);
             self.admitted_rate += (rate - self.admitted_rate) / 4.0;
             (self.admitted_count, self.updated_at) = (0, now);
         }
     }
 
-    /// Returns how many nonces to try for one of this node's own queries.
-    pub(super) fn take_work(&mut self, now: Time) -> u32 {
-        let is_busy = self.admitted_rate > 0.6 * self.max_rate;
-        let work = (if is_busy { BUSY_WORK } else { IDLE_WORK }).max(4.0 / self.threshold);
-        let work = work.min(self.work_budget.refill(now) / 8.0);
-        self.work_budget.take(work);
-        work as u32
+    /// Gives one of this node's own questions the work that it needs, as far as the budget allows.
+    pub(super) fn add_work(&mut self, now: Time, question: &mut Question) -> QueryId {
+        self.update(now);
+        let is_busy =
+            self.threshold < MAX_THRESHOLD || self.admitted_rate > BUSY_SHARE * self.max_rate;
+        let max_id = to_max_id(self.threshold / if is_busy { BUSY_MARGIN } else { IDLE_MARGIN });
+        let max_attempt_count = (self.work_budget.refill(now) * MAX_WORK_SHARE) as u32;
+        let (id, attempt_count) = question.add_work(max_id, max_attempt_count);
+        self.work_budget.take(attempt_count.into());
+        id
     }
+}
+
+fn to_max_id(threshold: f64) -> QueryId {
+    (threshold * QueryId::MAX as f64) as QueryId
 }

@@ -2,7 +2,7 @@
 //!
 //! Its size is fixed. An entry holds a keyed fingerprint of a query ID, a coarse time and one flag,
 //! and names no link. Entries are overwritten with zeros within 56 s. A full bucket refuses new
-//! queries and never evicts, because a forgotten query would flood again.
+//! queries and never evicts a seen one, because a forgotten query would flood again.
 
 use std::hash::BuildHasher;
 use std::time::Duration;
@@ -55,7 +55,7 @@ impl Filter {
     pub(super) fn mark_requested(&mut self, now: Time, id: QueryId) -> Lookup {
         let step = to_step(now);
         let Some((entry, fingerprint)) = self.find_entry(now, id) else { return Lookup::Refused };
-        if *entry != 0 && get_age(*entry, step) < REQUESTED_STEP_COUNT {
+        if *entry != 0 && !is_stale_request(*entry, step) {
             return Lookup::Requested;
         }
         *entry = fingerprint | step as u32 & STEP_MASK;
@@ -91,6 +91,8 @@ impl Filter {
     }
 
     /// Returns the entry that marks `id` as requested, or else a free one, and its fingerprint.
+    ///
+    /// A request that has timed out is free, so offers without queries cannot fill the filter.
     fn find_entry(&mut self, now: Time, id: QueryId) -> Option<(&mut u32, u32)> {
         self.handle_timeout(now);
         self.swept_at.get_or_insert(now);
@@ -98,10 +100,15 @@ impl Filter {
         let fingerprint = (digest as u32 & FINGERPRINT_MASK).max(SEEN_FLAG << 1);
         let bucket_index = ((digest >> 32) * self.buckets.len() as u64) >> 32;
         let bucket = &mut self.buckets[bucket_index as usize];
-        let index = (bucket.iter().position(|entry| entry & FINGERPRINT_MASK == fingerprint))
-            .or_else(|| bucket.iter().position(|&entry| entry == 0))?;
+        let is_match = |entry: &u32| entry & FINGERPRINT_MASK == fingerprint;
+        let is_free = |&entry: &u32| entry == 0 || is_stale_request(entry, to_step(now));
+        let index = bucket.iter().position(is_match).or_else(|| bucket.iter().position(is_free))?;
         (bucket[index] & SEEN_FLAG == 0).then_some((&mut bucket[index], fingerprint))
     }
+}
+
+fn is_stale_request(entry: u32, step: u64) -> bool {
+    entry & SEEN_FLAG == 0 && get_age(entry, step) >= REQUESTED_STEP_COUNT
 }
 
 fn to_step(time: Time) -> u64 {
@@ -129,6 +136,15 @@ mod tests {
         assert!(filter.mark_seen(at_millis(1200), 7));
         assert!(!filter.mark_seen(at_millis(1300), 7));
         assert_eq!(filter.mark_requested(at_millis(5000), 7), Lookup::Refused);
+    }
+
+    #[test]
+    fn offers_without_queries_do_not_fill_the_filter() {
+        let mut filter = Filter::new(4, 1);
+        for id in 0..1000 {
+            filter.mark_requested(at_millis(0), id);
+        }
+        assert_eq!(filter.mark_requested(at_millis(1000), 1000), Lookup::Absent);
     }
 
     #[test]

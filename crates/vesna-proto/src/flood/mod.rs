@@ -57,7 +57,7 @@ impl Flood {
     pub(crate) fn new(tuning: &Tuning, rng: &mut impl Rng) -> Self {
         Self {
             filter: Filter::new(tuning.filter_bucket_count, rng.random()),
-            admission: Admission::new(tuning.max_queries_per_s),
+            admission: Admission::new(tuning),
             pool: Pool::new(rng.random()),
             queues: Vec::new(),
             pending_links: Vec::new(),
@@ -126,9 +126,14 @@ impl Flood {
 
     /// Adds the proof of work to one of this node's own questions, and records it as seen.
     pub(crate) fn register_question(&mut self, now: Time, question: &mut Question) -> QueryId {
-        let id = question.add_work(self.admission.take_work(now));
+        let id = self.admission.add_work(now, question);
         self.admit_query(now, id);
         id
+    }
+
+    /// Returns the weight of a query's hits in queues, which rises with its proof of work.
+    pub(crate) fn get_hit_weight(&self, id: QueryId) -> f64 {
+        self.admission.get_weight(id)
     }
 
     /// Queues a query for every friend but the one that it arrived from.

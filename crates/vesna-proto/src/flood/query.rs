@@ -77,16 +77,20 @@ impl Question {
         u64::from_be_bytes(std::array::from_fn(|index| digest.as_bytes()[index]))
     }
 
-    /// Tries `attempt_count` nonces, keeps the one with the lowest ID, and returns that ID.
-    pub(crate) fn add_work(&mut self, attempt_count: u32) -> QueryId {
+    /// Tries nonces until the ID is at most `max_id`, and keeps the one with the lowest ID.
+    ///
+    /// Returns that ID and the number of attempts.
+    pub(crate) fn add_work(&mut self, max_id: QueryId, max_attempt_count: u32) -> (QueryId, u32) {
         let mut best = (self.compute_id(), self.nonce);
-        for attempt in 1..attempt_count {
-            let [_, nonce @ ..] = attempt.to_be_bytes();
+        let mut attempt_count = 1;
+        while best.0 > max_id && attempt_count < max_attempt_count {
+            let [_, nonce @ ..] = attempt_count.to_be_bytes();
             self.nonce = nonce;
             best = best.min((self.compute_id(), nonce));
+            attempt_count += 1;
         }
         self.nonce = best.1;
-        best.0
+        (best.0, attempt_count)
     }
 
     fn encode(&self) -> [u8; Self::LEN] {

@@ -34,9 +34,9 @@ const MAX_QUERY_COUNT: usize = 8192;
 /// The most hits that are opened for one query.
 const MAX_HIT_COUNT: usize = 512;
 
-/// A sample is repeated in full if it has fewer hits than this, some time after one that has more.
-const MAX_NARROW_HIT_COUNT: usize = 12;
-const BREADTH_DELAY: Duration = Duration::from_millis(1200);
+/// A sample is repeated in full if at most this many holders have more, some time after the first.
+const MAX_TRUNCATED_COUNT: usize = 6;
+const BREADTH_DELAY: Duration = Duration::from_millis(1000);
 
 /// The most of the node's own files that a search reports.
 const MAX_OWN_RESULT_COUNT: usize = 256;
@@ -64,8 +64,9 @@ struct OwnQuery {
     key: QueryKey,
     hops: VirtualHops,
     hit_count: usize,
-    /// Whether a hit that has more matches can still lead to a query of [`Scope::Full`].
-    may_repeat: bool,
+    scope: Scope,
+    /// The hits whose source has more matches.
+    truncated_count: usize,
 }
 
 /// Sends this node's queries and opens their hits.
@@ -150,7 +151,8 @@ impl Searcher {
             return None;
         }
         let hit = Hit::open(cell.body.as_mut_slice(), &query.key)?;
-        if hit.has_more && std::mem::take(&mut query.may_repeat) {
+        query.truncated_count += usize::from(hit.has_more);
+        if hit.has_more && query.truncated_count == 1 && query.scope == Scope::Sample {
             let delay = BREADTH_DELAY + query.hops.round_trip;
             self.repeats.push(context.now + delay, cell.label);
         }
@@ -183,7 +185,7 @@ impl Searcher {
         }
         while let Some(id) = self.repeats.pop_due(now) {
             if let Some(query) = self.queries.get(&id)
-                && query.hit_count < MAX_NARROW_HIT_COUNT
+                && query.truncated_count <= MAX_TRUNCATED_COUNT
                 && let Goal::Terms { search, .. } = &query.goal
                 && self.active_searches.contains_key(search)
             {
@@ -222,8 +224,8 @@ impl Searcher {
         {
             self.queries.remove(&oldest);
         }
-        let may_repeat = scope == Scope::Sample;
-        self.queries.insert(id, OwnQuery { goal, key, hops, hit_count: 0, may_repeat });
+        self.queries
+            .insert(id, OwnQuery { goal, key, hops, hit_count: 0, scope, truncated_count: 0 });
         self.expiries.push_back((context.now + HIT_TIMEOUT, id));
     }
 }

@@ -11,42 +11,51 @@ use crate::transfer::Grant;
 use crate::{Event, LinkId, Locator, Matches, Role};
 
 /// The most hits that one node sends for a query of each scope.
-const MAX_SAMPLE_LEN: usize = 3;
+const MAX_SAMPLE_LEN: usize = 4;
 const MAX_FULL_LEN: usize = 48;
 
 /// The hits that a node seals per second, and in a burst. Each costs two X25519 operations.
 const HIT_RATE: f64 = 250.0;
 const HIT_BURST: f64 = 1000.0;
 
+/// The same for queries that match more than a sample here. Half of the network may answer each.
+const BROAD_HIT_RATE: f64 = 20.0;
+const BROAD_HIT_BURST: f64 = 200.0;
+
 pub(crate) struct Responder {
     budget: TokenBucket,
+    broad_budget: TokenBucket,
 }
 
 impl Responder {
     pub(crate) fn new() -> Self {
-        Self { budget: TokenBucket::new(HIT_RATE, HIT_BURST) }
+        Self {
+            budget: TokenBucket::new(HIT_RATE, HIT_BURST),
+            broad_budget: TokenBucket::new(BROAD_HIT_RATE, BROAD_HIT_BURST),
+        }
     }
 
-    /// Sends the hits for a query that arrived on `link`.
+    /// Sends the hits for a query that arrived on `link`, with this `weight` in queues.
     pub(crate) fn handle_query(
         &mut self,
         context: &mut Context<'_>,
         link: LinkId,
-        id: QueryId,
-        query: &Query,
+        (id, query): (QueryId, &Query),
+        weight: f64,
     ) {
         let Matches { mut files, is_truncated } = find_matches(context, query);
-        // A query that matches many files here is broad, and has hits from elsewhere too. So it
-        // gets fewer, and the first cut when the budget runs low.
+        let is_broad = is_truncated || files.len() > MAX_SAMPLE_LEN;
+        let budget = if is_broad { &mut self.broad_budget } else { &mut self.budget };
+        // One hit tells the searcher that there are more. It asks for them if few holders say so.
         if is_truncated && query.question.scope == Scope::Sample {
-            files.truncate(usize::from(self.budget.refill(context.now) > HIT_BURST / 2.0));
+            files.truncate(1);
         }
         for file in files {
             let hash = file.hash;
             let hops = context.router.derive_hops(Role::Source, &hash.0, context.tuning);
             // A query that would expire inside the virtual hops must not reach their end.
             let is_alive = query.lifetime >= hops.query_delay + TRANSIT_TIME * hops.count.into();
-            if !is_alive || !self.budget.try_take_one(context.now) {
+            if !is_alive || !budget.try_take_one(context.now) {
                 continue;
             }
             let grant = Grant::issue(context.router, &hash, context.rng);
@@ -54,7 +63,7 @@ impl Responder {
             let Some(body) = hit.seal(&query.question.public_key, context.rng) else { return };
             let path = Path::from_reverse(link, query.route.clone(), hops, context.rng);
             let delay = hops.query_delay + hops.draw_round_trip(context.rng);
-            let marks = Marks::new(1.0);
+            let marks = Marks::new(weight);
             let payload = Payload { kind: Kind::Hit, label: id, counter: 0, marks, body };
             context.send(&path, &hash.0, delay, payload);
         }
