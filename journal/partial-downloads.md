@@ -1,0 +1,47 @@
+# Partial downloads and durability
+
+## Problem
+
+Chunks arrive out of order, on the event loop, which must not wait for a flush. After SIGKILL no verified chunk may be fetched
+again, and after a power loss no unverified one may be trusted. `docs/storage.md` has the current figures and their command.
+
+## Which chunks are stored
+
+Only the last option was built.
+
+| Option | After SIGKILL | After a power loss | Cost |
+| --- | --- | --- | --- |
+| A bitmap, saved now and then after a flush | loses the chunks since then | right | periodic flushes |
+| A bitmap, written with every chunk | right | may name chunks that never reached the disk | one more write |
+| No bitmap: store the proofs, and verify again | right | right | two small writes a chunk; 0.18 to 0.23 s per 400 MB at resume |
+
+Each node of the tree is in some chunk's proof, so the proofs of a complete download add up to the tree that a source needs.
+Parents are numbered in post-order, where the one that spans chunks `start..end` has the index `end - popcount(start) - 2`. One
+format then serves both the sequential writes of hashing and the random writes of a download.
+
+A chunk costs 4 to 5 µs more than a plain write of its data, for the nodes and a check of free space. The first measurement, 26 to
+43 µs a chunk, looked like a fault of this design. A plain write beside it then took 26.5 µs against 28.7, so the time was the
+virtual machine's.
+
+## Publishing hashes the file again
+
+The plan was to rename without reading. But a partial file may lie on disk for days, and nothing else would notice if it
+were damaged or deleted while the node runs. Verifying and flushing 400 MB takes 0.24 to 0.30 s, against 800 s to fetch it at
+4 Mbit/s. The tree is not computed again.
+
+A crash between the rename and the record of completion leaves a finished file and a download that starts over. A destination
+that already has the content therefore counts as success, instead of giving an error or `name (2)`.
+
+## Route keys are overwritten in place
+
+A rename would leave old keys in freed blocks, and needs free space at every rotation. The file has two slots that are
+written and flushed in turn, so one is always intact. It costs two flushes every 10 minutes.
+
+## What real disks showed
+
+`tests/disk/run` cuts power by copying a loop device's image, which has only what the file system wrote to it. Identity, friends,
+shares and the confirmed download survived on the first run.
+
+The full disk did not pass: the node could not start again, because the API's endpoint file needed a new block. A user could then
+not have cancelled the download that filled the disk. That file now reuses its block, and downloads leave 512 KiB free for the
+documents.
