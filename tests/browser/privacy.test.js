@@ -41,11 +41,12 @@ async function findFilesContaining(directory, text) {
   return matches;
 }
 
-test("the browser's profile holds no query, name, hash, invite or token", async () => {
+test("the browser's profile holds no query, name, hash, invite or token", async (testContext) => {
   const profile = join(nodes[0].homeDirectory, ".profile");
   const hash = await nodes[1].getHash(FILE_NAME);
   const url = await nodes[0].runCommand("web", "--no-open", `vesna:${hash}`);
   const context = await chromium.launchPersistentContext(profile, LAUNCH_OPTIONS);
+  testContext.after(() => context.close());
   context.setDefaultTimeout(TIMEOUT_MS);
   const [page] = context.pages();
   await page.goto(url);
@@ -64,6 +65,8 @@ test("the browser's profile holds no query, name, hash, invite or token", async 
   await page.reload();
   await submitSearch(page, QUERY);
   await findRow(page, FILE_NAME).waitFor();
+  // Chromium writes web storage to disk after a delay, so the scan alone could miss it.
+  const storage = await page.evaluate(() => JSON.stringify([localStorage, sessionStorage]));
   await context.close();
 
   // The used login code is in the history, which shows that the scan reads what Chromium wrote.
@@ -72,6 +75,7 @@ test("the browser's profile holds no query, name, hash, invite or token", async 
   const secrets = { QUERY, hash, invite, name: "Gennady", token: nodes[0].token, contentToken };
   for (const [label, secret] of Object.entries(secrets)) {
     assert.deepEqual(await findFilesContaining(profile, secret), [], label);
+    assert.ok(!storage.includes(secret), label);
   }
 });
 
