@@ -192,7 +192,7 @@ impl<'a> Driver<'a> {
         let harness_cpu_s = last.harness_cpu_s - first.harness_cpu_s;
         Ok(MachineReport {
             host_index: self.shard.host_index,
-            node_count: self.nodes.len(),
+            nodes: self.nodes.keys().copied().collect(),
             core_count: std::thread::available_parallelism()?.get(),
             cpu_percent: last.compute_cpu_percent(&first),
             peak_cpu_percent,

@@ -23,6 +23,8 @@ enum Preset {
     Churn,
     /// The peak with each of the eight faults, once for every 100 nodes
     Faults,
+    /// The peak with every node restarted in turn
+    RollingRestart,
     /// Four times the peak's searches during the first third of the measured time
     Overload,
     /// One node adds 1,200 searches/s during the first third of the measured time
@@ -111,6 +113,7 @@ impl GenerateArgs {
             Preset::SearchesOnly => peak.downloads_per_node = 0.0,
             Preset::Churn => peak.churn_per_minute = 0.05,
             Preset::Faults => peak.faults_per_action = self.nodes.div_ceil(100),
+            Preset::RollingRestart => peak.has_rolling_restart = true,
             Preset::Overload => peak.burst = Some(burst),
             Preset::Flooder => peak.burst = Some(Burst { is_from_one_node: true, ..burst }),
             Preset::FlashCrowd => (peak.crowd_share, peak.downloads_per_node) = (0.3, 0.0),

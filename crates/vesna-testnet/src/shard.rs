@@ -5,7 +5,7 @@ use std::fs;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result, bail};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -44,6 +44,7 @@ pub(crate) struct Shard<'a> {
 impl Shard<'_> {
     /// Runs the shard, and returns the path of its records. No node outlives this call.
     pub(crate) fn run(&self, scenario: &Scenario) -> Result<PathBuf> {
+        let began = Instant::now();
         let file_limit = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: file_limit, maximum: file_limit })?;
         let runtime = (tokio::runtime::Builder::new_multi_thread().enable_all())
@@ -71,6 +72,8 @@ impl Shard<'_> {
         }
         let recorder = Arc::new(Recorder::open(&records_path, scenario.header.duration_s)?);
         let mut driver = Driver::new(self, &scenario, &files, recorder.clone(), earlier_records);
+
+        eprintln!("{} nodes set up in {:.1} s", nodes.len(), began.elapsed().as_secs_f64());
 
         let mut supervisors = JoinSet::new();
         for (id, node) in nodes {

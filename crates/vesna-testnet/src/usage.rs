@@ -1,9 +1,10 @@
 //! CPU and memory use of processes and of the machine, from `/proc`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use serde::{Deserialize, Serialize};
+use vesna_scenario::NodeId;
 
 /// What one process has used since it started.
 #[derive(Clone, Copy, Default)]
@@ -31,7 +32,7 @@ impl ProcessUsage {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct MachineReport {
     pub(crate) host_index: usize,
-    pub(crate) node_count: usize,
+    pub(crate) nodes: BTreeSet<NodeId>,
     pub(crate) core_count: usize,
     /// The mean share of all cores that was not idle, other programs included.
     pub(crate) cpu_percent: f64,

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::{draw_arrivals, round_to_thousandths};
 use crate::{Fault, FaultAction, Fetch, File, Graph, Line, NodeId};
@@ -40,6 +40,17 @@ impl FaultPlan {
                 for_s,
                 ..Fault::new(at_s, action, rng.random_range(0..node_count))
             });
+        }
+    }
+
+    /// Stops each node for 2 s, in random order and evenly spread over `span_s`.
+    pub(super) fn add_rolling_restart(&mut self, rng: &mut StdRng, span_s: Range<f64>) {
+        let mut nodes: Vec<NodeId> = (0..self.faults_by_node.len() as NodeId).collect();
+        nodes.shuffle(rng);
+        let gap_s = (span_s.end - span_s.start) / nodes.len() as f64;
+        for (index, node) in nodes.into_iter().enumerate() {
+            let at_s = round_to_thousandths(span_s.start + index as f64 * gap_s);
+            self.try_add(Fault { for_s: Some(2.0), ..Fault::new(at_s, FaultAction::Stop, node) });
         }
     }
 

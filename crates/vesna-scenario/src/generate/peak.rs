@@ -55,6 +55,8 @@ pub struct Peak {
     pub churn_per_minute: f64,
     /// The number of faults of each of the eight actions, spread over the measured time.
     pub faults_per_action: u32,
+    /// Whether every node is restarted once, in turn.
+    pub has_rolling_restart: bool,
     /// Additional searches.
     pub burst: Option<Burst>,
     /// The share of the nodes that fetch one new recording from one 10 Mbit/s holder at
@@ -87,6 +89,7 @@ impl Default for Peak {
             downloads_per_node: 0.2,
             churn_per_minute: 0.0,
             faults_per_action: 0,
+            has_rolling_restart: false,
             burst: None,
             crowd_share: 0.0,
         }
@@ -222,8 +225,12 @@ impl Peak {
         let mut plan = FaultPlan::new(self.node_count);
         plan.add_churn(rng, self.churn_per_minute, self.duration_s);
         // The last third of the measured time shows the recovery.
+        let span_s = (self.duration_s - self.measure_from_s) * 2.0 / 3.0;
+        if self.has_rolling_restart {
+            plan.add_rolling_restart(rng, self.measure_from_s..self.measure_from_s + span_s);
+        }
         let fault_count = self.faults_per_action * 8;
-        let gap_s = (self.duration_s - self.measure_from_s) * 2.0 / 3.0 / f64::from(fault_count);
+        let gap_s = span_s / f64::from(fault_count);
         let times_s = (0..fault_count)
             .map(|index| round_to_thousandths(self.measure_from_s + f64::from(index) * gap_s));
         let fetches: Vec<_> =
