@@ -106,6 +106,9 @@ impl Download {
 impl NodeState {
     /// Restarts the requests that were running when the node stopped.
     pub(crate) fn resume_stored_downloads(&mut self) {
+        let requests = self.downloads.list.requests.values();
+        let listed_hashes = requests.map(|request| request.download.hash);
+        self.protocol.storage_mut().discard_downloads_except(listed_hashes);
         let mut hashes = Vec::new();
         for Request { download, .. } in self.downloads.list.requests.values_mut() {
             if download.is_running() {

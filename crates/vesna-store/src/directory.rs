@@ -15,6 +15,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use vesna_proto::ContentHash;
 use zeroize::Zeroizing;
 
 pub(crate) use self::cipher::{Cipher, generate_bytes};
@@ -196,11 +197,7 @@ impl DataDirectory {
     }
 
     /// Returns the path of the file for `hash` in `subdirectory`.
-    pub(crate) fn get_content_path(
-        &self,
-        subdirectory: &str,
-        hash: &vesna_proto::ContentHash,
-    ) -> PathBuf {
+    pub(crate) fn get_content_path(&self, subdirectory: &str, hash: &ContentHash) -> PathBuf {
         self.path().join(subdirectory).join(self.cipher().derive_file_name(hash))
     }
 
@@ -265,20 +262,26 @@ fn list_files(directory: &Path) -> Result<Vec<PathBuf>, Error> {
     Ok(paths)
 }
 
+/// Returns the files in `subdirectory` that are named after a hash. An adopted data directory may
+/// have other files of the user's there.
+pub(crate) fn list_content_files(subdirectory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    let paths =
+        fs::read_dir(subdirectory).into_iter().flatten().flatten().map(|entry| entry.path());
+    paths.filter(|path| {
+        let stem = path.file_stem().and_then(|stem| stem.to_str());
+        stem.is_some_and(|stem| stem.parse::<ContentHash>().is_ok())
+    })
+}
+
 fn delete_state(directory: &Path, kept_names: &[&str]) -> Result<(), Error> {
     for path in list_files(directory)? {
         if kept_names.iter().all(|name| path != build_file_path(directory, name)) {
             fs::remove_file(&path).add_context("delete", &path)?;
         }
     }
-    // A directory that is being adopted may have subdirectories of the user's with these names.
     for subdirectory in [PARTIAL_DIRECTORY, TREE_DIRECTORY].map(|name| directory.join(name)) {
-        for entry in fs::read_dir(&subdirectory).into_iter().flatten().flatten() {
-            let path = entry.path();
-            let stem = path.file_stem().and_then(|stem| stem.to_str());
-            if stem.is_some_and(|stem| stem.parse::<vesna_proto::ContentHash>().is_ok()) {
-                fs::remove_file(&path).add_context("delete", &path)?;
-            }
+        for path in list_content_files(&subdirectory) {
+            fs::remove_file(&path).add_context("delete", &path)?;
         }
         let _ = fs::remove_dir(subdirectory);
     }

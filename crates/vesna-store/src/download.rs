@@ -5,6 +5,7 @@ mod name;
 mod partial;
 mod publish;
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -15,6 +16,7 @@ use self::jobs::JobQueue;
 use self::partial::{Partial, PartialPaths};
 pub use self::publish::Destination;
 use self::publish::Publication;
+use crate::directory::{PARTIAL_DIRECTORY, list_content_files};
 use crate::error::is_disk_full;
 use crate::event::EventQueue;
 use crate::library::Library;
@@ -89,6 +91,19 @@ impl Downloads {
         self.submit_job(hash, move |context| {
             PartialPaths::new(&context.directory, &hash).delete_files()
         });
+    }
+
+    pub(crate) fn discard_except(&mut self, hashes: impl IntoIterator<Item = ContentHash>) {
+        let directory = &self.context.directory;
+        let kept_paths: HashSet<PathBuf> = hashes
+            .into_iter()
+            .map(|hash| directory.get_content_path(PARTIAL_DIRECTORY, &hash))
+            .collect();
+        for path in list_content_files(&directory.path().join(PARTIAL_DIRECTORY)) {
+            if !kept_paths.contains(&path.with_extension("")) {
+                let _ = std::fs::remove_file(path);
+            }
+        }
     }
 
     fn submit_job(&mut self, hash: ContentHash, job: impl FnOnce(&Context) + Send + 'static) {

@@ -195,14 +195,10 @@ impl Library {
     }
 
     pub(crate) fn list_files(&self, filter: &str, offset: usize, limit: usize) -> Page {
-        let mut page = Page::default();
-        for entry in self.index.catalog.read().list_offered(&terms::extract_terms(filter)) {
-            if page.total_count >= offset as u64 && page.files.len() < limit {
-                page.files.push(entry.into());
-            }
-            page.total_count += 1;
-        }
-        page
+        let terms = terms::extract_terms(filter);
+        let catalog = self.index.catalog.read();
+        let (total_count, entries) = catalog.list_offered(&terms);
+        Page { total_count, files: entries.skip(offset).take(limit).map(LocalFile::from).collect() }
     }
 
     /// Returns an offered file or a completed download with `hash`.

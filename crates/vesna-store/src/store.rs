@@ -104,6 +104,12 @@ impl Store {
     pub fn discard_download(&mut self, hash: ContentHash) {
         self.downloads.discard(hash);
     }
+
+    /// Deletes every partial download but those of `hashes`. Call it before any download starts,
+    /// to finish what a crash has interrupted.
+    pub fn discard_downloads_except(&mut self, hashes: impl IntoIterator<Item = ContentHash>) {
+        self.downloads.discard_except(hashes);
+    }
 }
 
 impl Storage for Store {

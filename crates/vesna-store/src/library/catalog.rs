@@ -190,14 +190,17 @@ impl Catalog {
             .filter_map(|id| self.get_offered(id))
     }
 
-    /// Returns the offered files in the order of their paths. Empty `terms` select all.
-    pub(super) fn list_offered(&self, terms: &[Term]) -> impl Iterator<Item = &Entry> {
+    /// Returns the number of offered files that have all of `terms`, and those files in the order of
+    /// their paths. Empty `terms` select all.
+    pub(super) fn list_offered(&self, terms: &[Term]) -> (u64, impl Iterator<Item = &Entry>) {
         let mut is_selected = vec![terms.is_empty(); self.slots.len()];
+        let mut count = if terms.is_empty() { self.offered.file_count } else { 0 };
         for id in self.by_term.intersect(terms, 0..self.next_id()) {
             is_selected[id as usize] = true;
+            count += u64::from(self.get_offered(id).is_some());
         }
         let ids = self.by_path.values().filter(move |&&id| is_selected[id as usize]);
-        ids.filter_map(|&id| self.get_offered(id))
+        (count, ids.filter_map(|&id| self.get_offered(id)).take(count as usize))
     }
 
     /// Returns the totals of the offered files in the share `root`.

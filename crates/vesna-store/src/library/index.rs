@@ -16,7 +16,7 @@ use super::catalog::{Catalog, State};
 use super::entry::Entry;
 use super::log::{Log, MAX_BATCH_LEN, Record};
 use crate::DataDirectory;
-use crate::directory::TREE_DIRECTORY;
+use crate::directory::{TREE_DIRECTORY, list_content_files};
 use crate::tree_file::TreeFile;
 
 pub(super) struct Index {
@@ -120,9 +120,8 @@ impl Index {
     pub(super) fn check_trees(&self) {
         let _writer = self.writer.lock();
         let tree_directory = self.directory.path().join(TREE_DIRECTORY);
-        let mut is_used: HashMap<OsString, bool> = (fs::read_dir(&tree_directory).into_iter())
-            .flatten()
-            .filter_map(|entry| Some((entry.ok()?.file_name(), false)))
+        let mut is_used: HashMap<OsString, bool> = list_content_files(&tree_directory)
+            .filter_map(|path| Some((path.file_name()?.to_owned(), false)))
             .collect();
         for entry in self.iter_entries().filter(|entry| entry.stamp.has_stored_tree()) {
             let path = self.get_tree_path(&entry.hash());

@@ -97,6 +97,9 @@ fn interleaved_downloads_outnumber_the_open_files() {
     for recording in &recordings {
         assert_eq!(fixture.recover(recording).unwrap().1.count_absent(), 0);
     }
+    fixture.store.discard_downloads_except([recordings[7].info.hash]);
+    assert_eq!(list_files(&fixture.get_path("data/partial")).len(), 2);
+    assert_eq!(fixture.recover(&recordings[7]).unwrap().1.count_absent(), 0);
 }
 
 #[test]
