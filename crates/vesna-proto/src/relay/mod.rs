@@ -188,14 +188,17 @@ impl Scheduler {
             link.drop_cell(class);
             dropped_count += 1;
         }
+        // The small queues have limits of their own, so only data gives way to the total.
+        let get_bulk_bytes =
+            |link: &&mut LinkQueues| link.queues[Class::Bulk as usize].get_queued_bytes();
         while self.get_queued_bytes() > MAX_QUEUED_BYTES
             && let Some(link) = self
                 .links
                 .iter_mut()
-                .max_by_key(|link| link.queues[class as usize].get_queued_bytes())
-            && !link.queues[class as usize].is_empty()
+                .filter(|link| get_bulk_bytes(link) > 0)
+                .max_by_key(get_bulk_bytes)
         {
-            link.drop_cell(class);
+            link.drop_cell(Class::Bulk);
             dropped_count += 1;
         }
         self.dropped_count += dropped_count;
@@ -254,9 +257,7 @@ impl Scheduler {
             for class in Class::ALL {
                 let (dropped_count, starved_count) = link.queues[class as usize].drop_expired(now);
                 self.dropped_count += dropped_count;
-                if class != Class::Hit {
-                    link.shedder.record_starved(starved_count);
-                }
+                link.shedder.record_starved(class, starved_count);
             }
         }
         let has_errors = self.links.iter().any(|link| !link.errors.is_empty());
@@ -296,10 +297,10 @@ impl Scheduler {
         // A link that was idle or blocked gains no credit for that time.
         self.virtual_times[index] = self.virtual_times[index].max(link.start_tags[index]);
         link.start_tags[index] = self.virtual_times[index] + cell.get_encoded_len() as f64 / weight;
+        link.shedder.record_sent(class);
         match class {
             Class::Bulk => {
                 cell.marks.record_hop(spare_rate, queue_delay);
-                link.shedder.record_sent();
                 link.usage.record_circuit(cell.label);
                 self.usage.record_circuit(cell.label);
             }
@@ -341,6 +342,6 @@ impl LinkQueues {
 
     fn drop_cell(&mut self, class: Class) {
         let is_starved = self.queues[class as usize].drop_from_longest();
-        self.shedder.record_starved((is_starved && class != Class::Hit).into());
+        self.shedder.record_starved(class, is_starved.into());
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use foldhash::quality::FixedState;
 
+use super::Class;
 use super::cell::Cell;
 use crate::Time;
 
@@ -30,7 +31,9 @@ const MIN_THRESHOLD: f64 = 1e-4;
 pub(super) struct Shedder {
     hasher: FixedState,
     threshold: f64,
-    sent_count: u32,
+    /// The cells sent and the flows starved in this interval, weighted by their cost.
+    sent_cost: u32,
+    starved_cost: u32,
     starved_count: u32,
     updated_at: Time,
 }
@@ -38,7 +41,14 @@ pub(super) struct Shedder {
 impl Shedder {
     pub(super) fn new(now: Time, seed: u64) -> Self {
         let hasher = FixedState::with_seed(seed);
-        Self { hasher, threshold: 1.0, sent_count: 0, starved_count: 0, updated_at: now }
+        Self {
+            hasher,
+            threshold: 1.0,
+            sent_cost: 0,
+            starved_cost: 0,
+            starved_count: 0,
+            updated_at: now,
+        }
     }
 
     pub(super) fn is_admitted(&self, cell: &Cell) -> bool {
@@ -46,14 +56,17 @@ impl Shedder {
         rank < self.threshold.powi(1 + i32::from(cell.marks.get_weight_class()))
     }
 
-    /// Records a data cell that the link has sent.
-    pub(super) fn record_sent(&mut self) {
-        self.sent_count += 1;
+    /// Records a cell that the link has sent.
+    pub(super) fn record_sent(&mut self, class: Class) {
+        self.sent_cost = self.sent_cost.saturating_add(get_cost(class));
     }
 
     /// Records flows that left the queue without sending a cell.
-    pub(super) fn record_starved(&mut self, flow_count: u32) {
-        self.starved_count += flow_count;
+    pub(super) fn record_starved(&mut self, class: Class, flow_count: u32) {
+        if class != Class::Hit {
+            self.starved_cost = self.starved_cost.saturating_add(flow_count * get_cost(class));
+            self.starved_count = self.starved_count.saturating_add(flow_count);
+        }
     }
 
     /// Lowers the threshold to the share of circuits that the link has served, or raises it.
@@ -62,13 +75,20 @@ impl Shedder {
         if interval_count < 1.0 {
             return;
         }
-        let served_share =
-            f64::from(self.sent_count + 1) / f64::from(self.sent_count + 1 + self.starved_count);
+        // One cell more keeps a link that was stalled for a moment from shedding everything.
+        let sent_cost = f64::from(self.sent_cost) + f64::from(get_cost(Class::Bulk));
+        let served_share = sent_cost / (sent_cost + f64::from(self.starved_cost));
         let factor = match self.starved_count >= MIN_STARVED_COUNT {
             true => (served_share / MIN_SERVED_SHARE).min(BUSY_GROWTH),
             false => (if is_idle { IDLE_GROWTH } else { BUSY_GROWTH }).powf(interval_count),
         };
         self.threshold = (self.threshold * factor).clamp(MIN_THRESHOLD, 1.0);
-        (self.sent_count, self.starved_count, self.updated_at) = (0, 0, now);
+        (self.sent_cost, self.starved_cost, self.starved_count) = (0, 0, 0);
+        self.updated_at = now;
     }
+}
+
+/// Returns the approximate length of a cell, in units of a request.
+fn get_cost(class: Class) -> u32 {
+    if class == Class::Bulk { 32 } else { 1 }
 }
