@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use vesna_proto::{Lane, LinkId};
 
 use crate::context::Context;
+use crate::envelope::Envelope;
 use crate::event::{Event, OfflineReason};
 use crate::framing::get_stream_index;
 use crate::mask::Trailer;
@@ -17,7 +18,7 @@ use crate::quic::AckCounters;
 use crate::rate::{Load, RateController, Sample, Scope};
 use crate::session::Session;
 use crate::signal::Signal;
-use crate::train::{TrainReceiver, TrainReport, TrainSender};
+use crate::train::{REMEASURE_GROWTH, TrainReceiver, TrainReport, TrainSender};
 
 /// A link is down when nothing has been acknowledged for this long. That also covers a path that
 /// is dead in one direction.
@@ -66,9 +67,11 @@ pub(crate) struct Connection {
     last_ping_time: Instant,
     last_send_time: Instant,
     train_sender: TrainSender,
-    pub(crate) train_receiver: TrainReceiver,
+    train_receiver: TrainReceiver,
     /// The trains that this link may still send to complete a measurement.
-    pub(crate) remaining_train_count: u8,
+    remaining_train_count: u8,
+    /// The capacity after the last measurement.
+    measured_capacity: Option<f64>,
     /// Our address as the friend sees it.
     pub(crate) observed_address: Option<SocketAddr>,
     /// The last [`Signal::Addresses`] sent.
@@ -99,6 +102,7 @@ impl Connection {
             train_sender: TrainSender::default(),
             train_receiver: TrainReceiver::default(),
             remaining_train_count: MAX_TRAIN_COUNT,
+            measured_capacity: None,
             observed_address: None,
             advertisement: None,
         }
@@ -140,6 +144,20 @@ impl Connection {
             return true;
         }
         false
+    }
+
+    /// Returns whether `envelope` belongs to this connection.
+    pub(crate) fn handle_envelope(&mut self, time: Instant, envelope: Envelope<'_>) -> bool {
+        match envelope {
+            Envelope::Handshake(packet) if self.session.sealer.is_addressee(&packet) => {
+                self.has_input |= self.session.handle_fragment(time, packet.fragment);
+            }
+            Envelope::Probe { serial, probe } if self.session.sealer.get_serial() == serial => {
+                self.train_receiver.handle_probe(time, probe);
+            }
+            _ => return false,
+        }
+        true
     }
 
     /// Delivers what has arrived and runs the timers. Leaves signals in the session.
@@ -192,6 +210,12 @@ impl Connection {
             // The other senders to this friend come and go, so a share that we lost is returned.
             Load::Light => self.controller.set_estimates(peak.min(capacity * 1.05), peak),
             Load::Congested => self.controller.set_estimates(capacity, peak * 0.995),
+            Load::Full
+                if self.measured_capacity.is_none_or(|old| capacity > REMEASURE_GROWTH * old) =>
+            {
+                self.measured_capacity = Some(capacity);
+                self.restart_trains();
+            }
             Load::Full | Load::Unknown => {}
         }
     }
@@ -210,8 +234,15 @@ impl Connection {
         if let Some(result) = result.filter(|result| result.is_final) {
             // If our own line spread the train, the friend's line is at least that fast.
             let is_uplink_bound = result.rate > 0.8 * context.uplink.controller.get_capacity();
-            let rate = result.rate * if is_uplink_bound { 1.2 } else { 1.0 };
-            self.controller.set_estimates(rate, rate);
+            let mut rate = result.rate * if is_uplink_bound { 1.2 } else { 1.0 };
+            let mut peak = rate;
+            if self.measured_capacity.is_some() {
+                // A later train may have met other traffic, and the controller finds a real decrease.
+                (rate, peak) =
+                    (rate.max(self.controller.get_capacity()), self.controller.get_peak());
+            }
+            self.controller.set_estimates(rate, peak);
+            self.measured_capacity = Some(rate);
             self.remaining_train_count = 0;
         }
     }

@@ -77,7 +77,7 @@ impl<'a> Envelope<'a> {
 
 /// Seals one session's handshake datagrams and probes, and reassembles the friend's.
 pub(crate) struct Sealer {
-    keys: SealKeys,
+    pub(crate) keys: SealKeys,
     serial: u64,
     is_dialer: bool,
     next_datagram_index: u8,

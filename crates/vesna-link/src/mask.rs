@@ -67,12 +67,14 @@ impl SealKeys {
         output.extend(tag.expect("a datagram is shorter than the GCM limit").as_ref());
     }
 
-    /// Returns the padded plaintext of `datagram`, if the friend sealed it.
+    /// Decrypts `datagram` into `buffer` and returns the padded plaintext, if the friend sealed it.
     pub(crate) fn open<'a>(&self, datagram: &[u8], buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
         let (nonce, ciphertext) = datagram.split_first_chunk()?;
         ciphertext.clone_into(buffer);
         let nonce = Nonce::assume_unique_for_key(*nonce);
-        Some(self.receive.open_in_place(nonce, Aad::empty(), buffer).ok()?)
+        let len = self.receive.open_in_place(nonce, Aad::empty(), buffer).ok()?.len();
+        buffer.truncate(len);
+        Some(buffer)
     }
 }
 

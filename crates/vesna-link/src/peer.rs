@@ -107,32 +107,9 @@ impl Peer {
             return true;
         }
         let mut buffer = std::mem::take(&mut context.buffers[0]);
-        let opened = self.keys.iter().find_map(|keys| {
-            keys.seal.open(datagram, &mut buffer).map(|plaintext| (keys.secret, plaintext.len()))
-        });
-        if let Some((secret, len)) = opened {
-            match (Envelope::decode(&buffer[..len]), &mut self.connection) {
-                (Some(Envelope::Handshake(packet)), Some(connection))
-                    if connection.session.sealer.is_addressee(&packet) =>
-                {
-                    connection.session.handle_fragment(time, packet.fragment);
-                }
-                (Some(Envelope::Handshake(packet)), _) => {
-                    self.handle_handshake(time, source, secret, packet, context);
-                }
-                (Some(Envelope::Probe { serial, probe }), Some(connection))
-                    if connection.session.sealer.get_serial() == serial =>
-                {
-                    connection.train_receiver.handle_probe(time, probe);
-                }
-                (Some(Envelope::OtherVersion(version)), None) => {
-                    self.set_offline_reason(time, OfflineReason::WireVersion(version));
-                }
-                _ => {}
-            }
-        }
+        let is_sealed = self.handle_sealed(time, source, datagram, &mut buffer, context).is_some();
         context.buffers[0] = buffer;
-        opened.is_some()
+        is_sealed
     }
 
     /// Acts on what has arrived, and runs the timers.
@@ -192,6 +169,36 @@ impl Peer {
         self.dialer.add_candidates(addresses.into_iter().filter(is_dialable));
         self.dial_now(now);
         true
+    }
+
+    /// Returns `None` if this friend did not seal `datagram`.
+    fn handle_sealed(
+        &mut self,
+        time: Instant,
+        source: SocketAddr,
+        datagram: &[u8],
+        buffer: &mut Vec<u8>,
+        context: &mut Context,
+    ) -> Option<()> {
+        // A first connection keeps the invite's keys after the record has dropped them.
+        if let Some(connection) = &mut self.connection
+            && let Some(plaintext) = connection.session.sealer.keys.open(datagram, buffer)
+            && connection.handle_envelope(time, Envelope::decode(plaintext)?)
+        {
+            return Some(());
+        }
+        let keys = self.keys.iter().find(|keys| keys.seal.open(datagram, buffer).is_some())?;
+        let secret = keys.secret;
+        match Envelope::decode(buffer)? {
+            Envelope::Handshake(packet) => {
+                self.handle_handshake(time, source, secret, packet, context)
+            }
+            Envelope::OtherVersion(version) => {
+                self.set_offline_reason(time, OfflineReason::WireVersion(version))
+            }
+            Envelope::Probe { .. } => {}
+        }
+        Some(())
     }
 
     fn advance_connection(

@@ -18,8 +18,15 @@ const MIN_DURATION: f64 = 0.02;
 const MIN_PACKET_COUNT: u16 = 6;
 const FIRST_PACKET_COUNT: u16 = 12;
 
+/// A train is at most this many times as long as the last.
+const MAX_GROWTH: u16 = 8;
+
 /// 24 ms at 100 Mbit/s. Faster paths are left to the rate controller.
 const MAX_PACKET_COUNT: u16 = 256;
+
+/// A rate that has grown by this factor since its last train is measured again, since the train
+/// was too low, and a new one is quicker than more growth.
+pub(crate) const REMEASURE_GROWTH: f64 = 1.12;
 
 /// The receiver reports an incomplete train after this much silence.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(80);
@@ -46,21 +53,22 @@ pub(crate) struct TrainResult {
 #[derive(Default)]
 pub(crate) struct TrainSender {
     next_index: u16,
-    last_rate: Option<f64>,
+    /// The length of the next train, while a measurement is incomplete.
+    next_packet_count: Option<u16>,
+    /// Whether any train has been reported.
+    has_result: bool,
     /// The unreported train, its send stamp and the IP length of its packets.
     pending: Option<(Probe, Stamp, usize)>,
 }
 
 impl TrainSender {
-    /// Plans a train of packets with `packet_len` IP bytes, for a path no faster than `max_rate`
-    /// is expected to be.
-    pub(crate) fn start(&mut self, stamp: Stamp, packet_len: usize, max_rate: f64) -> Probe {
-        let count_packets = |rate: f64| (rate * TARGET_DURATION / packet_len as f64) as u16;
-        let packet_count = match self.last_rate {
-            Some(rate) => count_packets(rate),
-            None => count_packets(max_rate).min(FIRST_PACKET_COUNT),
-        };
-        let packet_count = packet_count.clamp(MIN_PACKET_COUNT, MAX_PACKET_COUNT);
+    /// Plans a train of packets with `packet_len` IP bytes, for a path that is expected to carry
+    /// `expected_rate`.
+    pub(crate) fn start(&mut self, stamp: Stamp, packet_len: usize, expected_rate: f64) -> Probe {
+        let max_count = if self.has_result { MAX_PACKET_COUNT } else { FIRST_PACKET_COUNT };
+        let packet_count =
+            self.next_packet_count.unwrap_or(count_packets(expected_rate, packet_len));
+        let packet_count = packet_count.clamp(MIN_PACKET_COUNT, max_count);
         self.next_index = self.next_index.wrapping_add(1);
         let probe = Probe { train_index: self.next_index, packet_count };
         self.pending = Some((probe, stamp, packet_len));
@@ -84,11 +92,17 @@ impl TrainSender {
         let duration = spread.max(transit / 1.3).max(0.001);
         let rate = received_count * packet_len as f64 / duration;
         let is_final = probe.packet_count == MAX_PACKET_COUNT
-            || (duration >= MIN_DURATION && self.last_rate.is_some())
+            || (duration >= MIN_DURATION && self.has_result)
             || duration >= 2.0 * MIN_DURATION;
-        self.last_rate = (!is_final).then_some(rate.min(8.0 * self.last_rate.unwrap_or(rate)));
+        // A shaper lets a short train pass at any speed.
+        let next_count = count_packets(rate, packet_len).min(MAX_GROWTH * probe.packet_count);
+        (self.next_packet_count, self.has_result) = ((!is_final).then_some(next_count), true);
         Some(TrainResult { rate, is_final })
     }
+}
+
+fn count_packets(rate: f64, packet_len: usize) -> u16 {
+    (rate * TARGET_DURATION / packet_len as f64) as u16
 }
 
 #[derive(Default)]

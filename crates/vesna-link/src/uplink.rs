@@ -10,7 +10,7 @@ use vesna_proto::LinkId;
 
 use crate::pacer::Pacer;
 use crate::rate::{Load, RateController, Sample, Scope};
-use crate::train::TrainResult;
+use crate::train::{REMEASURE_GROWTH, TrainResult};
 
 /// The rate until the first train has been reported: 1.6 Mbit/s.
 const INITIAL_RATE: f64 = 200e3;
@@ -44,6 +44,8 @@ pub(crate) struct Uplink {
     is_load_tested: bool,
     /// The first link with a sample in this epoch, and whether another link has one too.
     sources: Option<(LinkId, bool)>,
+    /// The capacity when the last measurement began or ended.
+    measured_capacity: f64,
     last_epoch_time: Instant,
     last_load: Load,
     last_train_time: Option<Instant>,
@@ -59,6 +61,7 @@ impl Uplink {
             train_rates: Vec::new(),
             is_load_tested: false,
             sources: None,
+            measured_capacity: INITIAL_RATE,
             last_epoch_time: now,
             last_load: Load::Unknown,
             last_train_time: None,
@@ -115,18 +118,22 @@ impl Uplink {
             && self.pacer.get_bulk_budget() > 0
     }
 
-    /// Returns whether the uplink should be measured again, because no bulk is doing so.
+    /// Returns whether the uplink should be measured again.
     pub(crate) fn is_train_due(&self, now: Instant) -> bool {
         let capacity = self.controller.get_capacity();
         let is_reduced = capacity < 0.8 * self.controller.get_peak() || self.train_rates.is_empty();
         let interval = if is_reduced { RECOVERY_TRAIN_INTERVAL } else { ROUTINE_TRAIN_INTERVAL };
-        self.last_load == Load::Light
-            && capacity < self.limit
-            && self.last_train_time.is_some_and(|time| now - time > interval)
+        capacity < self.limit
+            && match self.last_load {
+                Load::Light => self.last_train_time.is_some_and(|time| now - time > interval),
+                Load::Full => capacity > REMEASURE_GROWTH * self.measured_capacity,
+                Load::Congested | Load::Unknown => false,
+            }
     }
 
     pub(crate) fn record_train(&mut self, now: Instant) {
         (self.last_train_time, self.is_train_pending) = (Some(now), true);
+        self.measured_capacity = self.controller.get_capacity();
     }
 
     pub(crate) fn handle_train_result(&mut self, result: Option<TrainResult>) {
@@ -134,7 +141,10 @@ impl Uplink {
         let Some(TrainResult { rate, is_final }) = result else { return };
         let (capacity, peak) = (self.controller.get_capacity(), self.controller.get_peak());
         if !is_final {
-            self.controller.set_estimates(capacity.max(rate / 2.0), peak);
+            // This only keeps the first trains from waiting for the pacer.
+            if self.train_rates.is_empty() {
+                self.controller.set_estimates(capacity.max(rate / 2.0).min(4.0 * capacity), peak);
+            }
         } else if self.train_rates.len() < MAX_TRAIN_RATE_COUNT && !self.is_load_tested {
             // Results far below the best have met a narrower line than ours; the rest are noisy.
             let rates = &mut self.train_rates;
@@ -146,5 +156,6 @@ impl Uplink {
             // The peak decays, so that a line that stays slower is not measured for ever.
             self.controller.set_estimates(capacity.max(0.9 * rate), 0.99 * peak);
         }
+        self.measured_capacity = self.controller.get_capacity();
     }
 }

@@ -134,7 +134,10 @@ impl Connection {
 
     /// Returns whether this link has a measurement to complete, and may send a train for it.
     pub(crate) fn is_train_pending(&self) -> bool {
-        self.remaining_train_count > 0 && self.friend_limit >= MIN_TRAIN_LIMIT
+        // The first signal shows that the friend is listening, and comes with its limit.
+        self.remaining_train_count > 0
+            && self.observed_address.is_some()
+            && self.friend_limit >= MIN_TRAIN_LIMIT
     }
 
     pub(crate) fn send_train(
@@ -147,7 +150,8 @@ impl Connection {
         context.uplink.record_train(now);
         let ip_len = count_ip_bytes(self.get_address(), MAX_SEALED_LEN, MAX_SEALED_LEN);
         let stamp = self.session.delays.get_stamp(socket.get_time());
-        let probe = self.train_sender.start(stamp, ip_len, context.uplink.get_capacity());
+        let expected_rate = self.get_capacity().min(context.uplink.get_capacity());
+        let probe = self.train_sender.start(stamp, ip_len, expected_rate);
         // Some queues keep a batch together, so a train needs many batches to be spread out.
         let batch_count = probe.packet_count.div_ceil(32);
         let mut datagrams = Vec::new();

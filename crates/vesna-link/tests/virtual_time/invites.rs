@@ -36,6 +36,9 @@ fn an_invite_makes_one_lasting_friendship() {
     let ends = [inviter, accept_invite(&mut network, 1, &invite)];
     network.run_for(0.5);
     assert_connected(&mut network, ends);
+    for node in 0..2 {
+        assert!(network.get_uplink_mbit(node) > 0.7 * CLEAN_LINE.up_mbit, "no train was reported");
+    }
     let safety_numbers = ends.map(|end| {
         let record = network.get_friend(end).record.clone();
         assert_eq!(record.get_invite_expiry_time(), None);
