@@ -21,6 +21,9 @@ const MAX_RATE: f64 = 5e9;
 /// top, it must fit a 20 ms buffer.
 const MIN_THRESHOLD: f64 = 0.004;
 
+/// The floor of the jitter estimate, which moves by factors, in seconds.
+const MIN_JITTER: f64 = 0.00025;
+
 /// The most that jitter adds to the threshold, in seconds.
 const MAX_JITTER_ALLOWANCE: f64 = 0.04;
 
@@ -44,6 +47,9 @@ const SLOW_EPOCH_COUNT: i32 = 6;
 /// below the threshold, and which would otherwise become part of the base delay.
 const PAUSE_PERIOD: u8 = 80;
 const PAUSE_FACTOR: f64 = 0.8;
+
+/// An epoch that uses this share of the rate is limited by it.
+const FULL_UTILIZATION: f64 = 0.85;
 
 const FULL_PACKET_LEN: f64 = 1480.0;
 
@@ -79,7 +85,8 @@ pub(crate) enum Load {
 /// Where a controller sits, which decides how it reads ambiguous evidence.
 #[derive(Clone, Copy)]
 pub(crate) enum Scope {
-    /// Loss without delay counts only if `is_loss_shared`, since one link may cause all of it.
+    /// Loss without delay counts only at the full rate or if `is_loss_shared`, since one link may
+    /// cause all of it.
     Uplink { is_loss_shared: bool },
     /// A queue is the link's own only if it is well above `uplink_delay`, in seconds.
     Link { uplink_delay: f64 },
@@ -174,7 +181,9 @@ impl RateController {
         self.is_overflowing = overflow_rate.is_some();
 
         let (uplink_delay, is_uplink, is_own_loss) = match scope {
-            Scope::Uplink { is_loss_shared } => (0.0, true, is_loss_shared),
+            Scope::Uplink { is_loss_shared } => {
+                (0.0, true, is_loss_shared || utilization > FULL_UTILIZATION)
+            }
             Scope::Link { uplink_delay } => (uplink_delay, false, utilization > 0.5),
         };
         self.update_jitter(sample, utilization);
@@ -190,10 +199,12 @@ impl RateController {
             match overflow_rate {
                 _ if uplink_delay > 0.0 => Load::Unknown,
                 Some(rate) if is_own_loss => {
+                    // The buffer is full below the threshold, so the threshold is too high.
+                    self.jitter = self.jitter.min(sample.delay / 8.0).max(MIN_JITTER);
                     self.handle_overflow(rate);
                     Load::Congested
                 }
-                _ if utilization > 0.85 => Load::Full,
+                _ if utilization > FULL_UTILIZATION => Load::Full,
                 _ => Load::Light,
             }
         };
@@ -219,7 +230,7 @@ impl RateController {
         };
         if self.idle_epoch_count > 4 {
             let factor = if sample.delay > self.jitter { 1.05 } else { 1.0 / 1.05 };
-            self.jitter = (self.jitter * factor).clamp(MIN_THRESHOLD / 16.0, MAX_JITTER_ALLOWANCE);
+            self.jitter = (self.jitter * factor).clamp(MIN_JITTER, MAX_JITTER_ALLOWANCE);
         }
     }
 
