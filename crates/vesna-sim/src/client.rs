@@ -179,7 +179,8 @@ impl Client {
                     Role::Source => vec![None],
                 };
                 for op in ops {
-                    let (node, reason) = (self.node, format!("{reason:?}"));
+                    let name = serde_json::json!(reason);
+                    let (node, reason) = (self.node, name.as_str().unwrap_or_default().to_owned());
                     self.history.push(HistoryEvent::CircuitBroken { op, node, t_s, reason });
                 }
             }

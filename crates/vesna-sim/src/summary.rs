@@ -138,6 +138,9 @@ impl fmt::Display for Summary {
         }
         for (name, shares) in [("hit", &self.hit_route_lengths), ("data", &self.data_route_lengths)]
         {
+            if shares.is_empty() {
+                continue;
+            }
             let mean: f64 = (1..).zip(shares).map(|(hops, share)| f64::from(hops) * share).sum();
             write!(formatter, "{name} routes: mean {mean:.1} hops; % from 1 hop up:")?;
             shares.iter().try_for_each(|share| write!(formatter, " {:.1}", share * 100.0))?;
