@@ -47,7 +47,7 @@ pub struct Tuning {
     pub uses_spare_marks: bool,
     /// The queueing delay that a circuit maintains at its bottleneck.
     pub target_queue_delay_ms: u64,
-    /// The most locator queries that a download sends because it is slow.
+    /// The locators in a row that a slow download sends without gaining speed.
     pub max_extra_flood_count: u32,
     /// The rate of locators in the whole network at which no download counts as slow any more.
     pub max_locators_per_s: f64,
@@ -85,7 +85,7 @@ impl Default for Tuning {
             is_coupled: true,
             uses_spare_marks: true,
             target_queue_delay_ms: 250,
-            max_extra_flood_count: 3,
+            max_extra_flood_count: 2,
             max_locators_per_s: 80.0,
             min_circuit_share: 0.1,
             rate_decay_ms: 1500,

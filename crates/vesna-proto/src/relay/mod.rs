@@ -300,7 +300,11 @@ impl Scheduler {
         link.shedder.record_sent(class);
         match class {
             Class::Bulk => {
-                cell.marks.record_hop(spare_rate, queue_delay);
+                // On a fast link, memory runs out long before cells are late. So above half of
+                // it, the mark rises toward the longest delay.
+                let fill = link.queues[index].get_queued_bytes() as f64 / MAX_QUEUED_BYTES as f64;
+                let pressure = MAX_QUEUE_DELAY.mul_f64((2.0 * fill - 1.0).max(0.0));
+                cell.marks.record_hop(spare_rate, queue_delay.max(pressure));
                 link.usage.record_circuit(cell.label);
                 self.usage.record_circuit(cell.label);
             }

@@ -35,6 +35,7 @@ pub(super) struct Shedder {
     sent_cost: u32,
     starved_cost: u32,
     starved_count: u32,
+    previous_sent_cost: u32,
     updated_at: Time,
 }
 
@@ -45,6 +46,7 @@ impl Shedder {
             hasher,
             threshold: 1.0,
             sent_cost: 0,
+            previous_sent_cost: 0,
             starved_cost: 0,
             starved_count: 0,
             updated_at: now,
@@ -75,14 +77,16 @@ impl Shedder {
         if interval_count < 1.0 {
             return;
         }
-        // One cell more keeps a link that was stalled for a moment from shedding everything.
-        let sent_cost = f64::from(self.sent_cost) + f64::from(get_cost(Class::Bulk));
+        // A link that has stalled is about to go down or to recover. Shedding helps in neither case.
+        let is_overloaded = self.starved_count >= MIN_STARVED_COUNT && self.sent_cost > 0;
+        let sent_cost = f64::from(self.sent_cost.max(self.previous_sent_cost));
         let served_share = sent_cost / (sent_cost + f64::from(self.starved_cost));
-        let factor = match self.starved_count >= MIN_STARVED_COUNT {
+        let factor = match is_overloaded {
             true => (served_share / MIN_SERVED_SHARE).min(BUSY_GROWTH),
             false => (if is_idle { IDLE_GROWTH } else { BUSY_GROWTH }).powf(interval_count),
         };
         self.threshold = (self.threshold * factor).clamp(MIN_THRESHOLD, 1.0);
+        self.previous_sent_cost = if interval_count < 2.0 { self.sent_cost } else { 0 };
         (self.sent_cost, self.starved_cost, self.starved_count) = (0, 0, 0);
         self.updated_at = now;
     }

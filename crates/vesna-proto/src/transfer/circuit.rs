@@ -22,7 +22,7 @@ use crate::{BreakReason, LinkId, MAX_QUEUE_DELAY, Time};
 const INITIAL_REMOTE_ROUND_TRIP: Duration = Duration::from_millis(1600);
 
 /// Longer than the timeout of keepalives, so that a break is reported as what it is.
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(16);
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The lateness at which a silent circuit's chunks are worth requesting elsewhere too.
 const OVERDUE_MARGIN: Duration = Duration::from_millis(700);
@@ -145,8 +145,8 @@ impl Circuit {
         if now >= self.liveness.get_deadline() {
             return Err(BreakReason::Timeout);
         }
-        // Keepalives pass, but no chunk does. Each retry waits longer, for a very slow line.
-        let chunk_timeout = CHUNK_TIMEOUT * (1 + self.source.failure_count.min(3));
+        // Keepalives pass, but no chunk does. A retry waits longer, for a very slow line.
+        let chunk_timeout = CHUNK_TIMEOUT * (1 + self.source.failure_count.min(1));
         if self.waiting_since.is_some_and(|since| now - since >= chunk_timeout) {
             return Err(BreakReason::Congested);
         }

@@ -29,6 +29,9 @@ const QUEUED_DELAY: Duration = Duration::from_millis(64);
 /// The growth per round trip without spare capacity, which claims a share from other circuits.
 const PROBE_GAIN: f64 = 1.25;
 
+/// The decrease after a loss. With the constant that is added, circuits converge to equal rates.
+const LOSS_GAIN: f64 = 0.9;
+
 /// The share of the spare capacity that one circuit takes per round trip.
 const SPARE_GAIN: f64 = 0.9;
 
@@ -122,7 +125,7 @@ impl Controller {
         self.delivered_rate = Some(delivered_rate);
         if has_loss {
             // Lost chunks free the window, so only the pacer can end the loss.
-            return self.set_rate(delivered_rate, 1.0);
+            return self.set_rate(delivered_rate * LOSS_GAIN + MIN_RATE, 1.0);
         }
         if least_delay >= QUEUED_DELAY {
             // The window limits the circuit now. The pacer only smooths its requests.

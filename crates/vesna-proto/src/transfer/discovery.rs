@@ -22,12 +22,17 @@ const MIN_REMAINING_TIME: Duration = Duration::from_secs(15);
 const MIN_EXTRA_FLOOD_INTERVAL: Duration = Duration::from_secs(6);
 
 /// The further time after which a download that is still slow earns another locator.
-const EXTRA_FLOOD_INTERVAL: Duration = Duration::from_secs(120);
+const EXTRA_FLOOD_INTERVAL: Duration = Duration::from_secs(180);
+
+/// The gain in rate which shows that the bottleneck was a relay, and not an end's own line.
+const USEFUL_GAIN: f64 = 1.5;
 
 /// What a download has to work with.
 pub(super) enum Supply {
-    /// Circuits that together will need this long, or `None` if they are fast enough.
-    Flowing { slow_remaining_time: Option<Duration> },
+    /// Circuits that are fast enough, or not yet measured.
+    Sufficient,
+    /// Circuits that are slow. `rate` is in chunks per second.
+    Slow { rate: f64, remaining_time: Duration },
     /// Routes that are broken and may recover.
     Broken,
     /// No route.
@@ -41,8 +46,10 @@ pub(super) struct Discovery {
     delivered_at: Time,
     /// The locators since the last chunk.
     fruitless_count: u32,
-    /// The locators that were sent for more speed.
+    /// The locators that were sent for more speed since the last that brought some.
     extra_count: u32,
+    /// The highest rate at which such a locator was sent.
+    extra_rate: f64,
     /// Scales the waits, so that downloads that break together do not search together.
     jitter: f64,
     /// The error with which the download ends if no source turns up. `None` waits indefinitely.
@@ -57,6 +64,7 @@ impl Discovery {
             delivered_at: now,
             fruitless_count: 0,
             extra_count: 0,
+            extra_rate: 0.0,
             jitter: rng.random_range(1.0..3.0),
             error: (!is_resumed).then_some(DownloadError::NotFound),
         }
@@ -86,14 +94,14 @@ impl Discovery {
         let since_flood = self.flooded_at.map_or(Duration::MAX, |at| now - at);
         let backoff = (HIT_WAIT * (1 << self.fruitless_count.min(8))).min(MAX_BACKOFF);
         match (supply, self.error) {
-            (Supply::Flowing { slow_remaining_time }, _) => {
-                let wait = match self.extra_count.checked_sub(tuning.max_extra_flood_count) {
+            (Supply::Sufficient, _) => Ok(false),
+            (&Supply::Slow { rate, remaining_time }, _) => {
+                let wait = match self.count_extra(rate).checked_sub(tuning.max_extra_flood_count) {
                     None => MIN_EXTRA_FLOOD_INTERVAL,
                     Some(_) if tuning.max_extra_flood_count == 0 => return Ok(false),
                     Some(excess_count) => EXTRA_FLOOD_INTERVAL * (excess_count + 1),
                 };
-                let is_worthwhile = slow_remaining_time.is_some_and(|t| t >= MIN_REMAINING_TIME);
-                Ok(is_worthwhile && since_flood >= wait)
+                Ok(remaining_time >= MIN_REMAINING_TIME && since_flood >= wait)
             }
             (Supply::Broken, _) => {
                 Ok(since_flood.min(now - self.delivered_at) >= backoff.mul_f64(self.jitter))
@@ -109,9 +117,18 @@ impl Discovery {
 
     pub(super) fn record_flood(&mut self, now: Time, supply: &Supply) {
         self.flooded_at = Some(now);
-        match supply {
-            Supply::Flowing { .. } => self.extra_count += 1,
+        match *supply {
+            Supply::Sufficient => {}
+            Supply::Slow { rate, .. } => {
+                self.extra_count = self.count_extra(rate) + 1;
+                self.extra_rate = self.extra_rate.max(rate);
+            }
             Supply::Broken | Supply::Empty => self.fruitless_count += 1,
         }
+    }
+
+    /// Returns the locators that have brought no speed, given the current `rate`.
+    fn count_extra(&self, rate: f64) -> u32 {
+        if rate >= USEFUL_GAIN * self.extra_rate { 0 } else { self.extra_count }
     }
 }

@@ -24,8 +24,12 @@ const MAX_SOURCE_COUNT: usize = 16;
 /// The rate, in chunks per second, from which a download opens no further circuit.
 const SUFFICIENT_RATE: f64 = 24.0 * MBIT / CELL_LEN;
 
-/// The age at which a circuit has shown its rate, and may be replaced by a better source.
-const TRIAL_TIME: Duration = Duration::from_secs(8);
+/// Below this rate, in chunks per second, a circuit's window is at its minimum. Its weight then
+/// cannot limit it, and several such circuits would take several shares.
+const MIN_EXTRA_RATE: f64 = 2.0;
+
+/// The age at which a circuit has shown its rate, and may be closed for being slow.
+const TRIAL_TIME: Duration = Duration::from_secs(5);
 
 /// The time that a second request for a chunk must save.
 const DUPLICATION_GAIN: Duration = Duration::from_millis(300);
@@ -174,7 +178,7 @@ impl Download {
 
     pub(super) fn get_status(&self) -> DownloadStatus {
         let progress = self.progress.as_ref().filter(|progress| progress.is_size_proved);
-        let circuit_count = self.circuits.iter().filter(|c| c.delivered_at.is_some()).count();
+        let circuit_count = self.count_delivering_circuits();
         let stall = match (self.write_error, self.obstacle, self.last_break) {
             (Some(WriteError::DiskFull), ..) => Some(StallReason::DiskFull),
             (Some(WriteError::Failed), ..) => Some(StallReason::WriteFailed),
@@ -242,11 +246,12 @@ impl Download {
 
     /// Closes a circuit that adds little here, and whose weak hop may be all that others have.
     fn close_negligible_circuit(&mut self, context: &mut Context<'_>, pool: &mut Pool) {
-        let min_rate = context.tuning.min_circuit_share * self.get_rate();
-        if let Some(position) = self.circuits.iter().position(|circuit| {
-            circuit.controller.get_measured_rate().is_some_and(|rate| rate < min_rate)
-                && context.now - circuit.opened_at >= TRIAL_TIME / 2
-        }) {
+        let min_rate = self.get_negligible_rate(context);
+        if let Some(position) = self.find_slowest_circuit(context.now)
+            && self.circuits[position].controller.get_rate() < min_rate
+            && self.count_delivering_circuits()
+                > usize::from(self.circuits[position].delivered_at.is_some())
+        {
             let source = self.close_circuit(context, pool, position);
             self.add_source(source);
         }
@@ -268,8 +273,7 @@ impl Download {
         if !self.circuits.is_empty() {
             let rate = self.get_rate();
             let has_work = f64::from(self.progress.as_ref()?.count_unclaimed()) > rate;
-            let is_useful =
-                self.sources[best].rate >= 2.0 * context.tuning.min_circuit_share * rate;
+            let is_useful = self.sources[best].rate >= 1.5 * self.get_negligible_rate(context);
             if !has_work
                 || !is_useful
                 || rate >= SUFFICIENT_RATE
@@ -279,11 +283,10 @@ impl Download {
             }
         }
         if self.circuits.len() >= context.tuning.max_circuit_count {
-            let get_rate = |position: &usize| self.circuits[*position].controller.get_rate();
-            let slowest = (0..self.circuits.len())
-                .filter(|&position| now - self.circuits[position].opened_at >= TRIAL_TIME)
-                .min_by(|a, b| get_rate(a).total_cmp(&get_rate(b)))
-                .filter(|position| 2.0 * get_rate(position) < self.sources[best].rate)?;
+            let slowest = self.find_slowest_circuit(now)?;
+            if self.sources[best].rate < 2.0 * self.circuits[slowest].controller.get_rate() {
+                return None;
+            }
             self.close_circuit(context, pool, slowest);
         }
         let source = self.sources.remove(best);
@@ -355,13 +358,11 @@ impl Download {
         match &self.progress {
             Some(progress) if is_flowing => {
                 let rate = self.get_rate();
-                let is_slow = rate < pool.get_slow_rate(context);
-                let is_settled = self.circuits.iter().any(|circuit| circuit.delivered_at.is_some());
-                let remaining =
-                    Duration::from_secs_f64(f64::from(progress.count_unclaimed()) / rate);
-                Supply::Flowing {
-                    slow_remaining_time: (is_slow && is_settled).then_some(remaining),
+                if rate >= pool.get_slow_rate(context) || self.count_delivering_circuits() == 0 {
+                    return Supply::Sufficient;
                 }
+                let remaining_s = f64::from(progress.count_unclaimed()) / rate;
+                Supply::Slow { rate, remaining_time: Duration::from_secs_f64(remaining_s) }
             }
             _ if self.circuits.is_empty() && self.sources.is_empty() => Supply::Empty,
             _ => Supply::Broken,
@@ -409,6 +410,23 @@ impl Download {
 
     fn find_circuit(&self, label: Label) -> Option<usize> {
         self.circuits.iter().position(|circuit| circuit.label == label)
+    }
+
+    /// Returns the position of the slowest circuit whose trial is over.
+    fn find_slowest_circuit(&self, now: Time) -> Option<usize> {
+        let get_rate = |position: &usize| self.circuits[*position].controller.get_rate();
+        (0..self.circuits.len())
+            .filter(|&position| now - self.circuits[position].opened_at >= TRIAL_TIME)
+            .min_by(|a, b| get_rate(a).total_cmp(&get_rate(b)))
+    }
+
+    fn count_delivering_circuits(&self) -> usize {
+        self.circuits.iter().filter(|circuit| circuit.delivered_at.is_some()).count()
+    }
+
+    /// Returns the rate below which a circuit is not worth having beside others.
+    fn get_negligible_rate(&self, context: &Context<'_>) -> f64 {
+        (context.tuning.min_circuit_share * self.get_rate()).max(MIN_EXTRA_RATE)
     }
 
     /// Returns the rate of all circuits, in chunks per second.
