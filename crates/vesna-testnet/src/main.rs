@@ -17,6 +17,7 @@ mod shard;
 mod supervisor;
 mod usage;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::{IpAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
@@ -97,6 +98,9 @@ struct ShardArgs {
     /// The MTU between the machines. Above 1500, one datagram carries several emulated packets
     #[arg(long, default_value_t = ETHERNET_MTU, value_parser = value_parser!(u16).range(1500..))]
     mtu: u16,
+    /// Where the shared files are kept, if the work directory's disk is too small for them
+    #[arg(long)]
+    share_directory: Option<PathBuf>,
     /// Continues a shard whose processes were all killed, as by a power loss
     #[arg(long)]
     resume: bool,
@@ -133,6 +137,7 @@ fn run_scenario(args: &RunArgs) -> Result<()> {
         start_time: None,
         mtu: ETHERNET_MTU.into(),
         work_directory: work_directory.path(),
+        share_directory: work_directory.path(),
         output_directory: &args.output_directory,
         deletes_downloads: args.delete_downloads,
         is_resumed: false,
@@ -147,10 +152,12 @@ fn run_shard(args: &ShardArgs) -> Result<()> {
     let scenario = read_scenario(&args.run.scenario)?;
     // The name is predictable, so that `--resume` finds what a killed shard left.
     let name = format!("vesna-testnet-{}-{}", args.start_time, args.index);
-    let work_directory = args.run.create_work_root()?.join(name);
-    if !args.resume {
-        fs::create_dir(&work_directory)
-            .with_context(|| format!("cannot create {}", work_directory.display()))?;
+    let work_directory = args.run.create_work_root()?.join(&name);
+    let share_directory =
+        args.share_directory.as_ref().map_or(work_directory.clone(), |root| root.join(&name));
+    let directories = BTreeSet::from([&work_directory, &share_directory]);
+    for path in directories.iter().filter(|_| !args.resume) {
+        fs::create_dir(path).with_context(|| format!("cannot create {}", path.display()))?;
     }
     let shard = Shard {
         hosts: &args.hosts,
@@ -158,12 +165,13 @@ fn run_shard(args: &ShardArgs) -> Result<()> {
         start_time: Some(SystemTime::UNIX_EPOCH + Duration::from_secs(args.start_time.into())),
         mtu: args.mtu.into(),
         work_directory: &work_directory,
+        share_directory: &share_directory,
         output_directory: &args.run.output_directory,
         deletes_downloads: args.run.delete_downloads,
         is_resumed: args.resume,
     };
     let outcome = shard.run(&scenario);
-    let removal = fs::remove_dir_all(&work_directory);
+    let removal = directories.iter().try_for_each(fs::remove_dir_all);
     outcome?;
     Ok(removal?)
 }

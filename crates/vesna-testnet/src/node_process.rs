@@ -21,7 +21,6 @@ pub(crate) struct NodePaths {
     pub(crate) settings: PathBuf,
     pub(crate) line_control: PathBuf,
     pub(crate) data: PathBuf,
-    pub(crate) share: PathBuf,
     pub(crate) downloads: PathBuf,
 }
 
@@ -31,7 +30,6 @@ impl NodePaths {
             settings: root.join("settings.json"),
             line_control: root.join("line"),
             data: root.join("data"),
-            share: root.join("share"),
             downloads: root.join("downloads"),
             root,
         }

@@ -23,6 +23,7 @@ pub(crate) const MAX_SMALL_FILE_SIZE: u64 = 64 * 1024;
 /// A node on this machine.
 pub(crate) struct LocalNode {
     pub(crate) paths: NodePaths,
+    pub(crate) share: PathBuf,
     pub(crate) settings: NodeSettings,
 }
 
@@ -41,7 +42,7 @@ impl<'a> LocalFiles<'a> {
         let mut copies = Vec::new();
         for (index, file) in scenario.files.iter().enumerate() {
             let paths = file.holders.iter().filter_map(|&holder| {
-                let share = &nodes.get(&holder)?.paths.share;
+                let share = &nodes.get(&holder)?.share;
                 let path = match used_names.insert((holder, &file.name)) {
                     true => share.join(&file.name),
                     false => share.join(format!("same-name-{index}")).join(&file.name),
@@ -101,14 +102,14 @@ impl<'a> LocalFiles<'a> {
 
 /// Creates each node's directories, identity and friend list.
 pub(crate) fn provision_nodes(nodes: &HashMap<NodeId, LocalNode>) -> Result<()> {
-    nodes.par_iter().try_for_each(|(&index, LocalNode { paths, settings })| {
+    nodes.par_iter().try_for_each(|(&index, LocalNode { paths, share, settings })| {
         fs::create_dir_all(&paths.root)?;
         fs::write(&paths.settings, serde_json::to_vec(settings)?)?;
         let spec = NodeSpec {
             network_seed: NETWORK_SEED,
             index,
             friends: settings.friends.clone(),
-            shares: paths.share.exists().then(|| paths.share.clone()).into_iter().collect(),
+            shares: share.exists().then(|| share.clone()).into_iter().collect(),
         };
         provision_node(&paths.data, &spec).with_context(|| format!("cannot create node {index}"))
     })

@@ -35,6 +35,8 @@ pub(crate) struct Shard<'a> {
     pub(crate) mtu: usize,
     /// Holds the nodes' directories. It must be empty unless `is_resumed`.
     pub(crate) work_directory: &'a Path,
+    /// Holds the nodes' shared files. It may be `work_directory`.
+    pub(crate) share_directory: &'a Path,
     pub(crate) output_directory: &'a Path,
     pub(crate) deletes_downloads: bool,
     /// Whether to continue a run whose processes were all killed, as by a power loss.
@@ -106,8 +108,10 @@ impl Shard<'_> {
         let graph = Graph::new(scenario.lines.len(), &scenario.links);
         let locations = place_nodes(&graph, self.hosts)?;
         let work_directory = self.work_directory.canonicalize()?;
+        let share_directory = self.share_directory.canonicalize()?;
         let describe_node = |id: NodeId| LocalNode {
             paths: NodePaths::new(work_directory.join(id.to_string())),
+            share: share_directory.join(format!("{id}-share")),
             settings: NodeSettings {
                 listen: locations[id as usize].address,
                 line: scenario.lines[id as usize],
