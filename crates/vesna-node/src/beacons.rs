@@ -140,8 +140,7 @@ impl BeaconSchedule {
             return None;
         };
         self.step_end = Some(now + STEP);
-        // The square root damps the loop, whose feedback is one step late.
-        let gain = (f64::from(MAX_LOCATOR_COUNT) / f64::from(locator_count.max(1))).sqrt();
+        let gain = f64::from(MAX_LOCATOR_COUNT) / f64::from(locator_count.max(1));
         self.probability = (self.probability * gain.min(2.0)).clamp(MIN_PROBABILITY, 1.0);
         rng.random_bool(self.probability).then_some(link)
     }
