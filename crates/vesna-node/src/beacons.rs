@@ -4,27 +4,20 @@
 //! a change that could make it useful, never on a period, and two limits apply:
 //!
 //! - Per link, each unanswered beacon quadruples the time before the next.
-//! - Per network, all waiting nodes share one controller without talking to each other. Each sees
-//!   every locator query, beacons included, and sends with a probability that starts tiny, grows
-//!   while the locator rate is below a ceiling, and shrinks above it.
+//! - Per network, all waiting nodes share a budget without talking to each other: see [`Ramp`].
 //!
 //! `journal/beacon-schedule.md` has the alternatives and their figures.
+
+mod ramp;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use rand::{Rng, RngExt};
+use rand::Rng;
 use vesna_proto::LinkId;
 
-/// The controller's period: about the time that a flood takes to reach most nodes.
-const STEP: Duration = Duration::from_secs(4);
-
-/// The first and lowest probability per step. 40,000 waiting nodes send 2.4 beacons a second.
-const MIN_PROBABILITY: f64 = 1.0 / 4096.0;
-
-/// The locator queries per step up to which beacons are added: 80 a second. The reference peak
-/// has about 50, beside 400 searches.
-const MAX_LOCATOR_COUNT: u32 = 320;
+pub(crate) use self::ramp::QueryTotals;
+use self::ramp::Ramp;
 
 /// A friend that crashed or lost its line is usually back sooner, and then sends its own beacon.
 const LINK_LOSS_DELAY: Duration = Duration::from_secs(10 * 60);
@@ -52,19 +45,17 @@ pub(crate) enum Trigger {
 
 pub(crate) struct BeaconSchedule {
     links: BTreeMap<LinkId, LinkState>,
-    probability: f64,
-    /// The end of the current step, while the controller runs.
-    step_end: Option<Instant>,
-    locator_count: u32,
+    /// Present while a beacon waits for the network's budget.
+    ramp: Option<Ramp>,
     /// The earliest time at which [`Self::poll_beacon`] has work.
     deadline: Option<Instant>,
 }
 
 #[derive(Default)]
 struct LinkState {
-    /// When the beacon starts to wait for the controller.
+    /// When the beacon starts to wait for the ramp.
     paced_at: Option<Instant>,
-    /// When the beacon is sent regardless of the controller.
+    /// When the beacon is sent regardless of the ramp.
     urgent_at: Option<Instant>,
     last_sent_at: Option<Instant>,
     backoff: Duration,
@@ -72,13 +63,7 @@ struct LinkState {
 
 impl BeaconSchedule {
     pub(crate) fn new() -> Self {
-        Self {
-            links: BTreeMap::new(),
-            probability: MIN_PROBABILITY,
-            step_end: None,
-            locator_count: 0,
-            deadline: None,
-        }
+        Self { links: BTreeMap::new(), ramp: None, deadline: None }
     }
 
     /// Schedules one beacon for `link`, which is down.
@@ -105,21 +90,22 @@ impl BeaconSchedule {
         self.update_deadline();
     }
 
-    /// Counts a locator query, which may be anybody's beacon.
-    pub(crate) fn count_locator(&mut self) {
-        self.locator_count = self.locator_count.saturating_add(1);
-    }
-
     pub(crate) fn poll_timeout(&self) -> Option<Instant> {
         self.deadline
     }
 
     /// Returns a link whose beacon is to be flooded now.
-    pub(crate) fn poll_beacon(&mut self, now: Instant, rng: &mut impl Rng) -> Option<LinkId> {
+    pub(crate) fn poll_beacon(
+        &mut self,
+        now: Instant,
+        totals: QueryTotals,
+        rng: &mut impl Rng,
+    ) -> Option<LinkId> {
         if self.deadline.is_none_or(|deadline| now < deadline) {
             return None;
         }
-        let link = self.find_due(now, |state| state.urgent_at).or_else(|| self.run_step(now, rng));
+        let link =
+            self.find_due(now, |state| state.urgent_at).or_else(|| self.run_step(now, totals, rng));
         if let Some(state) = link.and_then(|link| self.links.get_mut(&link)) {
             let backoff = (state.backoff * 4).clamp(MIN_BACKOFF, MAX_BACKOFF);
             *state = LinkState { last_sent_at: Some(now), backoff, ..LinkState::default() };
@@ -128,21 +114,23 @@ impl BeaconSchedule {
         link
     }
 
-    fn run_step(&mut self, now: Instant, rng: &mut impl Rng) -> Option<LinkId> {
+    fn run_step(
+        &mut self,
+        now: Instant,
+        totals: QueryTotals,
+        rng: &mut impl Rng,
+    ) -> Option<LinkId> {
         let Some(link) = self.find_due(now, |state| state.paced_at) else {
-            (self.step_end, self.probability) = (None, MIN_PROBABILITY);
+            self.ramp = None;
             return None;
         };
-        let locator_count = std::mem::take(&mut self.locator_count);
-        // The first step has a random length, so that nodes that start together fall out of phase.
-        let Some(_) = self.step_end else {
-            self.step_end = Some(now + STEP.mul_f64(rng.random()));
-            return None;
-        };
-        self.step_end = Some(now + STEP);
-        let gain = f64::from(MAX_LOCATOR_COUNT) / f64::from(locator_count.max(1));
-        self.probability = (self.probability * gain.min(2.0)).clamp(MIN_PROBABILITY, 1.0);
-        rng.random_bool(self.probability).then_some(link)
+        match &mut self.ramp {
+            Some(ramp) => ramp.run_step(now, totals, rng).then_some(link),
+            None => {
+                self.ramp = Some(Ramp::new(now, rng));
+                None
+            }
+        }
     }
 
     fn find_due(
@@ -157,7 +145,10 @@ impl BeaconSchedule {
     fn update_deadline(&mut self) {
         let urgent_at = self.links.values().filter_map(|state| state.urgent_at).min();
         let paced_at = self.links.values().filter_map(|state| state.paced_at).min();
-        self.deadline = urgent_at.into_iter().chain(self.step_end.or(paced_at)).min();
+        self.deadline = urgent_at
+            .into_iter()
+            .chain(self.ramp.as_ref().map(Ramp::get_step_end).or(paced_at))
+            .min();
     }
 }
 

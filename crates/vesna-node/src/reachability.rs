@@ -7,7 +7,7 @@ use std::thread;
 use vesna_link::{Address, OfflineReason};
 use vesna_proto::{Beacon, LinkId};
 
-use crate::beacons::{BeaconSchedule, Trigger};
+use crate::beacons::{BeaconSchedule, QueryTotals, Trigger};
 use crate::port_mapping::PortMapper;
 use crate::state::NodeState;
 use crate::{Error, ErrorKind, PortMapping};
@@ -19,6 +19,8 @@ pub(crate) struct Reachability {
     pub(crate) beacons: BeaconSchedule,
     pub(crate) port_mapping: PortMapping,
     pub(crate) port_mapper: Option<PortMapper>,
+    /// The locator queries, beacons included, since the node started.
+    locator_count: u64,
     /// What the link layer was last told.
     local_addresses: Vec<SocketAddr>,
     /// The node's own IP addresses, local and observed, when they were last known.
@@ -35,6 +37,7 @@ impl Reachability {
             beacons: BeaconSchedule::new(),
             port_mapping: PortMapping::Disabled,
             port_mapper: None,
+            locator_count: 0,
             local_addresses: Vec::new(),
             own_ips: BTreeSet::new(),
             lookups: HashSet::new(),
@@ -140,7 +143,7 @@ impl NodeState {
     }
 
     pub(crate) fn handle_beacon(&mut self, beacon: &Beacon) {
-        self.reachability.beacons.count_locator();
+        self.reachability.locator_count += 1;
         if let Some(link) = self.links.handle_beacon(self.now, beacon) {
             self.look_for_waiting_friend(link);
         }
@@ -151,7 +154,14 @@ impl NodeState {
     }
 
     pub(crate) fn send_due_beacons(&mut self) {
-        while let Some(link) = self.reachability.beacons.poll_beacon(self.now, &mut self.rng) {
+        if self.reachability.beacons.poll_timeout().is_none_or(|deadline| self.now < deadline) {
+            return;
+        }
+        let query_count = self.protocol.get_stats().seen_query_count;
+        let totals = QueryTotals { query_count, locator_count: self.reachability.locator_count };
+        while let Some(link) =
+            self.reachability.beacons.poll_beacon(self.now, totals, &mut self.rng)
+        {
             if self.count_online_friends() == 0 {
                 // Nothing can carry it. The first link that comes up schedules it again.
                 self.reachability.beacons.cancel(link);

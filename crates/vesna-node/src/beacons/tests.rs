@@ -1,9 +1,10 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
+use super::ramp::STEP;
 use super::*;
 
 const LINK: LinkId = LinkId::from_bytes([0; 6]);
@@ -13,7 +14,9 @@ fn collect_beacon_times(schedule: &mut BeaconSchedule, start: Instant) -> Vec<Du
     let mut rng = StdRng::seed_from_u64(1);
     let mut times = Vec::new();
     while let Some(now) = schedule.poll_timeout() {
-        times.extend(schedule.poll_beacon(now, &mut rng).map(|_| now - start));
+        times.extend(
+            schedule.poll_beacon(now, QueryTotals::default(), &mut rng).map(|_| now - start),
+        );
     }
     times
 }
@@ -24,7 +27,7 @@ fn trigger_sends_one_beacon_and_then_needs_no_timer() {
     schedule.schedule(start, LINK, Trigger::OwnChange);
     schedule.schedule(start, LINK, Trigger::LinkLoss);
     let times = collect_beacon_times(&mut schedule, start);
-    assert!(matches!(times[..], [time] if time <= 13 * STEP), "{times:?}");
+    assert!(matches!(times[..], [time] if time <= 14 * STEP), "{times:?}");
 }
 
 #[test]
@@ -52,7 +55,7 @@ fn address_that_changes_constantly_costs_five_beacons_on_the_first_day() {
     let times = (0..MAX_BACKOFF.as_secs()).map(|second| start + Duration::from_secs(second));
     let beacons = times.filter_map(|now| {
         schedule.schedule(now, LINK, Trigger::OwnChange);
-        schedule.poll_beacon(now, &mut rng)
+        schedule.poll_beacon(now, QueryTotals::default(), &mut rng)
     });
     assert_eq!(beacons.count(), 5);
 }
@@ -80,7 +83,7 @@ impl Network {
         let (epoch, mut rng) = (Instant::now(), StdRng::seed_from_u64(1));
         let get_start_s = |index: usize| index * self.start_period_s / Self::NODE_COUNT;
         let mut timers = BinaryHeap::new();
-        let mut nodes: Vec<(BeaconSchedule, u32)> = (0..Self::NODE_COUNT)
+        let mut nodes: Vec<BeaconSchedule> = (0..Self::NODE_COUNT)
             .map(|index| {
                 let mut schedule = BeaconSchedule::new();
                 let start = epoch + Duration::from_secs(get_start_s(index) as u64);
@@ -88,7 +91,7 @@ impl Network {
                     schedule.schedule(start, LinkId::from_bytes([link; 6]), Trigger::OwnChange);
                 }
                 timers.push(Reverse((start, index)));
-                (schedule, 0)
+                schedule
             })
             .collect();
 
@@ -97,14 +100,18 @@ impl Network {
         for second in 0..self.duration_s {
             let flood_start_s = second.checked_sub(Self::FLOOD_DELAY_S);
             locator_total += flood_start_s.map_or(0, |second| outcome.beacon_counts[second]);
-            locator_total += self.download_locators_per_s;
+            // Nearly a Poisson variable.
+            let trials = 0..10 * self.download_locators_per_s;
+            locator_total += trials.filter(|_| rng.random_ratio(1, 10)).count() as u32;
+            // The reference peak has 400 keyword queries for about 160 locators.
+            let keyword_total = second as u64 * u64::from(self.download_locators_per_s) * 5 / 2;
+            let locator_count = u64::from(locator_total);
+            let totals = QueryTotals { query_count: keyword_total + locator_count, locator_count };
             let end = epoch + Duration::from_secs(second as u64 + 1);
             while let Some(&Reverse((now, index))) = timers.peek().filter(|timer| timer.0.0 < end) {
                 timers.pop();
-                let (schedule, seen_total) = &mut nodes[index];
-                schedule.locator_count =
-                    locator_total - std::mem::replace(seen_total, locator_total);
-                if schedule.poll_beacon(now, &mut rng).is_some() {
+                let schedule = &mut nodes[index];
+                if schedule.poll_beacon(now, totals, &mut rng).is_some() {
                     outcome.beacon_counts[second] += 1;
                     outcome.delays_s.push(second - get_start_s(index));
                 }
@@ -124,16 +131,14 @@ impl Outcome {
 }
 
 #[test]
-fn mass_start_stays_near_the_locator_ceiling() {
-    let ceiling_per_s = MAX_LOCATOR_COUNT / STEP.as_secs() as u32;
-    for (start_period_s, download_locators_per_s) in [(1, 0), (120, 50)] {
-        let outcome =
-            Network { start_period_s, download_locators_per_s, duration_s: 200 }.simulate();
-        let peak_rate = outcome.get_peak_rate() + download_locators_per_s;
-        assert!(
-            (ceiling_per_s * 9 / 10..ceiling_per_s * 3 / 2).contains(&peak_rate),
-            "{peak_rate}"
-        );
+fn mass_start_adds_few_floods() {
+    // Without the ramp, each case would peak at over a thousand beacons a second.
+    for (start_period_s, download_locators_per_s, expected) in
+        [(1, 0, 4..16), (1, 160, 10..50), (100, 0, 16..48)]
+    {
+        let network = Network { start_period_s, download_locators_per_s, duration_s: 160 };
+        let peak_rate = network.simulate().get_peak_rate();
+        assert!(expected.contains(&peak_rate), "{peak_rate} is not in {expected:?}");
     }
 }
 
@@ -141,17 +146,18 @@ fn mass_start_stays_near_the_locator_ceiling() {
 #[ignore = "prints the table of journal/beacon-schedule.md"]
 fn print_network_figures() {
     for (start_period_s, download_locators_per_s, duration_s) in [
-        (86_400, 0, 86_400),
-        (86_400, 50, 86_400),
-        (86_400, 100, 86_400),
-        (1, 0, 2400),
-        (600, 0, 2400),
-        (1, 50, 6000),
+        (86_400, 0, 20_000),
+        (86_400, 160, 20_000),
+        (86_400, 320, 20_000),
+        (1, 0, 3600),
+        (1, 160, 3600),
+        (600, 0, 3600),
+        (600, 160, 3600),
     ] {
         let outcome = Network { start_period_s, download_locators_per_s, duration_s }.simulate();
         let delays_s = &outcome.delays_s;
         println!(
-            "start over {start_period_s} s, {download_locators_per_s} locators/s: {} beacons, \
+            "start over {start_period_s} s, {download_locators_per_s} locators/s: {} beacons in {duration_s} s, \
              peak {}/s, delay median {} s, p95 {} s",
             delays_s.len(),
             outcome.get_peak_rate(),

@@ -1,6 +1,10 @@
 //! Invites, the friend list, and finding a friend again.
 
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use serde_json::json;
 use vesna_node::{ConnectionProblem, ErrorKind};
+use vesna_store::{DataDirectory, FRIENDS, IDENTITY};
 
 use crate::harness::{TestNode, connect, start_pair, wait_until};
 
@@ -39,6 +43,26 @@ fn new_invite_revokes_the_unused_one_of_that_name() {
     thief.accept_invite("Anna".into(), revoked.code).wait().unwrap();
     wait_until(|| thief.get_friend("Anna").problem == Some(ConnectionProblem::InviterUnreachable));
     assert_eq!(anna.get_friend("Boris").safety_number, boris.get_friend("Anna").safety_number);
+}
+
+#[test]
+fn expired_invite_is_reported_and_can_be_replaced() {
+    let (mut anna, boris) = (TestNode::start(), TestNode::start());
+    anna.stop();
+    let directory = DataDirectory::open(&anna.resolve_path("data"), None).unwrap();
+    let identity = directory.load(IDENTITY).unwrap().unwrap();
+    let mut rng = StdRng::seed_from_u64(1);
+    let (link, invite) = vesna_link::Friend::create_invite(&identity, Vec::new(), 60, &mut rng);
+    directory
+        .save(FRIENDS, &json!([{ "name": "Boris", "is_inviter": true, "link": link }]))
+        .unwrap();
+    drop(directory);
+    anna.run();
+
+    assert_eq!(anna.get_friend("Boris").problem, Some(ConnectionProblem::InviteExpired));
+    let error = boris.accept_invite("Anna".into(), invite.to_string()).wait().unwrap_err();
+    assert!(error.message.contains("expired"), "{error}");
+    connect((&anna, "Anna"), (&boris, "Boris"));
 }
 
 #[test]
