@@ -55,7 +55,9 @@ export async function mockApi(page, hits) {
     downloads: { downloads: DOWNLOADS },
     friends: { friends: FRIENDS },
     traffic: { samples: SAMPLES },
-    shares: { shares: [{ path: "/home/anna/Radio", file_count: 6, size: 26e7 }] },
+    shares: {
+      shares: [{ path: "/home/anna/Radio", file_count: 6, size: 26e7, is_missing: false }],
+    },
     "library?*": { total_count: HITS.length, files: HITS },
   };
   for (const [path, json] of Object.entries(responses)) {

@@ -25,6 +25,9 @@ import { isPlayable, playFile } from "./player.js";
 /** The stalls that every download passes through, which are not displayed as warnings. */
 const ROUTINE_STALLS = ["queued", "searching", "connecting"];
 
+/** Leaves one of the browser's six connections free for polling. */
+const COMMAND_BATCH_SIZE = 5;
+
 export class DownloadsView {
   #unfinished = new DownloadSection("downloads.unfinished", [
     createBulkButton("downloads.pauseAll", "running", "pause"),
@@ -206,9 +209,12 @@ function confirmCancel(download) {
  * @param {...Download} targets
  */
 async function sendCommand(command, ...targets) {
-  for (const { id } of targets) {
-    if (command === "remove") await sendRequest("DELETE", `/api/downloads/${id}`);
-    else await sendRequest("POST", `/api/downloads/${id}/${command}`);
+  const sendOne = (/** @type {Download} */ { id }) =>
+    command === "remove"
+      ? sendRequest("DELETE", `/api/downloads/${id}`)
+      : sendRequest("POST", `/api/downloads/${id}/${command}`);
+  for (let index = 0; index < targets.length; index += COMMAND_BATCH_SIZE) {
+    await Promise.all(targets.slice(index, index + COMMAND_BATCH_SIZE).map(sendOne));
   }
   downloads.refresh();
   status.refresh();

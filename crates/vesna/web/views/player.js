@@ -76,6 +76,10 @@ export function playFile(file) {
   toggle.focus({ preventScroll: true });
 }
 
+export function pausePlayer() {
+  media.pause();
+}
+
 function closePlayer() {
   document.querySelector("main")?.focus({ preventScroll: true });
   media.removeAttribute("src");

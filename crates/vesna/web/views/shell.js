@@ -10,7 +10,7 @@ import { toastRegion } from "../lib/widgets.js";
 import { DownloadsView } from "./downloads.js";
 import { FriendsView } from "./friends.js";
 import { LibraryView } from "./library.js";
-import { playerElement } from "./player.js";
+import { pausePlayer, playerElement } from "./player.js";
 import { SearchView } from "./search.js";
 import { SettingsView, createLanguageSelect } from "./settings.js";
 import { createTrafficGraph } from "./traffic.js";
@@ -51,7 +51,10 @@ export function showApplication(link) {
   status.subscribe(({ friend_count, online_friend_count: count, active_download_count }) => {
     shell.hidden = status.isStale;
     stoppedScreen.hidden = !status.isStale;
-    if (status.isStale) document.querySelector("dialog")?.close();
+    if (status.isStale) {
+      document.querySelector("dialog")?.close();
+      pausePlayer();
+    }
     const summary = translate("connection.online", { count, total: friend_count });
     setText(connection, friend_count > 0 ? summary : translate("friends.none"));
     connection.classList.toggle("online", count > 0);
