@@ -110,7 +110,7 @@ test("a link from `vesna web` starts nothing by itself, and is downloaded on req
   const link = await readClipboard(sourcePage);
   await sourcePage.close();
 
-  await nodes[0].sendRequest("PATCH", "settings", { download_limit_kbit: 4000 });
+  await nodes[0].sendRequest("PATCH", "settings", { download_limit_kbit: 1000 });
   await page.close();
   page = await openPage(nodes[0], { link });
   await findRow(page, LARGE_NAME).getByText("From a link").waitFor();
