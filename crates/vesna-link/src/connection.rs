@@ -275,9 +275,13 @@ impl Connection {
         let Session { quic, streams, .. } = &mut self.session;
         let Some(connection) = &mut quic.connection else { return Ok(()) };
         for lane in Lane::ALL {
-            let read_len = streams.read(connection, get_stream_index(lane), |message| {
-                context.events.push_back(Event::Message { link: self.link, lane, message });
-            })?;
+            let deliver = |message| {
+                context.events.push_back(Event::Message { link: self.link, lane, message })
+            };
+            let read_len = match get_stream_index(lane) {
+                Some(index) => streams.read(connection, index, deliver)?,
+                None => streams.read_bulk(connection, deliver)?,
+            };
             self.unacked_len += read_len;
             if lane == Lane::Bulk && read_len > 0 {
                 context.last_bulk_time = Some(now);

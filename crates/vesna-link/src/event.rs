@@ -14,7 +14,7 @@ pub enum Event {
     Up(LinkId),
     /// The connection has ended, and its undelivered messages are lost.
     Down(LinkId),
-    /// A friend's message, complete and in its lane's order.
+    /// A friend's message, complete and, except for bulk, in its lane's order.
     Message {
         /// The link that it arrived on.
         link: LinkId,

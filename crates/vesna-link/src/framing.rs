@@ -1,23 +1,29 @@
-//! Messages on QUIC streams, each behind a little-endian 16-bit length.
+//! Messages on unidirectional QUIC streams.
 //!
-//! Each end opens four unidirectional streams: one for [`Signal`](crate::signal::Signal)s, then
-//! one for each lane, in order of priority.
+//! Each end first opens three ordered streams, for [`Signal`](crate::signal::Signal)s, control
+//! messages and search messages, on which each message follows a little-endian 16-bit length. Every
+//! later stream is one bulk message, so a lost packet delays that message and no other.
 
-use bytes::{BufMut, BytesMut};
+use std::collections::VecDeque;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use quinn_proto::{Connection, Dir, ReadError, StreamId};
 use vesna_proto::{Lane, MAX_MESSAGE_LEN};
 
-pub(crate) const STREAM_COUNT: usize = 4;
 pub(crate) const SIGNAL_STREAM: usize = 0;
-pub(crate) const BULK_STREAM: usize = get_stream_index(Lane::Bulk);
+pub(crate) const ORDERED_STREAM_COUNT: usize = 3;
+
+/// Twice the bulk messages that fit the largest window.
+pub(crate) const MAX_STREAM_COUNT: u32 = 256;
 
 const PREFIX_LEN: usize = 2;
 
-pub(crate) const fn get_stream_index(lane: Lane) -> usize {
+/// Returns the index of a lane's ordered stream, if it has one.
+pub(crate) const fn get_stream_index(lane: Lane) -> Option<usize> {
     match lane {
-        Lane::Control => 1,
-        Lane::Search => 2,
-        Lane::Bulk => 3,
+        Lane::Control => Some(1),
+        Lane::Search => Some(2),
+        Lane::Bulk => None,
     }
 }
 
@@ -29,18 +35,25 @@ pub(crate) struct Malformed;
 #[derive(Default)]
 pub(crate) struct Streams {
     /// Framed bytes that QUIC has not been given yet.
-    outboxes: [BytesMut; STREAM_COUNT],
-    decoders: [Decoder; STREAM_COUNT],
+    outboxes: [BytesMut; ORDERED_STREAM_COUNT],
+    decoders: [Decoder; ORDERED_STREAM_COUNT],
     /// How many incoming streams the friend has opened.
     accepted_count: usize,
+    /// Bulk messages that QUIC has not been given yet. The first may have been started.
+    bulk_outbox: VecDeque<Bytes>,
+    bulk_outbox_len: usize,
+    started_bulk_stream: Option<StreamId>,
+    /// Incoming bulk messages that are incomplete.
+    bulk_inbox: Vec<(StreamId, Vec<u8>)>,
 }
 
 impl Streams {
     /// Opens the outgoing streams, which fails if the friend allows too few.
     pub(crate) fn open(connection: &mut Connection) -> Result<(), Malformed> {
-        for index in 0..STREAM_COUNT as i32 {
+        for index in 0..ORDERED_STREAM_COUNT {
             let id = connection.streams().open(Dir::Uni).ok_or(Malformed)?;
-            connection.send_stream(id).set_priority(-index).map_err(|_| Malformed)?;
+            let priority = (ORDERED_STREAM_COUNT - index) as i32;
+            connection.send_stream(id).set_priority(priority).map_err(|_| Malformed)?;
         }
         Ok(())
     }
@@ -110,6 +123,76 @@ impl Streams {
                 Ok(None) | Err(ReadError::Reset(_)) => return Err(Malformed),
             }
         }
+    }
+
+    pub(crate) fn push_bulk(&mut self, message: Vec<u8>) {
+        assert!(message.len() <= MAX_MESSAGE_LEN, "message of {} bytes", message.len());
+        self.bulk_outbox_len += message.len();
+        self.bulk_outbox.push_back(message.into());
+    }
+
+    /// Counts each message's end as a byte, so that an empty message is not an empty outbox.
+    pub(crate) fn get_bulk_outbox_len(&self) -> usize {
+        self.bulk_outbox_len + self.bulk_outbox.len()
+    }
+
+    /// Gives QUIC at most `max_len` bytes of bulk messages, and returns how many it took.
+    pub(crate) fn write_bulk(&mut self, connection: &mut Connection, max_len: usize) -> usize {
+        let mut written_len = 0;
+        while written_len < max_len
+            && let Some(message) = self.bulk_outbox.front_mut()
+            && let Some(id) =
+                self.started_bulk_stream.or_else(|| connection.streams().open(Dir::Uni))
+        {
+            self.started_bulk_stream = Some(id);
+            let mut stream = connection.send_stream(id);
+            let mut chunks = [message.slice(..message.len().min(max_len - written_len))];
+            let len = stream.write_chunks(&mut chunks).map_or(0, |written| written.bytes);
+            message.advance(len);
+            written_len += len;
+            if !message.is_empty() || stream.finish().is_err() {
+                break;
+            }
+            self.started_bulk_stream = None;
+            self.bulk_outbox.pop_front();
+        }
+        self.bulk_outbox_len -= written_len;
+        written_len
+    }
+
+    /// Passes each bulk message that has become complete to `deliver`, and returns the bytes read.
+    pub(crate) fn read_bulk(
+        &mut self,
+        connection: &mut Connection,
+        mut deliver: impl FnMut(Vec<u8>),
+    ) -> Result<usize, Malformed> {
+        while let Some(id) = connection.streams().accept(Dir::Uni) {
+            if self.accepted_count >= ORDERED_STREAM_COUNT {
+                self.bulk_inbox.push((id, Vec::with_capacity(MAX_MESSAGE_LEN)));
+            }
+            self.accepted_count += 1;
+        }
+        let mut read_len = 0;
+        for (id, mut message) in std::mem::take(&mut self.bulk_inbox) {
+            let mut stream = connection.recv_stream(id);
+            let mut chunks = stream.read(true).map_err(|_| Malformed)?;
+            loop {
+                match chunks.next(usize::MAX) {
+                    Ok(Some(chunk)) if message.len() + chunk.bytes.len() <= MAX_MESSAGE_LEN => {
+                        read_len += chunk.bytes.len();
+                        message.extend_from_slice(&chunk.bytes);
+                    }
+                    Ok(None) => {
+                        // The receiver counts a message's length, not its capacity.
+                        message.shrink_to(message.len() * 9 / 8);
+                        break deliver(message);
+                    }
+                    Err(ReadError::Blocked) => break self.bulk_inbox.push((id, message)),
+                    Ok(Some(_)) | Err(ReadError::Reset(_)) => return Err(Malformed),
+                }
+            }
+        }
+        Ok(read_len)
     }
 }
 

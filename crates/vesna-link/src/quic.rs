@@ -1,4 +1,4 @@
-//! One QUIC connection, reduced to encryption, loss recovery and four streams.
+//! One QUIC connection, reduced to encryption, loss recovery and streams.
 //!
 //! Each connection has a private endpoint and a constant placeholder address: the mask selects the
 //! connection, so packets need no connection ID, and addresses are tracked outside. QUIC's
@@ -18,7 +18,7 @@ use quinn_proto::{
 use rand::Rng;
 use rustls::pki_types::CertificateDer;
 
-use crate::framing::STREAM_COUNT;
+use crate::framing::MAX_STREAM_COUNT;
 use crate::identity::{Fingerprint, Identity, draw_bytes};
 use crate::mask::MASK_OVERHEAD;
 use crate::tls;
@@ -48,10 +48,11 @@ impl QuicConfig {
         let mut transport = TransportConfig::default();
         transport
             .max_concurrent_bidi_streams(0u32.into())
-            .max_concurrent_uni_streams((STREAM_COUNT as u32).into())
+            .max_concurrent_uni_streams(MAX_STREAM_COUNT.into())
+            .send_fairness(false)
             .max_idle_timeout(None)
             .receive_window(RECEIVE_WINDOW.into())
-            .stream_receive_window((RECEIVE_WINDOW / 8 * 7).into())
+            .stream_receive_window((RECEIVE_WINDOW / 4).into())
             .datagram_receive_buffer_size(None)
             .initial_rtt(Duration::from_millis(100))
             .allow_spin(false)

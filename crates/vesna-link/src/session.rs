@@ -115,6 +115,12 @@ impl Session {
         self.quic.connection.as_mut().map_or(0, write)
     }
 
+    /// Gives QUIC at most `max_len` bytes of bulk messages, and returns how many it took.
+    pub(crate) fn write_bulk(&mut self, max_len: usize) -> usize {
+        let write = |connection| self.streams.write_bulk(connection, max_len);
+        self.quic.connection.as_mut().map_or(0, write)
+    }
+
     pub(crate) fn get_timeout(&mut self) -> Option<Instant> {
         self.quic.connection.as_mut().and_then(Connection::poll_timeout)
     }

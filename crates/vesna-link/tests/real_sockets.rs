@@ -60,16 +60,20 @@ fn create_nodes(sockets: [UdpSocket; 2], first_ip: &str) -> [Node; 2] {
 fn transfer_messages(nodes: &mut [Node; 2], message_count: usize) {
     let mut rng = StdRng::seed_from_u64(2);
     let mut generate = |_| vec![rng.random(); rng.random_range(0..=MAX_MESSAGE_LEN)];
-    let expected: Vec<Vec<u8>> = (0..message_count).map(&mut generate).collect();
+    let mut expected: Vec<Vec<u8>> = (0..message_count).map(&mut generate).collect();
     for node in nodes.iter_mut() {
-        (node.outbox, node.inbox) = (expected.iter().rev().cloned().collect(), Vec::new());
+        (node.outbox, node.inbox) = (expected.clone(), Vec::new());
     }
     let deadline = Instant::now() + TIMEOUT;
     while nodes.iter().any(|node| node.inbox.len() < message_count) {
         assert!(Instant::now() < deadline, "the transfer did not complete");
         nodes.iter_mut().for_each(Node::run_turn);
     }
-    assert!(nodes.iter().all(|node| node.inbox == expected));
+    expected.sort();
+    for node in nodes {
+        node.inbox.sort();
+        assert!(node.inbox == expected);
+    }
 }
 
 #[test]

@@ -53,7 +53,8 @@ impl fmt::Debug for LinkId {
     }
 }
 
-/// One of a link's reliable, ordered message streams. Lanes never block each other.
+/// One of a link's reliable message channels. Lanes never block each other, and all but
+/// [`Lane::Bulk`] keep their order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
     /// Hits, requests, keepalives and errors. Highest priority.

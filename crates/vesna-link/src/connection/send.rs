@@ -11,7 +11,7 @@ use vesna_proto::Lane;
 use super::Connection;
 use crate::context::{Context, count_ip_bytes};
 use crate::envelope::MAX_SEALED_LEN;
-use crate::framing::{BULK_STREAM, get_stream_index};
+use crate::framing::{ORDERED_STREAM_COUNT, get_stream_index};
 use crate::socket::Socket;
 use crate::uplink::MIN_TRAIN_LIMIT;
 
@@ -64,10 +64,13 @@ impl Connection {
         }
     }
 
-    pub(crate) fn push_message(&mut self, lane: Lane, message: &[u8]) {
-        self.session.streams.push(get_stream_index(lane), message);
+    pub(crate) fn push_message(&mut self, lane: Lane, message: Vec<u8>) {
         if lane == Lane::Search {
             self.search_pacer.charge(message.len());
+        }
+        match get_stream_index(lane) {
+            Some(index) => self.session.streams.push(index, &message),
+            None => self.session.streams.push_bulk(message),
         }
     }
 
@@ -108,13 +111,14 @@ impl Connection {
         let payload_len = usize::from(mtu) - PACKET_OVERHEAD;
         let repair_len = grant.min(self.quic_backlog);
         let is_backlog_granted = repair_len == self.quic_backlog;
-        let mut written_len: usize =
-            (0..BULK_STREAM).map(|index| self.session.write_stream(index, usize::MAX)).sum();
+        let mut written_len: usize = (0..ORDERED_STREAM_COUNT)
+            .map(|index| self.session.write_stream(index, usize::MAX))
+            .sum();
         let total_len = written_len + grant + BATCH_OVERHEAD;
         let packet_count = total_len.div_ceil(payload_len);
         if grant > repair_len {
             let bulk_len = grant - repair_len + packet_count * payload_len - total_len;
-            written_len += self.session.write_stream(BULK_STREAM, bulk_len);
+            written_len += self.session.write_bulk(bulk_len);
         }
 
         let sent_bytes = self.session.sent_bytes;
@@ -176,11 +180,11 @@ impl Connection {
     }
 
     fn get_priority_len(&self) -> usize {
-        (0..BULK_STREAM).map(|index| self.session.streams.get_outbox_len(index)).sum()
+        (0..ORDERED_STREAM_COUNT).map(|index| self.session.streams.get_outbox_len(index)).sum()
     }
 
     fn get_ungranted_len(&self) -> usize {
-        self.quic_backlog + self.session.streams.get_outbox_len(BULK_STREAM) - self.grant
+        self.quic_backlog + self.session.streams.get_bulk_outbox_len() - self.grant
     }
 
     fn get_bulk_budget(&self) -> usize {

@@ -85,6 +85,7 @@ fn pull_message<'a>(
     let is_ready = |link| connections.iter().any(|one| one.link == link && one.is_ready(lane));
     let (link, message) = source(lane, &is_ready)?;
     let connection = connections.iter_mut().find(|connection| connection.link == link)?;
-    connection.push_message(lane, &message);
-    Some((connection, message.len()))
+    let len = message.len();
+    connection.push_message(lane, message);
+    Some((connection, len))
 }

@@ -8,7 +8,7 @@ use crate::network::{Line, Network};
 use crate::{CLEAN_LINE, assert_connected, connect_pair};
 
 #[test]
-fn every_lane_delivers_in_order_through_loss_and_reordering() {
+fn every_lane_delivers_through_loss_and_reordering() {
     let (mut network, ends) = connect_pair(1, Line::FAST_MOBILE);
     network.is_reordering = true;
     network.nodes.iter_mut().for_each(|node| node.line.loss_percent = 10.0);
@@ -16,17 +16,40 @@ fn every_lane_delivers_in_order_through_loss_and_reordering() {
     let mut expected: Vec<_> = (0..300)
         .map(|index| (Lane::ALL[index % 3], vec![index as u8; rng.random_range(0..6000)]))
         .collect();
-    expected.extend([(Lane::Bulk, vec![1; MAX_MESSAGE_LEN]), (Lane::Control, Vec::new())]);
+    expected.extend([
+        (Lane::Bulk, vec![1; MAX_MESSAGE_LEN]),
+        (Lane::Bulk, Vec::new()),
+        (Lane::Control, Vec::new()),
+    ]);
     for end in ends {
         network.get_friend(end).outbox = expected.clone().into();
     }
     network.run_for(30.0);
-    expected.sort_by_key(|(lane, _)| *lane as u8);
+    // The sort is stable, so it keeps the order of the lanes that have one.
+    let get_key = |(lane, message): &(Lane, Vec<u8>)| {
+        (*lane as u8, (*lane == Lane::Bulk).then(|| message.clone()))
+    };
+    expected.sort_by_key(get_key);
     for end in ends {
         let inbox = &mut network.get_friend(end).inbox;
-        inbox.sort_by_key(|(lane, _)| *lane as u8);
+        inbox.sort_by_key(get_key);
         assert!(*inbox == expected);
     }
+}
+
+#[test]
+fn a_lost_packet_does_not_hold_up_later_bulk_messages() {
+    let (mut network, ends) = connect_pair(13, CLEAN_LINE);
+    for (cuts, message) in [(vec![(0, 1)], b"first"), (vec![], b"later")] {
+        network.cuts = cuts;
+        network.get_friend(ends[0]).outbox.push_back((Lane::Bulk, message.to_vec()));
+        network.run_for(0.01);
+    }
+    network.run_for(1.0);
+    assert_eq!(
+        network.get_friend(ends[1]).inbox,
+        [b"later", b"first"].map(|text| (Lane::Bulk, text.to_vec()))
+    );
 }
 
 #[test]

@@ -27,6 +27,10 @@ const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
 /// The lateness at which a silent circuit's chunks are worth requesting elsewhere too.
 const OVERDUE_MARGIN: Duration = Duration::from_millis(700);
 
+/// Links deliver chunks out of order. One that is overtaken for longer than a few retransmissions
+/// take was dropped.
+const MAX_REORDERING: Duration = Duration::from_millis(600);
+
 /// A chunk that was requested on this circuit and has not arrived.
 struct Pending {
     /// The counter of the request.
@@ -35,6 +39,8 @@ struct Pending {
     requested_at: Time,
     /// Whether another circuit has requested it too.
     is_duplicated: bool,
+    /// When a chunk that was requested later arrived.
+    overtaken_at: Option<Time>,
 }
 
 /// What a cell from the source means for the download.
@@ -58,7 +64,7 @@ pub(super) struct Circuit {
     key: Option<FrameKey>,
     /// The newest counters of status and of data cells, which overtake each other.
     received_counters: [u32; 2],
-    /// In the order of the requests, which is that of the responses.
+    /// In the order of the requests, in which the source sends the responses.
     pending: VecDeque<Pending>,
     /// Since when chunks have been requested without one arriving.
     waiting_since: Option<Time>,
@@ -99,7 +105,8 @@ impl Circuit {
     ) -> Option<Reply<'a>> {
         let Cell { kind, counter, marks, .. } = *cell;
         let lane_index = usize::from(kind == Kind::Data);
-        if counter <= self.received_counters[lane_index] {
+        let is_late = counter <= self.received_counters[lane_index];
+        if is_late && kind != Kind::Data {
             return None;
         }
         let (source_nonce, sealed) = cell.body.as_mut_slice().split_first_chunk_mut()?;
@@ -113,11 +120,15 @@ impl Circuit {
                 opened
             }
         };
+        let is_expected = |index| self.pending.iter().any(|p| (p.counter, p.index) == (ack, index));
+        if is_late && !matches!(frame, Frame::Data { index, .. } if is_expected(index)) {
+            return None;
+        }
         if counter > self.get_ack() {
             let hops = self.source.path.hops;
             self.source.path = Path::from_reverse(link, cell.reverse.clone(), hops, context.rng);
         }
-        self.received_counters[lane_index] = counter;
+        self.received_counters[lane_index] = self.received_counters[lane_index].max(counter);
         self.liveness.record_ack(ack);
 
         match frame {
@@ -212,7 +223,13 @@ impl Circuit {
         }
         let counter = self.send_frame(context, &Frame::Request(runs.clone()), weight);
         let previous_count = self.pending.len();
-        let create_pending = |index| Pending { counter, index, requested_at: now, is_duplicated };
+        let create_pending = |index| Pending {
+            counter,
+            index,
+            requested_at: now,
+            is_duplicated,
+            overtaken_at: None,
+        };
         self.pending.extend(runs.into_iter().flatten().map(create_pending));
         if self.pending.len() > previous_count {
             self.controller.record_request(now, self.pending.len() - previous_count);
@@ -228,7 +245,7 @@ impl Circuit {
         self.pending.drain(..).for_each(|pending| progress.release(pending.index));
     }
 
-    /// Removes the chunk from `pending`, with those before it, which were dropped.
+    /// Removes the chunk from `pending`, and those that were dropped.
     fn record_chunk(
         &mut self,
         context: &Context<'_>,
@@ -239,9 +256,14 @@ impl Circuit {
         let now = context.now;
         let position = (self.pending.iter().take_while(|pending| pending.counter <= counter))
             .position(|pending| (pending.counter, pending.index) == (counter, index));
-        let lost_count = position.unwrap_or(0);
+        for overtaken in self.pending.iter_mut().take(position.unwrap_or(0)) {
+            overtaken.overtaken_at.get_or_insert(now);
+        }
+        let requested_at = position.and_then(|at| self.pending.remove(at)).map(|p| p.requested_at);
+        let is_lost =
+            |pending: &&Pending| pending.overtaken_at.is_some_and(|at| now - at > MAX_REORDERING);
+        let lost_count = self.pending.iter().take_while(is_lost).count();
         self.pending.drain(..lost_count).for_each(|lost| progress.release(lost.index));
-        let requested_at = position.and_then(|_| self.pending.pop_front()).map(|p| p.requested_at);
         let round_trip = requested_at.map(|requested_at| now - requested_at);
         self.controller.handle_chunk(now, round_trip, marks, lost_count > 0, context.tuning);
         self.delivered_at = Some(now);
