@@ -39,8 +39,8 @@ pub(crate) struct LinkEnd {
     pub(crate) cut_until: Duration,
     /// When the newest packet reaches the friend. Later packets do not overtake it.
     pub(crate) last_arrival: Duration,
-    /// For each lane, when the newest received message becomes readable.
-    pub(crate) readable_at: [Duration; 3],
+    /// For the Control and the Search lane, when the newest received message becomes readable.
+    pub(crate) readable_at: [Duration; 2],
     /// The payload bytes that still fit into the packet being filled in this turn.
     pub(crate) packet_room: usize,
 }
@@ -63,7 +63,7 @@ impl LinkEnd {
             window: Window::default(),
             cut_until: Duration::ZERO,
             last_arrival: Duration::ZERO,
-            readable_at: [Duration::ZERO; 3],
+            readable_at: [Duration::ZERO; 2],
             packet_room: 0,
         }
     }

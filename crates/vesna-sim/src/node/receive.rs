@@ -32,17 +32,19 @@ impl Node {
                 return;
             }
             Payload::Message { message, spread, repair_delay } => {
-                let passed_at = if message.lane == Lane::Bulk {
+                let readable_at = if message.lane == Lane::Bulk {
                     let (passed_at, wait) = self.downlink.receive_bulk(self.now, spread, wire_len);
                     self.bulk_mode_until = passed_at + BULK_MODE_DURATION;
                     self.send_ack(link_index, header, passed_at, wire_len, wait);
-                    passed_at
+                    passed_at + repair_delay
                 } else {
-                    self.downlink.receive_priority(self.now, wire_len)
+                    // These lanes are ordered, so a lost packet holds up the messages behind it.
+                    let passed_at = self.downlink.receive_priority(self.now, wire_len);
+                    let readable_at = &mut link.readable_at[message.lane as usize];
+                    *readable_at = (*readable_at).max(passed_at + repair_delay);
+                    *readable_at
                 };
-                let readable_at = &mut self.links[link_index].readable_at[message.lane as usize];
-                *readable_at = (*readable_at).max(passed_at + repair_delay);
-                (*readable_at, Some(message))
+                (readable_at, Some(message))
             }
         };
         let serial = self.take_serial();
