@@ -27,6 +27,10 @@ pub enum HistoryEvent {
     Unfinished { op: Id, t_s: f64, verified_bytes: u64 },
     /// A fault began or ended.
     Fault { t_s: f64, action: FaultAction, node: NodeId, phase: FaultPhase },
+    /// A node's process ended without being told to, or with an error.
+    Crashed { node: NodeId, t_s: f64 },
+    /// At the end, a download directory holds a file whose content its node did not fetch.
+    StrayFile { node: NodeId, t_s: f64, name: String },
     /// Recorded once for each node, at the end.
     NodeStats(NodeStats),
 }
@@ -42,7 +46,10 @@ impl HistoryEvent {
             | Self::Failed { op, .. }
             | Self::Unfinished { op, .. } => Some(op),
             Self::CircuitBroken { op, .. } => op.as_ref(),
-            Self::Fault { .. } | Self::NodeStats(_) => None,
+            Self::Fault { .. }
+            | Self::Crashed { .. }
+            | Self::StrayFile { .. }
+            | Self::NodeStats(_) => None,
         }
     }
 
@@ -57,6 +64,8 @@ impl HistoryEvent {
             | Self::Failed { t_s, .. }
             | Self::Unfinished { t_s, .. }
             | Self::Fault { t_s, .. }
+            | Self::Crashed { t_s, .. }
+            | Self::StrayFile { t_s, .. }
             | Self::NodeStats(NodeStats { t_s, .. }) => *t_s,
         }
     }

@@ -103,6 +103,8 @@ impl Parser {
             Record::Fetch(fetch) => {
                 self.add_operation_id(&fetch.id)?;
                 self.check_file(&fetch.file)?;
+                let delay_s = fetch.download_after_s.unwrap_or(0.0);
+                check_range("download_after_s", delay_s, 0.0, MAX_TIME_S)?;
                 self.add_action(Action::Fetch(fetch.into_owned()))
             }
             Record::Fault(fault) => {

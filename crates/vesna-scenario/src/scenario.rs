@@ -189,6 +189,16 @@ pub struct Fetch {
     pub query: String,
     /// The file to download.
     pub file: Id,
+    /// The download starts no earlier than this long after `at_s`, so that it uses an old route.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub download_after_s: Option<f64>,
+}
+
+impl Fetch {
+    /// Creates a fetch that downloads `file` as soon as a result shows it.
+    pub fn new(id: Id, at_s: f64, node: NodeId, query: String, file: Id) -> Self {
+        Self { id, at_s, node, query, file, download_after_s: None }
+    }
 }
 
 /// A failure of one node or its line.

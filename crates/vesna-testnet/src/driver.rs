@@ -78,6 +78,11 @@ impl<'a> Driver<'a> {
         Self { shard, scenario, recorder, hashes, corrupted_paths, earlier_records, nodes }
     }
 
+    /// Returns the hash of each fetch's file, with the node that fetches it.
+    pub(crate) fn list_fetched_hashes(&self) -> HashSet<(NodeId, ContentHash)> {
+        self.scenario.fetches().map(|fetch| (fetch.node, self.hashes[&fetch.file])).collect()
+    }
+
     pub(crate) fn add_node(&mut self, node: NodeHandle) {
         self.nodes.insert(node.session.node, node);
     }

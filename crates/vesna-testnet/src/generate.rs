@@ -6,7 +6,8 @@ use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum, value_parser};
 use vesna_scenario::Scenario;
 use vesna_scenario::generate::{
-    Burst, LineMix, Peak, build_busy_relay, build_idle_hops, build_slow_hop, build_unshaped_relay,
+    Burst, LineMix, Peak, build_busy_relay, build_idle_hops, build_line_faults, build_route_age,
+    build_slow_hop, build_unshaped_relay,
 };
 
 use crate::merge::create_output;
@@ -39,6 +40,10 @@ enum Preset {
     BusyRelay,
     /// One relay on lines that limit nothing
     UnshapedRelay,
+    /// Each fault at the downloader, a relay and the source of a download with one known path
+    LineFaults,
+    /// Routes that are used 10 minutes after their search, and a download that outlives its keys
+    RouteAge,
 }
 
 #[derive(Args)]
@@ -120,6 +125,8 @@ impl GenerateArgs {
             Preset::IdleHops => return build_idle_hops(),
             Preset::SlowHop => return build_slow_hop(self.circuits as usize),
             Preset::BusyRelay => return build_busy_relay(self.circuits as usize),
+            Preset::LineFaults => return build_line_faults(),
+            Preset::RouteAge => return build_route_age(),
             Preset::UnshapedRelay => return build_unshaped_relay(),
         }
         let mut scenario = peak.generate();

@@ -2,6 +2,7 @@
 //!
 //! `docs/testnet.md` describes the commands, the formats and the emulation.
 
+mod audit;
 mod client;
 mod driver;
 mod generate;

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use vesna::api::types::{DownloadList, DownloadRequest, SearchRequest};
 use vesna_node::{ContentHash, Download, DownloadState, Event, SearchResult};
 use vesna_scenario::{Fetch, HistoryEvent, Id, MAX_FETCH_SEARCHES, SEARCH_TIMEOUT_S, Search};
 
+use crate::audit::hash_file;
 use crate::client::{ApiError, Client};
 use crate::recorder::Record;
 use crate::session::{Session, get_download, to_name};
@@ -93,6 +94,9 @@ impl Fetcher {
         recorder.record_event(|t_s| HistoryEvent::Issued { op: self.fetch.id.clone(), t_s });
         let delivery = async {
             self.find_file().await?;
+            if let Some(delay_s) = self.fetch.download_after_s {
+                sleep_until(recorder.to_instant(self.fetch.at_s + delay_s)).await;
+            }
             self.follow_download(true).await
         };
         let outcome = timeout_at(recorder.to_instant(recorder.duration_s), delivery).await;
@@ -232,7 +236,7 @@ impl Fetcher {
     async fn hash_delivery(&self, path: PathBuf) -> std::io::Result<String> {
         let deletes_download = self.deletes_download;
         let hash = tokio::task::spawn_blocking(move || {
-            let hash = blake3::Hasher::new().update_reader(std::fs::File::open(&path)?)?.finalize();
+            let hash = hash_file(&path)?;
             if deletes_download {
                 std::fs::remove_file(&path)?;
             }

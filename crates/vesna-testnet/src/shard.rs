@@ -14,6 +14,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use vesna_scenario::{Graph, NodeId, Scenario};
 
+use crate::audit::record_stray_files;
 use crate::driver::{Driver, NodeHandle};
 use crate::merge::read_shard;
 use crate::node_process::{NodePaths, NodeSettings};
@@ -77,6 +78,9 @@ impl Shard<'_> {
 
         eprintln!("{} nodes set up in {:.1} s", nodes.len(), began.elapsed().as_secs_f64());
 
+        let fetched_hashes = driver.list_fetched_hashes();
+        let download_directories: Vec<_> =
+            nodes.iter().map(|(&id, node)| (id, node.paths.downloads.clone())).collect();
         let mut supervisors = JoinSet::new();
         for (id, node) in nodes {
             let session = Session::start(id, node.paths.data.clone(), recorder.clone());
@@ -95,6 +99,7 @@ impl Shard<'_> {
             // The driver is dropped, which tells every supervisor to kill its node.
             let outcomes = supervisors.join_all().await;
             recorder.record(&Record::Machine(outcome?));
+            record_stray_files(&download_directories, &fetched_hashes, &recorder)?;
             recorder.flush()?;
             outcomes.into_iter().collect::<Result<()>>()
         })?;

@@ -219,6 +219,8 @@ impl Supervisor {
             let message = format!("node {} crashed ({status}): {excerpt}", self.session.node);
             anyhow::ensure!(self.session.recorder.get_time_s() > 0.0, message);
             self.session.recorder.warn(message);
+            let node = self.session.node;
+            self.session.recorder.record_event(|t_s| HistoryEvent::Crashed { node, t_s });
         }
         Ok(())
     }

@@ -163,7 +163,7 @@ impl Peak {
                 let expected_s = file.size as f64 * 8.0 / rate;
                 let query = catalog.draw_query(rng, index);
                 let (id, file) = (Id::Number(0), index.into());
-                fetches.push(Fetch { id, at_s: round_to_thousandths(at_s), node, query, file });
+                fetches.push(Fetch::new(id, round_to_thousandths(at_s), node, query, file));
                 at_s += expected_s;
             }
         }
@@ -266,6 +266,7 @@ impl Peak {
                 node,
                 query: "срочный выпуск".to_owned(),
                 file: file.clone(),
+                download_after_s: None,
             })
             .collect()
     }

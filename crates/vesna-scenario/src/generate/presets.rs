@@ -3,7 +3,7 @@
 use super::{finish_scenario, round_to_thousandths};
 use crate::{Action, Fault, FaultAction, Fetch, File, Header, Id, Line, Link, NodeId, Scenario};
 
-const MEGABYTE: u64 = 1_000_000;
+pub(super) const MEGABYTE: u64 = 1_000_000;
 
 /// The number of friends through which a tree of downloaders fans out.
 const TREE_FAN_OUT: usize = 10;
@@ -80,7 +80,7 @@ pub fn build_unshaped_relay() -> Scenario {
 }
 
 /// Returns a symmetric line without loss.
-fn build_line(mbit: f64) -> Line {
+pub(super) fn build_line(mbit: f64) -> Line {
     Line {
         up_kbit: mbit * 1000.0,
         down_kbit: mbit * 1000.0,
@@ -91,34 +91,34 @@ fn build_line(mbit: f64) -> Line {
     }
 }
 
-struct Builder {
-    scenario: Scenario,
+pub(super) struct Builder {
+    pub(super) scenario: Scenario,
 }
 
 impl Builder {
-    fn new(name: &str, duration_s: f64, measure_from_s: f64) -> Self {
+    pub(super) fn new(name: &str, duration_s: f64, measure_from_s: f64) -> Self {
         let header = Header { name: name.to_owned(), duration_s, measure_from_s };
         let (lines, links, files, actions) = Default::default();
         Self { scenario: Scenario { header, lines, links, files, actions } }
     }
 
-    fn add_node(&mut self, line: Line, friend: Option<NodeId>) -> NodeId {
+    pub(super) fn add_node(&mut self, line: Line, friend: Option<NodeId>) -> NodeId {
         let node = self.scenario.lines.len() as NodeId;
         self.scenario.lines.push(line);
         self.scenario.links.extend(friend.map(|friend| Link { a: friend, b: node }));
         node
     }
 
-    fn add_file(&mut self, size: u64, holder: NodeId) -> usize {
+    pub(super) fn add_file(&mut self, size: u64, holder: NodeId) -> usize {
         let index = self.scenario.files.len();
         let name = format!("Выпуск {}.mp3", get_episode_number(index));
         self.scenario.files.push(File { id: index.into(), name, size, holders: vec![holder] });
         index
     }
 
-    fn add_fetch(&mut self, at_s: f64, node: NodeId, file: usize) {
+    pub(super) fn add_fetch(&mut self, at_s: f64, node: NodeId, file: usize) {
         let query = format!("выпуск {}", get_episode_number(file));
-        let fetch = Fetch { id: Id::Number(0), at_s, node, query, file: file.into() };
+        let fetch = Fetch::new(Id::Number(0), at_s, node, query, file.into());
         self.scenario.actions.push(Action::Fetch(fetch));
     }
 
@@ -152,7 +152,7 @@ impl Builder {
         }
     }
 
-    fn finish(self) -> Scenario {
+    pub(super) fn finish(self) -> Scenario {
         finish_scenario(self.scenario)
     }
 }

@@ -111,7 +111,7 @@ fn generate_workload(testbed: &Testbed, rng: &mut StdRng) -> Scenario {
             FILE_SIZE,
         );
         let (id, file, query) = (index.into(), index.into(), format_word(index));
-        actions.push(Action::Fetch(Fetch { id, at_s: get_time(index), node, query, file }));
+        actions.push(Action::Fetch(Fetch::new(id, get_time(index), node, query, file)));
     }
     testbed.build_scenario(files, actions, get_time(fetch_count) + DRAIN_TIME_S)
 }

@@ -105,7 +105,7 @@ pub(crate) fn create_search(id: usize, at_s: f64, node: NodeId, query: &str) -> 
 /// Makes `node` fetch [`FILE`] now. The operation's ID is `node`.
 pub(crate) fn start_fetch(network: &mut Network, node: NodeId) {
     let (id, at_s) = (Id::Number(node.into()), network.now().as_secs_f64());
-    network.schedule(Action::Fetch(Fetch { id, at_s, node, query: QUERY.to_owned(), file: FILE }));
+    network.schedule(Action::Fetch(Fetch::new(id, at_s, node, QUERY.to_owned(), FILE)));
 }
 
 pub(crate) fn create_fault(at_s: f64, action: FaultAction, node: NodeId, for_s: f64) -> Action {
