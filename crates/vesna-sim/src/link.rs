@@ -7,9 +7,13 @@
 use std::time::Duration;
 
 use vesna_proto::LinkId;
+use vesna_scenario::Line;
 
 use crate::NodeId;
 use crate::packet::{Header, PACKET_LEN};
+
+/// The delay of a link between lines that have none.
+pub(crate) const MIN_DELAY: Duration = Duration::from_millis(1);
 
 /// A link that is silent for this long is down.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -33,6 +37,8 @@ pub(crate) struct LinkEnd {
     pub(crate) delay: Duration,
     /// The most that jitter adds to `delay`.
     pub(crate) jitter: Duration,
+    /// What the friend can receive, which a real link measures.
+    pub(crate) max_bits_per_s: u64,
     pub(crate) connection: Connection,
     pub(crate) window: Window,
     /// Packets that this end sends before this time are lost.
@@ -46,19 +52,17 @@ pub(crate) struct LinkEnd {
 }
 
 impl LinkEnd {
-    pub(crate) fn new(
-        id: LinkId,
-        friend: NodeId,
-        remote_index: usize,
-        delay: Duration,
-        jitter: Duration,
-    ) -> Self {
+    /// Creates the end at the first of `lines`, of an established link to the second.
+    pub(crate) fn new(id: LinkId, friend: NodeId, remote_index: usize, lines: [&Line; 2]) -> Self {
+        let [own, remote] = lines;
+        let to_duration = |millis: f64| Duration::from_secs_f64(millis / 1000.0);
         Self {
             id,
             friend,
             remote_index,
-            delay,
-            jitter,
+            delay: to_duration(own.delay_ms + remote.delay_ms).max(MIN_DELAY),
+            jitter: to_duration(own.jitter_ms + remote.jitter_ms),
+            max_bits_per_s: (remote.down_kbit * 1000.0) as u64,
             connection: Connection::default(),
             window: Window::default(),
             cut_until: Duration::ZERO,

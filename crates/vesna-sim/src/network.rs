@@ -13,12 +13,9 @@ use rayon::prelude::*;
 use vesna_proto::{LinkId, Tuning};
 use vesna_scenario::{Action, FaultAction, HistoryEvent, Scenario};
 
-use crate::link::LinkEnd;
+use crate::link::{LinkEnd, MIN_DELAY};
 use crate::packet::Mailbox;
 use crate::{Catalog, Node, NodeId};
-
-/// The delay of a link between lines that have none.
-const MIN_LINK_DELAY: Duration = Duration::from_millis(1);
 
 /// The fewest nodes that are worth a thread.
 const MIN_NODES_PER_TASK: usize = 16;
@@ -55,7 +52,7 @@ impl Network {
     ) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let links = create_links(scenario, &mut rng);
-        let window = links.iter().flatten().map(|link| link.delay).min().unwrap_or(MIN_LINK_DELAY);
+        let window = links.iter().flatten().map(|link| link.delay).min().unwrap_or(MIN_DELAY);
         let mut shared_files = vec![Vec::new(); scenario.lines.len()];
         for (file_index, file) in (0..).zip(&scenario.files) {
             file.holders.iter().for_each(|&node| shared_files[node as usize].push(file_index));
@@ -180,15 +177,11 @@ impl Network {
 fn create_links(scenario: &Scenario, rng: &mut StdRng) -> Vec<Vec<LinkEnd>> {
     let mut ends: Vec<Vec<LinkEnd>> = scenario.lines.iter().map(|_| Vec::new()).collect();
     for link in &scenario.links {
-        let [a, b] = [link.a, link.b].map(|node| &scenario.lines[node as usize]);
-        let delay = Duration::from_secs_f64((a.delay_ms + b.delay_ms) / 1000.0).max(MIN_LINK_DELAY);
-        let jitter = Duration::from_secs_f64((a.jitter_ms + b.jitter_ms) / 1000.0);
-        let [index_at_a, index_at_b] = [link.a, link.b].map(|node| ends[node as usize].len());
-        for (node, friend, remote_index) in
-            [(link.a, link.b, index_at_b), (link.b, link.a, index_at_a)]
-        {
-            let id = LinkId::generate(rng);
-            ends[node as usize].push(LinkEnd::new(id, friend, remote_index, delay, jitter));
+        let [a, b] = [link.a, link.b].map(|node| node as usize);
+        let [index_at_a, index_at_b] = [a, b].map(|node| ends[node].len());
+        for (node, friend, remote_index) in [(a, b, index_at_b), (b, a, index_at_a)] {
+            let (id, lines) = (LinkId::generate(rng), [node, friend].map(|it| &scenario.lines[it]));
+            ends[node].push(LinkEnd::new(id, friend as NodeId, remote_index, lines));
         }
     }
     ends

@@ -30,6 +30,7 @@ impl Node {
             protocol.add_link(link.id);
             if link.connection.is_up() {
                 protocol.handle_link_up(uptime, link.id);
+                protocol.set_link_rate(link.id, link.max_bits_per_s);
             }
         }
         self.process = Process::Running { protocol: Box::new(protocol), uptime, since: self.now };

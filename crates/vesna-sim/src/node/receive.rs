@@ -6,7 +6,7 @@ use std::time::Duration;
 use vesna_proto::Lane;
 
 use super::{BULK_MODE_DURATION, BULK_READ_TICK, Node, Received};
-use crate::link::Window;
+use crate::link::{LinkEnd, Window};
 use crate::packet::{Packet, Payload, Scheduled};
 use crate::{Message, Verdict};
 
@@ -66,11 +66,12 @@ impl Node {
         if transition.went_down {
             self.handle_link_down(link_index);
         }
-        let link_id = self.links[link_index].id;
+        let LinkEnd { id, max_bits_per_s, .. } = self.links[link_index];
         if transition.went_up
             && let Some((protocol, uptime)) = self.protocol_mut()
         {
-            protocol.handle_link_up(uptime, link_id);
+            protocol.handle_link_up(uptime, id);
+            protocol.set_link_rate(id, max_bits_per_s);
         }
         if let Some(message) = message.filter(|_| transition.is_current) {
             self.deliver_message(link_index, message);
