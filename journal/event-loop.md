@@ -31,8 +31,8 @@ loop for each; the rest of their 2.7 to 9 ms is the flush. A log would not pay f
 ## No timers for housekeeping
 
 The traffic graph, the check of the interfaces' addresses, invite expiry and the saving of the uplink rate have no timers. They
-run at the start of turns that happen anyway. Expiry runs before the socket is read, so the packet that would redeem an expired
-invite is itself what removes it. An idle node with 9 friends makes 4 turns a second, for the links' keepalives.
+run at the start of turns that happen anyway. They run before the socket is read and at most 10 s apart, so an invite outlives its
+expiry by 10 s at most, even on a node that has slept since. An idle node with 9 friends makes 4 turns a second, for the links' keepalives.
 
 ## Profile
 
