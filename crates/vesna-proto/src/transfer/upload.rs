@@ -33,6 +33,9 @@ const RAMP_TIME: Duration = Duration::from_secs(3);
 /// The uplink that earns a file one more slot.
 const RATE_PER_SLOT: f64 = 3.0 * MBIT;
 
+/// The downloads per slot, served or recently refused, that make a crowd. Fewer share the uplink.
+const CROWD_FACTOR: f64 = 4.0;
+
 enum Input {
     Cell { counter: u32, ack: u32, marks: Marks, path: Box<Path>, command: Command },
     Error { counter: u32, reason: BreakReason },
@@ -175,7 +178,7 @@ impl Uploads {
                 match command {
                     Command::Close(reason) => upload.close(context, reason),
                     Command::Send(_)
-                        if state == State::Opening && self.is_busy(context, &upload) =>
+                        if state == State::Opening && self.is_busy(context, &upload.hash) =>
                     {
                         upload.send_frame(context, &Frame::Close(Some(BreakReason::SourceBusy)));
                         upload.close(context, None);
@@ -193,34 +196,29 @@ impl Uploads {
     }
 
     pub(crate) fn count_open(&self) -> usize {
-        self.iter_open().count()
-    }
-
-    fn iter_open(&self) -> impl Iterator<Item = (&ContentHash, Time)> {
-        self.uploads.values().filter_map(|upload| match upload.state {
-            State::Open { since } => Some((&upload.hash, since)),
-            State::Opening | State::Closed { .. } => None,
-        })
+        self.uploads.values().filter(|upload| matches!(upload.state, State::Open { .. })).count()
     }
 
     /// Returns whether a crowd for one file fills the uplink.
     ///
     /// Serving a few of a crowd at a time creates new holders early. Serving all of it at once
     /// would create none until the very end.
-    fn is_busy(&self, context: &Context<'_>, upload: &Upload) -> bool {
-        let (mut total_count, mut file_count, mut ramping_count) = (0, 0, 0);
-        for (hash, since) in self.iter_open() {
-            total_count += 1;
-            file_count += usize::from(*hash == upload.hash);
-            ramping_count += usize::from(*hash == upload.hash && context.now - since < RAMP_TIME);
+    fn is_busy(&self, context: &Context<'_>, hash: &ContentHash) -> bool {
+        // The weights of one download's circuits add up to about 1, so they count downloads.
+        let (mut demand, mut served, mut ramping) = (0.0, 0.0, 0.0);
+        for upload in self.uploads.values().filter(|upload| upload.hash == *hash) {
+            demand += upload.weight;
+            if let State::Open { since } = upload.state {
+                served += upload.weight;
+                ramping += if context.now - since < RAMP_TIME { upload.weight } else { 0.0 };
+            }
         }
         let uplink_rate = context.scheduler.get_uplink_rate();
-        let slot_count =
-            context.tuning.source_slot_count.max((uplink_rate / RATE_PER_SLOT) as usize);
+        let slot_count = (context.tuning.source_slot_count as f64).max(uplink_rate / RATE_PER_SLOT);
+        let is_crowd =
+            demand >= CROWD_FACTOR * slot_count && 2.0 * demand > self.uploads.len() as f64;
         let is_full = context.scheduler.get_spare_rate(context.now) < uplink_rate / 4.0;
-        file_count >= slot_count
-            && 2 * file_count > total_count
-            && (is_full || ramping_count >= slot_count)
+        is_crowd && served >= slot_count.floor() && (is_full || ramping >= slot_count.floor())
     }
 }
 
