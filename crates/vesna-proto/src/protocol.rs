@@ -127,7 +127,6 @@ impl<S: Storage> Protocol<S> {
     /// Sets the rate at which the node sends IP packets to all friends together.
     pub fn set_uplink_rate(&mut self, bits_per_s: u64) {
         let rate = to_byte_rate(bits_per_s);
-        self.shared.scheduler.paces_requests = self.shared.tuning.paces_requests;
         self.flood.set_uplink_rate(rate, &self.shared.tuning);
         self.shared.scheduler.set_uplink_rate(rate, self.shared.tuning.hit_share);
     }

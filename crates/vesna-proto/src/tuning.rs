@@ -45,10 +45,6 @@ pub struct Tuning {
     pub is_coupled: bool,
     /// Whether circuits start and grow by the spare capacity that relays mark on cells.
     pub uses_spare_marks: bool,
-    /// Whether relays pace requests to the rate at which they can send the data.
-    pub paces_requests: bool,
-    /// The rate at which a circuit starts without spare marks, in chunks per second.
-    pub initial_rate: f64,
     /// The queueing delay that a circuit maintains at its bottleneck.
     pub target_queue_delay_ms: u64,
     /// The locators in a row that a slow download sends without gaining speed.
@@ -88,8 +84,6 @@ impl Default for Tuning {
             max_circuit_count: 4,
             is_coupled: true,
             uses_spare_marks: true,
-            paces_requests: false,
-            initial_rate: 5.0,
             target_queue_delay_ms: 250,
             max_extra_flood_count: 2,
             max_locators_per_s: 80.0,

@@ -15,7 +15,7 @@ use crate::wire::{DecodeError, Reader};
 use crate::{BreakReason, Lane, MAX_MESSAGE_LEN};
 
 const ERROR_LEN: usize = 13 + Route::LEN + 1;
-const HEADER_LEN: usize = 13 + 2 * Route::LEN + 4;
+const HEADER_LEN: usize = 13 + 2 * Route::LEN + 3;
 
 /// The longest cell on the control lane.
 const MAX_CONTROL_LEN: usize = 1100;
@@ -70,8 +70,6 @@ pub(crate) struct Marks {
     spare_class: u8,
     /// The longest wait in a queue so far.
     delay_class: u8,
-    /// The chunks that a request asks for.
-    pub(crate) chunk_count: u8,
 }
 
 impl Marks {
@@ -84,7 +82,7 @@ impl Marks {
     /// Creates the marks with which a cell starts, for the nearest weight that they can express.
     pub(crate) fn new(weight: f64) -> Self {
         let weight_class = ((-weight.log2()).round() as u8).min(Self::WEIGHT_CLASS_COUNT - 1);
-        Self { weight_class, spare_class: Self::MAX_SPARE_CLASS, delay_class: 0, chunk_count: 0 }
+        Self { weight_class, spare_class: Self::MAX_SPARE_CLASS, delay_class: 0 }
     }
 
     pub(crate) fn get_weight_class(self) -> u8 {
@@ -122,11 +120,11 @@ impl Marks {
     }
 
     fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        let [weight_class, spare_class, delay_class, chunk_count] = reader.read_array()?;
+        let [weight_class, spare_class, delay_class] = reader.read_array()?;
         if weight_class >= Self::WEIGHT_CLASS_COUNT || spare_class > Self::MAX_SPARE_CLASS {
             return Err(DecodeError::InvalidField("marks"));
         }
-        Ok(Self { weight_class, spare_class, delay_class, chunk_count })
+        Ok(Self { weight_class, spare_class, delay_class })
     }
 }
 
@@ -183,13 +181,8 @@ impl Cell {
         self.body.0.len()
     }
 
-    /// Returns the bytes of this cell and of the data that it asks for.
-    pub(crate) fn get_cost(&self) -> usize {
-        self.get_encoded_len() + usize::from(self.marks.chunk_count) * (crate::CHUNK_LEN + 850)
-    }
-
     pub(crate) fn encode(self) -> Vec<u8> {
-        let Marks { weight_class, spare_class, delay_class, chunk_count } = self.marks;
+        let Marks { weight_class, spare_class, delay_class } = self.marks;
         let mut buffer = self.body.0;
         let mut header = &mut buffer[..HEADER_LEN];
         for field in [
@@ -198,7 +191,7 @@ impl Cell {
             &self.counter.to_be_bytes(),
             &self.forward.0,
             &self.reverse.0,
-            &[weight_class, spare_class, delay_class, chunk_count],
+            &[weight_class, spare_class, delay_class],
         ] {
             let (target, rest) = header.split_at_mut(field.len());
             target.copy_from_slice(field);

@@ -43,11 +43,10 @@ enum Class {
     Control,
     Hit,
     Bulk,
-    PacedRequest,
 }
 
 impl Class {
-    const ALL: [Self; 4] = [Self::Control, Self::Hit, Self::Bulk, Self::PacedRequest];
+    const ALL: [Self; 3] = [Self::Control, Self::Hit, Self::Bulk];
 
     fn from_kind(kind: Kind) -> Self {
         match kind {
@@ -62,9 +61,9 @@ impl Class {
 struct LinkQueues {
     id: LinkId,
     /// For each [`Class`].
-    queues: [FairQueue; 4],
+    queues: [FairQueue; 3],
     /// For each [`Class`], the virtual time at which this link is served next.
-    start_tags: [f64; 4],
+    start_tags: [f64; 3],
     errors: VecDeque<(Time, RouteError)>,
     shedder: Shedder,
     rate: f64,
@@ -74,12 +73,10 @@ struct LinkQueues {
 /// Decides which cell the uplink carries next.
 pub(crate) struct Scheduler {
     links: Vec<LinkQueues>,
-    virtual_times: [f64; 4],
+    virtual_times: [f64; 3],
     uplink_rate: f64,
     usage: Usage,
     hit_budget: TokenBucket,
-    request_budget: TokenBucket,
-    pub(crate) paces_requests: bool,
     expire_at: Option<Time>,
     dropped_count: u64,
 }
@@ -88,12 +85,10 @@ impl Scheduler {
     pub(crate) fn new() -> Self {
         Self {
             links: Vec::new(),
-            virtual_times: [0.0; 4],
+            virtual_times: [0.0; 3],
             uplink_rate: 0.0,
             usage: Usage::new(),
             hit_budget: TokenBucket::new(MAX_HIT_RATE, 0.0),
-            request_budget: TokenBucket::new(1.0, 0.0),
-            paces_requests: false,
             expire_at: None,
             dropped_count: 0,
         }
@@ -103,7 +98,7 @@ impl Scheduler {
         self.links.push(LinkQueues {
             id,
             queues: Default::default(),
-            start_tags: [0.0; 4],
+            start_tags: [0.0; 3],
             errors: VecDeque::new(),
             shedder: Shedder::new(now, seed),
             rate: f64::INFINITY,
@@ -126,7 +121,6 @@ impl Scheduler {
 
     pub(crate) fn set_uplink_rate(&mut self, rate: f64, hit_share: f64) {
         self.uplink_rate = rate * PAYLOAD_SHARE;
-        self.request_budget.set_rate(self.uplink_rate, self.uplink_rate / 5.0);
         let hit_rate = (rate * hit_share).min(MAX_HIT_RATE);
         self.hit_budget.set_rate(hit_rate, hit_rate);
     }
@@ -183,9 +177,7 @@ impl Scheduler {
     /// Queues a cell that is sealed for `next`. A full queue drops from its longest flow.
     pub(crate) fn push_cell(&mut self, now: Time, arrival: LinkId, next: LinkId, cell: Cell) {
         let uplink_rate = self.uplink_rate;
-        let is_paced =
-            self.paces_requests && cell.kind.is_from_downloader() && self.has_link(arrival);
-        let class = if is_paced { Class::PacedRequest } else { Class::from_kind(cell.kind) };
+        let class = Class::from_kind(cell.kind);
         let Some(link) = self.find_link(next) else { return };
         let max_flow_len = if class == Class::Hit { MAX_HITS_PER_FLOW } else { usize::MAX };
         link.queues[class as usize].push(now, arrival, cell, max_flow_len);
@@ -237,11 +229,6 @@ impl Scheduler {
         if let Some(message) = self.pop_cell(now, Class::Control, is_ready) {
             return Some(message);
         }
-        if self.request_budget.refill(now) >= 0.0
-            && let Some(message) = self.pop_cell(now, Class::PacedRequest, is_ready)
-        {
-            return Some(message);
-        }
         if self.hit_budget.refill(now) >= 0.0
             && let Some((id, message)) = self.pop_cell(now, Class::Hit, is_ready)
         {
@@ -281,14 +268,7 @@ impl Scheduler {
     pub(crate) fn poll_timeout(&self, now: Time) -> Option<Time> {
         let has_hits = self.links.iter().any(|link| !link.queues[Class::Hit as usize].is_empty());
         let budget_at = Some(self.hit_budget.get_ready_time(1.0));
-        let has_requests =
-            self.links.iter().any(|link| !link.queues[Class::PacedRequest as usize].is_empty());
-        let request_at =
-            Some(self.request_budget.get_ready_time(1.0)).filter(|&at| has_requests && at > now);
-        [self.expire_at, request_at, budget_at.filter(|&at| has_hits && at > now)]
-            .into_iter()
-            .flatten()
-            .min()
+        [self.expire_at, budget_at.filter(|&at| has_hits && at > now)].into_iter().flatten().min()
     }
 
     pub(crate) fn get_queued_bytes(&self) -> usize {
@@ -316,7 +296,7 @@ impl Scheduler {
         let (queue_delay, mut cell) = link.queues[index].pop(now)?;
         // A link that was idle or blocked gains no credit for that time.
         self.virtual_times[index] = self.virtual_times[index].max(link.start_tags[index]);
-        link.start_tags[index] = self.virtual_times[index] + cell.get_cost() as f64 / weight;
+        link.start_tags[index] = self.virtual_times[index] + cell.get_encoded_len() as f64 / weight;
         link.shedder.record_sent(class);
         match class {
             Class::Bulk => {
@@ -329,10 +309,6 @@ impl Scheduler {
                 self.usage.record_circuit(cell.label);
             }
             Class::Hit => cell.marks.record_hop(spare_rate, Duration::ZERO),
-            Class::PacedRequest => {
-                self.request_budget.take(cell.get_cost() as f64);
-                cell.marks.record_hop(f64::INFINITY, queue_delay);
-            }
             Class::Control => {}
         }
         Some((link.id, cell.encode()))
@@ -342,7 +318,7 @@ impl Scheduler {
     fn estimate_available_rate(&self, now: Time, link: &LinkQueues, class: Class) -> f64 {
         let estimate = match class {
             Class::Hit => Usage::estimate_initial_rate,
-            Class::Control | Class::Bulk | Class::PacedRequest => Usage::estimate_spare_rate,
+            Class::Control | Class::Bulk => Usage::estimate_spare_rate,
         };
         estimate(&self.usage, now, self.uplink_rate).min(estimate(&link.usage, now, link.rate))
     }
@@ -358,7 +334,7 @@ impl LinkQueues {
         let to_bytes = |rate: f64| (rate * MAX_QUEUE_DELAY.as_secs_f64()) as usize;
         let sendable_bytes = to_bytes(self.rate.min(uplink_rate));
         match class {
-            Class::Control | Class::PacedRequest => (sendable_bytes / 4).clamp(16 << 10, 256 << 10),
+            Class::Control => (sendable_bytes / 4).clamp(16 << 10, 256 << 10),
             Class::Hit => 128 << 10,
             // The friend's line may be far slower than the uplink, which only sending shows.
             Class::Bulk => {

@@ -41,8 +41,7 @@ impl FairQueue {
     pub(super) fn push(&mut self, now: Time, arrival: LinkId, cell: Cell, max_flow_len: usize) {
         let (label, weight, len) = (cell.label, cell.marks.get_weight(), cell.get_encoded_len());
         let index = self.find_flow(label, arrival).unwrap_or_else(|| {
-            let finish_tag =
-                self.virtual_time + self.compute_cost(arrival, cell.get_cost(), weight);
+            let finish_tag = self.virtual_time + self.compute_cost(arrival, len, weight);
             let cells = VecDeque::new();
             let flow = Flow { label, arrival, weight, finish_tag, cells, has_sent: false };
             self.flows.push(flow);
@@ -70,7 +69,7 @@ impl FairQueue {
             self.flows.swap_remove(index);
         } else {
             let (arrival, weight) = (flow.arrival, flow.weight);
-            self.flows[index].finish_tag += self.compute_cost(arrival, cell.get_cost(), weight);
+            self.flows[index].finish_tag += self.compute_cost(arrival, len, weight);
         }
         Some((now - queued_at, cell))
     }

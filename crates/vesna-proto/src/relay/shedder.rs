@@ -65,7 +65,7 @@ impl Shedder {
 
     /// Records flows that left the queue without sending a cell.
     pub(super) fn record_starved(&mut self, class: Class, flow_count: u32) {
-        if class == Class::Bulk || class == Class::Control {
+        if class != Class::Hit {
             self.starved_cost = self.starved_cost.saturating_add(flow_count * get_cost(class));
             self.starved_count = self.starved_count.saturating_add(flow_count);
         }

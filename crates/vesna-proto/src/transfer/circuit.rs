@@ -76,8 +76,7 @@ impl Circuit {
     pub(super) fn new(context: &mut Context<'_>, source: Source) -> Self {
         let (label, nonce) = (context.rng.random(), context.rng.random());
         let round_trip = source.path.hops.round_trip + INITIAL_REMOTE_ROUND_TRIP;
-        let rate =
-            if context.tuning.uses_spare_marks { source.rate } else { context.tuning.initial_rate };
+        let rate = if context.tuning.uses_spare_marks { source.rate } else { 5.0 };
         Self {
             label,
             controller: Controller::new(rate, round_trip),
@@ -293,11 +292,7 @@ impl Circuit {
         let path = &self.source.path;
         self.sent_at = now;
         self.release_at = self.release_at.max(now + path.hops.draw_round_trip(context.rng));
-        let mut marks = Marks::new(weight);
-        if let Frame::Request(runs) = frame {
-            marks.chunk_count = runs.iter().map(Range::len).sum::<usize>() as u8;
-        }
-        let payload = Payload { kind, label: self.label, counter, marks, body };
+        let payload = Payload { kind, label: self.label, counter, marks: Marks::new(weight), body };
         context.send(path, &self.label.to_be_bytes(), self.release_at - now, payload);
         counter
     }

@@ -68,8 +68,6 @@ struct Upload {
     key: FrameKey,
     path: Path,
     weight: f64,
-    /// The time that the newest request waited for relays' pacers.
-    request_delay: Duration,
     liveness: Liveness,
     /// The newest counter that has arrived, and the newest that has passed the virtual hops.
     arrived_counter: u32,
@@ -176,7 +174,6 @@ impl Uploads {
             (Input::Cell { counter, ack, marks, path, command }, state) => {
                 (upload.received_counter, upload.path) = (counter, *path);
                 upload.weight = marks.get_weight();
-                upload.request_delay = marks.get_queue_delay();
                 upload.liveness.record_ack(ack);
                 match command {
                     Command::Close(reason) => upload.close(context, reason),
@@ -244,7 +241,6 @@ impl Upload {
             key: FrameKey::derive(grant, label, &[downloader_nonce, nonce]),
             path,
             weight: 1.0,
-            request_delay: Duration::ZERO,
             liveness: Liveness::new(context.now),
             arrived_counter: 0,
             received_counter: 0,
@@ -312,8 +308,7 @@ impl Upload {
     fn send_body(&mut self, context: &mut Context<'_>, kind: Kind, mut body: Body) {
         let counter = self.liveness.record_sent(context.now);
         self.key.seal(kind, counter, &mut body, self.nonce.len());
-        let mut marks = Marks::new(self.weight);
-        marks.record_hop(f64::INFINITY, self.request_delay);
+        let marks = Marks::new(self.weight);
         let payload = Payload { kind, label: self.label, counter, marks, body };
         context.send(&self.path, &self.hash.0, Duration::ZERO, payload);
     }
