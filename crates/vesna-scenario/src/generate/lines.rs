@@ -33,10 +33,10 @@ pub fn build_line_faults() -> Scenario {
     for has_second_holder in [false, true] {
         let (nodes, file) = add_download(&mut builder, 3, 5, None);
         if has_second_holder {
-            // It joins late, so the download must begin with the damaged copy.
+            // It joins after the download has reached the damaged chunk of the other copy.
             let holder = builder.add_node(build_line(2.0), Some(nodes[1]));
             builder.scenario.files[file].holders.push(holder);
-            let cut = Fault { for_s: Some(8.0), ..Fault::new(0.0, Cut, holder) };
+            let cut = Fault { for_s: Some(25.0), ..Fault::new(0.0, Cut, holder) };
             builder.scenario.actions.push(Action::Fault(cut));
         }
         let fault = Fault { file: Some(file.into()), ..Fault::new(0.0, CorruptFile, nodes[2]) };

@@ -1,0 +1,119 @@
+//! A route stays valid unless a link on it goes down: every break needs a cause.
+//!
+//! The path is unknown, so a fault anywhere in the same connected component counts as a cause. The
+//! rule is therefore sharp on disjoint lines and in periods without faults, and weak elsewhere.
+
+use vesna_scenario::{FaultAction, File, NodeId};
+
+use super::BREAK_DEADLINE_S;
+use crate::Outcome;
+use crate::load::RECOVERY_S;
+use crate::network::Incident;
+use crate::run::{Break, Operation, Run};
+
+/// A route is valid for at least this long.
+const MIN_ROUTE_LIFETIME_S: f64 = 600.0;
+
+/// No route is older than this, so none has a layer from before an earlier wipe.
+const MAX_ROUTE_LIFETIME_S: f64 = 720.0;
+
+/// How far apart the two ends can report one break.
+const REPORT_SKEW_S: f64 = BREAK_DEADLINE_S + 5.0;
+
+pub(super) fn check_break_causes(run: &Run<'_>, outcome: &mut Outcome) {
+    let causes = Causes { run, components: run.network.label_components(|_| false) };
+    for (operation, file) in run.list_fetches() {
+        // A download without any break is evidence too.
+        outcome.case_count +=
+            usize::from(operation.breaks.is_empty() && !operation.progress.is_empty());
+        for report in &operation.breaks {
+            outcome.add_case(causes.explain_at_downloader(report, operation, file), || {
+                let (id, Break { node, t_s, reason }) = (operation.id, report);
+                format!("op {id} on node {node} broke with `{reason}` at {t_s} s, without a cause")
+            });
+        }
+    }
+    for report in &run.source_breaks {
+        outcome.add_case(causes.explain_at_source(report), || {
+            let Break { node, t_s, reason } = report;
+            format!("source {node} reported `{reason}` at {t_s} s, without a cause")
+        });
+    }
+}
+
+struct Causes<'a> {
+    run: &'a Run<'a>,
+    components: Vec<NodeId>,
+}
+
+impl Causes<'_> {
+    fn explain_at_downloader(
+        &self,
+        report: &Break<'_>,
+        operation: &Operation<'_>,
+        file: &File,
+    ) -> bool {
+        let is_corrupted = || self.run.list_corrupted_files(report.t_s).any(|it| it.id == file.id);
+        // The harness may delete a download that its node has begun to serve.
+        let is_downloaded =
+            || self.run.list_possible_sources(file, report.t_s).len() > file.holders.len();
+        match report.reason {
+            "route_expired" => report.t_s - operation.issued_s >= MIN_ROUTE_LIFETIME_S,
+            "corrupt_data" => is_corrupted(),
+            "source_unavailable" => is_corrupted() || is_downloaded() || self.has_wipe(report),
+            _ => self.explain_at_either_end(report),
+        }
+    }
+
+    fn explain_at_source(&self, report: &Break<'_>) -> bool {
+        // A source that is not told why a downloader gave up reports a timeout. The downloader's
+        // report is checked by itself.
+        let is_abandoned = || {
+            self.run.list_fetches().any(|(operation, file)| {
+                operation
+                    .breaks
+                    .iter()
+                    .any(|it| (0.0..REPORT_SKEW_S).contains(&(report.t_s - it.t_s)))
+                    && self.run.list_possible_sources(file, report.t_s).contains(&report.node)
+            })
+        };
+        let is_corrupted = || {
+            let mut incidents = self.run.network.list_incidents(report.node);
+            incidents.any(|it| it.action == FaultAction::CorruptFile && it.span.start <= report.t_s)
+        };
+        match report.reason {
+            "corrupt_data" | "source_unavailable" => is_corrupted(),
+            "timeout" => self.explain_at_either_end(report) || is_abandoned(),
+            _ => self.explain_at_either_end(report),
+        }
+    }
+
+    fn explain_at_either_end(&self, report: &Break<'_>) -> bool {
+        let has_outage = || self.has_incident(report, RECOVERY_S, Incident::is_disruptive);
+        match report.reason {
+            "link_down" => has_outage(),
+            // A relay that has lost its keys may drop a cell without an error.
+            "timeout" => has_outage() || self.has_wipe(report),
+            "invalid_route" => self.has_wipe(report),
+            _ => report.is_refusal(),
+        }
+    }
+
+    fn has_wipe(&self, report: &Break<'_>) -> bool {
+        self.has_incident(report, MAX_ROUTE_LIFETIME_S, |it| it.action == FaultAction::Wipe)
+    }
+
+    /// Returns whether a fault with `is_cause` was active within `max_age_s` before `report`.
+    fn has_incident(
+        &self,
+        report: &Break<'_>,
+        max_age_s: f64,
+        is_cause: fn(&Incident) -> bool,
+    ) -> bool {
+        self.run.network.incidents.iter().any(|it| {
+            self.components[it.node as usize] == self.components[report.node as usize]
+                && it.overlaps(&(report.t_s - max_age_s..report.t_s))
+                && is_cause(it)
+        })
+    }
+}
