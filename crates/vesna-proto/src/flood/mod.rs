@@ -30,6 +30,12 @@ pub(crate) use query::{MAX_LIFETIME, Query, QueryId, Question, Scope};
 /// Leaves time for the offer, its answer and the query within the queue's limit.
 const MAX_HOLD: Duration = Duration::from_millis(1250);
 
+/// A timer that is later than this shows that the node was paused.
+const MAX_TIMER_LATENESS: Duration = Duration::from_secs(2);
+
+/// The time in which a node reads what arrived during a pause.
+const BACKLOG_TIME: Duration = Duration::from_millis(500);
+
 /// The bytes of headers in the packet that carries a batch.
 const PACKET_OVERHEAD: f64 = 75.0;
 
@@ -51,6 +57,8 @@ pub(crate) struct Flood {
     mean_hold: Duration,
     base_tick: Duration,
     tick_at: Option<Time>,
+    /// Queries that are read before this time may be older than every filter remembers.
+    backlog_until: Time,
 }
 
 impl Flood {
@@ -66,6 +74,7 @@ impl Flood {
             mean_hold: Duration::ZERO,
             base_tick: Duration::from_millis(tuning.search_tick_ms),
             tick_at: None,
+            backlog_until: Time::ZERO,
         }
     }
 
@@ -95,7 +104,11 @@ impl Flood {
         link: LinkId,
         message: &[u8],
     ) -> Result<Vec<(QueryId, Query)>, DecodeError> {
-        let batch = Batch::decode(message)?;
+        let mut batch = Batch::decode(message)?;
+        self.detect_pause(now);
+        if now < self.backlog_until {
+            batch.queries.clear();
+        }
         self.schedule_tick(now);
         self.admission.update(now);
         let Some(queue) = self.queues.iter_mut().find(|queue| queue.link == link) else {
@@ -187,6 +200,7 @@ impl Flood {
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Time) {
+        self.detect_pause(now);
         self.filter.handle_timeout(now);
         self.pool.remove_expired(now);
         if self.tick_at.take_if(|tick_at| *tick_at <= now).is_none() {
@@ -221,6 +235,13 @@ impl Flood {
             self.admission.record_admitted();
         }
         is_new
+    }
+
+    /// Relies on a timer running whenever a query is requested: at least the filter's.
+    fn detect_pause(&mut self, now: Time) {
+        if self.poll_timeout().is_some_and(|timeout| now - timeout > MAX_TIMER_LATENESS) {
+            self.backlog_until = now + BACKLOG_TIME;
+        }
     }
 
     /// Schedules the next tick. Ticks lie on a fixed grid, so their phase shows no event's time.
