@@ -57,7 +57,7 @@ pub struct Tuning {
     pub rate_decay_ms: u64,
     /// The rate below which a download is slow while there are no locators, in Mbit/s.
     pub slow_download_mbit: f64,
-    /// The downloads of one file that a source with a full uplink serves at a time in a crowd.
+    /// The fewest downloads of one file that a source serves at a time in a crowd.
     pub source_slot_count: usize,
 }
 
@@ -90,7 +90,7 @@ impl Default for Tuning {
             min_circuit_share: 0.1,
             rate_decay_ms: 1500,
             slow_download_mbit: 12.0,
-            source_slot_count: 2,
+            source_slot_count: 1,
         }
     }
 }

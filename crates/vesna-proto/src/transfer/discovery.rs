@@ -33,6 +33,8 @@ pub(super) enum Supply {
     Sufficient,
     /// Circuits that are slow. `rate` is in chunks per second.
     Slow { rate: f64, remaining_time: Duration },
+    /// Busy sources, whose downloaders will soon be holders, and room in the network's budget.
+    Busy,
     /// Routes that are broken and may recover.
     Broken,
     /// No route.
@@ -103,6 +105,7 @@ impl Discovery {
                 };
                 Ok(remaining_time >= MIN_REMAINING_TIME && since_flood >= wait)
             }
+            (Supply::Busy, _) => Ok(since_flood >= HIT_WAIT.mul_f64(self.jitter)),
             (Supply::Broken, _) => {
                 Ok(since_flood.min(now - self.delivered_at) >= backoff.mul_f64(self.jitter))
             }
@@ -118,7 +121,7 @@ impl Discovery {
     pub(super) fn record_flood(&mut self, now: Time, supply: &Supply) {
         self.flooded_at = Some(now);
         match *supply {
-            Supply::Sufficient => {}
+            Supply::Sufficient | Supply::Busy => {}
             Supply::Slow { rate, .. } => {
                 self.extra_count = self.count_extra(rate) + 1;
                 self.extra_rate = self.extra_rate.max(rate);

@@ -302,12 +302,8 @@ impl Download {
             let allowance = self.circuits[position].get_allowance(context);
             let (runs, is_duplicated) = self.assign_chunks(context.now, position, allowance);
             let is_done = runs.is_empty();
-            // Weights in proportion to the rates give a download one fair share in all, so that
-            // a popular file's many routes do not starve a rare file's one.
-            let weight = match context.tuning.is_coupled {
-                true => self.circuits[position].controller.get_rate() / self.get_rate(),
-                false => 1.0,
-            };
+            let weight =
+                if context.tuning.is_coupled { self.compute_weight(position) } else { 1.0 };
             self.circuits[position].send_request(context, runs, is_duplicated, weight);
             if is_done {
                 return;
@@ -365,6 +361,11 @@ impl Download {
                 Supply::Slow { rate, remaining_time: Duration::from_secs_f64(remaining_s) }
             }
             _ if self.circuits.is_empty() && self.sources.is_empty() => Supply::Empty,
+            _ if self.last_break == Some(BreakReason::SourceBusy)
+                && pool.get_slow_rate(context) > 0.0 =>
+            {
+                Supply::Busy
+            }
             _ => Supply::Broken,
         }
     }
@@ -426,10 +427,24 @@ impl Download {
 
     /// Returns the rate below which a circuit is not worth having beside others.
     fn get_negligible_rate(&self, context: &Context<'_>) -> f64 {
-        (context.tuning.min_circuit_share * self.get_rate()).max(MIN_EXTRA_RATE)
+        (context.tuning.min_circuit_share * self.get_delivered_rate()).max(MIN_EXTRA_RATE)
     }
 
-    /// Returns the rate of all circuits, in chunks per second.
+    /// Returns a circuit's share of the rate. Such weights give a download one fair share in all,
+    /// so that a popular file's many routes do not starve a rare file's one.
+    fn compute_weight(&self, position: usize) -> f64 {
+        let circuit = &self.circuits[position];
+        let rate = circuit.controller.get_rate();
+        rate / (self.get_delivered_rate() + if circuit.delivered_at.is_some() { 0.0 } else { rate })
+    }
+
+    /// Returns the rate of the circuits that have delivered. The others may never do so.
+    fn get_delivered_rate(&self) -> f64 {
+        let delivering = self.circuits.iter().filter(|circuit| circuit.delivered_at.is_some());
+        delivering.map(|circuit| circuit.controller.get_rate()).sum()
+    }
+
+    /// Returns the expected rate of all circuits, in chunks per second.
     fn get_rate(&self) -> f64 {
         self.circuits.iter().map(|circuit| circuit.controller.get_rate()).sum()
     }

@@ -31,10 +31,10 @@ const LINGER_TIME: Duration = Duration::from_secs(5);
 const RAMP_TIME: Duration = Duration::from_secs(3);
 
 /// The uplink that earns a file one more slot.
-const RATE_PER_SLOT: f64 = 3.0 * MBIT;
+const RATE_PER_SLOT: f64 = 5.0 * MBIT;
 
-/// The downloads per slot, served or recently refused, that make a crowd. Fewer share the uplink.
-const CROWD_FACTOR: f64 = 4.0;
+/// The downloads, served or recently refused, that make a crowd, beyond two for each slot.
+const MIN_CROWD_SIZE: f64 = 6.0;
 
 enum Input {
     Cell { counter: u32, ack: u32, marks: Marks, path: Box<Path>, command: Command },
@@ -162,7 +162,10 @@ impl Uploads {
             (Input::Timer, State::Closed { since }) if context.now - since >= LINGER_TIME => {
                 return true;
             }
-            (Input::Timer, _) => {
+            (Input::Timer, state) => {
+                if matches!(state, State::Open { .. }) && self.is_busy(context, &upload) {
+                    upload.refuse(context);
+                }
                 self.inputs.push(upload.handle_timer(context), (label, Input::Timer));
             }
             (_, State::Closed { .. }) => {}
@@ -178,10 +181,9 @@ impl Uploads {
                 match command {
                     Command::Close(reason) => upload.close(context, reason),
                     Command::Send(_)
-                        if state == State::Opening && self.is_busy(context, &upload.hash) =>
+                        if state == State::Opening && self.is_busy(context, &upload) =>
                     {
-                        upload.send_frame(context, &Frame::Close(Some(BreakReason::SourceBusy)));
-                        upload.close(context, None);
+                        upload.refuse(context)
                     }
                     Command::Send(runs) => upload.send_chunks(context, runs),
                 }
@@ -199,16 +201,24 @@ impl Uploads {
         self.uploads.values().filter(|upload| matches!(upload.state, State::Open { .. })).count()
     }
 
-    /// Returns whether a crowd for one file fills the uplink.
+    /// Returns whether a crowd wants the file, and circuits older than `candidate` fill its slots.
     ///
     /// Serving a few of a crowd at a time creates new holders early. Serving all of it at once
     /// would create none until the very end.
-    fn is_busy(&self, context: &Context<'_>, hash: &ContentHash) -> bool {
+    fn is_busy(&self, context: &Context<'_>, candidate: &Upload) -> bool {
+        let opened_at = match candidate.state {
+            State::Open { since } => since,
+            State::Opening | State::Closed { .. } => context.now,
+        };
         // The weights of one download's circuits add up to about 1, so they count downloads.
         let (mut demand, mut served, mut ramping) = (0.0, 0.0, 0.0);
-        for upload in self.uploads.values().filter(|upload| upload.hash == *hash) {
+        let mut circuit_count = 0;
+        for upload in self.uploads.values().filter(|upload| upload.hash == candidate.hash) {
+            circuit_count += 1;
             demand += upload.weight;
-            if let State::Open { since } = upload.state {
+            if let State::Open { since } = upload.state
+                && since <= opened_at
+            {
                 served += upload.weight;
                 ramping += if context.now - since < RAMP_TIME { upload.weight } else { 0.0 };
             }
@@ -216,9 +226,11 @@ impl Uploads {
         let uplink_rate = context.scheduler.get_uplink_rate();
         let slot_count = (context.tuning.source_slot_count as f64).max(uplink_rate / RATE_PER_SLOT);
         let is_crowd =
-            demand >= CROWD_FACTOR * slot_count && 2.0 * demand > self.uploads.len() as f64;
+            demand >= MIN_CROWD_SIZE + 2.0 * slot_count && 2 * circuit_count > self.uploads.len();
+        // Weights are rounded to powers of two.
+        let full_weight = slot_count.floor() - 0.3;
         let is_full = context.scheduler.get_spare_rate(context.now) < uplink_rate / 4.0;
-        is_crowd && served >= slot_count.floor() && (is_full || ramping >= slot_count.floor())
+        is_crowd && served >= full_weight && (is_full || ramping >= slot_count / 4.0)
     }
 }
 
@@ -290,6 +302,12 @@ impl Upload {
             }
             self.send_body(context, Kind::Data, body);
         }
+    }
+
+    /// Tells the downloader to look elsewhere. For this end, that is no break.
+    fn refuse(&mut self, context: &mut Context<'_>) {
+        self.send_frame(context, &Frame::Close(Some(BreakReason::SourceBusy)));
+        self.close(context, None);
     }
 
     fn send_frame(&mut self, context: &mut Context<'_>, frame: &Frame<'_>) {
