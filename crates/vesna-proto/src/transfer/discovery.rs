@@ -56,6 +56,7 @@ pub(super) struct Discovery {
     jitter: f64,
     /// The error with which the download ends if no source turns up. `None` waits indefinitely.
     error: Option<DownloadError>,
+    has_seen_corruption: bool,
 }
 
 impl Discovery {
@@ -66,6 +67,7 @@ impl Discovery {
             delivered_at: now,
             fruitless_count: 0,
             extra_count: 0,
+            has_seen_corruption: false,
             extra_rate: 0.0,
             jitter: rng.random_range(1.0..3.0),
             error: (!is_resumed).then_some(DownloadError::NotFound),
@@ -77,12 +79,13 @@ impl Discovery {
     }
 
     pub(super) fn record_break(&mut self, reason: BreakReason) {
-        match reason {
-            BreakReason::CorruptData => self.error = Some(DownloadError::CorruptData),
-            BreakReason::SourceUnavailable => {
-                self.error.get_or_insert(DownloadError::NotFound);
-            }
-            _ => {}
+        // A source withdraws a rotten copy, so its other circuits find the file unavailable.
+        self.has_seen_corruption |= reason == BreakReason::CorruptData;
+        if matches!(reason, BreakReason::CorruptData | BreakReason::SourceUnavailable) {
+            self.error = Some(match self.has_seen_corruption {
+                true => DownloadError::CorruptData,
+                false => DownloadError::NotFound,
+            });
         }
     }
 
@@ -109,12 +112,10 @@ impl Discovery {
             (Supply::Broken, _) => {
                 Ok(since_flood.min(now - self.delivered_at) >= backoff.mul_f64(self.jitter))
             }
-            (Supply::Empty, None) => Ok(since_flood >= backoff / 2),
-            (Supply::Empty, Some(_)) if since_flood < HIT_WAIT => Ok(false),
-            (Supply::Empty, Some(error)) if self.fruitless_count >= MAX_FRUITLESS_COUNT => {
-                Err(error)
-            }
-            (Supply::Empty, Some(_)) => Ok(true),
+            (Supply::Empty, _) if since_flood < HIT_WAIT => Ok(false),
+            (Supply::Empty, _) if self.fruitless_count < MAX_FRUITLESS_COUNT => Ok(true),
+            (Supply::Empty, Some(error)) => Err(error),
+            (Supply::Empty, None) => Ok(since_flood >= backoff / 4),
         }
     }
 

@@ -1,0 +1,70 @@
+# Several routes per download, and crowds
+
+## Problem
+
+A route is as slow as its weakest relay. Figures are median / slowest 5% in Mbit/s, on the *large*
+network of [congestion control](congestion-control.md), where differences below 0.2 / 0.05 are noise.
+
+## What each mechanism gains
+
+Each row switches one thing off.
+
+| Setting | All fetches | One holder | Locators |
+| --- | --- | --- | --- |
+| Everything on | 6.19 / 1.09 | 3.54 / 0.42 | 1,304 |
+| One circuit at a time (still replaced by better ones) | 4.82 / 0.93 | 3.32 / 0.51 | 1,588 |
+| No extra floods | 6.37 / 0.68 | 2.87 / 0.30 | 0 |
+| The same hold for every line (300 ms) | 4.55 / 0.91 | 2.56 / 0.38 | 1,727 |
+| Hold of 200 to 400 ms instead of 150 to 700 | 5.67 / 1.03 | 3.37 / 0.47 | 1,402 |
+| Not coupled | 6.20 / 1.13 | 3.42 / 0.41 | 1,350 |
+| One circuit, no extra floods, no spare marks | 2.76 / 0.58 | 2.28 / 0.34 | 0 |
+
+Three circuits did as well as six (6.15 / 1.14), with a quarter fewer drops. The limit is four.
+
+**Coupling gains nothing at the peak**, against our expectation: half of the uplinks are idle, and the
+bottleneck is usually a weak line that one download has to itself. At 2.5 times the downloads it
+does: 3.88 / 0.77 against 3.88 / 0.63. Weights down to 1/32 instead of 1/8 made no difference.
+Closing a circuit that brings under a tenth of the rate moved the slowest 5% with one holder from
+0.35 to 0.53 in one run, but later runs with it gave 0.42, so that gain is uncertain.
+
+## The budget for floods
+
+A fixed rule ("below 4 Mbit/s, up to three times") sent 239 locators on 500 nodes, which is nothing
+there and would be 127 a second on 40,000. Every node sees every locator, so each measures their
+rate, and the speed that counts as slow falls to zero as that rate nears the budget. A small network
+then floods generously and a large one only for its slowest downloads. Nearly four times the budget
+bought 6.90 / 1.16 against 6.20 / 1.07.
+
+A download stops after two floods that gain nothing, since its bottleneck is then an end's own line.
+
+## What limits the slowest 5%
+
+Almost all of them have one holder, on ADSL. 40% of fetches have one holder and 12% of lines are
+ADSL, which is 4.8%. Such a holder has 0.8 to 2.6 Mbit/s, and gives up to half of that to searches.
+No routing helps. Making a weak node hold its offers 700 ms longer while it has data queued cut its
+search traffic from 0.44 to 0.37 Mbit/s on average, and did not move the slowest 5% on three seeds.
+
+We did not build floods that avoid weak relays altogether. A circuit that still entered a weak node
+would then almost surely be that node's own.
+
+## Crowds
+
+150 of 500 nodes fetch 25 MB from one 10 Mbit/s holder.
+
+| The source serves | Crowd's median |
+| --- | --- |
+| Everyone at once | 0.04, and nobody finishes in 300 s |
+| 3 circuits at a time | 1.28; 1.04 after later changes |
+| 2 circuits at a time | 1.36 |
+| 2 downloads at a time, only in a crowd | 0.79, since the first seven arrivals kept their circuits |
+| The same, closing the newest circuits | 0.24 and 0.44 (two seeds), since circuits about to be refused took weight from the one that worked |
+| The same, with weights by delivered rates, and searches every 16 s | 1.16 and 1.11 |
+| **1 download at a time per 5 Mbit/s, more while capacity is spare** | **1.42 and 1.61** |
+
+Serving a few creates new holders early. Counting circuits was a mistake that only real nodes
+showed: one download's routes filled the slots, and a second download of a rare file got nothing for
+45 s. Slots now count weights, and apply only from eight downloads of one file.
+
+Parts of unfinished downloads are not served. Whole files reach the target, and a node that answered
+for a file a few seconds after its neighbour saw a circuit enter it would name itself as the
+downloader. That is an argument and not a measurement: serving parts was not built.
