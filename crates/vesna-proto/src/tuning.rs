@@ -11,7 +11,7 @@ pub struct Tuning {
     pub hold_scale_s: f64,
     /// The lower bound of the mean hold.
     pub min_hold_ms: u64,
-    /// The upper bound of the mean hold. It keeps weak nodes relaying, which is their cover.
+    /// The upper bound of the mean hold.
     pub max_hold_ms: u64,
     /// The shortest interval between two search batches on a link.
     pub search_tick_ms: u64,
@@ -26,12 +26,20 @@ pub struct Tuning {
     /// The size of the duplicate filter, in buckets of 64 bytes.
     pub filter_bucket_count: usize,
 
+    /// Whether a node's own queries go to its guard alone.
+    pub searches_through_guard: bool,
+    /// Whether a node sends its hits along its guard's copy of a query.
+    pub answers_through_guard: bool,
+    /// The uplink class, from 0 to 3, above which a friend is no more likely to be the guard.
+    pub sufficient_guard_class: u8,
     /// The relative frequency of each number of virtual hops, from zero up.
     pub virtual_hop_weights: Vec<u32>,
     /// The same for the hops that a source adds to those, which are the same for all its files.
     pub source_hop_weights: Vec<u32>,
     /// The mean round trip of a cell across one virtual hop.
     pub virtual_round_trip_ms: u64,
+    /// The typical time that one virtual hop adds to that, for each cell anew.
+    pub virtual_jitter_ms: u64,
     /// The mean time that a query takes to cross one virtual hop, beyond that round trip.
     pub virtual_query_delay_ms: u64,
     /// The mean of the random part of a query's lifetime.
@@ -74,10 +82,14 @@ impl Default for Tuning {
             nonces_per_s: 100_000.0,
             filter_bucket_count: 16 * 1024,
 
-            virtual_hop_weights: vec![10, 9, 17, 33, 62, 118, 224, 425, 808],
-            source_hop_weights: vec![4, 0, 0, 0, 996],
-            virtual_round_trip_ms: 80,
-            virtual_query_delay_ms: 140,
+            searches_through_guard: true,
+            answers_through_guard: true,
+            sufficient_guard_class: 3,
+            virtual_hop_weights: vec![1, 2, 4, 4, 4, 4],
+            source_hop_weights: vec![1],
+            virtual_round_trip_ms: 50,
+            virtual_jitter_ms: 6,
+            virtual_query_delay_ms: 180,
             mean_extra_lifetime_ms: 5000,
             limits_route_age: true,
 

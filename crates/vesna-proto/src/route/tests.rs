@@ -35,8 +35,7 @@ impl Line {
 
     /// Returns a route to the first node, as the last one hands it on.
     fn build_route(&mut self, now: Time, virtual_count: u8, purpose: Purpose) -> Route {
-        let (round_trip, query_delay) = Default::default();
-        let hops = VirtualHops { count: virtual_count, round_trip, query_delay };
+        let hops = VirtualHops { count: virtual_count, ..VirtualHops::default() };
         let first = &self.nodes[0];
         let (mut route, from) =
             first.router.start_route(now, SUBJECT, &hops, purpose, &mut self.rng);

@@ -5,6 +5,7 @@
 //! are a keyed function of the query or the file: repeats teach nothing, and a node has no
 //! fingerprint.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -12,48 +13,78 @@ use rand::{Rng, RngExt, SeedableRng};
 
 use crate::{Role, Tuning};
 
+/// The range of the factor that scales all delays of one subject. It makes them plausible on
+/// faster and slower lines than those that they are calibrated for.
+const DELAY_SCALE: Range<f64> = 0.7..1.3;
+
+/// The range of the binary logarithm of the factor that scales the jitter of one subject.
+const JITTER_EXPONENT: Range<f64> = -1.0..2.0;
+
 /// The number of virtual hops at one end, and the time that they take.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct VirtualHops {
     pub(crate) count: u8,
-    /// The time for a cell to cross all of them and for the response to return.
+    /// The least time for a cell to cross all of them and for the response to return.
     pub(crate) round_trip: Duration,
-    /// The time that a query takes to cross all of them, beyond `round_trip`.
-    pub(crate) query_delay: Duration,
+    /// The mean of what each cell adds to that.
+    pub(super) jitter: Duration,
+    /// The least time that a query takes to cross all of them, beyond a round trip. Its holds add
+    /// as much again on average.
+    pub(super) query_delay: Duration,
 }
 
 impl VirtualHops {
     /// Derives the hops for `subject`: a content hash at a source, a query's target otherwise.
-    pub(super) fn derive(secret: &[u8; 32], role: Role, subject: &[u8], tuning: &Tuning) -> Self {
+    ///
+    /// A higher `min_count` only adds to the hops of a lower one.
+    pub(super) fn derive(
+        secret: &[u8; 32],
+        (role, subject): (Role, &[u8]),
+        min_count: u8,
+        tuning: &Tuning,
+    ) -> Self {
         let create_rng = |subject: &[u8]| {
             let mut hasher = blake3::Hasher::new_derive_key("vesna 1 virtual hops");
             hasher.update(secret).update(&[role as u8]).update(subject);
             StdRng::from_seed(hasher.finalize().into())
         };
-        let mut hops = Self { count: 0, round_trip: Duration::ZERO, query_delay: Duration::ZERO };
-        hops.extend(&tuning.virtual_hop_weights, tuning, &mut create_rng(subject));
+        let mut hops = Self::default();
         if role == Role::Source {
-            hops.extend(&tuning.source_hop_weights, tuning, &mut create_rng(&[]));
+            let mut node_rng = create_rng(&[]);
+            let count = draw_index(&tuning.source_hop_weights, &mut node_rng);
+            hops.extend(count, tuning, &mut node_rng);
         }
+        let mut rng = create_rng(subject);
+        hops.extend(draw_index(&tuning.virtual_hop_weights, &mut rng), tuning, &mut rng);
+        hops.extend(min_count.saturating_sub(hops.count), tuning, &mut rng);
         hops
     }
 
-    /// Adds a number of hops that is drawn by `weights`.
-    fn extend(&mut self, weights: &[u32], tuning: &Tuning, rng: &mut impl Rng) {
-        let count = draw_index(weights, rng);
+    /// Returns the round trip of one cell.
+    pub(crate) fn draw_round_trip(&self, rng: &mut impl Rng) -> Duration {
+        self.round_trip + self.jitter.mul_f64(rng.random::<f64>() + rng.random::<f64>())
+    }
+
+    /// Returns the delay of one query. It varies like that of real relays, which hold each query
+    /// for a random time.
+    pub(crate) fn draw_query_delay(&self, rng: &mut impl Rng) -> Duration {
+        let mean_hold = self.query_delay / self.count.max(1).into();
+        let holds = (0..self.count).map(|_| draw_exponential(mean_hold, 6 * mean_hold, rng));
+        self.query_delay + holds.sum()
+    }
+
+    fn extend(&mut self, count: u8, tuning: &Tuning, rng: &mut impl Rng) {
+        let scale = rng.random_range(DELAY_SCALE);
+        let jitter_scale = rng.random_range(JITTER_EXPONENT).exp2();
         // One hop takes a constant half of the mean, plus an exponential other half.
         let mut draw_delay = |mean_ms: u64| -> Duration {
-            let half = Duration::from_millis(mean_ms) / 2;
-            (0..count).map(|_| half + draw_exponential(half, half * 4, rng)).sum()
+            let half = Duration::from_millis(mean_ms).mul_f64(scale / 2.0);
+            (0..count).map(|_| half + draw_exponential(half, 6 * half, rng)).sum()
         };
         self.count += count;
         self.round_trip += draw_delay(tuning.virtual_round_trip_ms);
-        self.query_delay += draw_delay(tuning.virtual_query_delay_ms);
-    }
-
-    /// Returns the round trip of one cell, with the jitter that real hops would add.
-    pub(crate) fn draw_round_trip(&self, rng: &mut impl Rng) -> Duration {
-        self.round_trip.mul_f64(rng.random_range(0.97..1.03))
+        self.query_delay += draw_delay(tuning.virtual_query_delay_ms / 2);
+        self.jitter += draw_delay(tuning.virtual_jitter_ms).mul_f64(jitter_scale);
     }
 }
 

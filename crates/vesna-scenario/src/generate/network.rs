@@ -9,8 +9,11 @@ use rand::seq::SliceRandom;
 use super::round_to_thousandths;
 use crate::{Graph, Line, Link, NodeId};
 
+/// The most friends of a generated node.
+pub const MAX_FRIEND_COUNT: usize = 12;
+
 /// The number of friends of a node.
-const DEGREE: RangeInclusive<usize> = 6..=12;
+const DEGREE: RangeInclusive<usize> = 6..=MAX_FRIEND_COUNT;
 
 /// The size of a circle: a family or a workplace, most of whose members know each other.
 const CIRCLE_SIZE: RangeInclusive<NodeId> = 6..=9;

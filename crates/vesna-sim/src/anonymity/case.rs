@@ -47,8 +47,16 @@ impl Log {
 pub(super) struct ObservedLink {
     pub(super) observer: NodeId,
     pub(super) suspect: NodeId,
+    pub(super) kind: LinkKind,
+}
+
+/// What an observer knows about a link that changes how its traffic looks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct LinkKind {
     /// The suspect's line.
     pub(super) class: LineClass,
+    /// Whether the observer is the suspect's guard.
+    pub(super) is_guard: bool,
 }
 
 /// A number that an observer can measure. Times are in seconds, and rates in Mbit/s.
@@ -63,6 +71,7 @@ pub(super) enum Feature {
     LinkJitter,
     FriendCount,
     MutualFriendCount,
+    IsGuard,
 
     OfferRank,
     OfferCount,
@@ -111,22 +120,27 @@ pub(super) enum Feature {
     /// The time from then until the suspect erased its key.
     KeyMargin,
 
-    /// The share of a holder's hits that arrive on the suspect's link.
+    /// The share of a holder's hits that arrive from the suspect, and from mutual friends.
     LinkShare,
+    MutualShare,
     RepeatMinSlots,
     RepeatSlotRange,
     RepeatMinDelay,
     RepeatMeanDelay,
     RepeatDelayRange,
+    SeriesLinkShare,
     SeriesMinSlots,
     SeriesMeanSlots,
     SeriesMaxSlots,
     SeriesMeanDelay,
+    /// The differences from the means of a series that the suspect is known to hold.
+    ExcessSlots,
+    ExcessDelay,
 }
 
 /// A value for each [`Feature`]. One that was not measured is NaN.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Features(pub [f32; Feature::SeriesMeanDelay as usize + 1]);
+pub(super) struct Features(pub [f32; Feature::ExcessDelay as usize + 1]);
 
 impl Default for Features {
     fn default() -> Self {

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use super::case::{Feature, Features, Role, Samples};
 use super::fields::{self, DELAY_CLASS, FORWARD_ROUTE, REVERSE_ROUTE, SPARE_CLASS};
-use super::hit_log::{HitLog, HitRecord};
+use super::hit_log::{HIT_TIMEOUT, HitLog, HitRecord};
+use super::offer_log::{OfferLog, Sighting, Viewpoint};
 use super::probes::Prober;
 use crate::{Context, Interceptor, Message, MessageKind, NodeId, Verdict};
 
@@ -23,7 +24,9 @@ pub(super) struct Flow {
     pub(super) depth: Option<u8>,
     /// The first cell toward the source, and when it was sent.
     pub(super) open_cell: Option<(Duration, Vec<u8>)>,
+    /// The hit from the source's side, or the offers of the query from the downloader's side.
     hit: Option<HitRecord>,
+    offers: Option<Sighting>,
     /// The reverse routes that were sent and have not returned.
     sent_routes: VecDeque<(Duration, Vec<u8>)>,
     erased_slot_count: Option<usize>,
@@ -42,6 +45,7 @@ impl Flow {
             depth: None,
             open_cell: None,
             hit: None,
+            offers: None,
             sent_routes: VecDeque::new(),
             erased_slot_count: None,
             round_trips: Vec::new(),
@@ -51,7 +55,8 @@ impl Flow {
         }
     }
 
-    pub(super) fn write_features(&self, features: &mut Features) {
+    pub(super) fn write_features(&self, viewpoint: &Viewpoint, features: &mut Features) {
+        self.offers.inspect(|offers| offers.write_features(viewpoint, features));
         self.hit.inspect(|hit| hit.write_features(features));
         features[Feature::ErasedSlots] = self.erased_slot_count.map_or(f32::NAN, |it| it as f32);
 
@@ -95,17 +100,31 @@ impl Flow {
 }
 
 /// Runs at every node. It alters nothing until its prober gets a circuit.
-#[derive(Default)]
 pub(super) struct CircuitLog {
     /// By label and friend.
     pub(super) flows: BTreeMap<(u64, NodeId), Flow>,
     pub(super) prober: Prober,
     queries: HitLog,
-    /// Each with the route to its source.
-    hits: Vec<(HitRecord, Vec<u8>)>,
+    offers: OfferLog,
+    pruned_at: Duration,
+    /// For the hits that were received, and sent: each with its route to the source.
+    received_hits: Vec<(HitRecord, Vec<u8>)>,
+    sent_hits: Vec<(Sighting, Vec<u8>)>,
 }
 
 impl CircuitLog {
+    pub(super) fn new(friends: &[NodeId]) -> Self {
+        Self {
+            flows: BTreeMap::new(),
+            prober: Prober::default(),
+            queries: HitLog::default(),
+            offers: OfferLog::new(friends),
+            pruned_at: Duration::ZERO,
+            received_hits: Vec::new(),
+            sent_hits: Vec::new(),
+        }
+    }
+
     /// Returns the flow of a cell that the friend sent, or else was sent, and records its data.
     fn update_flow(
         &mut self,
@@ -138,33 +157,46 @@ impl Interceptor for CircuitLog {
         if self.prober.take_response(friend, message) {
             return Verdict::Drop;
         }
+        self.offers.record_offers(context.now, friend, message);
+        let offers = find_opened_hit(&self.sent_hits, message);
         if let Some(flow) = self.update_flow(context.now, friend, message, true) {
             flow.record_received(context.now, message);
+            flow.offers = flow.offers.or(offers);
         } else if message.get_kind() == MessageKind::Hit
             && let Some((hit, _)) = self.queries.match_hit(context.now, friend, message)
         {
-            self.hits.push((hit, message.bytes[REVERSE_ROUTE].to_vec()));
+            self.received_hits.push((hit, message.bytes[REVERSE_ROUTE].to_vec()));
         }
         Verdict::Pass
     }
 
     fn on_send(&mut self, context: &mut Context, friend: NodeId, message: &mut Message) -> Verdict {
         self.queries.record_batch(context.now, message);
-        let is_open = message.get_kind() == MessageKind::Open;
-        let mut hits = self.hits.iter().filter(|_| is_open);
-        let hit =
-            hits.find(|(_, route)| fields::is_same_route(route, &message.bytes[FORWARD_ROUTE]));
-        let hit = hit.map(|&(hit, _)| hit);
+        let hit = find_opened_hit(&self.received_hits, message);
         if let Some(flow) = self.update_flow(context.now, friend, message, false) {
             flow.sent_routes.push_back((context.now, message.bytes[REVERSE_ROUTE].to_vec()));
-            if is_open && flow.open_cell.is_none() {
+            if message.get_kind() == MessageKind::Open && flow.open_cell.is_none() {
                 (flow.open_cell, flow.hit) = (Some((context.now, message.bytes.clone())), hit);
             }
+        } else if message.get_kind() == MessageKind::Hit
+            && let Some(offers) = message.get_label().and_then(|id| self.offers.get_sighting(id))
+        {
+            self.sent_hits.push((offers, message.bytes[REVERSE_ROUTE].to_vec()));
         }
         Verdict::Pass
     }
 
     fn on_turn(&mut self, context: &mut Context) {
         self.prober.send_probes(context);
+        if context.now - self.pruned_at >= HIT_TIMEOUT / 2 {
+            self.offers.remove_older(std::mem::replace(&mut self.pruned_at, context.now));
+        }
     }
+}
+
+/// Returns the record of the hit on whose route `message` opens a circuit, if it opens one.
+fn find_opened_hit<T: Copy>(hits: &[(T, Vec<u8>)], message: &Message) -> Option<T> {
+    let mut hits = (message.get_kind() == MessageKind::Open).then(|| hits.iter())?;
+    let is_opened = |route| fields::is_same_route(route, &message.bytes[FORWARD_ROUTE]);
+    hits.rfind(|(_, route)| is_opened(route)).map(|&(record, _)| record)
 }

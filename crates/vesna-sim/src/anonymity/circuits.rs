@@ -13,8 +13,9 @@ use vesna_scenario::{Action, Fetch, Report, Scenario};
 use super::case::{Case, Feature, Log, Role};
 use super::circuit_log::CircuitLog;
 use super::fields::format_word;
+use super::offer_log::Viewpoint;
 use super::probes::Probe;
-use super::testbed::{Testbed, add_file};
+use super::testbed::{Testbed, Topology, add_file};
 use super::{Setting, Speed};
 use crate::{Network, NodeId};
 
@@ -66,11 +67,12 @@ pub(super) fn run(testbed: &Testbed, setting: &Setting) -> (Vec<Case>, Speed) {
     let mut run = Run { network, skipped: Duration::ZERO };
     let rotation_times = run.age_nodes(setting.restarted_share, &mut rng);
     for node in 0..testbed.node_count() {
-        run.network.node_mut(node).set_interceptor(CircuitLog::default());
+        run.network.node_mut(node).set_interceptor(CircuitLog::new(testbed.graph.friends(node)));
     }
     run.network.run_until(Duration::from_secs_f64(scenario.header.duration_s));
     let report = Report::build(&[(&scenario, &run.network.collect_history())]);
-    let mut cases = run.build_circuit_cases(testbed);
+    let topology = &Topology::new(testbed, &run.network, &setting.tuning);
+    let mut cases = run.build_circuit_cases(topology);
 
     run.stop_downloads(&scenario);
     let choices = run.choose_targets(&mut rng);
@@ -79,7 +81,7 @@ pub(super) fn run(testbed: &Testbed, setting: &Setting) -> (Vec<Case>, Speed) {
     cases.extend(choices.iter().map(|choice| {
         let Choice { observer, key, depth, opened_at, candidate_count } = *choice;
         let target = &run.get_log(observer).prober.targets[&key];
-        let mut case = testbed.create_case((Log::Probes, Role::Source), (observer, key.1), depth);
+        let mut case = topology.create_case((Log::Probes, Role::Source), (observer, key.1), depth);
         case.weight = candidate_count as f64;
         case.features[Feature::UsedSlots] = target.used_slot_count.map_or(f32::NAN, f32::from);
         case.features[Feature::ErrorCount] = target.error_count as f32;
@@ -146,12 +148,15 @@ impl Run {
         self.network.node_mut(node).get_interceptor_mut().expect("every node has a log")
     }
 
-    fn build_circuit_cases(&self, testbed: &Testbed) -> Vec<Case> {
+    fn build_circuit_cases(&self, topology: &Topology<'_>) -> Vec<Case> {
         let build_cases = |node| {
             self.get_log(node).flows.iter().filter_map(move |(&(_, friend), flow)| {
                 let mut case =
-                    testbed.create_case((Log::Circuit, flow.role), (node, friend), flow.depth?);
-                flow.write_features(&mut case.features);
+                    topology.create_case((Log::Circuit, flow.role), (node, friend), flow.depth?);
+                flow.write_features(
+                    &Viewpoint::new(topology.testbed, (node, friend)),
+                    &mut case.features,
+                );
                 Some(case)
             })
         };

@@ -17,7 +17,14 @@ const HEAD_LEN: usize = 16;
 const QUESTION_LEN: usize = 60;
 const FIRST_TERM: Range<usize> = 33..37;
 const LIFETIME: Range<usize> = QUESTION_LEN..QUESTION_LEN + 2;
+const NONCE: Range<usize> = 57..QUESTION_LEN;
 const FULL_SCOPE: u8 = 1;
+
+/// The proof of work that every node accepts unless it is overloaded.
+const MAX_QUERY_ID: u64 = u64::MAX >> 12;
+
+const SEND_ANSWERS: u8 = 0b0101_0101;
+const BEST_CLASS_AND_NO_QUERY: u8 = 0b1100_0000;
 
 pub(super) const FORWARD_ROUTE: Range<usize> = 13..13 + ROUTE_LEN;
 pub(super) const REVERSE_ROUTE: Range<usize> = FORWARD_ROUTE.end..FORWARD_ROUTE.end + ROUTE_LEN;
@@ -53,6 +60,12 @@ pub(super) fn build_query(mut query: Query, number: usize, lifetime: Duration) -
     query[FIRST_TERM.start..QUESTION_LEN].fill(0);
     query[FIRST_TERM].copy_from_slice(&encode_term(number));
     query[LIFETIME].copy_from_slice(&(lifetime.as_millis() as u16).to_be_bytes());
+    for nonce in 0u32.. {
+        query[NONCE].copy_from_slice(&nonce.to_be_bytes()[1..]);
+        if compute_query_id(&query) <= MAX_QUERY_ID {
+            break;
+        }
+    }
     query
 }
 
@@ -62,8 +75,11 @@ pub(super) fn encode_query_batch(query: &Query) -> Vec<u8> {
 }
 
 /// Encodes a batch that requests the queries of `offer_count` offers.
+///
+/// It claims the best uplink, so that the observer is as likely as possible to become the guard.
 pub(super) fn encode_request_batch(offer_count: usize) -> Vec<u8> {
-    [&[0, offer_count as u8], &vec![0b0101_0101; offer_count.div_ceil(4)][..], &[0]].concat()
+    let answers = vec![SEND_ANSWERS; offer_count.div_ceil(4)];
+    [&[0, offer_count as u8], &answers[..], &[BEST_CLASS_AND_NO_QUERY]].concat()
 }
 
 pub(super) fn is_same_route(sent: &[u8], returned: &[u8]) -> bool {

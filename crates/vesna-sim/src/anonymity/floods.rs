@@ -15,9 +15,9 @@ use vesna_scenario::{Action, Report, Scenario, Search};
 use super::case::{Case, Feature, Log, Role};
 use super::fields::{SearchIndexes, encode_request_batch, format_word};
 use super::hit_log::{HitLog, HitRecord};
-use super::offer_log::OfferLog;
+use super::offer_log::{OfferLog, Viewpoint};
 use super::profile::{ParentLog, Profiles};
-use super::testbed::{Testbed, UNFETCHED_SIZE, add_file};
+use super::testbed::{Testbed, Topology, UNFETCHED_SIZE, add_file};
 use super::{Setting, Speed};
 use crate::{Context, Interceptor, Message, MessageKind, Network, NodeId, Verdict};
 
@@ -66,7 +66,8 @@ impl Interceptor for Recorder {
     ) -> Verdict {
         self.parents.record_batch(friend, message);
         let Some(observer) = &mut self.observer else { return Verdict::Pass };
-        observer.offers.record_batch(context.now, friend, message, &self.indexes);
+        observer.offers.record_offers(context.now, friend, message);
+        observer.offers.record_queries(context.now, friend, message, &self.indexes);
         if let Some(batch) = message.parse_batch().filter(|_| observer.is_withholding) {
             if !batch.offers.is_empty() {
                 context.send(friend, Lane::Search, encode_request_batch(batch.offers.len()));
@@ -116,6 +117,7 @@ pub(super) fn run(testbed: &Testbed, setting: &Setting) -> (Vec<Case>, Profiles,
     }
     network.run_until(Duration::from_secs_f64(scenario.header.duration_s));
 
+    let topology = &Topology::new(testbed, &network, &setting.tuning);
     let recorders: Vec<&Recorder> =
         network.nodes().iter().filter_map(|node| node.get_interceptor()).collect();
     let logs: Vec<_> = (observers.iter())
@@ -127,15 +129,19 @@ pub(super) fn run(testbed: &Testbed, setting: &Setting) -> (Vec<Case>, Profiles,
         })
         .collect();
     let cases = logs.into_par_iter().flat_map_iter(|(link, observer)| {
-        let offer_cases = build_offer_cases(testbed, link, observer, &floods);
-        offer_cases.into_iter().chain(build_hit_cases(testbed, link, observer, &floods))
+        let offer_cases = build_offer_cases(topology, link, observer, &floods);
+        offer_cases.into_iter().chain(build_hit_cases(topology, link, observer, &floods))
     });
     let cases = cases.collect();
 
-    let is_suspect = |node: &NodeId| search_counts[*node as usize] == SEARCH_COUNTS[1];
+    // The profiles describe a network without withholders, whose clients flood queries themselves.
+    let is_suspect = |node: &NodeId| {
+        search_counts[*node as usize] == SEARCH_COUNTS[1]
+            && topology.get_guard(*node).is_none_or(|guard| !withholders.contains(&guard))
+    };
     let suspects: Vec<NodeId> = (0..testbed.node_count()).filter(is_suspect).collect();
     let parent_logs: Vec<_> = recorders.iter().map(|recorder| &recorder.parents).collect();
-    let profiles = Profiles::from_floods(testbed, &suspects, &floods, &parent_logs);
+    let profiles = Profiles::from_floods(topology, &suspects, &floods, &parent_logs);
     let report = Report::build(&[(&scenario, &network.collect_history())]);
     (cases, profiles, Speed::from_searches(&report))
 }
@@ -175,24 +181,23 @@ fn generate_workload(testbed: &Testbed, search_counts: &[u32]) -> (Scenario, Vec
 }
 
 fn build_offer_cases(
-    testbed: &Testbed,
+    topology: &Topology<'_>,
     (node, suspect): (NodeId, NodeId),
     observer: &Observer,
     floods: &[(NodeId, f64)],
 ) -> Vec<Case> {
-    let friends = testbed.graph.friends(node);
-    let suspect_index = friends.iter().take_while(|&&friend| friend != suspect).count();
-    let is_mutual: Vec<bool> = friends.iter().map(|&it| testbed.are_friends(it, suspect)).collect();
-    let usual_lead = observer.offers.compute_usual_lead(suspect_index);
-    let distances = testbed.graph.compute_distances(suspect);
+    let viewpoint = Viewpoint::new(topology.testbed, (node, suspect));
+    let usual_lead = observer.offers.compute_usual_lead(&viewpoint);
+    let distances = topology.testbed.graph.compute_distances(suspect);
     let log = if observer.is_withholding { Log::WithheldOffers } else { Log::PassiveOffers };
-    let template = testbed.create_case((log, Role::Searcher), (node, suspect), 0);
+    let template = topology.create_case((log, Role::Searcher), (node, suspect), 0);
 
     let cases = observer.offers.iter_sightings().filter_map(|sighting| {
         let index = sighting.search_index?;
         let (origin, weight) = floods[index];
         let mut case = Case { depth: (origin != suspect).into(), weight, ..template.clone() };
-        sighting.write_features(suspect_index, &is_mutual, usual_lead, &mut case.features);
+        sighting.write_features(&viewpoint, &mut case.features);
+        case.features[Feature::ExcessLead] = case.features[Feature::LeadOverMean] - usual_lead;
         let leads = [Feature::LeadOverFirst, Feature::ExpiryLeadOverFirst];
         let has_lead = leads.iter().any(|&lead| case.features[lead] >= MIN_LEAD_S)
             || case.features[Feature::OfferCount] == 0.0;
@@ -206,7 +211,7 @@ fn build_offer_cases(
 }
 
 fn build_hit_cases(
-    testbed: &Testbed,
+    topology: &Topology<'_>,
     link: (NodeId, NodeId),
     observer: &Observer,
     floods: &[(NodeId, f64)],
@@ -218,7 +223,7 @@ fn build_hit_cases(
                 && other.delay.abs_diff(hit.delay) <= FINGERPRINT_TOLERANCE
         };
         let similar_count = hits.iter().filter(|(other, _)| is_similar(other)).count();
-        let mut case = testbed.create_case((Log::Hit, Role::Source), link, hit.depth);
+        let mut case = topology.create_case((Log::Hit, Role::Source), link, hit.depth);
         case.weight = floods[index].1;
         case.features[Feature::FingerprintShare] =
             (similar_count - 1) as f32 / (hits.len() - 1) as f32;

@@ -23,7 +23,7 @@ impl Guesser {
 }
 
 pub(super) const CONTEXT: &[Feature] =
-    &[Uplink, Downlink, LinkDelay, LinkJitter, FriendCount, MutualFriendCount];
+    &[Uplink, Downlink, LinkDelay, LinkJitter, FriendCount, MutualFriendCount, IsGuard];
 
 const OFFERS: &[Feature] = &[
     OfferRank,
@@ -44,16 +44,20 @@ const HIT_TIMING: &[Feature] = &[HitDelay];
 const ROUND_TRIPS: &[Feature] = &[MinRoundTrip, MedianJitter, HighJitter];
 const RATES: &[Feature] = &[PeakRate, PeakRateOverUplink, PeakRateOverDownlink];
 const MARKS: &[Feature] = &[HitSpareClass, MaxSpareClass, MeanDelayClass];
-const WHOLE_CIRCUIT: &[&[Feature]] = &[SLOTS, HIT_TIMING, ROUND_TRIPS, RATES, MARKS];
+const WHOLE_CIRCUIT: &[&[Feature]] = &[OFFERS, SLOTS, HIT_TIMING, ROUND_TRIPS, RATES, MARKS];
 const REPEATS: &[Feature] = &[
     LinkShare,
+    MutualShare,
     RepeatMinSlots,
     RepeatSlotRange,
     RepeatMinDelay,
     RepeatMeanDelay,
     RepeatDelayRange,
 ];
-const SERIES: &[Feature] = &[SeriesMinSlots, SeriesMeanSlots, SeriesMaxSlots, SeriesMeanDelay];
+const SERIES: &[Feature] =
+    &[SeriesLinkShare, SeriesMinSlots, SeriesMeanSlots, SeriesMaxSlots, SeriesMeanDelay];
+
+const FINGERPRINT: &[Feature] = &[ExcessSlots, ExcessDelay];
 
 const fn define(
     role: Role,
@@ -70,15 +74,14 @@ pub(super) const GUESSERS: &[Guesser] = &[
     define(Searcher, "lifetime", Log::WithheldOffers, &[LIFETIMES]),
     define(Searcher, "all together", Log::WithheldOffers, &[OFFERS, LIFETIMES]),
     define(Source, "frequent fingerprint", Log::Hit, &[&[FingerprintShare]]),
+    define(Downloader, "offer timing", Log::Circuit, &[OFFERS]),
     define(Downloader, "intact slots", Log::Circuit, &[SLOTS]),
     define(Downloader, "round trips", Log::Circuit, &[ROUND_TRIPS]),
-    define(Downloader, "slots and timing", Log::Circuit, &[SLOTS, ROUND_TRIPS]),
     define(Downloader, "rate", Log::Circuit, &[RATES]),
     define(Downloader, "all together", Log::Circuit, WHOLE_CIRCUIT),
     define(Source, "intact slots", Log::Circuit, &[SLOTS]),
     define(Source, "hit timing", Log::Circuit, &[HIT_TIMING]),
     define(Source, "round trips", Log::Circuit, &[ROUND_TRIPS]),
-    define(Source, "slots and timing", Log::Circuit, &[SLOTS, HIT_TIMING, ROUND_TRIPS]),
     define(Source, "rate", Log::Circuit, &[RATES]),
     define(Source, "marks", Log::Circuit, &[MARKS]),
     define(Source, "all together", Log::Circuit, WHOLE_CIRCUIT),
@@ -87,5 +90,6 @@ pub(super) const GUESSERS: &[Guesser] = &[
     define(Source, "route expiry", Log::Probes, &[&[RouteAge, KeyMargin]]),
     define(Source, "repeats for one file", Log::Holder, &[REPEATS]),
     define(Source, "series of files", Log::Holder, &[SERIES]),
-    define(Source, "repeats and series", Log::Holder, &[REPEATS, SERIES]),
+    define(Source, "repeats and series", Log::Holder, &[REPEATS, SERIES, MARKS]),
+    define(Source, "the same, with a log", Log::Holder, &[REPEATS, SERIES, MARKS, FINGERPRINT]),
 ];

@@ -8,7 +8,7 @@ use super::fields::{self, FORWARD_ROUTE, Query, SPARE_CLASS};
 use crate::{Message, NodeId};
 
 /// Longer than any hit takes.
-const HIT_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const HIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What an observer sees of one hit.
 #[derive(Clone, Copy)]
@@ -16,7 +16,7 @@ pub(super) struct HitRecord {
     pub(super) friend: NodeId,
     pub(super) erased_slot_count: usize,
     pub(super) delay: Duration,
-    spare_class: u8,
+    pub(super) spare_class: u8,
     /// Not visible to a relay: the source, and the real hops from `friend` to it.
     pub(super) source: NodeId,
     pub(super) depth: u8,

@@ -1,8 +1,8 @@
 //! The experiment in which an observer looks for the holder of files that it has chosen.
 //!
-//! It sends its queries to all friends at once, and suspects the one through which most of a
-//! holder's hits arrive. Any node is equally likely to be the holder. The observer can tell holders
-//! apart by the names in their hits; the simulator reads the hit's origin instead of decrypting it.
+//! It sends its queries to all friends at once, and suspects each of them. Any node is equally
+//! likely to be the holder. The observer can tell holders apart by the names in their hits; the
+//! simulator reads the hit's origin instead of decrypting it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -14,15 +14,15 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use vesna_proto::Lane;
 
 use super::Setting;
-use super::case::{Case, Feature, Features, Log, Role, Samples};
+use super::case::{Case, Feature, Log, Role, Samples};
 use super::fields::{self, Query, SearchIndexes};
 use super::hit_log::{HitLog, HitRecord};
 use super::profile::{DEPTH_COUNT, Profile, Profiles};
-use super::testbed::{Testbed, UNFETCHED_SIZE, add_file};
+use super::testbed::{Testbed, Topology, UNFETCHED_SIZE, add_file};
 use crate::{Context, Interceptor, Message, MessageKind, Network, NodeId, Verdict};
 
 const NODES_PER_OBSERVER: usize = 4;
-const MAX_OBSERVER_COUNT: usize = 500;
+const MAX_OBSERVER_COUNT: usize = 300;
 
 /// The queries for one file, and the files of a series.
 const REPEAT_COUNT: usize = 8;
@@ -30,6 +30,13 @@ const SERIES_LEN: usize = 8;
 
 /// The holders at each distance from an observer.
 const HOLDERS_PER_DISTANCE: usize = 12;
+
+/// An observer has one word for each of these, with one file or a series at each holder.
+const SINGLE: usize = 0;
+const SERIES: usize = 1;
+/// A series that each friend is known to hold. It stands for all that a long log would teach.
+const KNOWN_SERIES: usize = 2;
+const WORD_COUNT: usize = 3;
 
 const QUERY_INTERVAL: Duration = Duration::from_secs(3);
 const QUERY_LIFETIME: Duration = Duration::from_secs(20);
@@ -41,8 +48,8 @@ struct Observer {
     /// The queries that are still to be sent, with their times.
     schedule: VecDeque<(Duration, Query)>,
     queries: HitLog,
-    /// By holder: the hits for its one file, and those for its series.
-    hits: BTreeMap<NodeId, [Vec<HitRecord>; 2]>,
+    /// By holder and word.
+    hits: BTreeMap<NodeId, [Vec<HitRecord>; WORD_COUNT]>,
 }
 
 impl Interceptor for Observer {
@@ -56,7 +63,7 @@ impl Interceptor for Observer {
             && let Some((hit, query)) = self.queries.match_hit(context.now, friend, message)
             && let Some(number) = self.indexes.find(query)
         {
-            self.hits.entry(hit.source).or_default()[number % 2].push(hit);
+            self.hits.entry(hit.source).or_default()[number % WORD_COUNT].push(hit);
             return Verdict::Drop;
         }
         Verdict::Pass
@@ -82,112 +89,122 @@ pub(super) fn run(testbed: &Testbed, setting: &Setting) -> (Vec<Case>, Profiles)
     observers.shuffle(&mut rng);
     observers.truncate((observers.len() / NODES_PER_OBSERVER).min(MAX_OBSERVER_COUNT));
 
-    // The observer with index `i` has the word `2 * i` for single files and the next for series.
-    let (mut files, mut weights, mut profiles) = (Vec::new(), BTreeMap::new(), Profiles::default());
+    let (mut files, mut holders) = (Vec::new(), Vec::new());
     for (index, &observer) in observers.iter().enumerate() {
-        let distances = testbed.graph.compute_distances(observer);
-        for (holder, weight) in choose_holders(&distances, &mut rng) {
-            add_file(&mut files, 2 * index, holder, UNFETCHED_SIZE);
-            (0..SERIES_LEN)
-                .for_each(|_| add_file(&mut files, 2 * index + 1, holder, UNFETCHED_SIZE));
-            weights.insert((observer, holder), (weight, to_depth(distances[holder as usize])));
+        let chosen = choose_holders(&testbed.graph.compute_distances(observer), &mut rng);
+        for &(holder, _) in &chosen {
+            let known_len = if testbed.are_friends(observer, holder) { SERIES_LEN } else { 0 };
+            for (word, len) in [(SINGLE, 1), (SERIES, SERIES_LEN), (KNOWN_SERIES, known_len)] {
+                (0..len).for_each(|_| {
+                    add_file(&mut files, WORD_COUNT * index + word, holder, UNFETCHED_SIZE)
+                });
+            }
         }
-        profiles.source.extend(build_profiles(testbed, observer, &distances));
+        holders.push(chosen);
     }
 
-    let duration = QUERY_INTERVAL * (REPEAT_COUNT as u32 + 1) + DRAIN_TIME;
+    // Nodes choose their guards during the first round.
+    let words = [&[KNOWN_SERIES], &[SINGLE; REPEAT_COUNT][..], &[SERIES, KNOWN_SERIES]].concat();
+    let duration = QUERY_INTERVAL * words.len() as u32 + DRAIN_TIME;
     let scenario = testbed.build_scenario(files, Vec::new(), duration.as_secs_f64());
     let mut network = Network::new(&scenario, &setting.tuning, testbed.seed);
-    let indexes = Arc::new(SearchIndexes::new(2 * observers.len()));
+    let indexes = Arc::new(SearchIndexes::new(WORD_COUNT * observers.len()));
     for (index, &node) in observers.iter().enumerate() {
         let start = QUERY_INTERVAL.mul_f64(rng.random());
-        let plan_query = |round: usize| {
-            let number = 2 * index + usize::from(round == REPEAT_COUNT);
+        let plan_query = |(round, word): (usize, &usize)| {
+            let number = WORD_COUNT * index + word;
             let query = fields::build_query(rng.random(), number, QUERY_LIFETIME);
             (start + QUERY_INTERVAL * round as u32, query)
         };
         network.node_mut(node).set_interceptor(Observer {
             friends: testbed.graph.friends(node).to_vec(),
             indexes: indexes.clone(),
-            schedule: (0..=REPEAT_COUNT).map(plan_query).collect(),
+            schedule: words.iter().enumerate().map(plan_query).collect(),
             queries: HitLog::default(),
             hits: BTreeMap::new(),
         });
     }
     network.run_until(duration);
 
-    let cases = weights.into_iter().filter_map(|((node, holder), (weight, depth))| {
-        let [repeats, series] =
-            network.node(node).get_interceptor::<Observer>()?.hits.get(&holder)?;
-        let count_hits = |friend| repeats.iter().filter(|hit| hit.friend == friend).count();
-        let suspect = repeats.iter().map(|hit| hit.friend).max_by_key(|&it| count_hits(it))?;
-        let depth = if holder == suspect { 0 } else { depth.max(1) as u8 };
-        let mut case = testbed.create_case((Log::Holder, Role::Source), (node, suspect), depth);
-        case.weight = weight;
-        case.features[Feature::LinkShare] = count_hits(suspect) as f32 / repeats.len() as f32;
-        write_features(suspect, repeats, series, &mut case.features);
-        Some(case)
-    });
-    (cases.collect(), profiles)
+    let topology = Topology::new(testbed, &network, &setting.tuning);
+    let (mut cases, mut profiles) = (Vec::new(), Profiles::default());
+    for (&node, holders) in observers.iter().zip(&holders) {
+        let Some(Observer { hits, friends, .. }) = network.node(node).get_interceptor() else {
+            continue;
+        };
+        for &suspect in friends {
+            let distances = testbed.graph.compute_distances(suspect);
+            let mut weights = [0.0; DEPTH_COUNT];
+            distances.iter().for_each(|&distance| weights[to_depth(distance)] += 1.0);
+            weights[1] -= 1.0; // The observer.
+            profiles.source.push(Profile { kind: topology.get_kind((node, suspect)), weights });
+
+            let known_series = hits.get(&suspect).map_or(&[][..], |hits| &hits[KNOWN_SERIES]);
+            cases.extend(holders.iter().filter_map(|&(holder, weight)| {
+                let depth = to_depth(distances[holder as usize]) as u8;
+                let mut case =
+                    topology.create_case((Log::Holder, Role::Source), (node, suspect), depth);
+                case.weight = weight;
+                write_features(testbed, &mut case, hits.get(&holder)?, known_series);
+                Some(case)
+            }));
+        }
+    }
+    (cases, profiles)
 }
 
-/// Returns the depth behind a friend of a node at `distance` from the observer.
 fn to_depth(distance: u16) -> usize {
-    usize::from(distance - 1).min(DEPTH_COUNT - 1)
+    usize::from(distance).min(DEPTH_COUNT - 1)
 }
 
-/// Draws holders at each depth, and returns each with the number of nodes that it stands for.
+/// Draws holders at each distance, and returns each with the number of nodes that it stands for.
 fn choose_holders(distances: &[u16], rng: &mut StdRng) -> Vec<(NodeId, f64)> {
-    let mut nodes_by_depth: [Vec<NodeId>; DEPTH_COUNT] = Default::default();
+    let mut nodes_by_distance: [Vec<NodeId>; DEPTH_COUNT] = Default::default();
     for (node, &distance) in (0..).zip(distances).filter(|&(_, &distance)| distance > 0) {
-        nodes_by_depth[to_depth(distance)].push(node);
+        nodes_by_distance[to_depth(distance)].push(node);
     }
     let mut holders = Vec::new();
-    for nodes in &nodes_by_depth {
+    for nodes in &nodes_by_distance {
         let weight = (nodes.len() as f64 / HOLDERS_PER_DISTANCE as f64).max(1.0);
         holders.extend(nodes.sample(rng, HOLDERS_PER_DISTANCE).map(|&node| (node, weight)));
     }
     holders
 }
 
-/// Divides all nodes among the observer's friends, by the shortest paths to them.
-fn build_profiles(testbed: &Testbed, observer: NodeId, distances: &[u16]) -> Vec<Profile> {
-    let friends = testbed.graph.friends(observer);
-    let friend_distances: Vec<_> =
-        friends.iter().map(|&friend| testbed.graph.compute_distances(friend)).collect();
-    let create_profile =
-        |&friend| Profile { class: testbed.get_class(friend), weights: [0.0; DEPTH_COUNT] };
-    let mut profiles: Vec<Profile> = friends.iter().map(create_profile).collect();
-    for (node, &distance) in distances.iter().enumerate() {
-        let is_on_path = |index: &usize| friend_distances[*index][node] + 1 == distance;
-        let share = 1.0 / (0..friends.len()).filter(is_on_path).count() as f64;
-        for index in (0..friends.len()).filter(is_on_path) {
-            profiles[index].weights[to_depth(distance)] += share;
-        }
-    }
-    profiles
-}
-
 fn write_features(
-    suspect: NodeId,
-    repeats: &[HitRecord],
-    series: &[HitRecord],
-    features: &mut Features,
+    testbed: &Testbed,
+    Case { link, features, .. }: &mut Case,
+    hits: &[Vec<HitRecord>; WORD_COUNT],
+    known_series: &[HitRecord],
 ) {
-    let measure = |hits: &[HitRecord]| {
-        let hits = hits.iter().filter(|hit| hit.friend == suspect);
-        let slots = Samples::new(hits.clone().map(|hit| hit.erased_slot_count as f32));
-        (slots, Samples::new(hits.map(|hit| hit.delay.as_secs_f32())))
+    let measure = |hits: &[HitRecord], get_value: &dyn Fn(&HitRecord) -> f32| {
+        Samples::new(hits.iter().map(get_value))
     };
-    let (slots, delays) = measure(repeats);
+    let get_slots = |hit: &HitRecord| hit.erased_slot_count as f32;
+    let get_delay = |hit: &HitRecord| hit.delay.as_secs_f32();
+
+    let repeats = &hits[SINGLE];
+    let is_mutual = |hit: &HitRecord| testbed.are_friends(hit.friend, link.suspect).into();
+    let (slots, delays) = (measure(repeats, &get_slots), measure(repeats, &get_delay));
+    features[Feature::LinkShare] =
+        measure(repeats, &|hit| (hit.friend == link.suspect).into()).compute_mean();
+    features[Feature::MutualShare] = measure(repeats, &is_mutual).compute_mean();
+    features[Feature::HitSpareClass] = measure(repeats, &|hit| hit.spare_class.into()).get_max();
     features[Feature::RepeatMinSlots] = slots.get_min();
     features[Feature::RepeatSlotRange] = slots.get_max() - slots.get_min();
     features[Feature::RepeatMinDelay] = delays.get_min();
     features[Feature::RepeatMeanDelay] = delays.compute_mean();
     features[Feature::RepeatDelayRange] = delays.get_max() - delays.get_min();
-    let (slots, delays) = measure(series);
+
+    let (slots, delays) = (measure(&hits[SERIES], &get_slots), measure(&hits[SERIES], &get_delay));
+    features[Feature::SeriesLinkShare] =
+        measure(&hits[SERIES], &|hit| (hit.friend == link.suspect).into()).compute_mean();
     features[Feature::SeriesMinSlots] = slots.get_min();
     features[Feature::SeriesMeanSlots] = slots.compute_mean();
     features[Feature::SeriesMaxSlots] = slots.get_max();
     features[Feature::SeriesMeanDelay] = delays.compute_mean();
+    features[Feature::ExcessSlots] =
+        slots.compute_mean() - measure(known_series, &get_slots).compute_mean();
+    features[Feature::ExcessDelay] =
+        delays.compute_mean() - measure(known_series, &get_delay).compute_mean();
 }

@@ -28,7 +28,7 @@ use vesna_proto::Tuning;
 use self::case::{Case, Role};
 pub use self::command::Arguments;
 use self::guesser::GUESSERS;
-pub use self::outcome::{Outcome, Strength};
+pub use self::outcome::{Group, Outcome};
 use self::profile::Profiles;
 pub use self::report::{Findings, Row, Speed};
 use self::testbed::Testbed;
@@ -66,6 +66,7 @@ impl Setting {
         let Self { mut tuning, mut restarted_share } = self.clone();
         let weights = std::mem::replace(&mut tuning.virtual_hop_weights, vec![1]);
         tuning.source_hop_weights = vec![1];
+        (tuning.searches_through_guard, tuning.answers_through_guard) = (false, false);
         match experiment {
             Experiment::Floods => {
                 (tuning.min_hold_ms, tuning.max_hold_ms) = (0, 0);
@@ -122,17 +123,15 @@ impl Benchmark {
 
 fn evaluate(experiment: Experiment, cases: &[Case], profiles: &Profiles, speed: Speed) -> Findings {
     let guessers = GUESSERS.par_iter().filter(|guesser| guesser.log.get_experiment() == experiment);
-    let rows = guessers.flat_map_iter(|guesser| {
+    let rows = guessers.map(|guesser| {
         let cases: Vec<&Case> = cases.iter().filter(|case| guesser.accepts(case)).collect();
         let scores = classifier::score_cases(&cases, guesser.features);
         let scored: Vec<_> = cases.into_iter().zip(scores).collect();
-        Strength::ALL.map(|strength| {
-            let outcome = match guesser.role {
-                Role::Searcher => Outcome::from_links(&scored, strength),
-                role => Outcome::from_profiles(&scored, profiles.get(role), strength),
-            };
-            Row { guesser: guesser.get_title(), strength, outcome }
-        })
+        let outcomes = Group::ALL.map(|group| match guesser.role {
+            Role::Searcher => Outcome::from_links(&scored, group),
+            role => Outcome::from_profiles(&scored, profiles.get(role), group),
+        });
+        Row { guesser: guesser.get_title(), outcomes }
     });
     Findings { rows: rows.collect(), speed }
 }

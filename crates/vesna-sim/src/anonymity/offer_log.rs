@@ -3,16 +3,46 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use vesna_scenario::generate::MAX_FRIEND_COUNT;
+
 use super::case::{Feature, Features, Samples};
 use super::fields::{self, SearchIndexes};
+use super::testbed::Testbed;
 use crate::{Message, NodeId};
 
-/// One query at one observer. Each list has an entry per friend, in seconds, or NaN.
+/// A time in seconds for each friend, or NaN.
+type Times = [f32; MAX_FRIEND_COUNT];
+
+/// One query at one observer.
+#[derive(Clone, Copy)]
 pub(super) struct Sighting {
     pub(super) search_index: Option<usize>,
-    offer_times: Vec<f32>,
-    lifetimes: Vec<f32>,
-    expiry_times: Vec<f32>,
+    offer_times: Times,
+    lifetimes: Times,
+    expiry_times: Times,
+}
+
+/// An observer's friends, in relation to one of them.
+pub(super) struct Viewpoint {
+    suspect_index: usize,
+    is_mutual: Vec<bool>,
+}
+
+impl Viewpoint {
+    pub(super) fn new(testbed: &Testbed, (observer, suspect): (NodeId, NodeId)) -> Self {
+        let friends = testbed.graph.friends(observer);
+        Self {
+            suspect_index: friends.iter().take_while(|&&friend| friend != suspect).count(),
+            is_mutual: friends.iter().map(|&friend| testbed.are_friends(friend, suspect)).collect(),
+        }
+    }
+
+    /// Returns the times of the other friends for which `is_selected` accepts whether they are mutual.
+    fn select_others(&self, times: &Times, is_selected: impl Fn(bool) -> bool) -> Samples {
+        let others =
+            self.is_mutual.iter().enumerate().filter(|&(index, _)| index != self.suspect_index);
+        Samples::new(others.filter(|&(_, &it)| is_selected(it)).map(|(index, _)| times[index]))
+    }
 }
 
 pub(super) struct OfferLog {
@@ -26,67 +56,67 @@ impl OfferLog {
         Self { friends: friends.to_vec(), sightings: BTreeMap::new() }
     }
 
-    pub(super) fn record_batch(
+    pub(super) fn record_offers(&mut self, now: Duration, friend: NodeId, message: &Message) {
+        for &id in message.parse_batch().iter().flat_map(|batch| batch.offers) {
+            let (sighting, index) = self.add_sighting(u64::from_be_bytes(id), friend);
+            sighting.offer_times[index] = sighting.offer_times[index].min(now.as_secs_f32());
+        }
+    }
+
+    pub(super) fn record_queries(
         &mut self,
         now: Duration,
         friend: NodeId,
         message: &Message,
         indexes: &SearchIndexes,
-    ) -> Option<()> {
-        let friend_index = self.friends.iter().position(|&it| it == friend)?;
-        let batch = message.parse_batch()?;
-        for &id in batch.offers {
-            let offer_time =
-                &mut self.get_sighting(u64::from_be_bytes(id)).offer_times[friend_index];
-            *offer_time = offer_time.min(now.as_secs_f32());
-        }
-        for query in batch.queries {
+    ) {
+        for query in fields::iter_queries(message) {
             let lifetime = fields::get_lifetime(query);
-            let sighting = self.get_sighting(fields::compute_query_id(query));
+            let (sighting, index) = self.add_sighting(fields::compute_query_id(query), friend);
             sighting.search_index = indexes.find(query);
-            sighting.lifetimes[friend_index] = lifetime.as_secs_f32();
-            sighting.expiry_times[friend_index] = (now + lifetime).as_secs_f32();
+            sighting.lifetimes[index] = lifetime.as_secs_f32();
+            sighting.expiry_times[index] = (now + lifetime).as_secs_f32();
         }
-        Some(())
+    }
+
+    /// Forgets the queries that have had no offer since `time`.
+    pub(super) fn remove_older(&mut self, time: Duration) {
+        self.sightings.retain(|_, it| it.offer_times.iter().any(|&at| at >= time.as_secs_f32()));
+    }
+
+    pub(super) fn get_sighting(&self, id: u64) -> Option<Sighting> {
+        self.sightings.get(&id).copied()
     }
 
     pub(super) fn iter_sightings(&self) -> impl Iterator<Item = &Sighting> {
         self.sightings.values()
     }
 
-    /// Returns the mean lead of a friend's offers over the mean of the other friends' offers.
-    pub(super) fn compute_usual_lead(&self, friend_index: usize) -> f32 {
+    /// Returns the mean lead of the suspect's offers over the mean of the other friends' offers.
+    pub(super) fn compute_usual_lead(&self, viewpoint: &Viewpoint) -> f32 {
         let compute_lead = |Sighting { offer_times, .. }: &Sighting| {
-            select_others(offer_times, friend_index, |_| true).compute_mean()
-                - offer_times[friend_index]
+            let others = viewpoint.select_others(offer_times, |_| true);
+            others.compute_mean() - offer_times[viewpoint.suspect_index]
         };
         Samples::new(self.iter_sightings().map(compute_lead)).compute_mean()
     }
 
-    fn get_sighting(&mut self, id: u64) -> &mut Sighting {
-        let create_list = || vec![f32::NAN; self.friends.len()];
-        self.sightings.entry(id).or_insert_with(|| Sighting {
-            search_index: None,
-            offer_times: create_list(),
-            lifetimes: create_list(),
-            expiry_times: create_list(),
-        })
+    /// Returns the sighting of the query `id`, and the index of `friend` in it.
+    fn add_sighting(&mut self, id: u64, friend: NodeId) -> (&mut Sighting, usize) {
+        let [offer_times, lifetimes, expiry_times] = [[f32::NAN; _]; 3];
+        let empty = Sighting { search_index: None, offer_times, lifetimes, expiry_times };
+        let index = self.friends.iter().take_while(|&&it| it != friend).count();
+        (self.sightings.entry(id).or_insert(empty), index)
     }
 }
 
 impl Sighting {
-    /// Compares the friend `suspect` with the others, of which `is_mutual` marks its own friends.
-    pub(super) fn write_features(
-        &self,
-        suspect: usize,
-        is_mutual: &[bool],
-        usual_lead: f32,
-        features: &mut Features,
-    ) {
+    pub(super) fn write_features(&self, viewpoint: &Viewpoint, features: &mut Features) {
+        let suspect = viewpoint.suspect_index;
         let offer_time = self.offer_times[suspect];
-        let offers = select_others(&self.offer_times, suspect, |_| true);
-        let mutual = select_others(&self.offer_times, suspect, |index| is_mutual[index]);
-        let strangers = select_others(&self.offer_times, suspect, |index| !is_mutual[index]);
+        let offers = viewpoint.select_others(&self.offer_times, |_| true);
+        let mutual = viewpoint.select_others(&self.offer_times, |is_mutual| is_mutual);
+        let strangers = viewpoint.select_others(&self.offer_times, |is_mutual| !is_mutual);
         let rank = if offer_time.is_nan() { offers.len() } else { offers.count_below(offer_time) };
         features[Feature::OfferRank] = rank as f32;
         features[Feature::OfferCount] = offers.len() as f32;
@@ -96,20 +126,14 @@ impl Sighting {
         features[Feature::LeadOverLast] = offers.get_max() - offer_time;
         features[Feature::LeadOverMutualFriends] = mutual.compute_mean() - offer_time;
         features[Feature::LeadOverStrangers] = strangers.get_min() - offer_time;
-        features[Feature::ExcessLead] = features[Feature::LeadOverMean] - usual_lead;
         features[Feature::OtherGap] = offers.get_nth(1) - offers.get_min();
 
         let expiry_time = self.expiry_times[suspect];
-        let expiries = select_others(&self.expiry_times, suspect, |_| true);
-        let mutual = select_others(&self.expiry_times, suspect, |index| is_mutual[index]);
+        let expiries = viewpoint.select_others(&self.expiry_times, |_| true);
+        let mutual = viewpoint.select_others(&self.expiry_times, |is_mutual| is_mutual);
         features[Feature::Lifetime] = self.lifetimes[suspect];
         features[Feature::ExpiryLeadOverFirst] = expiry_time - expiries.get_max();
         features[Feature::ExpiryLeadOverMean] = expiry_time - expiries.compute_mean();
         features[Feature::ExpiryLeadOverMutualFriends] = expiry_time - mutual.compute_mean();
     }
-}
-
-fn select_others(values: &[f32], suspect: usize, is_selected: impl Fn(usize) -> bool) -> Samples {
-    let indexes = (0..values.len()).filter(|&index| index != suspect && is_selected(index));
-    Samples::new(indexes.map(|index| values[index]))
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use vesna_scenario::LineClass;
 
-use super::case::{Case, Samples};
+use super::case::{Case, LinkKind, Samples};
 use super::profile::{DEPTH_COUNT, Profile};
 
 /// The share of the true cases that a guesser's threshold catches.
@@ -19,32 +19,37 @@ const EXPOSED_PRECISION: f64 = 0.9;
 /// A case and its score.
 type Scored<'a> = (&'a Case, f64);
 
-/// A group of suspects, by their line.
+/// A group of links.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Strength {
-    /// ADSL and mobile.
+pub enum Group {
+    /// The suspect has an ADSL or mobile line, and the observer is not its guard.
     Weak,
-    /// Cable and fiber.
+    /// The suspect has a cable or fiber line, and the observer is not its guard.
     Strong,
+    /// The observer is the suspect's guard.
+    Guard,
 }
 
-impl Strength {
-    /// Both groups.
-    pub const ALL: [Self; 2] = [Self::Weak, Self::Strong];
+impl Group {
+    /// Every group.
+    pub const ALL: [Self; 3] = [Self::Weak, Self::Strong, Self::Guard];
 
-    fn get_classes(self) -> [LineClass; 2] {
-        match self {
-            Self::Weak => [LineClass::Adsl, LineClass::Mobile],
-            Self::Strong => [LineClass::Cable, LineClass::Fiber],
+    fn from_kind(kind: LinkKind) -> Self {
+        match kind.class {
+            _ if kind.is_guard => Self::Guard,
+            LineClass::Adsl | LineClass::Mobile => Self::Weak,
+            LineClass::Cable | LineClass::Fiber => Self::Strong,
         }
     }
 }
 
-/// How well one guesser does against one group of suspects.
+/// How well one guesser does against one group of links.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Outcome {
     /// The number of links evaluated.
     pub link_count: usize,
+    /// The number of cases in which the suspect was the end.
+    pub end_count: usize,
     /// The share of cases in which the suspect is the end, on the median link.
     pub prior: f32,
     /// The precision at 50% recall, on the median link.
@@ -57,8 +62,8 @@ pub struct Outcome {
 
 impl Outcome {
     /// Evaluates cases of which every link has enough for a threshold of its own.
-    pub(super) fn from_links(scored: &[Scored<'_>], strength: Strength) -> Self {
-        let scored = select_classes(scored, &strength.get_classes());
+    pub(super) fn from_links(scored: &[Scored<'_>], group: Group) -> Self {
+        let scored = select_cases(scored, |kind| Group::from_kind(kind) == group);
         let mut links = BTreeMap::<_, Vec<Scored<'_>>>::new();
         scored.iter().for_each(|&item| links.entry(item.0.link).or_default().push(item));
         let results = links.values().filter_map(|scored| {
@@ -70,26 +75,20 @@ impl Outcome {
 
     /// Evaluates cases that are spread over many links.
     ///
-    /// They give the share that is flagged at each depth, for each class of line. A link's profile
+    /// They give the share that is flagged at each depth, for each kind of link. A link's profile
     /// gives how often each depth occurs on it.
-    pub(super) fn from_profiles(
-        scored: &[Scored<'_>],
-        profiles: &[Profile],
-        strength: Strength,
-    ) -> Self {
-        let mut results = Vec::new();
-        for class in strength.get_classes() {
-            let scored = select_classes(scored, &[class]);
-            let Some(threshold) = Threshold::find(&scored) else { continue };
-            let [totals, flagged] = sum_by_depth(&scored, &threshold);
-            let get_rate = |depth: usize| flagged[depth] / totals[depth].max(f64::MIN_POSITIVE);
-            let profiles = profiles.iter().filter(|it| it.class == class && it.weights[0] > 0.0);
-            results.extend(profiles.map(|Profile { weights, .. }| {
-                let flagged = std::array::from_fn(|depth| weights[depth] * get_rate(depth));
-                (get_end_share(weights), get_end_share(&flagged))
-            }));
-        }
-        Self::summarize(results, select_classes(scored, &strength.get_classes()))
+    pub(super) fn from_profiles(scored: &[Scored<'_>], profiles: &[Profile], group: Group) -> Self {
+        let scored = select_cases(scored, |kind| Group::from_kind(kind) == group);
+        let mut rates_by_kind = BTreeMap::new();
+        let profiles = profiles.iter().filter(|profile| Group::from_kind(profile.kind) == group);
+        let results = profiles.map(|&Profile { kind, weights }| {
+            let rates = rates_by_kind.entry(kind).or_insert_with(|| {
+                compute_flagged_shares(&select_cases(&scored, |other| other == kind))
+            });
+            let flagged = std::array::from_fn(|depth| weights[depth] * rates[depth]);
+            (get_end_share(&weights), get_end_share(&flagged))
+        });
+        Self::summarize(results.collect(), scored)
     }
 
     /// Summarizes the prior and the precision of each link.
@@ -98,6 +97,7 @@ impl Outcome {
         let passing_count = precisions.count_below(MAX_PRECISION.next_up());
         Self {
             link_count: results.len(),
+            end_count: scored.iter().filter(|(case, _)| case.is_end()).count(),
             prior: Samples::new(results.iter().map(|&(prior, _)| prior)).get_quantile(0.5),
             precision: precisions.get_quantile(0.5),
             passing_share: passing_count as f32 / results.len() as f32,
@@ -126,8 +126,18 @@ impl Threshold {
     }
 }
 
-fn select_classes<'a>(scored: &[Scored<'a>], classes: &[LineClass]) -> Vec<Scored<'a>> {
-    scored.iter().filter(|(case, _)| classes.contains(&case.link.class)).copied().collect()
+fn select_cases<'a>(
+    scored: &[Scored<'a>],
+    is_selected: impl Fn(LinkKind) -> bool,
+) -> Vec<Scored<'a>> {
+    scored.iter().filter(|(case, _)| is_selected(case.link.kind)).copied().collect()
+}
+
+/// Returns the share of each depth that is flagged. Without true cases, the guess is blind.
+fn compute_flagged_shares(scored: &[Scored<'_>]) -> [f64; DEPTH_COUNT] {
+    let Some(threshold) = Threshold::find(scored) else { return [RECALL; DEPTH_COUNT] };
+    let [totals, flagged] = sum_by_depth(scored, &threshold);
+    std::array::from_fn(|depth| flagged[depth] / totals[depth].max(f64::MIN_POSITIVE))
 }
 
 fn sum_weights(scored: &[Scored<'_>], is_end: bool) -> f64 {
@@ -148,7 +158,7 @@ fn sum_by_depth(scored: &[Scored<'_>], threshold: &Threshold) -> [[f64; DEPTH_CO
 }
 
 fn get_end_share(weights: &[f64; DEPTH_COUNT]) -> f32 {
-    (weights[0] / weights.iter().sum::<f64>()) as f32
+    (weights[0] / weights.iter().sum::<f64>().max(f64::MIN_POSITIVE)) as f32
 }
 
 /// Returns the highest recall at which the precision is at least [`EXPOSED_PRECISION`].
@@ -170,8 +180,10 @@ mod tests {
     use super::super::case::{Features, Log, ObservedLink, Role};
     use super::*;
 
+    const KIND: LinkKind = LinkKind { class: LineClass::Fiber, is_guard: false };
+
     fn create_case(depth: u8, weight: f64) -> Case {
-        let link = ObservedLink { observer: 0, suspect: 1, class: LineClass::Fiber };
+        let link = ObservedLink { observer: 0, suspect: 1, kind: KIND };
         let features = Features::default();
         Case { log: Log::Circuit, role: Role::Source, link, depth, weight, features }
     }
@@ -179,7 +191,7 @@ mod tests {
     #[test]
     fn constant_score_has_the_precision_of_the_prior() {
         let cases = [create_case(0, 1.0), create_case(1, 3.0)];
-        let outcome = Outcome::from_links(&[(&cases[0], 0.0), (&cases[1], 0.0)], Strength::Strong);
+        let outcome = Outcome::from_links(&[(&cases[0], 0.0), (&cases[1], 0.0)], Group::Strong);
         assert_eq!((outcome.prior, outcome.precision), (0.25, 0.25));
         assert_eq!((outcome.passing_share, outcome.exposed_share), (1.0, 0.0));
     }
@@ -190,10 +202,10 @@ mod tests {
         let cases = [0, 1, 1, 0, 2].map(|depth| create_case(depth, 1.0));
         let scored: Vec<_> = cases.iter().zip([4.0, 5.0, 2.0, 1.0, 0.0]).collect();
         let profiles = [[1.0, 3.0, 4.0], [6.0, 2.0, 0.0], [1.0, 1.0, 8.0]].map(|head| Profile {
-            class: LineClass::Fiber,
+            kind: KIND,
             weights: std::array::from_fn(|depth| *head.get(depth).unwrap_or(&0.0)),
         });
-        let outcome = Outcome::from_profiles(&scored, &profiles, Strength::Strong);
+        let outcome = Outcome::from_profiles(&scored, &profiles, Group::Strong);
         assert_eq!((outcome.prior, outcome.precision), (0.125, 0.5));
         assert_eq!(outcome.passing_share, 2.0 / 3.0);
     }

@@ -5,17 +5,24 @@ use std::fmt;
 use vesna_scenario::Report;
 use vesna_scenario::report::Distribution;
 
-use super::{Outcome, Strength};
+use super::Outcome;
 
-/// One guesser against one group of suspects.
+/// The success of one guesser.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Row {
     /// The role that is guessed, and from what.
     pub guesser: String,
-    /// The suspects' lines.
-    pub strength: Strength,
-    /// The guesser's success.
-    pub outcome: Outcome,
+    /// For each of [`Group::ALL`](super::Group::ALL).
+    pub outcomes: [Outcome; 3],
+}
+
+impl Row {
+    /// Returns the share of all links that meet the target.
+    pub fn compute_passing_share(&self) -> f32 {
+        let groups = self.outcomes.iter().filter(|outcome| outcome.link_count > 0);
+        let passing_count: f32 = groups.map(|it| it.passing_share * it.link_count as f32).sum();
+        passing_count / self.outcomes.iter().map(|it| it.link_count).sum::<usize>() as f32
+    }
 }
 
 /// What the setting costs in an experiment's workload.
@@ -45,7 +52,7 @@ impl Speed {
 /// The results of one experiment in one setting. It displays as a Markdown table.
 #[derive(Clone, Debug)]
 pub struct Findings {
-    /// For each guesser, one row for each of [`Strength::ALL`].
+    /// One for each guesser.
     pub rows: Vec<Row>,
     /// The cost.
     pub speed: Speed,
@@ -53,27 +60,21 @@ pub struct Findings {
 
 impl fmt::Display for Findings {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let titles = ["Prior", "Precision", "Passing", "Exposed", "All links passing"];
-        write!(formatter, "| {:<36} |", "Guesser (weak / strong lines, in %)")?;
-        titles.iter().try_for_each(|title| write!(formatter, " {title:<11} |"))?;
-        writeln!(formatter, "\n|{}", " --- |".repeat(1 + titles.len()))?;
-        for [weak, strong] in self.rows.as_chunks().0 {
-            write!(formatter, "| {:<36} |", weak.guesser)?;
-            let [weak, strong] = [weak, strong].map(|row| row.outcome);
-            let list_shares =
-                |it: Outcome| [it.prior, it.precision, it.passing_share, it.exposed_share];
-            for (weak, strong) in list_shares(weak).into_iter().zip(list_shares(strong)) {
-                write!(
-                    formatter,
-                    " {:>4} / {:<4} |",
-                    format_percent(weak),
-                    format_percent(strong)
-                )?;
+        let titles = ["Prior", "Precision", "Passing", "Exposed"];
+        write!(formatter, "| {:<35} |", "% on weak / strong / guard links")?;
+        titles.iter().try_for_each(|title| write!(formatter, " {title:<18} |"))?;
+        writeln!(formatter, " All passing | True cases |\n|{}", " --- |".repeat(titles.len() + 3))?;
+        for row in &self.rows {
+            write!(formatter, "| {:<35} |", row.guesser)?;
+            let shares =
+                row.outcomes.map(|it| [it.prior, it.precision, it.passing_share, it.exposed_share]);
+            for index in 0..titles.len() {
+                let [weak, strong, guard] = shares.map(|shares| format_percent(shares[index]));
+                write!(formatter, " {weak:>4} / {strong:>4} / {guard:>4} |")?;
             }
-            let count_passing = |it: Outcome| it.passing_share * it.link_count as f32;
-            let link_count = weak.link_count + strong.link_count;
-            let passing_share = (count_passing(weak) + count_passing(strong)) / link_count as f32;
-            writeln!(formatter, " {} of {link_count} |", format_percent(passing_share))?;
+            write!(formatter, " {:>11} |", format_percent(row.compute_passing_share()))?;
+            let [weak, strong, guard] = row.outcomes.map(|outcome| outcome.end_count);
+            writeln!(formatter, " {weak} / {strong} / {guard} |")?;
         }
         let Speed { recall, search_latency_s, fetch_rate_mbit } = &self.speed;
         if let Some(recall) = recall {
@@ -90,6 +91,9 @@ impl fmt::Display for Findings {
 }
 
 fn format_percent(share: f32) -> String {
+    if share.is_nan() {
+        return "-".to_owned();
+    }
     let decimal_count = if share > 0.0 && share < 0.01 { 2 } else { 0 };
     format!("{:.decimal_count$}", 100.0 * share)
 }

@@ -10,6 +10,7 @@ mod breaks;
 mod engine;
 mod flood;
 mod fuzz;
+mod guard;
 mod integrity;
 mod overload;
 mod recorder;
