@@ -151,21 +151,14 @@ impl<S: Storage> Protocol<S> {
             }
             return Ok(());
         }
-        let is_awaited = |id| self.responder.is_waiting(id);
-        let arrivals = self.flood.handle_batch(now, link, &message, is_awaited)?;
-        let mut context = self.shared.borrow_context(now);
-        for (id, query) in arrivals.copies {
-            self.responder.handle_copy(&mut context, link, id, query);
-        }
-        for (id, query) in arrivals.new {
+        for (id, query) in self.flood.handle_batch(now, link, &message)? {
+            self.seen_query_count += 1;
             if query.question.scope == Scope::Locator {
                 self.downloads.record_locator(now);
             }
+            let mut context = self.shared.borrow_context(now);
             self.flood.forward(now, link, (id, &query), context.router, context.rng);
-            if !self.searcher.take_returned(id) {
-                self.seen_query_count += 1;
-                self.responder.handle_query(&mut context, &mut self.flood, link, id, query);
-            }
+            self.responder.handle_query(&mut context, &self.flood, link, (id, &query));
         }
         Ok(())
     }
@@ -204,7 +197,6 @@ impl<S: Storage> Protocol<S> {
             self.searcher.send_locator(&mut context, &mut self.flood, hash);
         }
         self.searcher.handle_timeout(&mut context, &mut self.flood);
-        self.responder.handle_timeout(&mut context);
         self.flood.handle_timeout(now);
         self.release_own_cells(now);
     }
@@ -217,7 +209,6 @@ impl<S: Storage> Protocol<S> {
             self.shared.outbox.poll_timeout(),
             self.flood.poll_timeout(),
             self.searcher.poll_timeout(),
-            self.responder.poll_timeout(),
             self.downloads.poll_timeout(),
             self.uploads.poll_timeout(),
         ];
@@ -258,7 +249,7 @@ impl<S: Storage> Protocol<S> {
 
     /// Floods a beacon. Its top bit of byte 31 is cleared in transit.
     pub fn send_beacon(&mut self, now: Time, beacon: Beacon) {
-        self.searcher.send_beacon(&mut self.shared.borrow_context(now), &mut self.flood, &beacon);
+        Searcher::send_beacon(&mut self.shared.borrow_context(now), &mut self.flood, &beacon);
     }
 
     /// Stores a new route key and starts using it. Routes under the old keys keep working.
@@ -271,11 +262,6 @@ impl<S: Storage> Protocol<S> {
     pub fn save_keys(&mut self, now: Time) -> io::Result<()> {
         let Shared { router, storage, rng, .. } = &mut self.shared;
         router.save(now, false, storage, rng)
-    }
-
-    /// Returns the friend through which this node's own searches, downloads and uploads go.
-    pub fn get_guard(&self) -> Option<LinkId> {
-        self.flood.get_guard()
     }
 
     /// Returns totals that describe no single search or circuit.
@@ -295,10 +281,7 @@ impl<S: Storage> Protocol<S> {
     /// Counts everything that the node holds about searches. It scans the duplicate filter.
     pub fn count_search_records(&self) -> usize {
         let (filter_entry_count, queued_query_count) = self.flood.count_records();
-        filter_entry_count
-            + queued_query_count
-            + self.searcher.count_queries()
-            + self.responder.count_queries()
+        filter_entry_count + queued_query_count + self.searcher.count_queries()
     }
 
     /// The one operation of a relay: pop the forward route, push onto the reverse route.

@@ -11,7 +11,7 @@ pub struct Tuning {
     pub hold_scale_s: f64,
     /// The lower bound of the mean hold.
     pub min_hold_ms: u64,
-    /// The upper bound of the mean hold.
+    /// The upper bound of the mean hold. It keeps weak nodes relaying, which is their cover.
     pub max_hold_ms: u64,
     /// The shortest interval between two search batches on a link.
     pub search_tick_ms: u64,
@@ -26,12 +26,8 @@ pub struct Tuning {
     /// The size of the duplicate filter, in buckets of 64 bytes.
     pub filter_bucket_count: usize,
 
-    /// Whether a node's own queries go to its guard alone.
-    pub searches_through_guard: bool,
-    /// Whether a node sends its hits along its guard's copy of a query.
-    pub answers_through_guard: bool,
-    /// The uplink class, from 0 to 3, above which a friend is no more likely to be the guard.
-    pub sufficient_guard_class: u8,
+    /// The upper bound of the uniform hold of an own query. `None` holds it like any other.
+    pub max_own_hold_ms: Option<u64>,
     /// The relative frequency of each number of virtual hops, from zero up.
     pub virtual_hop_weights: Vec<u32>,
     /// The same for the hops that a source adds to those, which are the same for all its files.
@@ -82,13 +78,11 @@ impl Default for Tuning {
             nonces_per_s: 100_000.0,
             filter_bucket_count: 16 * 1024,
 
-            searches_through_guard: true,
-            answers_through_guard: true,
-            sufficient_guard_class: 3,
-            virtual_hop_weights: vec![1, 2, 4, 4, 4, 4],
-            source_hop_weights: vec![1],
+            max_own_hold_ms: Some(1500),
+            virtual_hop_weights: vec![1, 2, 4, 6, 6, 6, 6, 6, 6],
+            source_hop_weights: vec![1, 2, 4, 4, 4],
             virtual_round_trip_ms: 50,
-            virtual_jitter_ms: 6,
+            virtual_jitter_ms: 10,
             virtual_query_delay_ms: 180,
             mean_extra_lifetime_ms: 5000,
             limits_route_age: true,

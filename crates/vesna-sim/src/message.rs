@@ -15,7 +15,7 @@ const CELL_ID_LEN: usize = 13;
 pub const QUERY_LEN: usize = 264;
 
 /// The bytes of a query that no relay changes, and the key under which they hash to its ID.
-const QUESTION_LEN: usize = 60;
+pub(crate) const QUESTION_LEN: usize = 60;
 const QUERY_ID_KEY: &[u8; 32] = b"vesna 1 query ID                ";
 
 /// A message on a link, with ground truth that no real node has.
@@ -62,11 +62,13 @@ pub struct BatchView<'a> {
 impl BatchView<'_> {
     /// Returns the ID of each of the queries.
     pub fn iter_query_ids(&self) -> impl Iterator<Item = u64> {
-        self.queries.iter().map(|query| {
-            let digest = blake3::keyed_hash(QUERY_ID_KEY, &query[..QUESTION_LEN]);
-            u64::from_be_bytes(std::array::from_fn(|index| digest.as_bytes()[index]))
-        })
+        self.queries.iter().map(compute_query_id)
     }
+}
+
+pub(crate) fn compute_query_id(query: &[u8; QUERY_LEN]) -> u64 {
+    let digest = blake3::keyed_hash(QUERY_ID_KEY, &query[..QUESTION_LEN]);
+    u64::from_be_bytes(std::array::from_fn(|index| digest.as_bytes()[index]))
 }
 
 impl Message {

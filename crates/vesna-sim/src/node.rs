@@ -167,12 +167,6 @@ impl Node {
         self.links.iter().find(|link| link.friend == friend).map(|link| link.id)
     }
 
-    /// Returns the friend that is the node's guard.
-    pub fn get_guard(&self) -> Option<NodeId> {
-        let guard = self.protocol()?.get_guard()?;
-        self.links.iter().find(|link| link.id == guard).map(|link| link.friend)
-    }
-
     /// Returns what the node has sent.
     pub fn traffic(&self) -> &Traffic {
         &self.traffic

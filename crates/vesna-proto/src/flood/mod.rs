@@ -1,8 +1,8 @@
 //! The flood that carries every query to every node once.
 //!
 //! A query has no hop limit: the duplicate filter ends its flood. Links exchange IDs before
-//! queries, so a node receives each query about once and not once per friend. A source forwards
-//! exactly like any other node, except to its guard.
+//! queries, so a node receives each query about once and not once per friend. Nothing here knows
+//! whether the node has a match, so a source forwards exactly like any other node.
 
 use std::time::Duration;
 
@@ -10,7 +10,6 @@ use rand::{Rng, RngExt};
 
 use self::admission::Admission;
 use self::filter::{Filter, Lookup};
-use self::guard::Guard;
 use self::offer_queue::{Offer, OfferQueue};
 use self::pool::Pool;
 use self::query::{Answer, Batch};
@@ -21,12 +20,10 @@ use crate::{LinkId, Time, Tuning};
 
 mod admission;
 mod filter;
-mod guard;
 mod offer_queue;
 mod pool;
 pub(crate) mod query;
 
-pub(crate) use guard::GUARD_TIMEOUT;
 pub(crate) use query::{MAX_LIFETIME, Query, QueryId, Question, Scope};
 
 /// Leaves time for the offer, its answer and the query within the queue's limit.
@@ -45,20 +42,10 @@ const PACKET_OVERHEAD: f64 = 75.0;
 const MAX_OVERHEAD_SHARE: f64 = 0.06;
 const MAX_TICK_MULTIPLE: f64 = 3.0;
 
-/// The queries in a batch that the node acts on.
-#[derive(Default)]
-pub(crate) struct Arrivals {
-    /// Those that it sees for the first time.
-    pub(crate) new: Vec<(QueryId, Query)>,
-    /// The guard's copies of those that it awaits.
-    pub(crate) copies: Vec<(QueryId, Query)>,
-}
-
 pub(crate) struct Flood {
     filter: Filter,
     admission: Admission,
     pool: Pool,
-    guard: Guard,
     /// One for each link that is up.
     queues: Vec<OfferQueue>,
     /// The links that have not sent their batch in this tick. The last one is next.
@@ -67,6 +54,7 @@ pub(crate) struct Flood {
     budget: TokenBucket,
     uplink_rate: f64,
     mean_hold: Duration,
+    max_own_hold: Option<Duration>,
     base_tick: Duration,
     tick_at: Option<Time>,
     /// Queries that are read before this time may be older than every filter remembers.
@@ -79,12 +67,12 @@ impl Flood {
             filter: Filter::new(tuning.filter_bucket_count, rng.random()),
             admission: Admission::new(tuning),
             pool: Pool::new(rng.random()),
-            guard: Guard::new(tuning),
             queues: Vec::new(),
             pending_links: Vec::new(),
             budget: TokenBucket::new(0.0, 0.0),
             uplink_rate: 0.0,
             mean_hold: Duration::ZERO,
+            max_own_hold: tuning.max_own_hold_ms.map(Duration::from_millis),
             base_tick: Duration::from_millis(tuning.search_tick_ms),
             tick_at: None,
             backlog_until: Time::ZERO,
@@ -93,13 +81,11 @@ impl Flood {
 
     pub(crate) fn add_link(&mut self, link: LinkId) {
         self.queues.push(OfferQueue::new(link));
-        self.guard.record_class(link, 0);
     }
 
     pub(crate) fn remove_link(&mut self, link: LinkId) {
         self.queues.retain(|queue| queue.link != link);
         self.pending_links.retain(|&pending| pending != link);
-        self.guard.remove_link(link);
     }
 
     /// Sets the budget and the hold. A longer hold on weak lines steers routes around them.
@@ -112,14 +98,13 @@ impl Flood {
             Duration::from_millis(hold_ms.clamp(tuning.min_hold_ms, tuning.max_hold_ms));
     }
 
-    /// Handles a batch from a friend. The guard is asked for each query that `is_awaited`.
+    /// Handles a batch from a friend, and returns the queries that this node sees first.
     pub(crate) fn handle_batch(
         &mut self,
         now: Time,
         link: LinkId,
         message: &[u8],
-        is_awaited: impl Fn(QueryId) -> bool,
-    ) -> Result<Arrivals, DecodeError> {
+    ) -> Result<Vec<(QueryId, Query)>, DecodeError> {
         let mut batch = Batch::decode(message)?;
         self.detect_pause(now);
         if now < self.backlog_until {
@@ -128,11 +113,8 @@ impl Flood {
         self.schedule_tick(now);
         self.admission.update(now);
         let Some(queue) = self.queues.iter_mut().find(|queue| queue.link == link) else {
-            return Ok(Arrivals::default());
+            return Ok(Vec::new());
         };
-        self.guard.record_class(link, batch.uplink_class);
-        let is_guard = self.guard.get_link() == Some(link);
-        let is_awaited = |id| is_guard && is_awaited(id);
         for answer in batch.answers {
             queue.handle_answer(now, answer)?;
         }
@@ -141,7 +123,7 @@ impl Flood {
             let lookup = match self.pool.find_serial(id) {
                 Some(serial) => {
                     queue.cancel(serial);
-                    if is_awaited(id) { Lookup::Absent } else { Lookup::Refused }
+                    Lookup::Refused
                 }
                 None if self.admission.is_admitted(id) => self.filter.mark_requested(now, id),
                 None => Lookup::Refused,
@@ -153,14 +135,14 @@ impl Flood {
             })?;
         }
         let queries = batch.queries.into_iter().map(|query| (query.question.compute_id(), query));
-        let (copies, mut new): (Vec<_>, _) = queries.partition(|&(id, _)| is_awaited(id));
-        new.retain(|&(id, _)| self.admit_query(now, id));
-        Ok(Arrivals { new, copies })
+        Ok(queries.filter(|&(id, _)| self.admit_query(now, id)).collect())
     }
 
-    /// Adds the proof of work to one of this node's own questions.
-    pub(crate) fn add_work(&mut self, now: Time, question: &mut Question) -> QueryId {
-        self.admission.add_work(now, question)
+    /// Adds the proof of work to one of this node's own questions, and records it as seen.
+    pub(crate) fn register_question(&mut self, now: Time, question: &mut Question) -> QueryId {
+        let id = self.admission.add_work(now, question);
+        self.admit_query(now, id);
+        id
     }
 
     /// Returns the weight of a query's hits in queues, which rises with its proof of work.
@@ -173,49 +155,38 @@ impl Flood {
         &mut self,
         now: Time,
         arrival: LinkId,
-        (id, query): (QueryId, &Query),
+        query: (QueryId, &Query),
         router: &Router,
         rng: &mut impl Rng,
     ) {
-        self.schedule_tick(now);
-        let Some(serial) = self.pool.push(now, id, query) else { return };
-        for queue in self.queues.iter_mut().filter(|queue| queue.link != arrival) {
-            if let Some(head) = router.seal_head(&query.route, arrival, queue.link) {
-                let due_at = now + draw_exponential(self.mean_hold, MAX_HOLD, rng);
-                queue.push(Offer { serial, due_at, head });
-            }
-        }
+        let mean_hold = self.mean_hold;
+        self.push_offers(now, arrival, query, router, || {
+            draw_exponential(mean_hold, MAX_HOLD, rng)
+        });
     }
 
-    /// Queues an own query for the guard alone. It is not recorded as seen, so the node relays it
-    /// like any other query when the flood returns.
-    pub(crate) fn send_to_guard(
+    /// Queues an own query for every friend.
+    ///
+    /// A relay's holds would put this node's offers ahead of all others. These are longer and
+    /// even, so the flood spreads from the first few friends and reaches the rest about as soon.
+    pub(crate) fn forward_own(
         &mut self,
         now: Time,
         arrival: LinkId,
-        (id, query): (QueryId, &Query),
+        query: (QueryId, &Query),
         router: &Router,
-    ) -> Option<()> {
-        self.schedule_tick(now);
-        let guard = self.guard.get_link()?;
-        let head = router.seal_head(&query.route, arrival, guard)?;
-        let serial = self.pool.push_unlisted(now, id, query)?;
-        let queue = self.queues.iter_mut().find(|queue| queue.link == guard)?;
-        queue.push_urgent(Offer { serial, due_at: now, head });
-        Some(())
+        rng: &mut impl Rng,
+    ) {
+        // An only friend has no other offer to compare with.
+        let Some(max_hold) = self.max_own_hold.filter(|_| self.queues.len() > 1) else {
+            return self.forward(now, arrival, query, router, rng);
+        };
+        self.push_offers(now, arrival, query, router, || max_hold.mul_f64(rng.random()));
     }
 
-    /// Returns the friend through which this node's own queries and hits go, if any link is up.
-    pub(crate) fn get_guard(&self) -> Option<LinkId> {
-        self.guard.get_link()
-    }
-
-    /// Gives the guard [`GUARD_TIMEOUT`] to get a query from elsewhere, and to offer it here.
-    pub(crate) fn postpone_for_guard(&mut self, now: Time, id: QueryId) {
-        let queue = self.queues.iter_mut().find(|queue| Some(queue.link) == self.guard.get_link());
-        if let Some((queue, serial)) = queue.zip(self.pool.find_serial(id)) {
-            queue.postpone(serial, now + GUARD_TIMEOUT);
-        }
+    /// Draws the time for which this node would hold a query that it relays.
+    pub(crate) fn draw_hold(&self, rng: &mut impl Rng) -> Duration {
+        draw_exponential(self.mean_hold, MAX_HOLD, rng)
     }
 
     /// Returns the batch of the next link that is ready and has not sent one in this tick.
@@ -232,16 +203,13 @@ impl Flood {
             let share = self.budget.refill(now).max(0.0) / (self.pending_links.len() + 1) as f64;
             let max_offer_count = (share / queue.estimate_offer_cost()).ceil() as usize;
             let batch = queue.take_batch(now, max_offer_count, &self.pool, router);
-            let uplink_class = self.guard.classify_uplink(self.uplink_rate);
-            let is_class_new = uplink_class > queue.announced_class;
-            queue.announced_class = queue.announced_class.max(uplink_class);
-            if batch.is_empty() && !is_class_new {
+            if batch.is_empty() {
                 continue;
             }
             if batch.queries.len() == Batch::MAX_QUERY_COUNT {
                 self.pending_links.insert(0, link);
             }
-            let message = Batch { uplink_class, ..batch }.encode();
+            let message = batch.encode();
             self.budget.take(message.len() as f64 + PACKET_OVERHEAD);
             return Some((link, message));
         }
@@ -256,12 +224,6 @@ impl Flood {
         self.detect_pause(now);
         self.filter.handle_timeout(now);
         self.pool.remove_expired(now);
-        // Friends must know the class before their first query, even in an idle network.
-        let uplink_class = self.guard.classify_uplink(self.uplink_rate);
-        let is_announced = |queue: &OfferQueue| queue.announced_class >= uplink_class;
-        if !self.queues.iter().all(is_announced) {
-            self.schedule_tick(now);
-        }
         if self.tick_at.take_if(|tick_at| *tick_at <= now).is_none() {
             return;
         }
@@ -272,8 +234,7 @@ impl Flood {
             self.queues.rotate_left(1);
         }
         self.pending_links.clear();
-        let busy_queues =
-            self.queues.iter().filter(|queue| !queue.is_idle() || !is_announced(queue));
+        let busy_queues = self.queues.iter().filter(|queue| !queue.is_idle());
         self.pending_links.extend(busy_queues.map(|queue| queue.link));
         if !self.pending_links.is_empty() {
             self.schedule_tick(now);
@@ -289,8 +250,24 @@ impl Flood {
         (self.filter.count_entries(), self.pool.len())
     }
 
-    /// Records a query as seen, and returns whether it is new.
-    pub(crate) fn admit_query(&mut self, now: Time, id: QueryId) -> bool {
+    fn push_offers(
+        &mut self,
+        now: Time,
+        arrival: LinkId,
+        (id, query): (QueryId, &Query),
+        router: &Router,
+        mut draw_hold: impl FnMut() -> Duration,
+    ) {
+        self.schedule_tick(now);
+        let Some(serial) = self.pool.push(now, id, query) else { return };
+        for queue in self.queues.iter_mut().filter(|queue| queue.link != arrival) {
+            if let Some(head) = router.seal_head(&query.route, arrival, queue.link) {
+                queue.push(Offer { serial, due_at: now + draw_hold(), head });
+            }
+        }
+    }
+
+    fn admit_query(&mut self, now: Time, id: QueryId) -> bool {
         let is_new = self.admission.is_admitted(id) && self.filter.mark_seen(now, id);
         if is_new {
             self.admission.record_admitted();

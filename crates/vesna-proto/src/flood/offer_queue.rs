@@ -35,12 +35,8 @@ pub(super) struct Offer {
 
 pub(super) struct OfferQueue {
     pub(super) link: LinkId,
-    /// The highest uplink class that the friend has been sent.
-    pub(super) announced_class: u8,
     /// Sorted by serial.
     held: Vec<Offer>,
-    /// The offers that go out first, and even when the line sheds others.
-    urgent: VecDeque<Offer>,
     offered: VecDeque<Offer>,
     /// The offers that expired unanswered. They precede `offered`.
     expired_offer_count: usize,
@@ -55,9 +51,7 @@ impl OfferQueue {
     pub(super) fn new(link: LinkId) -> Self {
         Self {
             link,
-            announced_class: 0,
             held: Vec::new(),
-            urgent: VecDeque::new(),
             offered: VecDeque::new(),
             expired_offer_count: 0,
             requested: VecDeque::new(),
@@ -69,17 +63,6 @@ impl OfferQueue {
     /// Queues the offer of the pool's newest query.
     pub(super) fn push(&mut self, offer: Offer) {
         self.held.push(offer);
-    }
-
-    pub(super) fn push_urgent(&mut self, offer: Offer) {
-        self.urgent.push_back(offer);
-    }
-
-    /// Moves the offer of a query to `due_at`, unless it has been made.
-    pub(super) fn postpone(&mut self, serial: Serial, due_at: Time) {
-        if let Ok(index) = self.find_held(serial) {
-            self.held[index].due_at = due_at;
-        }
     }
 
     /// Drops the offer of a query that the friend has.
@@ -120,7 +103,6 @@ impl OfferQueue {
     /// Drops the queries that have left the `pool`.
     pub(super) fn remove_expired(&mut self, pool: &Pool) {
         self.held.drain(..self.held.partition_point(|offer| pool.is_expired(offer.serial)));
-        self.urgent.retain(|offer| !pool.is_expired(offer.serial));
         self.requested.retain(|offer| !pool.is_expired(offer.serial));
         // An offer keeps its position until those before it are answered or have expired too.
         while self.offered.pop_front_if(|offer| pool.is_expired(offer.serial)).is_some() {
@@ -152,14 +134,12 @@ impl OfferQueue {
         {
             batch.queries.extend(self.build_query(now, offer, pool, router));
         }
-        let max_offer_count = (self.urgent.len() + max_offer_count).min(Batch::MAX_COUNT);
-        let urgent_offers = std::iter::from_fn(|| self.urgent.pop_front());
-        let due_offers = urgent_offers.chain(self.held.extract_if(.., |offer| offer.due_at <= now));
-        let live_offers = due_offers.filter_map(|offer| {
-            let entry = pool.get(offer.serial)?;
-            (now - entry.queued_at + ANSWER_TIME < MAX_QUEUE_DELAY).then_some((offer, entry.id))
-        });
-        for (offer, id) in live_offers.take(max_offer_count) {
+        let due_offers =
+            self.held.extract_if(.., |offer| offer.due_at <= now).filter_map(|offer| {
+                let entry = pool.get(offer.serial)?;
+                (now - entry.queued_at + ANSWER_TIME < MAX_QUEUE_DELAY).then_some((offer, entry.id))
+            });
+        for (offer, id) in due_offers.take(max_offer_count.min(Batch::MAX_COUNT)) {
             batch.offers.push(id);
             self.offered.push_back(offer);
         }
@@ -168,7 +148,6 @@ impl OfferQueue {
 
     pub(super) fn is_idle(&self) -> bool {
         self.held.is_empty()
-            && self.urgent.is_empty()
             && self.answers.is_empty()
             && self.offered.is_empty()
             && self.requested.is_empty()

@@ -4,7 +4,7 @@
 //! what depends on its link, the sealed head of the route, and refers here for the rest. An entry
 //! names no link, and is removed after [`MAX_QUEUE_DELAY`], which also ends it in every queue.
 
-use std::collections::{HashMap, VecDeque, hash_map};
+use std::collections::{HashMap, VecDeque};
 
 use foldhash::fast::FixedState;
 
@@ -39,21 +39,11 @@ impl Pool {
 
     /// Adds a query, unless the pool is full.
     pub(super) fn push(&mut self, now: Time, id: QueryId, query: &Query) -> Option<Serial> {
-        let serial = self.push_unlisted(now, id, query)?;
-        self.serial_by_id.insert(id, serial);
-        Some(serial)
-    }
-
-    /// Adds a query that [`Self::find_serial`] does not find.
-    pub(super) fn push_unlisted(
-        &mut self,
-        now: Time,
-        id: QueryId,
-        query: &Query,
-    ) -> Option<Serial> {
         (self.entries.len() < MAX_ENTRY_COUNT).then(|| {
+            let serial = self.first_serial + self.entries.len() as Serial;
             self.entries.push_back(Entry { id, queued_at: now, query: query.clone() });
-            self.first_serial + self.entries.len() as Serial - 1
+            self.serial_by_id.insert(id, serial);
+            serial
         })
     }
 
@@ -73,11 +63,7 @@ impl Pool {
     pub(super) fn remove_expired(&mut self, now: Time) {
         let is_expired = |entry: &mut Entry| now - entry.queued_at >= MAX_QUEUE_DELAY;
         while let Some(entry) = self.entries.pop_front_if(is_expired) {
-            if let hash_map::Entry::Occupied(listed) = self.serial_by_id.entry(entry.id)
-                && *listed.get() == self.first_serial
-            {
-                listed.remove();
-            }
+            self.serial_by_id.remove(&entry.id);
             self.first_serial += 1;
         }
     }

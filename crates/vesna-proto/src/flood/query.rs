@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! query: flags (1) | public key (32) | target (24) | nonce (3) | lifetime in ms (2) | route (202)
-//! batch: count (1) | offered IDs (8 each) | count (1) | answers (2 bits each) | class (2 bits) | count (6 bits) | queries
+//! batch: count (1) | offered IDs (8 each) | count (1) | answers (2 bits each) | count (1) | queries
 //! ```
 
 use std::num::NonZeroU32;
@@ -149,15 +149,12 @@ pub(crate) struct Batch {
     pub(crate) offers: Vec<QueryId>,
     pub(crate) answers: Vec<Answer>,
     pub(crate) queries: Vec<Query>,
-    /// The class of the sender's uplink, from 0 to 3.
-    pub(crate) uplink_class: u8,
 }
 
 impl Batch {
     /// The most offers, and the most answers.
     pub(crate) const MAX_COUNT: usize = u8::MAX as usize;
     pub(crate) const MAX_QUERY_COUNT: usize = (MAX_MESSAGE_LEN - 9 * Self::MAX_COUNT) / Query::LEN;
-    const QUERY_COUNT_BITS: u8 = 6;
 
     pub(crate) fn is_empty(&self) -> bool {
         self.offers.is_empty() && self.answers.is_empty() && self.queries.is_empty()
@@ -172,7 +169,7 @@ impl Batch {
         for group in self.answers.chunks(4) {
             output.push(group.iter().rfold(0, |byte, &answer| byte << 2 | answer as u8));
         }
-        output.push(self.uplink_class << Self::QUERY_COUNT_BITS | self.queries.len() as u8);
+        output.push(self.queries.len() as u8);
         for query in &self.queries {
             query.encode(&mut output);
         }
@@ -192,12 +189,8 @@ impl Batch {
                 _ => Err(DecodeError::InvalidField("answer")),
             })
             .collect::<Result<_, _>>()?;
-        let byte = reader.read_u8()?;
-        let uplink_class = byte >> Self::QUERY_COUNT_BITS;
-        let query_count = byte % (1 << Self::QUERY_COUNT_BITS);
-        let queries =
-            (0..query_count).map(|_| Query::decode(&mut reader)).collect::<Result<_, _>>()?;
+        let queries = reader.read_list(Query::decode)?;
         reader.finish()?;
-        Ok(Self { offers, answers, queries, uplink_class })
+        Ok(Self { offers, answers, queries })
     }
 }

@@ -60,17 +60,13 @@ pub(crate) enum NextHop {
 /// The tag binds the route to the query, circuit or file that it was issued for. Without it, a
 /// friend could present one file's ticket on another file's route, and so link their sources.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) struct Origin {
-    bytes: [u8; CARRY_LEN],
-    /// The virtual hops behind which the route was started.
-    pub(crate) hop_count: u8,
-}
+pub(crate) struct Origin([u8; CARRY_LEN]);
 
 impl Origin {
     const TAG_OFFSET: usize = 8;
 
-    fn read(route: &Route, hop_count: u8) -> Self {
-        Self { bytes: std::array::from_fn(|index| route.0[index]), hop_count }
+    fn read(route: &Route) -> Self {
+        Self(std::array::from_fn(|index| route.0[index]))
     }
 
     fn encode_time(time: Time) -> u16 {
@@ -78,17 +74,17 @@ impl Origin {
     }
 
     fn is_expired(&self, now: Time) -> bool {
-        let issued_s = u16::from_be_bytes([self.bytes[0], self.bytes[1]]);
+        let issued_s = u16::from_be_bytes([self.0[0], self.0[1]]);
         // After a crash the clock resumes from the stored uptime, so the age may be negative.
         let age_s = Self::encode_time(now).wrapping_sub(issued_s).cast_signed();
         let age_ms = 1000 * i64::from(age_s) + (now.as_micros() / 1000 % 1000) as i64;
-        let extra_ms = i64::from(u16::from_be_bytes([self.bytes[2], self.bytes[3]]));
+        let extra_ms = i64::from(u16::from_be_bytes([self.0[2], self.0[3]]));
         age_ms.abs() > MAX_ROUTE_AGE.as_millis() as i64 + ((extra_ms * MAX_EXTRA_AGE_MS) >> 16)
     }
 
     fn compute_tag(&self, secret: &[u8; 32], subject: &[u8]) -> [u8; 2] {
         let mut hasher = blake3::Hasher::new_keyed(secret);
-        let digest = hasher.update(&self.bytes[..Self::TAG_OFFSET]).update(subject).finalize();
+        let digest = hasher.update(&self.0[..Self::TAG_OFFSET]).update(subject).finalize();
         [digest.as_bytes()[0], digest.as_bytes()[1]]
     }
 }
@@ -163,7 +159,7 @@ impl Router {
         purpose: Purpose,
         rng: &mut impl Rng,
     ) -> NextHop {
-        let (mut link, mut hop_count) = (arrival, 0);
+        let mut link = arrival;
         loop {
             let is_known = |next| match next {
                 LOCAL | LOOPBACK => true,
@@ -171,9 +167,9 @@ impl Router {
             };
             let ciphers = self.find_link(link).map_or(&[][..], |index| &self.ciphers[index]);
             match ciphers.iter().find_map(|key| key[purpose as usize].pop(route, is_known, rng)) {
-                Some(LOOPBACK) => (link, hop_count) = (LOOPBACK, hop_count + 1),
+                Some(LOOPBACK) => link = LOOPBACK,
                 Some(LOCAL) => {
-                    let origin = Origin::read(route, hop_count);
+                    let origin = Origin::read(route);
                     return match self.limits_route_age && origin.is_expired(now) {
                         true => NextHop::Discard,
                         false => NextHop::Local(origin),
@@ -201,7 +197,7 @@ impl Router {
         let mut route = Route([0; Route::LEN]);
         rng.fill_bytes(&mut route.0);
         route.0[..2].copy_from_slice(&Origin::encode_time(now).to_be_bytes());
-        let tag = Origin::read(&route, hops.count).compute_tag(&self.ring.node_secret, subject);
+        let tag = Origin::read(&route).compute_tag(&self.ring.node_secret, subject);
         route.0[Origin::TAG_OFFSET..CARRY_LEN].copy_from_slice(&tag);
 
         let mut from = LOCAL;
@@ -214,18 +210,11 @@ impl Router {
 
     /// Returns whether the route that ended in `origin` was started for `subject`.
     pub(crate) fn is_issued_for(&self, origin: &Origin, subject: &[u8]) -> bool {
-        origin.compute_tag(&self.ring.node_secret, subject) == origin.bytes[Origin::TAG_OFFSET..]
+        origin.compute_tag(&self.ring.node_secret, subject) == origin.0[Origin::TAG_OFFSET..]
     }
 
-    /// Returns this node's virtual hops for `subject`, extended to `min_count` if they are fewer.
-    pub(crate) fn derive_hops(
-        &self,
-        role: Role,
-        subject: &[u8],
-        min_count: u8,
-        tuning: &Tuning,
-    ) -> VirtualHops {
-        VirtualHops::derive(&self.ring.node_secret, (role, subject), min_count, tuning)
+    pub(crate) fn derive_hops(&self, role: Role, subject: &[u8], tuning: &Tuning) -> VirtualHops {
+        VirtualHops::derive(&self.ring.node_secret, role, subject, tuning)
     }
 
     /// Returns the live keys, newest first, for deriving other keys that rotate with them.

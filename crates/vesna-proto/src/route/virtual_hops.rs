@@ -1,9 +1,10 @@
 //! The relays that an endpoint pretends to have behind it.
 //!
 //! A friend can count how much of a route returns intact, and time the round trip. So an endpoint
-//! consumes as many slots, and waits as long, as a relay with several more hops to go. The values
-//! are a keyed function of the query or the file: repeats teach nothing, and a node has no
-//! fingerprint.
+//! consumes as many slots, and waits as long, as a relay with several more hops to go. Their number
+//! and least delays are a keyed function of the query or the file, so repeats cannot average them
+//! away. A source adds some that are the same for all its files, so a series cannot either.
+//! `journal/virtual-hops.md` has the measurements behind every distribution.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -35,28 +36,17 @@ pub(crate) struct VirtualHops {
 
 impl VirtualHops {
     /// Derives the hops for `subject`: a content hash at a source, a query's target otherwise.
-    ///
-    /// A higher `min_count` only adds to the hops of a lower one.
-    pub(super) fn derive(
-        secret: &[u8; 32],
-        (role, subject): (Role, &[u8]),
-        min_count: u8,
-        tuning: &Tuning,
-    ) -> Self {
+    pub(super) fn derive(secret: &[u8; 32], role: Role, subject: &[u8], tuning: &Tuning) -> Self {
         let create_rng = |subject: &[u8]| {
             let mut hasher = blake3::Hasher::new_derive_key("vesna 1 virtual hops");
             hasher.update(secret).update(&[role as u8]).update(subject);
             StdRng::from_seed(hasher.finalize().into())
         };
         let mut hops = Self::default();
+        hops.extend(&tuning.virtual_hop_weights, tuning, &mut create_rng(subject));
         if role == Role::Source {
-            let mut node_rng = create_rng(&[]);
-            let count = draw_index(&tuning.source_hop_weights, &mut node_rng);
-            hops.extend(count, tuning, &mut node_rng);
+            hops.extend(&tuning.source_hop_weights, tuning, &mut create_rng(&[]));
         }
-        let mut rng = create_rng(subject);
-        hops.extend(draw_index(&tuning.virtual_hop_weights, &mut rng), tuning, &mut rng);
-        hops.extend(min_count.saturating_sub(hops.count), tuning, &mut rng);
         hops
     }
 
@@ -65,15 +55,20 @@ impl VirtualHops {
         self.round_trip + self.jitter.mul_f64(rng.random::<f64>() + rng.random::<f64>())
     }
 
-    /// Returns the delay of one query. It varies like that of real relays, which hold each query
-    /// for a random time.
-    pub(crate) fn draw_query_delay(&self, rng: &mut impl Rng) -> Duration {
-        let mean_hold = self.query_delay / self.count.max(1).into();
-        let holds = (0..self.count).map(|_| draw_exponential(mean_hold, 6 * mean_hold, rng));
-        self.query_delay + holds.sum()
+    /// Returns the delay of one query, which varies like that of real relays.
+    ///
+    /// The first hop is this node, whose hold its friends know. It holds the query for `own_hold`.
+    pub(crate) fn draw_query_delay(&self, own_hold: Duration, rng: &mut impl Rng) -> Duration {
+        let Some(mean_hold) = self.query_delay.checked_div(self.count.into()) else {
+            return Duration::ZERO;
+        };
+        let holds = (1..self.count).map(|_| draw_exponential(mean_hold, 6 * mean_hold, rng));
+        self.query_delay + own_hold + holds.sum()
     }
 
-    fn extend(&mut self, count: u8, tuning: &Tuning, rng: &mut impl Rng) {
+    /// Adds a number of hops that is drawn by `weights`.
+    fn extend(&mut self, weights: &[u32], tuning: &Tuning, rng: &mut impl Rng) {
+        let count = draw_index(weights, rng);
         let scale = rng.random_range(DELAY_SCALE);
         let jitter_scale = rng.random_range(JITTER_EXPONENT).exp2();
         // One hop takes a constant half of the mean, plus an exponential other half.

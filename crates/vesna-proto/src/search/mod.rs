@@ -6,23 +6,24 @@ use std::time::Duration;
 use rand::RngExt;
 
 use self::hit::{Hit, QueryKey};
-use self::launcher::Launcher;
 use crate::endpoint::{Context, DelayQueue, Path};
-use crate::flood::{Flood, QueryId, Question, Scope};
+use crate::flood::{Flood, MAX_LIFETIME, Query, QueryId, Question, Scope};
 use crate::relay::Cell;
-use crate::route::VirtualHops;
+use crate::route::{Purpose, VirtualHops, draw_exponential};
 use crate::terms::{extract_file_terms, extract_terms};
 use crate::transfer::Source;
-use crate::{Beacon, ContentHash, Event, LinkId, SearchId, Term, Time};
+use crate::{Beacon, ContentHash, Event, LinkId, Role, SearchId, Term, Time};
 
 pub(crate) mod hit;
-mod launcher;
 mod responder;
 
 pub(crate) use responder::Responder;
 
 /// The longest search text, in bytes.
 pub const MAX_SEARCH_LEN: usize = 1024;
+
+/// A query lives this long, plus an exponential time.
+const MIN_LIFETIME: Duration = Duration::from_secs(15);
 
 /// How long the key of a query is kept for its hits.
 const HIT_TIMEOUT: Duration = Duration::from_secs(55);
@@ -74,7 +75,6 @@ pub(crate) struct Searcher {
     /// Oldest first.
     expiries: VecDeque<(Time, QueryId)>,
     repeats: DelayQueue<QueryId>,
-    launcher: Launcher,
     /// The searches whose results are reported, and until when.
     active_searches: BTreeMap<SearchId, Time>,
     search_count: u64,
@@ -88,7 +88,6 @@ impl Searcher {
             queries: BTreeMap::new(),
             expiries: VecDeque::new(),
             repeats: DelayQueue::new(),
-            launcher: Launcher::new(),
             active_searches: BTreeMap::new(),
             search_count: 0,
             sent_query_count: 0,
@@ -134,19 +133,9 @@ impl Searcher {
         self.send_query(context, flood, Scope::Locator, Goal::File(hash));
     }
 
-    pub(crate) fn send_beacon(
-        &mut self,
-        context: &mut Context<'_>,
-        flood: &mut Flood,
-        beacon: &Beacon,
-    ) {
+    pub(crate) fn send_beacon(context: &mut Context<'_>, flood: &mut Flood, beacon: &Beacon) {
         let question = Question::from_beacon(beacon, context.rng.random());
-        self.launcher.send_question(context, flood, question);
-    }
-
-    /// Returns whether a query that has arrived for the first time is this node's own.
-    pub(crate) fn take_returned(&mut self, id: QueryId) -> bool {
-        self.launcher.take_returned(id)
+        flood_question(context, flood, question);
     }
 
     /// Opens a hit that arrived on `link`, reports it, and returns the way to its source.
@@ -188,7 +177,6 @@ impl Searcher {
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context<'_>, flood: &mut Flood) {
         let now = context.now;
-        self.launcher.handle_timeout(context, flood);
         while let Some((_, id)) = self.expiries.pop_front_if(|(expires_at, _)| *expires_at <= now) {
             self.queries.remove(&id);
         }
@@ -208,10 +196,7 @@ impl Searcher {
 
     pub(crate) fn poll_timeout(&self) -> Option<Time> {
         let expires_at = self.expiries.front().map(|&(expires_at, _)| expires_at);
-        [expires_at, self.repeats.poll_timeout(), self.launcher.poll_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        expires_at.into_iter().chain(self.repeats.poll_timeout()).min()
     }
 
     pub(crate) fn count_queries(&self) -> usize {
@@ -231,7 +216,7 @@ impl Searcher {
         };
         let (key, public_key) = QueryKey::generate(context.rng);
         let question = Question { scope, public_key, target, nonce: [0; 3] };
-        let (id, hops) = self.launcher.send_question(context, flood, question);
+        let (id, hops) = flood_question(context, flood, question);
         self.sent_query_count += 1;
 
         if self.expiries.len() == MAX_QUERY_COUNT
@@ -243,4 +228,23 @@ impl Searcher {
             .insert(id, OwnQuery { goal, key, hops, hit_count: 0, scope, truncated_count: 0 });
         self.expiries.push_back((context.now + HIT_TIMEOUT, id));
     }
+}
+
+/// Floods a question as if it had arrived from behind the virtual hops.
+fn flood_question(
+    context: &mut Context<'_>,
+    flood: &mut Flood,
+    mut question: Question,
+) -> (QueryId, VirtualHops) {
+    let Context { now, router, .. } = *context;
+    let id = flood.register_question(now, &mut question);
+    let hops = router.derive_hops(Role::Downloader, &question.target, context.tuning);
+    let (route, arrival) =
+        router.start_route(now, &id.to_be_bytes(), &hops, Purpose::Hit, context.rng);
+    let mean_extra = Duration::from_millis(context.tuning.mean_extra_lifetime_ms);
+    let extra = draw_exponential(mean_extra, MAX_LIFETIME - MIN_LIFETIME, context.rng);
+    let spent = hops.draw_query_delay(flood.draw_hold(context.rng), context.rng);
+    let query = Query { question, lifetime: (MIN_LIFETIME + extra).saturating_sub(spent), route };
+    flood.forward_own(now, arrival, (id, &query), router, context.rng);
+    (id, hops)
 }

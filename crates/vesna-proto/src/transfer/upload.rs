@@ -105,12 +105,7 @@ impl Uploads {
             sealed = rest;
             if !self.uploads.contains_key(&label) && self.uploads.len() < MAX_UPLOAD_COUNT {
                 let (grant, hash) = Grant::redeem(context.router, *ticket)?;
-                let hops = context.router.derive_hops(
-                    Role::Source,
-                    &hash.0,
-                    origin.hop_count,
-                    context.tuning,
-                );
+                let hops = context.router.derive_hops(Role::Source, &hash.0, context.tuning);
                 let path = Path::from_reverse(link, reverse.clone(), hops, context.rng);
                 new_upload = Some(Upload::new(context, label, hash, &grant, *nonce, path));
             }

@@ -42,9 +42,8 @@ prop_compose! {
         offers in vec(any::<u64>(), 0..=Batch::MAX_COUNT),
         answers in vec(select(&[Answer::Drop, Answer::Send, Answer::Later]), 0..=Batch::MAX_COUNT),
         queries in vec(any_query(), 0..4),
-        uplink_class in 0u8..4,
     ) -> Batch {
-        Batch { offers, answers, queries, uplink_class }
+        Batch { offers, answers, queries }
     }
 }
 

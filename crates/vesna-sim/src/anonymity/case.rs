@@ -47,16 +47,8 @@ impl Log {
 pub(super) struct ObservedLink {
     pub(super) observer: NodeId,
     pub(super) suspect: NodeId,
-    pub(super) kind: LinkKind,
-}
-
-/// What an observer knows about a link that changes how its traffic looks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct LinkKind {
     /// The suspect's line.
     pub(super) class: LineClass,
-    /// Whether the observer is the suspect's guard.
-    pub(super) is_guard: bool,
 }
 
 /// A number that an observer can measure. Times are in seconds, and rates in Mbit/s.
@@ -71,7 +63,6 @@ pub(super) enum Feature {
     LinkJitter,
     FriendCount,
     MutualFriendCount,
-    IsGuard,
 
     OfferRank,
     OfferCount,
@@ -97,7 +88,8 @@ pub(super) enum Feature {
     HitDelay,
     /// The spare capacity marked on a hit.
     HitSpareClass,
-    /// The share of the link's other hits with the same erased slots and about the same delay.
+    /// The share of the link's other hits with the same erased slots, and with the same delay too.
+    SlotShare,
     FingerprintShare,
 
     MinRoundTrip,

@@ -15,7 +15,7 @@ use super::circuit_log::CircuitLog;
 use super::fields::format_word;
 use super::offer_log::Viewpoint;
 use super::probes::Probe;
-use super::testbed::{Testbed, Topology, add_file};
+use super::testbed::{Testbed, add_file};
 use super::{Setting, Speed};
 use crate::{Network, NodeId};
 
@@ -71,8 +71,7 @@ pub(super) fn run(testbed: &Testbed, setting: &Setting) -> (Vec<Case>, Speed) {
     }
     run.network.run_until(Duration::from_secs_f64(scenario.header.duration_s));
     let report = Report::build(&[(&scenario, &run.network.collect_history())]);
-    let topology = &Topology::new(testbed, &run.network, &setting.tuning);
-    let mut cases = run.build_circuit_cases(topology);
+    let mut cases = run.build_circuit_cases(testbed);
 
     run.stop_downloads(&scenario);
     let choices = run.choose_targets(&mut rng);
@@ -81,7 +80,7 @@ pub(super) fn run(testbed: &Testbed, setting: &Setting) -> (Vec<Case>, Speed) {
     cases.extend(choices.iter().map(|choice| {
         let Choice { observer, key, depth, opened_at, candidate_count } = *choice;
         let target = &run.get_log(observer).prober.targets[&key];
-        let mut case = topology.create_case((Log::Probes, Role::Source), (observer, key.1), depth);
+        let mut case = testbed.create_case((Log::Probes, Role::Source), (observer, key.1), depth);
         case.weight = candidate_count as f64;
         case.features[Feature::UsedSlots] = target.used_slot_count.map_or(f32::NAN, f32::from);
         case.features[Feature::ErrorCount] = target.error_count as f32;
@@ -148,15 +147,12 @@ impl Run {
         self.network.node_mut(node).get_interceptor_mut().expect("every node has a log")
     }
 
-    fn build_circuit_cases(&self, topology: &Topology<'_>) -> Vec<Case> {
+    fn build_circuit_cases(&self, testbed: &Testbed) -> Vec<Case> {
         let build_cases = |node| {
             self.get_log(node).flows.iter().filter_map(move |(&(_, friend), flow)| {
                 let mut case =
-                    topology.create_case((Log::Circuit, flow.role), (node, friend), flow.depth?);
-                flow.write_features(
-                    &Viewpoint::new(topology.testbed, (node, friend)),
-                    &mut case.features,
-                );
+                    testbed.create_case((Log::Circuit, flow.role), (node, friend), flow.depth?);
+                flow.write_features(&Viewpoint::new(testbed, (node, friend)), &mut case.features);
                 Some(case)
             })
         };

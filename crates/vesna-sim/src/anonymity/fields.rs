@@ -6,6 +6,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use vesna_proto::terms::extract_terms;
 
+use crate::message::{QUESTION_LEN, compute_query_id};
 use crate::{Message, QUERY_LEN};
 
 const ROUTE_LEN: usize = 202;
@@ -14,7 +15,6 @@ const SLOT_LEN: usize = 6;
 /// The bytes that opening a layer reads. They identify a route, and always return intact.
 const HEAD_LEN: usize = 16;
 
-const QUESTION_LEN: usize = 60;
 const FIRST_TERM: Range<usize> = 33..37;
 const LIFETIME: Range<usize> = QUESTION_LEN..QUESTION_LEN + 2;
 const NONCE: Range<usize> = 57..QUESTION_LEN;
@@ -24,7 +24,6 @@ const FULL_SCOPE: u8 = 1;
 const MAX_QUERY_ID: u64 = u64::MAX >> 12;
 
 const SEND_ANSWERS: u8 = 0b0101_0101;
-const BEST_CLASS_AND_NO_QUERY: u8 = 0b1100_0000;
 
 pub(super) const FORWARD_ROUTE: Range<usize> = 13..13 + ROUTE_LEN;
 pub(super) const REVERSE_ROUTE: Range<usize> = FORWARD_ROUTE.end..FORWARD_ROUTE.end + ROUTE_LEN;
@@ -37,11 +36,6 @@ pub(super) type Query = [u8; QUERY_LEN];
 
 pub(super) fn iter_queries(message: &Message) -> impl Iterator<Item = &Query> {
     message.parse_batch().into_iter().flat_map(|batch| batch.queries)
-}
-
-pub(super) fn compute_query_id(query: &Query) -> u64 {
-    let digest = blake3::keyed_hash(b"vesna 1 query ID                ", &query[..QUESTION_LEN]);
-    u64::from_be_bytes(std::array::from_fn(|index| digest.as_bytes()[index]))
 }
 
 pub(super) fn get_lifetime(query: &Query) -> Duration {
@@ -75,11 +69,9 @@ pub(super) fn encode_query_batch(query: &Query) -> Vec<u8> {
 }
 
 /// Encodes a batch that requests the queries of `offer_count` offers.
-///
-/// It claims the best uplink, so that the observer is as likely as possible to become the guard.
 pub(super) fn encode_request_batch(offer_count: usize) -> Vec<u8> {
     let answers = vec![SEND_ANSWERS; offer_count.div_ceil(4)];
-    [&[0, offer_count as u8], &answers[..], &[BEST_CLASS_AND_NO_QUERY]].concat()
+    [&[0, offer_count as u8], &answers[..], &[0]].concat()
 }
 
 pub(super) fn is_same_route(sent: &[u8], returned: &[u8]) -> bool {

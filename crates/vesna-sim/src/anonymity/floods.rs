@@ -17,7 +17,7 @@ use super::fields::{SearchIndexes, encode_request_batch, format_word};
 use super::hit_log::{HitLog, HitRecord};
 use super::offer_log::{OfferLog, Viewpoint};
 use super::profile::{ParentLog, Profiles};
-use super::testbed::{Testbed, Topology, UNFETCHED_SIZE, add_file};
+use super::testbed::{Testbed, UNFETCHED_SIZE, add_file};
 use super::{Setting, Speed};
 use crate::{Context, Interceptor, Message, MessageKind, Network, NodeId, Verdict};
 
@@ -34,6 +34,7 @@ const SEARCH_COUNTS: [u32; 3] = [16, 16, 4];
 
 /// The nodes per holder of a searched word. It gives an observer about 50 hits per link.
 const NODES_PER_HOLDER: usize = 400;
+const MIN_HOLDER_COUNT: usize = 4;
 
 /// Of the distant searchers' queries in which a suspect has no lead, one in this many is a case.
 const THINNING_FACTOR: usize = 32;
@@ -117,7 +118,6 @@ pub(super) fn run(testbed: &Testbed, setting: &Setting) -> (Vec<Case>, Profiles,
     }
     network.run_until(Duration::from_secs_f64(scenario.header.duration_s));
 
-    let topology = &Topology::new(testbed, &network, &setting.tuning);
     let recorders: Vec<&Recorder> =
         network.nodes().iter().filter_map(|node| node.get_interceptor()).collect();
     let logs: Vec<_> = (observers.iter())
@@ -129,19 +129,15 @@ pub(super) fn run(testbed: &Testbed, setting: &Setting) -> (Vec<Case>, Profiles,
         })
         .collect();
     let cases = logs.into_par_iter().flat_map_iter(|(link, observer)| {
-        let offer_cases = build_offer_cases(topology, link, observer, &floods);
-        offer_cases.into_iter().chain(build_hit_cases(topology, link, observer, &floods))
+        let offer_cases = build_offer_cases(testbed, link, observer, &floods);
+        offer_cases.into_iter().chain(build_hit_cases(testbed, link, observer, &floods))
     });
     let cases = cases.collect();
 
-    // The profiles describe a network without withholders, whose clients flood queries themselves.
-    let is_suspect = |node: &NodeId| {
-        search_counts[*node as usize] == SEARCH_COUNTS[1]
-            && topology.get_guard(*node).is_none_or(|guard| !withholders.contains(&guard))
-    };
+    let is_suspect = |node: &NodeId| search_counts[*node as usize] == SEARCH_COUNTS[1];
     let suspects: Vec<NodeId> = (0..testbed.node_count()).filter(is_suspect).collect();
     let parent_logs: Vec<_> = recorders.iter().map(|recorder| &recorder.parents).collect();
-    let profiles = Profiles::from_floods(topology, &suspects, &floods, &parent_logs);
+    let profiles = Profiles::from_floods(testbed, &suspects, &floods, &parent_logs);
     let report = Report::build(&[(&scenario, &network.collect_history())]);
     (cases, profiles, Speed::from_searches(&report))
 }
@@ -168,7 +164,7 @@ fn generate_workload(testbed: &Testbed, search_counts: &[u32]) -> (Scenario, Vec
     let holders: Vec<NodeId> = (0..testbed.node_count()).filter(is_answering).collect();
     for (index, &(node, _)) in floods.iter().enumerate() {
         let expect = vec![files.len().into()];
-        let holder_count = 1 + holders.len() / NODES_PER_HOLDER;
+        let holder_count = MIN_HOLDER_COUNT.max(holders.len() / NODES_PER_HOLDER);
         let others = holders.sample(&mut rng, holder_count + 1).filter(|&&holder| holder != node);
         for &holder in others.take(holder_count) {
             add_file(&mut files, index, holder, UNFETCHED_SIZE);
@@ -181,16 +177,16 @@ fn generate_workload(testbed: &Testbed, search_counts: &[u32]) -> (Scenario, Vec
 }
 
 fn build_offer_cases(
-    topology: &Topology<'_>,
+    testbed: &Testbed,
     (node, suspect): (NodeId, NodeId),
     observer: &Observer,
     floods: &[(NodeId, f64)],
 ) -> Vec<Case> {
-    let viewpoint = Viewpoint::new(topology.testbed, (node, suspect));
+    let viewpoint = Viewpoint::new(testbed, (node, suspect));
     let usual_lead = observer.offers.compute_usual_lead(&viewpoint);
-    let distances = topology.testbed.graph.compute_distances(suspect);
+    let distances = testbed.graph.compute_distances(suspect);
     let log = if observer.is_withholding { Log::WithheldOffers } else { Log::PassiveOffers };
-    let template = topology.create_case((log, Role::Searcher), (node, suspect), 0);
+    let template = testbed.create_case((log, Role::Searcher), (node, suspect), 0);
 
     let cases = observer.offers.iter_sightings().filter_map(|sighting| {
         let index = sighting.search_index?;
@@ -211,22 +207,23 @@ fn build_offer_cases(
 }
 
 fn build_hit_cases(
-    topology: &Topology<'_>,
+    testbed: &Testbed,
     link: (NodeId, NodeId),
     observer: &Observer,
     floods: &[(NodeId, f64)],
 ) -> Vec<Case> {
     let hits: Vec<_> = observer.hits.iter().filter(|(hit, _)| hit.friend == link.1).collect();
     let build_case = |&&(hit, index): &&(HitRecord, usize)| {
-        let is_similar = |other: &HitRecord| {
-            other.erased_slot_count == hit.erased_slot_count
-                && other.delay.abs_diff(hit.delay) <= FINGERPRINT_TOLERANCE
-        };
-        let similar_count = hits.iter().filter(|(other, _)| is_similar(other)).count();
-        let mut case = topology.create_case((Log::Hit, Role::Source), link, hit.depth);
+        // The hit itself is among these.
+        let same_slots =
+            hits.iter().filter(|(it, _)| it.erased_slot_count == hit.erased_slot_count);
+        let same_delay = (same_slots.clone())
+            .filter(|(it, _)| it.delay.abs_diff(hit.delay) <= FINGERPRINT_TOLERANCE);
+        let to_share = |count: usize| (count - 1) as f32 / (hits.len() - 1) as f32;
+        let mut case = testbed.create_case((Log::Hit, Role::Source), link, hit.depth);
         case.weight = floods[index].1;
-        case.features[Feature::FingerprintShare] =
-            (similar_count - 1) as f32 / (hits.len() - 1) as f32;
+        case.features[Feature::SlotShare] = to_share(same_slots.count());
+        case.features[Feature::FingerprintShare] = to_share(same_delay.count());
         case
     };
     hits.iter().map(build_case).collect()

@@ -23,7 +23,7 @@ impl Guesser {
 }
 
 pub(super) const CONTEXT: &[Feature] =
-    &[Uplink, Downlink, LinkDelay, LinkJitter, FriendCount, MutualFriendCount, IsGuard];
+    &[Uplink, Downlink, LinkDelay, LinkJitter, FriendCount, MutualFriendCount];
 
 const OFFERS: &[Feature] = &[
     OfferRank,
@@ -73,7 +73,7 @@ pub(super) const GUESSERS: &[Guesser] = &[
     define(Searcher, "offer timing, withholding", Log::WithheldOffers, &[OFFERS]),
     define(Searcher, "lifetime", Log::WithheldOffers, &[LIFETIMES]),
     define(Searcher, "all together", Log::WithheldOffers, &[OFFERS, LIFETIMES]),
-    define(Source, "frequent fingerprint", Log::Hit, &[&[FingerprintShare]]),
+    define(Source, "frequent fingerprint", Log::Hit, &[&[SlotShare, FingerprintShare]]),
     define(Downloader, "offer timing", Log::Circuit, &[OFFERS]),
     define(Downloader, "intact slots", Log::Circuit, &[SLOTS]),
     define(Downloader, "round trips", Log::Circuit, &[ROUND_TRIPS]),

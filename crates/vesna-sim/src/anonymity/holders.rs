@@ -18,7 +18,7 @@ use super::case::{Case, Feature, Log, Role, Samples};
 use super::fields::{self, Query, SearchIndexes};
 use super::hit_log::{HitLog, HitRecord};
 use super::profile::{DEPTH_COUNT, Profile, Profiles};
-use super::testbed::{Testbed, Topology, UNFETCHED_SIZE, add_file};
+use super::testbed::{Testbed, UNFETCHED_SIZE, add_file};
 use crate::{Context, Interceptor, Message, MessageKind, Network, NodeId, Verdict};
 
 const NODES_PER_OBSERVER: usize = 4;
@@ -103,8 +103,7 @@ pub(super) fn run(testbed: &Testbed, setting: &Setting) -> (Vec<Case>, Profiles)
         holders.push(chosen);
     }
 
-    // Nodes choose their guards during the first round.
-    let words = [&[KNOWN_SERIES], &[SINGLE; REPEAT_COUNT][..], &[SERIES, KNOWN_SERIES]].concat();
+    let words = [&[SINGLE; REPEAT_COUNT][..], &[SERIES, KNOWN_SERIES]].concat();
     let duration = QUERY_INTERVAL * words.len() as u32 + DRAIN_TIME;
     let scenario = testbed.build_scenario(files, Vec::new(), duration.as_secs_f64());
     let mut network = Network::new(&scenario, &setting.tuning, testbed.seed);
@@ -126,7 +125,6 @@ pub(super) fn run(testbed: &Testbed, setting: &Setting) -> (Vec<Case>, Profiles)
     }
     network.run_until(duration);
 
-    let topology = Topology::new(testbed, &network, &setting.tuning);
     let (mut cases, mut profiles) = (Vec::new(), Profiles::default());
     for (&node, holders) in observers.iter().zip(&holders) {
         let Some(Observer { hits, friends, .. }) = network.node(node).get_interceptor() else {
@@ -137,13 +135,13 @@ pub(super) fn run(testbed: &Testbed, setting: &Setting) -> (Vec<Case>, Profiles)
             let mut weights = [0.0; DEPTH_COUNT];
             distances.iter().for_each(|&distance| weights[to_depth(distance)] += 1.0);
             weights[1] -= 1.0; // The observer.
-            profiles.source.push(Profile { kind: topology.get_kind((node, suspect)), weights });
+            profiles.source.push(Profile { class: testbed.get_class(suspect), weights });
 
             let known_series = hits.get(&suspect).map_or(&[][..], |hits| &hits[KNOWN_SERIES]);
             cases.extend(holders.iter().filter_map(|&(holder, weight)| {
                 let depth = to_depth(distances[holder as usize]) as u8;
                 let mut case =
-                    topology.create_case((Log::Holder, Role::Source), (node, suspect), depth);
+                    testbed.create_case((Log::Holder, Role::Source), (node, suspect), depth);
                 case.weight = weight;
                 write_features(testbed, &mut case, hits.get(&holder)?, known_series);
                 Some(case)

@@ -66,13 +66,13 @@ impl Setting {
         let Self { mut tuning, mut restarted_share } = self.clone();
         let weights = std::mem::replace(&mut tuning.virtual_hop_weights, vec![1]);
         tuning.source_hop_weights = vec![1];
-        (tuning.searches_through_guard, tuning.answers_through_guard) = (false, false);
         match experiment {
             Experiment::Floods => {
                 (tuning.min_hold_ms, tuning.max_hold_ms) = (0, 0);
+                tuning.max_own_hold_ms = None;
                 tuning.mean_extra_lifetime_ms = 0;
-                // A source keeps its hops, but uses the same ones for every file.
-                tuning.source_hop_weights = weights;
+                // A source keeps its hops, but uses the same ones and delays for every hit.
+                (tuning.source_hop_weights, tuning.virtual_query_delay_ms) = (weights, 0);
             }
             Experiment::Circuits => (restarted_share, tuning.limits_route_age) = (1.0, false),
             Experiment::Holders => {}

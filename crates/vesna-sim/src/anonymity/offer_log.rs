@@ -8,6 +8,7 @@ use vesna_scenario::generate::MAX_FRIEND_COUNT;
 use super::case::{Feature, Features, Samples};
 use super::fields::{self, SearchIndexes};
 use super::testbed::Testbed;
+use crate::message::compute_query_id;
 use crate::{Message, NodeId};
 
 /// A time in seconds for each friend, or NaN.
@@ -72,7 +73,7 @@ impl OfferLog {
     ) {
         for query in fields::iter_queries(message) {
             let lifetime = fields::get_lifetime(query);
-            let (sighting, index) = self.add_sighting(fields::compute_query_id(query), friend);
+            let (sighting, index) = self.add_sighting(compute_query_id(query), friend);
             sighting.search_index = indexes.find(query);
             sighting.lifetimes[index] = lifetime.as_secs_f32();
             sighting.expiry_times[index] = (now + lifetime).as_secs_f32();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use vesna_scenario::LineClass;
 
-use super::case::{Case, LinkKind, Samples};
+use super::case::{Case, Samples};
 use super::profile::{DEPTH_COUNT, Profile};
 
 /// The share of the true cases that a guesser's threshold catches.
@@ -19,24 +19,21 @@ const EXPOSED_PRECISION: f64 = 0.9;
 /// A case and its score.
 type Scored<'a> = (&'a Case, f64);
 
-/// A group of links.
+/// A group of links, by the suspect's line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Group {
-    /// The suspect has an ADSL or mobile line, and the observer is not its guard.
+    /// ADSL and mobile.
     Weak,
-    /// The suspect has a cable or fiber line, and the observer is not its guard.
+    /// Cable and fiber.
     Strong,
-    /// The observer is the suspect's guard.
-    Guard,
 }
 
 impl Group {
-    /// Every group.
-    pub const ALL: [Self; 3] = [Self::Weak, Self::Strong, Self::Guard];
+    /// Both groups.
+    pub const ALL: [Self; 2] = [Self::Weak, Self::Strong];
 
-    fn from_kind(kind: LinkKind) -> Self {
-        match kind.class {
-            _ if kind.is_guard => Self::Guard,
+    fn from_class(class: LineClass) -> Self {
+        match class {
             LineClass::Adsl | LineClass::Mobile => Self::Weak,
             LineClass::Cable | LineClass::Fiber => Self::Strong,
         }
@@ -63,7 +60,7 @@ pub struct Outcome {
 impl Outcome {
     /// Evaluates cases of which every link has enough for a threshold of its own.
     pub(super) fn from_links(scored: &[Scored<'_>], group: Group) -> Self {
-        let scored = select_cases(scored, |kind| Group::from_kind(kind) == group);
+        let scored = select_cases(scored, |class| Group::from_class(class) == group);
         let mut links = BTreeMap::<_, Vec<Scored<'_>>>::new();
         scored.iter().for_each(|&item| links.entry(item.0.link).or_default().push(item));
         let results = links.values().filter_map(|scored| {
@@ -75,15 +72,15 @@ impl Outcome {
 
     /// Evaluates cases that are spread over many links.
     ///
-    /// They give the share that is flagged at each depth, for each kind of link. A link's profile
+    /// They give the share that is flagged at each depth, for each class of line. A link's profile
     /// gives how often each depth occurs on it.
     pub(super) fn from_profiles(scored: &[Scored<'_>], profiles: &[Profile], group: Group) -> Self {
-        let scored = select_cases(scored, |kind| Group::from_kind(kind) == group);
-        let mut rates_by_kind = BTreeMap::new();
-        let profiles = profiles.iter().filter(|profile| Group::from_kind(profile.kind) == group);
-        let results = profiles.map(|&Profile { kind, weights }| {
-            let rates = rates_by_kind.entry(kind).or_insert_with(|| {
-                compute_flagged_shares(&select_cases(&scored, |other| other == kind))
+        let scored = select_cases(scored, |class| Group::from_class(class) == group);
+        let mut rates_by_class = BTreeMap::new();
+        let profiles = profiles.iter().filter(|profile| Group::from_class(profile.class) == group);
+        let results = profiles.map(|&Profile { class, weights }| {
+            let rates = rates_by_class.entry(class).or_insert_with(|| {
+                compute_flagged_shares(&select_cases(&scored, |other| other == class))
             });
             let flagged = std::array::from_fn(|depth| weights[depth] * rates[depth]);
             (get_end_share(&weights), get_end_share(&flagged))
@@ -128,9 +125,9 @@ impl Threshold {
 
 fn select_cases<'a>(
     scored: &[Scored<'a>],
-    is_selected: impl Fn(LinkKind) -> bool,
+    is_selected: impl Fn(LineClass) -> bool,
 ) -> Vec<Scored<'a>> {
-    scored.iter().filter(|(case, _)| is_selected(case.link.kind)).copied().collect()
+    scored.iter().filter(|(case, _)| is_selected(case.link.class)).copied().collect()
 }
 
 /// Returns the share of each depth that is flagged. Without true cases, the guess is blind.
@@ -180,10 +177,8 @@ mod tests {
     use super::super::case::{Features, Log, ObservedLink, Role};
     use super::*;
 
-    const KIND: LinkKind = LinkKind { class: LineClass::Fiber, is_guard: false };
-
     fn create_case(depth: u8, weight: f64) -> Case {
-        let link = ObservedLink { observer: 0, suspect: 1, kind: KIND };
+        let link = ObservedLink { observer: 0, suspect: 1, class: LineClass::Fiber };
         let features = Features::default();
         Case { log: Log::Circuit, role: Role::Source, link, depth, weight, features }
     }
@@ -202,7 +197,7 @@ mod tests {
         let cases = [0, 1, 1, 0, 2].map(|depth| create_case(depth, 1.0));
         let scored: Vec<_> = cases.iter().zip([4.0, 5.0, 2.0, 1.0, 0.0]).collect();
         let profiles = [[1.0, 3.0, 4.0], [6.0, 2.0, 0.0], [1.0, 1.0, 8.0]].map(|head| Profile {
-            kind: KIND,
+            class: LineClass::Fiber,
             weights: std::array::from_fn(|depth| *head.get(depth).unwrap_or(&0.0)),
         });
         let outcome = Outcome::from_profiles(&scored, &profiles, Group::Strong);

@@ -9,10 +9,11 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use rayon::prelude::*;
+use vesna_scenario::LineClass;
 
-use super::case::{LinkKind, Role};
+use super::case::Role;
 use super::fields::{SearchIndexes, iter_queries};
-use super::testbed::Topology;
+use super::testbed::Testbed;
 use crate::{Message, NodeId};
 
 /// Depths from this one less 1 count as one.
@@ -22,7 +23,7 @@ const NO_PARENT: u8 = u8::MAX;
 
 /// The routes that cross one link.
 pub(super) struct Profile {
-    pub(super) kind: LinkKind,
+    pub(super) class: LineClass,
     /// Their relative number, by the real hops from the suspect to the end.
     pub(super) weights: [f64; DEPTH_COUNT],
 }
@@ -38,7 +39,7 @@ impl Profiles {
     ///
     /// `floods` has the origin and the weight of each search, and `logs` has one entry per node.
     pub(super) fn from_floods(
-        topology: &Topology<'_>,
+        testbed: &Testbed,
         suspects: &[NodeId],
         floods: &[(NodeId, f64)],
         logs: &[&ParentLog],
@@ -49,7 +50,7 @@ impl Profiles {
         let partial_sums: Vec<Sums> = (floods.par_iter().enumerate())
             .fold_chunks(256, Sums::default, |mut sums, (index, &flood)| {
                 let parents: Vec<_> = logs.iter().map(|log| log.get_parent(index)).collect();
-                Tree::build(topology, flood.0, parents).add_routes(&mut sums, flood.1, &is_suspect);
+                add_tree(&mut sums, flood, &parents, &is_suspect);
                 sums
             })
             .collect();
@@ -58,9 +59,9 @@ impl Profiles {
             totals.entry(key).or_default().iter_mut().zip(weights).for_each(|(a, b)| *a += b);
         }
         let mut profiles = Self::default();
-        for ((is_source, suspect, observer), weights) in totals {
+        for ((is_source, suspect, _), weights) in totals {
             let list = if is_source { &mut profiles.source } else { &mut profiles.downloader };
-            list.push(Profile { kind: topology.get_kind((observer, suspect)), weights });
+            list.push(Profile { class: testbed.get_class(suspect), weights });
         }
         profiles
     }
@@ -73,88 +74,39 @@ impl Profiles {
 /// Weights, by whether the suspect is on the source's side, the suspect and the observer.
 type Sums = HashMap<(bool, NodeId, NodeId), [f64; DEPTH_COUNT]>;
 
-/// The paths of one flood's first copies.
-///
-/// A vertex is a node as a relay. One more, the root, is the origin as the searcher.
-struct Tree<'a> {
-    topology: &'a Topology<'a>,
-    origin: NodeId,
-    /// For each vertex, its parent and its depth, if the flood reached it.
-    positions: Vec<Option<(usize, usize)>>,
-    /// The vertices that were reached, each after its parent.
-    order: Vec<usize>,
-}
+fn add_tree(
+    sums: &mut Sums,
+    (origin, weight): (NodeId, f64),
+    parents: &[Option<NodeId>],
+    is_suspect: &[bool],
+) {
+    let mut children = vec![Vec::new(); parents.len()];
+    for (node, parent) in (0..).zip(parents).filter(|&(node, _)| node != origin) {
+        parent.inspect(|&parent| children[parent as usize].push(node));
+    }
+    let mut order = vec![(origin, origin, 0)];
+    let mut index = 0;
+    while let Some(&(node, _, depth)) = order.get(index) {
+        order.extend(children[node as usize].iter().map(|&child| (child, node, depth + 1)));
+        index += 1;
+    }
 
-impl<'a> Tree<'a> {
-    fn build(topology: &'a Topology<'a>, origin: NodeId, parents: Vec<Option<NodeId>>) -> Self {
-        let root = parents.len();
-        let has_returned = parents[origin as usize].is_some();
-        let mut children = vec![Vec::new(); root + 1];
-        for (node, parent) in (0..).zip(parents).filter_map(|(node, it)| Some((node, it?))) {
-            let is_first_hop =
-                parent == origin && (!has_returned || topology.get_guard(origin) == Some(node));
-            children[if is_first_hop { root } else { parent as usize }].push(node as usize);
+    // The nodes in each subtree, by their depth in it.
+    let mut subtrees = vec![[0.0; DEPTH_COUNT]; parents.len()];
+    for &(node, parent, depth) in order[1..].iter().rev() {
+        subtrees[node as usize][0] = weight;
+        let subtree = subtrees[node as usize];
+        for (level, sum) in subtree.into_iter().enumerate() {
+            subtrees[parent as usize][(level + 1).min(DEPTH_COUNT - 1)] += sum;
         }
-        let mut tree =
-            Self { topology, origin, positions: vec![None; root + 1], order: vec![root] };
-        tree.positions[root] = Some((root, 0));
-        let mut index = 0;
-        while let Some(&vertex) = tree.order.get(index) {
-            for &child in &children[vertex] {
-                tree.positions[child] = Some((vertex, tree.get_depth(vertex) + 1));
-                tree.order.push(child);
-            }
-            index += 1;
+        if is_suspect[node as usize] {
+            let weights = sums.entry((true, node, parent)).or_default();
+            weights.iter_mut().zip(subtree).for_each(|(a, b)| *a += b);
         }
-        tree
-    }
-
-    /// Adds the route to every other node, with `weight`, to the suspects' links that it crosses.
-    fn add_routes(&self, sums: &mut Sums, weight: f64, is_suspect: &[bool]) {
-        // For each vertex, the routes that pass through it, by their source's depth behind it.
-        let mut subtrees = vec![[0.0; DEPTH_COUNT]; self.positions.len()];
-        let own_route = std::array::from_fn(|depth| if depth == 0 { weight } else { 0.0 });
-        let sources = self.order[1..].iter().filter(|&&vertex| vertex != self.origin as usize);
-        let last_links = sources.map(|&source| (self.find_last_relay(source), source, true));
-        let other_links = self.order[1..].iter().rev().map(|&it| (self.get_parent(it), it, false));
-
-        for (parent, vertex, is_last) in last_links.chain(other_links) {
-            let routes = if is_last { own_route } else { subtrees[vertex] };
-            for (depth, sum) in routes.into_iter().enumerate() {
-                subtrees[parent][(depth + 1).min(DEPTH_COUNT - 1)] += sum;
-            }
-            let [upstream, downstream] = [parent, vertex].map(|vertex| self.get_node(vertex));
-            if is_suspect[downstream as usize] {
-                let weights = sums.entry((true, downstream, upstream)).or_default();
-                weights.iter_mut().zip(routes).for_each(|(a, b)| *a += b);
-            }
-            if is_suspect[upstream as usize] {
-                let weights = sums.entry((false, upstream, downstream)).or_default();
-                weights[self.get_depth(parent).min(DEPTH_COUNT - 1)] += routes.iter().sum::<f64>();
-            }
+        if is_suspect[parent as usize] {
+            let weights = sums.entry((false, parent, node)).or_default();
+            weights[usize::min(depth - 1, DEPTH_COUNT - 1)] += subtree.iter().sum::<f64>();
         }
-    }
-
-    /// Returns the vertex whose copy `source` answers.
-    ///
-    /// It assumes that a guard behind its source gets no other copy in time, which overstates the
-    /// source's share of its other links.
-    fn find_last_relay(&self, source: usize) -> usize {
-        let guard = self.topology.get_source_guard(source as NodeId).map(|guard| guard as usize);
-        let has_copy = |&guard: &usize| self.positions[guard].is_some_and(|(it, _)| it != source);
-        guard.filter(has_copy).unwrap_or(self.get_parent(source))
-    }
-
-    fn get_node(&self, vertex: usize) -> NodeId {
-        if vertex == self.order[0] { self.origin } else { vertex as NodeId }
-    }
-
-    fn get_parent(&self, vertex: usize) -> usize {
-        self.positions[vertex].unwrap_or_default().0
-    }
-
-    fn get_depth(&self, vertex: usize) -> usize {
-        self.positions[vertex].unwrap_or_default().1
     }
 }
 

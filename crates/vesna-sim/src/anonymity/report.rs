@@ -13,7 +13,7 @@ pub struct Row {
     /// The role that is guessed, and from what.
     pub guesser: String,
     /// For each of [`Group::ALL`](super::Group::ALL).
-    pub outcomes: [Outcome; 3],
+    pub outcomes: [Outcome; 2],
 }
 
 impl Row {
@@ -61,20 +61,20 @@ pub struct Findings {
 impl fmt::Display for Findings {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let titles = ["Prior", "Precision", "Passing", "Exposed"];
-        write!(formatter, "| {:<35} |", "% on weak / strong / guard links")?;
-        titles.iter().try_for_each(|title| write!(formatter, " {title:<18} |"))?;
+        write!(formatter, "| {:<35} |", "% on weak / strong lines")?;
+        titles.iter().try_for_each(|title| write!(formatter, " {title:<11} |"))?;
         writeln!(formatter, " All passing | True cases |\n|{}", " --- |".repeat(titles.len() + 3))?;
         for row in &self.rows {
             write!(formatter, "| {:<35} |", row.guesser)?;
             let shares =
                 row.outcomes.map(|it| [it.prior, it.precision, it.passing_share, it.exposed_share]);
             for index in 0..titles.len() {
-                let [weak, strong, guard] = shares.map(|shares| format_percent(shares[index]));
-                write!(formatter, " {weak:>4} / {strong:>4} / {guard:>4} |")?;
+                let [weak, strong] = shares.map(|shares| format_percent(shares[index]));
+                write!(formatter, " {weak:>4} / {strong:>4} |")?;
             }
             write!(formatter, " {:>11} |", format_percent(row.compute_passing_share()))?;
-            let [weak, strong, guard] = row.outcomes.map(|outcome| outcome.end_count);
-            writeln!(formatter, " {weak} / {strong} / {guard} |")?;
+            let [weak, strong] = row.outcomes.map(|outcome| outcome.end_count);
+            writeln!(formatter, " {weak} / {strong} |")?;
         }
         let Speed { recall, search_latency_s, fetch_rate_mbit } = &self.speed;
         if let Some(recall) = recall {

@@ -63,8 +63,7 @@ fn every_node_handles_each_query_exactly_once() {
             );
             body_count += recorder.received_queries.values().map(Vec::len).sum::<usize>();
         }
-        // A flood returns to its searcher, and both holders get 10 more copies from their guards.
-        let floor = 50 * NODE_COUNT as usize + 2 * 10;
+        let floor = 50 * (NODE_COUNT as usize - 1);
         assert!(body_count <= floor + floor / 100, "{body_count} bodies for a floor of {floor}");
         assert!(check_routing(&network).0 >= 10);
         check_floods_ended(&network);

@@ -10,7 +10,6 @@ mod breaks;
 mod engine;
 mod flood;
 mod fuzz;
-mod guard;
 mod integrity;
 mod overload;
 mod recorder;

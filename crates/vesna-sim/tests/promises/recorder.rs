@@ -101,9 +101,7 @@ pub(crate) fn check_routing(network: &Network) -> (usize, usize) {
     for hops in circuits.values() {
         let &(_, (downloader, first_relay)) = hops.first().unwrap();
         let covers_circuit = |path: &&BTreeSet<Hop>| {
-            // The hit ended at the downloader, which may also have relayed it earlier.
-            let sent_count = path.iter().filter(|hop| hop.0 == downloader).count();
-            path.iter().filter(|hop| hop.1 == downloader).count() == sent_count + 1
+            path.iter().all(|&(sender, _)| sender != downloader)
                 && hops.iter().all(|&(_, (a, b))| path.contains(&(a, b)) || path.contains(&(b, a)))
         };
         let mut paths = paths_by_hop.get(&(first_relay, downloader)).into_iter().flatten();
