@@ -1,6 +1,8 @@
 //! Measures the rate search and the pacers on emulated home lines, in virtual time.
 //!
-//! `cargo run --release -p vesna-link --example lines`
+//! `cargo run --release -p vesna-link --example lines [TITLE_PART]`
+//!
+//! Each cell is the median and the range of the seeds.
 
 #[path = "../tests/virtual_time/network/mod.rs"]
 mod network;
@@ -9,7 +11,7 @@ use std::time::Instant;
 
 use network::{Line, Star};
 
-const SEED_COUNT: u64 = 8;
+const SEED_COUNT: u64 = 5;
 
 const LINES: [(&str, Line); 7] = [
     ("fiber 100", Line::FAST_FIBER),
@@ -36,7 +38,7 @@ const FRIENDS: [Line; 9] = [
 type Experiment = fn(u64, Line) -> Vec<f64>;
 
 fn main() {
-    let experiments: [(&str, Experiment); 7] = [
+    let experiments: [(&str, Experiment); 8] = [
         ("Searches only: estimate % at 2 s, 5 s and 60 s; wake-ups/s; packets/s", measure_idle),
         (
             "Upload to 9 friends: goodput % in the first second, then; line use %; \
@@ -62,8 +64,14 @@ fn main() {
             "Upload in bursts of 0.3 s with a mean load of 50%: estimate %; queue ms p95; dropped %",
             measure_bursts,
         ),
+        (
+            "Upload beside a TCP upload: our goodput %; TCP's share %; estimate %; estimate % 5 s after its end",
+            measure_competition,
+        ),
     ];
-    for (title, experiment) in experiments {
+    let filter = std::env::args().nth(1).unwrap_or_default();
+    for (title, experiment) in experiments.into_iter().filter(|(title, _)| title.contains(&filter))
+    {
         println!("{title}");
         for (name, line) in LINES {
             let runs: Vec<_> = std::thread::scope(|scope| {
@@ -166,6 +174,20 @@ fn measure_bursts(seed: u64, line: Line) -> Vec<f64> {
     }
     let estimate = 100.0 * star.network.get_uplink_mbit(0) / line.up_mbit;
     vec![estimate, get_quantile(&mut delays, 0.8), drops]
+}
+
+fn measure_competition(seed: u64, line: Line) -> Vec<f64> {
+    let mut star = start_star(seed, line);
+    star.set_bulk(0, 9);
+    star.network.nodes[0].competing_flow = Some(Default::default());
+    let mbit: f64 = star.measure_goodput(60.0).iter().sum();
+    let flow = star.network.nodes[0].competing_flow.take().unwrap_or_default();
+    let (flow_mbit, estimate) =
+        (flow.delivered_bytes as f64 * 8e-6 / 60.0, star.network.get_uplink_mbit(0));
+    star.network.run_for(5.0);
+    [mbit, flow_mbit, estimate, star.network.get_uplink_mbit(0)]
+        .map(|mbit| 100.0 * mbit / line.up_mbit)
+        .to_vec()
 }
 
 fn start_star(seed: u64, line: Line) -> Star {

@@ -1,6 +1,8 @@
 //! All of a node's links, behind one socket.
 
 mod receive;
+#[cfg(test)]
+mod tests;
 mod transmit;
 
 use std::io;

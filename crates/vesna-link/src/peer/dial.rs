@@ -23,8 +23,12 @@ use crate::session::{Dial, Session};
 use crate::signal::{Hello, Signal};
 use crate::socket::Socket;
 
-/// A handshake ends after this long without progress. QUIC sends a dial three times within it.
+/// An unanswered dial ends after this long, and a handshake after twice this without progress.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// For this long after a link is lost or an address is learned, QUIC retransmits each dial twice.
+/// Later dials are sent once, which takes a fifth of the bytes.
+const EAGER_PERIOD: Duration = Duration::from_secs(8);
 
 /// The pause between dials is this fraction of the time offline, up to a maximum that is below the
 /// 30 s for which most NATs keep a mapping.
@@ -44,6 +48,7 @@ pub(super) struct Dialer {
     candidates: Vec<SocketAddr>,
     offline_time: Instant,
     next_dial_time: Instant,
+    eager_end_time: Instant,
     /// These rotate through the secrets while the friend may know either.
     dial_count: usize,
     pub(super) beacon_count: usize,
@@ -53,6 +58,8 @@ struct Handshake {
     session: Box<Session>,
     is_dialer: bool,
     has_reply: bool,
+    /// Whether QUIC's timers run.
+    is_retransmitting: bool,
     /// Whether the friend's key has been checked.
     is_verified: bool,
     expiry_time: Instant,
@@ -65,6 +72,7 @@ impl Dialer {
             candidates: Vec::new(),
             offline_time: now,
             next_dial_time: now,
+            eager_end_time: now + EAGER_PERIOD,
             dial_count: 0,
             beacon_count: 0,
         }
@@ -72,7 +80,7 @@ impl Dialer {
 
     pub(super) fn reset_backoff(&mut self, now: Instant, reason: OfflineReason) {
         let is_error = matches!(reason, OfflineReason::Malformed | OfflineReason::WrongIdentity);
-        self.offline_time = now;
+        (self.offline_time, self.eager_end_time) = (now, now + EAGER_PERIOD);
         self.next_dial_time = if is_error { now + ERROR_BACKOFF } else { now };
     }
 
@@ -111,6 +119,7 @@ impl Dialer {
             session: Box::new(Session::new(now, dial, addresses, context)),
             is_dialer: dial.is_dialer,
             has_reply: !dial.is_dialer,
+            is_retransmitting: now < self.eager_end_time,
             is_verified: false,
             expiry_time: now + HANDSHAKE_TIMEOUT,
         });
@@ -128,12 +137,15 @@ impl Peer {
     pub(crate) fn dial_now(&mut self, now: Instant) {
         self.dialer.handshakes.retain(|handshake| handshake.has_reply);
         self.dialer.next_dial_time = now;
+        self.dialer.eager_end_time = now + EAGER_PERIOD;
     }
 
     pub(crate) fn get_dial_timeout(&mut self) -> Option<Instant> {
         let dial_time = self.is_dial_allowed().then_some(self.dialer.next_dial_time);
         let handshakes = self.dialer.handshakes.iter_mut();
-        let times = handshakes.flat_map(|one| [Some(one.expiry_time), one.session.get_timeout()]);
+        let times = handshakes.flat_map(|one| {
+            [Some(one.expiry_time), one.session.get_timeout().filter(|_| one.is_retransmitting)]
+        });
         times.chain([dial_time]).flatten().min()
     }
 
@@ -205,6 +217,7 @@ impl Peer {
             && handshake.session.handle_fragment(time, packet.fragment)
         {
             handshake.expiry_time = time + 2 * HANDSHAKE_TIMEOUT;
+            handshake.is_retransmitting = true;
             if !std::mem::replace(&mut handshake.has_reply, true) {
                 handshake.session.addresses = vec![source];
             }
@@ -242,7 +255,9 @@ impl Peer {
             let is_one_way = handshake.has_reply;
             return Err(if is_one_way { OfflineReason::OneWay } else { OfflineReason::NoReply });
         }
-        handshake.session.handle_timeout(now);
+        if handshake.is_retransmitting {
+            handshake.session.handle_timeout(now);
+        }
         handshake.session.poll_signals()?;
         if !handshake.is_verified {
             let Some(actual) = handshake.session.quic.get_peer_fingerprint() else {

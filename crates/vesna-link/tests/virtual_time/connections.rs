@@ -152,6 +152,19 @@ fn a_rejected_message_costs_only_its_link() {
 }
 
 #[test]
+fn an_offline_friend_costs_little_and_keeps_a_nat_open() {
+    let (mut network, _) = connect_pair(14, CLEAN_LINE);
+    network.nodes[1].is_running = false;
+    network.run_for(600.0);
+    for _ in 0..20 {
+        let sent_bytes = network.nodes[0].links.get_stats().sent_bytes;
+        network.run_for(21.0);
+        let dial_bytes = network.nodes[0].links.get_stats().sent_bytes - sent_bytes;
+        assert!((1200..5000).contains(&dial_bytes), "{dial_bytes} bytes");
+    }
+}
+
+#[test]
 fn a_removed_friend_stays_disconnected() {
     let (mut network, ends) = connect_pair(9, CLEAN_LINE);
     network.nodes[0].links.remove_friend(network.now, ends[0].link);

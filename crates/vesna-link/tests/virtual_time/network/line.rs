@@ -1,5 +1,6 @@
 //! Home lines in virtual time.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 /// One node's access line.
@@ -52,6 +53,41 @@ impl Queue {
         let time = self.free_time + convert_millis(jitter_ms);
         self.exit_time = if is_reordering { time } else { time.max(self.exit_time) };
         self.exit_time
+    }
+}
+
+/// The household's own upload: an endless TCP Reno flow with a round trip of 40 ms.
+#[derive(Default)]
+pub struct CompetingFlow {
+    pub delivered_bytes: u64,
+    extra_window: f64,
+    /// For each packet in flight: when its fate is known, and whether it was delivered.
+    outcomes: VecDeque<(Instant, bool)>,
+    recovery_end_time: Option<Instant>,
+}
+
+impl CompetingFlow {
+    /// Sends what the flow would have sent until `now`.
+    pub fn advance(&mut self, now: Instant, queue: &mut Queue, line: Line) {
+        let round_trip = convert_millis(40.0);
+        let mut time = now;
+        loop {
+            while (self.outcomes.len() as f64) < 2.0 + self.extra_window.floor() {
+                let is_delivered = queue.push(time, 1472, line.up_mbit, line.buffer_ms).is_some();
+                self.delivered_bytes += 1500 * u64::from(is_delivered);
+                self.outcomes.push_back((queue.free_time + round_trip, is_delivered));
+            }
+            let Some(outcome) = self.outcomes.pop_front_if(|(time, _)| *time <= now) else {
+                return;
+            };
+            time = outcome.0;
+            if outcome.1 {
+                self.extra_window += 1.0 / (2.0 + self.extra_window);
+            } else if self.recovery_end_time.is_none_or(|end| end < time) {
+                self.extra_window /= 2.0;
+                self.recovery_end_time = Some(queue.free_time + round_trip);
+            }
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use vesna_link::{Event, Friend, Identity, Links, ReceivedBatch, SendBatch, Socke
 use vesna_proto::{Lane, LinkId};
 
 use super::Datagram;
-use super::line::{Line, Queue};
+use super::line::{CompetingFlow, Line, Queue};
 
 const BULK_LEN: usize = 17_000;
 const SEARCH_TICK: Duration = Duration::from_millis(50);
@@ -23,6 +23,7 @@ pub struct Node {
     pub is_running: bool,
     /// With a NAT: the addresses that this node has sent to, which alone may send to it.
     pub nat_mappings: Option<Vec<SocketAddr>>,
+    pub competing_flow: Option<CompetingFlow>,
     pub up_queue: Queue,
     pub down_queue: Queue,
     pub friends: BTreeMap<LinkId, FriendState>,
@@ -77,6 +78,7 @@ impl Node {
             },
             is_running: true,
             nat_mappings: None,
+            competing_flow: None,
             up_queue: create_queue(),
             down_queue: create_queue(),
             friends: BTreeMap::new(),
@@ -127,6 +129,9 @@ impl Node {
     pub fn run_turn(&mut self, now: Instant, start_time: Instant) {
         self.turn_count += 1;
         self.socket.now = now;
+        if let Some(flow) = &mut self.competing_flow {
+            flow.advance(now, &mut self.up_queue, self.line);
+        }
         self.links.receive(now, &mut self.socket).unwrap();
         while let Some(event) = self.links.poll_event() {
             self.handle_event(event, now - start_time);
