@@ -38,6 +38,10 @@ const MIN_DRAIN_FACTOR: f64 = 0.5;
 const MAX_RANDOM_LOSS: f64 = 0.07;
 const MAX_RANDOM_LOSS_WITH_QUEUE: f64 = 0.02;
 
+/// While we send well below the capacity, loss or queue growth of up to this share is put down to
+/// other traffic. Yielding to it again and again would leave us nothing.
+const MAX_FOREIGN_EXCESS: f64 = 0.25;
+
 /// The growth per epoch: slow for the first epochs after a queue, then accelerating.
 const MIN_GROWTH: f64 = 0.005;
 const MAX_GROWTH: f64 = 0.25;
@@ -241,8 +245,11 @@ impl RateController {
         history.acked = history.acked * decay + usage.acked;
         history.lost = history.lost * decay + usage.lost;
         *history_duration = *history_duration * decay + duration;
-        let max_loss =
-            if self.queue_delay > 0.0 { MAX_RANDOM_LOSS_WITH_QUEUE } else { MAX_RANDOM_LOSS };
+        let max_loss = match self.queue_delay {
+0.0 => MAX_RANDOM_LOSS,
+delay if delay < 0.1 * DRAIN_TIME => MAX_RANDOM_LOSS_WITH_QUEUE,
+_ => MAX_FOREIGN_EXCESS,
+};
         let expected_loss = max_loss * (history.acked + history.lost);
         let is_overflow = usage.lost > 0.0 && history.lost > expected_loss + 3.0 * FULL_PACKET_LEN;
         is_overflow.then_some(history.acked / *history_duration)
@@ -264,7 +271,7 @@ impl RateController {
             // may have been idle, unless we kept it busy.
             let is_busy = bytes > 0.9 * self.capacity * send_span;
             let min_bytes = if is_uplink { 2.0 } else { 8.0 } * FULL_PACKET_LEN;
-            if (is_busy || (had_queue && growth > 0.1 * send_span)) && bytes > min_bytes {
+            if (is_busy || (had_queue && growth > MAX_FOREIGN_EXCESS * send_span)) && bytes > min_bytes {
                 self.lower_capacity(bytes / (send_span + growth));
             }
         }
