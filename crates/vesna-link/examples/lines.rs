@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use network::{Line, Star};
 
-const SEED_COUNT: u64 = 5;
+const SEED_COUNT: u64 = 6;
 
 const LINES: [(&str, Line); 7] = [
     ("fiber 100", Line::FAST_FIBER),

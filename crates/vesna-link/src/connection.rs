@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 
 use vesna_proto::{Lane, LinkId};
 
+pub(crate) use send::MAX_GRANT;
+
 use crate::context::Context;
 use crate::envelope::Envelope;
 use crate::event::{Event, OfflineReason};
@@ -203,12 +205,14 @@ impl Connection {
         }
     }
 
-    pub(crate) fn end_epoch(&mut self, now: Instant, uplink_delay: f64) {
+    pub(crate) fn end_epoch(&mut self, now: Instant, uplink_delay: Option<f64>) {
         let load = self.controller.end_epoch(now, Scope::Link { uplink_delay });
         let (capacity, peak) = (self.controller.get_capacity(), self.controller.get_peak());
         match load {
             // The other senders to this friend come and go, so a share that we lost is returned.
-            Load::Light => self.controller.set_estimates(peak.min(capacity * 1.05), peak),
+            Load::Light => {
+                self.controller.set_estimates(peak.clamp(capacity, capacity * 1.05), peak)
+            }
             Load::Congested => self.controller.set_estimates(capacity, peak * 0.995),
             Load::Full
                 if self.measured_capacity.is_none_or(|old| capacity > REMEASURE_GROWTH * old) =>
@@ -238,8 +242,10 @@ impl Connection {
             let mut peak = rate;
             if self.measured_capacity.is_some() {
                 // A later train may have met other traffic, and the controller finds a real decrease.
-                (rate, peak) =
-                    (rate.max(self.controller.get_capacity()), self.controller.get_peak());
+                (rate, peak) = (
+                    rate.max(self.controller.get_capacity()),
+                    rate.max(self.controller.get_peak()),
+                );
             }
             self.controller.set_estimates(rate, peak);
             self.measured_capacity = Some(rate);

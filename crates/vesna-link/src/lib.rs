@@ -26,6 +26,7 @@ mod fuzz;
 mod identity;
 mod invite;
 mod links;
+mod loss;
 mod mask;
 mod migration;
 mod own_addresses;

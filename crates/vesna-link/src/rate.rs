@@ -3,61 +3,61 @@
 //! It works in epochs, on each epoch's *lowest* queueing delay, which jitter and bursts do not
 //! raise. While a queue stands, two samples give the bottleneck's rate exactly: the bytes sent
 //! between them, over the time between their arrivals. The controller sends below that rate until
-//! the queue is gone, and probes upward, ever faster, only while the rate is fully used. An unused
-//! rate is kept, so there is no slow start. Rates are in IP bytes per second.
+//! the queue is gone, and probes upward only while the rate is fully used. An unused rate is kept,
+//! so there is no slow start. Rates are in IP bytes per second, and delays in seconds.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
+
+use crate::loss::{FULL_PACKET_LEN, LossMeter, Overflow, Usage};
 
 /// The time between two decisions.
 pub(crate) const EPOCH: Duration = Duration::from_millis(100);
 
-/// No estimate goes below 64 kbit/s.
+/// Estimates stay between 64 kbit/s and 40 Gbit/s.
 const MIN_RATE: f64 = 8e3;
-
-/// No estimate goes above 40 Gbit/s.
 const MAX_RATE: f64 = 5e9;
 
-/// The delay that counts as a queue on a fast path without jitter, in seconds. With one burst on
-/// top, it must fit a 20 ms buffer.
+/// The delay that counts as a queue on a fast path without jitter. With one burst on top, it must
+/// fit a 20 ms buffer.
 const MIN_THRESHOLD: f64 = 0.004;
 
-/// The floor of the jitter estimate, which moves by factors, in seconds.
-const MIN_JITTER: f64 = 0.00025;
+/// Jitter that keeps packets in order delays a busy line by nearly its maximum, which is about this
+/// many times the lowest delay of a quiet epoch.
+const JITTER_GAIN: f64 = 3.5;
+const JITTER_RANGE: Range<f64> = 0.00025..0.012;
 
-/// The most that jitter adds to the threshold, in seconds.
-const MAX_JITTER_ALLOWANCE: f64 = 0.04;
-
-/// A standing queue is drained over this many seconds.
+/// A standing queue is drained over this time.
 const DRAIN_TIME: f64 = 0.4;
 
 /// Against a queue that other traffic keeps full, this share of the rate is kept.
 const MIN_DRAIN_FACTOR: f64 = 0.5;
 
-/// More loss than this is taken for overflow. It leaves room for two bad lines, unless a standing
-/// queue makes overflow likely.
-const MAX_RANDOM_LOSS: f64 = 0.07;
-const MAX_RANDOM_LOSS_WITH_QUEUE: f64 = 0.02;
-
 /// While we send well below the capacity, loss or queue growth of up to this share is put down to
 /// other traffic. Yielding to it again and again would leave us nothing.
 const MAX_FOREIGN_EXCESS: f64 = 0.25;
 
-/// The growth per epoch: slow for the first epochs after a queue, then accelerating.
+/// The growth per epoch is slow for the first epochs after a queue, and then accelerates. It stays
+/// slow near the peak, where the limit probably is, because feedback is several epochs late.
 const MIN_GROWTH: f64 = 0.005;
 const MAX_GROWTH: f64 = 0.25;
 const SLOW_EPOCH_COUNT: i32 = 6;
+const NEAR_PEAK: Range<f64> = 0.9..1.15;
+const MAX_GROWTH_NEAR_PEAK: f64 = 0.012;
 
 /// After this many epochs of load, one epoch is sent at a lower rate. That empties a queue which is
 /// below the threshold, and which would otherwise become part of the base delay.
 const PAUSE_PERIOD: u8 = 80;
 const PAUSE_FACTOR: f64 = 0.8;
 
-/// An epoch that uses this share of the rate is limited by it.
+/// An epoch is limited by the rate above the first utilization, and quiet below the second.
 const FULL_UTILIZATION: f64 = 0.85;
+const QUIET_UTILIZATION: f64 = 0.7;
 
-const FULL_PACKET_LEN: f64 = 1480.0;
+/// After this many quiet epochs, feedback no longer reflects our own load.
+const SETTLED_EPOCH_COUNT: u8 = 4;
 
-/// The queueing delay of one packet, in seconds, and the bytes that were sent before it.
+/// The queueing delay of one packet, and the bytes that were sent before it.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Sample {
     pub(crate) send_time: Instant,
@@ -65,24 +65,16 @@ pub(crate) struct Sample {
     pub(crate) delay: f64,
 }
 
-/// Bytes by outcome.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Usage {
-    pub(crate) sent: f64,
-    pub(crate) acked: f64,
-    pub(crate) lost: f64,
-}
-
 /// What an epoch showed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Load {
-    /// No feedback arrived.
+    /// No feedback arrived, or the uplink's congestion hid the link's state.
     Unknown,
     /// There is no queue, and part of the rate went unused.
     Light,
     /// There is no queue, and the whole rate was used.
     Full,
-    /// There is a queue, or heavy loss.
+    /// There is a queue, or overflow.
     Congested,
 }
 
@@ -92,33 +84,31 @@ pub(crate) enum Scope {
     /// Loss without delay counts only at the full rate or if `is_loss_shared`, since one link may
     /// cause all of it.
     Uplink { is_loss_shared: bool },
-    /// A queue is the link's own only if it is well above `uplink_delay`, in seconds.
-    Link { uplink_delay: f64 },
+    /// While the uplink is congested, only a queue well above `uplink_delay` is the link's own.
+    Link { uplink_delay: Option<f64> },
 }
 
 pub(crate) struct RateController {
     capacity: f64,
-    /// The highest capacity measured lately.
+    /// The highest capacity that was measured lately, as opposed to reached by probing.
     peak: f64,
-    /// The last epoch's queueing delay in seconds, or zero if it was below the threshold.
+    /// The last epoch's queueing delay, or zero if it was below the threshold.
     queue_delay: f64,
-    /// The median of the epochs' delays under light load, in seconds.
+    /// The median of quiet epochs' delays.
     jitter: f64,
     full_epoch_count: i32,
-    /// The epochs since the rate was last mostly used.
-    idle_epoch_count: u8,
-    /// The epochs since the rate was last mostly unused, modulo [`PAUSE_PERIOD`].
+    quiet_epoch_count: u8,
+    /// The epochs since the last quiet one, modulo [`PAUSE_PERIOD`].
     busy_epoch_count: u8,
     /// This epoch's sample with the lowest delay.
     lowest: Option<Sample>,
     /// An earlier sample of the queue that stands now, or the last one before it.
     anchor: Option<Sample>,
+    losses: LossMeter,
     /// Whether the last epoch had more than random loss.
     pub(crate) is_overflowing: bool,
     epoch_start: Instant,
     pub(crate) usage: Usage,
-    /// The usage and duration of recent epochs, with exponential decay.
-    history: (Usage, f64),
 }
 
 impl RateController {
@@ -127,16 +117,16 @@ impl RateController {
             capacity,
             peak: capacity,
             queue_delay: 0.0,
-            jitter: 0.002,
+            jitter: MIN_THRESHOLD / 2.0,
             full_epoch_count: 0,
-            idle_epoch_count: 0,
+            quiet_epoch_count: 0,
             busy_epoch_count: 0,
             lowest: None,
             anchor: None,
+            losses: LossMeter::new(),
             is_overflowing: false,
             epoch_start: now,
             usage: Usage::default(),
-            history: Default::default(),
         }
     }
 
@@ -159,10 +149,9 @@ impl RateController {
         self.capacity * (1.0 - excess / DRAIN_TIME).clamp(MIN_DRAIN_FACTOR, max_factor)
     }
 
-    /// Replaces the estimates.
     pub(crate) fn set_estimates(&mut self, capacity: f64, peak: f64) {
         self.capacity = capacity.clamp(MIN_RATE, MAX_RATE);
-        self.peak = peak.clamp(self.capacity, MAX_RATE);
+        self.peak = peak.clamp(MIN_RATE, MAX_RATE);
     }
 
     pub(crate) fn record_sample(&mut self, sample: Sample) {
@@ -181,39 +170,34 @@ impl RateController {
         let duration = (now - std::mem::replace(&mut self.epoch_start, now)).as_secs_f64();
         let usage = std::mem::take(&mut self.usage);
         let utilization = usage.sent / (self.get_rate() * duration);
-        let overflow_rate = self.update_history(usage, duration);
-        self.is_overflowing = overflow_rate.is_some();
+        let overflow = self.losses.record_epoch(usage, duration);
+        self.is_overflowing = overflow.is_some();
+        self.learn_noise(sample, usage, utilization);
 
-        let (uplink_delay, is_uplink, is_own_loss) = match scope {
-            Scope::Uplink { is_loss_shared } => {
-                (0.0, true, is_loss_shared || utilization > FULL_UTILIZATION)
-            }
-            Scope::Link { uplink_delay } => (uplink_delay, false, utilization > 0.5),
+        let is_full = utilization > FULL_UTILIZATION;
+        let (uplink_delay, is_own_loss, min_packet_count) = match scope {
+            Scope::Uplink { is_loss_shared } => (None, is_loss_shared || is_full, 2.0),
+            // A link that carries a few packets has not caused the queue at its far end.
+            Scope::Link { uplink_delay } => (uplink_delay, utilization > 0.5, 8.0),
         };
-        self.update_jitter(sample, utilization);
-        let load = if sample.delay > self.get_threshold() + 2.0 * uplink_delay {
-            if self.queue_delay == 0.0 && self.idle_epoch_count < 3 {
-                // A short burst ends before its queue can be measured, so it takes back the growth.
-                self.lower_capacity(self.capacity * (1.0 - 4.0 * MIN_GROWTH));
-            }
-            self.handle_queue(sample, overflow_rate, is_uplink);
+        let load = if sample.delay > self.get_threshold() + 2.0 * uplink_delay.unwrap_or(0.0) {
+            let overflow = overflow.filter(|_| uplink_delay.is_none());
+            self.handle_queue(sample, overflow, min_packet_count * FULL_PACKET_LEN);
             Load::Congested
         } else {
             (self.queue_delay, self.anchor) = (0.0, Some(sample));
-            match overflow_rate {
-                _ if uplink_delay > 0.0 => Load::Unknown,
-                Some(rate) if is_own_loss => {
-                    // The buffer is full below the threshold, so the threshold is too high.
-                    self.jitter = self.jitter.min(sample.delay / 8.0).max(MIN_JITTER);
-                    self.handle_overflow(rate);
+            match overflow {
+                _ if uplink_delay.is_some() => Load::Unknown,
+                Some(overflow) if is_own_loss => {
+                    self.handle_overflow(sample, overflow);
                     Load::Congested
                 }
-                _ if utilization > FULL_UTILIZATION => Load::Full,
+                _ if is_full => Load::Full,
                 _ => Load::Light,
             }
         };
         match load {
-            Load::Full => self.grow(),
+            Load::Full => self.raise_capacity(),
             Load::Light => self.full_epoch_count /= 2,
             Load::Congested => self.full_epoch_count = 0,
             Load::Unknown => {}
@@ -222,58 +206,48 @@ impl RateController {
     }
 
     fn get_threshold(&self) -> f64 {
-        let jitter_allowance = (3.5 * self.jitter).min(MAX_JITTER_ALLOWANCE);
-        MIN_THRESHOLD + jitter_allowance + FULL_PACKET_LEN / self.capacity
+        MIN_THRESHOLD + JITTER_GAIN * self.jitter + FULL_PACKET_LEN / self.capacity
     }
 
-    /// Tracks the median, in epochs whose delay cannot come from our own traffic.
-    fn update_jitter(&mut self, sample: Sample, utilization: f64) {
-        (self.idle_epoch_count, self.busy_epoch_count) = match utilization < 0.7 {
-            true => (self.idle_epoch_count.saturating_add(1), 0),
-            false => (0, (self.busy_epoch_count + 1) % PAUSE_PERIOD),
+    /// Updates the jitter and the random loss, in epochs where we cannot be their cause.
+    fn learn_noise(&mut self, sample: Sample, usage: Usage, utilization: f64) {
+        (self.quiet_epoch_count, self.busy_epoch_count) = if utilization < QUIET_UTILIZATION {
+            (self.quiet_epoch_count.saturating_add(1), 0)
+        } else {
+            (0, (self.busy_epoch_count + 1) % PAUSE_PERIOD)
         };
-        if self.idle_epoch_count > 4 {
+        let is_settled = self.quiet_epoch_count > SETTLED_EPOCH_COUNT;
+        if is_settled {
             let factor = if sample.delay > self.jitter { 1.05 } else { 1.0 / 1.05 };
-            self.jitter = (self.jitter * factor).clamp(MIN_JITTER, MAX_JITTER_ALLOWANCE);
+            self.jitter = (self.jitter * factor).clamp(JITTER_RANGE.start, JITTER_RANGE.end);
+        }
+        // Loss that survives a halved rate is random too.
+        if is_settled || self.capacity < self.peak / 2.0 {
+            self.losses.record_random_loss(usage);
         }
     }
 
-    /// Returns the recent delivery rate, if the recent loss is too high to be random.
-    fn update_history(&mut self, usage: Usage, duration: f64) -> Option<f64> {
-        let (history, history_duration) = &mut self.history;
-        let decay = if history.acked + history.lost > 40.0 * FULL_PACKET_LEN { 0.6 } else { 0.8 };
-        history.acked = history.acked * decay + usage.acked;
-        history.lost = history.lost * decay + usage.lost;
-        *history_duration = *history_duration * decay + duration;
-        let max_loss = match self.queue_delay {
-0.0 => MAX_RANDOM_LOSS,
-delay if delay < 0.1 * DRAIN_TIME => MAX_RANDOM_LOSS_WITH_QUEUE,
-_ => MAX_FOREIGN_EXCESS,
-};
-        let expected_loss = max_loss * (history.acked + history.lost);
-        let is_overflow = usage.lost > 0.0 && history.lost > expected_loss + 3.0 * FULL_PACKET_LEN;
-        is_overflow.then_some(history.acked / *history_duration)
-    }
-
-    fn handle_queue(&mut self, sample: Sample, overflow_rate: Option<f64>, is_uplink: bool) {
+    fn handle_queue(&mut self, sample: Sample, overflow: Option<Overflow>, min_len: f64) {
+        let is_draining = self.get_rate() < 0.9 * self.capacity;
         let had_queue = std::mem::replace(&mut self.queue_delay, sample.delay) > 0.0;
-        if let Some(rate) = overflow_rate {
-            self.lower_capacity(rate);
+        if !had_queue && self.quiet_epoch_count < SETTLED_EPOCH_COUNT {
+            // A short burst ends before its queue can be measured, so it takes back the growth.
+            self.lower_capacity(self.capacity * (1.0 - 4.0 * MIN_GROWTH));
         }
+        if let Some(overflow) = overflow.filter(|it| !is_draining || it.loss > MAX_FOREIGN_EXCESS) {
+            self.lower_capacity(overflow.delivery_rate);
+        }
+
         let anchor = *self.anchor.get_or_insert(sample);
         let send_span = sample.send_time.saturating_duration_since(anchor.send_time).as_secs_f64();
         let growth = sample.delay - anchor.delay;
-        let bytes = sample.sent_bytes.saturating_sub(anchor.sent_bytes) as f64;
+        let sent_len = sample.sent_bytes.saturating_sub(anchor.sent_bytes) as f64;
         let is_growing = growth > self.get_threshold() / 2.0 && send_span + growth > 0.08;
-        if is_growing {
-            // A queue that grows slowly while we send far below the capacity is somebody else's,
-            // and so is one on a link that carries a few packets. Before a queue stood, the line
-            // may have been idle, unless we kept it busy.
-            let is_busy = bytes > 0.9 * self.capacity * send_span;
-            let min_bytes = if is_uplink { 2.0 } else { 8.0 } * FULL_PACKET_LEN;
-            if (is_busy || (had_queue && growth > MAX_FOREIGN_EXCESS * send_span)) && bytes > min_bytes {
-                self.lower_capacity(bytes / (send_span + growth));
-            }
+        // Before a queue stood, the line may have been idle, unless we kept it busy.
+        let is_busy = sent_len > 0.9 * self.capacity * send_span;
+        let is_overdriven = is_busy || (had_queue && growth > MAX_FOREIGN_EXCESS * send_span);
+        if is_growing && is_overdriven && sent_len > min_len {
+            self.lower_capacity(sent_len / (send_span + growth));
         }
         if is_growing || !had_queue || growth < 0.0 || send_span > 1.0 {
             self.anchor = Some(sample);
@@ -282,18 +256,30 @@ _ => MAX_FOREIGN_EXCESS,
 
     /// Loss without delay is a policer, a tiny buffer or a very bad line. Only the first two get
     /// better at a lower rate, so moderate loss does not take the rate below a third of the peak.
-    fn handle_overflow(&mut self, delivery_rate: f64) {
-        let is_moderate = self.history.0.lost < self.history.0.acked / 3.0;
-        self.lower_capacity(delivery_rate.max(if is_moderate { self.peak / 3.0 } else { 0.0 }));
+    fn handle_overflow(&mut self, sample: Sample, overflow: Overflow) {
+        if overflow.loss > MAX_FOREIGN_EXCESS / 4.0 {
+            // The buffer is full below the threshold, so the threshold is too high.
+            self.jitter = (sample.delay / 8.0).clamp(JITTER_RANGE.start, self.jitter);
+        }
+        let min_rate = if overflow.loss < MAX_FOREIGN_EXCESS { self.peak / 3.0 } else { 0.0 };
+        // The delivery rate lags behind a rate that has just grown, and counts no IP headers.
+        let rate = overflow.delivery_rate.max(self.capacity * (1.0 - 2.0 * overflow.loss));
+        self.lower_capacity(rate.max(min_rate));
     }
 
     fn lower_capacity(&mut self, rate: f64) {
         self.capacity = self.capacity.min(rate).max(MIN_RATE);
+        self.peak = self.peak.max(0.95 * self.capacity);
     }
 
-    fn grow(&mut self) {
+    fn raise_capacity(&mut self) {
         self.full_epoch_count = (self.full_epoch_count + 1).min(4 * SLOW_EPOCH_COUNT);
         let growth = MIN_GROWTH * 1.4f64.powi((self.full_epoch_count - SLOW_EPOCH_COUNT).max(0));
-        self.set_estimates(self.capacity * (1.0 + growth.min(MAX_GROWTH)), self.peak);
+        let max_growth = match self.capacity / self.peak {
+            ratio if ratio < NEAR_PEAK.start => NEAR_PEAK.start / ratio - 1.0,
+            ratio => (ratio - NEAR_PEAK.end).max(0.0),
+        };
+        let growth = growth.min(max_growth.clamp(MAX_GROWTH_NEAR_PEAK, MAX_GROWTH));
+        self.capacity = (self.capacity * (1.0 + growth)).min(MAX_RATE);
     }
 }

@@ -110,6 +110,11 @@ impl Uplink {
         }
     }
 
+    /// Returns the delay of the modem's queue in seconds, if the uplink is congested.
+    pub(crate) fn get_congestion(&self) -> Option<f64> {
+        (self.last_load == Load::Congested).then(|| self.controller.get_queue_delay())
+    }
+
     /// Returns whether a train may leave now. Trains must not overlap in the modem.
     pub(crate) fn is_train_allowed(&self, now: Instant) -> bool {
         let is_overdue = self.last_train_time.is_none_or(|time| now - time > TRAIN_TIMEOUT);
@@ -154,7 +159,7 @@ impl Uplink {
             self.controller.set_estimates(median, median);
         } else {
             // The peak decays, so that a line that stays slower is not measured for ever.
-            self.controller.set_estimates(capacity.max(0.9 * rate), 0.99 * peak);
+            self.controller.set_estimates(capacity.max(0.9 * rate), rate.max(0.99 * peak));
         }
         self.measured_capacity = self.controller.get_capacity();
     }

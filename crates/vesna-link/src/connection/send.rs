@@ -29,8 +29,9 @@ const MIN_WINDOW: usize = 32 << 10;
 /// Half of the socket buffer that a friend requests, so an overloaded friend drops nothing.
 const MAX_WINDOW: usize = 2 << 20;
 
-/// Keeps a turn's data in the processor's cache, and other links' waits short.
-const MAX_GRANT: usize = 256 << 10;
+/// Keeps a turn's data in the processor's cache, and other links' waits short. A link that
+/// reaches it gets another turn at once.
+pub(crate) const MAX_GRANT: usize = 256 << 10;
 
 /// With this much unacknowledged, an ACK is not delayed, since the friend's window may be full.
 const MAX_UNACKED_LEN: usize = 192 << 10;
@@ -94,9 +95,9 @@ impl Connection {
         (is_paced && self.in_flight_bytes < self.get_window()).then(|| self.pacer.get_drain_time())
     }
 
-    /// Returns whether the turn's grant has reached its maximum, so another turn is due at once.
-    pub(crate) fn is_grant_full(&self) -> bool {
-        self.grant >= MAX_GRANT
+    /// Returns the bytes of bulk and of lost data that will leave in this turn.
+    pub(crate) fn get_grant(&self) -> usize {
+        self.grant
     }
 
     /// Sends the turn's messages, and an acknowledgment if one is due.

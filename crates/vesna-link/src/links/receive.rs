@@ -97,7 +97,7 @@ impl Links {
         let overflow_count = connections.iter().filter(|one| one.controller.is_overflowing).count();
         uplink.end_epoch(now, connections.len(), overflow_count);
         for connection in &mut connections {
-            connection.end_epoch(now, uplink.controller.get_queue_delay());
+            connection.end_epoch(now, uplink.get_congestion());
         }
         if uplink.is_train_due(now) {
             // The friend with the fastest line is the least likely to be the bottleneck.

@@ -6,10 +6,11 @@
 
 use std::time::Instant;
 
+use rand::seq::SliceRandom;
 use vesna_proto::Lane;
 
 use super::{Links, MessageSource};
-use crate::connection::Connection;
+use crate::connection::{Connection, MAX_GRANT};
 use crate::socket::Socket;
 
 impl Links {
@@ -44,6 +45,8 @@ impl Links {
         {
             connection.send_train(now, socket, context);
         }
+        // A link that always left last would take the others' bursts for a queue of its own.
+        connections.shuffle(&mut context.rng);
         let mut budget = context.uplink.pacer.get_bulk_budget().saturating_sub(used);
         for connection in &mut connections {
             budget -= connection.grant_bulk(budget);
@@ -58,8 +61,9 @@ impl Links {
             context.last_bulk_time = Some(now);
         }
 
+        connections.sort_by_key(|connection| connection.get_grant() > 0);
         for connection in &mut connections {
-            self.is_turn_due |= connection.is_grant_full();
+            self.is_turn_due |= connection.get_grant() >= MAX_GRANT;
             connection.flush(now, socket, context);
         }
         let pacer = &context.uplink.pacer;
