@@ -22,6 +22,8 @@ pub struct Disk {
     pub is_full: bool,
     /// The chunk index from which the node serves wrong data without noticing.
     pub lie_from_chunk: Option<u32>,
+    /// The size that the node claims for every file, if it lies about that.
+    pub claimed_size: Option<u64>,
     /// If set, receives the index of every chunk that the node serves.
     pub read_log: Option<Vec<u32>>,
     catalog: Arc<Catalog>,
@@ -45,6 +47,7 @@ impl Disk {
         let mut disk = Self {
             is_full: false,
             lie_from_chunk: None,
+            claimed_size: None,
             read_log: None,
             catalog,
             copies: HashMap::default(),
@@ -104,6 +107,10 @@ impl Disk {
         self.postings.retain(|&(_, file_index)| is_shared(file_index));
     }
 
+    fn describe(&self, file: &FileInfo) -> FileInfo {
+        FileInfo { size: self.claimed_size.unwrap_or(file.size), ..file.clone() }
+    }
+
     fn find_postings(&self, term: Term) -> &[(Term, FileIndex)] {
         let tail = &self.postings[self.postings.partition_point(|posting| posting.0 < term)..];
         match tail.first() {
@@ -123,12 +130,13 @@ impl Storage for Disk {
         let mut entries = (after.iter().chain(before))
             .map(|&(_, file_index)| self.catalog.get_entry(file_index))
             .filter(|entry| other_terms.iter().all(|term| entry.terms.contains(term)));
-        let files = entries.by_ref().take(limit).map(|entry| entry.info.clone()).collect();
+        let files = entries.by_ref().take(limit).map(|entry| self.describe(&entry.info)).collect();
         Matches { files, is_truncated: entries.next().is_some() }
     }
 
     fn find_by_locator(&mut self, locator: &Locator) -> Option<FileInfo> {
-        self.copies.get(locator).map(|copy| self.catalog.get_entry(copy.file_index).info.clone())
+        let copy = self.copies.get(locator)?;
+        Some(self.describe(&self.catalog.get_entry(copy.file_index).info))
     }
 
     fn prefetch_chunks(&mut self, _hash: &ContentHash, _chunks: Range<u32>) {}

@@ -267,7 +267,8 @@ impl Circuit {
         let round_trip = requested_at.map(|requested_at| now - requested_at);
         self.controller.handle_chunk(now, round_trip, marks, lost_count > 0, context.tuning);
         self.delivered_at = Some(now);
-        if position.is_some() {
+        // A source that lies about the size must not hold the download by withholding the proof.
+        if position.is_some() && progress.is_size_proved {
             self.waiting_since = (!self.pending.is_empty()).then_some(now);
         }
     }

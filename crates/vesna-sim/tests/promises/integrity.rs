@@ -2,7 +2,8 @@
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use vesna_proto::{BreakReason, CHUNK_LEN, DownloadError, StallReason};
+use rand::seq::IndexedRandom;
+use vesna_proto::{BreakReason, CHUNK_LEN, DownloadError, MAX_FILE_SIZE, StallReason};
 use vesna_scenario::Link;
 use vesna_sim::{Context, Interceptor, Message, MessageKind, Network, NodeId, Verdict};
 
@@ -45,6 +46,21 @@ fn download_takes_the_honest_source_among_bad_ones() {
         let mut network = start_network(rng, &scenario);
         spoil_source(rng, &mut network, 2);
         spoil_source(rng, &mut network, 3);
+        start_fetch(&mut network, 0);
+        wait_for_completion(&mut network, 0, 120.0);
+    });
+}
+
+#[test]
+fn download_takes_the_honest_source_among_those_that_lie_about_the_size() {
+    check_seeds(24, |rng| {
+        let links = [(0, 1), (1, 2), (1, 3), (1, 4), (4, 5)].map(|(a, b)| Link { a, b }).to_vec();
+        let scenario = build_scenario(rng, links, &[2, 3, 5], FILE_SIZE);
+        let mut network = start_network(rng, &scenario);
+        let sizes = [0, FILE_SIZE - 1, FILE_SIZE + 1, FILE_SIZE / 2, 2 * FILE_SIZE, MAX_FILE_SIZE];
+        for liar in [2, 3] {
+            network.node_mut(liar).disk_mut().claimed_size = sizes.choose(rng).copied();
+        }
         start_fetch(&mut network, 0);
         wait_for_completion(&mut network, 0, 120.0);
     });
