@@ -11,7 +11,10 @@ from network import PORT, Network, wait_until
 
 def wait_for_link(first, second):
     description = f"{first.friend_name} and {second.friend_name} are connected"
-    wait_until(lambda: first.get_friend(second)["online"] and second.get_friend(first)["online"], description)
+    wait_until(
+        lambda: first.get_friend(second)["online"] and second.get_friend(first)["online"],
+        description,
+    )
 
 
 def make_friends(inviter, acceptor):
@@ -114,7 +117,9 @@ def test_host_name_follows_a_changed_address(network):
     make_friends(vera, anna)
 
     anna.set_host_names({})
-    vera.configure(f"address del {vera.public_ip}/24 dev wan", "address add 203.0.113.99/24 dev wan")
+    vera.configure(
+        f"address del {vera.public_ip}/24 dev wan", "address add 203.0.113.99/24 dev wan"
+    )
     wait_until(lambda: anna.get_friend(vera)["problem"] == "host_not_found", "the name is reported")
     anna.set_host_names({"vera.example": "203.0.113.99"})
     wait_for_link(anna, vera)
@@ -141,7 +146,9 @@ def test_symmetric_nat_and_another_nat_need_port_mapping(network):
 def test_port_mapping_without_upnp_is_reported(network):
     anna = network.add_home_host("anna")
     anna.start(port_mapping=True)
-    wait_until(lambda: anna.get_status()["port_mapping"]["state"] == "failed", "the failure is reported")
+    wait_until(
+        lambda: anna.get_status()["port_mapping"]["state"] == "failed", "the failure is reported"
+    )
 
 
 def run_case(index, name):
@@ -158,7 +165,11 @@ def run_case(index, name):
 
 def main():
     filters = sys.argv[1:] or [""]
-    names = [name for name in globals() if name.startswith("test_") and any(text in name for text in filters)]
+    names = [
+        name
+        for name in globals()
+        if name.startswith("test_") and any(text in name for text in filters)
+    ]
     if not names:
         sys.exit(f"no case matches {filters}")
     with ThreadPoolExecutor(len(names)) as executor:

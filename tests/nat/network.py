@@ -1,6 +1,6 @@
 """A small internet in network namespaces, with no interface in the caller's namespace.
 
-    host (192.168.N.2) -- router (203.0.113.N) -- bridge -- public host (203.0.113.N)
+host (192.168.N.2) -- router (203.0.113.N) -- bridge -- public host (203.0.113.N)
 """
 
 import json
@@ -67,7 +67,9 @@ class Namespace:
         return run_command("ip", "netns", "exec", self.name, *arguments, stdin_text=stdin_text)
 
     def spawn(self, *arguments):
-        process = subprocess.Popen(["ip", "netns", "exec", self.name, *arguments], stdin=subprocess.DEVNULL)
+        process = subprocess.Popen(
+            ["ip", "netns", "exec", self.name, *arguments], stdin=subprocess.DEVNULL
+        )
         self.network.processes.append(process)
         return process
 
@@ -92,12 +94,20 @@ class Router(Namespace):
 
     def change_public_ip(self, public_ip):
         """Takes a new address and forgets all mappings, as a router that reconnects does."""
-        self.configure(f"address del {self.public_ip}/24 dev wan", f"address add {public_ip}/24 dev wan")
+        self.configure(
+            f"address del {self.public_ip}/24 dev wan", f"address add {public_ip}/24 dev wan"
+        )
         self.run("conntrack", "--flush")
         self.public_ip = public_ip
 
     def start_upnp_mock(self):
-        self.spawn(sys.executable, "-B", Path(__file__).with_name("upnp_mock.py"), self.lan_ip, self.public_ip)
+        self.spawn(
+            sys.executable,
+            "-B",
+            Path(__file__).with_name("upnp_mock.py"),
+            self.lan_ip,
+            self.public_ip,
+        )
         wait_until(lambda: ":1900" in self.run("ss", "-uln"), "the UPnP mock listens")
 
     def list_port_mappings(self):
@@ -130,7 +140,9 @@ class Host(Namespace):
         """Writes the file that `ip netns exec` mounts as /etc/hosts."""
         directory = Path("/etc/netns", self.name)
         directory.mkdir(parents=True, exist_ok=True)
-        (directory / "hosts").write_text("".join(f"{ip} {name}\n" for name, ip in ips_by_name.items()))
+        (directory / "hosts").write_text(
+            "".join(f"{ip} {name}\n" for name, ip in ips_by_name.items())
+        )
 
     def start(self, **settings):
         lines = [f"{name} = {json.dumps(value)}\n" for name, value in settings.items()]
@@ -149,7 +161,9 @@ class Host(Namespace):
         self.run_vesna("friend", "accept", other.friend_name, code)
 
     def get_friend(self, other):
-        [friend] = [row for row in self.query_json("friend", "list") if row["name"] == other.friend_name]
+        [friend] = [
+            row for row in self.query_json("friend", "list") if row["name"] == other.friend_name
+        ]
         return friend
 
     def get_status(self):
@@ -190,9 +204,13 @@ class Network:
         host.router = router
         self.attach(router, index, ip_version)
         router.connect("lan", host, "eth0")
-        prefix, prefix_len = (f"192.168.{index}.", 24) if ip_version == 4 else (f"2001:db8:{index}::", 64)
+        prefix, prefix_len = (
+            (f"192.168.{index}.", 24) if ip_version == 4 else (f"2001:db8:{index}::", 64)
+        )
         router.configure(f"address add {prefix}1/{prefix_len} dev lan")
-        host.configure(f"address add {prefix}2/{prefix_len} dev eth0", f"route add default via {prefix}1")
+        host.configure(
+            f"address add {prefix}2/{prefix_len} dev eth0", f"route add default via {prefix}1"
+        )
         return host
 
     def allocate_index(self):
@@ -205,6 +223,10 @@ class Network:
         if ip_version == 4:
             namespace.configure(f"address add 203.0.113.{index}/24 dev wan")
             return f"203.0.113.{index}"
-        routes = [f"route add 2001:db8:{other}::/64 via 2001:db8::{other}" for other in (1, 2, 3) if other != index]
+        routes = [
+            f"route add 2001:db8:{other}::/64 via 2001:db8::{other}"
+            for other in (1, 2, 3)
+            if other != index
+        ]
         namespace.configure(f"address add 2001:db8::{index}/64 dev wan", *routes)
         return f"2001:db8::{index}"

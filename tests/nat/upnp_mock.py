@@ -23,7 +23,8 @@ ARGUMENT_NAMES = {
 
 def format_action(action, names):
     arguments = "".join(
-        f"<argument><name>New{name}</name><direction>in</direction></argument>" for name in names.split()
+        f"<argument><name>New{name}</name><direction>in</direction></argument>"
+        for name in names.split()
     )
     return f"<action><name>{action}</name><argumentList>{arguments}</argumentList></action>"
 
@@ -76,4 +77,7 @@ discovery.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, membership)
 discovery.bind(("", 1900))
 while True:
     _, source = discovery.recvfrom(1500)
-    discovery.sendto(f"HTTP/1.1 200 OK\r\nLOCATION: http://{LAN_IP}:{HTTP_PORT}/root.xml\r\n\r\n".encode(), source)
+    discovery.sendto(
+        f"HTTP/1.1 200 OK\r\nLOCATION: http://{LAN_IP}:{HTTP_PORT}/root.xml\r\n\r\n".encode(),
+        source,
+    )

@@ -16,8 +16,16 @@ import pymorphy3
 import wordfreq
 
 WORD_COUNT = 20_000
-SCHEMAS = ["bgn_pcgn", "icao_doc_9303", "mosmetro", "telegram", "wikipedia", "yandex_maps",
-           "gost_779_alt", "scientific"]
+SCHEMAS = [
+    "bgn_pcgn",
+    "icao_doc_9303",
+    "mosmetro",
+    "telegram",
+    "wikipedia",
+    "yandex_maps",
+    "gost_779_alt",
+    "scientific",
+]
 
 
 def extract_terms(texts):
@@ -50,7 +58,9 @@ def measure_confusion(label, words):
     for word in words:
         for term in terms[word][1]:
             words_by_term[term].add(word)
-    found = {word: set.intersection(*(words_by_term[term] for term in terms[word][0])) for word in words}
+    found = {
+        word: set.intersection(*(words_by_term[term] for term in terms[word][0])) for word in words
+    }
     errors = [(word, sorted(found[word] - {word})[:3]) for word in words if len(found[word]) > 1]
     print_rate(f"finds another word, {label}", errors, len(words), is_recall=False)
     print(f"    words found per query: {sum(map(len, found.values())) / len(words):.2f}")
@@ -73,7 +83,11 @@ def main():
         ("adjectives", lambda tag: tag.POS == "ADJF" and not is_name(tag)),
     ]:
         spell = str.capitalize if is_selected is is_name else str
-        pairs = [(spell(parse.normal_form), spell(word)) for word, parse in parses if is_selected(parse.tag)]
+        pairs = [
+            (spell(parse.normal_form), spell(word))
+            for word, parse in parses
+            if is_selected(parse.tag)
+        ]
         lemmas.update(lemma for lemma, _ in pairs)
         pairs = [(lemma, word) for lemma, word in pairs if lemma != word]
         measure_recall(f"{label}, inflected name", pairs)
@@ -85,7 +99,9 @@ def main():
     measure_confusion("English words", list_frequent_words("en", "[a-z]{3,}"))
     rng = random.Random(1)
     draw_word = lambda: "".join(rng.choice("bdgklmnprstvz") + rng.choice("aeiou") for _ in range(4))
-    measure_confusion("made-up words of 4 syllables", sorted({draw_word() for _ in range(WORD_COUNT)}))
+    measure_confusion(
+        "made-up words of 4 syllables", sorted({draw_word() for _ in range(WORD_COUNT)})
+    )
 
 
 if __name__ == "__main__":
