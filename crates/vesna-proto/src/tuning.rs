@@ -73,7 +73,7 @@ impl Default for Tuning {
             max_hold_ms: 700,
             search_tick_ms: 50,
             search_share: 0.48,
-            hit_share: 0.30,
+            hit_share: 0.38,
             max_queries_per_s: 1200.0,
             nonces_per_s: 100_000.0,
             filter_bucket_count: 16 * 1024,

@@ -17,6 +17,10 @@ pub const QUERY_LEN: usize = 264;
 /// The bytes of a query that no relay changes, and the key under which they hash to its ID.
 pub(crate) const QUESTION_LEN: usize = 60;
 const QUERY_ID_KEY: &[u8; 32] = b"vesna 1 query ID                ";
+const QUERY_ID_BITS: u32 = 50;
+
+/// The length of an offered query ID, in bytes.
+const OFFER_LEN: usize = 5;
 
 /// A message on a link, with ground truth that no real node has.
 #[derive(Clone, Debug)]
@@ -54,12 +58,17 @@ impl MessageKind {
 /// The parts of a message of the Search lane.
 pub struct BatchView<'a> {
     /// The offered query IDs.
-    pub offers: &'a [[u8; 8]],
+    pub offers: &'a [[u8; OFFER_LEN]],
     /// The queries.
     pub queries: &'a [[u8; QUERY_LEN]],
 }
 
 impl BatchView<'_> {
+    /// Returns the ID in each of the offers.
+    pub fn iter_offered_ids(&self) -> impl Iterator<Item = u64> {
+        self.offers.iter().map(|bytes| bytes.iter().fold(0, |id, &byte| id << 8 | u64::from(byte)))
+    }
+
     /// Returns the ID of each of the queries.
     pub fn iter_query_ids(&self) -> impl Iterator<Item = u64> {
         self.queries.iter().map(compute_query_id)
@@ -68,7 +77,8 @@ impl BatchView<'_> {
 
 pub(crate) fn compute_query_id(query: &[u8; QUERY_LEN]) -> u64 {
     let digest = blake3::keyed_hash(QUERY_ID_KEY, &query[..QUESTION_LEN]);
-    u64::from_be_bytes(std::array::from_fn(|index| digest.as_bytes()[index]))
+    let prefix = u64::from_be_bytes(std::array::from_fn(|index| digest.as_bytes()[index]));
+    prefix >> (u64::BITS - QUERY_ID_BITS)
 }
 
 impl Message {
@@ -102,7 +112,7 @@ impl Message {
     pub fn parse_batch(&self) -> Option<BatchView<'_>> {
         let (&offer_count, rest) =
             self.bytes.split_first().filter(|_| self.lane == Lane::Search)?;
-        let (offers, rest) = rest.split_at_checked(8 * usize::from(offer_count))?;
+        let (offers, rest) = rest.split_at_checked(OFFER_LEN * usize::from(offer_count))?;
         let (&answer_count, rest) = rest.split_first()?;
         let queries = rest.get(usize::from(answer_count).div_ceil(4) + 1..)?;
         Some(BatchView { offers: offers.as_chunks().0, queries: queries.as_chunks().0 })

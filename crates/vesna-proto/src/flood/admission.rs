@@ -7,15 +7,14 @@
 
 use std::time::Duration;
 
-use super::query::{QueryId, Question};
+use super::query::{MAX_ID, QueryId, Question};
 use crate::rate::TokenBucket;
 use crate::{Time, Tuning};
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 
-/// The share of IDs that is admitted without overload. It limits what one core can send.
-const MAX_THRESHOLD: f64 = 1.0 / 1024.0;
-const MIN_THRESHOLD: f64 = 1e-12;
+/// Lower IDs would collide too often.
+const MIN_THRESHOLD: f64 = 1e-6;
 
 /// A searcher stays below the threshold by a margin, because the threshold differs among nodes and
 /// may fall during the flood.
@@ -31,7 +30,7 @@ const MAX_WORK_SHARE: f64 = 1.0 / 8.0;
 
 pub(super) struct Admission {
     max_rate: f64,
-    /// The share of IDs that is admitted.
+    /// The share of the IDs up to [`MAX_ID`] that is admitted.
     threshold: f64,
     admitted_count: u32,
     admitted_rate: f64,
@@ -44,7 +43,7 @@ impl Admission {
     pub(super) fn new(tuning: &Tuning) -> Self {
         Self {
             max_rate: tuning.max_queries_per_s,
-            threshold: MAX_THRESHOLD,
+            threshold: 1.0,
             admitted_count: 0,
             admitted_rate: 0.0,
             updated_at: Time::ZERO,
@@ -73,7 +72,7 @@ impl Admission {
             // An idle node misses updates, and makes up for them here.
             let max_factor = 1.5_f64.powf(elapsed.div_duration_f64(UPDATE_INTERVAL).min(100.0));
             let factor = (self.max_rate / rate).clamp(0.25, max_factor);
-            self.threshold = (self.threshold * factor).clamp(MIN_THRESHOLD, MAX_THRESHOLD);
+            self.threshold = (self.threshold * factor).clamp(MIN_THRESHOLD, 1.0);
             self.admitted_rate += (rate - self.admitted_rate) / 4.0;
             (self.admitted_count, self.updated_at) = (0, now);
         }
@@ -82,8 +81,7 @@ impl Admission {
     /// Gives one of this node's own questions the work that it needs, as far as the budget allows.
     pub(super) fn add_work(&mut self, now: Time, question: &mut Question) -> QueryId {
         self.update(now);
-        let is_busy =
-            self.threshold < MAX_THRESHOLD || self.admitted_rate > BUSY_SHARE * self.max_rate;
+        let is_busy = self.threshold < 1.0 || self.admitted_rate > BUSY_SHARE * self.max_rate;
         let max_id = to_max_id(self.threshold / if is_busy { BUSY_MARGIN } else { IDLE_MARGIN });
         let max_attempt_count = (self.work_budget.refill(now) * MAX_WORK_SHARE) as u32;
         let (id, attempt_count) = question.add_work(max_id, max_attempt_count);
@@ -93,5 +91,5 @@ impl Admission {
 }
 
 fn to_max_id(threshold: f64) -> QueryId {
-    (threshold * QueryId::MAX as f64) as QueryId
+    (threshold * MAX_ID as f64) as QueryId
 }

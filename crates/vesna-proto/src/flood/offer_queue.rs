@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::pool::{Pool, Serial};
-use super::query::{Answer, Batch, Query, QueryId};
+use super::query::{Answer, Batch, OFFER_LEN, Query};
 use crate::route::{Router, SealedHead};
 use crate::wire::DecodeError;
 use crate::{LinkId, MAX_QUEUE_DELAY, Time};
@@ -112,7 +112,7 @@ impl OfferQueue {
 
     /// Returns the bytes that one offer is expected to cost, with the query if it is requested.
     pub(super) fn estimate_offer_cost(&self) -> f64 {
-        size_of::<QueryId>() as f64 + self.request_ratio * Query::LEN as f64
+        OFFER_LEN as f64 + self.request_ratio * Query::LEN as f64
     }
 
     /// Takes the answers, the requested queries, and up to `max_offer_count` offers.

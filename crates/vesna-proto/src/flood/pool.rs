@@ -8,7 +8,7 @@ use std::collections::{HashMap, VecDeque};
 
 use foldhash::fast::FixedState;
 
-use super::query::{Query, QueryId};
+use super::query::{MAX_ID, Query, QueryId};
 use crate::{MAX_QUEUE_DELAY, Time};
 
 /// More than admission lets in during [`MAX_QUEUE_DELAY`].
@@ -37,9 +37,9 @@ impl Pool {
         Self { entries: VecDeque::new(), first_serial: 0, serial_by_id }
     }
 
-    /// Adds a query, unless the pool is full.
+    /// Adds a query, unless the pool is full or `id` does not fit into an offer.
     pub(super) fn push(&mut self, now: Time, id: QueryId, query: &Query) -> Option<Serial> {
-        (self.entries.len() < MAX_ENTRY_COUNT).then(|| {
+        (self.entries.len() < MAX_ENTRY_COUNT && id <= MAX_ID).then(|| {
             let serial = self.first_serial + self.entries.len() as Serial;
             self.entries.push_back(Entry { id, queued_at: now, query: query.clone() });
             self.serial_by_id.insert(id, serial);

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! query: flags (1) | public key (32) | target (24) | nonce (3) | lifetime in ms (2) | route (202)
-//! batch: count (1) | offered IDs (8 each) | count (1) | answers (2 bits each) | count (1) | queries
+//! batch: count (1) | offered IDs (5 each) | count (1) | answers (2 bits each) | count (1) | queries
 //! ```
 
 use std::num::NonZeroU32;
@@ -15,8 +15,13 @@ use crate::{Beacon, Locator, MAX_MESSAGE_LEN, Term};
 /// Shorter than the duplicate filter remembers, so that no query outlives its entries.
 pub(crate) const MAX_LIFETIME: Duration = Duration::from_secs(45);
 
-/// The hash of a question. The lower it is, the more work it proves.
+/// The first 50 bits of a question's hash. The lower it is, the more work it proves.
 pub(crate) type QueryId = u64;
+const ID_BITS: u32 = 50;
+
+/// The bytes of an ID in an offer. The 10 bits before them must be zero, which is the least work.
+pub(super) const OFFER_LEN: usize = 5;
+pub(crate) const MAX_ID: QueryId = (1 << (8 * OFFER_LEN)) - 1;
 
 /// What a query asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +80,7 @@ impl Question {
     pub(crate) fn compute_id(&self) -> QueryId {
         let digest = blake3::keyed_hash(b"vesna 1 query ID                ", &self.encode());
         u64::from_be_bytes(std::array::from_fn(|index| digest.as_bytes()[index]))
+            >> (u64::BITS - ID_BITS)
     }
 
     /// Tries nonces until the ID is at most `max_id`, and keeps the one with the lowest ID.
@@ -154,17 +160,21 @@ pub(crate) struct Batch {
 impl Batch {
     /// The most offers, and the most answers.
     pub(crate) const MAX_COUNT: usize = u8::MAX as usize;
-    pub(crate) const MAX_QUERY_COUNT: usize = (MAX_MESSAGE_LEN - 9 * Self::MAX_COUNT) / Query::LEN;
+    pub(crate) const MAX_QUERY_COUNT: usize =
+        (MAX_MESSAGE_LEN - (OFFER_LEN + 1) * Self::MAX_COUNT) / Query::LEN;
 
     pub(crate) fn is_empty(&self) -> bool {
         self.offers.is_empty() && self.answers.is_empty() && self.queries.is_empty()
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        let len = 8 * self.offers.len() + self.answers.len() + Query::LEN * self.queries.len();
+        let len =
+            OFFER_LEN * self.offers.len() + self.answers.len() + Query::LEN * self.queries.len();
         let mut output = Vec::with_capacity(3 + len);
         output.push(self.offers.len() as u8);
-        output.extend(self.offers.iter().flat_map(|id| id.to_be_bytes()));
+        for id in &self.offers {
+            output.extend(&id.to_be_bytes()[size_of::<QueryId>() - OFFER_LEN..]);
+        }
         output.push(self.answers.len() as u8);
         for group in self.answers.chunks(4) {
             output.push(group.iter().rfold(0, |byte, &answer| byte << 2 | answer as u8));
@@ -178,7 +188,10 @@ impl Batch {
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(bytes);
-        let offers = reader.read_list(Reader::read_u64)?;
+        let offers = reader.read_list(|reader| {
+            let bytes = reader.read_array::<OFFER_LEN>()?;
+            Ok(bytes.into_iter().fold(0, |id, byte| id << 8 | QueryId::from(byte)))
+        })?;
         let answer_count = usize::from(reader.read_u8()?);
         let packed = reader.read_slice(answer_count.div_ceil(4))?;
         let answers = (0..answer_count)

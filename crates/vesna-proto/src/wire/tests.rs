@@ -39,7 +39,7 @@ prop_compose! {
 
 prop_compose! {
     fn any_batch()(
-        offers in vec(any::<u64>(), 0..=Batch::MAX_COUNT),
+        offers in vec(0..=crate::flood::query::MAX_ID, 0..=Batch::MAX_COUNT),
         answers in vec(select(&[Answer::Drop, Answer::Send, Answer::Later]), 0..=Batch::MAX_COUNT),
         queries in vec(any_query(), 0..4),
     ) -> Batch {

@@ -21,7 +21,7 @@ const NONCE: Range<usize> = 57..QUESTION_LEN;
 const FULL_SCOPE: u8 = 1;
 
 /// The proof of work that every node accepts unless it is overloaded.
-const MAX_QUERY_ID: u64 = u64::MAX >> 12;
+const MAX_QUERY_ID: u64 = (1 << 38) - 1;
 
 const SEND_ANSWERS: u8 = 0b0101_0101;
 

@@ -58,8 +58,8 @@ impl OfferLog {
     }
 
     pub(super) fn record_offers(&mut self, now: Duration, friend: NodeId, message: &Message) {
-        for &id in message.parse_batch().iter().flat_map(|batch| batch.offers) {
-            let (sighting, index) = self.add_sighting(u64::from_be_bytes(id), friend);
+        for id in message.parse_batch().iter().flat_map(|batch| batch.iter_offered_ids()) {
+            let (sighting, index) = self.add_sighting(id, friend);
             sighting.offer_times[index] = sighting.offer_times[index].min(now.as_secs_f32());
         }
     }

@@ -50,8 +50,8 @@ impl Interceptor for Recorder {
 
     fn on_send(&mut self, context: &mut Context, friend: NodeId, message: &mut Message) -> Verdict {
         let now = context.now;
-        for &id in message.parse_batch().iter().flat_map(|batch| batch.offers) {
-            self.offer_spans.entry(u64::from_be_bytes(id)).or_insert((now, now)).1 = now;
+        for id in message.parse_batch().iter().flat_map(|batch| batch.iter_offered_ids()) {
+            self.offer_spans.entry(id).or_insert((now, now)).1 = now;
         }
         match (message.get_kind(), message.get_label().zip(message.get_fingerprint())) {
             (MessageKind::Hit, Some((id, fingerprint))) => {
