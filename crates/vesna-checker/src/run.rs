@@ -42,6 +42,8 @@ pub(crate) struct Operation<'a> {
     /// The files that should be found.
     pub(crate) expected_files: &'a [Id],
     pub(crate) fetch: Option<&'a Fetch>,
+    /// The time at which the scenario issues the operation, and the time at which the harness did.
+    pub(crate) planned_s: f64,
     pub(crate) issued_s: f64,
     pub(crate) results: Vec<(f64, Option<&'a Id>)>,
     /// Verified bytes, including the figure of `unfinished`.
@@ -224,6 +226,7 @@ fn index_operations<'a>(
             query,
             expected_files,
             fetch,
+            planned_s: action.at_s(),
             issued_s,
             results,
             progress,

@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 pub enum Rule {
     /// Every action of the scenario is recorded, and every fetch ends exactly once.
     CompleteHistory,
+    /// The harness issued every operation within 1 s of its time. Otherwise it ran another load.
+    PunctualHarness,
     /// A delivered file has the expected hash, and a download directory holds no other file.
     RightContent,
     /// Every result is a file whose name matches the query.
@@ -33,8 +35,9 @@ pub enum Rule {
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::CompleteHistory,
+        Self::PunctualHarness,
         Self::RightContent,
         Self::MatchingResults,
         Self::MonotonicProgress,
@@ -50,8 +53,15 @@ impl Rule {
 
     /// Returns whether a correct node can violate the rule when its machine starves it of CPU time.
     pub fn is_timed(self) -> bool {
-        use Rule::{NoFailure, NoStall, QuickRestart, Recall, ReportedBreaks, ValidRoutes};
-        matches!(self, ValidRoutes | ReportedBreaks | NoFailure | NoStall | QuickRestart | Recall)
+        !matches!(
+            self,
+            Self::CompleteHistory
+                | Self::RightContent
+                | Self::MatchingResults
+                | Self::MonotonicProgress
+                | Self::NoRefetch
+                | Self::BoundedNodes
+        )
     }
 }
 

@@ -154,6 +154,13 @@ fn incomplete_history_is_rejected() {
 }
 
 #[test]
+fn late_harness_is_reported() {
+    assert_violates(&[Rule::PunctualHarness], |case| {
+        case.find_event("issued", 0.0)["t_s"] = 2.into()
+    });
+}
+
+#[test]
 fn wrong_or_partial_content_is_rejected() {
     let rule = &[Rule::RightContent];
     let truncated = hex::encode(hash_content(&Id::Number(0), FILE_SIZE - 1));

@@ -3,7 +3,7 @@
 mod breaks;
 mod content;
 mod liveness;
-mod nodes;
+mod machines;
 mod routes;
 mod search;
 
@@ -18,6 +18,7 @@ pub(crate) fn apply_all(run: &Run<'_>, verdict: &mut Verdict) {
         let check = match rule {
             // `Run::new` has applied it.
             Rule::CompleteHistory => continue,
+            Rule::PunctualHarness => machines::check_lateness,
             Rule::RightContent => content::check_deliveries,
             Rule::MatchingResults => search::check_results,
             Rule::MonotonicProgress => content::check_progress,
@@ -28,7 +29,7 @@ pub(crate) fn apply_all(run: &Run<'_>, verdict: &mut Verdict) {
             Rule::NoStall => liveness::check_stalls,
             Rule::QuickRestart => liveness::check_restarts,
             Rule::Recall => search::check_recall,
-            Rule::BoundedNodes => nodes::check_nodes,
+            Rule::BoundedNodes => machines::check_nodes,
         };
         check(run, verdict.get_outcome_mut(rule));
     }

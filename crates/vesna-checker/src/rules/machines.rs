@@ -1,4 +1,4 @@
-//! Faults and load never crash a node or let its memory grow.
+//! The harness keeps its schedule, and no node crashes or lets its memory grow.
 
 use vesna_scenario::HistoryEvent;
 
@@ -11,6 +11,18 @@ const MAX_RSS_BYTES: u64 = 50_000_000;
 
 /// The budget for a library: 75 MB for 100,000 files.
 const RSS_BYTES_PER_FILE: u64 = 750;
+
+/// A tenth of the time that a search has.
+const MAX_LATENESS_S: f64 = 1.0;
+
+pub(super) fn check_lateness(run: &Run<'_>, outcome: &mut Outcome) {
+    for operation in &run.operations {
+        let (id, lateness_s) = (operation.id, operation.issued_s - operation.planned_s);
+        outcome.add_case(lateness_s <= MAX_LATENESS_S, || {
+            format!("op {id} was issued {lateness_s:.1} s late, at {} s", operation.issued_s)
+        });
+    }
+}
 
 pub(super) fn check_nodes(run: &Run<'_>, outcome: &mut Outcome) {
     for event in &run.history {
