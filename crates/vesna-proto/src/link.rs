@@ -16,7 +16,8 @@ pub const BEACON_LEN: usize = 55;
 
 /// Pseudorandom bytes that a node floods to reach a friend whose link is down.
 ///
-/// A beacon travels as a locator query, and only that friend can tell the two apart.
+/// A beacon travels as a locator query. Others can tell that its key is not a real one, but only
+/// that friend can tell whom it is from or for.
 pub type Beacon = [u8; BEACON_LEN];
 
 /// A link number: 48 random bits, drawn when a friendship is made and stored with it.

@@ -290,7 +290,8 @@ impl Upload {
         }
         // Chunks that the queue would drop are not read. The downloader sees the same loss.
         let room = context.scheduler.get_bulk_room(context.now, self.path.link, self.label);
-        for index in runs.into_iter().flatten().take(room.div_ceil(CELL_LEN as usize)) {
+        let mut indexes = runs.into_iter().flatten();
+        for index in indexes.by_ref().take(room.div_ceil(CELL_LEN as usize)) {
             let mut body = self.start_body(&Frame::Data { index, encoded_chunk: &[] });
             if let Err(error) = context.storage.read_chunk(&self.hash, index, body.as_output()) {
                 let reason = Some(match error {
@@ -301,6 +302,10 @@ impl Upload {
                 return self.close(context, reason);
             }
             self.send_body(context, Kind::Data, body);
+        }
+        // A relay's drops leave gaps in the counter, so a friend must see gaps for these too.
+        for _ in indexes {
+            self.liveness.record_sent(context.now);
         }
     }
 

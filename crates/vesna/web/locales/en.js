@@ -237,9 +237,9 @@ export const ENGLISH = {
 
   "privacy.title": "What is protected",
   "privacy.ends":
-    "Nobody is told who searches, who downloads or who has a file. The words of a search are not secret.",
+    "Nobody is told who searches, who downloads or who has a file, and only your friends see your address. The words of a search are not secret.",
   "privacy.friends":
-    "Your friends know your IP address. A friend who studies your traffic may guess what you download or share.",
+    "Your friends know your IP address. A friend who studies your traffic can often tell what you download or share, and almost always if your upload speed is low. Add only people whom you trust with that.",
   "privacy.seizure":
     "Whoever takes this computer finds your recordings, but no search history and no record of what you passed on. A passphrase, if you set one, protects your list of friends while Vesna is stopped; the command “vesna wipe” destroys it.",
   "privacy.limits":
