@@ -54,9 +54,9 @@ pub(crate) struct Connection {
     friend_limit: f64,
     counters: AckCounters,
     in_flight_bytes: usize,
-    /// An estimate of the bytes that QUIC holds unsent: lost data, and rarely a remainder.
+    /// An estimate of the bytes that QUIC holds unsent: lost data and this turn's bulk.
     quic_backlog: usize,
-    /// The bytes of `quic_backlog` and of bulk that may leave in this turn.
+    /// The bytes of `quic_backlog` that may leave in this turn.
     grant: usize,
     /// Packets that must leave in this turn whatever the pacers say: pings and loss probes.
     forced_packet_count: usize,
@@ -132,10 +132,17 @@ impl Connection {
         self.unacked_time.get_or_insert(time);
         if let Some((departure, delay)) = self.session.delays.record_arrival(time, trailer) {
             let (send_time, delay) = (departure.time, delay.as_secs_f64());
-            let sample = Sample { send_time, sent_bytes: departure.link_bytes, delay };
-            self.controller.record_sample(sample);
-            let sample = Sample { sent_bytes: departure.node_bytes, ..sample };
-            context.uplink.record_sample(self.link, sample);
+            context.uplink.record_sample(
+                self.link,
+                Sample { send_time, sent_bytes: departure.node_bytes, delay },
+            );
+            // A link with few packets would take the other links' bursts for a queue of its own.
+            let delay = (delay - departure.burst_delay).max(0.0);
+            self.controller.record_sample(Sample {
+                send_time,
+                sent_bytes: departure.link_bytes,
+                delay,
+            });
         }
         if source == self.get_address() {
             self.migration.record_current(trailer.send_stamp);

@@ -28,6 +28,8 @@ pub(crate) struct Departure {
     pub(crate) time: Instant,
     pub(crate) link_bytes: u64,
     pub(crate) node_bytes: u64,
+    /// How long the packet should wait in the modem behind our own burst, in seconds.
+    pub(crate) burst_delay: f64,
 }
 
 pub(crate) struct DelayMeter {

@@ -18,6 +18,9 @@ pub(crate) const MAX_STREAM_COUNT: u32 = 256;
 
 const PREFIX_LEN: usize = 2;
 
+/// What the end of a bulk message counts as: about the next stream frame's header.
+const END_LEN: usize = 6;
+
 /// Returns the index of a lane's ordered stream, if it has one.
 pub(crate) const fn get_stream_index(lane: Lane) -> Option<usize> {
     match lane {
@@ -127,13 +130,12 @@ impl Streams {
 
     pub(crate) fn push_bulk(&mut self, message: Vec<u8>) {
         assert!(message.len() <= MAX_MESSAGE_LEN, "message of {} bytes", message.len());
-        self.bulk_outbox_len += message.len();
+        self.bulk_outbox_len += message.len() + END_LEN;
         self.bulk_outbox.push_back(message.into());
     }
 
-    /// Counts each message's end as a byte, so that an empty message is not an empty outbox.
     pub(crate) fn get_bulk_outbox_len(&self) -> usize {
-        self.bulk_outbox_len + self.bulk_outbox.len()
+        self.bulk_outbox_len
     }
 
     /// Gives QUIC at most `max_len` bytes of bulk messages, and returns how many it took.
@@ -153,6 +155,7 @@ impl Streams {
             if !message.is_empty() || stream.finish().is_err() {
                 break;
             }
+            written_len += END_LEN;
             self.started_bulk_stream = None;
             self.bulk_outbox.pop_front();
         }

@@ -52,8 +52,13 @@ impl Pacer {
         (self.rate * MAX_PRIORITY_BACKLOG - self.backlog) as usize
     }
 
+    /// Returns the bytes that have been charged and have not drained.
+    pub(crate) fn get_backlog(&self) -> f64 {
+        self.backlog.max(0.0)
+    }
+
     /// Returns when the queue will be empty.
     pub(crate) fn get_drain_time(&self) -> Instant {
-        self.update_time + Duration::from_secs_f64(self.backlog.max(0.0) / self.rate)
+        self.update_time + Duration::from_secs_f64(self.get_backlog() / self.rate)
     }
 }

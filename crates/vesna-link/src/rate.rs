@@ -37,6 +37,11 @@ const MIN_DRAIN_FACTOR: f64 = 0.5;
 /// other traffic. Yielding to it again and again would leave us nothing.
 const MAX_FOREIGN_EXCESS: f64 = 0.25;
 
+/// A long queue that does not shrink means that the capacity is too high, or that the queue is not
+/// ours. So the capacity decays by this factor per epoch, but only to a share of the peak.
+const STATIC_DECAY: f64 = 0.98;
+const MIN_STATIC_SHARE: f64 = 0.6;
+
 /// The growth per epoch is slow for the first epochs after a queue, and then accelerates. It stays
 /// slow near the peak, where the limit probably is, because feedback is several epochs late.
 const MIN_GROWTH: f64 = 0.005;
@@ -81,17 +86,27 @@ pub(crate) enum Load {
 /// Where a controller sits, which decides how it reads ambiguous evidence.
 #[derive(Clone, Copy)]
 pub(crate) enum Scope {
-    /// Loss without delay counts only at the full rate or if `is_loss_shared`, since one link may
-    /// cause all of it.
-    Uplink { is_loss_shared: bool },
+    /// One link may cause all of the loss. So loss without delay counts only if several links
+    /// overflow, or if one does while it uses the whole rate.
+    Uplink(Overflows),
     /// While the uplink is congested, only a queue well above `uplink_delay` is the link's own.
     Link { uplink_delay: Option<f64> },
+}
+
+/// Which links had more than random loss in their last epoch.
+#[derive(Clone, Copy)]
+pub(crate) struct Overflows {
+    /// Two links, or the only one.
+    pub(crate) is_shared: bool,
+    /// One that carries most of the uplink's traffic.
+    pub(crate) has_main_link: bool,
 }
 
 pub(crate) struct RateController {
     capacity: f64,
     /// The highest capacity that was measured lately, as opposed to reached by probing.
     peak: f64,
+
     /// The last epoch's queueing delay, or zero if it was below the threshold.
     queue_delay: f64,
     /// The median of quiet epochs' delays.
@@ -116,6 +131,7 @@ impl RateController {
         Self {
             capacity,
             peak: capacity,
+
             queue_delay: 0.0,
             jitter: MIN_THRESHOLD / 2.0,
             full_epoch_count: 0,
@@ -176,7 +192,9 @@ impl RateController {
 
         let is_full = utilization > FULL_UTILIZATION;
         let (uplink_delay, is_own_loss, min_packet_count) = match scope {
-            Scope::Uplink { is_loss_shared } => (None, is_loss_shared || is_full, 2.0),
+            Scope::Uplink(links) => {
+                (None, links.is_shared || (is_full && links.has_main_link), 2.0)
+            }
             // A link that carries a few packets has not caused the queue at its far end.
             Scope::Link { uplink_delay } => (uplink_delay, utilization > 0.5, 8.0),
         };
@@ -229,7 +247,11 @@ impl RateController {
 
     fn handle_queue(&mut self, sample: Sample, overflow: Option<Overflow>, min_len: f64) {
         let is_draining = self.get_rate() < 0.9 * self.capacity;
-        let had_queue = std::mem::replace(&mut self.queue_delay, sample.delay) > 0.0;
+        let last_delay = std::mem::replace(&mut self.queue_delay, sample.delay);
+        let had_queue = last_delay > 0.0;
+        if is_draining && sample.delay > 0.95 * last_delay {
+            self.lower_capacity((STATIC_DECAY * self.capacity).max(MIN_STATIC_SHARE * self.peak));
+        }
         if !had_queue && self.quiet_epoch_count < SETTLED_EPOCH_COUNT {
             // A short burst ends before its queue can be measured, so it takes back the growth.
             self.lower_capacity(self.capacity * (1.0 - 4.0 * MIN_GROWTH));

@@ -165,8 +165,12 @@ impl Session {
                 break;
             };
             let packet_len = transmit.segment_size.unwrap_or(transmit.size);
-            let (link_bytes, node_bytes) = (self.sent_bytes, context.stats.sent_bytes);
-            let departure = Departure { time: socket.get_time(), link_bytes, node_bytes };
+            let departure = Departure {
+                time: socket.get_time(),
+                link_bytes: self.sent_bytes,
+                node_bytes: context.stats.sent_bytes,
+                burst_delay: context.uplink.get_burst_delay(),
+            };
             let trailer = self.delays.record_departure(departure);
             for packet in packets.chunks(packet_len) {
                 max_count = max_count.saturating_sub(1);

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use vesna_proto::LinkId;
 
 use crate::pacer::Pacer;
-use crate::rate::{Load, RateController, Sample, Scope};
+use crate::rate::{Load, Overflows, RateController, Sample, Scope};
 use crate::train::{REMEASURE_GROWTH, TrainResult};
 
 /// The rate until the first train has been reported: 1.6 Mbit/s.
@@ -93,21 +93,25 @@ impl Uplink {
         self.controller.record_sample(sample);
     }
 
-    /// Ends the epoch, unless it shows a queue that no second link has confirmed yet. Of the
-    /// `link_count` links that are up, `overflow_count` have heavy loss.
-    pub(crate) fn end_epoch(&mut self, now: Instant, link_count: usize, overflow_count: usize) {
+    /// Ends the epoch, unless it shows a queue that no second link has confirmed yet.
+    pub(crate) fn end_epoch(&mut self, now: Instant, link_count: usize, overflows: Overflows) {
         let is_confirmed = link_count < 2 || self.sources.is_some_and(|(_, confirmed)| confirmed);
         let is_overdue = now - self.last_epoch_time > MAX_CONFIRMATION_DELAY;
         if is_confirmed || is_overdue || !self.controller.is_queue_suspected() {
             (self.sources, self.last_epoch_time) = (None, now);
-            let is_loss_shared = overflow_count >= link_count.min(2);
-            match self.controller.end_epoch(now, Scope::Uplink { is_loss_shared }) {
+
+            match self.controller.end_epoch(now, Scope::Uplink(overflows)) {
                 Load::Unknown => {}
                 load => self.last_load = load,
             }
             self.is_load_tested |=
                 self.last_load == Load::Congested && !self.train_rates.is_empty();
         }
+    }
+
+    /// Returns the seconds that the modem needs for what has been sent.
+    pub(crate) fn get_burst_delay(&self) -> f64 {
+        self.pacer.get_backlog() / self.controller.get_capacity()
     }
 
     /// Returns the delay of the modem's queue in seconds, if the uplink is congested.

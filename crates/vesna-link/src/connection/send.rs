@@ -1,8 +1,8 @@
 //! The sending half of a connection.
 //!
 //! A turn has two phases. First the scheduler pushes messages and grants bytes; then
-//! [`Connection::flush`] hands QUIC exactly those bytes and sends them in one batch. QUIC therefore
-//! never sits on bulk data, which would ride on, and inflate, every acknowledgment.
+//! [`Connection::flush`] sends them in one batch. QUIC is given no bulk beyond the grant, because
+//! data that it holds would ride on, and inflate, every acknowledgment.
 
 use std::time::{Duration, Instant};
 
@@ -77,9 +77,13 @@ impl Connection {
 
     /// Lets waiting bulk and lost data use at most `budget` bytes. Returns how many they use.
     pub(crate) fn grant_bulk(&mut self, budget: usize) -> usize {
-        let len = self.get_ungranted_len().min(self.get_bulk_budget()).min(budget);
-        self.grant += len;
-        len
+        let budget = self.get_bulk_budget().min(budget);
+        let repair_len = (self.quic_backlog - self.grant).min(budget);
+        // Only what QUIC takes counts, or a friend that withholds credit would block the uplink.
+        let written_len = self.session.write_bulk(budget - repair_len);
+        self.quic_backlog += written_len;
+        self.grant += repair_len + written_len;
+        repair_len + written_len
     }
 
     /// Lets one packet of lost data pass bulk, since it may hold up control or search messages.
@@ -110,16 +114,15 @@ impl Connection {
         }
         let mtu = self.session.quic.connection.as_ref().map_or(1200, |quic| quic.current_mtu());
         let payload_len = usize::from(mtu) - PACKET_OVERHEAD;
-        let repair_len = grant.min(self.quic_backlog);
-        let is_backlog_granted = repair_len == self.quic_backlog;
+        let is_backlog_granted = grant == self.quic_backlog;
         let mut written_len: usize = (0..ORDERED_STREAM_COUNT)
             .map(|index| self.session.write_stream(index, usize::MAX))
             .sum();
         let total_len = written_len + grant + BATCH_OVERHEAD;
         let packet_count = total_len.div_ceil(payload_len);
-        if grant > repair_len {
-            let bulk_len = grant - repair_len + packet_count * payload_len - total_len;
-            written_len += self.session.write_bulk(bulk_len);
+        if grant > 0 && is_backlog_granted {
+            // Fills the last packet.
+            written_len += self.session.write_bulk(packet_count * payload_len - total_len);
         }
 
         let sent_bytes = self.session.sent_bytes;

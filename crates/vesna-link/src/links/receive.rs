@@ -7,7 +7,7 @@ use super::Links;
 use crate::context::count_ip_bytes;
 use crate::download_limit::{DIVISION_INTERVAL, divide_limit};
 use crate::event::Event;
-use crate::rate::EPOCH;
+use crate::rate::{EPOCH, Overflows};
 use crate::signal::Signal;
 use crate::socket::{ReceivedBatch, Socket};
 
@@ -94,8 +94,13 @@ impl Links {
                 connection.request_sample(now, EPOCH);
             }
         }
-        let overflow_count = connections.iter().filter(|one| one.controller.is_overflowing).count();
-        uplink.end_epoch(now, connections.len(), overflow_count);
+        let mut lossy =
+            connections.iter().map(|one| &one.controller).filter(|one| one.is_overflowing);
+        let overflows = Overflows {
+            is_shared: lossy.clone().count() >= connections.len().min(2),
+            has_main_link: lossy.any(|one| one.usage.sent > 0.7 * uplink.controller.usage.sent),
+        };
+        uplink.end_epoch(now, connections.len(), overflows);
         for connection in &mut connections {
             connection.end_epoch(now, uplink.get_congestion());
         }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 use quinn_proto::{Connection, Dir, StreamId};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use vesna_proto::MAX_MESSAGE_LEN;
+use vesna_proto::{Lane, MAX_MESSAGE_LEN};
 
 use crate::envelope::WIRE_VERSION;
 use crate::mask::SealKeys;
@@ -83,6 +83,22 @@ fn malformed_streams_cost_only_their_link() {
         session.send_packets(now, usize::MAX, socket, context);
         wait_for_reasons(now, &mut nodes, &[Some(OfflineReason::Malformed), None]);
     }
+}
+
+#[test]
+fn a_link_without_stream_credit_takes_no_uplink_budget() {
+    let now = Instant::now();
+    let mut nodes = create_star::<2>(now);
+    wait_for_reasons(now, &mut nodes, &[None]);
+    let connection = nodes[0].links.peers[0].connection.as_mut().unwrap();
+    let quic = connection.session.quic.connection.as_mut().unwrap();
+    while quic.streams().open(Dir::Uni).is_some() {}
+    connection.start_turn(now + Duration::from_secs(1));
+    connection.grant_bulk(usize::MAX);
+    assert!(connection.is_ready(Lane::Bulk));
+    connection.push_message(Lane::Bulk, vec![0; MAX_MESSAGE_LEN]);
+    assert_eq!(connection.grant_bulk(usize::MAX), 0);
+    assert!(!connection.is_ready(Lane::Bulk));
 }
 
 #[test]

@@ -45,11 +45,11 @@ impl Links {
         {
             connection.send_train(now, socket, context);
         }
-        // A link that always left last would take the others' bursts for a queue of its own.
+        // A link that always left last would take all of the loss when a burst overflows the modem.
         connections.shuffle(&mut context.rng);
         let mut budget = context.uplink.pacer.get_bulk_budget().saturating_sub(used);
         for connection in &mut connections {
-            budget -= connection.grant_bulk(budget);
+            budget = budget.saturating_sub(connection.grant_bulk(budget));
             if used < priority_budget {
                 connection.grant_repair();
             }
@@ -57,7 +57,7 @@ impl Links {
         while budget > 0
             && let Some((connection, _)) = pull_message(Lane::Bulk, &mut connections, source)
         {
-            budget -= connection.grant_bulk(budget);
+            budget = budget.saturating_sub(connection.grant_bulk(budget));
             context.last_bulk_time = Some(now);
         }
 

@@ -61,6 +61,17 @@ fn a_slow_friend_does_not_slow_the_others() {
 }
 
 #[test]
+fn a_lossy_line_is_used_and_does_not_slow_the_others() {
+    let mut star = Star::new(5, Line::CABLE, &[Line::FIBER, Line::CABLE, Line::FIBER]);
+    star.network.lossy_paths.push((0, 1, 10.0));
+    star.set_bulk(0, 3);
+    star.network.run_for(10.0);
+    let goodput = star.measure_goodput(20.0);
+    assert_ratio(goodput.iter().sum(), Line::CABLE.up_mbit, 0.8, 1.0);
+    assert_ratio(goodput[0], Line::CABLE.up_mbit / 3.0, 0.5, 1.0);
+}
+
+#[test]
 fn a_throttle_is_followed_both_ways_with_and_without_bulk() {
     for (bulk_link_count, slow_mbit) in [(4, 1.0), (0, 0.25)] {
         let mut star = start_star(Line::CABLE);

@@ -40,6 +40,8 @@ pub struct Network {
     pub nodes: Vec<Node>,
     /// Directed pairs of nodes between which everything is dropped.
     pub cuts: Vec<(usize, usize)>,
+    /// Directed pairs of nodes, and the percentage that is lost between them.
+    pub lossy_paths: Vec<(usize, usize, f64)>,
     /// Every datagram sent, while this is `Some`.
     pub capture: Option<Vec<Datagram>>,
     /// Whether jitter may reorder packets.
@@ -65,6 +67,7 @@ impl Network {
             nodes: lines.iter().enumerate().map(create_node).collect(),
             rng,
             cuts: Vec::new(),
+            lossy_paths: Vec::new(),
             capture: None,
             is_reordering: false,
             max_datagram_len: 1472,
@@ -167,7 +170,8 @@ impl Network {
         let jitter_ms = line.jitter_ms * self.rng.random::<f64>();
         let departure_time = node.up_queue.add_jitter(jitter_ms, self.is_reordering);
         let receiver = self.find_node(datagram.destination)?;
-        if self.rng.random_bool(line.loss_percent / 100.0)
+        let path = self.lossy_paths.iter().find(|path| (path.0, path.1) == (sender, receiver));
+        if self.rng.random_bool(path.map_or(line.loss_percent, |path| path.2) / 100.0)
             || self.cuts.contains(&(sender, receiver))
             || len > self.max_datagram_len
         {
