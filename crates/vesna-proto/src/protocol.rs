@@ -197,6 +197,7 @@ impl<S: Storage> Protocol<S> {
             self.searcher.send_locator(&mut context, &mut self.flood, hash);
         }
         self.searcher.handle_timeout(&mut context, &mut self.flood);
+        self.flood.set_spare_rate(now, self.shared.scheduler.get_spare_rate(now));
         self.flood.handle_timeout(now);
         self.release_own_cells(now);
     }

@@ -13,6 +13,8 @@ pub struct Tuning {
     pub min_hold_ms: u64,
     /// The upper bound of the mean hold. It keeps weak nodes relaying, which is their cover.
     pub max_hold_ms: u64,
+    /// The uplink below which a node that is busy with bulk data offers queries last, in Mbit/s.
+    pub weak_uplink_mbit: f64,
     /// The shortest interval between two search batches on a link.
     pub search_tick_ms: u64,
     /// The share of the uplink for search batches and hits together.
@@ -71,8 +73,9 @@ impl Default for Tuning {
             hold_scale_s: 4.0,
             min_hold_ms: 150,
             max_hold_ms: 700,
+            weak_uplink_mbit: 6.0,
             search_tick_ms: 50,
-            search_share: 0.48,
+            search_share: 0.455,
             hit_share: 0.38,
             max_queries_per_s: 1200.0,
             nonces_per_s: 100_000.0,

@@ -29,6 +29,13 @@ pub(crate) use query::{MAX_LIFETIME, Query, QueryId, Question, Scope};
 /// Leaves time for the offer, its answer and the query within the queue's limit.
 const MAX_HOLD: Duration = Duration::from_millis(1250);
 
+/// A weak uplink is busy while less than this share is spare, and for this time afterwards.
+const BUSY_SPARE_SHARE: f64 = 0.25;
+const BUSY_LINGER_TIME: Duration = Duration::from_secs(3);
+
+/// The holds of a busy weak node: longer than nearly all others, so that friends rarely need it.
+const BUSY_HOLD: Hold = Hold::Uniform(Duration::from_millis(1000), Duration::from_millis(1450));
+
 /// A timer that is later than this shows that the node was paused.
 const MAX_TIMER_LATENESS: Duration = Duration::from_secs(2);
 
@@ -54,6 +61,9 @@ pub(crate) struct Flood {
     budget: TokenBucket,
     uplink_rate: f64,
     mean_hold: Duration,
+    is_weak: bool,
+    /// While the uplink is weak and busy, when that ends.
+    busy_until: Option<Time>,
     max_own_hold: Option<Duration>,
     base_tick: Duration,
     tick_at: Option<Time>,
@@ -72,6 +82,8 @@ impl Flood {
             budget: TokenBucket::new(0.0, 0.0),
             uplink_rate: 0.0,
             mean_hold: Duration::ZERO,
+            is_weak: false,
+            busy_until: None,
             max_own_hold: tuning.max_own_hold_ms.map(Duration::from_millis),
             base_tick: Duration::from_millis(tuning.search_tick_ms),
             tick_at: None,
@@ -91,11 +103,20 @@ impl Flood {
     /// Sets the budget and the hold. A longer hold on weak lines steers routes around them.
     pub(crate) fn set_uplink_rate(&mut self, rate: f64, tuning: &Tuning) {
         self.uplink_rate = rate;
+        self.is_weak = rate < tuning.weak_uplink_mbit * MBIT;
         let search_rate = rate * tuning.search_share;
         self.budget.set_rate(search_rate, (search_rate / 4.0).max(2.0 * Query::LEN as f64));
         let hold_ms = (1000.0 * tuning.hold_scale_s * MBIT / rate) as u64;
         self.mean_hold =
             Duration::from_millis(hold_ms.clamp(tuning.min_hold_ms, tuning.max_hold_ms));
+    }
+
+    /// Lets a weak node that is busy with bulk data offer last, which frees most of its search budget.
+    pub(crate) fn set_spare_rate(&mut self, now: Time, spare_rate: f64) {
+        self.busy_until.take_if(|busy_until| *busy_until <= now);
+        if self.is_weak && spare_rate < self.uplink_rate * BUSY_SPARE_SHARE {
+            self.busy_until = Some(now + BUSY_LINGER_TIME);
+        }
     }
 
     /// Handles a batch from a friend, and returns the queries that this node sees first.
@@ -159,10 +180,8 @@ impl Flood {
         router: &Router,
         rng: &mut impl Rng,
     ) {
-        let mean_hold = self.mean_hold;
-        self.push_offers(now, arrival, query, router, || {
-            draw_exponential(mean_hold, MAX_HOLD, rng)
-        });
+        let hold = self.get_hold();
+        self.push_offers(now, arrival, query, router, false, || hold.draw(rng));
     }
 
     /// Queues an own query for every friend.
@@ -178,15 +197,15 @@ impl Flood {
         rng: &mut impl Rng,
     ) {
         // An only friend has no other offer to compare with.
-        let Some(max_hold) = self.max_own_hold.filter(|_| self.queues.len() > 1) else {
-            return self.forward(now, arrival, query, router, rng);
-        };
-        self.push_offers(now, arrival, query, router, || max_hold.mul_f64(rng.random()));
+        let max_hold = self.max_own_hold.filter(|_| self.queues.len() > 1);
+        let hold =
+            max_hold.map_or(self.get_hold(), |max_hold| Hold::Uniform(Duration::ZERO, max_hold));
+        self.push_offers(now, arrival, query, router, true, || hold.draw(rng));
     }
 
     /// Draws the time for which this node would hold a query that it relays.
     pub(crate) fn draw_hold(&self, rng: &mut impl Rng) -> Duration {
-        draw_exponential(self.mean_hold, MAX_HOLD, rng)
+        self.get_hold().draw(rng)
     }
 
     /// Returns the batch of the next link that is ready and has not sent one in this tick.
@@ -250,19 +269,24 @@ impl Flood {
         (self.filter.count_entries(), self.pool.len())
     }
 
+    fn get_hold(&self) -> Hold {
+        if self.busy_until.is_some() { BUSY_HOLD } else { Hold::Exponential(self.mean_hold) }
+    }
+
     fn push_offers(
         &mut self,
         now: Time,
         arrival: LinkId,
         (id, query): (QueryId, &Query),
         router: &Router,
+        is_own: bool,
         mut draw_hold: impl FnMut() -> Duration,
     ) {
         self.schedule_tick(now);
         let Some(serial) = self.pool.push(now, id, query) else { return };
         for queue in self.queues.iter_mut().filter(|queue| queue.link != arrival) {
             if let Some(head) = router.seal_head(&query.route, arrival, queue.link) {
-                queue.push(Offer { serial, due_at: now + draw_hold(), head });
+                queue.push(Offer { serial, due_at: now + draw_hold(), head, is_own });
             }
         }
     }
@@ -292,6 +316,24 @@ impl Flood {
             let tick_micros = self.base_tick.as_micros() as u64 * multiple;
             self.tick_at =
                 Some(Time::from_micros((now.as_micros() + 1).next_multiple_of(tick_micros)));
+        }
+    }
+}
+
+/// The distribution of an offer's hold.
+#[derive(Clone, Copy)]
+enum Hold {
+    /// With this mean.
+    Exponential(Duration),
+    /// Between these bounds.
+    Uniform(Duration, Duration),
+}
+
+impl Hold {
+    fn draw(self, rng: &mut impl Rng) -> Duration {
+        match self {
+            Self::Exponential(mean) => draw_exponential(mean, MAX_HOLD, rng),
+            Self::Uniform(min, max) => min + (max - min).mul_f64(rng.random()),
         }
     }
 }

@@ -31,6 +31,8 @@ pub(super) struct Offer {
     /// The end of the hold.
     pub(super) due_at: Time,
     pub(super) head: SealedHead,
+    /// Whether the query is this node's own. Nobody else would offer it, so it is never shed.
+    pub(super) is_own: bool,
 }
 
 pub(super) struct OfferQueue {
@@ -134,15 +136,21 @@ impl OfferQueue {
         {
             batch.queries.extend(self.build_query(now, offer, pool, router));
         }
-        let due_offers =
-            self.held.extract_if(.., |offer| offer.due_at <= now).filter_map(|offer| {
-                let entry = pool.get(offer.serial)?;
-                (now - entry.queued_at + ANSWER_TIME < MAX_QUEUE_DELAY).then_some((offer, entry.id))
-            });
-        for (offer, id) in due_offers.take(max_offer_count.min(Batch::MAX_COUNT)) {
-            batch.offers.push(id);
-            self.offered.push_back(offer);
-        }
+        let mut room = max_offer_count;
+        self.held.retain(|&offer| {
+            let is_due = offer.due_at <= now && (room > 0 || offer.is_own);
+            if !is_due || batch.offers.len() == Batch::MAX_COUNT {
+                return true;
+            }
+            if let Some(entry) = pool.get(offer.serial)
+                && now - entry.queued_at + ANSWER_TIME < MAX_QUEUE_DELAY
+            {
+                room = room.saturating_sub(1);
+                batch.offers.push(entry.id);
+                self.offered.push_back(offer);
+            }
+            false
+        });
         batch
     }
 

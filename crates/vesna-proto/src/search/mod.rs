@@ -38,6 +38,9 @@ const MAX_HIT_COUNT: usize = 512;
 const MAX_TRUNCATED_COUNT: usize = 6;
 const BREADTH_DELAY: Duration = Duration::from_millis(1000);
 
+/// The age by which a broad query has brought more such hits, even if the first came early.
+const MIN_REPEAT_AGE: Duration = Duration::from_millis(4000);
+
 /// The most of the node's own files that a search reports.
 const MAX_OWN_RESULT_COUNT: usize = 256;
 
@@ -65,6 +68,7 @@ struct OwnQuery {
     hops: VirtualHops,
     hit_count: usize,
     scope: Scope,
+    sent_at: Time,
     /// The hits whose source has more matches.
     truncated_count: usize,
 }
@@ -153,8 +157,8 @@ impl Searcher {
         let hit = Hit::open(cell.body.as_mut_slice(), &query.key)?;
         query.truncated_count += usize::from(hit.has_more);
         if hit.has_more && query.truncated_count == 1 && query.scope == Scope::Sample {
-            let delay = BREADTH_DELAY + query.hops.round_trip;
-            self.repeats.push(context.now + delay, cell.label);
+            let repeat_at = (context.now + BREADTH_DELAY).max(query.sent_at + MIN_REPEAT_AGE);
+            self.repeats.push(repeat_at + query.hops.round_trip, cell.label);
         }
         match &query.goal {
             Goal::File(hash) if *hash != hit.file.hash => return None,
@@ -224,8 +228,18 @@ impl Searcher {
         {
             self.queries.remove(&oldest);
         }
-        self.queries
-            .insert(id, OwnQuery { goal, key, hops, hit_count: 0, scope, truncated_count: 0 });
+        self.queries.insert(
+            id,
+            OwnQuery {
+                goal,
+                key,
+                hops,
+                hit_count: 0,
+                scope,
+                sent_at: context.now,
+                truncated_count: 0,
+            },
+        );
         self.expiries.push_back((context.now + HIT_TIMEOUT, id));
     }
 }
