@@ -1,0 +1,54 @@
+# Generating the peak
+
+## Problem
+
+The peak is given as a state, 0.2 running downloads per node, but a scenario is a list of times that must not depend on
+the version under test. Runs last two minutes, and the largest download takes an hour.
+
+## Arrivals
+
+| Option | Outcome |
+| --- | --- |
+| Poisson arrivals at the steady-state rate | The mean fetch lasts about two minutes at the target rates, so a run ends long before the load is reached. Not built. |
+| Start with a steady-state population | Running downloads are biased by size: about 30% would be the files of 100 MB to 2 GB, which is some 70 GB for 1,000 nodes. Not built. |
+| Start a fetch when one ends | Holds the load exactly, but a faster version would get a different, heavier scenario. Not built. |
+| **One sequence per running download; the next fetch starts when the last would end at a target rate** | The load is there after 20 s, and is the same for every version. |
+
+My guess was that this would give about 0.2. The network is faster than the targets, so it gave less:
+
+| Nodes | `--fetch-load` | Running per node |
+| --- | --- | --- |
+| 200 | 1 | 0.12 |
+| 2,000 | 1.3 | 0.17 |
+| 10,000 | 1.3 | 0.22 |
+
+So the report prints the achieved figure, and measurements raise `--fetch-load` until it is near 0.2.
+
+An unfinished fetch counts with its rate so far. One issued in the last 5 s of a 120 s window scores 0, and such fetches
+would be 4% of all: the 5th percentile would measure the end of the run. The metric stays as it is, and the generator
+starts no fetch in the last 20 s. That lightens the last 20 s, which the achieved figure includes.
+
+## Graph
+
+Random graphs of degree 9 have no clustering and are too short. Circles of 6 to 9 nodes supply the triangles, and the
+share of other links that may leave a region of 500 sets the distance. The first guess, a density of 0.76 within circles
+and 30% national links, gave a clustering of 0.34 and a mean distance of 6.05 at 40,000 nodes. A test holds the present
+values, 0.70 and 27%, to 0.29–0.32 and 5.9–6.15.
+
+## Names
+
+Surnames are composed of syllables, one for every 150 files, so a query for a guest and a topic matches about 3.5 files at
+any size. With a fixed vocabulary, hits per search would grow 200-fold between 200 and 40,000 nodes. Queries that match
+nothing use surnames of the same shape, so they still reach the index with a real topic word.
+
+## Roofline
+
+The exact max-min rates with free routing are a multi-commodity flow problem, too large for 8,000 downloads on 40,000
+nodes. Progressive filling in steps of 10%, with a bidirectional search that avoids nearly full relays, gives a feasible
+allocation in seconds. It shows that the slowest fetches are limited by their only holder's line, not by routing: its 5th
+percentile is 0.4 to 0.6 Mbit/s from 2,000 to 10,000 nodes.
+
+## A network can be too small
+
+On 30 nodes, 400 searches a second are 13 for each node, and recall was 41%; on 200 nodes the same build had 100%. The
+machine was at 98% CPU in the first run, and the cause was not isolated. Use `--load` to thin a small network's searches.
