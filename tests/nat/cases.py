@@ -1,6 +1,7 @@
 """The cases of docs/connecting.md, each in a network of its own, all at once."""
 
 import os
+import subprocess
 import sys
 import time
 import traceback
@@ -156,7 +157,7 @@ def run_case(index, name):
     try:
         with Network(index) as network:
             globals()[name](network)
-    except Exception:
+    except (AssertionError, OSError, subprocess.SubprocessError):
         print(f"FAILED {name}\n{traceback.format_exc()}", flush=True)
         return False
     print(f"ok     {name} ({time.monotonic() - start_time:.0f} s)", flush=True)

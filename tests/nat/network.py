@@ -42,7 +42,9 @@ table inet router {{
 
 
 def run_command(*arguments, stdin_text=""):
-    result = subprocess.run(arguments, input=stdin_text, capture_output=True, text=True)
+    result = subprocess.run(
+        arguments, input=stdin_text, capture_output=True, text=True, check=False
+    )
     assert result.returncode == 0, f"{' '.join(map(str, arguments))}: {result.stderr}"
     return result.stdout
 

@@ -31,7 +31,7 @@ SCHEMAS = [
 def extract_terms(texts):
     """Returns a map from each text to its query terms and its file terms."""
     texts = sorted(set(texts))
-    command = "cargo run -q -p vesna-proto --example print_terms".split()
+    command = ["cargo", "run", "-q", "-p", "vesna-proto", "--example", "print_terms"]
     output = subprocess.check_output(command, input="\n".join(texts) + "\n", text=True)
     rows = ([set(part.split()) for part in line.split("\t")] for line in output.splitlines())
     return dict(zip(texts, rows, strict=True))

@@ -30,6 +30,10 @@ const MAX_HITS_PER_FLOW: usize = 64;
 /// The share of a line's rate that remains after IP, UDP and QUIC headers.
 const PAYLOAD_SHARE: f64 = 0.94;
 
+/// The shares of the uplink for errors, and for requests and keepalives.
+const ERROR_SHARE: f64 = 0.15;
+const CONTROL_SHARE: f64 = 0.25;
+
 /// The most bytes of hits a second, on any line.
 const MAX_HIT_RATE: f64 = 4.0 * MBIT;
 
@@ -57,6 +61,15 @@ impl Class {
     }
 }
 
+/// The messages of the control lane. That lane precedes the others, so each kind has a budget:
+/// thousands of retrying circuits must not starve searches, data, or the errors that stop them.
+#[derive(Clone, Copy)]
+enum Budget {
+    Error,
+    Control,
+    Hit,
+}
+
 /// The queues of a link that is up.
 struct LinkQueues {
     id: LinkId,
@@ -76,7 +89,8 @@ pub(crate) struct Scheduler {
     virtual_times: [f64; 3],
     uplink_rate: f64,
     usage: Usage,
-    hit_budget: TokenBucket,
+    /// For each [`Budget`].
+    budgets: [TokenBucket; 3],
     expire_at: Option<Time>,
     dropped_count: u64,
 }
@@ -88,7 +102,7 @@ impl Scheduler {
             virtual_times: [0.0; 3],
             uplink_rate: 0.0,
             usage: Usage::new(),
-            hit_budget: TokenBucket::new(MAX_HIT_RATE, 0.0),
+            budgets: std::array::from_fn(|_| TokenBucket::new(1.0, 0.0)),
             expire_at: None,
             dropped_count: 0,
         }
@@ -121,8 +135,13 @@ impl Scheduler {
 
     pub(crate) fn set_uplink_rate(&mut self, rate: f64, hit_share: f64) {
         self.uplink_rate = rate * PAYLOAD_SHARE;
-        let hit_rate = (rate * hit_share).min(MAX_HIT_RATE);
-        self.hit_budget.set_rate(hit_rate, hit_rate);
+        for (budget, budget_rate) in [
+            (Budget::Error, rate * ERROR_SHARE),
+            (Budget::Control, rate * CONTROL_SHARE),
+            (Budget::Hit, (rate * hit_share).min(MAX_HIT_RATE)),
+        ] {
+            self.budgets[budget as usize].set_rate(budget_rate, budget_rate);
+        }
     }
 
     /// Returns the bytes of messages that the uplink carries in a second.
@@ -167,7 +186,11 @@ impl Scheduler {
         };
         for link in self.links.iter_mut().filter(is_affected) {
             link.shedder.update(now, link.queues.iter().all(FairQueue::is_empty));
-            if !link.shedder.is_admitted(cell) {
+            // An open that waited and was dropped would leave its sender without a reason.
+            let is_backlogged = cell.kind == Kind::Open
+                && link.queues[Class::Control as usize].get_queued_bytes()
+                    > link.compute_limit(now, Class::Control, self.uplink_rate) / 2;
+            if is_backlogged || !link.shedder.is_admitted(cell) {
                 return Err(BreakReason::Congested);
             }
         }
@@ -226,18 +249,18 @@ impl Scheduler {
         if lane == Lane::Bulk {
             return self.pop_cell(now, Class::Bulk, is_ready);
         }
-        if let Some(message) = self.pop_cell(now, Class::Control, is_ready) {
-            return Some(message);
-        }
-        if self.hit_budget.refill(now) >= 0.0
-            && let Some((id, message)) = self.pop_cell(now, Class::Hit, is_ready)
-        {
-            self.hit_budget.take(message.len() as f64);
-            return Some((id, message));
-        }
-        let link =
-            self.links.iter_mut().find(|link| !link.errors.is_empty() && is_ready(link.id))?;
-        link.errors.pop_front().map(|(_, error)| (link.id, error.encode()))
+        [Budget::Error, Budget::Control, Budget::Hit].into_iter().find_map(|budget| {
+            if self.budgets[budget as usize].refill(now) < 0.0 {
+                return None;
+            }
+            let (id, message) = match budget {
+                Budget::Error => self.pop_error(is_ready),
+                Budget::Control => self.pop_cell(now, Class::Control, is_ready),
+                Budget::Hit => self.pop_cell(now, Class::Hit, is_ready),
+            }?;
+            self.budgets[budget as usize].take(message.len() as f64);
+            Some((id, message))
+        })
     }
 
     /// Records a message of any lane, for the estimate of spare capacity.
@@ -266,9 +289,9 @@ impl Scheduler {
     }
 
     pub(crate) fn poll_timeout(&self, now: Time) -> Option<Time> {
-        let has_hits = self.links.iter().any(|link| !link.queues[Class::Hit as usize].is_empty());
-        let budget_at = Some(self.hit_budget.get_ready_time(1.0));
-        [self.expire_at, budget_at.filter(|&at| has_hits && at > now)].into_iter().flatten().min()
+        // Only sending empties a budget, so an empty one usually has more messages waiting.
+        let refill_times = self.budgets.iter().map(|budget| budget.get_ready_time(1.0));
+        Some(refill_times.filter(|&at| at > now).fold(self.expire_at?, Time::min))
     }
 
     pub(crate) fn get_queued_bytes(&self) -> usize {
@@ -277,6 +300,12 @@ impl Scheduler {
 
     pub(crate) fn get_dropped_count(&self) -> u64 {
         self.dropped_count
+    }
+
+    fn pop_error(&mut self, is_ready: &dyn Fn(LinkId) -> bool) -> Option<(LinkId, Vec<u8>)> {
+        let link =
+            self.links.iter_mut().find(|link| !link.errors.is_empty() && is_ready(link.id))?;
+        link.errors.pop_front().map(|(_, error)| (link.id, error.encode()))
     }
 
     fn pop_cell(

@@ -10,7 +10,7 @@ use crate::{BreakReason, DownloadError, Time, Tuning};
 
 /// The wait for a locator's hits. It grows with each locator that leads to no chunk.
 const HIT_WAIT: Duration = Duration::from_secs(8);
-const MAX_BACKOFF: Duration = Duration::from_secs(10 * 60);
+const MAX_BACKOFF: Duration = Duration::from_secs(120);
 
 /// The locators after which a file that nobody serves counts as missing.
 const MAX_FRUITLESS_COUNT: u32 = 3;
@@ -35,6 +35,8 @@ pub(super) enum Supply {
     Slow { rate: f64, remaining_time: Duration },
     /// Busy sources, whose downloaders will soon be holders, and room in the network's budget.
     Busy,
+    /// Routes that have no capacity. Floods would add to the load on them.
+    Congested,
     /// Routes that are broken and may recover.
     Broken,
     /// No route.
@@ -97,6 +99,7 @@ impl Discovery {
         tuning: &Tuning,
     ) -> Result<bool, DownloadError> {
         let since_flood = self.flooded_at.map_or(Duration::MAX, |at| now - at);
+        let idle_time = since_flood.min(now - self.delivered_at);
         let backoff = (HIT_WAIT * (1 << self.fruitless_count.min(8))).min(MAX_BACKOFF);
         match (supply, self.error) {
             (Supply::Sufficient, _) => Ok(false),
@@ -109,13 +112,12 @@ impl Discovery {
                 Ok(remaining_time >= MIN_REMAINING_TIME && since_flood >= wait)
             }
             (Supply::Busy, _) => Ok(since_flood >= HIT_WAIT.mul_f64(self.jitter)),
-            (Supply::Broken, _) => {
-                Ok(since_flood.min(now - self.delivered_at) >= backoff.mul_f64(self.jitter))
-            }
+            (Supply::Broken, _) => Ok(idle_time >= backoff.mul_f64(self.jitter)),
+            (Supply::Congested, _) => Ok(idle_time >= 4 * backoff.mul_f64(self.jitter)),
             (Supply::Empty, _) if since_flood < HIT_WAIT => Ok(false),
             (Supply::Empty, _) if self.fruitless_count < MAX_FRUITLESS_COUNT => Ok(true),
             (Supply::Empty, Some(error)) => Err(error),
-            (Supply::Empty, None) => Ok(since_flood >= backoff / 4),
+            (Supply::Empty, None) => Ok(since_flood >= backoff / 2),
         }
     }
 
@@ -127,7 +129,7 @@ impl Discovery {
                 self.extra_count = self.count_extra(rate) + 1;
                 self.extra_rate = self.extra_rate.max(rate);
             }
-            Supply::Broken | Supply::Empty => self.fruitless_count += 1,
+            Supply::Broken | Supply::Congested | Supply::Empty => self.fruitless_count += 1,
         }
     }
 

@@ -366,6 +366,7 @@ impl Download {
             {
                 Supply::Busy
             }
+            _ if self.last_break == Some(BreakReason::Congested) => Supply::Congested,
             _ => Supply::Broken,
         }
     }
