@@ -58,7 +58,7 @@ impl OfferQueue {
             expired_offer_count: 0,
             requested: VecDeque::new(),
             answers: VecDeque::new(),
-            request_ratio: 1.0,
+            request_ratio: 0.5,
         }
     }
 
@@ -136,15 +136,21 @@ impl OfferQueue {
         {
             batch.queries.extend(self.build_query(now, offer, pool, router));
         }
-        let due_offers = self.held.extract_if(.., |offer| offer.due_at <= now).filter(|offer| {
-            pool.get(offer.serial)
-                .is_some_and(|it| now - it.queued_at + ANSWER_TIME < MAX_QUEUE_DELAY)
+        let mut room = max_offer_count;
+        self.held.retain(|&offer| {
+            let is_due = offer.due_at <= now && (room > 0 || offer.is_own);
+            if !is_due || batch.offers.len() == Batch::MAX_COUNT {
+                return true;
+            }
+            if let Some(entry) = pool.get(offer.serial)
+                && now - entry.queued_at + ANSWER_TIME < MAX_QUEUE_DELAY
+            {
+                room = room.saturating_sub(1);
+                batch.offers.push(entry.id);
+                self.offered.push_back(offer);
+            }
+            false
         });
-        let due_offers: Vec<_> =
-            due_offers.take(max_offer_count.min(Batch::MAX_QUERY_COUNT)).collect();
-        for offer in due_offers {
-            batch.queries.extend(self.build_query(now, offer, pool, router));
-        }
         batch
     }
 
