@@ -8,6 +8,7 @@ use rand::rngs::StdRng;
 use vesna_proto::Tuning;
 use vesna_scenario::generate::{Burst, Peak};
 use vesna_scenario::{Report, Scenario};
+use vesna_sim::Network;
 
 use crate::recorder::{Recorder, check_routing};
 use crate::support::*;
@@ -99,5 +100,28 @@ fn broad_queries_stall_no_download() {
         wait_for_completion(&mut network, 0, 120.0);
         assert_eq!(Recorder::get(&network, 0).breaks, []);
         assert!(check_routing(&network).0 > 1000);
+    });
+}
+
+#[test]
+fn weak_source_sheds_search_work_while_it_uploads() {
+    check_seeds(2, |rng| {
+        let mut scenario = build_mesh(rng, 20, &[1], 5_000_000);
+        scenario.lines[1].up_kbit = 1200.0;
+        let create_absent_search =
+            |id| create_search(id, id as f64 / 400.0, 2 + id as u32 % 18, "absent");
+        scenario.actions.extend((100..8000).map(create_absent_search));
+        let mut network = start_network(rng, &scenario);
+        let measure_search_bytes = |network: &mut Network| {
+            network.reset_traffic();
+            network.run_for(to_duration(3.0));
+            network.node(1).traffic().count_search_bytes()
+        };
+        network.run_for(to_duration(2.0));
+        let idle_bytes = measure_search_bytes(&mut network);
+        start_fetch(&mut network, 0);
+        network.run_for(to_duration(11.0));
+        let busy_bytes = measure_search_bytes(&mut network);
+        assert!(2 * busy_bytes < idle_bytes, "{busy_bytes} bytes busy, {idle_bytes} idle");
     });
 }
