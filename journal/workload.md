@@ -10,7 +10,7 @@ the version under test. Runs last two minutes, and the largest download takes an
 | Option | Outcome |
 | --- | --- |
 | Poisson arrivals at the steady-state rate | The mean fetch lasts about two minutes at the target rates, so a run ends long before the load is reached. Not built. |
-| Start with a steady-state population | Running downloads are biased by size: about 30% would be the files of 100 MB to 2 GB, which is some 70 GB for 1,000 nodes. Not built. |
+| Start with a steady-state population | Running downloads are biased by size: about 30% would be the files of 100 MB to 2 GB, which is some 60 GB for 1,000 nodes. Not built. |
 | Start a fetch when one ends | Holds the load exactly, but a faster version would get a different, heavier scenario. Not built. |
 | **One sequence per running download; the next fetch starts when the last would end at a target rate** | The load is there after 20 s, and is the same for every version. |
 

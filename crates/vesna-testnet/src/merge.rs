@@ -10,6 +10,7 @@ use flate2::read::MultiGzDecoder;
 use rayon::prelude::*;
 use serde::Serialize;
 use vesna_node::ContentHash;
+use vesna_scenario::report::Distribution;
 use vesna_scenario::{
     HistoryEvent, Id, Report, Scenario, hash_content, read_records, write_history,
 };
@@ -139,18 +140,26 @@ fn index_files(
 fn print_summary(output: &mut impl Write, report: &RunReport) -> std::io::Result<()> {
     let machines = &report.machines;
     let find_max = |get: fn(&MachineReport) -> f64| machines.iter().map(get).fold(0.0, f64::max);
+    let find_mean =
+        |get: fn(&MachineReport) -> f64| machines.iter().map(get).collect::<Distribution>().mean;
     write!(output, "{}", report.metrics)?;
     writeln!(
         output,
         "{} machines: CPU {:.0}% mean, {:.0}% on the busiest ({:.0}% in its peak second); harness \
          {:.0}% of a core, at most {:.3} s late; {} kernel drops",
         machines.len(),
-        machines.iter().map(|it| it.cpu_percent).sum::<f64>() / machines.len().max(1) as f64,
+        find_mean(|it| it.cpu_percent),
         find_max(|it| it.cpu_percent),
         find_max(|it| it.peak_cpu_percent),
         find_max(|it| it.harness_cpu_percent),
         find_max(|it| it.max_lateness_s),
         machines.iter().map(|it| it.kernel_drop_count).sum::<u64>(),
+    )?;
+    writeln!(
+        output,
+        "real transit above its minimum: {:.2} ms mean, of which {:.2} ms delayed packets",
+        find_mean(|it| it.transit_excess_ms),
+        find_mean(|it| it.transit_lateness_ms),
     )?;
     for warning in report.warnings.iter().take(PRINTED_WARNING_COUNT) {
         writeln!(output, "warning: {}", warning.replace(char::is_control, " "))?;

@@ -16,6 +16,7 @@ use vesna_scenario::{Graph, NodeId, Scenario};
 
 use crate::audit::record_stray_files;
 use crate::driver::{Driver, NodeHandle};
+use crate::line::LineControl;
 use crate::merge::read_shard;
 use crate::node_process::{NodePaths, NodeSettings};
 use crate::placement::place_nodes;
@@ -82,7 +83,9 @@ impl Shard<'_> {
         let download_directories: Vec<_> =
             nodes.iter().map(|(&id, node)| (id, node.paths.downloads.clone())).collect();
         let mut supervisors = JoinSet::new();
+        let mut lines = Vec::new();
         for (id, node) in nodes {
+            lines.push(LineControl::open(&node.paths.line_control, node.settings.friends.len())?);
             let session = Session::start(id, node.paths.data.clone(), recorder.clone());
             let log_path = log_directory.join(format!("{id}.log"));
             let (instructions, receiver) = mpsc::unbounded_channel();
@@ -98,7 +101,7 @@ impl Shard<'_> {
             };
             // The driver is dropped, which tells every supervisor to kill its node.
             let outcomes = supervisors.join_all().await;
-            recorder.record(&Record::Machine(outcome?));
+            recorder.record(&Record::Machine(outcome?.with_transit_times(&lines)));
             record_stray_files(&download_directories, &fetched_hashes, &recorder)?;
             recorder.flush()?;
             outcomes.into_iter().collect::<Result<()>>()

@@ -20,7 +20,7 @@ use vesna_node::provision::discard_volatile_state;
 use vesna_scenario::{Fault, FaultAction, FaultPhase, HistoryEvent, NodeStats};
 
 use crate::client::Client;
-use crate::line::LineControl;
+use crate::line::{Counter, LineControl};
 use crate::operations::find_download;
 use crate::session::Session;
 use crate::setup::{LocalNode, corrupt_file};
@@ -113,8 +113,7 @@ impl Supervisor {
         match instruction {
             Instruction::ResetUsage => {
                 self.earlier_usage.cpu_s = -self.usage.cpu_s;
-                self.control.get_sent_bytes().store(0, Relaxed);
-                self.control.get_received_bytes().store(0, Relaxed);
+                self.control.reset_counters();
             }
             Instruction::RecordUsage => self.session.recorder.record_event(|t_s| {
                 HistoryEvent::NodeStats(NodeStats {
@@ -125,8 +124,8 @@ impl Supervisor {
                         .earlier_usage
                         .peak_rss_bytes
                         .max(self.usage.peak_rss_bytes),
-                    sent_bytes: self.control.get_sent_bytes().load(Relaxed),
-                    received_bytes: self.control.get_received_bytes().load(Relaxed),
+                    sent_bytes: self.control.get(Counter::SentBytes),
+                    received_bytes: self.control.get(Counter::ReceivedBytes),
                 })
             }),
             Instruction::Begin(fault, copy) => self.begin_fault(fault, copy)?,

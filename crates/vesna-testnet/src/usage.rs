@@ -6,6 +6,8 @@ use std::fs;
 use serde::{Deserialize, Serialize};
 use vesna_scenario::NodeId;
 
+use crate::line::{Counter, LineControl};
+
 /// What one process has used since it started.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ProcessUsage {
@@ -42,10 +44,27 @@ pub(crate) struct MachineReport {
     pub(crate) harness_cpu_percent: f64,
     /// The longest time by which an action was started late.
     pub(crate) max_lateness_s: f64,
+    /// The mean time above the usual that the real network took to deliver a packet.
+    pub(crate) transit_excess_ms: f64,
+    /// The mean part of that which could not be deducted from the emulated delay.
+    pub(crate) transit_lateness_ms: f64,
     /// Datagrams that the kernel dropped because a socket's buffer was full, in any program.
     pub(crate) kernel_drop_count: u64,
     /// The nodes' diagnostic counters, summed. They start with each node's last process.
     pub(crate) counters: BTreeMap<String, u64>,
+}
+
+impl MachineReport {
+    /// Fills in the transit times from the `lines` of the machine's nodes.
+    pub(crate) fn with_transit_times(self, lines: &[LineControl]) -> Self {
+        let sum = |counter| lines.iter().map(|line| line.get(counter)).sum::<u64>() as f64;
+        let get_mean_ms = |counter| sum(counter) / 1000.0 / sum(Counter::TransitCount).max(1.0);
+        Self {
+            transit_excess_ms: get_mean_ms(Counter::TransitExcessUs),
+            transit_lateness_ms: get_mean_ms(Counter::TransitLatenessUs),
+            ..self
+        }
+    }
 }
 
 /// Cumulative counters of the machine and of this process.

@@ -9,12 +9,23 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use memmap2::MmapRaw;
 
-const SENT_BYTES: usize = 0;
-const RECEIVED_BYTES: usize = 1;
-const UP_KBIT: usize = 2;
-const FULL_CUT_COUNT: usize = 3;
+/// A sum that the node's process adds to. Its value is the index of its word.
+#[derive(Clone, Copy)]
+pub(crate) enum Counter {
+    SentBytes,
+    ReceivedBytes,
+    /// The packets read from the real socket.
+    TransitCount,
+    /// Their transit time above the usual, in microseconds.
+    TransitExcessUs,
+    /// The part of that which exceeded their remaining delay, and so made them late.
+    TransitLatenessUs,
+}
+
+const UP_KBIT: usize = Counter::TransitLatenessUs as usize + 1;
+const FULL_CUT_COUNT: usize = UP_KBIT + 1;
 /// The first of the words that count the cuts to each friend.
-const FRIEND_CUT_COUNTS: usize = 4;
+const FRIEND_CUT_COUNTS: usize = FULL_CUT_COUNT + 1;
 
 /// A handle to the shared state. Friends are identified by their index in the node's list.
 pub(crate) struct LineControl {
@@ -30,12 +41,16 @@ impl LineControl {
         Ok(Self { mapping: MmapRaw::map_raw(&file)? })
     }
 
-    pub(crate) fn get_sent_bytes(&self) -> &AtomicU64 {
-        &self.get_words()[SENT_BYTES]
+    pub(crate) fn add(&self, counter: Counter, amount: u64) {
+        self.get_words()[counter as usize].fetch_add(amount, Relaxed);
     }
 
-    pub(crate) fn get_received_bytes(&self) -> &AtomicU64 {
-        &self.get_words()[RECEIVED_BYTES]
+    pub(crate) fn get(&self, counter: Counter) -> u64 {
+        self.get_words()[counter as usize].load(Relaxed)
+    }
+
+    pub(crate) fn reset_counters(&self) {
+        self.get_words()[..UP_KBIT].iter().for_each(|word| word.store(0, Relaxed));
     }
 
     pub(crate) fn get_up_kbit(&self) -> f64 {

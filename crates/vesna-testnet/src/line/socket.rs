@@ -1,8 +1,8 @@
 //! A [`Socket`] that passes another's datagrams through an emulated line.
 //!
-//! On the real network, a datagram holds as many frames as fit the MTU. A frame is the remaining
-//! delay in microseconds (4 bytes), the packet's length (2 bytes), both little-endian, and the
-//! packet.
+//! On the real network, a datagram holds as many frames as fit the MTU. A frame is the sender's
+//! clock and the remaining delay, in microseconds (4 bytes each), the packet's length (2 bytes),
+//! all little-endian, and the packet.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -13,18 +13,20 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Wake, Waker};
 use std::time::{Duration, Instant};
 
+use bytes::Buf;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use vesna_link::{ReceivedBatch, SendBatch, Socket};
 use vesna_scenario::Line;
 
-use super::LineControl;
 use super::model::Direction;
+use super::transit::{MachineClock, TransitFilter};
+use super::{Counter, LineControl};
 
 /// The IPv4 and UDP headers, which count towards a line's rate.
 const IP_OVERHEAD: usize = 28;
 
-const FRAME_HEADER_LEN: usize = 6;
+const FRAME_HEADER_LEN: usize = 10;
 
 /// The packets that one call of [`Socket::receive`] delivers.
 const MAX_DELIVERY_COUNT: usize = 512;
@@ -39,6 +41,8 @@ pub(crate) struct EmulatedSocket<S> {
     delay: Duration,
     control: LineControl,
     friends: Vec<SocketAddr>,
+    transit_filters: Vec<TransitFilter>,
+    clock: MachineClock,
     mtu: usize,
     rng: StdRng,
     uplink: Direction,
@@ -91,7 +95,9 @@ impl<S: Socket> EmulatedSocket<S> {
             line,
             delay: Duration::from_secs_f64(line.delay_ms / 1e3),
             control,
+            transit_filters: vec![TransitFilter::default(); friends.len()],
             friends,
+            clock: MachineClock::new(),
             mtu,
             rng: rand::make_rng(),
             uplink: Direction::new(&line, now),
@@ -111,11 +117,22 @@ impl<S: Socket> EmulatedSocket<S> {
     /// Reads the real socket, and returns whether it may hold more.
     fn read_frames(&mut self) -> io::Result<bool> {
         let mut handle_batch = |batch: ReceivedBatch<'_>| {
+            let friend_index = self.friends.iter().position(|&friend| friend == batch.source);
+            let arrival_us = self.clock.to_timestamp(batch.arrival_time);
             for mut datagram in batch.contents.chunks(batch.segment_len) {
-                while let Some((delay, contents)) = split_frame(&mut datagram) {
+                while let Some((sent_us, delay, contents)) = split_frame(&mut datagram) {
+                    let excess = friend_index.map_or(Duration::ZERO, |index| {
+                        let difference_us = arrival_us.wrapping_sub(sent_us);
+                        self.transit_filters[index]
+                            .measure_excess(batch.arrival_time, difference_us)
+                    });
+                    let lateness = excess.saturating_sub(delay);
+                    self.control.add(Counter::TransitCount, 1);
+                    self.control.add(Counter::TransitExcessUs, excess.as_micros() as u64);
+                    self.control.add(Counter::TransitLatenessUs, lateness.as_micros() as u64);
                     self.packet_count += 1;
                     self.in_flight.push(Reverse(Packet {
-                        due: batch.arrival_time + delay + self.delay,
+                        due: batch.arrival_time + delay.saturating_sub(excess) + self.delay,
                         number: self.packet_count,
                         source: batch.source,
                         contents: contents.into(),
@@ -174,12 +191,13 @@ impl<S: Socket> Socket for EmulatedSocket<S> {
                 && !self.rng.random_bool(self.line.loss_percent / 100.0)
             {
                 let delay_us = (exit + self.delay - now).as_micros().try_into().unwrap_or(u32::MAX);
+                self.frames.extend_from_slice(&self.clock.to_timestamp(now).to_le_bytes());
                 self.frames.extend_from_slice(&delay_us.to_le_bytes());
                 self.frames.extend_from_slice(&(packet.len() as u16).to_le_bytes());
                 self.frames.extend_from_slice(packet);
             }
         }
-        self.control.get_sent_bytes().fetch_add(sent_bytes, Ordering::Relaxed);
+        self.control.add(Counter::SentBytes, sent_bytes);
         if self.frames.is_empty() {
             return Ok(());
         }
@@ -197,7 +215,7 @@ impl<S: Socket> Socket for EmulatedSocket<S> {
             };
             let segment_len = packet.contents.len();
             let ip_len = (segment_len + IP_OVERHEAD) as u64;
-            self.control.get_received_bytes().fetch_add(ip_len, Ordering::Relaxed);
+            self.control.add(Counter::ReceivedBytes, ip_len);
             let (source, arrival_time) = (packet.source, packet.due);
             handle(ReceivedBatch {
                 source,
@@ -239,13 +257,13 @@ impl<S: Socket> Socket for EmulatedSocket<S> {
     }
 }
 
-/// Removes the first frame from `datagram`, and returns its delay and its packet.
-fn split_frame<'a>(datagram: &mut &'a [u8]) -> Option<(Duration, &'a [u8])> {
-    let (&[a, b, c, d, len_low, len_high], rest) = datagram.split_first_chunk()?;
-    let (packet, rest) = rest.split_at_checked(u16::from_le_bytes([len_low, len_high]).into())?;
-    *datagram = rest;
-    let delay = Duration::from_micros(u32::from_le_bytes([a, b, c, d]).into());
-    (!packet.is_empty()).then_some((delay, packet))
+/// Removes the first frame from `datagram`, and returns its timestamp, delay and packet.
+fn split_frame<'a>(datagram: &mut &'a [u8]) -> Option<(u32, Duration, &'a [u8])> {
+    let sent_us = datagram.try_get_u32_le().ok()?;
+    let delay = Duration::from_micros(datagram.try_get_u32_le().ok()?.into());
+    let len = datagram.try_get_u16_le().ok()?;
+    let packet = datagram.split_off(..usize::from(len))?;
+    (!packet.is_empty()).then_some((sent_us, delay, packet))
 }
 
 #[cfg(test)]
@@ -309,8 +327,8 @@ mod tests {
             assert!(packets.iter().map(|packet| packet.0).eq(0..20));
             assert!(packets[0].1 - start > Duration::from_millis(44));
             assert!(packets[19].1 - packets[0].1 > Duration::from_millis(75));
-            assert_eq!(pair[0].control.get_sent_bytes().load(Ordering::Relaxed), 20_000);
-            assert_eq!(pair[1].control.get_received_bytes().load(Ordering::Relaxed), 20_000);
+            assert_eq!(pair[0].control.get(Counter::SentBytes), 20_000);
+            assert_eq!(pair[1].control.get(Counter::ReceivedBytes), 20_000);
         }
     }
 
