@@ -38,7 +38,7 @@ const FRIENDS: [Line; 9] = [
 type Experiment = fn(u64, Line) -> Vec<f64>;
 
 fn main() {
-    let experiments: [(&str, Experiment); 8] = [
+    let experiments: [(&str, Experiment); 9] = [
         ("Searches only: estimate % at 2 s, 5 s and 60 s; wake-ups/s; packets/s", measure_idle),
         (
             "Upload to 9 friends: goodput % in the first second, then; line use %; \
@@ -63,6 +63,10 @@ fn main() {
         (
             "Upload in bursts of 0.3 s with a mean load of 50%: estimate %; queue ms p95; dropped %",
             measure_bursts,
+        ),
+        (
+            "Upload to 1 friend with a wandering delay: for a mean of 2, 5 and 15 ms, line use % and queue ms p95",
+            measure_wander,
         ),
         (
             "Upload beside a TCP upload: our goodput %; TCP's share %; estimate %; estimate % 5 s after its end",
@@ -174,6 +178,20 @@ fn measure_bursts(seed: u64, line: Line) -> Vec<f64> {
     }
     let estimate = 100.0 * star.network.get_uplink_mbit(0) / line.up_mbit;
     vec![estimate, get_quantile(&mut delays, 0.8), drops]
+}
+
+fn measure_wander(seed: u64, line: Line) -> Vec<f64> {
+    let measure = |wander_ms| {
+        let mut star = Star::new(seed, line, &FRIENDS[..3]);
+        star.network.nodes.iter_mut().for_each(|node| node.wander_ms = wander_ms);
+        star.network.run_for(15.0);
+        star.network.get_friend(star.ends[2][0]).bulk_count = u64::MAX;
+        let sent_bytes = star.network.nodes[0].links.get_stats().sent_bytes;
+        let load = observe_load(&mut star, 15.0, true);
+        let sent_bytes = star.network.nodes[0].links.get_stats().sent_bytes - sent_bytes;
+        [sent_bytes as f64 * 8e-4 / 15.0 / line.up_mbit, load[2]]
+    };
+    [2.0, 5.0, 15.0].map(measure).concat()
 }
 
 fn measure_competition(seed: u64, line: Line) -> Vec<f64> {

@@ -167,7 +167,11 @@ impl Network {
             mappings.push(datagram.destination);
         }
         node.up_queue.push(self.now, len, line.up_mbit, line.buffer_ms)?;
-        let jitter_ms = line.jitter_ms * self.rng.random::<f64>();
+        if node.wander_ms > 0.0 && node.wander.1 <= self.now {
+            let end_time = self.now + convert_millis(self.rng.random_range(0.0..300.0));
+            node.wander = (-node.wander_ms * (1.0 - self.rng.random::<f64>()).ln(), end_time);
+        }
+        let jitter_ms = node.wander.0 + line.jitter_ms * self.rng.random::<f64>();
         let departure_time = node.up_queue.add_jitter(jitter_ms, self.is_reordering);
         let receiver = self.find_node(datagram.destination)?;
         let path = self.lossy_paths.iter().find(|path| (path.0, path.1) == (sender, receiver));

@@ -24,6 +24,10 @@ pub struct Node {
     /// With a NAT: the addresses that this node has sent to, which alone may send to it.
     pub nat_mappings: Option<Vec<SocketAddr>>,
     pub competing_flow: Option<CompetingFlow>,
+    /// The mean of a delay that is drawn again every 150 ms or so, as on a busy wireless network.
+    pub wander_ms: f64,
+    /// That delay in milliseconds, and when it ends.
+    pub wander: (f64, Instant),
     pub up_queue: Queue,
     pub down_queue: Queue,
     pub friends: BTreeMap<LinkId, FriendState>,
@@ -79,6 +83,8 @@ impl Node {
             is_running: true,
             nat_mappings: None,
             competing_flow: None,
+            wander_ms: 0.0,
+            wander: (0.0, now),
             up_queue: create_queue(),
             down_queue: create_queue(),
             friends: BTreeMap::new(),
