@@ -38,7 +38,7 @@ const FRIENDS: [Line; 9] = [
 type Experiment = fn(u64, Line) -> Vec<f64>;
 
 fn main() {
-    let experiments: [(&str, Experiment); 9] = [
+    let experiments: [(&str, Experiment); 10] = [
         ("Searches only: estimate % at 2 s, 5 s and 60 s; wake-ups/s; packets/s", measure_idle),
         (
             "Upload to 9 friends: goodput % in the first second, then; line use %; \
@@ -67,6 +67,10 @@ fn main() {
         (
             "Upload to 1 friend with a wandering delay: for a mean of 2, 5 and 15 ms, line use % and queue ms p95",
             measure_wander,
+        ),
+        (
+            "Light load with a wandering delay: for a mean of 5, 15 and 30 ms, the link's mean rate estimate %",
+            measure_light_wander,
         ),
         (
             "Upload beside a TCP upload: our goodput %; TCP's share %; estimate %; estimate % 5 s after its end",
@@ -192,6 +196,24 @@ fn measure_wander(seed: u64, line: Line) -> Vec<f64> {
         [sent_bytes as f64 * 8e-4 / 15.0 / line.up_mbit, load[2]]
     };
     [2.0, 5.0, 15.0].map(measure).concat()
+}
+
+fn measure_light_wander(seed: u64, line: Line) -> Vec<f64> {
+    let measure = |wander_ms| {
+        let mut star = Star::new(seed, line, &FRIENDS[..3]);
+        star.network.run_for(5.0);
+        star.network.nodes.iter_mut().for_each(|node| node.wander_ms = wander_ms);
+        let (mut sum, mut credit) = (0.0, 0.0);
+        for _ in 0..600 {
+            // A quarter of the line, in messages of 0.136 Mbit.
+            credit = f64::fract(credit) + 0.25 * line.up_mbit * 0.05 / 0.136;
+            star.network.get_friend(star.ends[2][0]).bulk_count += credit as u64;
+            star.network.run_for(0.05);
+            sum += star.network.get_friend(star.ends[2][0]).bits_per_s as f64;
+        }
+        sum / 600.0 * 1e-4 / line.up_mbit
+    };
+    [5.0, 15.0, 30.0].map(measure).to_vec()
 }
 
 fn measure_competition(seed: u64, line: Line) -> Vec<f64> {

@@ -37,6 +37,9 @@ const MIN_DRAIN_FACTOR: f64 = 0.5;
 /// other traffic. Yielding to it again and again would leave us nothing.
 const MAX_FOREIGN_EXCESS: f64 = 0.25;
 
+/// The steep steps in a row that show a lower capacity while we send far below the estimate.
+const MIN_STEEP_STEP_COUNT: u8 = 3;
+
 /// A long queue that does not shrink means that the capacity is too high, or that the queue is not
 /// ours. So the capacity decays by this factor per epoch, but only to a share of the peak.
 const STATIC_DECAY: f64 = 0.98;
@@ -49,6 +52,14 @@ const MAX_GROWTH: f64 = 0.25;
 const SLOW_EPOCH_COUNT: i32 = 6;
 const NEAR_PEAK: Range<f64> = 0.9..1.15;
 const MAX_GROWTH_NEAR_PEAK: f64 = 0.012;
+
+/// A delay spike looks like a lower capacity, so a cut is partly undone once the queue is gone:
+/// by this share per epoch, toward a mean of recent capacities that is at most this much higher.
+const REBOUND_SHARE: f64 = 0.25;
+const MAX_REBOUND: f64 = 1.3;
+
+/// The weight of a congested epoch in that mean.
+const RECENT_WEIGHT: f64 = 0.1;
 
 /// After this many epochs of load, one epoch is sent at a lower rate. That empties a queue which is
 /// below the threshold, and which would otherwise become part of the base delay.
@@ -107,11 +118,15 @@ pub(crate) struct RateController {
     /// The highest capacity that was measured lately, as opposed to reached by probing.
     peak: f64,
 
+    /// The capacity before recent cuts.
+    recent_capacity: f64,
     /// The last epoch's queueing delay, or zero if it was below the threshold.
     queue_delay: f64,
     /// The median of quiet epochs' delays.
     jitter: f64,
     full_epoch_count: i32,
+    /// How many times in a row the standing queue has grown steeply.
+    steep_step_count: u8,
     quiet_epoch_count: u8,
     /// The epochs since the last quiet one, modulo [`PAUSE_PERIOD`].
     busy_epoch_count: u8,
@@ -132,9 +147,11 @@ impl RateController {
             capacity,
             peak: capacity,
 
+            recent_capacity: 0.0,
             queue_delay: 0.0,
             jitter: MIN_THRESHOLD / 2.0,
             full_epoch_count: 0,
+            steep_step_count: 0,
             quiet_epoch_count: 0,
             busy_epoch_count: 0,
             lowest: None,
@@ -214,6 +231,11 @@ impl RateController {
                 _ => Load::Light,
             }
         };
+        if load == Load::Congested {
+            self.recent_capacity += RECENT_WEIGHT * (self.capacity - self.recent_capacity);
+        }
+        self.recent_capacity =
+            self.recent_capacity.clamp(self.capacity, MAX_REBOUND * self.capacity);
         match load {
             Load::Full => self.raise_capacity(),
             Load::Light => self.full_epoch_count /= 2,
@@ -267,7 +289,13 @@ impl RateController {
         let is_growing = growth > self.get_threshold() / 2.0 && send_span + growth > 0.08;
         // Before a queue stood, the line may have been idle, unless we kept it busy.
         let is_busy = sent_len > 0.9 * self.capacity * send_span;
-        let is_overdriven = is_busy || (had_queue && growth > MAX_FOREIGN_EXCESS * send_span);
+        // Far below the capacity, a cut is deep, and one or two steep steps may be a delay spike.
+        if is_growing || growth < 0.0 || !had_queue {
+            let is_steep = is_growing && growth > MAX_FOREIGN_EXCESS * send_span;
+            self.steep_step_count =
+                if is_steep && had_queue { self.steep_step_count.saturating_add(1) } else { 0 };
+        }
+        let is_overdriven = is_busy || self.steep_step_count >= MIN_STEEP_STEP_COUNT;
         if is_growing && is_overdriven && sent_len > min_len {
             self.lower_capacity(sent_len / (send_span + growth));
         }
@@ -302,6 +330,7 @@ impl RateController {
             ratio => (ratio - NEAR_PEAK.end).max(0.0),
         };
         let growth = growth.min(max_growth.clamp(MAX_GROWTH_NEAR_PEAK, MAX_GROWTH));
-        self.capacity = (self.capacity * (1.0 + growth)).min(MAX_RATE);
+        let rebound = REBOUND_SHARE * (self.recent_capacity / self.capacity - 1.0);
+        self.capacity = (self.capacity * (1.0 + growth.max(rebound))).min(MAX_RATE);
     }
 }

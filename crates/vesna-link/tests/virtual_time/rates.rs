@@ -72,6 +72,18 @@ fn a_lossy_line_is_used_and_does_not_slow_the_others() {
 }
 
 #[test]
+fn delay_spikes_do_not_lower_a_lightly_used_rate() {
+    let mut star = start_star(Line::FIBER);
+    star.network.nodes.iter_mut().for_each(|node| node.wander_ms = 15.0);
+    for _ in 0..600 {
+        star.network.get_friend(star.ends[0][0]).bulk_count += 3;
+        star.network.run_for(0.05);
+        let link_mbit = star.network.get_friend(star.ends[0][0]).bits_per_s as f64 / 1e6;
+        assert_ratio(link_mbit, Line::FIBER.up_mbit, 0.5, 1.3);
+    }
+}
+
+#[test]
 fn a_throttle_is_followed_both_ways_with_and_without_bulk() {
     for (bulk_link_count, slow_mbit) in [(4, 1.0), (0, 0.25)] {
         let mut star = start_star(Line::CABLE);
