@@ -23,6 +23,14 @@ A chunk costs 4 to 5 µs more than a plain write of its data, for the nodes and 
 43 µs a chunk, looked like a fault of this design. A plain write beside it then took 26.5 µs against 28.7, so the time was the
 virtual machine's.
 
+## Flushing a running download
+
+The first version left this to the kernel. A power loss of one machine of a 2,000-node network, which dropped every unflushed
+write, then cost all 23 of its running downloads everything: up to 29 MB and 35 s. They started again and ended with the right
+content. Now a job flushes each written download every 5 s, off the event loop, and skips a file whose last flush is still
+running. Reporting only flushed bytes would keep the figure from ever falling, but would save no transfer and would make
+progress move in steps of 5 s.
+
 ## Publishing hashes the file again
 
 The plan was to rename without reading. But a partial file may lie on disk for days, and nothing else would notice if it

@@ -9,6 +9,7 @@ use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use vesna_proto::{ContentHash, FileInfo, WriteError};
 
@@ -23,10 +24,17 @@ use crate::library::Library;
 use crate::lru::Lru;
 use crate::{DataDirectory, Error, Event};
 
+/// Bounds what a power loss costs a running download. One flush of each file in this time is
+/// negligible even on a hard disk.
+const FLUSH_INTERVAL: Duration = Duration::from_secs(5);
+
 pub(crate) struct Downloads {
     context: Arc<Context>,
     open_partials: Lru<Partial>,
     jobs: Arc<JobQueue>,
+    /// The downloads that were written since `flushed_at`.
+    unflushed: HashSet<ContentHash>,
+    flushed_at: Instant,
 }
 
 /// What the jobs need.
@@ -44,7 +52,13 @@ impl Downloads {
         events: Arc<EventQueue>,
     ) -> Self {
         let context = Arc::new(Context { directory, library, events, is_stopping: false.into() });
-        Self { context, open_partials: Lru::new(), jobs: Arc::default() }
+        Self {
+            context,
+            open_partials: Lru::new(),
+            jobs: Arc::default(),
+            unflushed: HashSet::new(),
+            flushed_at: Instant::now(),
+        }
     }
 
     pub(crate) fn write_chunk(
@@ -60,7 +74,22 @@ impl Downloads {
         .and_then(|partial| partial.write_chunk(index, encoded_chunk))
         .map_err(
             |error| if is_disk_full(&error) { WriteError::DiskFull } else { WriteError::Failed },
-        )
+        )?;
+        self.unflushed.insert(*hash);
+        if self.flushed_at.elapsed() >= FLUSH_INTERVAL {
+            self.flush_partials();
+        }
+        Ok(())
+    }
+
+    /// Starts to flush the written downloads, but for those whose last flush is still running.
+    fn flush_partials(&mut self) {
+        self.flushed_at = Instant::now();
+        for hash in self.unflushed.extract_if(|hash| !self.jobs.has_job(hash)) {
+            let paths = PartialPaths::new(&self.context.directory, &hash);
+            // After a failure the chunks are verified again, and are then fetched again.
+            self.jobs.submit(hash, move || _ = paths.flush_files());
+        }
     }
 
     pub(crate) fn recover(&mut self, hash: ContentHash) {

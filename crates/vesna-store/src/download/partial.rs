@@ -32,6 +32,13 @@ impl PartialPaths {
         Self { content: path.with_extension("part"), tree: path.with_extension("tree") }
     }
 
+    pub(super) fn flush_files(&self) -> io::Result<()> {
+        for path in [&self.content, &self.tree] {
+            File::options().write(true).open(path)?.sync_data()?;
+        }
+        platform::sync_parent(&self.content)
+    }
+
     pub(super) fn delete_files(&self) {
         for path in [&self.content, &self.tree] {
             let _ = fs::remove_file(path);
