@@ -32,10 +32,10 @@ fewer bodies, and the ones that it sends are those that a friend has from nobody
 
 | Change | Gain |
 | --- | --- |
-| One budget for hits and offers, hits first (a9db50a) | Recall 93.3 → 98.8% on mixed lines. |
+| One budget for hits and offers, hits first (a9db50a) | Recall 93.3 → 98.8% on mixed lines, measured together with the [changes against a flooder](search-overload.md). |
 | Hits may take 38% of the uplink, not 30% | Recall 93.9 → 95.0% on slow lines. |
 | Offers of 5 bytes, not 8 (8fcc053) | Batches 1.116 → 1.060 Mbit/s. The proof of work makes the first 10 bits of an ID zero, so they need not be sent. |
-| Own queries are never shed, and broad queries are not repeated in full (2212739, not measured apart) | Recall 95.0 → 96.4% on slow lines, with a smaller budget. Searches that found nothing at all: 99 → 0 pairs. |
+| Own queries are never shed, and broad queries are not repeated in full (2212739, not measured apart) | Recall 95.0 → 96.4% on slow lines, with a smaller budget. No search from a weak node is lost whole any more; that had been a fifth of the misses. |
 | One copy of a query for all links (33b82d1) | CPU time 88 → 74 s. |
 | A precomputed table for X25519 keys (f4ce2a1) | CPU time 38.7 → 34.6 s on 200 nodes. |
 | A tick of 100 ms, not 50 (rejected) | Upload 1.344 → 1.330 Mbit/s, for 0.3 s of median and 0.4 s of p95 latency. |

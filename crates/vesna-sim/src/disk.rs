@@ -26,6 +26,8 @@ pub struct Disk {
     pub claimed_size: Option<u64>,
     /// If set, receives the index of every chunk that the node serves.
     pub read_log: Option<Vec<u32>>,
+    /// The chunks that were written since the traffic counters were reset.
+    pub(crate) written_count: u64,
     catalog: Arc<Catalog>,
     copies: HashMap<Locator, SharedCopy>,
     /// Each term of each shared file, sorted.
@@ -49,6 +51,7 @@ impl Disk {
             lie_from_chunk: None,
             claimed_size: None,
             read_log: None,
+            written_count: 0,
             catalog,
             copies: HashMap::default(),
             postings: Vec::new(),
@@ -184,6 +187,7 @@ impl Storage for Disk {
         let create_set = || ChunkSet::new(tree::count_chunks(size));
         let is_new = self.partials.entry(file_index).or_insert_with(create_set).insert(index);
         assert!(is_new, "chunk {index} of file {} is stored twice", entry.id);
+        self.written_count += 1;
         Ok(())
     }
 

@@ -185,6 +185,14 @@ impl Node {
         self.process.open_session(self.now).map(|session| (session.protocol, session.uptime))
     }
 
+    /// Returns the disk.
+    pub fn disk(&self) -> &Disk {
+        match &self.process {
+            Process::Running { protocol, .. } => protocol.storage(),
+            Process::Stopped(disk) => disk,
+        }
+    }
+
     /// Returns the disk. Replacing it with a clone from earlier restores a backup.
     pub fn disk_mut(&mut self) -> &mut Disk {
         match &mut self.process {
@@ -216,6 +224,7 @@ impl Node {
 
     pub(crate) fn reset_traffic(&mut self) {
         self.earlier_sent_bytes += std::mem::take(&mut self.traffic).count_sent_bytes();
+        self.disk_mut().written_count = 0;
     }
 
     pub(crate) fn schedule_action(&mut self, action: Action) {

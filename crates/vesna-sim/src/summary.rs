@@ -22,6 +22,8 @@ pub struct Summary {
     pub data_route_lengths: Vec<f64>,
     /// The cells of each kind that endpoints sent per second, in the whole network.
     pub cells_per_s: BTreeMap<MessageKind, f64>,
+    /// The chunks that downloaders stored per second. Other data cells were dropped or duplicates.
+    pub stored_chunks_per_s: f64,
     /// The sum over running nodes of each counter of [`vesna_proto::Stats`], warm-up included.
     pub counters: BTreeMap<String, u64>,
 }
@@ -69,6 +71,7 @@ impl Summary {
             let counts: Vec<f64> = counts.chain([0.0]).collect();
             counts.windows(2).map(|pair| (pair[0] - pair[1]) / counts[0]).collect()
         };
+        let stored_count: u64 = nodes.iter().map(|node| node.disk().written_count).sum();
         Self {
             all: UplinkUsage::build(&nodes, duration_s),
             by_class: (classes.into_iter())
@@ -80,6 +83,7 @@ impl Summary {
                 .filter(|&kind| kind != MessageKind::Batch)
                 .map(|kind| (kind, count_at_hop(kind, 1) / duration_s))
                 .collect(),
+            stored_chunks_per_s: stored_count as f64 / duration_s,
             counters,
         }
     }
@@ -150,7 +154,7 @@ impl fmt::Display for Summary {
         self.cells_per_s
             .iter()
             .try_for_each(|(kind, rate)| write!(formatter, " {kind:?} {rate:.0}"))?;
-        write!(formatter, "\ncounters:")?;
+        write!(formatter, "; stored chunks/s: {:.0}\ncounters:", self.stored_chunks_per_s)?;
         self.counters.iter().try_for_each(|(name, sum)| write!(formatter, " {name}={sum}"))
     }
 }
