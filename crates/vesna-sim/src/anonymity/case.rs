@@ -22,6 +22,8 @@ pub(super) enum Log {
     PassiveOffers,
     /// The offers and copies of a query at an observer that requests all and forwards none.
     WithheldOffers,
+    /// The same for several queries that are known to have one searcher, averaged.
+    LinkedOffers,
     /// A relayed hit.
     Hit,
     /// The cells of a circuit.
@@ -35,7 +37,9 @@ pub(super) enum Log {
 impl Log {
     pub(super) fn get_experiment(self) -> Experiment {
         match self {
-            Self::PassiveOffers | Self::WithheldOffers | Self::Hit => Experiment::Floods,
+            Self::PassiveOffers | Self::WithheldOffers | Self::LinkedOffers | Self::Hit => {
+                Experiment::Floods
+            }
             Self::Circuit | Self::Probes => Experiment::Circuits,
             Self::Holder => Experiment::Holders,
         }

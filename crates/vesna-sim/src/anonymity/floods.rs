@@ -4,6 +4,7 @@
 //! there are nodes. To get enough true cases, and enough of the nearby searchers that resemble
 //! them, nodes near an observer search more often and their searches weigh less.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use rayon::prelude::*;
 use vesna_proto::Lane;
 use vesna_scenario::{Action, Report, Scenario, Search};
 
-use super::case::{Case, Feature, Log, Role};
+use super::case::{Case, Feature, Features, Log, Role, Samples};
 use super::fields::{SearchIndexes, encode_request_batch, format_word};
 use super::hit_log::{HitLog, HitRecord};
 use super::offer_log::{OfferLog, Viewpoint};
@@ -39,6 +40,9 @@ const MIN_HOLDER_COUNT: usize = 4;
 /// Of the distant searchers' queries in which a suspect has no lead, one in this many is a case.
 const THINNING_FACTOR: usize = 32;
 const MIN_LEAD_S: f32 = 0.1;
+
+/// The floods of one download: its search, and the locators for more routes or after breaks.
+const LINKED_COUNT: usize = 4;
 
 /// The difference up to which two hits' delays count as the same fingerprint.
 const FINGERPRINT_TOLERANCE: Duration = Duration::from_millis(80);
@@ -188,22 +192,36 @@ fn build_offer_cases(
     let log = if observer.is_withholding { Log::WithheldOffers } else { Log::PassiveOffers };
     let template = testbed.create_case((log, Role::Searcher), (node, suspect), 0);
 
-    let cases = observer.offers.iter_sightings().filter_map(|sighting| {
-        let index = sighting.search_index?;
+    let (mut cases, mut nearby) = (Vec::new(), BTreeMap::<NodeId, Vec<Case>>::new());
+    for sighting in observer.offers.iter_sightings() {
+        let Some(index) = sighting.search_index else { continue };
         let (origin, weight) = floods[index];
         let mut case = Case { depth: (origin != suspect).into(), weight, ..template.clone() };
         sighting.write_features(&viewpoint, &mut case.features);
         case.features[Feature::ExcessLead] = case.features[Feature::LeadOverMean] - usual_lead;
+        let distance = distances[origin as usize];
+        if observer.is_withholding && distance <= 3 {
+            nearby.entry(origin).or_default().push(case.clone());
+        }
         let leads = [Feature::LeadOverFirst, Feature::ExpiryLeadOverFirst];
         let has_lead = leads.iter().any(|&lead| case.features[lead] >= MIN_LEAD_S)
             || case.features[Feature::OfferCount] == 0.0;
-        if has_lead || distances[origin as usize] <= 2 {
-            return Some(case);
+        if has_lead || distance <= 2 {
+            cases.push(case);
+        } else if index % THINNING_FACTOR == 0 {
+            cases.push(Case { weight: weight * THINNING_FACTOR as f64, ..case });
         }
-        case.weight *= THINNING_FACTOR as f64;
-        (index % THINNING_FACTOR == 0).then_some(case)
-    });
-    cases.collect()
+    }
+    // Distant nodes search too rarely to be linked. Leaving them out overstates the precision.
+    cases.extend(nearby.values().flat_map(|cases| cases.as_chunks().0).map(link_cases));
+    cases
+}
+
+fn link_cases(cases: &[Case; LINKED_COUNT]) -> Case {
+    let compute_mean =
+        |index| Samples::new(cases.iter().map(|case| case.features.0[index])).compute_mean();
+    let features = Features(std::array::from_fn(compute_mean));
+    Case { log: Log::LinkedOffers, features, ..cases[0].clone() }
 }
 
 fn build_hit_cases(

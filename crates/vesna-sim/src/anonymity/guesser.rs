@@ -73,6 +73,7 @@ pub(super) const GUESSERS: &[Guesser] = &[
     define(Searcher, "offer timing, withholding", Log::WithheldOffers, &[OFFERS]),
     define(Searcher, "lifetime", Log::WithheldOffers, &[LIFETIMES]),
     define(Searcher, "all together", Log::WithheldOffers, &[OFFERS, LIFETIMES]),
+    define(Searcher, "four linked searches", Log::LinkedOffers, &[OFFERS, LIFETIMES]),
     define(Source, "frequent fingerprint", Log::Hit, &[&[SlotShare, FingerprintShare]]),
     define(Downloader, "offer timing", Log::Circuit, &[OFFERS]),
     define(Downloader, "intact slots", Log::Circuit, &[SLOTS]),
