@@ -72,3 +72,22 @@ flood spreads from the first few friends and reaches the others about when their
 
 It costs 6% of the median fetch rate (8.02 to 7.52 Mbit/s), 0.3 s of search and 0.4 hops, because
 the first hop is chosen more by chance. It does nothing for the downloader or the source.
+
+## The holds of relays
+
+A mean hold of 4 s divided by the uplink in Mbit/s is clamped to a range. A wider range steers
+routes through strong relays, and so leaves weak nodes less cover. With 267 links, the share that
+passes has a standard error of 2 points. The fetch rates are from 4,000 nodes, before the changes
+above.
+
+| Range, ms | Searcher: links passing, % | Source's prior on weak lines, % | Fetch rate, median / p5, Mbit/s |
+| --- | --- | --- | --- |
+| 200 to 400 | 90 | 39 | 5.67 / 1.03 |
+| 150 to 700 | 93 | 43 | 6.19 / 1.09 |
+| 80 to 700 (chosen) | 88, and 92 at 10,000 nodes | 47 | 6.86 / 1.12 |
+| 80 to 1,200 | 90 | 48 | not measured |
+
+No range gives weak nodes enough cover, since their own line's delay keeps them off most routes.
+From 150 to 80 ms, the links that pass against all features of a circuit went from 14% to 12% for
+the downloader and from 15% to 21% for the source. The exposed share of weak sources rose from 34%
+to 57%.

@@ -71,7 +71,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             hold_scale_s: 4.0,
-            min_hold_ms: 150,
+            min_hold_ms: 80,
             max_hold_ms: 700,
             weak_uplink_mbit: 6.0,
             search_tick_ms: 50,
