@@ -40,3 +40,18 @@ sent, or by one full request if that is more.
 A relay also refuses a request when the link that its data would take is shedding that label.
 Otherwise every hop before the slow one carries data that is then dropped, which is what would slow
 the fast circuits that arrive on the same link.
+
+## What the history checker found afterwards
+
+On the slow hop, the retries themselves were the load. Opens had strict priority, and took the
+uplink from errors, hits and searches. Requests and errors now have budgets (25% and 15%), and an
+open that would only wait and be dropped is refused at once: breaks reported as a timeout instead of
+`Congested` fell from 495 to 2.
+
+Some circuits passed keepalives and no data for a minute. The shedder counted those keepalives as
+service, and on a node with eleven slow links no single link starved six flows in 2 s. It now counts
+data only, and collects evidence for up to 8 s.
+
+Searches behind that hop still lose more than half of their results. The slow node is the root of a
+tree, and must send each query to ten friends: 1.2 Mbit/s at 50 searches a second, on a search
+budget of 0.9.

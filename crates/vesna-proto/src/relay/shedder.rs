@@ -12,7 +12,11 @@ use crate::Time;
 /// About one round trip, the time that circuits need to slow down by themselves.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Fewer starved flows in an interval are chance, or a few circuits on a very slow line.
+/// The most intervals for which evidence is collected. One circuit starves less often than
+/// [`MIN_STARVED_COUNT`] in that time.
+const MAX_INTERVAL_COUNT: f64 = 4.0;
+
+/// Fewer starved flows than this are chance, or a few circuits on a very slow line.
 const MIN_STARVED_COUNT: u32 = 6;
 
 /// The link is overloaded if it sends fewer cells than this share of those sent and starved.
@@ -31,26 +35,26 @@ const MIN_THRESHOLD: f64 = 1e-4;
 pub(super) struct Shedder {
     hasher: FixedState,
     threshold: f64,
-    /// The cells sent and the flows starved in this interval, weighted by their cost.
-    sent_cost: u32,
-    starved_cost: u32,
-    starved_count: u32,
-    previous_sent_cost: u32,
+    tally: Tally,
+    previous_sent_count: u32,
     updated_at: Time,
+}
+
+/// What has happened since the last update.
+#[derive(Default)]
+struct Tally {
+    /// The data cells that were sent.
+    sent_count: u32,
+    /// The flows of data that left the queue without sending a cell.
+    starved_count: u32,
+    /// Whether a cell of any class was sent.
+    is_alive: bool,
 }
 
 impl Shedder {
     pub(super) fn new(now: Time, seed: u64) -> Self {
-        let hasher = FixedState::with_seed(seed);
-        Self {
-            hasher,
-            threshold: 1.0,
-            sent_cost: 0,
-            previous_sent_cost: 0,
-            starved_cost: 0,
-            starved_count: 0,
-            updated_at: now,
-        }
+        let (hasher, tally) = (FixedState::with_seed(seed), Tally::default());
+        Self { hasher, threshold: 1.0, tally, previous_sent_count: 0, updated_at: now }
     }
 
     pub(super) fn is_admitted(&self, cell: &Cell) -> bool {
@@ -58,41 +62,36 @@ impl Shedder {
         rank < self.threshold.powi(1 + i32::from(cell.marks.get_weight_class()))
     }
 
-    /// Records a cell that the link has sent.
     pub(super) fn record_sent(&mut self, class: Class) {
-        self.sent_cost = self.sent_cost.saturating_add(get_cost(class));
+        self.tally.is_alive = true;
+        self.tally.sent_count = self.tally.sent_count.saturating_add((class == Class::Bulk).into());
     }
 
-    /// Records flows that left the queue without sending a cell.
     pub(super) fn record_starved(&mut self, class: Class, flow_count: u32) {
-        if class != Class::Hit {
-            self.starved_cost = self.starved_cost.saturating_add(flow_count * get_cost(class));
-            self.starved_count = self.starved_count.saturating_add(flow_count);
+        if class == Class::Bulk {
+            self.tally.starved_count += flow_count;
         }
     }
 
     /// Lowers the threshold to the share of circuits that the link has served, or raises it.
     pub(super) fn update(&mut self, now: Time, is_idle: bool) {
         let interval_count = (now - self.updated_at).div_duration_f64(UPDATE_INTERVAL);
-        if interval_count < 1.0 {
+        let Tally { sent_count, starved_count, is_alive } = self.tally;
+        // A link that gets a small share of a slow uplink needs longer to show its overload.
+        let is_undecided = (1..MIN_STARVED_COUNT).contains(&starved_count);
+        if interval_count < if is_undecided { MAX_INTERVAL_COUNT } else { 1.0 } {
             return;
         }
         // A link that has stalled is about to go down or to recover. Shedding helps in neither case.
-        let is_overloaded = self.starved_count >= MIN_STARVED_COUNT && self.sent_cost > 0;
-        let sent_cost = f64::from(self.sent_cost.max(self.previous_sent_cost));
-        let served_share = sent_cost / (sent_cost + f64::from(self.starved_cost));
-        let factor = match is_overloaded {
-            true => (served_share / MIN_SERVED_SHARE).min(BUSY_GROWTH),
-            false => (if is_idle { IDLE_GROWTH } else { BUSY_GROWTH }).powf(interval_count),
+        let factor = if starved_count >= MIN_STARVED_COUNT && is_alive {
+            let served_count = f64::from(sent_count.max(self.previous_sent_count).max(1));
+            let served_share = served_count / (served_count + f64::from(starved_count));
+            (served_share / MIN_SERVED_SHARE).min(BUSY_GROWTH)
+        } else {
+            (if is_idle { IDLE_GROWTH } else { BUSY_GROWTH }).powf(interval_count)
         };
         self.threshold = (self.threshold * factor).clamp(MIN_THRESHOLD, 1.0);
-        self.previous_sent_cost = if interval_count < 2.0 { self.sent_cost } else { 0 };
-        (self.sent_cost, self.starved_cost, self.starved_count) = (0, 0, 0);
-        self.updated_at = now;
+        self.previous_sent_count = if interval_count < 2.0 { sent_count } else { 0 };
+        (self.tally, self.updated_at) = (Tally::default(), now);
     }
-}
-
-/// Returns the approximate length of a cell, in units of a request.
-fn get_cost(class: Class) -> u32 {
-    if class == Class::Bulk { 32 } else { 1 }
 }

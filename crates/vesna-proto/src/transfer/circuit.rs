@@ -21,9 +21,6 @@ use crate::{BreakReason, LinkId, MAX_QUEUE_DELAY, Time};
 /// A generous guess at the round trip beyond this node's own virtual hops.
 const INITIAL_REMOTE_ROUND_TRIP: Duration = Duration::from_millis(1600);
 
-/// Longer than the timeout of keepalives, so that a break is reported as what it is.
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
-
 /// The lateness at which a silent circuit's chunks are worth requesting elsewhere too.
 const OVERDUE_MARGIN: Duration = Duration::from_millis(700);
 
@@ -66,8 +63,6 @@ pub(super) struct Circuit {
     received_counters: [u32; 2],
     /// In the order of the requests, in which the source sends the responses.
     pending: VecDeque<Pending>,
-    /// Since when chunks have been requested without one arriving.
-    waiting_since: Option<Time>,
     sent_at: Time,
     release_at: Time,
 }
@@ -89,7 +84,6 @@ impl Circuit {
             source,
             received_counters: [0; 2],
             pending: VecDeque::new(),
-            waiting_since: None,
             sent_at: context.now,
             release_at: context.now,
         }
@@ -155,11 +149,6 @@ impl Circuit {
     ) -> Result<(), BreakReason> {
         if now >= self.liveness.get_deadline() {
             return Err(BreakReason::Timeout);
-        }
-        // Keepalives pass, but no chunk does. A retry waits longer, for a very slow line.
-        let chunk_timeout = CHUNK_TIMEOUT * (1 + self.source.failure_count.min(1));
-        if self.waiting_since.is_some_and(|since| now - since >= chunk_timeout) {
-            return Err(BreakReason::Congested);
         }
         let timeout = self.controller.get_latency() + MAX_QUEUE_DELAY;
         let is_silent = self.delivered_at.is_none_or(|at| now - at >= MAX_QUEUE_DELAY);
@@ -233,7 +222,6 @@ impl Circuit {
         self.pending.extend(runs.into_iter().flatten().map(create_pending));
         if self.pending.len() > previous_count {
             self.controller.record_request(now, self.pending.len() - previous_count);
-            self.waiting_since.get_or_insert(now);
         }
     }
 
@@ -267,10 +255,6 @@ impl Circuit {
         let round_trip = requested_at.map(|requested_at| now - requested_at);
         self.controller.handle_chunk(now, round_trip, marks, lost_count > 0, context.tuning);
         self.delivered_at = Some(now);
-        // A source that lies about the size must not hold the download by withholding the proof.
-        if position.is_some() && progress.is_size_proved {
-            self.waiting_since = (!self.pending.is_empty()).then_some(now);
-        }
     }
 
     /// Returns the cell's counter.

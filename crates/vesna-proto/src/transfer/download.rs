@@ -34,6 +34,10 @@ const TRIAL_TIME: Duration = Duration::from_secs(5);
 /// The time that a second request for a chunk must save.
 const DUPLICATION_GAIN: Duration = Duration::from_millis(300);
 
+/// The longest time for which circuits may pass keepalives and no usable chunk. That is a route
+/// without capacity, or a source that withholds the proof of a false size.
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
+
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The longest interval between two checks of the timers.
@@ -49,6 +53,8 @@ pub(super) struct Download {
     sources: Vec<Source>,
     discovery: Discovery,
     has_started: bool,
+    /// When a chunk was last stored, or the download last had no circuit.
+    advanced_at: Time,
     last_break: Option<BreakReason>,
     write_error: Option<WriteError>,
     /// No circuit opens before this time.
@@ -71,6 +77,7 @@ impl Download {
             circuits: Vec::new(),
             sources: Vec::new(),
             has_started: false,
+            advanced_at: context.now,
             last_break: None,
             write_error: None,
             paused_until: context.now,
@@ -136,6 +143,13 @@ impl Download {
             {
                 self.break_circuit(context, pool, position, reason);
             }
+        }
+        while now - self.advanced_at >= CHUNK_TIMEOUT && !self.circuits.is_empty() {
+            self.circuits[0].send_close(context, Some(BreakReason::Congested));
+            self.break_circuit(context, pool, 0, BreakReason::Congested);
+        }
+        if self.circuits.is_empty() {
+            self.advanced_at = now;
         }
         if self.sources.extract_if(.., |source| source.is_expired(now)).count() > 0
             && self.sources.is_empty()
@@ -232,7 +246,7 @@ impl Download {
         }
         progress.mark_verified(index);
         self.discovery.record_chunk(context.now);
-        self.last_break = None;
+        (self.last_break, self.advanced_at) = (None, context.now);
         let source = &mut self.circuits[position].source;
         source.failure_count = 0;
         if !std::mem::replace(&mut self.has_started, true) {

@@ -57,7 +57,7 @@ impl Source {
             BreakReason::Timeout if self.failure_count < QUICK_RETRY_COUNT / 4 => 0.0..1.0,
             BreakReason::SourceBusy => 4.0..12.0,
             BreakReason::Congested if self.failure_count == 0 => 4.0..12.0,
-            BreakReason::Congested => 20.0..45.0,
+            BreakReason::Congested => 15.0..29.0,
             BreakReason::LinkDown => 8.0..20.0,
             BreakReason::Timeout => 2.0..8.0,
             BreakReason::InvalidRoute
