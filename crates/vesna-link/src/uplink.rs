@@ -40,7 +40,7 @@ pub(crate) struct Uplink {
     limit: f64,
     /// The final results of the first trains, in ascending order.
     train_rates: Vec<f64>,
-    /// Whether the controller has met the line's limit, which says more than any train.
+    /// Whether the controller has cut a train's estimate, which says more than any train.
     is_load_tested: bool,
     /// The first link with a sample in this epoch, and whether another link has one too.
     sources: Option<(LinkId, bool)>,
@@ -104,8 +104,8 @@ impl Uplink {
                 Load::Unknown => {}
                 load => self.last_load = load,
             }
-            self.is_load_tested |=
-                self.last_load == Load::Congested && !self.train_rates.is_empty();
+            let is_cut = self.controller.get_capacity() < 0.9 * self.measured_capacity;
+            self.is_load_tested |= is_cut && !self.train_rates.is_empty();
         }
     }
 
