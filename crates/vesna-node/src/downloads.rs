@@ -17,6 +17,7 @@ use vesna_store::Destination;
 use self::transfer::Transfer;
 use crate::documents::Document;
 use crate::error::check_path;
+use crate::mailbox::Command;
 use crate::state::NodeState;
 use crate::{Download, DownloadState, Error, ErrorKind, Event};
 
@@ -31,6 +32,8 @@ pub(crate) struct Downloads {
     transfers: HashMap<ContentHash, Transfer>,
     /// The time of the next progress report, while there are transfers.
     report_time: Option<Instant>,
+    /// The queries that wait for the stored chunks to be counted after a start.
+    deferred_queries: Vec<Command>,
 }
 
 /// The stored document.
@@ -51,7 +54,7 @@ struct Request {
 
 impl Downloads {
     pub(crate) fn new(list: RequestList) -> Self {
-        Self { list, transfers: HashMap::new(), report_time: None }
+        Self { list, transfers: HashMap::new(), report_time: None, deferred_queries: Vec::new() }
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Instant> {

@@ -99,6 +99,7 @@ impl<S: Socket> EventLoop<S> {
 
         state.expire_searches();
         state.report_progress();
+        state.run_deferred_queries();
         state.save_due_documents();
         Ok(())
     }

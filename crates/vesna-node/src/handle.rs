@@ -142,12 +142,12 @@ impl Handle {
 
     /// Returns the request `id`.
     pub fn get_download(&self, id: u64) -> Reply<Download> {
-        self.call(move |state| state.downloads.get_download(id))
+        self.call_after_recovery(move |state| state.downloads.get_download(id))
     }
 
     /// Returns all requests, completed ones included, oldest first.
     pub fn list_downloads(&self) -> Reply<Vec<Download>> {
-        self.call(|state| Ok(state.downloads.list_downloads()))
+        self.call_after_recovery(|state| Ok(state.downloads.list_downloads()))
     }
 
     /// Pauses the request `id`.
@@ -171,6 +171,16 @@ impl Handle {
     ) -> Reply<T> {
         let (responder, reply) = create_reply();
         self.mailbox.post(|state| responder.send(command(state)));
+        reply
+    }
+
+    fn call_after_recovery<T: Send>(
+        &self,
+        query: impl FnOnce(&mut NodeState) -> Result<T, Error> + Send + 'static,
+    ) -> Reply<T> {
+        let (responder, reply) = create_reply();
+        let respond = Box::new(|state: &mut NodeState| responder.send(query(state)));
+        self.mailbox.post(|state| state.run_after_recovery(respond));
         reply
     }
 

@@ -16,6 +16,7 @@ use vesna_store::Destination;
 
 use super::Request;
 use crate::documents::Document;
+use crate::mailbox::Command;
 use crate::state::NodeState;
 use crate::{Download, DownloadFailure, DownloadState, Event};
 
@@ -26,6 +27,10 @@ const RATE_SMOOTHING_S: f64 = 4.0;
 
 /// The wait before another attempt to save a file on a full disk.
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_secs(10);
+
+/// The longest time after a start for which queries wait for stored chunks to be verified. That is
+/// enough for several gigabytes; beyond it, a stale figure is better than no answer.
+const MAX_RECOVERY_WAIT: Duration = Duration::from_secs(3);
 
 /// How often verified data may turn out changed on disk before the disk is given up on.
 const MAX_CORRUPTION_COUNT: u32 = 3;
@@ -81,6 +86,23 @@ impl NodeState {
                 None => self.recover_chunks(hash),
             },
             _ => self.end_transfer(hash),
+        }
+    }
+
+    /// Runs `query` once the stored chunks are counted. The figures that a crash has left in the
+    /// list are older than those that clients saw before it, and must not be shown.
+    pub(crate) fn run_after_recovery(&mut self, query: Command) {
+        self.downloads.deferred_queries.push(query);
+        self.run_deferred_queries();
+    }
+
+    pub(crate) fn run_deferred_queries(&mut self) {
+        let mut transfers = self.downloads.transfers.values();
+        if self.now >= self.start.0 + MAX_RECOVERY_WAIT
+            || !transfers.any(|transfer| matches!(transfer.stage, Stage::Recovering))
+        {
+            let queries = std::mem::take(&mut self.downloads.deferred_queries);
+            queries.into_iter().for_each(|query| query(self));
         }
     }
 
