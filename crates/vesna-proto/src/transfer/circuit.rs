@@ -55,6 +55,8 @@ pub(super) struct Circuit {
     pub(super) opened_at: Time,
     /// When the newest chunk arrived.
     pub(super) delivered_at: Option<Time>,
+    /// When the newest cell of any kind arrived.
+    pub(super) heard_at: Option<Time>,
     nonce: CircuitNonce,
     open_key: FrameKey,
     /// Known from the source's first reply.
@@ -78,6 +80,7 @@ impl Circuit {
             liveness: Liveness::new(context.now),
             opened_at: context.now,
             delivered_at: None,
+            heard_at: None,
             nonce,
             open_key: FrameKey::derive(&source.grant, label, &[nonce]),
             key: None,
@@ -124,6 +127,7 @@ impl Circuit {
         }
         self.received_counters[lane_index] = self.received_counters[lane_index].max(counter);
         self.liveness.record_ack(ack);
+        self.heard_at = Some(context.now);
 
         match frame {
             Frame::Data { index, encoded_chunk } => {

@@ -36,7 +36,7 @@ const DUPLICATION_GAIN: Duration = Duration::from_millis(300);
 
 /// The longest time for which circuits may pass keepalives and no usable chunk. That is a route
 /// without capacity, or a source that withholds the proof of a false size.
-const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(25);
 
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -428,11 +428,17 @@ impl Download {
         self.circuits.iter().position(|circuit| circuit.label == label)
     }
 
-    /// Returns the position of the slowest circuit whose trial is over.
+    /// Returns the position of the slowest circuit that may be closed for being slow.
+    ///
+    /// A silent circuit may be broken, so it is left to its timeout, which reports that.
     fn find_slowest_circuit(&self, now: Time) -> Option<usize> {
         let get_rate = |position: &usize| self.circuits[*position].controller.get_rate();
         (0..self.circuits.len())
-            .filter(|&position| now - self.circuits[position].opened_at >= TRIAL_TIME)
+            .filter(|&position| {
+                let Circuit { opened_at, heard_at, .. } = self.circuits[position];
+                now - opened_at >= TRIAL_TIME
+                    && heard_at.is_some_and(|at| now - at <= POLL_INTERVAL)
+            })
             .min_by(|a, b| get_rate(a).total_cmp(&get_rate(b)))
     }
 
