@@ -111,7 +111,7 @@ impl Discovery {
                 };
                 Ok(remaining_time >= MIN_REMAINING_TIME && since_flood >= wait)
             }
-            (Supply::Busy, _) => Ok(since_flood >= HIT_WAIT.mul_f64(self.jitter)),
+            (Supply::Busy, _) => Ok(since_flood >= HIT_WAIT.mul_f64(self.jitter / 2.0)),
             (Supply::Broken, _) => Ok(idle_time >= backoff.mul_f64(self.jitter)),
             (Supply::Congested, _) => Ok(idle_time >= 4 * backoff.mul_f64(self.jitter)),
             (Supply::Empty, _) if since_flood < HIT_WAIT => Ok(false),

@@ -21,6 +21,8 @@ use crate::{
 /// The most unused sources that are kept. The slowest is dropped.
 const MAX_SOURCE_COUNT: usize = 16;
 
+const MAX_BUSY_SOURCE_COUNT: usize = 3;
+
 /// The rate, in chunks per second, from which a download opens no further circuit.
 const SUFFICIENT_RATE: f64 = 24.0 * MBIT / CELL_LEN;
 
@@ -395,6 +397,11 @@ impl Download {
         let source = self.remove_circuit(pool, position);
         if let Some(source) = source.into_retry(context.now, reason, context.rng) {
             self.add_source(source);
+        }
+        if reason == BreakReason::SourceBusy {
+            // Each search adds a route to the same holders, and a crowd would retry them all.
+            let untried_count = self.sources.partition_point(|source| source.failure_count == 0);
+            self.sources.truncate(untried_count + MAX_BUSY_SOURCE_COUNT);
         }
         self.discovery.record_break(reason);
         (self.last_break, self.poll_at) = (Some(reason), context.now);

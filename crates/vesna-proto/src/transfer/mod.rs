@@ -16,6 +16,7 @@ use crate::{CHUNK_LEN, ContentHash, DownloadStatus, Event, LinkId, StallReason, 
 
 mod circuit;
 mod controller;
+mod crowd;
 mod discovery;
 mod download;
 pub(crate) mod frame;

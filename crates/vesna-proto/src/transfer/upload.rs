@@ -11,11 +11,12 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::CELL_LEN;
+use super::crowd::{Member, Service, decide_service};
 use super::frame::{CircuitNonce, Frame, FrameKey};
 use super::grant::Grant;
 use super::liveness::{KEEPALIVE_INTERVAL, Liveness};
 use crate::endpoint::{Context, DelayQueue, Path, Payload};
-use crate::rate::MBIT;
+use crate::rate::RateMeter;
 use crate::relay::{Body, Cell, Kind, Label, Marks, RouteError};
 use crate::route::Origin;
 use crate::tree::MAX_PROOF_LEN;
@@ -26,15 +27,6 @@ const MAX_INPUT_COUNT: usize = 4 * MAX_UPLOAD_COUNT;
 
 /// How long a closed circuit ignores its cells, so that opens under way do not start it again.
 const LINGER_TIME: Duration = Duration::from_secs(5);
-
-/// The time after which a circuit's rate shows in the spare capacity.
-const RAMP_TIME: Duration = Duration::from_secs(3);
-
-/// The uplink that earns a file one more slot.
-const RATE_PER_SLOT: f64 = 5.0 * MBIT;
-
-/// The downloads, served or recently refused, that make a crowd, beyond two for each slot.
-const MIN_CROWD_SIZE: f64 = 6.0;
 
 enum Input {
     Cell { counter: u32, ack: u32, marks: Marks, path: Box<Path>, command: Command },
@@ -68,6 +60,8 @@ struct Upload {
     key: FrameKey,
     path: Path,
     weight: f64,
+    service: Service,
+    sent: RateMeter,
     liveness: Liveness,
     /// The newest counter that has arrived, and the newest that has passed the virtual hops.
     arrived_counter: u32,
@@ -163,8 +157,8 @@ impl Uploads {
                 return true;
             }
             (Input::Timer, state) => {
-                if matches!(state, State::Open { .. }) && self.is_busy(context, &upload) {
-                    upload.refuse(context);
+                if matches!(state, State::Open { .. }) {
+                    self.update_service(context, &mut upload);
                 }
                 self.inputs.push(upload.handle_timer(context), (label, Input::Timer));
             }
@@ -180,12 +174,14 @@ impl Uploads {
                 upload.liveness.record_ack(ack);
                 match command {
                     Command::Close(reason) => upload.close(context, reason),
-                    Command::Send(_)
-                        if state == State::Opening && self.is_busy(context, &upload) =>
-                    {
-                        upload.refuse(context)
+                    Command::Send(runs) => {
+                        if state == State::Opening {
+                            self.update_service(context, &mut upload);
+                        }
+                        if upload.service != Service::Refused {
+                            upload.send_chunks(context, runs);
+                        }
                     }
-                    Command::Send(runs) => upload.send_chunks(context, runs),
                 }
             }
         }
@@ -201,36 +197,16 @@ impl Uploads {
         self.uploads.values().filter(|upload| matches!(upload.state, State::Open { .. })).count()
     }
 
-    /// Returns whether a crowd wants the file, and circuits older than `candidate` fill its slots.
-    ///
-    /// Serving a few of a crowd at a time creates new holders early. Serving all of it at once
-    /// would create none until the very end.
-    fn is_busy(&self, context: &Context<'_>, candidate: &Upload) -> bool {
-        let opened_at = match candidate.state {
-            State::Open { since } => since,
-            State::Opening | State::Closed { .. } => context.now,
-        };
-        // The weights of one download's circuits add up to about 1, so they count downloads.
-        let (mut demand, mut served, mut ramping) = (0.0, 0.0, 0.0);
-        let mut circuit_count = 0;
-        for upload in self.uploads.values().filter(|upload| upload.hash == candidate.hash) {
-            circuit_count += 1;
-            demand += upload.weight;
-            if let State::Open { since } = upload.state
-                && since <= opened_at
-            {
-                served += upload.weight;
-                ramping += if context.now - since < RAMP_TIME { upload.weight } else { 0.0 };
-            }
+    /// Decides again how to serve `upload`, which is not in the map, and closes it if it is refused.
+    fn update_service(&self, context: &mut Context<'_>, upload: &mut Upload) {
+        let others = self.uploads.values().filter(|other| other.hash == upload.hash);
+        let others: Vec<_> = others.map(|other| other.to_member(context.now)).collect();
+        let candidate = upload.to_member(context.now);
+        upload.service = decide_service(context, candidate, &others, self.uploads.len());
+        if upload.service == Service::Refused {
+            upload.send_frame(context, &Frame::Close(Some(BreakReason::SourceBusy)));
+            upload.close(context, None);
         }
-        let uplink_rate = context.scheduler.get_uplink_rate();
-        let slot_count = (context.tuning.source_slot_count as f64).max(uplink_rate / RATE_PER_SLOT);
-        let is_crowd =
-            demand >= MIN_CROWD_SIZE + 2.0 * slot_count && 2 * circuit_count > self.uploads.len();
-        // Weights are rounded to powers of two.
-        let full_weight = slot_count.floor() - 0.3;
-        let is_full = context.scheduler.get_spare_rate(context.now) < uplink_rate / 4.0;
-        is_crowd && served >= full_weight && (is_full || ramping >= slot_count / 4.0)
     }
 }
 
@@ -253,6 +229,8 @@ impl Upload {
             key: FrameKey::derive(grant, label, &[downloader_nonce, nonce]),
             path,
             weight: 1.0,
+            service: Service::Full,
+            sent: RateMeter::new(KEEPALIVE_INTERVAL / 2),
             liveness: Liveness::new(context.now),
             arrived_counter: 0,
             received_counter: 0,
@@ -309,10 +287,12 @@ impl Upload {
         }
     }
 
-    /// Tells the downloader to look elsewhere. For this end, that is no break.
-    fn refuse(&mut self, context: &mut Context<'_>) {
-        self.send_frame(context, &Frame::Close(Some(BreakReason::SourceBusy)));
-        self.close(context, None);
+    fn to_member(&self, now: Time) -> Member {
+        let age = match self.state {
+            State::Open { since } => Some(now - since),
+            State::Opening | State::Closed { .. } => None,
+        };
+        Member { weight: self.weight, age, rate: self.sent.get_rate(now) }
     }
 
     fn send_frame(&mut self, context: &mut Context<'_>, frame: &Frame<'_>) {
@@ -331,7 +311,8 @@ impl Upload {
     fn send_body(&mut self, context: &mut Context<'_>, kind: Kind, mut body: Body) {
         let counter = self.liveness.record_sent(context.now);
         self.key.seal(kind, counter, &mut body, self.nonce.len());
-        let marks = Marks::new(self.weight);
+        self.sent.record(context.now, body.as_mut_slice().len());
+        let marks = Marks::new(if self.service == Service::Remainder { 0.0 } else { self.weight });
         let payload = Payload { kind, label: self.label, counter, marks, body };
         context.send(&self.path, &self.hash.0, Duration::ZERO, payload);
     }
