@@ -10,7 +10,7 @@
 
 The relay admits a circuit if a keyed hash of its label is below a threshold. The question is what
 moves the threshold. The slow hop worked at the first attempt: fast circuits took 27.6 s beside
-2,000 slow ones and 27.1 s alone. The fast hop took five.
+2,000 slow ones and 27.1 s alone. The fast hop took five attempts.
 
 | Attempt | `Congested` at downloaders | What was wrong |
 | --- | --- | --- |

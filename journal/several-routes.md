@@ -59,12 +59,17 @@ would then almost surely be that node's own.
 | 2 downloads at a time, only in a crowd | 0.79, since the first seven arrivals kept their circuits |
 | The same, closing the newest circuits | 0.24 and 0.44 (two seeds), since circuits about to be refused took weight from the one that worked |
 | The same, with weights by delivered rates, and searches every 16 s | 1.16 and 1.11 |
-| **1 download at a time per 5 Mbit/s, more while capacity is spare** | **1.42 and 1.61** |
+| 1 download at a time per 5 Mbit/s, more while capacity is spare | 1.42 and 1.61, but **0.00 on real nodes** |
+| The oldest has priority by weight, and a later one stays if it is fast | 1.14 to 1.69 (four seeds) |
+| **The same, with searches every 8 s** | **1.25 to 1.54** |
 
 Serving a few creates new holders early. Counting circuits was a mistake that only real nodes
 showed: one download's routes filled the slots, and a second download of a rare file got nothing for
 45 s. Slots now count weights, and apply only from eight downloads of one file.
 
-Parts of unfinished downloads are not served. Whole files reach the target, and a node that answered
+The simulator was lucky in whom it admitted first. By our reading of the real run, a download on a
+slow route held the slot, and each fast one was closed as soon as it filled the uplink.
+
+Parts of unfinished downloads are not served. Whole files reach the target in the simulator, and a node that answered
 for a file a few seconds after its neighbour saw a circuit enter it would name itself as the
 downloader. That is an argument and not a measurement: serving parts was not built.
