@@ -1,16 +1,14 @@
-//! One download: its circuits, and the assignment of chunks to them.
+//! One download, from its first source to its last verified chunk.
 
-use std::ops::Range;
 use std::time::Duration;
 
+use super::Pool;
 use super::circuit::{Circuit, Reply};
 use super::controller::MIN_RATE;
 use super::discovery::{Discovery, Supply};
 use super::progress::{Progress, Resume};
 use super::source::Source;
-use super::{CELL_LEN, Pool};
 use crate::endpoint::Context;
-use crate::rate::MBIT;
 use crate::relay::{Cell, Label, RouteError};
 use crate::tree::verify_chunk;
 use crate::{
@@ -18,23 +16,13 @@ use crate::{
     Time, WriteError,
 };
 
+mod requests;
+mod selection;
+
 /// The most unused sources that are kept. The slowest is dropped.
 const MAX_SOURCE_COUNT: usize = 16;
 
 const MAX_BUSY_SOURCE_COUNT: usize = 3;
-
-/// The rate, in chunks per second, from which a download opens no further circuit.
-const SUFFICIENT_RATE: f64 = 24.0 * MBIT / CELL_LEN;
-
-/// Below this rate, in chunks per second, a circuit's window is at its minimum. Its weight then
-/// cannot limit it, and several such circuits would take several shares.
-const MIN_EXTRA_RATE: f64 = 2.0;
-
-/// The age at which a circuit has shown its rate, and may be closed for being slow.
-const TRIAL_TIME: Duration = Duration::from_secs(5);
-
-/// The time that a second request for a chunk must save.
-const DUPLICATION_GAIN: Duration = Duration::from_millis(300);
 
 /// The longest time for which circuits may pass keepalives and no usable chunk. That is a route
 /// without capacity, or a source that withholds the proof of a false size.
@@ -260,110 +248,6 @@ impl Download {
         Some(())
     }
 
-    /// Closes a circuit that adds little here, and whose weak hop may be all that others have.
-    fn close_negligible_circuit(&mut self, context: &mut Context<'_>, pool: &mut Pool) {
-        let min_rate = self.get_negligible_rate(context);
-        if let Some(position) = self.find_slowest_circuit(context.now)
-            && self.circuits[position].controller.get_rate() < min_rate
-            && self.count_delivering_circuits()
-                > usize::from(self.circuits[position].delivered_at.is_some())
-        {
-            let source = self.close_circuit(context, pool, position);
-            self.add_source(source);
-        }
-    }
-
-    /// Opens a circuit on the best source that is ready, if the download gains by one.
-    fn open_circuit(&mut self, context: &mut Context<'_>, pool: &mut Pool) -> Option<()> {
-        let now = context.now;
-        // All circuits work with one size. An unproved one is given up with its last circuit.
-        self.progress.take_if(|progress| !progress.is_size_proved && self.circuits.is_empty());
-        if let Some(progress) = self.progress.as_ref().filter(|progress| progress.is_size_proved) {
-            self.sources.retain(|source| source.file.size == progress.size);
-        }
-        let size = self.progress.as_ref().map(|progress| progress.size);
-        let best = self.sources.iter().position(|source| {
-            source.retry_at <= now && size.is_none_or(|size| size == source.file.size)
-        })?;
-
-        if !self.circuits.is_empty() {
-            let rate = self.get_rate();
-            let has_work = f64::from(self.progress.as_ref()?.count_unclaimed()) > rate;
-            let is_useful = self.sources[best].rate >= 1.5 * self.get_negligible_rate(context);
-            if !has_work
-                || !is_useful
-                || rate >= SUFFICIENT_RATE
-                || !pool.has_room_for_extra(context)
-            {
-                return None;
-            }
-        }
-        if self.circuits.len() >= context.tuning.max_circuit_count {
-            let slowest = self.find_slowest_circuit(now)?;
-            if self.sources[best].rate < 2.0 * self.circuits[slowest].controller.get_rate() {
-                return None;
-            }
-            self.close_circuit(context, pool, slowest);
-        }
-        let source = self.sources.remove(best);
-        self.progress.get_or_insert_with(|| Progress::new(source.file.size));
-        let circuit = Circuit::new(context, source);
-        pool.circuits.insert(circuit.label, self.hash);
-        self.circuits.push(circuit);
-        Some(())
-    }
-
-    fn send_requests(&mut self, context: &mut Context<'_>, position: usize) {
-        loop {
-            let allowance = self.circuits[position].get_allowance(context);
-            let (runs, is_duplicated) = self.assign_chunks(context.now, position, allowance);
-            let is_done = runs.is_empty();
-            let weight =
-                if context.tuning.is_coupled { self.compute_weight(position) } else { 1.0 };
-            self.circuits[position].send_request(context, runs, is_duplicated, weight);
-            if is_done {
-                return;
-            }
-        }
-    }
-
-    /// Chooses up to `allowance` chunks for a circuit, and whether others have requested them too.
-    fn assign_chunks(
-        &mut self,
-        now: Time,
-        position: usize,
-        mut allowance: u32,
-    ) -> (Vec<Range<u32>>, bool) {
-        let mut runs = Vec::new();
-        let Some(progress) = self.progress.as_mut().filter(|_| allowance > 0) else {
-            return (runs, false);
-        };
-        let last_index = progress.get_last_index();
-        if !progress.is_size_proved && !self.circuits[position].is_pending(last_index) {
-            progress.claim(last_index);
-            runs.push(last_index..last_index + 1);
-            allowance -= 1;
-        }
-        while allowance > 0
-            && let Some(run) = progress.claim_run(allowance)
-        {
-            allowance -= run.len() as u32;
-            runs.push(run);
-        }
-        if !runs.is_empty() || self.circuits[position].delivered_at.is_none() {
-            return (runs, false);
-        }
-
-        // Every chunk is requested. Take over those that a slower circuit would deliver last.
-        let deadline = now + self.circuits[position].controller.get_latency() + DUPLICATION_GAIN;
-        for other in (0..self.circuits.len()).filter(|&other| other != position) {
-            let max_count = allowance as usize - runs.len();
-            let indexes = self.circuits[other].take_late_chunks(now, deadline, max_count, progress);
-            runs.extend(indexes.into_iter().map(|index| index..index + 1));
-        }
-        (runs, true)
-    }
-
     fn assess_supply(&self, context: &Context<'_>, pool: &Pool) -> Supply {
         // A circuit that retries a broken route says nothing until it delivers.
         let is_flowing = self.circuits.iter().any(|circuit| circuit.source.failure_count == 0);
@@ -435,35 +319,8 @@ impl Download {
         self.circuits.iter().position(|circuit| circuit.label == label)
     }
 
-    /// Returns the position of the slowest circuit that may be closed for being slow.
-    ///
-    /// A silent circuit may be broken, so it is left to its timeout, which reports that.
-    fn find_slowest_circuit(&self, now: Time) -> Option<usize> {
-        let get_rate = |position: &usize| self.circuits[*position].controller.get_rate();
-        (0..self.circuits.len())
-            .filter(|&position| {
-                let Circuit { opened_at, heard_at, .. } = self.circuits[position];
-                now - opened_at >= TRIAL_TIME
-                    && heard_at.is_some_and(|at| now - at <= POLL_INTERVAL)
-            })
-            .min_by(|a, b| get_rate(a).total_cmp(&get_rate(b)))
-    }
-
     fn count_delivering_circuits(&self) -> usize {
         self.circuits.iter().filter(|circuit| circuit.delivered_at.is_some()).count()
-    }
-
-    /// Returns the rate below which a circuit is not worth having beside others.
-    fn get_negligible_rate(&self, context: &Context<'_>) -> f64 {
-        (context.tuning.min_circuit_share * self.get_delivered_rate()).max(MIN_EXTRA_RATE)
-    }
-
-    /// Returns a circuit's share of the rate. Such weights give a download one fair share in all,
-    /// so that a popular file's many routes do not starve a rare file's one.
-    fn compute_weight(&self, position: usize) -> f64 {
-        let circuit = &self.circuits[position];
-        let rate = circuit.controller.get_rate();
-        rate / (self.get_delivered_rate() + if circuit.delivered_at.is_some() { 0.0 } else { rate })
     }
 
     /// Returns the rate of the circuits that have delivered. The others may never do so.
