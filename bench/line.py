@@ -11,6 +11,7 @@ Requires root and the Debian packages iproute2, ethtool, b3sum, vde-switch and v
 import argparse
 import json
 import os
+import signal
 import statistics
 import subprocess
 import sys
@@ -252,6 +253,8 @@ def main() -> None:
     # The variable passes the directory to the inner run, which is this script again.
     directory = os.environ.get("VESNA_BENCH_DIRECTORY")
     if directory is None:
+        # The exception makes `subprocess.call` kill the namespaces, and deletes the directory.
+        signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
         unshare = ["unshare", "--pid", "--net", "--mount", "--mount-proc", "--fork", "--kill-child"]
         with tempfile.TemporaryDirectory(prefix="vesna-bench-") as directory:
             environment = {**os.environ, "VESNA_BENCH_DIRECTORY": directory}
