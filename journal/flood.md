@@ -84,6 +84,13 @@ nodes on slow lines no holder needs more than 15%, and recall was 99.8%.
 Smaller hits would help. A length that follows the name would tell a relay which file a hit is for,
 and a smaller fixed length would cut the tags of ordinary Cyrillic recordings. Neither was built.
 
+## Latency on slow lines
+
+With 10,000 nodes on slow lines, a search takes 5.2 s at the median and 7.1 s at p95, above the
+target. The holds that steer routes around weak nodes only cost time where most nodes are weak.
+Halving the hold's scale gained 0.2 and 0.4 s on 500 such nodes, but gives cable and fiber lines
+nearly the same hold. Its effect on fetch rates and anonymity was not measured here, so it was left.
+
 ## Floods that start again
 
 A query's lifetime is relative, so a pause stops it. A paused node read the queries that had been

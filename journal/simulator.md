@@ -35,9 +35,9 @@ No packet arrives sooner than the shortest link's delay, 6 ms on the reference l
 through such a window in parallel, and send to each other's mailboxes. Events are ordered by time,
 sender and the sender's counter, so the threads cannot change the history; a test compares 1 and 4.
 
-The engine is under 10% of the CPU time. The rest is the protocol, and most of that is the flood:
-about 14 µs per node and query, mostly cache misses, because a node's state is cold at each of its
-ticks, as on a real machine. So a run costs about 0.6% of a core per node and simulated second at
+The engine is about a tenth of the CPU time. The rest is the protocol, and most of that is the flood:
+9 to 14 µs per node and query, mostly cache misses, because a node's state is cold at each of its
+ticks, as on a real machine. So a run costs 0.4 to 0.6% of a core per node and simulated second at
 400 searches/s, and runs that only concern transfers should lower the search rate.
 
 A wrong expectation: that 500 nodes at peak would take a few seconds. The first run of 120 s took
