@@ -1,0 +1,52 @@
+# Checking histories
+
+## Problem
+
+Tests that come with the code share its mistakes. The checker was therefore written from the user documentation, before reading the
+node's source, and it sees only a scenario and what the API showed. The difficulty is that a history names no path.
+`docs/promises.md` has the rules and the current results.
+
+## Rules without paths
+
+| Option | Outcome |
+| --- | --- |
+| Log routes in the nodes | Rejected: the build under test would not be the one that ships. |
+| Expect a report whenever a fault is near a download | Unsound: most faults are on no circuit. |
+| Expect one only if every possible path is broken | Sound, but a 500-node run with 40 faults had only 1 to 9 such cases. |
+| The same rule, on disjoint lines of nodes | 24 to 26 cases in 100 s on 95 nodes. It found the two bugs that no mesh run showed. |
+
+The last two are kept. Each rule prints its number of cases, because a rule without cases passes anything.
+
+Matching a name to a query could have used the node's own terms. It compares consonants instead, which accepts every documented
+example and raised no false alarm in over two million results. It rejected 4,140 of 4,350 results of the planted misrouting.
+
+## What the checks found
+
+| Rule | Observation | Cause, and what was done |
+| --- | --- | --- |
+| `NoStall` | 1 of 1,243 downloads in a rolling restart waited 31 s after its node's restart. | One lost locator was followed by a long backoff. The first locators now repeat quickly. |
+| `ReportedBreaks` | After a source's 2 s restart, the downloader reported nothing in 4 of 5 runs. | A spare circuit took over, and the dead one was closed as too slow. A silent circuit is now left to its timeout. |
+| `MonotonicProgress` | 838,464 bytes became 2,880 just after a restart, in 1 of 6 runs. | The API listed a stored figure before the chunks were counted. Queries now wait for that, 3 s at most. |
+| `MonotonicProgress` | A power loss took all 23 running downloads of a machine back to zero. | Nothing was flushed. Now it is, every 5 s. |
+| `NoStall` | 25 of 1,334 downloads behind a slow hop heard nothing for over 60 s. | The backoff after `congested` reached 60 s, and was shortened. |
+| `Recall`, `NoFailure` | Behind that hop, recall was 39% and 674 of 2,000 fetches found nothing. | Requests had priority over hits, and now have a budget. But the 2 Mbit/s node must also send each query to 10 friends, which is more than half of its uplink. Not fixed. |
+| `Recall` | 98.5% on seed 1, also without faults. | One holder made 1,213 of 1,517 misses: its hits need 62% of a 1 Mbit/s uplink, and searches may take half. Not fixed. |
+| `Recall` | 95.9% in a rolling restart of 2,000 nodes, and 90% while it ran. | A hit has only its query's path, and is lost if a relay on it restarts. Not fixed. |
+| `ValidRoutes` | 2 of 10,532 breaks at the slow hop, and 1 under overload, were `timeout` and not `congested`. | The circuit starved without being shed. It is still reported in time. Not fixed. |
+| `BoundedNodes` | A flooding node used 87 MB, and 207 MB with a stalled client. | Each of its own open API requests takes about 17 KB. Searches are limited to 4,096, but connections are not. Not fixed. |
+
+Reading the histories also showed that a download whose only copy was corrupt failed as `not_found`. Chunks that were still in flight
+had cleared the reason. No run delivered a wrong byte, left a partial file, showed a foreign result or crashed a node.
+
+No limit was changed after a violation. The limit of 4,096 searches has a side effect: a real flooder sends only about 410 a second,
+so only the simulator tests one that exceeds the admission limit.
+
+## Wrong guesses
+
+- A `source_busy` just after a source's restart looked like a wrong reason for the break. More likely it refused a second circuit, and
+  hid the missing report of the first. The rule cannot tell a download's circuits apart, so that run passed.
+- Four runs of 500 nodes showed recall of 12 to 73%, and up to 21,821 failed searches. The machine's load was above 100, and the harness
+  issued operations up to 50 s late while reporting 0.5 s, because it timed only the thread that starts them. `PunctualHarness` now
+  marks such runs. Overload and flooder runs use 200 nodes, each of which sees the same searches as in a larger network.
+- The planted overload bug was first "found" on 80 nodes, with a recall of 11% after the overload. The unpatched node fails there too, at
+  94%, since few holders answer all searches. A planted bug needs a scenario that passes without it.
