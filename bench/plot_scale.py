@@ -57,28 +57,22 @@ def load_figures(directory: Path) -> dict[str, float]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("directories", type=Path, nargs="+", help="runs at the full load")
-    parser.add_argument("--partial-load", type=Path, nargs="*", default=[], help="drawn hollow")
+    parser.add_argument("directories", type=Path, nargs="+", help="the runs, smallest first")
     parser.add_argument("--output", type=Path, required=True)
     arguments = parser.parse_args()
-    full_runs = [load_figures(directory) for directory in arguments.directories]
-    partial_runs = [load_figures(directory) for directory in arguments.partial_load]
-    for run in full_runs + partial_runs:
+    runs = [load_figures(directory) for directory in arguments.directories]
+    for run in runs:
         print(json.dumps(run))
 
     figure = Figure(figsize=(14, 6.5), layout="constrained")
     for axes, (title, series) in zip(figure.subplots(2, 4).flat, PANELS.items(), strict=True):
-        for index, (label, key) in enumerate(series.items()):
-            for runs, style in (
-                (full_runs, {"label": label}),
-                (partial_runs, {"linestyle": "", "markerfacecolor": "white"}),
-            ):
-                sizes, values = [run["node_count"] for run in runs], [run[key] for run in runs]
-                axes.plot(sizes, values, color=f"C{index}", marker="o", **style)
+        for label, key in series.items():
+            sizes, values = [run["node_count"] for run in runs], [run[key] for run in runs]
+            axes.plot(sizes, values, marker="o", label=label)
         axes.set(title=title, xscale="log", xlabel="nodes", ylim=(0, 1.1 * axes.get_ylim()[1]))
         axes.grid(alpha=0.3)
         if any(series):
-            axes.legend(loc="lower left")
+            axes.legend()
     figure.savefig(arguments.output, dpi=90)
 
 

@@ -19,7 +19,7 @@ Only the last was built. The others were rejected by arithmetic: at 8 Mbit/s a n
 | **Arithmetic at both ends** | |
 
 A drop-tail queue is one number: the time at which the transmitter goes idle. So the sender knows each packet's fate when
-it is sent. It sends the survivors at once, in the same batch, each with its remaining delay in a 6-byte header. The
+it is sent. It sends the survivors at once, in the same batch, each with its remaining delay in a 10-byte header. The
 receiver adds the kernel's receive timestamp, and sorts packets into its downlink by that time.
 
 - The receiver may fill its downlink one line delay into the future, because nothing sent from now on can arrive sooner.
@@ -45,9 +45,13 @@ The emulator's share of the 2.6% was not measured separately.
 - **The real network's delay is not absorbed, and it matters.** I expected a few milliseconds between machines to vanish
   among lines of 6 to 90 ms. On 10,000 nodes, the same scenario and build gave a median of 3.96 Mbit/s with one datagram
   per emulated packet (76,000 a second per machine) and 4.80 with each batch in one datagram (13,000 a second). Machine
-  CPU fell only from 75% to 71%, and loss hardly changed. One run each. The likely cause is varying delay in the machines'
-  tunnels, which the link layer reads as a queue; I did not measure that delay. Figures from many machines are therefore
-  lower bounds. A sender's timestamp in the header would let the receiver subtract the excess.
+  CPU fell only from 75% to 71%, and loss hardly changed. One run each. The likely cause is varying delay between the machines,
+  which the link layer reads as a queue. The header now carries the sender's monotonic clock. The receiver keeps the
+  minimum difference to its own clock for each friend, and deducts anything above it from the remaining delay. On 10,000
+  nodes that excess averaged 1.6 ms, of which 0.3 ms could not be deducted; on 40,000, 2.7 and 0.8 ms. The gain of this
+  change by itself was not measured: the link layer became tolerant of delay spikes before the next run.
+- **The harness's lateness was measured in the wrong place,** where tasks are spawned. On a saturated machine it read
+  0.5 s while operations began 50 s late. It is now taken when an operation is issued.
 - **A unit test hung.** It cut the receiver's line and then waited, with no deadline, for a packet that was dropped. The
   emulator was right.
 - **Jitter was left undefined by the format.** Independent delays per packet would reorder every burst, which access

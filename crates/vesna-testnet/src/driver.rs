@@ -99,7 +99,7 @@ impl<'a> Driver<'a> {
             self.wait_for_time_zero().await;
             self.instruct_all(|| Instruction::ResetUsage);
         }
-        let (max_lateness_s, report) =
+        let ((), report) =
             tokio::join!(self.perform_steps(first_s, &mut operations), self.monitor_machine());
         self.instruct_all(|| Instruction::RecordUsage);
         operations.join_all().await;
@@ -111,6 +111,7 @@ impl<'a> Driver<'a> {
                 *counters.entry(name).or_default() += count;
             }
         }
+        let max_lateness_s = self.recorder.get_max_lateness_s();
         Ok(MachineReport { max_lateness_s, counters, ..report? })
     }
 
@@ -143,8 +144,8 @@ impl<'a> Driver<'a> {
         self.recorder.start_clock(time_zero);
     }
 
-    /// Performs the steps from `first_s` on, and returns the greatest lateness in seconds.
-    async fn perform_steps(&self, first_s: f64, operations: &mut JoinSet<()>) -> f64 {
+    /// Performs the steps from `first_s` on.
+    async fn perform_steps(&self, first_s: f64, operations: &mut JoinSet<()>) {
         let mut steps = Vec::new();
         for action in &self.scenario.actions {
             steps.push((action.at_s(), Step::Begin(action)));
@@ -155,12 +156,10 @@ impl<'a> Driver<'a> {
         steps.retain(|(at_s, _)| (first_s..self.recorder.duration_s).contains(at_s));
         steps.sort_by(|left, right| left.0.total_cmp(&right.0));
 
-        let mut max_lateness_s: f64 = 0.0;
         for (at_s, step) in steps {
             if self.recorder.get_time_s() < at_s {
                 sleep_until(self.recorder.to_instant(at_s)).await;
             }
-            max_lateness_s = max_lateness_s.max(self.recorder.get_time_s() - at_s);
             match step {
                 Step::Begin(Action::Search(search)) => {
                     let session = self.nodes[&search.node].session.clone();
@@ -179,7 +178,6 @@ impl<'a> Driver<'a> {
             }
             while operations.try_join_next().is_some() {}
         }
-        max_lateness_s
     }
 
     /// Samples the machine and flushes the records each second, until the end of the scenario.
@@ -227,7 +225,16 @@ impl<'a> Driver<'a> {
             self.recorder.record(&Record::Event(event));
         }
         for fetch in self.scenario.fetches().filter(|fetch| open_operations.contains(&fetch.id)) {
-            operations.spawn(self.create_fetcher(fetch).resume());
+            let is_own_hit = |record: &Record| {
+                matches!(record, Record::Hit { op, hash, .. }
+                    if *op == fetch.id && *hash == self.hashes[&fetch.file])
+            };
+            if self.earlier_records.iter().any(is_own_hit) {
+                operations.spawn(self.create_fetcher(fetch).resume());
+            } else {
+                let (op, reason) = (fetch.id.clone(), "the harness ended during the search".into());
+                self.recorder.record_event(|t_s| HistoryEvent::Failed { op, t_s, reason });
+            }
         }
     }
 

@@ -26,7 +26,7 @@ const FINAL_STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) async fn perform_search(session: Arc<Session>, search: Search) {
     let recorder = &session.recorder;
-    recorder.record_event(|t_s| HistoryEvent::Issued { op: search.id.clone(), t_s });
+    recorder.record_issue(&search.id, search.at_s);
     let mut searcher = Searcher { session: &session, op: &search.id, seen: HashSet::new() };
     let outcome = searcher.search(&search.query, |_| ());
     if let Ok(Err(reason)) = timeout_at(recorder.to_instant(recorder.duration_s), outcome).await {
@@ -91,7 +91,7 @@ impl Fetcher {
     /// Performs the fetch until it ends or the scenario does.
     pub(crate) async fn perform(mut self) {
         let recorder = self.session.recorder.clone();
-        recorder.record_event(|t_s| HistoryEvent::Issued { op: self.fetch.id.clone(), t_s });
+        recorder.record_issue(&self.fetch.id, self.fetch.at_s);
         let delivery = async {
             self.find_file().await?;
             if let Some(delay_s) = self.fetch.download_after_s {

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
@@ -39,13 +40,15 @@ pub(crate) struct Recorder {
     file: File,
     pending: Mutex<Vec<u8>>,
     time_zero: OnceLock<Instant>,
+    max_lateness_ms: AtomicU64,
     pub(crate) duration_s: f64,
 }
 
 impl Recorder {
     pub(crate) fn open(path: &Path, duration_s: f64) -> io::Result<Self> {
         let file = File::options().create(true).append(true).open(path)?;
-        Ok(Self { file, pending: Mutex::default(), time_zero: OnceLock::new(), duration_s })
+        let (pending, time_zero, max_lateness_ms) = Default::default();
+        Ok(Self { file, pending, time_zero, max_lateness_ms, duration_s })
     }
 
     /// Starts the scenario's clock. It is monotonic, so steps of the wall clock do not move it.
@@ -72,6 +75,18 @@ impl Recorder {
     /// Records the event that `build_event` makes from the current time.
     pub(crate) fn record_event(&self, build_event: impl FnOnce(f64) -> HistoryEvent) {
         self.record(&Record::Event(build_event(self.get_time_s())));
+    }
+
+    /// Records that the operation `op`, which was due at `at_s`, begins now.
+    pub(crate) fn record_issue(&self, op: &Id, at_s: f64) {
+        let t_s = self.get_time_s();
+        self.max_lateness_ms.fetch_max(((t_s - at_s) * 1000.0) as u64, Relaxed);
+        self.record(&Record::Event(HistoryEvent::Issued { op: op.clone(), t_s }));
+    }
+
+    /// Returns the longest time by which an operation began late.
+    pub(crate) fn get_max_lateness_s(&self) -> f64 {
+        self.max_lateness_ms.load(Relaxed) as f64 / 1000.0
     }
 
     pub(crate) fn warn(&self, message: String) {

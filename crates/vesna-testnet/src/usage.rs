@@ -42,7 +42,7 @@ pub(crate) struct MachineReport {
     pub(crate) peak_cpu_percent: f64,
     /// The harness's own CPU time, as a share of one core.
     pub(crate) harness_cpu_percent: f64,
-    /// The longest time by which an action was started late.
+    /// The longest time by which a search or fetch began late.
     pub(crate) max_lateness_s: f64,
     /// The mean time above the usual that the real network took to deliver a packet.
     pub(crate) transit_excess_ms: f64,

@@ -1,0 +1,46 @@
+# From 200 to 40,000 processes
+
+## Problem
+
+Small networks have short paths, and hide failures that need many holders or many machines. Machine time is scarce: a
+network of 40,000 takes about 1,900 cores. Each step was therefore sized from the CPU use of the one before.
+
+## Steps
+
+One run each, of the `peak` preset with seed 1. Rates are the median and the slowest 5%, in Mbit/s.
+
+| Commit | Nodes | Nodes per 8 cores | Machine CPU | Running per node | Rate | What it showed |
+| --- | --- | --- | --- | --- | --- | --- |
+| `da0f174` | 200 | one shared machine | | 0.12 | 6.43 / 0.78 | The generator's load is too light for a network this fast. |
+| `3ec6d9f` | 2,000 | 125 | 61% | 0.17 | 7.35 / 1.13 | A sole holder answered `source_busy` to a second downloader for 45 s. |
+| `45b16fd` | 10,000 | 156 | 75% | 0.26 | 3.96 / 0.94 | Far below a roofline of 12. |
+| `45b16fd` | 10,000 | 156 | 71% | 0.22 | 4.80 / 1.03 | The same with bundled datagrams: a fifth of the rate depended on the network between machines. |
+| `feaad88` | 40,000 | 208 | 76% | 0.09 | 5.63 / 1.55 | Half the downloads, because no more machines were available. Recall 100.00%. |
+| `feaad88` | 30,000 | 156 | 72% | 0.21 | 4.30 / 1.16 | Recall fell to 99.0% as the run went on. |
+| `b2136c0` | 40,000 | 172 | 79% | 0.22 | 4.02 / 1.15 | The full peak. |
+| `b2136c0` | 10,000 | 156 | 73% | 0.20 | 5.81 / 1.42 | The third scenario again, after every fix. |
+
+The gain from 4.80 to 5.81 is that of many commits together, among them tolerance of delay spikes in the link layer,
+shorter holds at strong relays, the emulator's [deduction of transit time](line-emulation.md), and running the nodes at a
+lower priority than the machines' network software. It was not split.
+
+## Wrong guesses
+
+- **The duplicate filter.** At 30,000 nodes recall was 100% for a minute and then fell, and the filter holds a minute of
+  queries. But of 168 searches with a miss, none missed all of several expected files, and 163 missed the same one. It shares its
+  query with the most popular file, which began with 153 holders and gained one with each download. So the hits of that
+  file probably crowd out the rare one. No network below 30,000 showed this in two minutes. It was not fixed in these runs.
+- **Loss between machines** was the first suspect for the slow run of 10,000. Bytes received ÷ sent was 0.9973, against
+  0.9983 on one machine.
+- **SIGKILL does not test a power loss.** Downloads that survived every kill lost all of their up to 29 MB in a real power
+  loss, because nothing had flushed them. With a flush every 5 s, the most lost was about 3 s of data.
+
+## Sharding
+
+- A shard does not know the hash of a large file that only other machines hold, and hashing them all is 650 GB at 40,000
+  nodes. Shards record hits by hash and list the hashes of their own large files; the merge hashes the 3 million tiny ones.
+- Each machine generates the whole scenario, 427 MB in about 9 s with 730 MB of memory, instead of receiving a copy of
+  it. Set-up then took at most 20 s, and the nodes were ready 24 s later.
+- Disks of 250 MB/s would have needed 30 s more for set-up and would have delayed downloads, so files were kept in RAM.
+  That also left room to keep downloads. Deleting them ends re-sharing, and would have hidden the fall in recall.
+- The 232 shards of the full run came to 28 MB compressed.
