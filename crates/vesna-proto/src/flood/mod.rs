@@ -42,6 +42,10 @@ const MAX_TIMER_LATENESS: Duration = Duration::from_secs(2);
 /// The time in which a node reads what arrived during a pause.
 const BACKLOG_TIME: Duration = Duration::from_millis(500);
 
+/// The offers of an own query that are never shed, because nobody else would start its flood. If
+/// all were, a line that sheds relayed offers would show its own to every friend.
+const FORCED_OFFER_COUNT: usize = 2;
+
 /// The bytes of headers in the packet that carries a batch.
 const PACKET_OVERHEAD: f64 = 75.0;
 
@@ -181,7 +185,7 @@ impl Flood {
         rng: &mut impl Rng,
     ) {
         let hold = self.get_hold();
-        self.push_offers(now, arrival, query, router, false, || hold.draw(rng));
+        self.push_offers(now, arrival, query, router, || (hold.draw(rng), false));
     }
 
     /// Queues an own query for every friend.
@@ -200,7 +204,10 @@ impl Flood {
         let max_hold = self.max_own_hold.filter(|_| self.queues.len() > 1);
         let hold =
             max_hold.map_or(self.get_hold(), |max_hold| Hold::Uniform(Duration::ZERO, max_hold));
-        self.push_offers(now, arrival, query, router, true, || hold.draw(rng));
+        let holds: Vec<Duration> = self.queues.iter().map(|_| hold.draw(rng)).collect();
+        let count_shorter = |hold| holds.iter().filter(|&&other| other < hold).count();
+        let mut plans = holds.iter().map(|&hold| (hold, count_shorter(hold) < FORCED_OFFER_COUNT));
+        self.push_offers(now, arrival, query, router, || plans.next().unwrap_or_default());
     }
 
     /// Draws the time for which this node would hold a query that it relays.
@@ -273,20 +280,21 @@ impl Flood {
         if self.busy_until.is_some() { BUSY_HOLD } else { Hold::Exponential(self.mean_hold) }
     }
 
+    /// `plan_offer` returns the hold of the next link's offer, and whether that offer is forced.
     fn push_offers(
         &mut self,
         now: Time,
         arrival: LinkId,
         (id, query): (QueryId, &Query),
         router: &Router,
-        is_own: bool,
-        mut draw_hold: impl FnMut() -> Duration,
+        mut plan_offer: impl FnMut() -> (Duration, bool),
     ) {
         self.schedule_tick(now);
         let Some(serial) = self.pool.push(now, id, query) else { return };
         for queue in self.queues.iter_mut().filter(|queue| queue.link != arrival) {
             if let Some(head) = router.seal_head(&query.route, arrival, queue.link) {
-                queue.push(Offer { serial, due_at: now + draw_hold(), head, is_own });
+                let (hold, is_forced) = plan_offer();
+                queue.push(Offer { serial, due_at: now + hold, head, is_forced });
             }
         }
     }

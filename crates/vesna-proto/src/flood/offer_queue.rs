@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::pool::{Entry, Pool, Serial};
+use super::pool::{Pool, Serial};
 use super::query::{Answer, Batch, OFFER_LEN, Query};
 use crate::route::{Router, SealedHead};
 use crate::wire::DecodeError;
@@ -21,10 +21,6 @@ const REOFFER_DELAY: Duration = Duration::from_millis(500);
 /// The time that an offer's answer takes. A later offer would promise a query that has expired.
 const ANSWER_TIME: Duration = Duration::from_millis(350);
 
-/// The age from which an own offer exceeds the budget. Until then it waits like a relayed one,
-/// because a line that sheds would otherwise offer nothing early but its own queries.
-const OWN_OFFER_DEADLINE: Duration = Duration::from_millis(1350);
-
 /// Deducted from a query's lifetime for crossing the link, beyond its time in this queue. It is
 /// the typical real time: any excess would let a friend count hops by comparing copies.
 const TRANSIT_TIME: Duration = Duration::from_millis(40);
@@ -35,8 +31,8 @@ pub(super) struct Offer {
     /// The end of the hold.
     pub(super) due_at: Time,
     pub(super) head: SealedHead,
-    /// Whether the query is this node's own. Nobody else would offer it, so it is never shed.
-    pub(super) is_own: bool,
+    /// Whether the offer goes out even if the budget is spent.
+    pub(super) is_forced: bool,
 }
 
 pub(super) struct OfferQueue {
@@ -142,9 +138,7 @@ impl OfferQueue {
         }
         let mut room = max_offer_count;
         self.held.retain(|&offer| {
-            let is_late = |entry: &Entry| now - entry.queued_at >= OWN_OFFER_DEADLINE;
-            let is_forced = || offer.is_own && pool.get(offer.serial).is_some_and(is_late);
-            let is_due = offer.due_at <= now && (room > 0 || is_forced());
+            let is_due = offer.due_at <= now && (room > 0 || offer.is_forced);
             if !is_due || batch.offers.len() == Batch::MAX_COUNT {
                 return true;
             }
