@@ -91,3 +91,22 @@ No range gives weak nodes enough cover, since their own line's delay keeps them 
 From 150 to 80 ms, the links that pass against all features of a circuit went from 14% to 12% for
 the downloader and from 15% to 21% for the source. The exposed share of weak sources rose from 34%
 to 57%.
+
+## Own offers on a line that sheds
+
+A saturated weak line sheds most offers, and so lost some of its own searches whole. Exempting own
+offers fixed that, and made them the only early ones.
+
+| Own offers that are never shed | Links passing, 1,000 nodes: weak / all, % | 10,000 nodes: weak / all, % |
+| --- | --- | --- |
+| None | 77 / 88 | 80 / 92 |
+| All | 54 / 84 | not measured |
+| All, but only from an age of 1.35 s | 58 / 81 | 70 / 87 |
+| The two with the shortest holds (chosen) | not measured | 75 / 91 |
+
+The deadline was a wrong guess: it starts the flood on all links at once, which is the best case for
+the friend. With two forced offers, a friend gets too few of them to catch half of the searches.
+
+Letting a busy weak node offer last changed the passing links by 3 points at most. It raised the
+exposed share of weak sources from 56% to 76%, and the slowest 5% of fetches from 0.69 to
+0.81 Mbit/s.
