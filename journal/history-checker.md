@@ -18,7 +18,7 @@ node's source, and it sees only a scenario and what the API showed. The difficul
 The last two are kept. Each rule prints its number of cases, because a rule without cases passes anything.
 
 Matching a name to a query could have used the node's own terms. It compares consonants instead, which accepts every documented
-example and raised no false alarm in over two million results. It rejected 4,140 of 4,350 results of the planted misrouting.
+example and raised no false alarm in over a million results. It rejected 4,140 of 4,350 results of the planted misrouting.
 
 ## What the checks found
 
@@ -29,7 +29,7 @@ example and raised no false alarm in over two million results. It rejected 4,140
 | `MonotonicProgress` | 838,464 bytes became 2,880 just after a restart, in 1 of 6 runs. | The API listed a stored figure before the chunks were counted. Queries now wait for that, 3 s at most. |
 | `MonotonicProgress` | A power loss took all 23 running downloads of a machine back to zero. | Nothing was flushed. Now it is, every 5 s. |
 | `NoStall` | 25 of 1,334 downloads behind a slow hop heard nothing for over 60 s. | The backoff after `congested` reached 60 s, and was shortened. |
-| `Recall`, `NoFailure` | Behind that hop, recall was 39% and 674 of 2,000 fetches found nothing. | Requests had priority over hits, and now have a budget. But the 2 Mbit/s node must also send each query to 10 friends, which is more than half of its uplink. Not fixed. |
+| `Recall`, `NoFailure` | Behind that hop, recall was 39% and 674 of 2,000 fetches found nothing. | Requests had priority over hits, and now have a budget. But the 2 Mbit/s node must also send each query to 10 friends, which is more than half of its uplink, so recall rose only to 41%. |
 | `Recall` | 98.5% on seed 1, also without faults. | One holder made 1,213 of 1,517 misses: its hits need 62% of a 1 Mbit/s uplink, and searches may take half. Not fixed. |
 | `Recall` | 95.9% in a rolling restart of 2,000 nodes, and 90% while it ran. | A hit has only its query's path, and is lost if a relay on it restarts. Not fixed. |
 | `ValidRoutes` | 2 of 10,532 breaks at the slow hop, and 1 under overload, were `timeout` and not `congested`. | The circuit starved without being shed. It is still reported in time. Not fixed. |
@@ -37,6 +37,8 @@ example and raised no false alarm in over two million results. It rejected 4,140
 
 Reading the histories also showed that a download whose only copy was corrupt failed as `not_found`. Chunks that were still in flight
 had cleared the reason. No run delivered a wrong byte, left a partial file, showed a foreign result or crashed a node.
+
+The results in the manual are from commit 5e96235, but for `flooder` (cdd282d), and `churn` and `overload` (2cf6063).
 
 No limit was changed after a violation. The limit of 4,096 searches has a side effect: a real flooder sends only about 410 a second,
 so only the simulator tests one that exceeds the admission limit.
