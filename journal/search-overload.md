@@ -53,3 +53,14 @@ with invented IDs at no cost. A request that has timed out is now a free entry.
 Proof of work only prices a flood. A searcher spends about 1% of a core, so an attacker with a few
 cores and its own software matches the work of all honest searchers together, and then takes its
 share of the 1,200 queries a second. Nothing is misrouted and memory stays bounded, but recall falls.
+
+## A rare file beside a popular one
+
+On 30,000 and 40,000 real nodes, recall drifted down to 99.0% and 99.7% within two minutes. Nearly
+all misses were rare files whose query also matched the most popular file, which gains a holder with
+every download. A searcher opened only 512 hits for one query.
+
+In the simulator, with 3,000 nodes, 1,200 holders of one file and three matching files with one holder
+each, 40 searches found 49% of the rare files. With a limit of 4,096 they found 99%. Remembered hits
+are now limited to 16 for each file, so that the extra ones displace no others. The large real runs
+were not repeated, and a file with more holders than the new limit will show the same effect.

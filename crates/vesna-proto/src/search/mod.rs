@@ -31,8 +31,9 @@ const HIT_TIMEOUT: Duration = Duration::from_secs(55);
 /// The most own queries that wait for hits. One more ends the oldest.
 const MAX_QUERY_COUNT: usize = 8192;
 
-/// The most hits that are opened for one query.
-const MAX_HIT_COUNT: usize = 512;
+/// The most hits that are opened for one query. A popular file's holders count against it, and
+/// must leave room for a rare file that matches too.
+const MAX_HIT_COUNT: usize = 4096;
 
 /// A sample is repeated in full if at most this many holders have more, some time after the first.
 const MAX_TRUNCATED_COUNT: usize = 6;

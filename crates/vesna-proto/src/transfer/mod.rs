@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use self::download::Download;
+use self::download::{Download, MAX_SOURCE_COUNT};
 use crate::endpoint::Context;
 use crate::rate::{MBIT, RateMeter, TokenBucket};
 use crate::relay::{Cell, Label, RouteError};
@@ -149,7 +149,14 @@ impl Downloads {
         if self.downloads.contains_key(&hash) {
             return self.update(&hash, |download, _| download.add_source(source));
         }
-        if self.recent_sources.len() == MAX_RECENT_SOURCE_COUNT {
+        // The many hits of a popular file replace each other, and not those of other files.
+        let indexed_sources = self.recent_sources.iter().enumerate();
+        let mut same_file = indexed_sources.filter(|(_, other)| other.file.hash == hash);
+        if let Some((oldest, _)) = same_file.next()
+            && 1 + same_file.count() >= MAX_SOURCE_COUNT
+        {
+            self.recent_sources.remove(oldest);
+        } else if self.recent_sources.len() == MAX_RECENT_SOURCE_COUNT {
             self.recent_sources.pop_front();
         }
         self.recent_sources.push_back(source);

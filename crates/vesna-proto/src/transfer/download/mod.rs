@@ -20,7 +20,7 @@ mod requests;
 mod selection;
 
 /// The most unused sources that are kept. The slowest is dropped.
-const MAX_SOURCE_COUNT: usize = 16;
+pub(super) const MAX_SOURCE_COUNT: usize = 16;
 
 const MAX_BUSY_SOURCE_COUNT: usize = 3;
 
