@@ -7,7 +7,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use vesna_proto::Tuning;
 use vesna_scenario::generate::{Burst, Peak};
-use vesna_scenario::{Report, Scenario};
+use vesna_scenario::{File, HistoryEvent, Report, Scenario};
 use vesna_sim::Network;
 
 use crate::recorder::{Recorder, check_routing};
@@ -123,5 +123,25 @@ fn weak_source_sheds_search_work_while_it_uploads() {
         network.run_for(to_duration(11.0));
         let busy_bytes = measure_search_bytes(&mut network);
         assert!(2 * busy_bytes < idle_bytes, "{busy_bytes} bytes busy, {idle_bytes} idle");
+    });
+}
+
+#[test]
+fn popular_file_hides_no_rare_file_that_matches_too() {
+    check_seeds(1, |rng| {
+        let holders: Vec<_> = (100..1300).collect();
+        let mut scenario = build_mesh(rng, 1500, &holders, 1);
+        for holder in 1300..1310 {
+            let name = format!("Evening Edition {holder}.mp3");
+            let id = (holder as usize).into();
+            scenario.files.push(File { id, name, size: 1, holders: vec![holder] });
+        }
+        let searches = (0..10).map(|node| create_search(node as usize, node.into(), node, QUERY));
+        scenario.actions.extend(searches);
+        let mut network = start_network(rng, &scenario);
+        network.run_until(to_duration(20.0));
+        let is_rare_result = |event: &&HistoryEvent| matches!(event, HistoryEvent::Result { file: Some(file), .. } if *file != FILE);
+        let found_count = network.collect_history().iter().filter(is_rare_result).count();
+        assert!(found_count >= 90, "10 searches found {found_count} of 100 rare files");
     });
 }
