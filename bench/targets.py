@@ -206,7 +206,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("scenarios", nargs="*", metavar="scenario", help=", ".join(SCENARIOS))
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
-    parser.add_argument("--duration-s", type=int, default=150)
+    parser.add_argument("--duration-s", type=int, default=120)
     parser.add_argument("--testnet", type=Path, default=default_testnet, help="the build to time")
     parser.add_argument(
         "--generator", type=Path, default=default_testnet, help="writes scenarios and reports"
