@@ -11,7 +11,8 @@ then, not the gain of those mechanisms, for which see [the flood](flood.md), [se
 ## How the figures moved
 
 500 real processes, seed 1, one run each. Each column holds many commits, so none isolates one change. The baseline ran
-twice, which shows the noise. `ccef564` has no run of the plain peak.
+twice, which shows the noise. `ccef564` has no run of the plain peak. The last three figures of `5e96235` are from a
+saturated machine; `37a2b48` with spare CPU gave 101%, 100% and 17.0–17.4 Mbit/s.
 
 | | `da0f174` | `b94e8e7` | `ccef564` | `5e96235` |
 | --- | --- | --- | --- | --- |
