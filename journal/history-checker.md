@@ -38,7 +38,9 @@ example and raised no false alarm in over a million results. It rejected 4,140 o
 Reading the histories also showed that a download whose only copy was corrupt failed as `not_found`. Chunks that were still in flight
 had cleared the reason. No run delivered a wrong byte, left a partial file, showed a foreign result or crashed a node.
 
-The results in the manual are from commit 5e96235, but for `flooder` (cdd282d), and `churn` and `overload` (2cf6063).
+The results in the manual are from commit e2828e3 for seeds 1 to 5 and `line-faults`, cdd282d for `flooder`, 2cf6063 for `churn` and
+`overload`, and 5e96235 for the rest. The five seeds had the same verdicts at 5e96235. Seed 1 had a recall of 98.91 to 98.99% in its
+last three runs, each on another commit.
 
 No limit was changed after a violation. The limit of 4,096 searches has a side effect: a real flooder sends only about 410 a second,
 so only the simulator tests one that exceeds the admission limit.
