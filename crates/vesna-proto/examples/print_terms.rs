@@ -9,8 +9,13 @@ fn main() -> io::Result<()> {
         |terms: Vec<Term>| terms.iter().map(|term| format!("{:08x} ", term.0)).collect::<String>();
     let mut output = io::BufWriter::new(io::stdout().lock());
     for line in io::stdin().lines() {
-        let file =
-            FileInfo { hash: ContentHash([0; 32]), name: line?, size: 0, tags: Tags::default() };
+        let file = FileInfo {
+            hash: ContentHash([0; 32]),
+            name: line?,
+            directory: String::new(),
+            size: 0,
+            tags: Tags::default(),
+        };
         let query_terms = format_terms(terms::extract_terms(&file.name));
         writeln!(output, "{query_terms}\t{}", format_terms(terms::extract_file_terms(&file)))?;
     }

@@ -73,14 +73,18 @@ impl Locator {
 
 /// The description of a file that a hit carries.
 ///
-/// In a search result, every field is an unauthenticated claim: `name` may contain path
-/// separators and control characters, and `size` is unproved until the last chunk verifies.
+/// In a search result, every field is an unauthenticated claim: `name` and `directory` may
+/// contain path separators, `..` and control characters, and `size` is unproved until the last
+/// chunk verifies.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileInfo {
     /// The hash of the content.
     pub hash: ContentHash,
     /// The file name, without a directory. A hit carries its first 255 bytes.
     pub name: String,
+    /// The directories between the share and the file, joined by `/`. Empty if there are none.
+    #[serde(default)]
+    pub directory: String,
     /// The length of the content, in bytes.
     pub size: u64,
     /// The audio tags. A hit carries as much of them as fits beside the name.

@@ -67,8 +67,13 @@ impl CatalogEntry {
             }
             chunk_index += 1;
         };
-        let info =
-            FileInfo { hash, name: file.name.clone(), size: file.size, tags: Tags::default() };
+        let info = FileInfo {
+            hash,
+            name: file.name.clone(),
+            directory: String::new(),
+            size: file.size,
+            tags: Tags::default(),
+        };
         let terms = terms::extract_file_terms(&info);
         Self { id: file.id.clone(), info, locator: hash.to_locator(), terms, nodes }
     }

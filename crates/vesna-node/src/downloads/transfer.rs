@@ -253,7 +253,7 @@ impl NodeState {
         let Some(request) = self.find_running_request(hash) else { return self.end_transfer(hash) };
         let file = request.file.clone().unwrap_or_else(|| {
             let name = request.download.name.clone().unwrap_or_else(|| hash.to_string());
-            FileInfo { hash, name, size, tags: Tags::default() }
+            FileInfo { hash, name, directory: String::new(), size, tags: Tags::default() }
         });
         for Request { download, .. } in self.downloads.iter_requests_mut(hash) {
             if download.is_running() {

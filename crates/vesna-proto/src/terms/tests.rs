@@ -5,7 +5,13 @@ use super::*;
 use crate::{ContentHash, Tags};
 
 fn describe_file(name: &str) -> FileInfo {
-    FileInfo { hash: ContentHash([0; 32]), name: name.to_owned(), size: 0, tags: Tags::default() }
+    FileInfo {
+        hash: ContentHash([0; 32]),
+        name: name.to_owned(),
+        directory: String::new(),
+        size: 0,
+        tags: Tags::default(),
+    }
 }
 
 fn is_match(query: &str, file: &FileInfo) -> bool {

@@ -44,7 +44,7 @@ impl Entry {
             None => tags::decode_file_name(self.path().file_name().unwrap_or_default()),
         };
         let tags = self.tags.as_deref().cloned().unwrap_or_default();
-        FileInfo { hash: self.hash(), name, size: self.stamp.size, tags }
+        FileInfo { hash: self.hash(), name, directory: String::new(), size: self.stamp.size, tags }
     }
 
     /// Returns whether the file still has the size and the modification time that were hashed.

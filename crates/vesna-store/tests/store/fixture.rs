@@ -24,7 +24,13 @@ impl Recording {
         let mut content = vec![0; size];
         blake3::Hasher::new().update(name.as_bytes()).finalize_xof().fill(&mut content);
         let hash = ContentHash(blake3::hash(&content).into());
-        let info = FileInfo { hash, name: name.into(), size: size as u64, tags: Tags::default() };
+        let info = FileInfo {
+            hash,
+            name: name.into(),
+            directory: String::new(),
+            size: size as u64,
+            tags: Tags::default(),
+        };
         Self { tree: Tree::build(&content), content, info }
     }
 

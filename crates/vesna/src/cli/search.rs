@@ -61,6 +61,7 @@ mod tests {
         let mut file = FileInfo {
             hash: ContentHash([0; 32]),
             name: "a.mp3".to_owned(),
+            directory: String::new(),
             size: 5_000_000,
             tags: Tags::default(),
         };
