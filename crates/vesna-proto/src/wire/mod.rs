@@ -1,84 +1,19 @@
-//! The bounds-checked reader behind every decoder.
+//! The layout of every message, and the reader behind every decoder.
 
+use std::ops::RangeInclusive;
+
+mod cell;
+pub(crate) mod frame;
+pub(crate) mod hit;
+mod marks;
+pub(crate) mod query;
+mod reader;
 #[cfg(test)]
 mod tests;
 
-/// Bytes from a friend, an endpoint or the disk do not follow their format.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum DecodeError {
-    /// The input ends inside a field.
-    #[error("the input is truncated")]
-    Truncated,
-    /// The input continues after its last field.
-    #[error("the input has trailing bytes")]
-    TrailingBytes,
-    /// The named field has a value that the format does not allow.
-    #[error("the field `{0}` has an invalid value")]
-    InvalidField(&'static str),
-    /// The input has a format version that this release cannot read.
-    #[error("format version {0} is not supported; upgrade Vesna")]
-    UnsupportedVersion(u8),
-}
+pub(crate) use cell::{Body, Cell, Kind, Label, RouteError, Routed};
+pub(crate) use marks::Marks;
+pub use reader::{DecodeError, Reader};
 
-/// Reads big-endian fields from the front of a slice.
-pub(crate) struct Reader<'a>(&'a [u8]);
-
-impl<'a> Reader<'a> {
-    pub(crate) fn new(bytes: &'a [u8]) -> Self {
-        Self(bytes)
-    }
-
-    pub(crate) fn read_slice(&mut self, len: usize) -> Result<&'a [u8], DecodeError> {
-        self.0.split_off(..len).ok_or(DecodeError::Truncated)
-    }
-
-    pub(crate) fn read_array<const N: usize>(&mut self) -> Result<[u8; N], DecodeError> {
-        let (array, rest) = self.0.split_first_chunk().ok_or(DecodeError::Truncated)?;
-        self.0 = rest;
-        Ok(*array)
-    }
-
-    pub(crate) fn read_u8(&mut self) -> Result<u8, DecodeError> {
-        self.read_array().map(u8::from_be_bytes)
-    }
-
-    pub(crate) fn read_u16(&mut self) -> Result<u16, DecodeError> {
-        self.read_array().map(u16::from_be_bytes)
-    }
-
-    pub(crate) fn read_u32(&mut self) -> Result<u32, DecodeError> {
-        self.read_array().map(u32::from_be_bytes)
-    }
-
-    pub(crate) fn read_u64(&mut self) -> Result<u64, DecodeError> {
-        self.read_array().map(u64::from_be_bytes)
-    }
-
-    /// Reads a one-byte length and that many bytes of UTF-8.
-    pub(crate) fn read_text(&mut self) -> Result<String, DecodeError> {
-        let len = self.read_u8()?;
-        let text = str::from_utf8(self.read_slice(len.into())?);
-        text.map(str::to_owned).map_err(|_| DecodeError::InvalidField("text"))
-    }
-
-    /// Reads a one-byte count and that many items.
-    pub(crate) fn read_list<T>(
-        &mut self,
-        mut read_item: impl FnMut(&mut Self) -> Result<T, DecodeError>,
-    ) -> Result<Vec<T>, DecodeError> {
-        let count = self.read_u8()?;
-        let mut items = Vec::with_capacity(count.into());
-        for _ in 0..count {
-            items.push(read_item(self)?);
-        }
-        Ok(items)
-    }
-
-    pub(crate) fn into_rest(self) -> &'a [u8] {
-        self.0
-    }
-
-    pub(crate) fn finish(self) -> Result<(), DecodeError> {
-        if self.0.is_empty() { Ok(()) } else { Err(DecodeError::TrailingBytes) }
-    }
-}
+/// The versions of the wire protocol that this release speaks.
+pub const VERSIONS: RangeInclusive<u8> = 2..=2;

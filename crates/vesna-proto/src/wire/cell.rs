@@ -7,15 +7,12 @@
 //!
 //! A relay rewrites the routes and marks in the received buffer, and never reads the body.
 
-use std::time::Duration;
-
-use crate::rate::MBIT;
 use crate::route::{Purpose, Route};
-use crate::wire::{DecodeError, Reader};
+use crate::wire::{DecodeError, Marks, Reader};
 use crate::{BreakReason, Lane, MAX_MESSAGE_LEN};
 
 const ERROR_LEN: usize = 13 + Route::LEN + 1;
-const HEADER_LEN: usize = 13 + 2 * Route::LEN + 3;
+const HEADER_LEN: usize = 13 + 2 * Route::LEN + Marks::LEN;
 
 /// The longest cell on the control lane.
 const MAX_CONTROL_LEN: usize = 1100;
@@ -56,75 +53,6 @@ impl Kind {
 
     pub(crate) fn is_from_downloader(self) -> bool {
         matches!(self, Self::Open | Self::Request)
-    }
-}
-
-/// The fields that endpoints and queues use to share capacity.
-///
-/// They are coarse, and hold an extreme along the path and not a sum, so they do not count hops.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Marks {
-    /// The circuit's weight in queues is 2 to the power of minus this.
-    weight_class: u8,
-    /// The least spare capacity so far: 0, or half-octave steps from 0.25 Mbit/s.
-    spare_class: u8,
-    /// The longest wait in a queue so far.
-    delay_class: u8,
-}
-
-impl Marks {
-    const WEIGHT_CLASS_COUNT: u8 = 4;
-    /// 22.6 Mbit/s. Higher values would tell a path of strong lines from a single one.
-    const MAX_SPARE_CLASS: u8 = 14;
-    const MIN_SPARE: f64 = 0.25 * MBIT;
-    const DELAY_UNIT_MS: u64 = 32;
-
-    /// Creates the marks with which a cell starts, for the nearest weight that they can express.
-    pub(crate) fn new(weight: f64) -> Self {
-        let weight_class = ((-weight.log2()).round() as u8).min(Self::WEIGHT_CLASS_COUNT - 1);
-        Self { weight_class, spare_class: Self::MAX_SPARE_CLASS, delay_class: 0 }
-    }
-
-    pub(crate) fn get_weight_class(self) -> u8 {
-        self.weight_class
-    }
-
-    pub(crate) fn get_weight(self) -> f64 {
-        1.0 / f64::from(1u8 << self.weight_class)
-    }
-
-    /// Returns a lower bound of the spare capacity along the path, in bytes per second.
-    pub(crate) fn get_spare_rate(self) -> f64 {
-        match self.spare_class {
-            0 => 0.0,
-            class => Self::MIN_SPARE * (f64::from(class - 1) / 2.0).exp2(),
-        }
-    }
-
-    /// Returns whether the path has more spare capacity than the marks can express.
-    pub(crate) fn is_spare_rate_capped(self) -> bool {
-        self.spare_class == Self::MAX_SPARE_CLASS
-    }
-
-    pub(crate) fn get_queue_delay(self) -> Duration {
-        Duration::from_millis(u64::from(self.delay_class) * Self::DELAY_UNIT_MS)
-    }
-
-    /// Adds the observations of one more hop.
-    pub(crate) fn record_hop(&mut self, spare_rate: f64, queue_delay: Duration) {
-        // The casts saturate, and turn the logarithm of a negative rate into 0.
-        let spare_class = (1.0 + 2.0 * (spare_rate / Self::MIN_SPARE).log2()) as u8;
-        let delay_class = (queue_delay.as_millis() as f64 / Self::DELAY_UNIT_MS as f64) as u8;
-        self.spare_class = self.spare_class.min(spare_class);
-        self.delay_class = self.delay_class.max(delay_class);
-    }
-
-    fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        let [weight_class, spare_class, delay_class] = reader.read_array()?;
-        if weight_class >= Self::WEIGHT_CLASS_COUNT || spare_class > Self::MAX_SPARE_CLASS {
-            return Err(DecodeError::InvalidField("marks"));
-        }
-        Ok(Self { weight_class, spare_class, delay_class })
     }
 }
 
@@ -182,7 +110,6 @@ impl Cell {
     }
 
     pub(crate) fn encode(self) -> Vec<u8> {
-        let Marks { weight_class, spare_class, delay_class } = self.marks;
         let mut buffer = self.body.0;
         let mut header = &mut buffer[..HEADER_LEN];
         for field in [
@@ -191,7 +118,7 @@ impl Cell {
             &self.counter.to_be_bytes(),
             &self.forward.0,
             &self.reverse.0,
-            &[weight_class, spare_class, delay_class],
+            &self.marks.encode(),
         ] {
             let (target, rest) = header.split_at_mut(field.len());
             target.copy_from_slice(field);

@@ -9,8 +9,8 @@ use super::discovery::{Discovery, Supply};
 use super::progress::{Progress, Resume};
 use super::source::Source;
 use crate::endpoint::Context;
-use crate::relay::{Cell, Label, RouteError};
 use crate::tree::verify_chunk;
+use crate::wire::{Cell, Label, RouteError};
 use crate::{
     BreakReason, ContentHash, DownloadError, DownloadStatus, Event, LinkId, Role, StallReason,
     Time, WriteError,

@@ -11,9 +11,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::CELL_LEN;
-use super::frame::MAX_REQUEST_LEN;
 use crate::rate::TokenBucket;
-use crate::relay::Marks;
+use crate::wire::Marks;
+use crate::wire::frame::MAX_REQUEST_LEN;
 use crate::{Time, Tuning};
 
 /// Less than one chunk per round trip, so that 30 circuits fit into each Mbit/s.

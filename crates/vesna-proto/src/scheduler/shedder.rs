@@ -6,8 +6,8 @@ use std::time::Duration;
 use foldhash::quality::FixedState;
 
 use super::Class;
-use super::cell::Cell;
 use crate::Time;
+use crate::wire::Cell;
 
 /// About one round trip, the time that circuits need to slow down by themselves.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(2);

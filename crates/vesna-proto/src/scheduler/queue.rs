@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::cell::{Cell, Label};
+use crate::wire::{Cell, Label};
 use crate::{LinkId, MAX_QUEUE_DELAY, Time};
 
 /// The most weight that the flows from one arrival link, or to one link, have together. It bounds

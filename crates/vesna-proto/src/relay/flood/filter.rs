@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use foldhash::quality::FixedState;
 
-use super::query::QueryId;
 use crate::Time;
+use crate::wire::query::QueryId;
 
 /// The unit of an entry's time.
 const STEP: Duration = Duration::from_millis(250);

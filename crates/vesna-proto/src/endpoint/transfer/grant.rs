@@ -9,15 +9,15 @@ use crate::wire::{DecodeError, Reader};
 
 /// `nonce (12) | sealed content hash (32) | tag (16)`, under a key that rotates with the route
 /// keys. It has no key identifier, which would name the source.
-pub(super) type Ticket = [u8; 60];
+pub(crate) type Ticket = [u8; 60];
 
 /// The right to open circuits for one file at one source.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Grant {
     /// Shown to the source, and so to every relay.
-    pub(super) ticket: Ticket,
+    pub(crate) ticket: Ticket,
     /// Keys the circuits. The source derives it again from the ticket.
-    pub(super) secret: [u8; 32],
+    pub(crate) secret: [u8; 32],
 }
 
 impl Grant {
@@ -36,7 +36,7 @@ impl Grant {
     }
 
     /// Returns the grant and its file, if this node issued `ticket` under a live key.
-    pub(super) fn redeem(router: &Router, ticket: Ticket) -> Option<(Self, ContentHash)> {
+    pub(crate) fn redeem(router: &Router, ticket: Ticket) -> Option<(Self, ContentHash)> {
         router.iter_keys().find_map(|route_key| {
             let mut copy = ticket;
             let (nonce, sealed) = copy.split_first_chunk_mut()?;

@@ -11,13 +11,13 @@ use std::ops::Range;
 
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
-use super::grant::Grant;
 use crate::BreakReason;
-use crate::relay::{Body, Kind, Label};
+use crate::endpoint::transfer::Grant;
+use crate::wire::{Body, Kind, Label};
 use crate::wire::{DecodeError, Reader};
 
 /// The most chunks in one request.
-pub(super) const MAX_REQUEST_LEN: u32 = 64;
+pub(crate) const MAX_REQUEST_LEN: u32 = 64;
 
 /// The reasons that an end gives for closing, in the order of their codes. `None` is success.
 const CLOSE_REASONS: [Option<BreakReason>; 5] = [
@@ -29,7 +29,7 @@ const CLOSE_REASONS: [Option<BreakReason>; 5] = [
 ];
 
 /// One end's fresh contribution to a circuit's keys.
-pub(super) type CircuitNonce = [u8; 16];
+pub(crate) type CircuitNonce = [u8; 16];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Frame<'a> {
@@ -102,12 +102,12 @@ impl<'a> Frame<'a> {
 }
 
 /// The key of one circuit at one stage. The cell's kind and counter are the nonce.
-pub(super) struct FrameKey(LessSafeKey);
+pub(crate) struct FrameKey(LessSafeKey);
 
 impl FrameKey {
     /// Derives the key of open cells from the downloader's nonce, or that of all other cells from
     /// both nonces. A replayed open gets a new nonce from the source, and so never repeats a key.
-    pub(super) fn derive(grant: &Grant, label: Label, nonces: &[CircuitNonce]) -> Self {
+    pub(crate) fn derive(grant: &Grant, label: Label, nonces: &[CircuitNonce]) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key("vesna 1 circuit key");
         hasher.update(&grant.secret).update(&label.to_be_bytes()).update(nonces.as_flattened());
         let key = UnboundKey::new(&AES_128_GCM, &hasher.finalize().as_bytes()[..16]);
@@ -115,7 +115,7 @@ impl FrameKey {
     }
 
     /// Encrypts the part of `body` from `offset` on, and appends the tag.
-    pub(super) fn seal(&self, kind: Kind, counter: u32, body: &mut Body, offset: usize) {
+    pub(crate) fn seal(&self, kind: Kind, counter: u32, body: &mut Body, offset: usize) {
         let plaintext = &mut body.as_mut_slice()[offset..];
         let tag =
             self.0.seal_in_place_separate_tag(to_nonce(kind, counter), Aad::empty(), plaintext);
@@ -123,7 +123,7 @@ impl FrameKey {
     }
 
     /// Decrypts and decodes a frame in place. Returns the acknowledged counter with it.
-    pub(super) fn open<'a>(
+    pub(crate) fn open<'a>(
         &self,
         kind: Kind,
         counter: u32,

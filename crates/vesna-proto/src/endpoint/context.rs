@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 
-use crate::relay::{Body, Cell, Kind, Label, Marks, Scheduler};
 use crate::route::{Purpose, Route, Router, VirtualHops};
+use crate::scheduler::Scheduler;
+use crate::wire::{Body, Cell, Kind, Label, Marks};
 use crate::{Event, LinkId, Storage, Time, Tuning};
 
 /// The parts of the protocol that an endpoint uses, borrowed for one call.

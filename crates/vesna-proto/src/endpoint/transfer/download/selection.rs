@@ -5,10 +5,10 @@ use std::time::Duration;
 use super::{Download, POLL_INTERVAL};
 use crate::Time;
 use crate::endpoint::Context;
+use crate::endpoint::transfer::circuit::Circuit;
+use crate::endpoint::transfer::progress::Progress;
+use crate::endpoint::transfer::{CELL_LEN, Pool};
 use crate::rate::MBIT;
-use crate::transfer::circuit::Circuit;
-use crate::transfer::progress::Progress;
-use crate::transfer::{CELL_LEN, Pool};
 
 /// The rate, in chunks per second, from which a download opens no further circuit.
 const SUFFICIENT_RATE: f64 = 24.0 * MBIT / CELL_LEN;

@@ -20,7 +20,7 @@ pub(crate) type QueryId = u64;
 const ID_BITS: u32 = 50;
 
 /// The bytes of an ID in an offer. The 10 bits before them must be zero, which is the least work.
-pub(super) const OFFER_LEN: usize = 5;
+pub(crate) const OFFER_LEN: usize = 5;
 pub(crate) const MAX_ID: QueryId = (1 << (8 * OFFER_LEN)) - 1;
 
 /// What a query asks for.

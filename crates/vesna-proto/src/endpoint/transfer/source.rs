@@ -8,8 +8,8 @@ use super::CELL_LEN;
 use super::controller::MIN_RATE;
 use super::grant::Grant;
 use crate::endpoint::Path;
-use crate::relay::Marks;
 use crate::route::ROUTE_LIFETIME;
+use crate::wire::Marks;
 use crate::{BreakReason, FileInfo, Time};
 
 /// The failures that are retried at the shortest interval, about two minutes' worth.

@@ -7,9 +7,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::pool::{Pool, Serial};
-use super::query::{Answer, Batch, OFFER_LEN, Query};
 use crate::route::{Router, SealedHead};
 use crate::wire::DecodeError;
+use crate::wire::query::{Answer, Batch, OFFER_LEN, Query};
 use crate::{LinkId, MAX_QUEUE_DELAY, Time};
 
 /// The most answers that wait for a friend that sends offers and does not read.

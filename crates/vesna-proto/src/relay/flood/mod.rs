@@ -12,19 +12,18 @@ use self::admission::Admission;
 use self::filter::{Filter, Lookup};
 use self::offer_queue::{Offer, OfferQueue};
 use self::pool::Pool;
-use self::query::{Answer, Batch};
 use crate::rate::{MBIT, TokenBucket};
 use crate::route::{Router, draw_exponential};
 use crate::wire::DecodeError;
+use crate::wire::query::{Answer, Batch};
 use crate::{LinkId, Time, Tuning};
 
 mod admission;
 mod filter;
 mod offer_queue;
 mod pool;
-pub(crate) mod query;
 
-pub(crate) use query::{MAX_LIFETIME, Query, QueryId, Question, Scope};
+pub(crate) use crate::wire::query::{MAX_LIFETIME, Query, QueryId, Question, Scope};
 
 /// Leaves time for the offer, its answer and the query within the queue's limit.
 const MAX_HOLD: Duration = Duration::from_millis(1250);

@@ -7,8 +7,8 @@
 
 use std::time::Duration;
 
-use super::query::{MAX_ID, QueryId, Question};
 use crate::rate::TokenBucket;
+use crate::wire::query::{MAX_ID, QueryId, Question};
 use crate::{Time, Tuning};
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);

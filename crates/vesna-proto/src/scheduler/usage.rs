@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use super::cell::Label;
 use crate::Time;
 use crate::rate::RateMeter;
+use crate::wire::Label;
 
 const TIME_CONSTANT: Duration = Duration::from_millis(300);
 

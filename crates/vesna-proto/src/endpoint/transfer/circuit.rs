@@ -10,12 +10,12 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::controller::Controller;
-use super::frame::{CircuitNonce, Frame, FrameKey};
 use super::liveness::{KEEPALIVE_INTERVAL, Liveness};
 use super::progress::Progress;
 use super::source::Source;
 use crate::endpoint::{Context, Path, Payload};
-use crate::relay::{Body, Cell, Kind, Label, Marks};
+use crate::wire::frame::{CircuitNonce, Frame, FrameKey};
+use crate::wire::{Body, Cell, Kind, Label, Marks};
 use crate::{BreakReason, LinkId, MAX_QUEUE_DELAY, Time};
 
 /// A generous guess at the round trip beyond this node's own virtual hops.

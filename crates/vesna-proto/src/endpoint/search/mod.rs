@@ -5,16 +5,15 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use self::hit::{Hit, QueryKey};
+use crate::endpoint::transfer::Source;
 use crate::endpoint::{Context, DelayQueue, Path};
-use crate::flood::{Flood, MAX_LIFETIME, Query, QueryId, Question, Scope};
-use crate::relay::Cell;
+use crate::relay::flood::{Flood, MAX_LIFETIME, Query, QueryId, Question, Scope};
 use crate::route::{Purpose, VirtualHops, draw_exponential};
 use crate::terms::{extract_file_terms, extract_terms};
-use crate::transfer::Source;
+use crate::wire::Cell;
+use crate::wire::hit::{Hit, QueryKey};
 use crate::{Beacon, ContentHash, Event, LinkId, Role, SearchId, Term, Time};
 
-pub(crate) mod hit;
 mod responder;
 
 pub(crate) use responder::Responder;

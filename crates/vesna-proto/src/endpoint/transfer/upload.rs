@@ -12,14 +12,14 @@ use rand::RngExt;
 
 use super::CELL_LEN;
 use super::crowd::{Member, Service, decide_service};
-use super::frame::{CircuitNonce, Frame, FrameKey};
 use super::grant::Grant;
 use super::liveness::{KEEPALIVE_INTERVAL, Liveness};
 use crate::endpoint::{Context, DelayQueue, Path, Payload};
 use crate::rate::RateMeter;
-use crate::relay::{Body, Cell, Kind, Label, Marks, RouteError};
 use crate::route::Origin;
 use crate::tree::MAX_PROOF_LEN;
+use crate::wire::frame::{CircuitNonce, Frame, FrameKey};
+use crate::wire::{Body, Cell, Kind, Label, Marks, RouteError};
 use crate::{BreakReason, CHUNK_LEN, ContentHash, Event, LinkId, ReadError, Role, Time};
 
 const MAX_UPLOAD_COUNT: usize = 4096;

@@ -10,8 +10,8 @@ use std::time::Duration;
 use self::download::{Download, MAX_SOURCE_COUNT};
 use crate::endpoint::Context;
 use crate::rate::{MBIT, RateMeter, TokenBucket};
-use crate::relay::{Cell, Label, RouteError};
 use crate::route::{Origin, ROUTE_LIFETIME};
+use crate::wire::{Cell, Label, RouteError};
 use crate::{CHUNK_LEN, ContentHash, DownloadStatus, Event, LinkId, StallReason, Time};
 
 mod circuit;
@@ -19,7 +19,6 @@ mod controller;
 mod crowd;
 mod discovery;
 mod download;
-pub(crate) mod frame;
 mod grant;
 mod liveness;
 mod progress;

@@ -8,7 +8,7 @@ use std::collections::{HashMap, VecDeque};
 
 use foldhash::fast::FixedState;
 
-use super::query::{MAX_ID, Query, QueryId};
+use crate::wire::query::{MAX_ID, Query, QueryId};
 use crate::{MAX_QUEUE_DELAY, Time};
 
 /// More than admission lets in during [`MAX_QUEUE_DELAY`].

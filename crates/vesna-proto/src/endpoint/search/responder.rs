@@ -2,12 +2,12 @@
 
 use rand::RngExt;
 
-use super::hit::Hit;
+use crate::endpoint::transfer::Grant;
 use crate::endpoint::{Context, Path, Payload};
-use crate::flood::{Flood, Query, QueryId, Scope};
 use crate::rate::TokenBucket;
-use crate::relay::{Kind, Marks};
-use crate::transfer::Grant;
+use crate::relay::flood::{Flood, Query, QueryId, Scope};
+use crate::wire::hit::Hit;
+use crate::wire::{Kind, Marks};
 use crate::{Event, LinkId, Locator, Matches, Role};
 
 /// The most hits that one node sends for a query of each scope.

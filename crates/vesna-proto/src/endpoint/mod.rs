@@ -1,0 +1,7 @@
+//! The part of a node that searches, answers, downloads and uploads.
+
+mod context;
+pub(crate) mod search;
+pub(crate) mod transfer;
+
+pub(crate) use context::{Context, DelayQueue, Path, Payload, Transit};
