@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use crate::address::Address;
+use crate::friend::address::Address;
 
 const IPV4_TAG: u8 = 4;
 const IPV6_TAG: u8 = 6;

@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 
 use rand::rngs::StdRng;
 
+use crate::congestion::uplink::Uplink;
 use crate::event::{Event, Stats};
-use crate::quic::QuicConfig;
-use crate::session::Session;
-use crate::socket::{SendBatch, Socket};
-use crate::uplink::Uplink;
+use crate::io::socket::{SendBatch, Socket};
+use crate::transport::quic::endpoint::QuicConfig;
+use crate::transport::quic::session::Session;
 
 pub(crate) struct Context {
     pub(crate) quic_config: QuicConfig,

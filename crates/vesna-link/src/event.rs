@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use vesna_proto::{Lane, LinkId};
 
-use crate::friend::Friend;
+use crate::friend::record::Friend;
 
 /// Something that the caller must act on.
 #[derive(Debug)]

@@ -7,14 +7,14 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::codec::Reader;
-use crate::delay::{DelayMeter, Departure};
-use crate::envelope::{Envelope, Sealer, WIRE_VERSION};
-use crate::framing::Decoder;
-use crate::identity::Secret;
-use crate::invite::Invite;
-use crate::mask::{SealKeys, Trailer};
-use crate::signal::{Hello, Signal};
-use crate::train::{TrainReceiver, TrainReport, TrainSender};
+use crate::congestion::capacity_probe::{ProbeReceiver, ProbeReport, ProbeSender};
+use crate::congestion::delay::{DelayMeter, Departure, Trailer};
+use crate::friend::identity::Secret;
+use crate::friend::invite::Invite;
+use crate::transport::quic::envelope::{Envelope, Sealer, WIRE_VERSION};
+use crate::transport::quic::framing::Decoder;
+use crate::transport::quic::mask::SealKeys;
+use crate::transport::signal::{Hello, Signal};
 
 const ROUND_COUNT: usize = 100_000;
 
@@ -49,23 +49,23 @@ fn signals_decode_only_from_their_own_encoding() {
 fn envelopes_of_any_content_are_handled() {
     let (mut rng, now) = (StdRng::seed_from_u64(2), Instant::now());
     let mut sealer = Sealer::new(SealKeys::new(Secret([0; 16]), true), 1, true);
-    let (mut trains, delays) = (TrainReceiver::default(), DelayMeter::new(now));
+    let (mut probes, delays) = (ProbeReceiver::default(), DelayMeter::new(now));
     for round in 0..ROUND_COUNT {
         let (bytes, time) = (generate_bytes(&mut rng), now + Duration::from_millis(round as u64));
         match Envelope::decode(&bytes) {
             Some(Envelope::Handshake(packet)) => drop(sealer.reassemble(packet.fragment)),
-            Some(Envelope::Probe { probe, .. }) => trains.handle_probe(time, probe),
+            Some(Envelope::Probe { probe, .. }) => probes.handle_probe(time, probe),
             Some(Envelope::OtherVersion(version)) => assert_eq!(version, bytes[0]),
             None => assert!(bytes.first().is_none_or(|&version| version == WIRE_VERSION)),
         }
-        trains.poll_report(time, &delays);
+        probes.poll_report(time, &delays);
     }
 }
 
 #[test]
 fn any_feedback_gives_a_positive_finite_rate() {
     let (mut rng, mut time) = (StdRng::seed_from_u64(3), Instant::now());
-    let (mut delays, mut trains) = (DelayMeter::new(time), TrainSender::default());
+    let (mut delays, mut probes) = (DelayMeter::new(time), ProbeSender::default());
     for _ in 0..ROUND_COUNT {
         time += Duration::from_micros(rng.random_range(0..100_000));
         let stamp = delays
@@ -74,13 +74,13 @@ fn any_feedback_gives_a_positive_finite_rate() {
         let echo_stamp = if rng.random() { stamp } else { rng.random() };
         let trailer = Trailer { send_stamp: rng.random(), echo_stamp, echo_delay: rng.random() };
         delays.record_arrival(time, trailer);
-        let report = TrainReport {
-            train_index: trains.start(stamp, 1260, 1e6).train_index,
+        let report = ProbeReport {
+            probe_index: probes.start(stamp, 1260, 1e6).probe_index,
             packet_count: rng.random::<u16>() >> rng.random_range(0..16),
             last_stamp: rng.random(),
             gap_nanos: rng.random::<u32>() >> rng.random_range(0..32),
         };
-        let result = trains.handle_report(report, &delays);
+        let result = probes.handle_report(report, &delays);
         assert!(result.is_none_or(|result| result.rate.is_finite() && result.rate > 0.0));
     }
 }

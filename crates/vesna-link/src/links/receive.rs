@@ -1,39 +1,39 @@
-//! The first half of a turn: reading the socket, and the periodic work.
+//! The first half of an iteration: reading the socket, and the periodic work.
 
 use std::io;
 use std::time::Instant;
 
 use super::Links;
+use crate::congestion::rate::EPOCH;
 use crate::context::count_ip_bytes;
-use crate::download_limit::{DIVISION_INTERVAL, divide_limit};
 use crate::event::Event;
-use crate::rate::{EPOCH, Overflows};
-use crate::signal::Signal;
-use crate::socket::{ReceivedBatch, Socket};
+use crate::io::socket::{ReceivedBatch, Socket};
+use crate::links::download_limit::{DIVISION_INTERVAL, divide_limit};
+use crate::transport::signal::Signal;
 
-/// A turn stops reading after this many bytes or calls, so that a flood of datagrams cannot keep
-/// the node from sending.
-const MAX_TURN_LEN: usize = 512 << 10;
-const MAX_TURN_READ_COUNT: usize = 64;
+/// An iteration stops reading after this many bytes or calls, so that a flood of datagrams cannot
+/// keep the node from sending.
+const MAX_ITERATION_LEN: usize = 512 << 10;
+const MAX_ITERATION_READ_COUNT: usize = 64;
 
 /// While a queue is suspected, this many quiet links are pinged to show whose queue it is.
-const WITNESS_COUNT: usize = 2;
+const PINGED_LINK_COUNT: usize = 2;
 
 impl Links {
     /// Reads the socket and runs the timers. Follow it with [`Links::poll_event`].
     pub fn receive(&mut self, now: Instant, socket: &mut impl Socket) -> io::Result<()> {
         let (mut batch_count, mut len) = (0, 0);
-        for _ in 0..MAX_TURN_READ_COUNT {
-            self.is_turn_due = socket.receive(&mut |batch| {
+        for _ in 0..MAX_ITERATION_READ_COUNT {
+            self.is_iteration_due = socket.receive(&mut |batch| {
                 batch_count += 1;
                 len += batch.contents.len();
                 self.handle_batch(batch);
             })?;
-            if !self.is_turn_due || len >= MAX_TURN_LEN {
+            if !self.is_iteration_due || len >= MAX_ITERATION_LEN {
                 break;
             }
         }
-        self.wake_policy.record_turn(now, batch_count, len);
+        self.read_schedule.record_iteration(now, batch_count, len);
         for peer in &mut self.peers {
             peer.advance(now, &mut self.context);
         }
@@ -89,26 +89,13 @@ impl Links {
         let mut connections: Vec<_> =
             self.peers.iter_mut().filter_map(|peer| peer.connection.as_mut()).collect();
         let uplink = &mut self.context.uplink;
-        if uplink.controller.is_queue_suspected() {
-            for connection in connections.iter_mut().take(WITNESS_COUNT + 1) {
+        if uplink.is_queue_suspected() {
+            for connection in connections.iter_mut().take(PINGED_LINK_COUNT + 1) {
                 connection.request_sample(now, EPOCH);
             }
         }
-        let mut lossy =
-            connections.iter().map(|one| &one.controller).filter(|one| one.is_overflowing);
-        let overflows = Overflows {
-            is_shared: lossy.clone().count() >= connections.len().min(2),
-            has_main_link: lossy.any(|one| one.usage.sent > 0.7 * uplink.controller.usage.sent),
-        };
-        uplink.end_epoch(now, connections.len(), overflows);
-        for connection in &mut connections {
-            connection.end_epoch(now, uplink.get_congestion());
-        }
-        if uplink.is_train_due(now) {
-            // The friend with the fastest line is the least likely to be the bottleneck.
-            let fastest = connections.iter_mut().max_by_key(|one| one.controller.get_peak() as u64);
-            fastest.into_iter().for_each(|connection| connection.restart_trains());
-        }
+        let mut paths: Vec<_> = connections.into_iter().map(|one| &mut one.path).collect();
+        uplink.end_epoch(now, &mut paths);
     }
 
     fn report_rates(&mut self) {
@@ -119,7 +106,10 @@ impl Links {
         }
         for peer in &mut self.peers {
             if let Some(connection) = &peer.connection
-                && update_rate(&mut peer.reported_rate, connection.get_capacity().min(uplink_rate))
+                && update_rate(
+                    &mut peer.reported_rate,
+                    connection.path.get_capacity().min(uplink_rate),
+                )
             {
                 let event = Event::LinkRate { link: peer.link, bits_per_s: peer.reported_rate };
                 context.events.push_back(event);

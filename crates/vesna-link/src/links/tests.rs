@@ -8,8 +8,8 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use vesna_proto::{Lane, MAX_MESSAGE_LEN};
 
-use crate::envelope::WIRE_VERSION;
-use crate::mask::SealKeys;
+use crate::transport::quic::envelope::WIRE_VERSION;
+use crate::transport::quic::mask::SealKeys;
 use crate::{Event, Friend, Identity, Links, OfflineReason, SendBatch, Socket, UdpSocket};
 
 struct Node {
@@ -93,7 +93,7 @@ fn a_link_without_stream_credit_takes_no_uplink_budget() {
     let connection = nodes[0].links.peers[0].connection.as_mut().unwrap();
     let quic = connection.session.quic.connection.as_mut().unwrap();
     while quic.streams().open(Dir::Uni).is_some() {}
-    connection.start_turn(now + Duration::from_secs(1));
+    connection.start_iteration(now + Duration::from_secs(1));
     connection.grant_bulk(usize::MAX);
     assert!(connection.is_ready(Lane::Bulk));
     connection.push_message(Lane::Bulk, vec![0; MAX_MESSAGE_LEN]);

@@ -1,4 +1,4 @@
-//! The second half of a turn: sharing the uplink.
+//! The second half of an iteration: sharing the uplink.
 //!
 //! The caller owns all queues. This pulls control messages, then search messages, continues the
 //! bulk messages that have been started, and pulls new ones only with the budget that is left. So
@@ -10,8 +10,8 @@ use rand::seq::SliceRandom;
 use vesna_proto::Lane;
 
 use super::{Links, MessageSource};
-use crate::connection::{Connection, MAX_GRANT};
-use crate::socket::Socket;
+use crate::io::socket::Socket;
+use crate::transport::connection::{Connection, MAX_SEND_QUOTA};
 
 impl Links {
     /// Pulls as many messages from `source` as the lines can take now, and sends them.
@@ -29,7 +29,7 @@ impl Links {
             peer.flush_handshakes(now, socket, context);
             connections.extend(peer.connection.as_deref_mut());
         }
-        connections.iter_mut().for_each(|connection| connection.start_turn(now));
+        connections.iter_mut().for_each(|connection| connection.start_iteration(now));
 
         let pacer = &context.uplink.pacer;
         let (priority_budget, mut used) = (pacer.get_priority_budget(), 0);
@@ -40,10 +40,10 @@ impl Links {
                 used += len;
             }
         }
-        if context.uplink.is_train_allowed(now)
-            && let Some(connection) = connections.iter_mut().find(|one| one.is_train_pending())
+        if context.uplink.is_probe_allowed(now)
+            && let Some(connection) = connections.iter_mut().find(|one| one.is_probe_pending())
         {
-            connection.send_train(now, socket, context);
+            connection.send_probe(now, socket, context);
         }
         // A link that always left last would take all of the loss when a burst overflows the modem.
         connections.shuffle(&mut context.rng);
@@ -61,9 +61,9 @@ impl Links {
             context.last_bulk_time = Some(now);
         }
 
-        connections.sort_by_key(|connection| connection.get_grant() > 0);
+        connections.sort_by_key(|connection| connection.get_send_quota() > 0);
         for connection in &mut connections {
-            self.is_turn_due |= connection.get_grant() >= MAX_GRANT;
+            self.is_iteration_due |= connection.get_send_quota() >= MAX_SEND_QUOTA;
             connection.flush(now, socket, context);
         }
         let pacer = &context.uplink.pacer;

@@ -11,17 +11,17 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use super::{Peer, derive_keys};
-use crate::address::Address;
-use crate::connection::Connection;
 use crate::context::Context;
-use crate::download_limit::DownloadShare;
-use crate::envelope::HandshakePacket;
 use crate::event::{Event, OfflineReason};
-use crate::framing::SIGNAL_STREAM;
-use crate::identity::Secret;
-use crate::session::{Dial, Session};
-use crate::signal::{Hello, Signal};
-use crate::socket::Socket;
+use crate::friend::address::Address;
+use crate::friend::identity::Secret;
+use crate::io::socket::Socket;
+use crate::links::download_limit::DownloadShare;
+use crate::transport::connection::Connection;
+use crate::transport::quic::envelope::HandshakePacket;
+use crate::transport::quic::framing::SIGNAL_STREAM;
+use crate::transport::quic::session::{Dial, Session};
+use crate::transport::signal::{Hello, Signal};
 
 /// An unanswered dial ends after this long, and a handshake after twice this without progress.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);

@@ -12,9 +12,9 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use vesna_proto::LinkId;
 
-use crate::address::Address;
-use crate::identity::{Fingerprint, Identity, Secret, draw_bytes};
-use crate::invite::{Invite, InviteError};
+use super::address::Address;
+use super::identity::{Fingerprint, Identity, Secret, draw_bytes};
+use super::invite::{Invite, InviteError};
 
 /// Everything that must be stored to connect to one friend.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

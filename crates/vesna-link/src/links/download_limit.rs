@@ -5,9 +5,9 @@
 
 use std::time::{Duration, Instant};
 
-use crate::connection::MIN_FRIEND_LIMIT;
+use crate::congestion::path::MIN_FRIEND_LIMIT;
 use crate::peer::Peer;
-use crate::signal::Signal;
+use crate::transport::signal::Signal;
 
 /// The time between two divisions of the limit.
 pub(crate) const DIVISION_INTERVAL: Duration = Duration::from_secs(1);

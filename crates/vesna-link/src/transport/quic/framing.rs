@@ -1,8 +1,9 @@
 //! Messages on unidirectional QUIC streams.
 //!
-//! Each end first opens three ordered streams, for [`Signal`](crate::signal::Signal)s, control
-//! messages and search messages, on which each message follows a little-endian 16-bit length. Every
-//! later stream is one bulk message, so a lost packet delays that message and no other.
+//! Each end first opens three ordered streams, for [`Signal`](crate::transport::signal::Signal)s,
+//! control messages and search messages, on which each message follows a little-endian 16-bit
+//! length. Every later stream is one bulk message, so a lost packet delays that message and no
+//! other.
 
 use std::collections::VecDeque;
 

@@ -8,39 +8,40 @@ use std::time::{Duration, Instant};
 
 use vesna_proto::LinkId;
 
-use crate::pacer::Pacer;
-use crate::rate::{Load, Overflows, RateController, Sample, Scope};
-use crate::train::{REMEASURE_GROWTH, TrainResult};
+use super::capacity_probe::{ProbeResult, REMEASURE_GROWTH};
+use super::pacer::Pacer;
+use super::path::Path;
+use super::rate::{Load, Overflows, RateController, Sample, Scope};
 
-/// The rate until the first train has been reported: 1.6 Mbit/s.
+/// The rate until the first probe has been reported: 1.6 Mbit/s.
 const INITIAL_RATE: f64 = 200e3;
 
 /// The lowest limit that is applied: 32 kbit/s. Acknowledgments and keepalives need about half.
 pub(crate) const MIN_LIMIT: f64 = 4e3;
 
-/// Under a limit below 1 Mbit/s, no train is sent, since one would break the limit.
-pub(crate) const MIN_TRAIN_LIMIT: f64 = 125e3;
+/// Under a limit below 1 Mbit/s, no probe is sent, since one would break the limit.
+pub(crate) const MIN_PROBE_LIMIT: f64 = 125e3;
 
 /// A second link that has not shown a queue after this long is not waited for.
 const MAX_CONFIRMATION_DELAY: Duration = Duration::from_millis(600);
 
 /// How often an uplink with spare rate is measured again: if it is well below its peak, and if not.
-const RECOVERY_TRAIN_INTERVAL: Duration = Duration::from_secs(3);
-const ROUTINE_TRAIN_INTERVAL: Duration = Duration::from_secs(300);
+const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_secs(3);
+const ROUTINE_PROBE_INTERVAL: Duration = Duration::from_secs(300);
 
-/// The longest wait for a train's report.
-const TRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+/// The longest wait for a probe's report.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// How many trains decide the first estimate. Later ones can only raise it.
-const MAX_TRAIN_RATE_COUNT: usize = 12;
+/// How many probes decide the first estimate. Later ones can only raise it.
+const MAX_PROBE_RATE_COUNT: usize = 12;
 
 pub(crate) struct Uplink {
-    pub(crate) controller: RateController,
+    pub(super) controller: RateController,
     pub(crate) pacer: Pacer,
     limit: f64,
-    /// The final results of the first trains, in ascending order.
-    train_rates: Vec<f64>,
-    /// Whether the controller has cut a train's estimate, which says more than any train.
+    /// The final results of the first probes, in ascending order.
+    probe_rates: Vec<f64>,
+    /// Whether the controller has cut a probe's estimate, which says more than any probe.
     is_load_tested: bool,
     /// The first link with a sample in this epoch, and whether another link has one too.
     sources: Option<(LinkId, bool)>,
@@ -48,8 +49,8 @@ pub(crate) struct Uplink {
     measured_capacity: f64,
     last_epoch_time: Instant,
     last_load: Load,
-    last_train_time: Option<Instant>,
-    is_train_pending: bool,
+    last_probe_time: Option<Instant>,
+    is_probe_pending: bool,
 }
 
 impl Uplink {
@@ -58,19 +59,29 @@ impl Uplink {
             controller: RateController::new(now, INITIAL_RATE),
             pacer: Pacer::new(now, INITIAL_RATE),
             limit: f64::INFINITY,
-            train_rates: Vec::new(),
+            probe_rates: Vec::new(),
             is_load_tested: false,
             sources: None,
             measured_capacity: INITIAL_RATE,
             last_epoch_time: now,
             last_load: Load::Unknown,
-            last_train_time: None,
-            is_train_pending: false,
+            last_probe_time: None,
+            is_probe_pending: false,
         }
     }
 
     pub(crate) fn set_limit(&mut self, limit: f64) {
         self.limit = limit.max(MIN_LIMIT);
+    }
+
+    /// Starts from `rate`, until the first measurement.
+    pub(crate) fn set_initial_rate(&mut self, rate: f64) {
+        self.controller.set_estimates(rate, rate);
+    }
+
+    /// Returns whether every sample of this epoch so far shows a queue.
+    pub(crate) fn is_queue_suspected(&self) -> bool {
+        self.controller.is_queue_suspected()
     }
 
     /// Returns the rate that the node can use when no queue stands.
@@ -93,8 +104,26 @@ impl Uplink {
         self.controller.record_sample(sample);
     }
 
-    /// Ends the epoch, unless it shows a queue that no second link has confirmed yet.
-    pub(crate) fn end_epoch(&mut self, now: Instant, link_count: usize, overflows: Overflows) {
+    /// Ends the epoch of the uplink and of every connected link.
+    pub(crate) fn end_epoch(&mut self, now: Instant, paths: &mut [&mut Path]) {
+        let mut lossy = paths.iter().map(|one| &one.controller).filter(|one| one.is_overflowing);
+        let overflows = Overflows {
+            is_shared: lossy.clone().count() >= paths.len().min(2),
+            has_main_link: lossy.any(|one| one.usage.sent > 0.7 * self.controller.usage.sent),
+        };
+        self.end_own_epoch(now, paths.len(), overflows);
+        for path in paths.iter_mut() {
+            path.end_epoch(now, self.get_congestion());
+        }
+        if self.is_probe_due(now) {
+            // The friend with the fastest line is the least likely to be the bottleneck.
+            let fastest = paths.iter_mut().max_by_key(|one| one.controller.get_peak() as u64);
+            fastest.into_iter().for_each(|path| path.restart_probes());
+        }
+    }
+
+    /// Ends the uplink's epoch, unless it shows a queue that no second link has confirmed yet.
+    fn end_own_epoch(&mut self, now: Instant, link_count: usize, overflows: Overflows) {
         let is_confirmed = link_count < 2 || self.sources.is_some_and(|(_, confirmed)| confirmed);
         let is_overdue = now - self.last_epoch_time > MAX_CONFIRMATION_DELAY;
         if is_confirmed || is_overdue || !self.controller.is_queue_suspected() {
@@ -105,7 +134,7 @@ impl Uplink {
                 load => self.last_load = load,
             }
             let is_cut = self.controller.get_capacity() < 0.9 * self.measured_capacity;
-            self.is_load_tested |= is_cut && !self.train_rates.is_empty();
+            self.is_load_tested |= is_cut && !self.probe_rates.is_empty();
         }
     }
 
@@ -115,48 +144,48 @@ impl Uplink {
     }
 
     /// Returns the delay of the modem's queue in seconds, if the uplink is congested.
-    pub(crate) fn get_congestion(&self) -> Option<f64> {
+    fn get_congestion(&self) -> Option<f64> {
         (self.last_load == Load::Congested).then(|| self.controller.get_queue_delay())
     }
 
-    /// Returns whether a train may leave now. Trains must not overlap in the modem.
-    pub(crate) fn is_train_allowed(&self, now: Instant) -> bool {
-        let is_overdue = self.last_train_time.is_none_or(|time| now - time > TRAIN_TIMEOUT);
-        self.limit >= MIN_TRAIN_LIMIT
-            && (!self.is_train_pending || is_overdue)
+    /// Returns whether a probe may leave now. Probes must not overlap in the modem.
+    pub(crate) fn is_probe_allowed(&self, now: Instant) -> bool {
+        let is_overdue = self.last_probe_time.is_none_or(|time| now - time > PROBE_TIMEOUT);
+        self.limit >= MIN_PROBE_LIMIT
+            && (!self.is_probe_pending || is_overdue)
             && self.pacer.get_bulk_budget() > 0
     }
 
     /// Returns whether the uplink should be measured again.
-    pub(crate) fn is_train_due(&self, now: Instant) -> bool {
+    fn is_probe_due(&self, now: Instant) -> bool {
         let capacity = self.controller.get_capacity();
-        let is_reduced = capacity < 0.8 * self.controller.get_peak() || self.train_rates.is_empty();
-        let interval = if is_reduced { RECOVERY_TRAIN_INTERVAL } else { ROUTINE_TRAIN_INTERVAL };
+        let is_reduced = capacity < 0.8 * self.controller.get_peak() || self.probe_rates.is_empty();
+        let interval = if is_reduced { RECOVERY_PROBE_INTERVAL } else { ROUTINE_PROBE_INTERVAL };
         capacity < self.limit
             && match self.last_load {
-                Load::Light => self.last_train_time.is_some_and(|time| now - time > interval),
+                Load::Light => self.last_probe_time.is_some_and(|time| now - time > interval),
                 Load::Full => capacity > REMEASURE_GROWTH * self.measured_capacity,
                 Load::Congested | Load::Unknown => false,
             }
     }
 
-    pub(crate) fn record_train(&mut self, now: Instant) {
-        (self.last_train_time, self.is_train_pending) = (Some(now), true);
+    pub(crate) fn record_probe(&mut self, now: Instant) {
+        (self.last_probe_time, self.is_probe_pending) = (Some(now), true);
         self.measured_capacity = self.controller.get_capacity();
     }
 
-    pub(crate) fn handle_train_result(&mut self, result: Option<TrainResult>) {
-        self.is_train_pending = false;
-        let Some(TrainResult { rate, is_final }) = result else { return };
+    pub(crate) fn handle_probe_result(&mut self, result: Option<ProbeResult>) {
+        self.is_probe_pending = false;
+        let Some(ProbeResult { rate, is_final }) = result else { return };
         let (capacity, peak) = (self.controller.get_capacity(), self.controller.get_peak());
         if !is_final {
-            // This only keeps the first trains from waiting for the pacer.
-            if self.train_rates.is_empty() {
+            // This only keeps the first probes from waiting for the pacer.
+            if self.probe_rates.is_empty() {
                 self.controller.set_estimates(capacity.max(rate / 2.0).min(4.0 * capacity), peak);
             }
-        } else if self.train_rates.len() < MAX_TRAIN_RATE_COUNT && !self.is_load_tested {
+        } else if self.probe_rates.len() < MAX_PROBE_RATE_COUNT && !self.is_load_tested {
             // Results far below the best have met a narrower line than ours; the rest are noisy.
-            let rates = &mut self.train_rates;
+            let rates = &mut self.probe_rates;
             rates.insert(rates.partition_point(|&other| other < rate), rate);
             let start = rates.partition_point(|&other| other < 0.65 * rates[rates.len() - 1]);
             let median = rates[start.midpoint(rates.len())];

@@ -3,15 +3,15 @@
 use std::net::SocketAddr;
 
 use crate::codec::{Reader, write_socket_address};
-use crate::identity::Secret;
-use crate::train::TrainReport;
+use crate::congestion::capacity_probe::ProbeReport;
+use crate::friend::identity::Secret;
 
 /// The most addresses that a node advertises, and that it remembers for a friend.
 pub(crate) const MAX_ADDRESS_COUNT: usize = 6;
 
 const HELLO: u8 = 0;
 const ADDRESSES: u8 = 1;
-const TRAIN_REPORT: u8 = 2;
+const PROBE_REPORT: u8 = 2;
 const RATE_LIMIT: u8 = 3;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -23,7 +23,7 @@ pub(crate) enum Signal {
         observed: SocketAddr,
         own: Vec<SocketAddr>,
     },
-    TrainReport(TrainReport),
+    ProbeReport(ProbeReport),
     /// The receiver's share of the sender's download limit, in bytes per second.
     RateLimit(u32),
 }
@@ -54,9 +54,9 @@ impl Signal {
                     write_socket_address(&mut output, address);
                 }
             }
-            Self::TrainReport(report) => {
-                output.push(TRAIN_REPORT);
-                let fields = [report.train_index, report.packet_count, report.last_stamp];
+            Self::ProbeReport(report) => {
+                output.push(PROBE_REPORT);
+                let fields = [report.probe_index, report.packet_count, report.last_stamp];
                 output.extend(fields.map(u16::to_le_bytes).as_flattened());
                 output.extend(report.gap_nanos.to_le_bytes());
             }
@@ -84,8 +84,8 @@ impl Signal {
                 }
                 Self::Addresses { observed, own }
             }
-            TRAIN_REPORT => Self::TrainReport(TrainReport {
-                train_index: reader.read_u16()?,
+            PROBE_REPORT => Self::ProbeReport(ProbeReport {
+                probe_index: reader.read_u16()?,
                 packet_count: reader.read_u16()?,
                 last_stamp: reader.read_u16()?,
                 gap_nanos: reader.read_u32()?,

@@ -13,9 +13,9 @@ use aes::cipher::{BlockCipherDecrypt, BlockCipherEncrypt, KeyInit};
 use aes::{Aes128Dec, Aes128Enc};
 use vesna_proto::{BEACON_LEN, Beacon};
 
+use super::identity::Secret;
 use crate::codec::{Reader, write_socket_address};
-use crate::identity::Secret;
-use crate::mask::derive_key;
+use crate::transport::quic::mask::derive_key;
 
 const TOKEN_LEN: usize = 16;
 const ADDRESSES_LEN: usize = 30;

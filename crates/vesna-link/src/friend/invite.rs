@@ -9,9 +9,9 @@ use std::sync::LazyLock;
 
 use data_encoding::{Encoding, Specification};
 
-use crate::address::Address;
+use super::address::Address;
+use super::identity::{Fingerprint, Secret, derive_bytes};
 use crate::codec::{Reader, write_address};
-use crate::identity::{Fingerprint, Secret, derive_bytes};
 
 const PREFIX: &str = "vesna";
 const VERSION: u8 = 1;

@@ -15,7 +15,7 @@ use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::{Domain, Type};
 
-use crate::socket::{ReceivedBatch, SendBatch, Socket};
+use crate::io::socket::{ReceivedBatch, SendBatch, Socket};
 
 /// The kernel buffer to request in each direction. It holds what arrives between two reads.
 const KERNEL_BUFFER_LEN: usize = 4 << 20;

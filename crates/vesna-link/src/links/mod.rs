@@ -1,5 +1,6 @@
 //! All of a node's links, behind one socket.
 
+pub(crate) mod download_limit;
 mod receive;
 #[cfg(test)]
 mod tests;
@@ -13,16 +14,16 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use vesna_proto::{Beacon, Lane, LinkId};
 
+use crate::congestion::uplink::Uplink;
 use crate::context::Context;
 use crate::event::{Event, LinkStatus, OfflineReason, RateLimits, Stats};
-use crate::friend::Friend;
-use crate::identity::Identity;
-use crate::own_addresses::{Observation, select_addresses};
+use crate::friend::identity::Identity;
+use crate::friend::own_addresses::{Observation, select_addresses};
+use crate::friend::record::Friend;
+use crate::io::read_schedule::{BULK_LINGER, BULK_TICK, ReadSchedule};
+use crate::io::socket::Socket;
 use crate::peer::Peer;
-use crate::quic::QuicConfig;
-use crate::socket::Socket;
-use crate::uplink::Uplink;
-use crate::wake::{BULK_LINGER, BULK_TICK, WakePolicy};
+use crate::transport::quic::endpoint::QuicConfig;
 
 /// The shortest sleep for a pacer. It is below the shortest burst, so the line does not run dry.
 const MIN_PACER_SLEEP: Duration = Duration::from_millis(8);
@@ -40,9 +41,9 @@ pub struct Links {
     local_addresses: Vec<SocketAddr>,
     /// In IP bytes per second.
     download_limit: Option<f64>,
-    wake_policy: WakePolicy,
-    /// Whether work is waiting, so that the next turn must not sleep.
-    is_turn_due: bool,
+    read_schedule: ReadSchedule,
+    /// Whether work is waiting, so that the next iteration must not sleep.
+    is_iteration_due: bool,
     /// When a pacer that ran out of budget has drained.
     resume_time: Option<Instant>,
     next_epoch_time: Instant,
@@ -71,8 +72,8 @@ impl Links {
             context,
             local_addresses: Vec::new(),
             download_limit: None,
-            wake_policy: WakePolicy::new(now),
-            is_turn_due: true,
+            read_schedule: ReadSchedule::new(now),
+            is_iteration_due: true,
             resume_time: None,
             next_epoch_time: now,
             next_division_time: now,
@@ -89,7 +90,7 @@ impl Links {
             }
             None => self.peers.push(Peer::new(now, friend)),
         }
-        self.is_turn_due = true;
+        self.is_iteration_due = true;
     }
 
     /// Closes the connection and forgets the friend. No further event names `link`.
@@ -129,13 +130,12 @@ impl Links {
         let convert = |limit: Option<u64>| limit.map(|bits_per_s| bits_per_s as f64 / 8.0);
         self.context.uplink.set_limit(convert(limits.upload_bits_per_s).unwrap_or(f64::INFINITY));
         self.download_limit = convert(limits.download_bits_per_s);
-        (self.context.is_topology_changed, self.is_turn_due) = (true, true);
+        (self.context.is_topology_changed, self.is_iteration_due) = (true, true);
     }
 
     /// Starts from an earlier run's [`Stats::uplink_bits_per_s`], until the first measurement.
     pub fn set_initial_uplink_rate(&mut self, bits_per_s: u64) {
-        let rate = bits_per_s as f64 / 8.0;
-        self.context.uplink.controller.set_estimates(rate, rate);
+        self.context.uplink.set_initial_rate(bits_per_s as f64 / 8.0);
     }
 
     /// Sets the addresses of this node's interfaces and port mappings, which friends are told.
@@ -178,24 +178,24 @@ impl Links {
         })
     }
 
-    /// Blocks until the next turn of the loop is due. `deadline` is the caller's own timer, which
-    /// a busy node serves up to 20 ms late.
+    /// Blocks until the next iteration of the loop is due. `deadline` is the caller's own timer,
+    /// which a busy node serves up to 20 ms late.
     pub fn wait(
         &mut self,
         now: Instant,
         socket: &mut impl Socket,
         deadline: Option<Instant>,
     ) -> io::Result<()> {
-        if self.is_turn_due || !self.context.events.is_empty() {
+        if self.is_iteration_due || !self.context.events.is_empty() {
             return socket.wait(Some(now), false);
         }
-        let turn_time = self.wake_policy.turn_time;
-        let resume_time = self.resume_time.map(|time| time.max(turn_time + MIN_PACER_SLEEP));
-        let tick = self.wake_policy.get_tick(self.has_bulk(now));
+        let iteration_time = self.read_schedule.iteration_time;
+        let resume_time = self.resume_time.map(|time| time.max(iteration_time + MIN_PACER_SLEEP));
+        let tick = self.read_schedule.get_tick(self.has_bulk(now));
         let timer_time = match tick {
             Some(tick) => {
-                let deadline = deadline.map(|time| time.max(turn_time + BULK_TICK));
-                Some(deadline.map_or(turn_time + tick, |time| time.min(turn_time + tick)))
+                let deadline = deadline.map(|time| time.max(iteration_time + BULK_TICK));
+                Some(deadline.map_or(iteration_time + tick, |time| time.min(iteration_time + tick)))
             }
             None => self.get_timeout().into_iter().chain(deadline).min(),
         };
@@ -220,7 +220,7 @@ impl Links {
     fn disconnect(&mut self, now: Instant, link: LinkId, reason: OfflineReason) {
         if let Some(peer) = find_peer(&mut self.peers, link) {
             peer.disconnect(now, reason, &mut self.context);
-            self.is_turn_due = true;
+            self.is_iteration_due = true;
         }
     }
 

@@ -25,29 +25,29 @@ const MAX_TICK_LEN: f64 = 160e3;
 const MIN_TICK: Duration = Duration::from_millis(2);
 
 /// The time constants of the batch rate and of the byte rate, in seconds.
-const BATCH_RATE_MEMORY: f64 = 0.5;
-const BYTE_RATE_MEMORY: f64 = 0.05;
+const BATCH_RATE_TIME_CONSTANT: f64 = 0.5;
+const BYTE_RATE_TIME_CONSTANT: f64 = 0.05;
 
-pub(crate) struct WakePolicy {
-    pub(crate) turn_time: Instant,
+pub(crate) struct ReadSchedule {
+    pub(crate) iteration_time: Instant,
     batch_rate: f64,
     byte_rate: f64,
 }
 
-impl WakePolicy {
+impl ReadSchedule {
     pub(crate) fn new(now: Instant) -> Self {
-        Self { turn_time: now, batch_rate: 0.0, byte_rate: 0.0 }
+        Self { iteration_time: now, batch_rate: 0.0, byte_rate: 0.0 }
     }
 
-    /// Records a turn that read `batch_count` batches from friends, with `len` bytes.
-    pub(crate) fn record_turn(&mut self, now: Instant, batch_count: usize, len: usize) {
-        let elapsed = now.saturating_duration_since(self.turn_time).as_secs_f64();
-        let update = |rate: f64, amount: usize, memory: f64| {
-            (rate * memory + amount as f64) / (memory + elapsed)
+    /// Records an iteration that read `batch_count` batches from friends, with `len` bytes.
+    pub(crate) fn record_iteration(&mut self, now: Instant, batch_count: usize, len: usize) {
+        let elapsed = now.saturating_duration_since(self.iteration_time).as_secs_f64();
+        let update = |rate: f64, amount: usize, time_constant: f64| {
+            (rate * time_constant + amount as f64) / (time_constant + elapsed)
         };
-        self.batch_rate = update(self.batch_rate, batch_count, BATCH_RATE_MEMORY);
-        self.byte_rate = update(self.byte_rate, len, BYTE_RATE_MEMORY);
-        self.turn_time = now;
+        self.batch_rate = update(self.batch_rate, batch_count, BATCH_RATE_TIME_CONSTANT);
+        self.byte_rate = update(self.byte_rate, len, BYTE_RATE_TIME_CONSTANT);
+        self.iteration_time = now;
     }
 
     /// Returns the time between reads, or `None` to wake on arrival.

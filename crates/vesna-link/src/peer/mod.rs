@@ -7,17 +7,17 @@ use std::time::{Duration, Instant};
 
 use vesna_proto::{Beacon, LinkId};
 
-use crate::beacon::BeaconKeys;
-use crate::connection::Connection;
 use crate::context::Context;
-use crate::download_limit::DownloadShare;
-use crate::envelope::Envelope;
 use crate::event::{Event, LinkStatus, OfflineReason};
-use crate::friend::Friend;
-use crate::identity::Secret;
-use crate::mask::SealKeys;
-use crate::own_addresses::is_dialable;
-use crate::signal::Signal;
+use crate::friend::beacon::BeaconKeys;
+use crate::friend::identity::Secret;
+use crate::friend::own_addresses::is_dialable;
+use crate::friend::record::Friend;
+use crate::links::download_limit::DownloadShare;
+use crate::transport::connection::Connection;
+use crate::transport::quic::envelope::Envelope;
+use crate::transport::quic::mask::SealKeys;
+use crate::transport::signal::Signal;
 
 use dial::Dialer;
 
@@ -216,8 +216,11 @@ impl Peer {
                     connection.observed_address = Some(observed);
                     advertised = Some(own);
                 }
-                Signal::TrainReport(report) => connection.handle_train_report(report, context),
-                Signal::RateLimit(rate) => connection.set_friend_limit(rate),
+                Signal::ProbeReport(report) => {
+                    let delays = &connection.session.delays;
+                    connection.path.handle_probe_report(report, delays, &mut context.uplink);
+                }
+                Signal::RateLimit(rate) => connection.path.set_friend_limit(rate),
             }
         }
         if advertised.is_some() {

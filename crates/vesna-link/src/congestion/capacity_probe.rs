@@ -1,68 +1,74 @@
-//! Packet trains, which measure a path's rate before any bulk has moved.
+//! Capacity probes, which measure a path's rate before any bulk has moved.
 //!
-//! A train is a burst of padding. The narrowest line on the path spreads it out, and the receiver
-//! reports the spacing. The first train on a link is short, and each next one is sized from the
+//! A probe is a burst of padding. The narrowest line on the path spreads it out, and the receiver
+//! reports the spacing. The first probe on a link is short, and each next one is sized from the
 //! last result, until one lasts long enough for jitter not to matter.
 
 use std::time::{Duration, Instant};
 
-use crate::delay::{DelayMeter, Stamp};
-use crate::envelope::Probe;
+use super::delay::{DelayMeter, Stamp};
 
-/// A train should take this many seconds to pass the bottleneck.
+/// A probe should take this many seconds to pass the bottleneck.
 const TARGET_DURATION: f64 = 0.035;
 
-/// A result is final if the train took at least this many seconds.
+/// A result is final if the probe took at least this many seconds.
 const MIN_DURATION: f64 = 0.02;
 
 const MIN_PACKET_COUNT: u16 = 6;
 const FIRST_PACKET_COUNT: u16 = 12;
 
-/// A train is at most this many times as long as the last.
+/// A probe is at most this many times as long as the last.
 const MAX_GROWTH: u16 = 8;
 
 /// 24 ms at 100 Mbit/s. Faster paths are left to the rate controller.
 const MAX_PACKET_COUNT: u16 = 256;
 
-/// A rate that has grown by this factor since its last train is measured again, since the train
+/// A rate that has grown by this factor since its last probe is measured again, since the probe
 /// was too low, and a new one is quicker than more growth.
 pub(crate) const REMEASURE_GROWTH: f64 = 1.12;
 
-/// The receiver reports an incomplete train after this much silence.
+/// The receiver reports an incomplete probe after this much silence.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(80);
+
+/// What each packet of a probe carries.
+#[derive(Clone, Copy)]
+pub(crate) struct Probe {
+    pub(crate) probe_index: u16,
+    pub(crate) packet_count: u16,
+}
 
 /// What the receiver saw.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct TrainReport {
-    pub(crate) train_index: u16,
+pub(crate) struct ProbeReport {
+    pub(crate) probe_index: u16,
     pub(crate) packet_count: u16,
     /// The last arrival, on the receiver's clock.
     pub(crate) last_stamp: Stamp,
-    /// The mean time between arrivals, without the train's head and tail.
+    /// The mean time between arrivals, without the probe's head and tail.
     pub(crate) gap_nanos: u32,
 }
 
 /// A measured rate, in IP bytes per second.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct TrainResult {
+pub(crate) struct ProbeResult {
     pub(crate) rate: f64,
-    /// Whether the train was long enough to be accurate.
+    /// Whether the probe was long enough to be accurate.
     pub(crate) is_final: bool,
 }
 
 #[derive(Default)]
-pub(crate) struct TrainSender {
+pub(crate) struct ProbeSender {
     next_index: u16,
-    /// The length of the next train, while a measurement is incomplete.
+    /// The length of the next probe, while a measurement is incomplete.
     next_packet_count: Option<u16>,
-    /// Whether any train has been reported.
+    /// Whether any probe has been reported.
     has_result: bool,
-    /// The unreported train, its send stamp and the IP length of its packets.
+    /// The unreported probe, its send stamp and the IP length of its packets.
     pending: Option<(Probe, Stamp, usize)>,
 }
 
-impl TrainSender {
-    /// Plans a train of packets with `packet_len` IP bytes, for a path that is expected to carry
+impl ProbeSender {
+    /// Plans a probe of packets with `packet_len` IP bytes, for a path that is expected to carry
     /// `expected_rate`.
     pub(crate) fn start(&mut self, stamp: Stamp, packet_len: usize, expected_rate: f64) -> Probe {
         let max_count = if self.has_result { MAX_PACKET_COUNT } else { FIRST_PACKET_COUNT };
@@ -70,23 +76,23 @@ impl TrainSender {
             self.next_packet_count.unwrap_or(count_packets(expected_rate, packet_len));
         let packet_count = packet_count.clamp(MIN_PACKET_COUNT, max_count);
         self.next_index = self.next_index.wrapping_add(1);
-        let probe = Probe { train_index: self.next_index, packet_count };
+        let probe = Probe { probe_index: self.next_index, packet_count };
         self.pending = Some((probe, stamp, packet_len));
         probe
     }
 
     pub(crate) fn handle_report(
         &mut self,
-        report: TrainReport,
+        report: ProbeReport,
         delays: &DelayMeter,
-    ) -> Option<TrainResult> {
+    ) -> Option<ProbeResult> {
         let (probe, stamp, packet_len) =
-            self.pending.take_if(|(probe, ..)| probe.train_index == report.train_index)?;
+            self.pending.take_if(|(probe, ..)| probe.probe_index == report.probe_index)?;
         let received_count = f64::from(report.packet_count.min(probe.packet_count));
         if received_count < 4.0 {
             return None;
         }
-        // Another queue on the path can compress the train, but cannot make it arrive earlier.
+        // Another queue on the path can compress the probe, but cannot make it arrive earlier.
         let transit = delays.subtract_base(report.last_stamp.wrapping_sub(stamp))?.as_secs_f64();
         let spread = f64::from(report.gap_nanos) * 1e-9 * received_count;
         let duration = spread.max(transit / 1.3).max(0.001);
@@ -94,10 +100,10 @@ impl TrainSender {
         let is_final = probe.packet_count == MAX_PACKET_COUNT
             || (duration >= MIN_DURATION && self.has_result)
             || duration >= 2.0 * MIN_DURATION;
-        // A shaper lets a short train pass at any speed.
+        // A shaper lets a short probe pass at any speed.
         let next_count = count_packets(rate, packet_len).min(MAX_GROWTH * probe.packet_count);
         (self.next_packet_count, self.has_result) = ((!is_final).then_some(next_count), true);
-        Some(TrainResult { rate, is_final })
+        Some(ProbeResult { rate, is_final })
     }
 }
 
@@ -106,15 +112,15 @@ fn count_packets(rate: f64, packet_len: usize) -> u16 {
 }
 
 #[derive(Default)]
-pub(crate) struct TrainReceiver {
+pub(crate) struct ProbeReceiver {
     current: Option<Probe>,
     arrival_times: Vec<Instant>,
     is_reported: bool,
 }
 
-impl TrainReceiver {
+impl ProbeReceiver {
     pub(crate) fn handle_probe(&mut self, time: Instant, probe: Probe) {
-        let age = self.current.map_or(1, |old| probe.train_index.wrapping_sub(old.train_index));
+        let age = self.current.map_or(1, |old| probe.probe_index.wrapping_sub(old.probe_index));
         if age as i16 > 0 {
             *self = Self { current: Some(probe), ..Self::default() };
         } else if age != 0 {
@@ -132,7 +138,7 @@ impl TrainReceiver {
         )
     }
 
-    pub(crate) fn poll_report(&mut self, now: Instant, delays: &DelayMeter) -> Option<TrainReport> {
+    pub(crate) fn poll_report(&mut self, now: Instant, delays: &DelayMeter) -> Option<ProbeReport> {
         self.get_report_time().filter(|&time| time <= now)?;
         let times = std::mem::take(&mut self.arrival_times);
         self.is_reported = true;
@@ -140,8 +146,8 @@ impl TrainReceiver {
         let middle = &times[times.len() / 4..times.len() - times.len() / 10];
         let span = middle.last()?.saturating_duration_since(*middle.first()?);
         let gap = span / (middle.len() as u32 - 1).max(1);
-        Some(TrainReport {
-            train_index: self.current?.train_index,
+        Some(ProbeReport {
+            probe_index: self.current?.probe_index,
             packet_count: times.len() as u16,
             last_stamp: delays.get_stamp(*times.last()?),
             gap_nanos: gap.as_nanos().try_into().unwrap_or(u32::MAX),

@@ -16,7 +16,7 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::{DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible, SignatureScheme};
 
-use crate::identity::Identity;
+use crate::friend::identity::Identity;
 
 /// Returns the configurations for dialing and for accepting.
 pub(crate) fn build_configs(

@@ -26,7 +26,7 @@ pub trait Socket {
     fn get_local_address(&self) -> SocketAddr;
 
     /// Reads the clock of [`ReceivedBatch::arrival_time`]. Packets are stamped with it as they
-    /// leave, so that a slow turn does not look like a queue.
+    /// leave, so that a slow iteration does not look like a queue.
     fn get_time(&self) -> Instant {
         Instant::now()
     }

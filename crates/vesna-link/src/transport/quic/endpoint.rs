@@ -18,10 +18,10 @@ use quinn_proto::{
 use rand::Rng;
 use rustls::pki_types::CertificateDer;
 
-use crate::framing::MAX_STREAM_COUNT;
-use crate::identity::{Fingerprint, Identity, draw_bytes};
-use crate::mask::MASK_OVERHEAD;
-use crate::tls;
+use super::framing::MAX_STREAM_COUNT;
+use super::mask::MASK_OVERHEAD;
+use super::tls;
+use crate::friend::identity::{Fingerprint, Identity, draw_bytes};
 
 /// The longest datagram: an MTU of 1,500 less the IPv6 and UDP headers.
 const MAX_DATAGRAM_LEN: usize = 1452;

@@ -6,7 +6,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use crate::signal::MAX_ADDRESS_COUNT;
+use crate::transport::signal::MAX_ADDRESS_COUNT;
 
 /// A connected friend's address, and ours as that friend sees it.
 #[derive(Clone, Copy)]

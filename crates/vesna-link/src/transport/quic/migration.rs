@@ -7,7 +7,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use crate::delay::{Stamp, is_less};
+use crate::congestion::delay::{Stamp, is_less};
 
 /// Longer than a copy can be ahead of its original.
 const MIGRATION_DELAY: Duration = Duration::from_millis(300);

@@ -5,8 +5,9 @@
 
 use rand::{Rng, RngExt};
 
+use super::mask::{SEAL_OVERHEAD, SealKeys};
 use crate::codec::Reader;
-use crate::mask::{SEAL_OVERHEAD, SealKeys};
+use crate::congestion::capacity_probe::Probe;
 
 /// The version of everything inside the seal, including the protocol's messages.
 pub(crate) const WIRE_VERSION: u8 = 1;
@@ -43,13 +44,6 @@ pub(crate) struct Fragment<'a> {
     contents: &'a [u8],
 }
 
-/// One packet of a train, which measures a path's rate.
-#[derive(Clone, Copy)]
-pub(crate) struct Probe {
-    pub(crate) train_index: u16,
-    pub(crate) packet_count: u16,
-}
-
 impl<'a> Envelope<'a> {
     pub(crate) fn decode(plaintext: &'a [u8]) -> Option<Self> {
         let mut reader = Reader(plaintext);
@@ -67,8 +61,8 @@ impl<'a> Envelope<'a> {
                 Some(Self::Handshake(HandshakePacket { serial, is_from_dialer, fragment }))
             }
             PROBE => {
-                let (train_index, packet_count) = (reader.read_u16()?, reader.read_u16()?);
-                Some(Self::Probe { serial, probe: Probe { train_index, packet_count } })
+                let (probe_index, packet_count) = (reader.read_u16()?, reader.read_u16()?);
+                Some(Self::Probe { serial, probe: Probe { probe_index, packet_count } })
             }
             _ => None,
         }
@@ -129,7 +123,7 @@ impl Sealer {
         output: &mut Vec<u8>,
     ) {
         let mut plaintext = self.encode_header(PROBE);
-        plaintext.extend([probe.train_index, probe.packet_count].map(u16::to_le_bytes).concat());
+        plaintext.extend([probe.probe_index, probe.packet_count].map(u16::to_le_bytes).concat());
         self.keys.seal(&plaintext, len, rng, output);
     }
 

@@ -12,7 +12,8 @@ use aes::{Aes128Dec, Aes128Enc};
 use rand::Rng;
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 
-use crate::identity::{Secret, derive_bytes, draw_bytes};
+use crate::congestion::delay::Trailer;
+use crate::friend::identity::{Secret, derive_bytes, draw_bytes};
 
 /// The bytes that masking adds to a packet.
 pub(crate) const MASK_OVERHEAD: usize = 10;
@@ -76,17 +77,6 @@ impl SealKeys {
         buffer.truncate(len);
         Some(buffer)
     }
-}
-
-/// One-way delay feedback. All fields are [`Stamp`](crate::delay::Stamp) units, and wrap.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Trailer {
-    /// When this packet was sent, on its sender's clock.
-    pub(crate) send_stamp: u16,
-    /// The `send_stamp` of the least delayed packet that the sender received recently.
-    pub(crate) echo_stamp: u16,
-    /// That packet's arrival time minus its `send_stamp`, including the offset of the two clocks.
-    pub(crate) echo_delay: u16,
 }
 
 /// Both directions' keys for one session's masked datagrams.

@@ -1,7 +1,7 @@
 //! The sending half of a connection.
 //!
-//! A turn has two phases. First the scheduler pushes messages and grants bytes; then
-//! [`Connection::flush`] sends them in one batch. QUIC is given no bulk beyond the grant, because
+//! An iteration has two phases. First the scheduler pushes messages and grants bytes; then
+//! [`Connection::flush`] sends them in one batch. QUIC is given no bulk beyond the quota, because
 //! data that it holds would ride on, and inflate, every acknowledgment.
 
 use std::time::{Duration, Instant};
@@ -10,10 +10,9 @@ use vesna_proto::Lane;
 
 use super::Connection;
 use crate::context::{Context, count_ip_bytes};
-use crate::envelope::MAX_SEALED_LEN;
-use crate::framing::{ORDERED_STREAM_COUNT, get_stream_index};
-use crate::socket::Socket;
-use crate::uplink::MIN_TRAIN_LIMIT;
+use crate::io::socket::Socket;
+use crate::transport::quic::envelope::MAX_SEALED_LEN;
+use crate::transport::quic::framing::{ORDERED_STREAM_COUNT, get_stream_index};
 
 /// QUIC's header, its tag and one stream frame's header.
 const PACKET_OVERHEAD: usize = 28;
@@ -21,17 +20,9 @@ const PACKET_OVERHEAD: usize = 28;
 /// Room in a batch for an ACK frame and the other streams' frame headers.
 const BATCH_OVERHEAD: usize = 24;
 
-/// The window covers the round trip and this many seconds of ticks, delayed ACKs and queues on the
-/// way back. The pacers set the rate; the window only stops a link whose feedback has stopped.
-const WINDOW_SLACK: f64 = 0.25;
-const MIN_WINDOW: usize = 32 << 10;
-
-/// Half of the socket buffer that a friend requests, so an overloaded friend drops nothing.
-const MAX_WINDOW: usize = 2 << 20;
-
-/// Keeps a turn's data in the processor's cache, and other links' waits short. A link that
-/// reaches it gets another turn at once.
-pub(crate) const MAX_GRANT: usize = 256 << 10;
+/// Keeps an iteration's data in the processor's cache, and other links' waits short. A link that
+/// reaches it gets another iteration at once.
+pub(crate) const MAX_SEND_QUOTA: usize = 256 << 10;
 
 /// With this much unacknowledged, an ACK is not delayed, since the friend's window may be full.
 const MAX_UNACKED_LEN: usize = 192 << 10;
@@ -46,28 +37,23 @@ const SPARSE_ACK_DELAY: (Duration, f64) = (Duration::from_millis(60), 12e3);
 const MAX_ACK_DELAY: Duration = Duration::from_secs(1);
 
 impl Connection {
-    pub(crate) fn start_turn(&mut self, now: Instant) {
-        self.pacer.advance(now, self.controller.get_rate().min(self.friend_limit));
-        self.search_pacer.advance(now, self.friend_limit.min(f64::from(u32::MAX)) / 2.0);
+    pub(crate) fn start_iteration(&mut self, now: Instant) {
+        let round_trip = self.session.quic.connection.as_ref().map(|quic| quic.min_rtt());
+        self.path.advance(now, round_trip.unwrap_or_default());
     }
 
-    /// Returns whether the link can take a message on `lane` in this turn.
+    /// Returns whether the link can take a message on `lane` in this iteration.
     pub(crate) fn is_ready(&self, lane: Lane) -> bool {
-        let has_priority_budget = || {
-            let outbox_len = self.get_priority_len();
-            self.pacer.get_priority_budget() > outbox_len
-                && self.get_window() + MIN_WINDOW > self.in_flight_bytes + outbox_len
-        };
         match lane {
-            Lane::Control => has_priority_budget(),
-            Lane::Search => has_priority_budget() && self.search_pacer.get_priority_budget() > 0,
+            Lane::Control => self.path.has_control_budget(self.get_priority_len()),
+            Lane::Search => self.path.has_search_budget(self.get_priority_len()),
             Lane::Bulk => self.get_ungranted_len() == 0 && self.get_bulk_budget() > 0,
         }
     }
 
     pub(crate) fn push_message(&mut self, lane: Lane, message: Vec<u8>) {
         if lane == Lane::Search {
-            self.search_pacer.charge(message.len());
+            self.path.charge_search(message.len());
         }
         match get_stream_index(lane) {
             Some(index) => self.session.streams.push(index, &message),
@@ -78,49 +64,48 @@ impl Connection {
     /// Lets waiting bulk and lost data use at most `budget` bytes. Returns how many they use.
     pub(crate) fn grant_bulk(&mut self, budget: usize) -> usize {
         let budget = self.get_bulk_budget().min(budget);
-        let repair_len = (self.quic_backlog - self.grant).min(budget);
+        let repair_len = (self.quic_backlog - self.send_quota).min(budget);
         // Only what QUIC takes counts, or a friend that withholds credit would block the uplink.
         let written_len = self.session.write_bulk(budget - repair_len);
         self.quic_backlog += written_len;
-        self.grant += repair_len + written_len;
+        self.send_quota += repair_len + written_len;
         repair_len + written_len
     }
 
     /// Lets one packet of lost data pass bulk, since it may hold up control or search messages.
     pub(crate) fn grant_repair(&mut self) {
         if self.is_ready(Lane::Control) {
-            self.grant = self.grant.max(self.quic_backlog.min(MAX_SEALED_LEN));
+            self.send_quota = self.send_quota.max(self.quic_backlog.min(MAX_SEALED_LEN));
         }
     }
 
     /// Returns when the link's own pacer will have room again, if that is what holds it back.
     pub(crate) fn get_resume_time(&self) -> Option<Instant> {
-        let is_paced = self.pacer.get_bulk_budget() == 0 || self.get_ungranted_len() > 0;
-        (is_paced && self.in_flight_bytes < self.get_window()).then(|| self.pacer.get_drain_time())
+        self.path.get_resume_time(self.get_ungranted_len() > 0)
     }
 
-    /// Returns the bytes of bulk and of lost data that will leave in this turn.
-    pub(crate) fn get_grant(&self) -> usize {
-        self.grant
+    /// Returns the bytes of bulk and of lost data that will leave in this iteration.
+    pub(crate) fn get_send_quota(&self) -> usize {
+        self.send_quota
     }
 
-    /// Sends the turn's messages, and an acknowledgment if one is due.
+    /// Sends the iteration's messages, and an acknowledgment if one is due.
     pub(crate) fn flush(&mut self, now: Instant, socket: &mut dyn Socket, context: &mut Context) {
-        let grant = std::mem::take(&mut self.grant);
+        let send_quota = std::mem::take(&mut self.send_quota);
         let is_ack_due = self.get_ack_time(context).is_some_and(|time| time <= now);
         let min_count = std::mem::take(&mut self.forced_packet_count).max(is_ack_due.into());
-        if grant + min_count + self.get_priority_len() == 0 {
+        if send_quota + min_count + self.get_priority_len() == 0 {
             return;
         }
         let mtu = self.session.quic.connection.as_ref().map_or(1200, |quic| quic.current_mtu());
         let payload_len = usize::from(mtu) - PACKET_OVERHEAD;
-        let is_backlog_granted = grant == self.quic_backlog;
+        let is_backlog_granted = send_quota == self.quic_backlog;
         let mut written_len: usize = (0..ORDERED_STREAM_COUNT)
             .map(|index| self.session.write_stream(index, usize::MAX))
             .sum();
-        let total_len = written_len + grant + BATCH_OVERHEAD;
+        let total_len = written_len + send_quota + BATCH_OVERHEAD;
         let packet_count = total_len.div_ceil(payload_len);
-        if grant > 0 && is_backlog_granted {
+        if send_quota > 0 && is_backlog_granted {
             // Fills the last packet.
             written_len += self.session.write_bulk(packet_count * payload_len - total_len);
         }
@@ -130,37 +115,30 @@ impl Connection {
         let is_drained = self.session.send_packets(now, max_count, socket, context);
         let sent_len = (self.session.sent_bytes - sent_bytes) as usize;
         let data_len = self.quic_backlog + written_len;
-        self.in_flight_bytes += data_len.min(sent_len);
+        self.path.charge(sent_len, data_len.min(sent_len));
         self.quic_backlog = if is_drained { 0 } else { data_len.saturating_sub(sent_len).max(1) };
-        self.pacer.charge(sent_len);
-        self.controller.usage.sent += sent_len as f64;
         (self.unacked_time, self.unacked_len) = (None, 0);
         if sent_len > 0 {
             self.last_send_time = now;
         }
     }
 
-    /// Returns whether this link has a measurement to complete, and may send a train for it.
-    pub(crate) fn is_train_pending(&self) -> bool {
+    /// Returns whether this link has a measurement to complete, and may send a probe for it.
+    pub(crate) fn is_probe_pending(&self) -> bool {
         // The first signal shows that the friend is listening, and comes with its limit.
-        self.remaining_train_count > 0
-            && self.observed_address.is_some()
-            && self.friend_limit >= MIN_TRAIN_LIMIT
+        self.path.is_probe_pending() && self.observed_address.is_some()
     }
 
-    pub(crate) fn send_train(
+    pub(crate) fn send_probe(
         &mut self,
         now: Instant,
         socket: &mut dyn Socket,
         context: &mut Context,
     ) {
-        self.remaining_train_count -= 1;
-        context.uplink.record_train(now);
         let ip_len = count_ip_bytes(self.get_address(), MAX_SEALED_LEN, MAX_SEALED_LEN);
         let stamp = self.session.delays.get_stamp(socket.get_time());
-        let expected_rate = self.get_capacity().min(context.uplink.get_capacity());
-        let probe = self.train_sender.start(stamp, ip_len, expected_rate);
-        // Some queues keep a batch together, so a train needs many batches to be spread out.
+        let probe = self.path.start_probe(now, stamp, ip_len, &mut context.uplink);
+        // Some queues keep a batch together, so a probe needs many batches to be spread out.
         let batch_count = probe.packet_count.div_ceil(32);
         let mut datagrams = Vec::new();
         for index in 1..=probe.packet_count {
@@ -188,18 +166,11 @@ impl Connection {
     }
 
     fn get_ungranted_len(&self) -> usize {
-        self.quic_backlog + self.session.streams.get_bulk_outbox_len() - self.grant
+        self.quic_backlog + self.session.streams.get_bulk_outbox_len() - self.send_quota
     }
 
     fn get_bulk_budget(&self) -> usize {
-        let window_budget = self.get_window().saturating_sub(self.in_flight_bytes);
-        let budget = self.pacer.get_bulk_budget().min(window_budget);
-        budget.saturating_sub(self.get_priority_len()).min(MAX_GRANT).saturating_sub(self.grant)
-    }
-
-    fn get_window(&self) -> usize {
-        let round_trip = self.session.quic.connection.as_ref().map(|quic| quic.min_rtt());
-        let duration = round_trip.unwrap_or_default().as_secs_f64() + WINDOW_SLACK;
-        ((self.pacer.get_rate() * duration) as usize).clamp(MIN_WINDOW, MAX_WINDOW)
+        let budget = self.path.get_bulk_budget().saturating_sub(self.get_priority_len());
+        budget.min(MAX_SEND_QUOTA).saturating_sub(self.send_quota)
     }
 }

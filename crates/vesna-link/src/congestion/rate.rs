@@ -9,7 +9,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use crate::loss::{FULL_PACKET_LEN, LossMeter, Overflow, Usage};
+use super::loss::{FULL_PACKET_LEN, LossMeter, Overflow, Usage};
 
 /// The time between two decisions.
 pub(crate) const EPOCH: Duration = Duration::from_millis(100);

@@ -7,16 +7,16 @@ use std::time::Instant;
 use bytes::{Bytes, BytesMut};
 use quinn_proto::{Connection, ConnectionError};
 
+use super::endpoint::Quic;
+use super::envelope::{Fragment, Sealer};
+use super::framing::{Malformed, SIGNAL_STREAM, Streams};
+use super::mask::{MASK_OVERHEAD, MaskKeys, SealKeys};
+use crate::congestion::delay::{DelayMeter, Departure};
 use crate::context::Context;
-use crate::delay::{DelayMeter, Departure};
-use crate::envelope::{Fragment, Sealer};
 use crate::event::OfflineReason;
-use crate::framing::{Malformed, SIGNAL_STREAM, Streams};
-use crate::identity::Secret;
-use crate::mask::{MASK_OVERHEAD, MaskKeys, SealKeys};
-use crate::quic::Quic;
-use crate::signal::Signal;
-use crate::socket::{SendBatch, Socket};
+use crate::friend::identity::Secret;
+use crate::io::socket::{SendBatch, Socket};
+use crate::transport::signal::Signal;
 
 /// The most full packets that fit one send call.
 const MAX_BATCH_PACKET_COUNT: usize = 44;

@@ -8,8 +8,6 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use crate::mask::Trailer;
-
 /// A time in units of [`STAMP_UNIT`]. It wraps after 8.4 s, longer than a link may be silent.
 pub(crate) type Stamp = u16;
 
@@ -21,6 +19,17 @@ const BASE_PERIOD: Duration = Duration::from_secs(15);
 
 /// Half of the range of a [`Stamp`]; older entries would be ambiguous.
 const MAX_LOG_AGE: Duration = Duration::from_secs(4);
+
+/// One-way delay feedback. All fields are [`Stamp`] units, and wrap.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Trailer {
+    /// When this packet was sent, on its sender's clock.
+    pub(crate) send_stamp: u16,
+    /// The `send_stamp` of the least delayed packet that the sender received recently.
+    pub(crate) echo_stamp: u16,
+    /// That packet's arrival time minus its `send_stamp`, including the offset of the two clocks.
+    pub(crate) echo_delay: u16,
+}
 
 /// What had been sent when a packet left, in IP bytes.
 #[derive(Clone, Copy, Debug)]

@@ -1,0 +1,9 @@
+//! Mutually authenticated QUIC, masked so that its datagrams look random.
+
+pub(crate) mod endpoint;
+pub(crate) mod envelope;
+pub(crate) mod framing;
+pub(crate) mod mask;
+pub(crate) mod migration;
+pub(crate) mod session;
+mod tls;
