@@ -102,9 +102,9 @@ impl Center {
             let schedstat = fs::read_to_string(self.thread.join("schedstat")).unwrap();
             let cpu_ns: f64 = schedstat.split(' ').next().unwrap().parse().unwrap();
             let status = self.node.handle().get_status().wait().unwrap();
-            let [turn_count, query_count] =
-                ["turn_count", "seen_query_count"].map(|name| status.counters[name] as f64);
-            [cpu_ns / 1e7, turn_count, query_count, status.sent_bytes as f64 / 125.0]
+            let [iteration_count, query_count] =
+                ["iteration_count", "seen_query_count"].map(|name| status.counters[name] as f64);
+            [cpu_ns / 1e7, iteration_count, query_count, status.sent_bytes as f64 / 125.0]
         };
         let (before, start) = (take_sample(), Instant::now());
         load();

@@ -3,6 +3,7 @@
 //! Each document has at most one write in flight. Changes made in the meantime share the next
 //! write, so a burst of commands costs two flushes and not one each.
 
+use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
@@ -10,7 +11,7 @@ use vesna_store::DataDirectory;
 
 use crate::Error;
 use crate::channel::Responder;
-use crate::state::NodeState;
+use crate::inbox::Inbox;
 use crate::worker::Worker;
 
 /// How long a change that nobody waits for may stay unsaved, to share a flush with others.
@@ -45,6 +46,8 @@ type Waiter = Box<dyn FnOnce(Result<(), Error>) + Send>;
 pub(crate) struct Documents {
     directory: DataDirectory,
     worker: Worker,
+    /// Each write that has ended, and whether it failed.
+    ended_writes: Inbox<(Document, bool)>,
     slots: [Slot; Document::ALL.len()],
 }
 
@@ -67,93 +70,81 @@ impl Slot {
 }
 
 impl Documents {
-    pub(crate) fn new(directory: DataDirectory) -> Self {
-        Self { directory, worker: Worker::default(), slots: Default::default() }
+    pub(crate) fn new(directory: DataDirectory, waker: Waker) -> Self {
+        let ended_writes = Inbox::new(waker);
+        Self { directory, worker: Worker::default(), ended_writes, slots: Default::default() }
+    }
+
+    pub(crate) fn save_later(&mut self, now: Instant, document: Document) {
+        self.slots[document as usize].set_due(now + LAZY_SAVE_DELAY);
+    }
+
+    /// Sends a successful `result` when `document`, as it is at `now`, would survive a power loss,
+    /// and an error at once.
+    pub(crate) fn reply_after_save<T: Send + 'static>(
+        &mut self,
+        now: Instant,
+        document: Document,
+        responder: Responder<T>,
+        result: Result<T, Error>,
+    ) {
+        if result.is_err() {
+            return responder.send(result);
+        }
+        let slot = &mut self.slots[document as usize];
+        slot.set_due(now);
+        slot.waiters.push(Box::new(move |write_result| responder.send(write_result.and(result))));
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Instant> {
         self.slots.iter().filter_map(Slot::poll_timeout).min()
     }
-}
 
-impl NodeState {
-    pub(crate) fn save_later(&mut self, document: Document) {
-        self.documents.slots[document as usize].set_due(self.now + LAZY_SAVE_DELAY);
+    /// Returns a document that the caller must pass to [`Self::write_snapshot`].
+    pub(crate) fn poll_due(&mut self, now: Instant) -> Option<Document> {
+        while let Some((document, has_failed)) = self.ended_writes.poll_item() {
+            let slot = &mut self.slots[document as usize];
+            slot.running_write_count -= 1;
+            if has_failed {
+                slot.set_due(now + RETRY_DELAY);
+            }
+        }
+        Document::ALL.into_iter().find(|&document| {
+            self.slots[document as usize].poll_timeout().is_some_and(|deadline| deadline <= now)
+        })
     }
 
-    /// Sends `value` when `document`, as it is now, would survive a power loss.
-    pub(crate) fn reply_after_save<T: Send + 'static>(
+    /// Returns the documents that have unsaved changes, due or not.
+    pub(crate) fn list_unsaved(&self) -> Vec<Document> {
+        let is_unsaved = |document: &Document| self.slots[*document as usize].due_at.is_some();
+        Document::ALL.into_iter().filter(is_unsaved).collect()
+    }
+
+    /// Starts to write `snapshot` as the content of `document`.
+    pub(crate) fn write_snapshot(
         &mut self,
         document: Document,
-        responder: Responder<T>,
-        value: T,
+        snapshot: impl Serialize + Send + 'static,
     ) {
-        let slot = &mut self.documents.slots[document as usize];
-        slot.set_due(self.now);
-        slot.waiters.push(Box::new(move |result| responder.send(result.map(|()| value))));
-    }
-
-    /// Saves `document`, and blocks the loop until that has ended.
-    pub(crate) fn save_blocking(&mut self, document: Document) {
-        self.start_save(document);
-        self.documents.worker.join();
-    }
-
-    pub(crate) fn save_due_documents(&mut self) {
-        for document in Document::ALL {
-            let deadline = self.documents.slots[document as usize].poll_timeout();
-            if deadline.is_some_and(|deadline| deadline <= self.now) {
-                self.start_save(document);
-            }
-        }
-    }
-
-    /// Saves every unsaved change, for a shutdown.
-    pub(crate) fn flush_documents(&mut self) {
-        for document in Document::ALL {
-            if self.documents.slots[document as usize].due_at.is_some() {
-                self.start_save(document);
-            }
-        }
-        self.documents.worker.join();
-    }
-
-    fn start_save(&mut self, document: Document) {
-        match document {
-            Document::Friends => {
-                let records: Vec<_> =
-                    self.friends.iter().map(|entry| entry.record.clone()).collect();
-                self.write_snapshot(document, records);
-            }
-            Document::Downloads => self.write_snapshot(document, self.downloads.list.clone()),
-            Document::UplinkRate => {
-                self.write_snapshot(document, self.links.get_stats().uplink_bits_per_s);
-            }
-        }
-    }
-
-    fn write_snapshot(&mut self, document: Document, snapshot: impl Serialize + Send + 'static) {
-        let slot = &mut self.documents.slots[document as usize];
+        let slot = &mut self.slots[document as usize];
         slot.due_at = None;
         slot.running_write_count += 1;
         let waiters = std::mem::take(&mut slot.waiters);
-        let (directory, mailbox) = (self.documents.directory.clone(), self.mailbox.clone());
-        self.documents.worker.run(move || {
+        let (directory, ended_writes) = (self.directory.clone(), self.ended_writes.create_sender());
+        self.worker.run(move || {
             let result = directory.save(document.get_name(), &snapshot).map_err(|cause| {
                 tracing::warn!(?document, cause = ?cause.kind(), "cannot save a document");
                 let mut error = Error::from(cause);
                 error.message += "; the change is in effect, and the node keeps trying to save it";
                 error
             });
-            let has_failed = result.is_err();
-            mailbox.post(move |state| {
-                let slot = &mut state.documents.slots[document as usize];
-                slot.running_write_count -= 1;
-                if has_failed {
-                    slot.set_due(state.now + RETRY_DELAY);
-                }
-            });
+            ended_writes.send((document, result.is_err()));
             waiters.into_iter().for_each(|waiter| waiter(result.clone()));
         });
+    }
+
+    /// Blocks until every write has ended.
+    pub(crate) fn wait_for_writes(&mut self) {
+        self.worker.join();
     }
 }

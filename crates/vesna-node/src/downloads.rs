@@ -15,10 +15,10 @@ use vesna_proto::{ContentHash, FileInfo};
 use vesna_store::Destination;
 
 use self::transfer::Transfer;
+use crate::command::Call;
+use crate::context::Context;
 use crate::documents::Document;
 use crate::error::check_path;
-use crate::mailbox::Command;
-use crate::state::NodeState;
 use crate::{Download, DownloadState, Error, ErrorKind, Event};
 
 /// The requests that are not completed. Every change rewrites the whole list.
@@ -33,7 +33,15 @@ pub(crate) struct Downloads {
     /// The time of the next progress report, while there are transfers.
     report_time: Option<Instant>,
     /// The queries that wait for the stored chunks to be counted after a start.
-    deferred_queries: Vec<Command>,
+    deferred_queries: Vec<Call<Downloads>>,
+    start_time: Instant,
+    pub(crate) download_directory: PathBuf,
+}
+
+/// The downloads, with the context in which they change.
+pub(crate) struct Driver<'a> {
+    downloads: &'a mut Downloads,
+    context: &'a mut Context,
 }
 
 /// The stored document.
@@ -53,8 +61,19 @@ struct Request {
 }
 
 impl Downloads {
-    pub(crate) fn new(list: RequestList) -> Self {
-        Self { list, transfers: HashMap::new(), report_time: None, deferred_queries: Vec::new() }
+    pub(crate) fn new(now: Instant, list: RequestList) -> Self {
+        Self {
+            list,
+            transfers: HashMap::new(),
+            report_time: None,
+            deferred_queries: Vec::new(),
+            start_time: now,
+            download_directory: PathBuf::new(),
+        }
+    }
+
+    pub(crate) fn bind<'a>(&'a mut self, context: &'a mut Context) -> Driver<'a> {
+        Driver { downloads: self, context }
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Instant> {
@@ -106,12 +125,12 @@ impl Download {
     }
 }
 
-impl NodeState {
+impl Driver<'_> {
     /// Restarts the requests that were running when the node stopped.
     pub(crate) fn resume_stored_downloads(&mut self) {
         let requests = self.downloads.list.requests.values();
         let listed_hashes = requests.map(|request| request.download.hash);
-        self.protocol.storage_mut().discard_downloads_except(listed_hashes);
+        self.context.protocol.storage_mut().discard_downloads_except(listed_hashes);
         let mut hashes = Vec::new();
         for Request { download, .. } in self.downloads.list.requests.values_mut() {
             if download.is_running() {
@@ -126,6 +145,7 @@ impl NodeState {
         &mut self,
         hash: ContentHash,
         output_path: Option<PathBuf>,
+        claim: Option<(String, u64)>,
     ) -> Result<Download, Error> {
         let same_request = self
             .downloads
@@ -133,7 +153,7 @@ impl NodeState {
             .find(|request| request.output_path == output_path);
         let id = match same_request {
             Some(request) => request.download.id,
-            None => self.add_request(hash, output_path)?,
+            None => self.add_request(hash, output_path, claim)?,
         };
         // A completed request runs again too: that verifies the file, which may have been changed.
         self.change_state(id, DownloadState::Running, |_| true)
@@ -151,7 +171,7 @@ impl NodeState {
         let request = self.downloads.list.requests.remove(&id);
         let download = request.ok_or_else(|| create_unknown_id_error(id))?.download;
         self.advance_transfer(download.hash);
-        self.events.publish(Event::DownloadRemoved(download));
+        self.context.events.publish(Event::DownloadRemoved(download));
         Ok(())
     }
 
@@ -170,9 +190,9 @@ impl NodeState {
         {
             request.download.set_state(state);
             request.download.path.clone_from(&request.output_path);
-            self.events.publish(Event::DownloadChanged(request.download.clone()));
+            self.context.events.publish(Event::DownloadChanged(request.download.clone()));
             self.advance_transfer(download.hash);
-            self.save_later(Document::Downloads);
+            self.context.save_later(Document::Downloads);
         }
         self.downloads.get_download(id)
     }
@@ -182,6 +202,7 @@ impl NodeState {
         &mut self,
         hash: ContentHash,
         output_path: Option<PathBuf>,
+        claim: Option<(String, u64)>,
     ) -> Result<u64, Error> {
         if let Some(path) = &output_path {
             self.check_output_path(&hash, path)?;
@@ -192,7 +213,6 @@ impl NodeState {
             return Err(Error::new(ErrorKind::Busy, message));
         }
         let file = self.downloads.iter_requests_mut(hash).find_map(|request| request.file.clone());
-        let claim = self.searches.find_claim(&hash).map(|claim| (claim.name.clone(), claim.size));
         let (name, size) =
             file.as_ref().map(|file| (file.name.clone(), file.size)).or(claim).unzip();
         let list = &mut self.downloads.list;
@@ -221,7 +241,7 @@ impl NodeState {
         if let Destination::Directory(_) = Destination::resolve(path)? {
             return Ok(());
         }
-        let is_held_there = (self.protocol.storage().find_file(hash))
+        let is_held_there = (self.context.protocol.storage().find_file(hash))
             .is_some_and(|held| path.canonicalize().is_ok_and(|path| path == held.path));
         let is_requested = self.downloads.list.requests.values().any(|request| {
             request.output_path.as_deref() == Some(path) && !request.download.is_completed()

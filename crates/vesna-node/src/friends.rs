@@ -4,13 +4,14 @@
 //! behind NATs both come to dial. Then it has the invite and the accepted code, the list shows the
 //! better one, and if both connect, both nodes keep the same one.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use vesna_link::OfflineReason;
+use vesna_link::{Address, Identity, OfflineReason};
 use vesna_proto::LinkId;
 
-use crate::state::{NodeState, get_unix_time};
+use crate::context::{Context, get_unix_time};
 use crate::{ConnectionProblem, Error, ErrorKind, Event, Friend, Invite};
 
 /// Long enough for a friend who reads messages once a week.
@@ -23,6 +24,20 @@ const MAX_FRIEND_COUNT: usize = 200;
 
 /// How long a friend that has not answered is reported as connecting.
 const CONNECTING_DURATION: Duration = Duration::from_secs(10);
+
+pub(crate) struct Friends {
+    identity: Identity,
+    entries: Vec<FriendEntry>,
+    actions: VecDeque<FriendAction>,
+}
+
+/// What [`Friends`] asks of another component.
+pub(crate) enum FriendAction {
+    /// The friend is known to be waiting for this node.
+    SendBeacon(LinkId),
+    /// The link was removed.
+    CancelBeacon(LinkId),
+}
 
 /// What is stored about a friend.
 #[derive(Clone, Serialize, Deserialize)]
@@ -59,45 +74,71 @@ impl FriendEntry {
     }
 }
 
-impl NodeState {
+impl Friends {
+    pub(crate) fn new(identity: Identity) -> Self {
+        Self { identity, entries: Vec::new(), actions: VecDeque::new() }
+    }
+
+    pub(crate) fn poll_action(&mut self) -> Option<FriendAction> {
+        self.actions.pop_front()
+    }
+
+    pub(crate) fn iter_entries(&self) -> impl Iterator<Item = &FriendEntry> {
+        self.entries.iter()
+    }
+
+    /// Returns the stored document.
+    pub(crate) fn list_records(&self) -> Vec<FriendRecord> {
+        self.entries.iter().map(|entry| entry.record.clone()).collect()
+    }
+
     /// Adds a friend, new or stored, and dials it.
-    pub(crate) fn insert_friend(&mut self, record: FriendRecord) {
-        self.protocol.add_link(record.link.get_link());
-        self.links.add_friend(self.now, record.link.clone());
-        self.friends.push(FriendEntry {
+    pub(crate) fn insert_friend(&mut self, context: &mut Context, record: FriendRecord) {
+        context.protocol.add_link(record.link.get_link());
+        context.links.add_friend(context.now, record.link.clone());
+        self.entries.push(FriendEntry {
             record,
             is_online: false,
             is_host_unresolved: false,
-            offline_since: self.now,
+            offline_since: context.now,
             is_expired: false,
         });
     }
 
-    pub(crate) fn create_invite(&mut self, name: &str) -> Result<Invite, Error> {
-        let name = self.reserve_name(name, true)?;
-        self.refresh_local_addresses();
-        let addresses = self.list_own_addresses();
+    pub(crate) fn create_invite(
+        &mut self,
+        context: &mut Context,
+        name: &str,
+        addresses: Vec<Address>,
+    ) -> Result<Invite, Error> {
+        let name = self.reserve_name(context, name, true)?;
         let address_texts = addresses.iter().map(ToString::to_string).collect();
         let expiry_time = get_unix_time() + INVITE_LIFETIME_S;
         let (link, invite) = vesna_link::Friend::create_invite(
             &self.identity,
             addresses,
             expiry_time,
-            &mut self.rng,
+            &mut context.rng,
         );
-        self.insert_friend(FriendRecord { name: name.clone(), is_inviter: true, link });
-        self.publish_friend(&name);
+        self.insert_friend(context, FriendRecord { name: name.clone(), is_inviter: true, link });
+        self.publish_friend(context, &name);
         let code = invite.to_string();
         Ok(Invite { name, code, expires_at_unix_s: expiry_time, addresses: address_texts })
     }
 
-    pub(crate) fn accept_invite(&mut self, name: &str, code: &str) -> Result<Friend, Error> {
+    pub(crate) fn accept_invite(
+        &mut self,
+        context: &mut Context,
+        name: &str,
+        code: &str,
+    ) -> Result<Friend, Error> {
         let to_error = |error| Error::new(ErrorKind::InvalidInput, error);
         let invite: vesna_link::Invite = code.parse().map_err(to_error)?;
         let time = get_unix_time();
-        let link = vesna_link::Friend::accept_invite(&self.identity, &invite, time, &mut self.rng)
-            .map_err(to_error)?;
-        let same_node = self.friends.iter().find(|entry| {
+        let link =
+            vesna_link::Friend::accept_invite(&self.identity, &invite, time, &mut context.rng)
+                .map_err(to_error)?;
+        let same_node = self.entries.iter().find(|entry| {
             entry.record.link.get_fingerprint() == Some(invite.get_fingerprint())
                 && (entry.is_established() || !is_same_name(&entry.record.name, name))
         });
@@ -108,74 +149,84 @@ impl NodeState {
             );
             return Err(Error::new(ErrorKind::Conflict, message));
         }
-        let name = self.reserve_name(name, false)?;
+        let name = self.reserve_name(context, name, false)?;
         let link_id = link.get_link();
-        self.insert_friend(FriendRecord { name: name.clone(), is_inviter: false, link });
-        self.look_for_waiting_friend(link_id);
-        self.publish_friend(&name);
-        self.describe_friend(&name)
+        self.insert_friend(context, FriendRecord { name: name.clone(), is_inviter: false, link });
+        self.actions.push_back(FriendAction::SendBeacon(link_id));
+        self.publish_friend(context, &name);
+        self.describe_friend(context, &name)
     }
 
-    pub(crate) fn remove_friend(&mut self, name: &str) -> Result<(), Error> {
-        self.describe_friend(name)?;
-        self.remove_friends_where(|entry| is_same_name(&entry.record.name, name));
+    pub(crate) fn remove_friend(&mut self, context: &mut Context, name: &str) -> Result<(), Error> {
+        self.describe_friend(context, name)?;
+        self.remove_friends_where(context, |entry| is_same_name(&entry.record.name, name));
         Ok(())
     }
 
-    pub(crate) fn list_friends(&self) -> Vec<Friend> {
-        let mut names: Vec<&str> = self.friends.iter().map(|entry| &*entry.record.name).collect();
+    pub(crate) fn list_friends(&self, context: &Context) -> Vec<Friend> {
+        let mut names: Vec<&str> = self.entries.iter().map(|entry| &*entry.record.name).collect();
         names.sort_by_cached_key(|name| name.to_lowercase());
         names.dedup();
-        names.into_iter().filter_map(|name| self.describe_friend(name).ok()).collect()
+        names.into_iter().filter_map(|name| self.describe_friend(context, name).ok()).collect()
     }
 
     /// Returns the number of friends, without open invites.
     pub(crate) fn count_friends(&self) -> usize {
-        self.friends.iter().filter(|entry| entry.is_established()).count()
+        self.entries.iter().filter(|entry| entry.is_established()).count()
     }
 
     pub(crate) fn count_online_friends(&self) -> usize {
-        self.friends.iter().filter(|entry| entry.is_online).count()
+        self.entries.iter().filter(|entry| entry.is_online).count()
     }
 
     pub(crate) fn find_friend_mut(&mut self, link: LinkId) -> Option<&mut FriendEntry> {
-        self.friends.iter_mut().find(|entry| entry.get_link() == link)
+        self.entries.iter_mut().find(|entry| entry.get_link() == link)
     }
 
-    pub(crate) fn publish_friend(&mut self, name: &str) {
-        if let Ok(friend) = self.describe_friend(name) {
-            self.events.publish(Event::FriendChanged(friend));
+    pub(crate) fn set_online(&mut self, context: &mut Context, link: LinkId, is_online: bool) {
+        if let Some(entry) = self.find_friend_mut(link) {
+            (entry.is_online, entry.offline_since, entry.is_host_unresolved) =
+                (is_online, context.now, false);
+            let name = entry.record.name.clone();
+            self.publish_friend(context, &name);
+            tracing::info!(online_friend_count = self.count_online_friends(), "a link changed");
+        }
+    }
+
+    fn publish_friend(&self, context: &mut Context, name: &str) {
+        if let Ok(friend) = self.describe_friend(context, name) {
+            context.events.publish(Event::FriendChanged(friend));
         }
     }
 
     /// Takes over a record that the link layer has changed.
-    pub(crate) fn update_friend(&mut self, link: vesna_link::Friend) {
+    pub(crate) fn update_friend(&mut self, context: &mut Context, link: vesna_link::Friend) {
         let Some(entry) = self.find_friend_mut(link.get_link()) else { return };
         let was_established = entry.is_established();
         entry.record.link = link;
         if entry.is_established() && !was_established {
             let name = entry.record.name.clone();
-            self.resolve_mutual_invites(&name);
-            self.publish_friend(&name);
+            self.resolve_mutual_invites(context, &name);
+            self.publish_friend(context, &name);
         }
     }
 
     /// Ends the links of the invites that have expired. The records stay, to tell the user why.
-    pub(crate) fn expire_invites(&mut self) {
+    pub(crate) fn expire_invites(&mut self, context: &mut Context) {
         let unix_time = get_unix_time();
-        for entry in self.friends.iter_mut().filter(|entry| !entry.is_expired) {
+        for entry in self.entries.iter_mut().filter(|entry| !entry.is_expired) {
             if entry.record.link.get_invite_expiry_time().is_some_and(|time| time <= unix_time) {
                 (entry.is_expired, entry.is_online) = (true, false);
-                self.links.remove_friend(self.now, entry.get_link());
-                self.protocol.remove_link(self.time, entry.get_link());
+                context.links.remove_friend(context.now, entry.get_link());
+                context.protocol.remove_link(context.time, entry.get_link());
             }
         }
     }
 
     /// Removes one of the two records of `name` if both have connected.
-    fn resolve_mutual_invites(&mut self, name: &str) {
+    fn resolve_mutual_invites(&mut self, context: &mut Context, name: &str) {
         let find_fingerprint = |is_inviter| {
-            let mut entries = self.friends.iter().filter(|entry| entry.is_established());
+            let mut entries = self.entries.iter().filter(|entry| entry.is_established());
             entries
                 .find(|entry| entry.record.name == name && entry.record.is_inviter == is_inviter)
                 .and_then(|entry| entry.record.link.get_fingerprint())
@@ -183,14 +234,19 @@ impl NodeState {
         if let (Some(acceptor), Some(inviter)) = (find_fingerprint(true), find_fingerprint(false)) {
             // If the two differ, a third party took our invite, and the accepted code is kept.
             let keeps_own_invite = acceptor == inviter && self.identity.get_fingerprint() < inviter;
-            self.remove_friends_where(|entry| {
+            self.remove_friends_where(context, |entry| {
                 entry.record.name == name && entry.record.is_inviter != keeps_own_invite
             });
         }
     }
 
     /// Validates `name` for a new record, and removes the unused invite that the record replaces.
-    fn reserve_name(&mut self, name: &str, is_inviter: bool) -> Result<String, Error> {
+    fn reserve_name(
+        &mut self,
+        context: &mut Context,
+        name: &str,
+        is_inviter: bool,
+    ) -> Result<String, Error> {
         let name = name.trim();
         if name.is_empty()
             || name.chars().count() > MAX_NAME_CHAR_COUNT
@@ -203,30 +259,34 @@ impl NodeState {
             return Err(Error::new(ErrorKind::InvalidInput, message));
         }
         let has_name = |entry: &&FriendEntry| is_same_name(&entry.record.name, name);
-        if self.friends.iter().filter(has_name).any(FriendEntry::is_established) {
+        if self.entries.iter().filter(has_name).any(FriendEntry::is_established) {
             let message = format!("there is already a friend named {name:?}");
             return Err(Error::new(ErrorKind::Conflict, message));
         }
-        self.remove_friends_where(|entry| {
+        self.remove_friends_where(context, |entry| {
             has_name(&entry) && entry.record.is_inviter == is_inviter
         });
-        if self.friends.len() >= MAX_FRIEND_COUNT {
+        if self.entries.len() >= MAX_FRIEND_COUNT {
             let message = format!("a node can have {MAX_FRIEND_COUNT} friends and invites at most");
             return Err(Error::new(ErrorKind::InvalidInput, message));
         }
-        Ok(self.friends.iter().find(has_name).map_or(name, |entry| &entry.record.name).to_owned())
+        Ok(self.entries.iter().find(has_name).map_or(name, |entry| &entry.record.name).to_owned())
     }
 
-    fn remove_friends_where(&mut self, mut predicate: impl FnMut(&FriendEntry) -> bool) {
-        for entry in self.friends.extract_if(.., |entry| predicate(entry)) {
-            self.links.remove_friend(self.now, entry.get_link());
-            self.protocol.remove_link(self.time, entry.get_link());
-            self.reachability.beacons.cancel(entry.get_link());
+    fn remove_friends_where(
+        &mut self,
+        context: &mut Context,
+        mut predicate: impl FnMut(&FriendEntry) -> bool,
+    ) {
+        for entry in self.entries.extract_if(.., |entry| predicate(entry)) {
+            context.links.remove_friend(context.now, entry.get_link());
+            context.protocol.remove_link(context.time, entry.get_link());
+            self.actions.push_back(FriendAction::CancelBeacon(entry.get_link()));
         }
     }
 
-    fn describe_friend(&self, name: &str) -> Result<Friend, Error> {
-        let entry = (self.friends.iter())
+    fn describe_friend(&self, context: &Context, name: &str) -> Result<Friend, Error> {
+        let entry = (self.entries.iter())
             .filter(|entry| is_same_name(&entry.record.name, name))
             .max_by_key(|entry| {
                 (
@@ -239,7 +299,7 @@ impl NodeState {
             .ok_or_else(|| {
                 Error::new(ErrorKind::NotFound, format!("there is no friend named {name:?}"))
             })?;
-        let status = self.links.get_status(entry.get_link());
+        let status = context.links.get_status(entry.get_link());
         let own_fingerprint = self.identity.get_fingerprint();
         let fingerprint = entry.record.link.get_fingerprint();
         let reason = status.as_ref().and_then(|status| status.offline_reason);
@@ -249,13 +309,14 @@ impl NodeState {
             online: entry.is_online,
             safety_number: fingerprint.map(|other| own_fingerprint.format_safety_number(other)),
             invite_expires_at_unix_s: entry.record.link.get_invite_expiry_time(),
-            problem: (!entry.is_online).then(|| self.diagnose_problem(entry, reason)),
+            problem: (!entry.is_online).then(|| self.diagnose_problem(context, entry, reason)),
             round_trip_ms: round_trip_time.map(|time| time.as_millis() as u64),
         })
     }
 
     fn diagnose_problem(
         &self,
+        context: &Context,
         entry: &FriendEntry,
         reason: Option<OfflineReason>,
     ) -> ConnectionProblem {
@@ -268,7 +329,7 @@ impl NodeState {
                 ConnectionProblem::ProtocolViolation
             }
             _ if entry.is_host_unresolved => ConnectionProblem::HostNotFound,
-            _ if self.now < entry.offline_since + CONNECTING_DURATION => {
+            _ if context.now < entry.offline_since + CONNECTING_DURATION => {
                 ConnectionProblem::Connecting
             }
             Some(OfflineReason::OneWay) => ConnectionProblem::OneWay,

@@ -4,8 +4,11 @@
 //! [`Handle`] sends it commands from any thread or task.
 
 mod beacons;
+mod breaks;
 mod channel;
+mod command;
 mod config;
+mod context;
 mod documents;
 mod downloads;
 mod error;
@@ -13,14 +16,13 @@ mod event;
 mod event_loop;
 mod friends;
 mod handle;
+mod inbox;
 mod library;
-mod mailbox;
 mod node;
 mod port_mapping;
 pub mod provision;
 mod reachability;
 mod searches;
-mod state;
 mod status;
 mod traffic;
 mod worker;

@@ -1,36 +1,46 @@
 //! The commands and events of shares and of the files in them.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use vesna_proto::ContentHash;
 use vesna_store::{LocalFile, Progress};
 
-use crate::channel::{Subscription, create_subscription};
+use crate::channel::{Publisher, Subscription, create_subscription};
+use crate::context::Context;
 use crate::error::check_path;
-use crate::state::NodeState;
 use crate::{Error, ErrorKind, LibraryFile, LibraryPage, Share, ShareProgress};
 
 /// A page is built on the loop, so its size is bounded.
 const MAX_PAGE_LEN: usize = 1000;
 
-impl NodeState {
-    pub(crate) fn add_share(&mut self, path: &Path) -> Result<Subscription<ShareProgress>, Error> {
+#[derive(Default)]
+pub(crate) struct Library {
+    /// The subscribers to the progress of each share that is being indexed.
+    share_publishers: Vec<(PathBuf, Publisher<ShareProgress>)>,
+}
+
+impl Library {
+    pub(crate) fn add_share(
+        &mut self,
+        context: &mut Context,
+        path: &Path,
+    ) -> Result<Subscription<ShareProgress>, Error> {
         check_path(path, "share")?;
-        let path = self.protocol.storage_mut().add_share(path)?;
+        let path = context.protocol.storage_mut().add_share(path)?;
         let (publisher, subscription) = create_subscription();
         self.share_publishers.push((path, publisher));
         Ok(subscription)
     }
 
-    pub(crate) fn remove_share(&mut self, path: &Path) -> Result<(), Error> {
-        self.protocol.storage_mut().remove_share(path)?;
-        let shares = self.protocol.storage().list_shares();
+    pub(crate) fn remove_share(&mut self, context: &mut Context, path: &Path) -> Result<(), Error> {
+        context.protocol.storage_mut().remove_share(path)?;
+        let shares = context.protocol.storage().list_shares();
         self.share_publishers.retain(|(path, _)| shares.iter().any(|share| share.path == *path));
         Ok(())
     }
 
-    pub(crate) fn list_shares(&self) -> Vec<Share> {
-        let shares = self.protocol.storage().list_shares().into_iter();
+    pub(crate) fn list_shares(&self, context: &Context) -> Vec<Share> {
+        let shares = context.protocol.storage().list_shares().into_iter();
         shares
             .map(|share| Share {
                 path: share.path,
@@ -42,14 +52,24 @@ impl NodeState {
             .collect()
     }
 
-    pub(crate) fn list_library(&self, filter: &str, offset: usize, limit: usize) -> LibraryPage {
-        let page = self.protocol.storage().list_files(filter, offset, limit.min(MAX_PAGE_LEN));
+    pub(crate) fn list_library(
+        &self,
+        context: &Context,
+        filter: &str,
+        offset: usize,
+        limit: usize,
+    ) -> LibraryPage {
+        let page = context.protocol.storage().list_files(filter, offset, limit.min(MAX_PAGE_LEN));
         let files = page.files.into_iter().map(LibraryFile::from).collect();
         LibraryPage { total_count: page.total_count, files }
     }
 
-    pub(crate) fn find_file(&self, hash: &ContentHash) -> Result<LibraryFile, Error> {
-        self.protocol.storage().find_file(hash).map(LibraryFile::from).ok_or_else(|| {
+    pub(crate) fn find_file(
+        &self,
+        context: &Context,
+        hash: &ContentHash,
+    ) -> Result<LibraryFile, Error> {
+        context.protocol.storage().find_file(hash).map(LibraryFile::from).ok_or_else(|| {
             Error::new(ErrorKind::NotFound, "this node has no complete file with that hash")
         })
     }

@@ -7,9 +7,9 @@ use vesna_link::{Identity, Socket, UdpSocket};
 use vesna_store::DataDirectory;
 
 use crate::channel::create_reply;
+use crate::context::create_rng;
 use crate::event_loop::EventLoop;
-use crate::mailbox::Mailbox;
-use crate::state::{NodeState, create_rng};
+use crate::inbox::Inbox;
 use crate::{Config, Error, ErrorKind, Handle};
 
 /// Creates a data directory with a new identity, encrypted if there is a `passphrase`.
@@ -69,15 +69,17 @@ impl Node {
         config: Config,
         socket: impl Socket + Send + 'static,
     ) -> Result<Self, Error> {
-        let (mailbox, commands) = Mailbox::new(socket.create_waker());
+        let waker = socket.create_waker();
+        let commands = Inbox::new(waker.clone());
         let (exit_sender, exit_receiver) = flume::bounded(0);
-        let handle = Handle::new(mailbox.clone(), exit_receiver);
+        let handle = Handle::new(commands.create_sender(), exit_receiver);
         let (responder, start_reply) = create_reply();
         let run_loop = move || {
             let _exit_sender = exit_sender;
-            let state = NodeState::load(directory, config, socket.get_local_address(), mailbox);
-            responder.send(state.as_ref().map(drop).map_err(Error::clone));
-            EventLoop::new(state?, socket, commands).run()
+            let listen = socket.get_local_address();
+            let event_loop = EventLoop::load(directory, config, listen, waker, commands);
+            responder.send(event_loop.as_ref().map(drop).map_err(Error::clone));
+            event_loop?.run(socket)
         };
         let thread =
             thread::Builder::new().name("loop".into()).spawn(run_loop).map_err(|error| {

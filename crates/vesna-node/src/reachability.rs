@@ -2,23 +2,27 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::task::Waker;
 use std::thread;
+use std::time::Instant;
 
-use vesna_link::{Address, OfflineReason};
+use vesna_link::{Address, Links, OfflineReason};
 use vesna_proto::{Beacon, LinkId};
 
 use crate::beacons::{BeaconSchedule, QueryTotals, Trigger};
+use crate::context::Context;
+use crate::friends::Friends;
+use crate::inbox::Inbox;
 use crate::port_mapping::PortMapper;
-use crate::state::NodeState;
 use crate::{Error, ErrorKind, PortMapping};
 
 pub(crate) struct Reachability {
     /// The address that the socket is bound to.
-    pub(crate) listen: SocketAddr,
-    pub(crate) advertised_addresses: Vec<Address>,
-    pub(crate) beacons: BeaconSchedule,
-    pub(crate) port_mapping: PortMapping,
-    pub(crate) port_mapper: Option<PortMapper>,
+    listen: SocketAddr,
+    advertised_addresses: Vec<Address>,
+    beacons: BeaconSchedule,
+    port_mapping: PortMapping,
+    port_mapper: Option<PortMapper>,
     /// The locator queries, beacons included, since the node started.
     locator_count: u64,
     /// What the link layer was last told.
@@ -27,10 +31,18 @@ pub(crate) struct Reachability {
     own_ips: BTreeSet<IpAddr>,
     /// The running look-ups. A resolver that hangs costs one thread for each.
     lookups: HashSet<(LinkId, String)>,
+    reports: Inbox<Report>,
+    sent_beacon_count: u64,
+}
+
+/// The result of work on another thread.
+enum Report {
+    PortMapping(PortMapping),
+    Lookup { link: LinkId, host: String, addresses: Vec<SocketAddr> },
 }
 
 impl Reachability {
-    pub(crate) fn new(listen: SocketAddr) -> Self {
+    pub(crate) fn new(listen: SocketAddr, waker: Waker) -> Self {
         Self {
             listen,
             advertised_addresses: Vec::new(),
@@ -41,15 +53,37 @@ impl Reachability {
             local_addresses: Vec::new(),
             own_ips: BTreeSet::new(),
             lookups: HashSet::new(),
+            reports: Inbox::new(waker),
+            sent_beacon_count: 0,
         }
     }
-}
 
-impl NodeState {
+    pub(crate) fn listen(&self) -> SocketAddr {
+        self.listen
+    }
+
+    pub(crate) fn port_mapping(&self) -> &PortMapping {
+        &self.port_mapping
+    }
+
+    pub(crate) fn sent_beacon_count(&self) -> u64 {
+        self.sent_beacon_count
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Instant> {
+        self.beacons.poll_timeout()
+    }
+
+    pub(crate) fn set_advertised_addresses(&mut self, texts: &[String]) -> Result<(), Error> {
+        let addresses = texts.iter().map(|text| parse_advertised_address(text, self.listen.port()));
+        self.advertised_addresses = addresses.collect::<Result<_, _>>()?;
+        Ok(())
+    }
+
     /// Returns the addresses for an invite, the most useful first.
-    pub(crate) fn list_own_addresses(&self) -> Vec<Address> {
-        let mut addresses = self.reachability.advertised_addresses.clone();
-        for address in self.links.get_own_addresses().into_iter().map(Address::Ip) {
+    pub(crate) fn list_own_addresses(&self, links: &Links) -> Vec<Address> {
+        let mut addresses = self.advertised_addresses.clone();
+        for address in links.get_own_addresses().into_iter().map(Address::Ip) {
             if !addresses.contains(&address) {
                 addresses.push(address);
             }
@@ -58,142 +92,140 @@ impl NodeState {
     }
 
     /// Reads the interfaces' addresses, and schedules beacons if the node has a new one.
-    pub(crate) fn refresh_local_addresses(&mut self) {
-        let reachability = &mut self.reachability;
-        let mut addresses: Vec<SocketAddr> = (reachability.advertised_addresses.iter())
+    pub(crate) fn refresh_local_addresses(&mut self, context: &mut Context, friends: &Friends) {
+        let mut addresses: Vec<SocketAddr> = (self.advertised_addresses.iter())
             .filter_map(|address| match address {
                 Address::Ip(address) => Some(*address),
                 Address::Host(..) => None,
             })
             .collect();
-        if let PortMapping::Mapped { address } = reachability.port_mapping {
+        if let PortMapping::Mapped { address } = self.port_mapping {
             addresses.push(address);
         }
-        addresses.extend(list_interface_addresses(reachability.listen));
-        if addresses != reachability.local_addresses {
-            reachability.local_addresses.clone_from(&addresses);
-            self.links.set_local_addresses(addresses);
+        addresses.extend(list_interface_addresses(self.listen));
+        if addresses != self.local_addresses {
+            self.local_addresses.clone_from(&addresses);
+            context.links.set_local_addresses(addresses);
         }
 
         // Ports are ignored: a symmetric NAT shows every friend a different one.
         let own_ips: BTreeSet<IpAddr> =
-            self.links.get_own_addresses().iter().map(SocketAddr::ip).collect();
-        if !own_ips.is_subset(&reachability.own_ips) {
-            reachability.own_ips = own_ips;
-            self.look_for_offline_friends();
+            context.links.get_own_addresses().iter().map(SocketAddr::ip).collect();
+        if !own_ips.is_subset(&self.own_ips) {
+            self.own_ips = own_ips;
+            self.look_for_offline_friends(context.now, friends);
         }
     }
 
     pub(crate) fn set_port_mapping_enabled(&mut self, is_enabled: bool) {
-        let reachability = &mut self.reachability;
         if !is_enabled {
-            (reachability.port_mapper, reachability.port_mapping) = (None, PortMapping::Disabled);
-        } else if reachability.port_mapper.is_none() {
-            let mailbox = self.mailbox.clone();
-            let report = move |port_mapping| {
-                mailbox.post(move |state| {
-                    if state.reachability.port_mapper.is_some() {
-                        state.reachability.port_mapping = port_mapping;
-                        state.refresh_local_addresses();
-                    }
-                });
-            };
-            reachability.port_mapping = PortMapping::Pending;
-            reachability.port_mapper = Some(PortMapper::start(reachability.listen.port(), report));
+            (self.port_mapper, self.port_mapping) = (None, PortMapping::Disabled);
+        } else if self.port_mapper.is_none() {
+            let reports = self.reports.create_sender();
+            let report = move |port_mapping| reports.send(Report::PortMapping(port_mapping));
+            self.port_mapping = PortMapping::Pending;
+            self.port_mapper = Some(PortMapper::start(self.listen.port(), report));
         }
     }
 
-    /// Resolves `host` on a thread of its own, and dials the results.
+    /// Removes the router's mapping, for a shutdown.
+    pub(crate) fn stop_port_mapping(&mut self) {
+        if let Some(port_mapper) = self.port_mapper.take() {
+            port_mapper.stop();
+        }
+    }
+
+    /// Resolves `host` on a thread of its own. [`Self::handle_reports`] dials the results.
     pub(crate) fn resolve_host(&mut self, link: LinkId, host: String, port: u16) {
-        if !self.reachability.lookups.insert((link, host.clone())) {
+        if !self.lookups.insert((link, host.clone())) {
             return;
         }
-        let mailbox = self.mailbox.clone();
+        let reports = self.reports.create_sender();
         thread::spawn(move || {
-            let addresses: Vec<SocketAddr> =
-                (host.as_str(), port).to_socket_addrs().into_iter().flatten().collect();
-            mailbox.post(move |state| {
-                state.reachability.lookups.remove(&(link, host));
-                if let Some(entry) = state.find_friend_mut(link) {
-                    entry.is_host_unresolved = addresses.is_empty();
-                    state.links.add_candidates(state.now, link, &addresses);
-                }
-            });
+            let addresses = (host.as_str(), port).to_socket_addrs().into_iter().flatten().collect();
+            reports.send(Report::Lookup { link, host, addresses });
         });
     }
 
-    pub(crate) fn handle_link_up(&mut self, link: LinkId) {
-        let was_isolated = self.count_online_friends() == 0;
-        self.protocol.handle_link_up(self.time, link);
-        self.set_friend_online(link, true);
-        self.reachability.beacons.cancel(link);
-        if was_isolated {
-            self.look_for_offline_friends();
+    /// Applies the results of look-ups and of port mapping.
+    pub(crate) fn handle_reports(&mut self, context: &mut Context, friends: &mut Friends) {
+        while let Some(report) = self.reports.poll_item() {
+            match report {
+                Report::PortMapping(_) if self.port_mapper.is_none() => {}
+                Report::PortMapping(port_mapping) => {
+                    self.port_mapping = port_mapping;
+                    self.refresh_local_addresses(context, friends);
+                }
+                Report::Lookup { link, host, addresses } => {
+                    self.lookups.remove(&(link, host));
+                    if let Some(entry) = friends.find_friend_mut(link) {
+                        entry.is_host_unresolved = addresses.is_empty();
+                        context.links.add_candidates(context.now, link, &addresses);
+                    }
+                }
+            }
         }
     }
 
-    pub(crate) fn handle_link_down(&mut self, link: LinkId) {
-        self.protocol.handle_link_down(self.time, link);
-        self.set_friend_online(link, false);
-        let reason = self.links.get_status(link).and_then(|status| status.offline_reason);
+    /// `friends` already counts `link` as online.
+    pub(crate) fn handle_link_up(&mut self, now: Instant, friends: &Friends, link: LinkId) {
+        self.beacons.cancel(link);
+        if friends.count_online_friends() == 1 {
+            self.look_for_offline_friends(now, friends);
+        }
+    }
+
+    pub(crate) fn handle_link_down(&mut self, context: &Context, link: LinkId) {
+        let reason = context.links.get_status(link).and_then(|status| status.offline_reason);
         // A friend that closed the connection looks for us when it starts again.
         if reason != Some(OfflineReason::Closed) {
-            self.reachability.beacons.schedule(self.now, link, Trigger::LinkLoss);
+            self.beacons.schedule(context.now, link, Trigger::LinkLoss);
         }
     }
 
-    pub(crate) fn handle_beacon(&mut self, beacon: &Beacon) {
-        self.reachability.locator_count += 1;
-        if let Some(link) = self.links.handle_beacon(self.now, beacon) {
-            self.look_for_waiting_friend(link);
+    pub(crate) fn handle_beacon(&mut self, context: &mut Context, beacon: &Beacon) {
+        self.locator_count += 1;
+        if let Some(link) = context.links.handle_beacon(context.now, beacon) {
+            self.look_for_waiting_friend(context.now, link);
         }
     }
 
-    pub(crate) fn look_for_waiting_friend(&mut self, link: LinkId) {
-        self.reachability.beacons.schedule(self.now, link, Trigger::FriendWaiting);
+    pub(crate) fn look_for_waiting_friend(&mut self, now: Instant, link: LinkId) {
+        self.beacons.schedule(now, link, Trigger::FriendWaiting);
     }
 
-    pub(crate) fn send_due_beacons(&mut self) {
-        if self.reachability.beacons.poll_timeout().is_none_or(|deadline| self.now < deadline) {
+    pub(crate) fn cancel_beacon(&mut self, link: LinkId) {
+        self.beacons.cancel(link);
+    }
+
+    pub(crate) fn send_due_beacons(&mut self, context: &mut Context, friends: &Friends) {
+        if self.beacons.poll_timeout().is_none_or(|deadline| context.now < deadline) {
             return;
         }
-        let query_count = self.protocol.get_stats().seen_query_count;
-        let totals = QueryTotals { query_count, locator_count: self.reachability.locator_count };
-        while let Some(link) =
-            self.reachability.beacons.poll_beacon(self.now, totals, &mut self.rng)
-        {
-            if self.count_online_friends() == 0 {
+        let query_count = context.protocol.get_stats().seen_query_count;
+        let totals = QueryTotals { query_count, locator_count: self.locator_count };
+        while let Some(link) = self.beacons.poll_beacon(context.now, totals, &mut context.rng) {
+            if friends.count_online_friends() == 0 {
                 // Nothing can carry it. The first link that comes up schedules it again.
-                self.reachability.beacons.cancel(link);
-            } else if let Some(beacon) = self.links.seal_beacon(self.now, link) {
-                self.protocol.send_beacon(self.time, beacon);
+                self.beacons.cancel(link);
+            } else if let Some(beacon) = context.links.seal_beacon(context.now, link) {
+                context.protocol.send_beacon(context.time, beacon);
                 self.sent_beacon_count += 1;
             }
         }
     }
 
-    fn look_for_offline_friends(&mut self) {
-        if self.count_online_friends() > 0 {
-            for entry in self.friends.iter().filter(|entry| entry.needs_beacon()) {
-                self.reachability.beacons.schedule(self.now, entry.get_link(), Trigger::OwnChange);
+    fn look_for_offline_friends(&mut self, now: Instant, friends: &Friends) {
+        if friends.count_online_friends() > 0 {
+            for entry in friends.iter_entries().filter(|entry| entry.needs_beacon()) {
+                self.beacons.schedule(now, entry.get_link(), Trigger::OwnChange);
             }
-        }
-    }
-
-    fn set_friend_online(&mut self, link: LinkId, is_online: bool) {
-        let now = self.now;
-        if let Some(entry) = self.find_friend_mut(link) {
-            (entry.is_online, entry.offline_since, entry.is_host_unresolved) =
-                (is_online, now, false);
-            let name = entry.record.name.clone();
-            self.publish_friend(&name);
-            tracing::info!(online_friend_count = self.count_online_friends(), "a link changed");
         }
     }
 }
 
 /// Parses an advertised address, whose port is `default_port` unless it names one.
-pub(crate) fn parse_advertised_address(text: &str, default_port: u16) -> Result<Address, Error> {
+fn parse_advertised_address(text: &str, default_port: u16) -> Result<Address, Error> {
     let text = text.trim();
     if let Ok(ip) = text.trim_matches(['[', ']']).parse::<IpAddr>() {
         return Ok(Address::Ip(SocketAddr::new(ip, default_port)));

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use vesna_proto::{ContentHash, FileInfo, SearchId};
 
 use crate::channel::{Publisher, Subscription, create_subscription};
-use crate::state::NodeState;
+use crate::context::Context;
 use crate::{Error, ErrorKind, SearchResult};
 
 /// The protocol accepts hits for this long.
@@ -53,29 +53,33 @@ impl Searches {
         let deadlines = self.running.values().map(|search| search.deadline);
         deadlines.chain(self.claims.front().map(|claim| claim.expiry_time)).min()
     }
-}
 
-impl NodeState {
     pub(crate) fn start_search(
         &mut self,
+        context: &mut Context,
         text: &str,
         timeout: Duration,
     ) -> Result<Subscription<SearchResult>, Error> {
-        if self.searches.running.len() == MAX_SEARCH_COUNT {
+        if self.running.len() == MAX_SEARCH_COUNT {
             let message = format!("{MAX_SEARCH_COUNT} searches are running; try again later");
             return Err(Error::new(ErrorKind::Busy, message));
         }
-        let id = (self.protocol.start_search(self.time, text))
+        let id = (context.protocol.start_search(context.time, text))
             .map_err(|error| Error::new(ErrorKind::InvalidInput, error))?;
         let (publisher, subscription) = create_subscription();
-        let deadline = self.now + timeout.min(MAX_TIMEOUT);
-        self.searches.running.insert(id, Search { publisher, results: HashMap::new(), deadline });
+        let deadline = context.now + timeout.min(MAX_TIMEOUT);
+        self.running.insert(id, Search { publisher, results: HashMap::new(), deadline });
         Ok(subscription)
     }
 
-    pub(crate) fn handle_search_result(&mut self, id: SearchId, file: FileInfo) {
-        let is_held = self.protocol.storage().find_file(&file.hash).is_some();
-        let Searches { running, claims } = &mut self.searches;
+    pub(crate) fn handle_search_result(
+        &mut self,
+        context: &mut Context,
+        id: SearchId,
+        file: FileInfo,
+    ) {
+        let is_held = context.protocol.storage().find_file(&file.hash).is_some();
+        let Searches { running, claims } = self;
         let Some(search) = running.get_mut(&id) else { return };
         let hash = file.hash;
         if search.results.len() == MAX_RESULT_COUNT && !search.results.contains_key(&hash) {
@@ -85,22 +89,22 @@ impl NodeState {
             if claims.len() == MAX_CLAIM_COUNT {
                 claims.pop_front();
             }
-            let expiry_time = self.now + CLAIM_LIFETIME;
+            let expiry_time = context.now + CLAIM_LIFETIME;
             claims.push_back(Claim { hash, name: file.name.clone(), size: file.size, expiry_time });
             SearchResult { file, source_count: 0, is_held }
         });
         result.source_count += 1;
         if !search.publisher.send(result.clone()) {
             running.remove(&id);
-            self.protocol.stop_search(id);
+            context.protocol.stop_search(id);
         }
     }
 
-    pub(crate) fn expire_searches(&mut self) {
-        let Searches { running, claims } = &mut self.searches;
-        for (id, _) in running.extract_if(.., |_, search| search.deadline <= self.now) {
-            self.protocol.stop_search(id);
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
+        let Searches { running, claims } = self;
+        for (id, _) in running.extract_if(.., |_, search| search.deadline <= context.now) {
+            context.protocol.stop_search(id);
         }
-        while claims.pop_front_if(|claim| claim.expiry_time <= self.now).is_some() {}
+        while claims.pop_front_if(|claim| claim.expiry_time <= context.now).is_some() {}
     }
 }

@@ -1,7 +1,7 @@
 //! The recent traffic of each second, for a graph.
 //!
-//! The history has no timer: the loop records into it on the turns that it makes anyway, and a
-//! second without a turn had no traffic.
+//! The history has no timer: the loop records into it in the iterations that it makes anyway, and
+//! a second without an iteration had no traffic.
 
 use std::collections::VecDeque;
 
@@ -24,7 +24,7 @@ impl TrafficHistory {
         Self { samples, open_second: 0, totals: TrafficSample::default() }
     }
 
-    /// Closes the seconds before `uptime_s`. Call it before a turn sends or receives.
+    /// Closes the seconds before `uptime_s`. Call it before an iteration sends or receives.
     pub(crate) fn advance(&mut self, uptime_s: u64, get_totals: impl FnOnce() -> TrafficSample) {
         if uptime_s <= self.open_second {
             return;
@@ -50,7 +50,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn seconds_without_a_turn_are_empty() {
+    fn seconds_without_an_iteration_are_empty() {
         let mut history = TrafficHistory::new();
         for (uptime_s, sent_bytes) in [(0, 5), (1, 10), (1, 20), (4, 25), (5, 27)] {
             history.advance(uptime_s, || TrafficSample { sent_bytes, received_bytes: 0 });

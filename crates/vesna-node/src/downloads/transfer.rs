@@ -14,10 +14,9 @@ use std::time::{Duration, Instant};
 use vesna_proto::{ChunkSet, ContentHash, DownloadError, FileInfo, Resume, StallReason, Tags};
 use vesna_store::Destination;
 
-use super::Request;
+use super::{Downloads, Driver, Request};
+use crate::command::Call;
 use crate::documents::Document;
-use crate::mailbox::Command;
-use crate::state::NodeState;
 use crate::{Download, DownloadFailure, DownloadState, Event};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -73,7 +72,7 @@ impl RateMeter {
     }
 }
 
-impl NodeState {
+impl Driver<'_> {
     /// Starts or stops the transfer of `hash` to match its requests.
     pub(super) fn advance_transfer(&mut self, hash: ContentHash) {
         let is_requested = self.find_running_request(hash).is_some();
@@ -81,7 +80,7 @@ impl NodeState {
             // The store's answer calls this function again.
             Some(Stage::Recovering | Stage::Publishing { .. }) => {}
             Some(_) if is_requested => {}
-            None if is_requested => match self.protocol.storage().find_file(&hash) {
+            None if is_requested => match self.context.protocol.storage().find_file(&hash) {
                 Some(held) => self.publish_file(held.file),
                 None => self.recover_chunks(hash),
             },
@@ -91,18 +90,18 @@ impl NodeState {
 
     /// Runs `query` once the stored chunks are counted. The figures that a crash has left in the
     /// list are older than those that clients saw before it, and must not be shown.
-    pub(crate) fn run_after_recovery(&mut self, query: Command) {
+    pub(crate) fn run_after_recovery(&mut self, query: Call<Downloads>) {
         self.downloads.deferred_queries.push(query);
         self.run_deferred_queries();
     }
 
     pub(crate) fn run_deferred_queries(&mut self) {
         let mut transfers = self.downloads.transfers.values();
-        if self.now >= self.start.0 + MAX_RECOVERY_WAIT
+        if self.context.now >= self.downloads.start_time + MAX_RECOVERY_WAIT
             || !transfers.any(|transfer| matches!(transfer.stage, Stage::Recovering))
         {
             let queries = std::mem::take(&mut self.downloads.deferred_queries);
-            queries.into_iter().for_each(|query| query(self));
+            queries.into_iter().for_each(|query| query(self.downloads, self.context));
         }
     }
 
@@ -116,9 +115,12 @@ impl NodeState {
             }
             resume => {
                 let resume = resume.map(|(size, verified)| Resume { size, verified });
-                self.protocol.start_download(self.time, hash, resume);
-                let meter =
-                    RateMeter { sample_time: self.now, verified_bytes: None, bytes_per_s: 0.0 };
+                self.context.protocol.start_download(self.context.time, hash, resume);
+                let meter = RateMeter {
+                    sample_time: self.context.now,
+                    verified_bytes: None,
+                    bytes_per_s: 0.0,
+                };
                 self.set_stage(hash, Stage::Receiving(meter));
                 self.update_progress(hash);
             }
@@ -129,7 +131,7 @@ impl NodeState {
         self.set_file(&file);
         self.update_progress(file.hash);
         self.update_running_downloads(file.hash, |_| {}, Event::DownloadStarted);
-        self.save_later(Document::Downloads);
+        self.context.save_later(Document::Downloads);
     }
 
     pub(crate) fn handle_download_verified(&mut self, hash: ContentHash) {
@@ -150,7 +152,7 @@ impl NodeState {
             Event::DownloadFailed,
         );
         self.end_transfer(hash);
-        self.save_later(Document::Downloads);
+        self.context.save_later(Document::Downloads);
     }
 
     pub(crate) fn handle_published(
@@ -170,7 +172,7 @@ impl NodeState {
                 return self.recover_chunks(hash);
             }
             Err(vesna_store::ErrorKind::DiskFull) => {
-                let retry_time = self.now + DISK_FULL_RETRY_DELAY;
+                let retry_time = self.context.now + DISK_FULL_RETRY_DELAY;
                 self.set_stage(hash, Stage::AwaitingSpace { file, retry_time });
                 let set_stall =
                     |download: &mut Download| download.stall = Some(StallReason::DiskFull);
@@ -181,7 +183,7 @@ impl NodeState {
             Err(_) => {}
         }
         if let Some(Request { download, .. }) = self.downloads.list.requests.get_mut(&id) {
-            self.events.publish(match result {
+            self.context.events.publish(match result {
                 Ok(path) => {
                     download.set_state(DownloadState::Completed);
                     (download.path, download.verified_bytes) = (Some(path), file.size);
@@ -193,23 +195,24 @@ impl NodeState {
                 }
             });
         }
-        self.save_later(Document::Downloads);
+        self.context.save_later(Document::Downloads);
         self.downloads.transfers.remove(&hash);
         self.advance_transfer(hash);
     }
 
     /// Publishes the progress of every transfer that has changed, once a second.
     pub(crate) fn report_progress(&mut self) {
-        if self.downloads.report_time.is_none_or(|time| self.now < time) {
+        if self.downloads.report_time.is_none_or(|time| self.context.now < time) {
             return;
         }
         let hashes: Vec<ContentHash> = self.downloads.transfers.keys().copied().collect();
-        self.downloads.report_time = (!hashes.is_empty()).then(|| self.now + REPORT_INTERVAL);
+        self.downloads.report_time =
+            (!hashes.is_empty()).then(|| self.context.now + REPORT_INTERVAL);
         let mut progress = HashMap::new();
         for hash in hashes {
             if let Some(Transfer { stage: Stage::AwaitingSpace { file, retry_time }, .. }) =
                 self.downloads.transfers.get(&hash)
-                && *retry_time <= self.now
+                && *retry_time <= self.context.now
             {
                 self.publish_file(file.clone());
             }
@@ -220,7 +223,7 @@ impl NodeState {
                 && download.is_running()
                 && progress.apply(download)
             {
-                self.events.publish(Event::DownloadProgress(download.clone()));
+                self.context.events.publish(Event::DownloadProgress(download.clone()));
             }
         }
     }
@@ -239,12 +242,15 @@ impl NodeState {
         let Stage::Receiving(meter) = &mut self.downloads.transfers.get_mut(&hash)?.stage else {
             return None;
         };
-        let status = self.protocol.get_download_status(&hash)?;
-        Some(Progress { status, bytes_per_s: meter.record(self.now, status.verified_bytes) })
+        let status = self.context.protocol.get_download_status(&hash)?;
+        Some(Progress {
+            status,
+            bytes_per_s: meter.record(self.context.now, status.verified_bytes),
+        })
     }
 
     fn recover_chunks(&mut self, hash: ContentHash) {
-        self.protocol.storage_mut().recover_download(hash);
+        self.context.protocol.storage_mut().recover_download(hash);
         self.set_stage(hash, Stage::Recovering);
     }
 
@@ -270,20 +276,20 @@ impl NodeState {
         let Some(request) = self.find_running_request(hash) else { return self.end_transfer(hash) };
         let id = request.download.id;
         let destination = match request.output_path.clone() {
-            None => Destination::Directory(self.config.download_directory.clone()),
+            None => Destination::Directory(self.downloads.download_directory.clone()),
             // If the path has become unusable, publishing reports why.
             Some(path) => Destination::resolve(&path).unwrap_or(Destination::File(path)),
         };
         self.set_file(&file);
-        self.protocol.storage_mut().publish_download(id, file.clone(), destination);
+        self.context.protocol.storage_mut().publish_download(id, file.clone(), destination);
         self.set_stage(hash, Stage::Publishing { request: id, file });
     }
 
     fn end_transfer(&mut self, hash: ContentHash) {
         self.downloads.transfers.remove(&hash);
-        self.protocol.stop_download(self.time, &hash);
+        self.context.protocol.stop_download(self.context.time, &hash);
         if self.downloads.iter_requests_mut(hash).all(|request| request.download.is_completed()) {
-            self.protocol.storage_mut().discard_download(hash);
+            self.context.protocol.storage_mut().discard_download(hash);
         }
     }
 
@@ -291,7 +297,7 @@ impl NodeState {
         let transfers = &mut self.downloads.transfers;
         let corruption_count = transfers.get(&hash).map_or(0, |old| old.corruption_count);
         transfers.insert(hash, Transfer { stage, corruption_count });
-        self.downloads.report_time.get_or_insert(self.now + REPORT_INTERVAL);
+        self.downloads.report_time.get_or_insert(self.context.now + REPORT_INTERVAL);
     }
 
     fn set_file(&mut self, file: &FileInfo) {
@@ -318,7 +324,7 @@ impl NodeState {
         for Request { download, .. } in self.downloads.iter_requests_mut(hash) {
             if download.is_running() {
                 change(download);
-                self.events.publish(create_event(download.clone()));
+                self.context.events.publish(create_event(download.clone()));
             }
         }
     }

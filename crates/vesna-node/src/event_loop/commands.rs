@@ -1,0 +1,102 @@
+//! Dispatches commands, and runs those that concern several components.
+
+use std::collections::BTreeMap;
+
+use vesna_link::RateLimits;
+
+use super::EventLoop;
+use super::persistence::create_key_error;
+use crate::command::Command;
+use crate::documents::Document;
+use crate::error::check_path;
+use crate::{Config, DownloadState, Error, Status};
+
+impl EventLoop {
+    pub(super) fn run_command(&mut self, command: Command) {
+        let context = &mut self.context;
+        match command {
+            Command::Friends(call) => call(&mut self.friends, context),
+            Command::Library(call) => call(&mut self.library, context),
+            Command::Searches(call) => call(&mut self.searches, context),
+            Command::Downloads(call) => call(&mut self.downloads, context),
+            Command::QueryDownloads(call) => self.downloads.bind(context).run_after_recovery(call),
+            Command::CreateInvite(name, responder) => {
+                self.reachability.refresh_local_addresses(context, &self.friends);
+                let addresses = self.reachability.list_own_addresses(&context.links);
+                let result = self.friends.create_invite(context, &name, addresses);
+                context.documents.reply_after_save(
+                    context.now,
+                    Document::Friends,
+                    responder,
+                    result,
+                );
+            }
+            Command::StartDownload(hash, output_path, responder) => {
+                let claim = self.searches.find_claim(&hash);
+                let claim = claim.map(|claim| (claim.name.clone(), claim.size));
+                let result = self.downloads.bind(context).start_download(hash, output_path, claim);
+                let document = Document::Downloads;
+                context.documents.reply_after_save(context.now, document, responder, result);
+            }
+            Command::GetStatus(responder) => responder.send(Ok(self.get_status())),
+            Command::GetTraffic(responder) => responder.send(Ok(self.traffic.get_samples())),
+            Command::GetConfig(responder) => responder.send(Ok(self.config.clone())),
+            Command::SetConfig(config, responder) => responder.send(self.set_config(config)),
+            Command::RotateKey(responder) => {
+                responder.send(context.protocol.rotate_key(context.time).map_err(create_key_error));
+            }
+            Command::Subscribe(publisher) => context.events.add(publisher),
+            Command::ShutDown => self.is_stopping = true,
+        }
+    }
+
+    pub(super) fn set_config(&mut self, config: Config) -> Result<(), Error> {
+        let context = &mut self.context;
+        check_path(&config.download_directory, "download directory")?;
+        self.reachability.set_advertised_addresses(&config.advertised_addresses)?;
+        let to_bits_per_s = |limit: Option<u64>| {
+            limit.filter(|&kbit| kbit > 0).map(|kbit| kbit.saturating_mul(1000))
+        };
+        context.links.set_rate_limits(RateLimits {
+            upload_bits_per_s: to_bits_per_s(config.upload_limit_kbit),
+            download_bits_per_s: to_bits_per_s(config.download_limit_kbit),
+        });
+        context.protocol.storage_mut().set_share_downloads(config.share_downloads);
+        self.downloads.download_directory.clone_from(&config.download_directory);
+        self.reachability.set_port_mapping_enabled(config.port_mapping);
+        self.reachability.refresh_local_addresses(context, &self.friends);
+        self.config = config;
+        Ok(())
+    }
+
+    fn get_status(&self) -> Status {
+        let Self { context, friends, reachability, .. } = self;
+        let (store, link_stats) = (context.protocol.storage(), context.links.get_stats());
+        let (totals, protocol_stats) = (store.get_totals(), context.protocol.get_stats());
+        let mut counters: BTreeMap<String, u64> = serde_json::to_value(protocol_stats)
+            .and_then(serde_json::from_value)
+            .unwrap_or_default();
+        counters.insert("link_down_count".into(), link_stats.down_count);
+        counters.insert("sent_beacon_count".into(), reachability.sent_beacon_count());
+        counters.insert("iteration_count".into(), self.iteration_count);
+        let addresses = reachability.list_own_addresses(&context.links);
+        Status {
+            listen: reachability.listen(),
+            addresses: addresses.iter().map(ToString::to_string).collect(),
+            port_mapping: reachability.port_mapping().clone(),
+            uptime_s: (context.now - self.start.0).as_secs(),
+            friend_count: friends.count_friends(),
+            online_friend_count: friends.count_online_friends(),
+            shared_file_count: totals.file_count,
+            shared_bytes: totals.size,
+            is_indexing: store.is_indexing(),
+            active_download_count: self.downloads.count_in_state(DownloadState::Running),
+            upload_count: protocol_stats.upload_count,
+            uplink_kbit: link_stats.uplink_bits_per_s / 1000,
+            sent_bytes: link_stats.sent_bytes,
+            received_bytes: link_stats.received_bytes,
+            recent_breaks: self.recent_breaks.list_breaks(),
+            counters,
+        }
+    }
+}

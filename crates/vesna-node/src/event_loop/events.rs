@@ -1,0 +1,114 @@
+//! Routes what the links, the protocol, the store and the components report.
+
+use super::EventLoop;
+use crate::context::get_unix_time;
+use crate::documents::Document;
+use crate::friends::FriendAction;
+use crate::{CircuitBreak, Event};
+
+impl EventLoop {
+    pub(super) fn handle_link_events(&mut self) {
+        while let Some(event) = self.context.links.poll_event() {
+            self.handle_link_event(event);
+            self.run_friend_actions();
+        }
+    }
+
+    fn handle_link_event(&mut self, event: vesna_link::Event) {
+        use vesna_link::Event as LinkEvent;
+        let Self { context, friends, reachability, .. } = self;
+        match event {
+            LinkEvent::Message { link, lane, message } => {
+                if let Err(error) =
+                    context.protocol.handle_message(context.time, link, lane, message)
+                {
+                    tracing::warn!(%error, "closing a link after a malformed message");
+                    context.links.reject_message(context.now, link);
+                }
+            }
+            LinkEvent::Up(link) => {
+                context.protocol.handle_link_up(context.time, link);
+                friends.set_online(context, link, true);
+                reachability.handle_link_up(context.now, friends, link);
+            }
+            LinkEvent::Down(link) => {
+                context.protocol.handle_link_down(context.time, link);
+                friends.set_online(context, link, false);
+                reachability.handle_link_down(context, link);
+            }
+            LinkEvent::UplinkRate(bits_per_s) => context.protocol.set_uplink_rate(bits_per_s),
+            LinkEvent::LinkRate { link, bits_per_s } => {
+                context.protocol.set_link_rate(link, bits_per_s);
+            }
+            LinkEvent::FriendChanged { friend, is_urgent } => {
+                friends.update_friend(context, *friend);
+                // New keys must be stored before they are sent, which is once per friendship.
+                if is_urgent {
+                    self.save_blocking(Document::Friends);
+                } else {
+                    context.save_later(Document::Friends);
+                }
+            }
+            LinkEvent::ResolveHost { link, host, port } => {
+                reachability.resolve_host(link, host, port);
+            }
+        }
+    }
+
+    pub(super) fn handle_protocol_events(&mut self) {
+        use vesna_proto::Event as ProtocolEvent;
+        let context = &mut self.context;
+        while let Some(event) = context.protocol.poll_event() {
+            match event {
+                ProtocolEvent::Beacon(beacon) => self.reachability.handle_beacon(context, &beacon),
+                ProtocolEvent::SearchResult { search, file } => {
+                    self.searches.handle_search_result(context, search, file);
+                }
+                ProtocolEvent::DownloadStarted { file } => {
+                    self.downloads.bind(context).handle_download_started(file);
+                }
+                ProtocolEvent::DownloadVerified { hash } => {
+                    self.downloads.bind(context).handle_download_verified(hash);
+                }
+                ProtocolEvent::DownloadFailed { hash, error } => {
+                    self.downloads.bind(context).handle_download_failed(hash, error);
+                }
+                ProtocolEvent::CircuitBroken { hash, role, reason } => {
+                    let report = CircuitBreak { hash, role, reason, at_unix_s: get_unix_time() };
+                    self.recent_breaks.record_break(context.now, report.clone());
+                    context.events.publish(Event::CircuitBroken(report));
+                }
+            }
+        }
+    }
+
+    pub(super) fn handle_store_events(&mut self) {
+        use vesna_store::Event as StoreEvent;
+        let context = &mut self.context;
+        while let Some(event) = context.protocol.storage_mut().poll_event() {
+            match event {
+                StoreEvent::ShareProgress { path, progress, is_done } => {
+                    self.library.handle_share_progress(&path, progress, is_done);
+                }
+                StoreEvent::LibraryChanged => context.events.publish(Event::LibraryChanged),
+                StoreEvent::Recovered { hash, resume } => {
+                    self.downloads.bind(context).handle_recovered(hash, resume);
+                }
+                StoreEvent::Published { request, result } => {
+                    self.downloads.bind(context).handle_published(request, result);
+                }
+            }
+        }
+    }
+
+    pub(super) fn run_friend_actions(&mut self) {
+        while let Some(action) = self.friends.poll_action() {
+            match action {
+                FriendAction::SendBeacon(link) => {
+                    self.reachability.look_for_waiting_friend(self.context.now, link);
+                }
+                FriendAction::CancelBeacon(link) => self.reachability.cancel_beacon(link),
+            }
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Loads the components from the data directory, and saves them to it.
+
+use std::io;
+use std::net::SocketAddr;
+use std::task::Waker;
+use std::time::{Duration, Instant, SystemTime};
+
+use rand::RngExt;
+use vesna_link::{Identity, Links};
+use vesna_proto::{KeyRing, Protocol, Tuning};
+use vesna_store::{DataDirectory, Store};
+
+use super::EventLoop;
+use crate::breaks::RecentBreaks;
+use crate::channel::Publishers;
+use crate::command::Command;
+use crate::context::{Context, create_rng};
+use crate::documents::{Document, Documents};
+use crate::downloads::Downloads;
+use crate::friends::{FriendRecord, Friends};
+use crate::inbox::Inbox;
+use crate::library::Library;
+use crate::reachability::Reachability;
+use crate::searches::Searches;
+use crate::traffic::TrafficHistory;
+use crate::{Config, Error, ErrorKind};
+
+/// The least time between two saves of the uplink rate, which matter only after a crash.
+const UPLINK_SAVE_INTERVAL: Duration = Duration::from_secs(60);
+
+/// The uplink rate is saved when it has changed by more than one part in this many.
+const UPLINK_SAVE_DIVISOR: u64 = 4;
+
+impl EventLoop {
+    /// Loads the stored state, starts dialing the friends and resumes the downloads.
+    pub(crate) fn load(
+        directory: DataDirectory,
+        config: Config,
+        listen: SocketAddr,
+        waker: Waker,
+        commands: Inbox<Command>,
+    ) -> Result<Self, Error> {
+        let mut rng = create_rng()?;
+        let identity: Identity = directory
+            .load(vesna_store::IDENTITY)?
+            .ok_or_else(|| vesna_store::Error::NotInitialized(directory.path().to_owned()))?;
+        let friends: Vec<FriendRecord> =
+            directory.load(Document::Friends.get_name())?.unwrap_or_default();
+        let requests = directory.load(Document::Downloads.get_name())?.unwrap_or_default();
+        // The rate is a hint, and lost route keys cost routes only, so neither stops the node.
+        let uplink_rate: Option<u64> =
+            directory.load(Document::UplinkRate.get_name()).ok().flatten();
+        let stored_keys = directory.load_keys()?.and_then(|bytes| KeyRing::decode(&bytes).ok());
+        let keys = stored_keys.unwrap_or_else(|| KeyRing::generate(&mut rng));
+
+        let store_waker = waker.clone();
+        let wake_loop = move || store_waker.wake_by_ref();
+        let store = Store::open(directory.clone(), config.share_downloads, wake_loop)?;
+        let (now, time) = (Instant::now(), keys.uptime());
+        let protocol = Protocol::new(keys, store, rng.random(), Tuning::default())
+            .map_err(create_key_error)?;
+        let mut links = Links::new(&identity, rng.random(), now, SystemTime::now());
+        if let Some(bits_per_s) = uplink_rate {
+            links.set_initial_uplink_rate(bits_per_s);
+        }
+        let documents = Documents::new(directory, waker.clone());
+        let events = Publishers::new();
+
+        let mut node = Self {
+            context: Context { now, time, rng, protocol, links, documents, events },
+            config: config.clone(),
+            commands,
+            friends: Friends::new(identity),
+            reachability: Reachability::new(listen, waker),
+            library: Library::default(),
+            searches: Searches::default(),
+            downloads: Downloads::new(now, requests),
+            traffic: TrafficHistory::new(),
+            recent_breaks: RecentBreaks::default(),
+            start: (now, time),
+            housekeeping_time: now,
+            saved_uplink: (0, now),
+            iteration_count: 0,
+            is_stopping: false,
+        };
+        node.set_config(config)?;
+        let context = &mut node.context;
+        node.saved_uplink.0 = context.links.get_stats().uplink_bits_per_s;
+        context.protocol.set_uplink_rate(node.saved_uplink.0);
+        friends.into_iter().for_each(|record| node.friends.insert_friend(context, record));
+        node.downloads.bind(context).resume_stored_downloads();
+        Ok(node)
+    }
+
+    /// Saves every unsaved change, for a shutdown.
+    pub(super) fn save_state(&mut self) -> Result<(), Error> {
+        self.save_uplink_rate();
+        if self.downloads.poll_timeout().is_some() {
+            self.context.save_later(Document::Downloads);
+        }
+        for document in self.context.documents.list_unsaved() {
+            self.start_save(document);
+        }
+        self.context.documents.wait_for_writes();
+        self.context.protocol.save_keys(self.context.time).map_err(create_key_error)
+    }
+
+    /// Saves `document`, and blocks the loop until that has ended.
+    pub(super) fn save_blocking(&mut self, document: Document) {
+        self.start_save(document);
+        self.context.documents.wait_for_writes();
+    }
+
+    pub(super) fn save_due_documents(&mut self) {
+        while let Some(document) = self.context.documents.poll_due(self.context.now) {
+            self.start_save(document);
+        }
+    }
+
+    pub(super) fn save_changed_uplink_rate(&mut self) {
+        let (saved_rate, save_time) = self.saved_uplink;
+        let rate = self.context.links.get_stats().uplink_bits_per_s;
+        if rate.abs_diff(saved_rate) > saved_rate / UPLINK_SAVE_DIVISOR
+            && save_time + UPLINK_SAVE_INTERVAL <= self.context.now
+        {
+            self.saved_uplink = (rate, self.context.now);
+            self.save_uplink_rate();
+        }
+    }
+
+    /// Under `upload_limit_kbit`, the pacer's rate says nothing about the line.
+    fn save_uplink_rate(&mut self) {
+        if self.config.upload_limit_kbit.is_none_or(|kbit| kbit == 0) {
+            self.context.save_later(Document::UplinkRate);
+        }
+    }
+
+    fn start_save(&mut self, document: Document) {
+        let Context { documents, links, .. } = &mut self.context;
+        match document {
+            Document::Friends => documents.write_snapshot(document, self.friends.list_records()),
+            Document::Downloads => documents.write_snapshot(document, self.downloads.list.clone()),
+            Document::UplinkRate => {
+                documents.write_snapshot(document, links.get_stats().uplink_bits_per_s);
+            }
+        }
+    }
+}
+
+pub(super) fn create_key_error(error: io::Error) -> Error {
+    Error::new(ErrorKind::Io, format!("cannot save the route keys: {error}"))
+}
