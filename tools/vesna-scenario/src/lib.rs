@@ -4,6 +4,7 @@
 //! processes or in the simulator. `docs/testnet.md` defines both formats.
 
 mod content;
+mod entries;
 pub mod generate;
 mod graph;
 mod history;

@@ -27,6 +27,10 @@ enum Record<'a> {
         id: NodeId,
         #[serde(flatten)]
         line: Line,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        entries: Option<Vec<NodeId>>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        mirror_bytes: Option<u64>,
     },
     Link(Link),
     File(Cow<'a, File>),
@@ -47,16 +51,22 @@ impl Scenario {
             }
             (None, _) => Err("the first record must have type `scenario`".into()),
         })?;
-        parser.map(|parser| parser.scenario).filter(|it| !it.lines.is_empty()).ok_or_else(|| {
-            FormatError { line_number: 1, message: "the scenario has no `node` record".into() }
-        })
+        (parser.filter(|parser| !parser.scenario.lines.is_empty()))
+            .ok_or_else(|| "the scenario has no `node` record".to_owned())
+            .and_then(Parser::finish)
+            .map_err(|message| FormatError { line_number: 1, message })
     }
 
     /// Writes the scenario as JSON Lines.
     pub fn write(&self, writer: impl Write) -> io::Result<()> {
         let records = [Record::Scenario(Cow::Borrowed(&self.header))]
             .into_iter()
-            .chain((0..).zip(&self.lines).map(|(id, &line)| Record::Node { id, line }))
+            .chain((0..).zip(&self.lines).map(|(id, &line)| Record::Node {
+                id,
+                line,
+                entries: self.entries.get(&id).cloned(),
+                mirror_bytes: self.mirror_bytes.get(&id).copied(),
+            }))
             .chain(self.links.iter().copied().map(Record::Link))
             .chain(self.files.iter().map(|file| Record::File(Cow::Borrowed(file))))
             .chain(self.actions.iter().map(|action| match action {
@@ -79,24 +89,42 @@ impl Parser {
     fn new(header: Header) -> Result<Self, String> {
         check_range("duration_s", header.duration_s, 0.0, MAX_TIME_S)?;
         check_range("measure_from_s", header.measure_from_s, 0.0, header.duration_s)?;
-        let scenario =
-            Scenario { header, lines: vec![], links: vec![], files: vec![], actions: vec![] };
+        check_range("settle_s", header.settle_s.unwrap_or(0.0), 0.0, MAX_TIME_S)?;
         Ok(Self {
-            scenario,
+            scenario: Scenario { header, ..Scenario::default() },
             links: HashSet::new(),
             file_ids: HashSet::new(),
             operation_ids: HashSet::new(),
         })
     }
 
+    /// Checks the entries, which precede the links that they refer to.
+    fn finish(self) -> Result<Scenario, String> {
+        for (&node, entries) in &self.scenario.entries {
+            let is_friend =
+                |&entry: &NodeId| self.links.contains(&(node.min(entry), node.max(entry)));
+            if let Some(entry) = entries.iter().find(|entry| !is_friend(entry)) {
+                return Err(format!(
+                    "`entries` of node {node} has {entry}, which is not its friend"
+                ));
+            }
+        }
+        Ok(self.scenario)
+    }
+
     fn add_record(&mut self, record: Record<'_>) -> Result<(), String> {
         match record {
             Record::Scenario(_) => Err("only the first record may have type `scenario`".into()),
-            Record::Node { id, line } => self.add_node(id, line),
+            Record::Node { id, line, entries, mirror_bytes } => {
+                self.scenario.entries.extend(entries.map(|entries| (id, entries)));
+                self.scenario.mirror_bytes.extend(mirror_bytes.map(|quota| (id, quota)));
+                self.add_node(id, line)
+            }
             Record::Link(link) => self.add_link(link),
             Record::File(file) => self.add_file(file.into_owned()),
             Record::Search(search) => {
                 self.add_operation_id(&search.id)?;
+                check_range("timeout_s", search.timeout_s(), 0.0, MAX_TIME_S)?;
                 search.expect.iter().try_for_each(|file| self.check_file(file))?;
                 self.add_action(Action::Search(search.into_owned()))
             }
@@ -224,9 +252,9 @@ mod tests {
 
     const PREFIX: &str = concat!(
         "\u{feff}",
-        r#"{"type":"scenario","name":"pair","duration_s":30,"measure_from_s":0}
+        r#"{"type":"scenario","name":"pair","duration_s":30,"measure_from_s":0,"settle_s":60}
 {"type":"node","id":0,"up_kbit":800,"down_kbit":6000.5,"delay_ms":9,"jitter_ms":0,"loss_percent":0,"buffer_ms":50}
-{"type":"node","id":1,"up_kbit":800,"down_kbit":6000,"delay_ms":9,"jitter_ms":0,"loss_percent":0,"buffer_ms":50}
+{"type":"node","id":1,"up_kbit":800,"down_kbit":6000,"delay_ms":9,"jitter_ms":0,"loss_percent":0,"buffer_ms":50,"entries":[0],"mirror_bytes":900}
 
 {"type":"link","a":0,"b":1,"comment":"unknown fields are ignored"}
 {"type":"file","id":"news","name":"Новости.mp3","size":5,"holders":[1]}
@@ -239,9 +267,21 @@ mod tests {
         let text = format!(r#"{PREFIX}{{"type":"fault","at_s":3,"action":"cut","node":0}}"#);
         let scenario = Scenario::read(text.as_bytes()).unwrap();
         assert_eq!(scenario.actions[1], Action::Fault(Fault::new(3.0, FaultAction::Cut, 0)));
+        assert_eq!((scenario.header.settle_s, scenario.mirror_bytes[&1]), (Some(60.0), 900));
+        assert_eq!(scenario.entries, [(1, vec![0])].into());
         let mut written = Vec::new();
         scenario.write(&mut written).unwrap();
         assert_eq!(Scenario::read(&written[..]).unwrap(), scenario);
+    }
+
+    #[test]
+    fn entry_that_is_no_friend_is_refused() {
+        let error =
+            Scenario::read(PREFIX.replace(r#""entries":[0]"#, r#""entries":[5]"#).as_bytes());
+        assert_eq!(
+            error.unwrap_err().message,
+            "`entries` of node 1 has 5, which is not its friend"
+        );
     }
 
     #[test]

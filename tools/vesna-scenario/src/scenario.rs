@@ -1,5 +1,6 @@
 //! The records of a scenario.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
@@ -15,12 +16,16 @@ pub const MAX_FETCH_SEARCHES: u32 = 3;
 pub type NodeId = u32;
 
 /// A network and everything that its users do.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Scenario {
     /// The name and the time limits.
     pub header: Header,
     /// The access line of each node.
     pub lines: Vec<Line>,
+    /// The entries of the nodes that name theirs. [`Scenario::list_entries`] has every node's.
+    pub entries: BTreeMap<NodeId, Vec<NodeId>>,
+    /// The quota of each node that runs a mirror.
+    pub mirror_bytes: BTreeMap<NodeId, u64>,
     /// The friendships. None is listed twice.
     pub links: Vec<Link>,
     /// The shared files.
@@ -56,7 +61,7 @@ impl Scenario {
 }
 
 /// The first record of a scenario.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Header {
     /// A label for reports.
     pub name: String,
@@ -65,6 +70,20 @@ pub struct Header {
     /// Operations issued before this time are warm-up.
     #[serde(default)]
     pub measure_from_s: f64,
+    /// The most time that mirrors get to replicate before time 0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settle_s: Option<f64>,
+    /// The number of holders among fast nodes that the generator gave every file, in place of
+    /// replication. It changes nothing in a run, and the report states it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub placed_copies: Option<usize>,
+}
+
+impl Header {
+    /// Creates a header without optional fields.
+    pub fn new(name: &str, duration_s: f64, measure_from_s: f64) -> Self {
+        Self { name: name.to_owned(), duration_s, measure_from_s, ..Self::default() }
+    }
 }
 
 /// A node's access line, which all of its links share.
@@ -174,6 +193,27 @@ pub struct Search {
     /// The files that should be found.
     #[serde(default)]
     pub expect: Vec<Id>,
+    /// The number of files that should be found, for a query that matches too many to list.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expect_count: Option<usize>,
+    /// The length of the search, in place of [`SEARCH_TIMEOUT_S`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timeout_s: Option<f64>,
+    /// A label. The report gives the recall of each label separately.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group: Option<String>,
+}
+
+impl Search {
+    /// Creates a search without optional fields.
+    pub fn new(id: Id, at_s: f64, node: NodeId, query: String, expect: Vec<Id>) -> Self {
+        Self { id, at_s, node, query, expect, expect_count: None, timeout_s: None, group: None }
+    }
+
+    /// Returns the time within which a result counts for recall.
+    pub fn timeout_s(&self) -> f64 {
+        self.timeout_s.unwrap_or(SEARCH_TIMEOUT_S)
+    }
 }
 
 /// A search, followed by a download of the first result that has the hash of `file`.

@@ -144,7 +144,7 @@ fn select_part(scenario: &Scenario, nodes: &HashMap<NodeId, LocalNode>) -> Scena
         .filter(|action| nodes.contains_key(&action.node()) && action.at_s() < header.duration_s)
         .cloned()
         .collect();
-    let part = Scenario { header, lines: vec![], links: vec![], files: vec![], actions };
+    let part = Scenario { header, actions, ..Scenario::default() };
     let used_files: HashSet<_> = (part.fetches().map(|fetch| &fetch.file))
         .chain(part.faults().filter_map(|fault| fault.file.as_ref()))
         .collect();

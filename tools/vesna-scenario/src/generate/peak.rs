@@ -130,13 +130,9 @@ impl Peak {
             .chain(fetches.into_iter().map(Action::Fetch))
             .chain(plan.into_faults().map(Action::Fault))
             .collect();
-        let header = Header {
-            name: format!("peak-{:?}-{}-seed-{}", self.line_mix, self.node_count, self.seed)
-                .to_lowercase(),
-            duration_s: self.duration_s,
-            measure_from_s: self.measure_from_s,
-        };
-        finish_scenario(Scenario { header, lines, links, files, actions })
+        let name = format!("peak-{:?}-{}-seed-{}", self.line_mix, self.node_count, self.seed);
+        let header = Header::new(&name.to_lowercase(), self.duration_s, self.measure_from_s);
+        finish_scenario(Scenario { header, lines, links, files, actions, ..Scenario::default() })
     }
 
     /// Generates one sequence of fetches for each download that should be active. The next fetch
@@ -206,13 +202,7 @@ impl Peak {
             let expect = catalog.find_matches(index).map(|file| file.id.clone()).collect();
             (catalog.draw_query(rng, index), expect)
         };
-        Search {
-            id: Id::Number(0),
-            at_s,
-            node: rng.random_range(0..self.node_count),
-            query,
-            expect,
-        }
+        Search::new(Id::Number(0), at_s, rng.random_range(0..self.node_count), query, expect)
     }
 
     fn plan_faults(

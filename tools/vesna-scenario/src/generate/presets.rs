@@ -97,9 +97,8 @@ pub(super) struct Builder {
 
 impl Builder {
     pub(super) fn new(name: &str, duration_s: f64, measure_from_s: f64) -> Self {
-        let header = Header { name: name.to_owned(), duration_s, measure_from_s };
-        let (lines, links, files, actions) = Default::default();
-        Self { scenario: Scenario { header, lines, links, files, actions } }
+        let header = Header::new(name, duration_s, measure_from_s);
+        Self { scenario: Scenario { header, ..Scenario::default() } }
     }
 
     pub(super) fn add_node(&mut self, line: Line, friend: Option<NodeId>) -> NodeId {

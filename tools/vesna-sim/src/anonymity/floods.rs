@@ -174,7 +174,7 @@ fn generate_workload(testbed: &Testbed, search_counts: &[u32]) -> (Scenario, Vec
             add_file(&mut files, index, holder, UNFETCHED_SIZE);
         }
         let (at_s, query) = (index as f64 / SEARCHES_PER_S, format_word(index));
-        actions.push(Action::Search(Search { id: index.into(), at_s, node, query, expect }));
+        actions.push(Action::Search(Search::new(index.into(), at_s, node, query, expect)));
     }
     let duration_s = floods.len() as f64 / SEARCHES_PER_S + DRAIN_TIME_S;
     (testbed.build_scenario(files, actions, duration_s), floods)

@@ -50,8 +50,15 @@ impl Testbed {
         actions: Vec<Action>,
         duration_s: f64,
     ) -> Scenario {
-        let header = Header { name: "anonymity".to_owned(), duration_s, measure_from_s: 0.0 };
-        Scenario { header, lines: self.lines.clone(), links: self.links.clone(), files, actions }
+        let header = Header::new("anonymity", duration_s, 0.0);
+        Scenario {
+            header,
+            lines: self.lines.clone(),
+            links: self.links.clone(),
+            files,
+            actions,
+            ..Scenario::default()
+        }
     }
 
     /// Creates a case of weight 1, with the features that friends know about each other.

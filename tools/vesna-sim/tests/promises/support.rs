@@ -51,11 +51,12 @@ pub(crate) fn build_scenario(
     let node_count = links.iter().map(|link| link.a.max(link.b) + 1).max().unwrap();
     let name = "Evening Edition.mp3".to_owned();
     Scenario {
-        header: Header { name: "test".to_owned(), duration_s: 0.0, measure_from_s: 0.0 },
+        header: Header::new("test", 0.0, 0.0),
         lines: generate_lines(rng, node_count, LineMix::Mixed),
         links,
         files: vec![File { id: FILE, name, size, holders: holders.to_vec() }],
         actions: Vec::new(),
+        ..Scenario::default()
     }
 }
 
@@ -99,7 +100,7 @@ pub(crate) fn start_tuned_network(
 }
 
 pub(crate) fn create_search(id: usize, at_s: f64, node: NodeId, query: &str) -> Action {
-    Action::Search(Search { id: id.into(), at_s, node, query: query.to_owned(), expect: vec![] })
+    Action::Search(Search::new(id.into(), at_s, node, query.to_owned(), vec![]))
 }
 
 /// Makes `node` fetch [`FILE`] now. The operation's ID is `node`.
