@@ -1,9 +1,9 @@
 //! The data directory: its lock, its passphrase and its small documents.
 //!
-//! A document is replaced by an atomic rename, so a crash leaves either the old or the new one.
 //! A directory counts as initialized from the moment at which it has an [`IDENTITY`].
 
 mod cipher;
+mod document;
 mod format;
 mod key_file;
 
@@ -13,12 +13,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use vesna_proto::ContentHash;
-use zeroize::Zeroizing;
 
 pub(crate) use self::cipher::{Cipher, generate_bytes};
+pub use self::document::{DocumentFormat, Migration};
 pub(crate) use self::format::{Format, HEADER_LEN};
 use crate::error::IoResultExt;
 use crate::{Error, platform};
@@ -80,7 +78,7 @@ impl DataDirectory {
         };
         let (cipher, sealed_key) = Cipher::generate(passphrase).add_context("encrypt", &path)?;
         let directory = Self::new(&path, cipher, lock_file)?;
-        directory.replace_file(PASSPHRASE, Format::Passphrase, &sealed_key, true)?;
+        directory.replace_file(PASSPHRASE, Format::PASSPHRASE, &sealed_key, true)?;
         Ok(directory)
     }
 
@@ -94,7 +92,7 @@ impl DataDirectory {
         let cipher = match fs::read(&key_path).allow_missing().add_context("read", &key_path)? {
             None => Cipher::PLAINTEXT,
             Some(content) => {
-                let sealed_key = Format::Passphrase.strip_header(&content, &key_path)?;
+                let (_, sealed_key) = Format::PASSPHRASE.split_header(&content, &key_path)?;
                 Cipher::unlock(passphrase.ok_or(Error::PassphraseRequired)?, sealed_key, &key_path)?
             }
         };
@@ -115,46 +113,6 @@ impl DataDirectory {
     /// Returns the canonical path of the directory.
     pub fn path(&self) -> &Path {
         &self.0.path
-    }
-
-    /// Returns the document `name`, or `None` if it was never saved.
-    pub fn load<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
-        let path = self.get_file_path(name);
-        let Some(content) = fs::read(&path).allow_missing().add_context("read", &path)? else {
-            return Ok(None);
-        };
-        let content = Zeroizing::new(content);
-        let json = self.cipher().open(name, Format::Document.strip_header(&content, &path)?);
-        json.and_then(|json| serde_json::from_slice(&json).ok())
-            .map(Some)
-            .ok_or(Error::Damaged(path))
-    }
-
-    /// Replaces the document `name`, and returns when it would survive a power loss.
-    pub fn save<T: Serialize + ?Sized>(&self, name: &str, document: &T) -> Result<(), Error> {
-        self.write_document(name, document, true)
-    }
-
-    /// Replaces the document `name` without a flush. A power loss may leave it damaged.
-    pub fn save_unsynced<T: Serialize + ?Sized>(
-        &self,
-        name: &str,
-        document: &T,
-    ) -> Result<(), Error> {
-        self.write_document(name, document, false)
-    }
-
-    fn write_document<T: Serialize + ?Sized>(
-        &self,
-        name: &str,
-        document: &T,
-        is_durable: bool,
-    ) -> Result<(), Error> {
-        let sealed = serde_json::to_vec(document)
-            .map_err(io::Error::from)
-            .and_then(|json| self.cipher().seal(name, &Zeroizing::new(json)))
-            .add_context("encode", &self.get_file_path(name))?;
-        self.replace_file(name, Format::Document, &Zeroizing::new(sealed), is_durable)
     }
 
     fn replace_file(

@@ -16,7 +16,8 @@ mod store;
 mod tree_file;
 
 pub use directory::{
-    DataDirectory, FRIENDS, IDENTITY, SHARES, discard_volatile_state, is_initialized, wipe,
+    DataDirectory, DocumentFormat, FRIENDS, IDENTITY, Migration, SHARES, discard_volatile_state,
+    is_initialized, wipe,
 };
 pub use download::Destination;
 pub use error::{Error, ErrorKind};

@@ -42,7 +42,7 @@ impl TreeFile {
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
         let mut file = platform::build_private_options().truncate(true).open(path)?;
         let nonce: [u8; NONCE_LEN] = generate_bytes()?;
-        let prefix = [&Format::Tree.build_header()[..], &content_size.to_le_bytes(), &nonce];
+        let prefix = [&Format::TREE.build_header()[..], &content_size.to_le_bytes(), &nonce];
         file.write_all_at(0, &prefix.concat())?;
         Ok(Self {
             file,
@@ -56,7 +56,7 @@ impl TreeFile {
         let file = File::options().read(true).write(true).open(path)?;
         let mut prefix = [0; PREFIX_LEN];
         file.read_exact_at(0, &mut prefix)?;
-        let (content_size, nonce) = (prefix.strip_prefix(&Format::Tree.build_header()))
+        let (content_size, nonce) = (prefix.strip_prefix(&Format::TREE.build_header()))
             .and_then(<[u8]>::split_first_chunk)
             .map(|(size, nonce)| (u64::from_le_bytes(*size), nonce))
             .filter(|&(size, _)| size <= MAX_FILE_SIZE)

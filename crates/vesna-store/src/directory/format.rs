@@ -1,4 +1,7 @@
-//! The header with which every file in the data directory starts.
+//! The header with which every file in the data directory starts: its kind and its version.
+//!
+//! Each format has a version of its own. A change of a layout raises it, and keeps a reader for
+//! every earlier version that was released.
 
 use std::path::Path;
 
@@ -7,36 +10,39 @@ use crate::Error;
 /// The length of a header, in bytes.
 pub(crate) const HEADER_LEN: usize = 8;
 
-/// The version of every format that this code reads and writes.
-const VERSION: u8 = 1;
-
-/// The kind of a stored file.
+/// The kind of a stored file, and the version in which it is written.
 #[derive(Clone, Copy)]
-#[repr(u8)]
-pub(crate) enum Format {
-    Document = b'D',
-    Index = b'I',
-    Keys = b'K',
-    Passphrase = b'P',
-    Tree = b'T',
+pub(crate) struct Format {
+    kind: u8,
+    pub(crate) version: u8,
 }
 
 impl Format {
-    pub(crate) fn build_header(self) -> [u8; HEADER_LEN] {
-        [b'v', b'e', b's', b'n', b'a', b'-', self as u8, VERSION]
+    pub(crate) const INDEX: Self = Self::new(b'I', 1);
+    pub(crate) const KEYS: Self = Self::new(b'K', 1);
+    pub(crate) const PASSPHRASE: Self = Self::new(b'P', 1);
+    pub(crate) const TREE: Self = Self::new(b'T', 1);
+
+    pub(crate) const fn new(kind: u8, version: u8) -> Self {
+        Self { kind, version }
     }
 
-    /// Returns what follows the header in `content`, which was read from `path`.
-    pub(crate) fn strip_header<'a>(
+    pub(crate) fn build_header(self) -> [u8; HEADER_LEN] {
+        [b'v', b'e', b's', b'n', b'a', b'-', self.kind, self.version]
+    }
+
+    /// Returns the stored version, from 1 to `self.version`, and what follows the header in
+    /// `content`, which was read from `path`.
+    pub(crate) fn split_header<'a>(
         self,
         content: &'a [u8],
         path: &Path,
-    ) -> Result<&'a [u8], Error> {
+    ) -> Result<(u8, &'a [u8]), Error> {
         match content.strip_prefix(&self.build_header()[..HEADER_LEN - 1]) {
-            Some([VERSION, body @ ..]) => Ok(body),
-            Some(&[version, ..]) if version > VERSION => {
+            Some(&[version, ..]) if version > self.version => {
                 Err(Error::UnsupportedVersion { path: path.to_owned(), version })
             }
+            Some([version @ 1..=u8::MAX, body @ ..]) => Ok((*version, body)),
             _ => Err(Error::Damaged(path.to_owned())),
         }
     }

@@ -31,7 +31,7 @@ impl DataDirectory {
     pub(crate) fn save_keys(&self, encoded_keys: &[u8]) -> io::Result<()> {
         let sealed = Zeroizing::new(self.cipher().seal(NAME, encoded_keys)?);
         let mut slot = Zeroizing::new(Vec::with_capacity(SLOT_LEN));
-        slot.extend(Format::Keys.build_header());
+        slot.extend(Format::KEYS.build_header());
         slot.extend((sealed.len() as u32).to_le_bytes());
         slot.extend(sealed.iter());
         if slot.len() > SLOT_LEN {
@@ -59,7 +59,7 @@ impl DataDirectory {
     fn read_slot(&self, file: &File, index: u64) -> Option<Zeroizing<Vec<u8>>> {
         let mut slot = Zeroizing::new(vec![0; SLOT_LEN]);
         file.read_exact_at(index * SLOT_LEN as u64, &mut slot).ok()?;
-        let (len, body) = slot.strip_prefix(&Format::Keys.build_header())?.split_first_chunk()?;
+        let (len, body) = slot.strip_prefix(&Format::KEYS.build_header())?.split_first_chunk()?;
         self.cipher().open(NAME, body.get(..u32::from_le_bytes(*len) as usize)?)
     }
 }

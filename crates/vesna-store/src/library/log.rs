@@ -62,7 +62,7 @@ impl Log {
         let Ok(file) = File::open(log.directory.get_file_path(NAME)) else { return log };
         let mut reader = BufReader::new(file);
         let mut header = [0; HEADER_LEN];
-        if reader.read_exact(&mut header).is_ok() && header == Format::Index.build_header() {
+        if reader.read_exact(&mut header).is_ok() && header == Format::INDEX.build_header() {
             log.len = HEADER_LEN as u64;
             while let Some(records) = log.read_batch(&mut reader) {
                 log.record_count += records.len();
@@ -98,7 +98,7 @@ impl Log {
 
     fn write_batch(&mut self, records: &[Record]) -> io::Result<()> {
         let mut bytes =
-            if self.len == 0 { Format::Index.build_header().to_vec() } else { Vec::new() };
+            if self.len == 0 { Format::INDEX.build_header().to_vec() } else { Vec::new() };
         bytes.extend(self.encode_batch(records)?);
         let mut file = self.open_file()?;
         // Intact batches after a damaged one must not come back to life.
@@ -134,7 +134,7 @@ impl Log {
         let mut records = entries.map(Record::from_entry).peekable();
         let mut len = 0;
         self.directory.replace_with(NAME, true, |file| {
-            file.write_all(&Format::Index.build_header())?;
+            file.write_all(&Format::INDEX.build_header())?;
             while records.peek().is_some() {
                 let batch: Vec<Record> = records.by_ref().take(MAX_BATCH_LEN).collect();
                 file.write_all(&self.encode_batch(&batch)?)?;

@@ -1,7 +1,10 @@
 use std::fs;
 
 use vesna_proto::Storage;
-use vesna_store::{DataDirectory, Error, FRIENDS, IDENTITY, discard_volatile_state, wipe};
+use vesna_store::{
+    DataDirectory, DocumentFormat, Error, FRIENDS, IDENTITY, Migration, discard_volatile_state,
+    wipe,
+};
 
 use crate::fixture::{Fixture, LARGE_SIZE, Recording, damage_file, flip_middle_byte, list_files};
 
@@ -32,9 +35,28 @@ fn damaged_or_newer_document_is_an_error() {
     let path = root.path().join("friends.vesna");
     damage_file(&path, flip_middle_byte);
     assert!(matches!(directory.load::<Vec<u8>>(FRIENDS), Err(Error::Damaged(_))));
-    damage_file(&path, |content| content[7] = 2);
+    damage_file(&path, |content| content[7] = 200);
     let result = directory.load::<Vec<u8>>(FRIENDS);
-    assert!(matches!(result, Err(Error::UnsupportedVersion { version: 2, .. })));
+    assert!(matches!(result, Err(Error::UnsupportedVersion { version: 200, .. })));
+}
+
+#[test]
+fn older_document_is_migrated_through_every_later_version() {
+    const VERSION_1: DocumentFormat = DocumentFormat::new("count", &[]);
+    const DOUBLE: Migration = |value| Some((value.as_u64()? * 2).into());
+    const VERSION_2: DocumentFormat = DocumentFormat::new("count", &[DOUBLE]);
+    const VERSION_3: DocumentFormat =
+        DocumentFormat::new("count", &[DOUBLE, |value| Some(vec![value].into())]);
+    let root = tempfile::tempdir().unwrap();
+    let directory = DataDirectory::create(root.path(), None).unwrap();
+    directory.save(VERSION_1, &7).unwrap();
+    assert_eq!(directory.load(VERSION_3).unwrap(), Some([14]));
+    directory.save(VERSION_2, &7).unwrap();
+    assert_eq!(directory.load(VERSION_3).unwrap(), Some([7]));
+
+    // A damaged version byte must not select a migration.
+    damage_file(&root.path().join("count.vesna"), |content| content[7] = 1);
+    assert!(matches!(directory.load::<[u64; 1]>(VERSION_3), Err(Error::Damaged(_))));
 }
 
 #[test]

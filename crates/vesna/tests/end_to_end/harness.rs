@@ -16,13 +16,18 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 /// A home directory with a data directory in it, and perhaps a running node.
 pub(crate) struct TestNode {
     process: Option<Child>,
-    home: TempDir,
+    home: PathBuf,
 }
 
 impl TestNode {
     /// Creates a home directory only.
     pub(crate) fn new() -> Self {
-        Self { process: None, home: TempDir::new().unwrap() }
+        Self::adopt(TempDir::new().unwrap().keep())
+    }
+
+    /// Takes over the directory `home`, which is deleted when the node is dropped.
+    pub(crate) fn adopt(home: PathBuf) -> Self {
+        Self { process: None, home }
     }
 
     /// Creates and starts a node.
@@ -66,7 +71,7 @@ impl TestNode {
 
     /// Returns the absolute form of a path in the home directory, where commands run.
     pub(crate) fn resolve_path(&self, path: impl AsRef<Path>) -> PathBuf {
-        self.home.path().canonicalize().unwrap().join(path)
+        self.home.canonicalize().unwrap().join(path)
     }
 
     pub(crate) fn write_file(&self, path: &str, content: &[u8]) {
@@ -89,7 +94,7 @@ impl TestNode {
     pub(crate) fn build_command(&self, arguments: &[&str]) -> Command {
         let mut command = build_binary_command();
         command.args(["--data-dir", "data"]).args(arguments);
-        command.current_dir(self.home.path()).env("HOME", self.home.path());
+        command.current_dir(&self.home).env("HOME", &self.home);
         command
     }
 
@@ -134,6 +139,7 @@ impl TestNode {
 impl Drop for TestNode {
     fn drop(&mut self) {
         self.kill();
+        let _ = fs::remove_dir_all(&self.home);
     }
 }
 

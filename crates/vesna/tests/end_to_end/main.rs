@@ -7,3 +7,5 @@ mod demo;
 mod fetch;
 mod harness;
 mod relays;
+#[cfg(unix)]
+mod upgrade;
