@@ -75,7 +75,7 @@ test("a truncated code is refused, and a code with line breaks connects", async 
   await page.getByLabel("Код приглашения").fill(code.slice(0, -5));
   await page.getByLabel("Имя друга").fill("Анна");
   await clickButton(page, "Соединиться");
-  await page.getByText("Это приглашение не подходит").waitFor();
+  await page.getByText("Приглашение неполное или с опечаткой").waitFor();
   await checkLayout(page, "accept-phone");
 
   await page.getByLabel("Код приглашения").fill(code.replace(/.{30}/g, "$& \n"));

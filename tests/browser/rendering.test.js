@@ -2,10 +2,7 @@
 // responses are replaced, to reach the states and the hits that honest nodes do not produce.
 
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
 import { after, before, test } from "node:test";
-import { ENGLISH } from "../../crates/vesna/web/locales/en.js";
-import { RUSSIAN } from "../../crates/vesna/web/locales/ru.js";
 import {
   DESKTOP,
   PHONE,
@@ -97,29 +94,4 @@ test("cancelling a download with verified data asks first", async () => {
   await page.locator("input[type=search]:focus").waitFor();
   await submitSearch(page, "absent");
   await page.getByText("Nothing found").waitFor();
-});
-
-test("the Russian messages have the same parameters, and every plural form", () => {
-  const getParameters = (message) => new Set(JSON.stringify(message).match(/\{\w+\}/g));
-  for (const [key, message] of Object.entries(RUSSIAN)) {
-    assert.deepEqual(getParameters(message), getParameters(ENGLISH[key]), key);
-    if (typeof message === "string") continue;
-    assert.deepEqual(Object.keys(message), ["one", "few", "many"], key);
-  }
-});
-
-test("every stall, failure and connection problem of the node has a message", async () => {
-  for (const [prefix, path, name] of [
-    ["stall", "vesna-proto/src/event.rs", "BreakReason"],
-    ["stall", "vesna-proto/src/event.rs", "StallReason"],
-    ["failure", "vesna-node/src/status.rs", "DownloadFailure"],
-    ["friend", "vesna-node/src/status.rs", "ConnectionProblem"],
-  ]) {
-    const source = await readFile(new URL(`../../crates/${path}`, import.meta.url), "utf8");
-    const body = source.split(`pub enum ${name} {`)[1].split("\n}")[0];
-    for (const variant of body.match(/(?<=^ {4})[A-Z]\w+(?=,| \{)/gm)) {
-      const key = `${prefix}.${variant.replace(/\B[A-Z]/g, "_$&").toLowerCase()}`;
-      assert.ok(key in ENGLISH, key);
-    }
-  }
 });

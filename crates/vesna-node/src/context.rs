@@ -10,7 +10,8 @@ use vesna_store::Store;
 
 use crate::channel::Publishers;
 use crate::documents::{Document, Documents};
-use crate::{Error, ErrorKind, Event};
+use crate::error::system::SystemError;
+use crate::{Error, Event};
 
 /// The clock, the layers below the node, and the node's outputs. It holds no component.
 pub(crate) struct Context {
@@ -34,7 +35,7 @@ impl Context {
 /// Returns a generator seeded by the operating system.
 pub(crate) fn create_rng() -> Result<StdRng, Error> {
     StdRng::try_from_rng(&mut SysRng)
-        .map_err(|error| Error::new(ErrorKind::Io, format!("cannot read random bytes: {error}")))
+        .map_err(|error| SystemError::from_failure("read random bytes", error).into())
 }
 
 /// Returns the seconds since the Unix epoch.

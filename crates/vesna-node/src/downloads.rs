@@ -19,7 +19,8 @@ use crate::command::Call;
 use crate::context::Context;
 use crate::documents::Document;
 use crate::error::check_path;
-use crate::{Download, DownloadState, Error, ErrorKind, Event};
+use crate::error::downloads::DownloadCommandError;
+use crate::{Download, DownloadState, Error, Event};
 
 /// The requests that are not completed. Every change rewrites the whole list.
 const MAX_UNFINISHED_COUNT: usize = 5000;
@@ -209,8 +210,8 @@ impl Driver<'_> {
         }
         let completed_count = self.downloads.count_in_state(DownloadState::Completed);
         if self.downloads.list.requests.len() - completed_count >= MAX_UNFINISHED_COUNT {
-            let message = format!("{MAX_UNFINISHED_COUNT} downloads are unfinished; remove some");
-            return Err(Error::new(ErrorKind::Busy, message));
+            let max_count = MAX_UNFINISHED_COUNT;
+            return Err(DownloadCommandError::TooManyDownloads { max_count }.into());
         }
         let file = self.downloads.iter_requests_mut(hash).find_map(|request| request.file.clone());
         let (name, size) =
@@ -246,17 +247,16 @@ impl Driver<'_> {
         let is_requested = self.downloads.list.requests.values().any(|request| {
             request.output_path.as_deref() == Some(path) && !request.download.is_completed()
         });
-        let message = if is_requested {
-            format!("{path:?} is the output path of another download")
+        if is_requested {
+            Err(DownloadCommandError::OutputPathRequested { path: path.into() }.into())
         } else if path.symlink_metadata().is_ok() && !is_held_there {
-            format!("{path:?} already exists")
+            Err(DownloadCommandError::OutputPathExists { path: path.into() }.into())
         } else {
-            return Ok(());
-        };
-        Err(Error::new(ErrorKind::Conflict, message))
+            Ok(())
+        }
     }
 }
 
 fn create_unknown_id_error(id: u64) -> Error {
-    Error::new(ErrorKind::NotFound, format!("there is no download with ID {id}"))
+    DownloadCommandError::UnknownDownload { id }.into()
 }

@@ -1,16 +1,34 @@
 //! Why a command failed.
+//!
+//! Each feature lists its failures in an enum that implements [`Cause`], and `?` converts them
+//! into an [`Error`]. The variant's name and fields let the page state the cause in the user's
+//! language: a test of the page requires the message `error.REASON` for every variant.
 
+pub(crate) mod downloads;
+pub(crate) mod friends;
+pub(crate) mod search;
+pub(crate) mod system;
+
+use std::fmt::Display;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
 
-/// Why a command failed: a class for programs, and one line for the user that names the cause.
+use self::system::{FileError, SystemError};
+
+/// Why a command failed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
 pub struct Error {
     /// The class of the failure.
     pub kind: ErrorKind,
-    /// The cause. It may name a path or a friend, so it is for the user and not for the log.
+    /// The cause, as a stable identifier such as `friend_name_taken`.
+    pub reason: String,
+    /// The values that `message` names.
+    pub parameters: Map<String, Value>,
+    /// The cause, as one line of English. It may name a path or a friend, so it is for the user
+    /// and not for the log.
     pub message: String,
 }
 
@@ -34,13 +52,36 @@ pub enum ErrorKind {
     Stopped,
 }
 
+/// An enum of failures, with `#[serde(tag = "reason", rename_all = "snake_case")]`.
+///
+/// A variant's name is the [`Error::reason`], and its named fields are the [`Error::parameters`].
+pub trait Cause: Serialize + Display {
+    /// Returns the class of the failure.
+    fn kind(&self) -> ErrorKind;
+}
+
 impl Error {
-    pub(crate) fn new(kind: ErrorKind, message: impl ToString) -> Self {
-        Self { kind, message: message.to_string() }
+    pub(crate) fn stopped() -> Self {
+        SystemError::Stopped.into()
     }
 
-    pub(crate) fn stopped() -> Self {
-        Self::new(ErrorKind::Stopped, "the node has stopped")
+    fn new(kind: ErrorKind, cause: &impl Serialize, message: String) -> Self {
+        // Serialization fails for a path that is not valid Unicode. The message still names it.
+        let mut parameters = match serde_json::to_value(cause) {
+            Ok(Value::Object(fields)) => fields,
+            _ => Map::new(),
+        };
+        let reason = match parameters.remove("reason") {
+            Some(Value::String(reason)) => reason,
+            _ => "unknown".to_owned(),
+        };
+        Self { kind, reason, parameters, message }
+    }
+}
+
+impl<T: Cause> From<T> for Error {
+    fn from(cause: T) -> Self {
+        Self::new(cause.kind(), &cause, cause.to_string())
     }
 }
 
@@ -54,17 +95,47 @@ impl From<vesna_store::Error> for Error {
             StoreKind::Passphrase => ErrorKind::Passphrase,
             StoreKind::DiskFull | StoreKind::Corrupt | StoreKind::Io => ErrorKind::Io,
         };
-        Self::new(kind, error)
+        match &error {
+            vesna_store::Error::Io { path, cause, .. } => {
+                Self::new(kind, &FileError::new(path, cause), error.to_string())
+            }
+            _ => Self::new(kind, &error, error.to_string()),
+        }
     }
 }
 
 /// Refuses a `path` that cannot be stored, or that depends on the node's working directory.
-pub(crate) fn check_path(path: &Path, parameter_name: &str) -> Result<(), Error> {
-    let requirement = match (path.is_absolute(), path.to_str()) {
-        (true, Some(_)) => return Ok(()),
-        (false, _) => "an absolute path",
-        (_, None) => "valid Unicode",
-    };
-    let message = format!("the {parameter_name} {path:?} is not {requirement}");
-    Err(Error::new(ErrorKind::InvalidInput, message))
+pub(crate) fn check_path(path: &Path, parameter_name: &'static str) -> Result<(), Error> {
+    let text = path.display().to_string();
+    match (path.is_absolute(), path.to_str()) {
+        (true, Some(_)) => Ok(()),
+        (false, _) => Err(SystemError::PathNotAbsolute { parameter_name, path: text }.into()),
+        (_, None) => Err(SystemError::PathNotUnicode { parameter_name, path: text }.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn variant_is_the_reason_and_its_fields_are_the_parameters() {
+        let error = Error::from(friends::FriendError::FriendNameTaken { name: "Анна".into() });
+        assert_eq!((error.kind, error.reason.as_str()), (ErrorKind::Conflict, "friend_name_taken"));
+        assert_eq!(Value::from(error.parameters), json!({ "name": "Анна" }));
+        assert_eq!(error.message, "there is already a friend named \"Анна\"");
+    }
+
+    #[test]
+    fn store_io_error_is_reported_by_its_cause() {
+        let cause = io::ErrorKind::StorageFull.into();
+        let error =
+            Error::from(vesna_store::Error::Io { action: "write", path: "/a".into(), cause });
+        assert_eq!(error.reason, "disk_full");
+        assert_eq!(Value::from(error.parameters), json!({ "path": "/a" }));
+    }
 }

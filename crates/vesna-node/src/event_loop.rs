@@ -20,13 +20,14 @@ use crate::breaks::RecentBreaks;
 use crate::command::Command;
 use crate::context::Context;
 use crate::downloads::Downloads;
+use crate::error::system::SystemError;
 use crate::friends::Friends;
 use crate::inbox::Inbox;
 use crate::library::Library;
 use crate::reachability::Reachability;
 use crate::searches::Searches;
 use crate::traffic::TrafficHistory;
-use crate::{Config, Error, ErrorKind, TrafficSample};
+use crate::{Config, Error, TrafficSample};
 
 /// The least time between two checks of the interfaces' addresses and of expiry times.
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(10);
@@ -61,7 +62,7 @@ impl EventLoop {
     pub(crate) fn run(mut self, mut socket: impl Socket) -> Result<(), Error> {
         let loop_result = self
             .run_iterations(&mut socket)
-            .map_err(|error| Error::new(ErrorKind::Io, format!("the UDP socket failed: {error}")));
+            .map_err(|error| SystemError::from_failure("use the UDP socket", error).into());
         self.context.links.close(self.context.now, &mut socket);
         self.handle_link_events();
         let save_result = self.save_state();

@@ -12,7 +12,8 @@ use vesna_link::{Address, Identity, OfflineReason};
 use vesna_proto::LinkId;
 
 use crate::context::{Context, get_unix_time};
-use crate::{ConnectionProblem, Error, ErrorKind, Event, Friend, Invite};
+use crate::error::friends::FriendError;
+use crate::{ConnectionProblem, Error, Event, Friend, Invite};
 
 /// Long enough for a friend who reads messages once a week.
 const INVITE_LIFETIME_S: u64 = 7 * 24 * 60 * 60;
@@ -132,22 +133,17 @@ impl Friends {
         name: &str,
         code: &str,
     ) -> Result<Friend, Error> {
-        let to_error = |error| Error::new(ErrorKind::InvalidInput, error);
-        let invite: vesna_link::Invite = code.parse().map_err(to_error)?;
+        let invite: vesna_link::Invite = code.parse().map_err(FriendError::from)?;
         let time = get_unix_time();
         let link =
             vesna_link::Friend::accept_invite(&self.identity, &invite, time, &mut context.rng)
-                .map_err(to_error)?;
+                .map_err(FriendError::from)?;
         let same_node = self.entries.iter().find(|entry| {
             entry.record.link.get_fingerprint() == Some(invite.get_fingerprint())
                 && (entry.is_established() || !is_same_name(&entry.record.name, name))
         });
         if let Some(entry) = same_node {
-            let known_name = &entry.record.name;
-            let message = format!(
-                "this invite is from the friend {known_name:?}; remove that friend to use it"
-            );
-            return Err(Error::new(ErrorKind::Conflict, message));
+            return Err(FriendError::InviteFromFriend { name: entry.record.name.clone() }.into());
         }
         let name = self.reserve_name(context, name, false)?;
         let link_id = link.get_link();
@@ -252,23 +248,17 @@ impl Friends {
             || name.chars().count() > MAX_NAME_CHAR_COUNT
             || name.contains(char::is_control)
         {
-            let message = format!(
-                "a friend's name must have 1 to {MAX_NAME_CHAR_COUNT} characters, and no control \
-                 characters"
-            );
-            return Err(Error::new(ErrorKind::InvalidInput, message));
+            return Err(FriendError::InvalidFriendName { max_length: MAX_NAME_CHAR_COUNT }.into());
         }
         let has_name = |entry: &&FriendEntry| is_same_name(&entry.record.name, name);
         if self.entries.iter().filter(has_name).any(FriendEntry::is_established) {
-            let message = format!("there is already a friend named {name:?}");
-            return Err(Error::new(ErrorKind::Conflict, message));
+            return Err(FriendError::FriendNameTaken { name: name.to_owned() }.into());
         }
         self.remove_friends_where(context, |entry| {
             has_name(&entry) && entry.record.is_inviter == is_inviter
         });
         if self.entries.len() >= MAX_FRIEND_COUNT {
-            let message = format!("a node can have {MAX_FRIEND_COUNT} friends and invites at most");
-            return Err(Error::new(ErrorKind::InvalidInput, message));
+            return Err(FriendError::TooManyFriends { max_count: MAX_FRIEND_COUNT }.into());
         }
         Ok(self.entries.iter().find(has_name).map_or(name, |entry| &entry.record.name).to_owned())
     }
@@ -296,9 +286,7 @@ impl Friends {
                     !entry.record.is_inviter,
                 )
             })
-            .ok_or_else(|| {
-                Error::new(ErrorKind::NotFound, format!("there is no friend named {name:?}"))
-            })?;
+            .ok_or_else(|| FriendError::UnknownFriend { name: name.to_owned() })?;
         let status = context.links.get_status(entry.get_link());
         let own_fingerprint = self.identity.get_fingerprint();
         let fingerprint = entry.record.link.get_fingerprint();

@@ -29,7 +29,7 @@ mod worker;
 
 pub use channel::{Reply, Subscription};
 pub use config::{Config, DEFAULT_PORT};
-pub use error::{Error, ErrorKind};
+pub use error::{Cause, Error, ErrorKind};
 pub use event::{CircuitBreak, Event, SearchResult, ShareProgress};
 pub use handle::Handle;
 pub use node::{Node, init, wipe};

@@ -8,7 +8,8 @@ use vesna_store::{LocalFile, Progress};
 use crate::channel::{Publisher, Subscription, create_subscription};
 use crate::context::Context;
 use crate::error::check_path;
-use crate::{Error, ErrorKind, LibraryFile, LibraryPage, Share, ShareProgress};
+use crate::error::downloads::DownloadCommandError;
+use crate::{Error, LibraryFile, LibraryPage, Share, ShareProgress};
 
 /// A page is built on the loop, so its size is bounded.
 const MAX_PAGE_LEN: usize = 1000;
@@ -69,9 +70,12 @@ impl Library {
         context: &Context,
         hash: &ContentHash,
     ) -> Result<LibraryFile, Error> {
-        context.protocol.storage().find_file(hash).map(LibraryFile::from).ok_or_else(|| {
-            Error::new(ErrorKind::NotFound, "this node has no complete file with that hash")
-        })
+        context
+            .protocol
+            .storage()
+            .find_file(hash)
+            .map(LibraryFile::from)
+            .ok_or_else(|| DownloadCommandError::FileNotHeld.into())
     }
 
     pub(crate) fn handle_share_progress(&mut self, path: &Path, progress: Progress, is_done: bool) {

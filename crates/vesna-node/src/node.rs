@@ -8,9 +8,10 @@ use vesna_store::DataDirectory;
 
 use crate::channel::create_reply;
 use crate::context::create_rng;
+use crate::error::system::SystemError;
 use crate::event_loop::EventLoop;
 use crate::inbox::Inbox;
-use crate::{Config, Error, ErrorKind, Handle};
+use crate::{Config, Error, Handle};
 
 /// Creates a data directory with a new identity, encrypted if there is a `passphrase`.
 pub fn init(data_directory: &Path, passphrase: Option<&str>) -> Result<(), Error> {
@@ -39,7 +40,7 @@ impl Node {
         // The directory comes first: "a node is running" explains more than "address in use".
         let directory = DataDirectory::open(data_directory, passphrase)?;
         let socket = UdpSocket::bind(config.listen).map_err(|error| {
-            Error::new(ErrorKind::Io, format!("cannot listen on {}: {error}", config.listen))
+            SystemError::from_failure(format!("listen on {}", config.listen), error)
         })?;
         Self::spawn_loop(directory, config, socket)
     }
@@ -81,17 +82,17 @@ impl Node {
             responder.send(event_loop.as_ref().map(drop).map_err(Error::clone));
             event_loop?.run(socket)
         };
-        let thread =
-            thread::Builder::new().name("loop".into()).spawn(run_loop).map_err(|error| {
-                Error::new(ErrorKind::Io, format!("cannot start the event loop's thread: {error}"))
-            })?;
+        let thread = thread::Builder::new()
+            .name("loop".into())
+            .spawn(run_loop)
+            .map_err(|error| SystemError::from_failure("start the event loop's thread", error))?;
         let node = Self { handle, thread: Some(thread) };
         start_reply.wait().map(|()| node)
     }
 
     fn join_thread(&mut self) -> Result<(), Error> {
         let Some(thread) = self.thread.take() else { return Ok(()) };
-        thread.join().unwrap_or_else(|_| Err(Error::new(ErrorKind::Stopped, "the loop panicked")))
+        thread.join().unwrap_or_else(|_| Err(SystemError::Panicked.into()))
     }
 }
 

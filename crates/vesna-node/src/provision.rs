@@ -11,8 +11,9 @@ use rand::rngs::StdRng;
 use vesna_link::Identity;
 use vesna_store::DataDirectory;
 
+use crate::Error;
+use crate::error::system::SystemError;
 use crate::friends::FriendRecord;
-use crate::{Error, ErrorKind};
 
 /// The contents of one node's data directory.
 #[derive(Clone, Debug, Default)]
@@ -56,7 +57,7 @@ pub fn provision_node(data_directory: &Path, spec: &NodeSpec) -> Result<(), Erro
     let friends: Vec<FriendRecord> = spec.friends.iter().map(create_record).collect();
     let canonicalize = |path: &PathBuf| {
         (path.canonicalize())
-            .map_err(|error| Error::new(ErrorKind::Io, format!("cannot share {path:?}: {error}")))
+            .map_err(|error| SystemError::from_failure(format!("share {path:?}"), error))
     };
     let shares = spec.shares.iter().map(canonicalize).collect::<Result<Vec<_>, _>>()?;
 

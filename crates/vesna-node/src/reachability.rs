@@ -11,10 +11,11 @@ use vesna_proto::{Beacon, LinkId};
 
 use crate::beacons::{BeaconSchedule, QueryTotals, Trigger};
 use crate::context::Context;
+use crate::error::system::SystemError;
 use crate::friends::Friends;
 use crate::inbox::Inbox;
 use crate::port_mapping::PortMapper;
-use crate::{Error, ErrorKind, PortMapping};
+use crate::{Error, PortMapping};
 
 pub(crate) struct Reachability {
     /// The address that the socket is bound to.
@@ -230,13 +231,9 @@ fn parse_advertised_address(text: &str, default_port: u16) -> Result<Address, Er
     if let Ok(ip) = text.trim_matches(['[', ']']).parse::<IpAddr>() {
         return Ok(Address::Ip(SocketAddr::new(ip, default_port)));
     }
-    text.parse().or_else(|_| format!("{text}:{default_port}").parse()).map_err(|_| {
-        let message = format!(
-            "the advertised address {text:?} is not a host name or an IP address, with an \
-             optional port"
-        );
-        Error::new(ErrorKind::InvalidInput, message)
-    })
+    text.parse()
+        .or_else(|_| format!("{text}:{default_port}").parse())
+        .map_err(|_| SystemError::InvalidAddress { address: text.to_owned() }.into())
 }
 
 /// Returns the addresses at which a socket bound to `listen` can be reached, public ones first.

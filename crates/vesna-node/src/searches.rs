@@ -7,7 +7,8 @@ use vesna_proto::{ContentHash, FileInfo, SearchId};
 
 use crate::channel::{Publisher, Subscription, create_subscription};
 use crate::context::Context;
-use crate::{Error, ErrorKind, SearchResult};
+use crate::error::search::QueryError;
+use crate::{Error, SearchResult};
 
 /// The protocol accepts hits for this long.
 const MAX_TIMEOUT: Duration = Duration::from_secs(60);
@@ -61,11 +62,9 @@ impl Searches {
         timeout: Duration,
     ) -> Result<Subscription<SearchResult>, Error> {
         if self.running.len() == MAX_SEARCH_COUNT {
-            let message = format!("{MAX_SEARCH_COUNT} searches are running; try again later");
-            return Err(Error::new(ErrorKind::Busy, message));
+            return Err(QueryError::TooManySearches { max_count: MAX_SEARCH_COUNT }.into());
         }
-        let id = (context.protocol.start_search(context.time, text))
-            .map_err(|error| Error::new(ErrorKind::InvalidInput, error))?;
+        let id = (context.protocol.start_search(context.time, text)).map_err(QueryError::from)?;
         let (publisher, subscription) = create_subscription();
         let deadline = context.now + timeout.min(MAX_TIMEOUT);
         self.running.insert(id, Search { publisher, results: HashMap::new(), deadline });

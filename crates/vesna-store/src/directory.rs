@@ -65,7 +65,7 @@ impl DataDirectory {
         let path = std::path::absolute(path).add_context("create", path)?;
         platform::create_durable_directory(&path).add_context("create", &path)?;
         let check_absence = || match is_initialized(&path) {
-            true => Err(Error::Exists(path.clone())),
+            true => Err(Error::Exists { path: path.clone() }),
             false => Ok(()),
         };
         check_absence()?;
@@ -85,7 +85,7 @@ impl DataDirectory {
     /// Opens an initialized directory. `passphrase` is ignored if the directory has none.
     pub fn open(path: &Path, passphrase: Option<&str>) -> Result<Self, Error> {
         if !build_file_path(path, IDENTITY).try_exists().add_context("open", path)? {
-            return Err(Error::NotInitialized(path.to_owned()));
+            return Err(Error::NotInitialized { path: path.to_owned() });
         }
         let lock_file = lock_directory(path)?;
         let key_path = build_file_path(path, PASSPHRASE);
@@ -174,7 +174,7 @@ pub fn is_initialized(path: &Path) -> bool {
 /// Shared files, completed downloads and files that this crate did not create are left alone.
 pub fn wipe(path: &Path) -> Result<(), Error> {
     if !path.join(LOCK_FILE).exists() && !is_initialized(path) {
-        return Err(Error::NotInitialized(path.to_owned()));
+        return Err(Error::NotInitialized { path: path.to_owned() });
     }
     let lock_file = lock_directory(path)?;
     let mut files = list_files(path)?;
@@ -207,7 +207,7 @@ fn lock_directory(directory: &Path) -> Result<LockFile, Error> {
     let file = platform::build_private_options().open(&path).add_context("open", &path)?;
     match file.try_lock() {
         Ok(()) => Ok(LockFile(file)),
-        Err(TryLockError::WouldBlock) => Err(Error::Locked(directory.to_owned())),
+        Err(TryLockError::WouldBlock) => Err(Error::Locked { path: directory.to_owned() }),
         Err(TryLockError::Error(cause)) => Err(cause).add_context("lock", &path),
     }
 }

@@ -3,33 +3,47 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use serde::Serialize;
+
 /// Why an operation failed. The message names a path, so it is for the user and not for the log.
-#[derive(Debug, thiserror::Error)]
+#[derive(Debug, Serialize, thiserror::Error)]
+#[serde(tag = "reason", rename_all = "snake_case")]
 #[expect(missing_docs, reason = "the messages describe the variants")]
 pub enum Error {
-    #[error("{0:?} has no identity; create one with `vesna init`")]
-    NotInitialized(PathBuf),
-    #[error("{0:?} already has an identity")]
-    Exists(PathBuf),
-    #[error("{0:?} is in use by a running node")]
-    Locked(PathBuf),
+    #[error("{path:?} has no identity; create one with `vesna init`")]
+    NotInitialized { path: PathBuf },
+    #[error("{path:?} already has an identity")]
+    Exists { path: PathBuf },
+    #[error("{path:?} is in use by a running node")]
+    Locked { path: PathBuf },
     #[error("the data directory is encrypted and needs its passphrase")]
     PassphraseRequired,
     #[error("the passphrase is wrong")]
     WrongPassphrase,
     #[error("{path:?} has format version {version}, which needs a newer version of Vesna")]
     UnsupportedVersion { path: PathBuf, version: u8 },
-    #[error("{0:?} is damaged")]
-    Damaged(PathBuf),
-    #[error("{path:?} cannot be shared: {reason}")]
-    NotShareable { path: PathBuf, reason: &'static str },
-    #[error("{0:?} is not shared")]
-    NotShared(PathBuf),
-    #[error("{0:?} already exists and has other content")]
-    DestinationExists(PathBuf),
+    #[error("{path:?} is damaged")]
+    Damaged { path: PathBuf },
+    #[error("{path:?} cannot be shared: it is part of a node's data directory")]
+    ShareInDataDirectory { path: PathBuf },
+    #[error("{path:?} cannot be shared: its path is not valid Unicode")]
+    ShareNotUnicode { path: PathBuf },
+    #[error("{path:?} cannot be shared: it is neither a directory nor a regular file")]
+    ShareIsSpecialFile { path: PathBuf },
+    #[error("{path:?} cannot be shared: it is a hidden file")]
+    ShareIsHidden { path: PathBuf },
+    #[error("{path:?} cannot be shared: it is an unfinished download")]
+    ShareIsPartial { path: PathBuf },
+    #[error("{path:?} cannot be shared: it is larger than 64 GiB")]
+    ShareTooLarge { path: PathBuf },
+    #[error("{path:?} is not shared")]
+    NotShared { path: PathBuf },
+    #[error("{path:?} already exists and has other content")]
+    DestinationExists { path: PathBuf },
     #[error("the stored data does not match the hash")]
     ContentMismatch,
     #[error("cannot {action} {path:?}: {cause}")]
+    #[serde(skip)] // The node reports it by the kind of `cause`.
     Io { action: &'static str, path: PathBuf, cause: io::Error },
 }
 
@@ -56,16 +70,25 @@ impl Error {
     /// Returns the class of the failure.
     pub fn kind(&self) -> ErrorKind {
         match self {
-            Self::NotShareable { .. } => ErrorKind::InvalidInput,
-            Self::NotInitialized(_) | Self::NotShared(_) => ErrorKind::NotFound,
-            Self::Exists(_) | Self::Locked(_) | Self::DestinationExists(_) => ErrorKind::Conflict,
+            Self::ShareInDataDirectory { .. }
+            | Self::ShareNotUnicode { .. }
+            | Self::ShareIsSpecialFile { .. }
+            | Self::ShareIsHidden { .. }
+            | Self::ShareIsPartial { .. }
+            | Self::ShareTooLarge { .. } => ErrorKind::InvalidInput,
+            Self::NotInitialized { .. } | Self::NotShared { .. } => ErrorKind::NotFound,
+            Self::Exists { .. } | Self::Locked { .. } | Self::DestinationExists { .. } => {
+                ErrorKind::Conflict
+            }
             Self::PassphraseRequired | Self::WrongPassphrase => ErrorKind::Passphrase,
             Self::ContentMismatch => ErrorKind::Corrupt,
             Self::Io { cause, .. } if is_disk_full(cause) => ErrorKind::DiskFull,
             Self::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound => {
                 ErrorKind::NotFound
             }
-            Self::Io { .. } | Self::UnsupportedVersion { .. } | Self::Damaged(_) => ErrorKind::Io,
+            Self::Io { .. } | Self::UnsupportedVersion { .. } | Self::Damaged { .. } => {
+                ErrorKind::Io
+            }
         }
     }
 }

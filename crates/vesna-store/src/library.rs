@@ -145,7 +145,7 @@ impl Library {
         });
         let position = (roots.iter().position(|root| root == path))
             .or_else(|| roots.iter().position(|root| Some(root) == canonical_path.as_ref()))
-            .ok_or_else(|| Error::NotShared(path.to_owned()))?;
+            .ok_or_else(|| Error::NotShared { path: path.to_owned() })?;
         roots.remove(position);
         self.save_roots(roots)?;
         self.schedule.restart_scan(|control| {

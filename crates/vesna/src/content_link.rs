@@ -1,13 +1,23 @@
 //! `vesna:` links, which name a recording by its content hash.
 
-use vesna_node::ContentHash;
+use serde::Serialize;
+use vesna_node::{Cause, ContentHash, ErrorKind};
 
 const SCHEME: &str = "vesna";
 
 /// The text is neither a content hash nor a link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("expected a content hash of 64 hexadecimal digits, or a link of the form vesna:HASH")]
-pub(crate) struct ParseLinkError;
+#[derive(Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[serde(tag = "reason", rename_all = "snake_case")]
+pub(crate) enum ParseLinkError {
+    #[error("expected a content hash of 64 hexadecimal digits, or a link of the form vesna:HASH")]
+    InvalidLink,
+}
+
+impl Cause for ParseLinkError {
+    fn kind(&self) -> ErrorKind {
+        ErrorKind::InvalidInput
+    }
+}
 
 /// Returns the link to the file with `hash`.
 pub(crate) fn format_link(hash: ContentHash) -> String {
@@ -25,7 +35,7 @@ pub(crate) fn parse_hash_or_link(text: &str) -> Result<ContentHash, ParseLinkErr
         Some((scheme, rest)) if scheme.eq_ignore_ascii_case(SCHEME) => rest.trim_start_matches('/'),
         _ => target,
     };
-    digits.parse().map_err(|_| ParseLinkError)
+    digits.parse().map_err(|_| ParseLinkError::InvalidLink)
 }
 
 #[cfg(test)]
@@ -53,7 +63,7 @@ mod tests {
     fn rejects_other_schemes_and_lengths() {
         let digits = HASH.to_string();
         for text in ["", "vesna:", &digits[1..], &format!("{digits}0"), &format!("http:{digits}")] {
-            assert_eq!(parse_hash_or_link(text), Err(ParseLinkError), "{text:?}");
+            assert_eq!(parse_hash_or_link(text), Err(ParseLinkError::InvalidLink), "{text:?}");
         }
     }
 }

@@ -72,7 +72,9 @@ impl Client {
             return Ok(response);
         }
         match response.read_json().await? {
-            ErrorBody { code, message } if code == "stopped" => Err(ApiError::Unreachable(message)),
+            ErrorBody { code, message, .. } if code == "stopped" => {
+                Err(ApiError::Unreachable(message))
+            }
             ErrorBody { message, .. } => Err(ApiError::Refused(message)),
         }
     }

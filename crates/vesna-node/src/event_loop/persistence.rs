@@ -17,13 +17,14 @@ use crate::command::Command;
 use crate::context::{Context, create_rng};
 use crate::documents::{Document, Documents};
 use crate::downloads::Downloads;
+use crate::error::system::SystemError;
 use crate::friends::{FriendRecord, Friends};
 use crate::inbox::Inbox;
 use crate::library::Library;
 use crate::reachability::Reachability;
 use crate::searches::Searches;
 use crate::traffic::TrafficHistory;
-use crate::{Config, Error, ErrorKind};
+use crate::{Config, Error};
 
 /// The least time between two saves of the uplink rate, which matter only after a crash.
 const UPLINK_SAVE_INTERVAL: Duration = Duration::from_secs(60);
@@ -41,9 +42,9 @@ impl EventLoop {
         commands: Inbox<Command>,
     ) -> Result<Self, Error> {
         let mut rng = create_rng()?;
-        let identity: Identity = directory
-            .load(vesna_store::IDENTITY)?
-            .ok_or_else(|| vesna_store::Error::NotInitialized(directory.path().to_owned()))?;
+        let identity: Identity = directory.load(vesna_store::IDENTITY)?.ok_or_else(|| {
+            vesna_store::Error::NotInitialized { path: directory.path().to_owned() }
+        })?;
         let friends: Vec<FriendRecord> =
             directory.load(Document::Friends.get_name())?.unwrap_or_default();
         let requests = directory.load(Document::Downloads.get_name())?.unwrap_or_default();
@@ -148,5 +149,5 @@ impl EventLoop {
 }
 
 pub(super) fn create_key_error(error: io::Error) -> Error {
-    Error::new(ErrorKind::Io, format!("cannot save the route keys: {error}"))
+    SystemError::from_failure("save the route keys", error).into()
 }

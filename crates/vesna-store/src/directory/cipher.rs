@@ -46,7 +46,7 @@ impl Cipher {
 
     /// Opens a master key that [`Self::generate`] sealed, and that was read from `path`.
     pub(crate) fn unlock(passphrase: &str, stored: &[u8], path: &Path) -> Result<Self, Error> {
-        let damaged = || Error::Damaged(path.to_owned());
+        let damaged = || Error::Damaged { path: path.to_owned() };
         let (salt, sealed_key) = stored.split_first_chunk().ok_or_else(damaged)?;
         let master_key = Self::from_passphrase(passphrase, salt)
             .map_err(|cause| Error::Io { action: "decrypt", path: path.to_owned(), cause })?

@@ -78,7 +78,7 @@ impl DataDirectory {
         let content = Zeroizing::new(content);
         let (version, sealed) = format.get_file_format().split_header(&content, &path)?;
         let json = self.cipher().open(&format.build_label(version), sealed);
-        json.and_then(|json| format.decode(version, &json)).map(Some).ok_or(Error::Damaged(path))
+        json.and_then(|json| format.decode(version, &json)).map(Some).ok_or(Error::Damaged { path })
     }
 
     /// Replaces the document of `format`, and returns when it would survive a power loss.

@@ -43,7 +43,7 @@ impl Format {
                 Err(Error::UnsupportedVersion { path: path.to_owned(), version })
             }
             Some([version @ 1..=u8::MAX, body @ ..]) => Ok((*version, body)),
-            _ => Err(Error::Damaged(path.to_owned())),
+            _ => Err(Error::Damaged { path: path.to_owned() }),
         }
     }
 }

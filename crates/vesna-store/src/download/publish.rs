@@ -135,7 +135,7 @@ impl Publication<'_> {
                 Err(_) => last_path = path,
             }
         }
-        Err(Error::DestinationExists(last_path))
+        Err(Error::DestinationExists { path: last_path })
     }
 
     fn has_content(&self, path: &Path) -> bool {

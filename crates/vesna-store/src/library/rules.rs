@@ -55,22 +55,22 @@ pub(super) fn is_scanned(entry: &walkdir::DirEntry) -> bool {
 pub(super) fn check_share(path: &Path, directory: &DataDirectory) -> Result<PathBuf, Error> {
     let root = path.canonicalize().add_context("share", path)?;
     let metadata = fs::metadata(&root).add_context("share", path)?;
-    let reason = if root.starts_with(directory.path()) || root.join(LOCK_FILE).exists() {
-        "it is part of a node's data directory"
+    let path = path.to_owned();
+    Err(if root.starts_with(directory.path()) || root.join(LOCK_FILE).exists() {
+        Error::ShareInDataDirectory { path }
     } else if root.to_str().is_none() {
-        "its path is not valid Unicode"
+        Error::ShareNotUnicode { path }
     } else if metadata.is_dir() {
-        return fs::read_dir(&root).add_context("read", path).map(|_| root);
+        return fs::read_dir(&root).add_context("read", &path).map(|_| root);
     } else if !metadata.is_file() {
-        "it is neither a directory nor a regular file"
+        Error::ShareIsSpecialFile { path }
     } else if root.file_name().is_some_and(is_hidden) {
-        "it is a hidden file"
+        Error::ShareIsHidden { path }
     } else if is_partial(&root) {
-        "it is an unfinished download"
+        Error::ShareIsPartial { path }
     } else if metadata.len() > vesna_proto::MAX_FILE_SIZE {
-        "it is larger than 64 GiB"
+        Error::ShareTooLarge { path }
     } else {
-        return File::open(&root).add_context("read", path).map(|_| root);
-    };
-    Err(Error::NotShareable { path: path.to_owned(), reason })
+        return File::open(&root).add_context("read", &path).map(|_| root);
+    })
 }

@@ -12,12 +12,12 @@ use crate::fixture::{Fixture, LARGE_SIZE, Recording, damage_file, flip_middle_by
 fn directory_is_created_once_and_opened_by_one_node() {
     let root = tempfile::tempdir().unwrap();
     let path = root.path().join("a/b");
-    assert!(matches!(DataDirectory::open(&path, None), Err(Error::NotInitialized(_))));
+    assert!(matches!(DataDirectory::open(&path, None), Err(Error::NotInitialized { .. })));
     let directory = DataDirectory::create(&path, None).unwrap();
     directory.save(IDENTITY, &7).unwrap();
-    assert!(matches!(DataDirectory::create(&path, None), Err(Error::Exists(_))));
-    assert!(matches!(DataDirectory::open(&path, None), Err(Error::Locked(_))));
-    assert!(matches!(wipe(&path), Err(Error::Locked(_))));
+    assert!(matches!(DataDirectory::create(&path, None), Err(Error::Exists { .. })));
+    assert!(matches!(DataDirectory::open(&path, None), Err(Error::Locked { .. })));
+    assert!(matches!(wipe(&path), Err(Error::Locked { .. })));
     drop(directory);
 
     let directory = DataDirectory::open(&path, None).unwrap();
@@ -34,7 +34,7 @@ fn damaged_or_newer_document_is_an_error() {
     directory.save(FRIENDS, &[1; 40][..]).unwrap();
     let path = root.path().join("friends.vesna");
     damage_file(&path, flip_middle_byte);
-    assert!(matches!(directory.load::<Vec<u8>>(FRIENDS), Err(Error::Damaged(_))));
+    assert!(matches!(directory.load::<Vec<u8>>(FRIENDS), Err(Error::Damaged { .. })));
     damage_file(&path, |content| content[7] = 200);
     let result = directory.load::<Vec<u8>>(FRIENDS);
     assert!(matches!(result, Err(Error::UnsupportedVersion { version: 200, .. })));
@@ -56,7 +56,7 @@ fn older_document_is_migrated_through_every_later_version() {
 
     // A damaged version byte must not select a migration.
     damage_file(&root.path().join("count.vesna"), |content| content[7] = 1);
-    assert!(matches!(directory.load::<[u64; 1]>(VERSION_3), Err(Error::Damaged(_))));
+    assert!(matches!(directory.load::<[u64; 1]>(VERSION_3), Err(Error::Damaged { .. })));
 }
 
 #[test]
@@ -122,7 +122,7 @@ fn wipe_overwrites_the_state_and_keeps_other_files() {
         assert_eq!(list_files(&data), [data.join("partial/notes.txt")]);
         assert!(fs::read(root.join("old blocks")).unwrap().iter().all(|&byte| byte == 0));
         assert!(root.join("share/a.ogg").exists());
-        assert!(matches!(wipe(&root.join("share")), Err(Error::NotInitialized(_))));
+        assert!(matches!(wipe(&root.join("share")), Err(Error::NotInitialized { .. })));
         DataDirectory::create(&data, None).unwrap().save(IDENTITY, "new").unwrap();
     });
 }

@@ -3,24 +3,44 @@
 //! A file's name and bytes come from a stranger. It is served as a media type from a fixed list or
 //! as opaque bytes, as an attachment, and under the guard's sandbox policy. Each of the three
 //! alone keeps it from running in the page's origin.
+#![expect(missing_docs, reason = "docs/api.md describes the fields")]
 
 use std::path::PathBuf;
 use std::{fs, io};
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query, Request};
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderValue, header};
 use axum::response::Response;
-use serde::Deserialize;
+use axum::routing::get;
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
 use tower_http::services::ServeFile;
-use vesna_node::ContentHash;
+use vesna_node::{ContentHash, ErrorKind};
 
 use super::error::ApiError;
-use super::routes::{App, JsonResult, resolve_path};
-use super::types::{DirectoryEntry, DirectoryList};
+use super::routes::{App, AppRouter, JsonResult, resolve_path};
 
-pub(super) async fn get_content(
+#[derive(Serialize, Deserialize)]
+pub struct DirectoryList {
+    pub path: PathBuf,
+    pub parent: Option<PathBuf>,
+    pub directories: Vec<DirectoryEntry>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct DirectoryEntry {
+    pub name: String,
+    pub path: PathBuf,
+}
+
+pub(super) fn build_router() -> AppRouter {
+    Router::new()
+        .route("/api/directories", get(list_directories))
+        .route("/api/content/{hash}", get(get_content))
+}
+
+async fn get_content(
     app: App,
     Path(hash): Path<ContentHash>,
     request: Request,
@@ -50,22 +70,23 @@ fn get_media_type(path: &std::path::Path) -> &'static str {
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
-pub(super) struct DirectoryQuery {
+struct DirectoryQuery {
     path: String,
 }
 
-pub(super) async fn list_directories(
-    Query(query): Query<DirectoryQuery>,
-) -> JsonResult<DirectoryList> {
+async fn list_directories(Query(query): Query<DirectoryQuery>) -> JsonResult<DirectoryList> {
     let path =
         resolve_path("path", if query.path.is_empty() { "~" } else { &query.path }.as_ref())?;
     let list_directory = move || {
-        read_directories(&path).map(Json).map_err(|error| {
-            let status = match error.kind() {
-                io::ErrorKind::NotFound => StatusCode::NOT_FOUND,
-                _ => StatusCode::BAD_REQUEST,
+        read_directories(&path).map(Json).map_err(|cause| {
+            let error =
+                vesna_node::Error::from(vesna_store::Error::Io { action: "list", path, cause });
+            let kind = if error.kind == ErrorKind::NotFound {
+                error.kind
+            } else {
+                ErrorKind::InvalidInput
             };
-            ApiError::new(status, format!("cannot list {}: {error}", path.display()))
+            ApiError::from(vesna_node::Error { kind, ..error })
         })
     };
     tokio::task::spawn_blocking(list_directory).await.map_err(ApiError::io)?

@@ -4,36 +4,75 @@ use axum::Json;
 use axum::body::to_bytes;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use vesna_node::ErrorKind;
-
-use super::types::ErrorBody;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+use vesna_node::{Cause, ErrorKind};
 
 /// The longest plain-text rejection that is quoted in a message, in bytes.
 const MAX_REJECTION_LEN: usize = 1024;
 
-/// A failed request.
+/// The body of a failed request's response.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ErrorBody {
+    /// The class of the failure, which follows from the HTTP status.
+    pub code: String,
+    /// The cause, as a stable identifier.
+    #[serde(default)]
+    pub reason: String,
+    /// The values that `message` names.
+    #[serde(default)]
+    pub parameters: Map<String, Value>,
+    /// The cause, as one line of English.
+    pub message: String,
+}
+
+/// The failures that any route can have.
+#[derive(Debug, Serialize, thiserror::Error)]
+#[serde(tag = "reason", rename_all = "snake_case")]
+pub(super) enum RequestError {
+    #[error("{detail}")]
+    InvalidRequest { detail: String },
+    #[error("{name} must be an absolute path, but is {path:?}")]
+    PathNotAbsolute { name: String, path: String },
+    #[error("{detail}")]
+    SystemFailure { detail: String },
+}
+
+impl Cause for RequestError {
+    fn kind(&self) -> ErrorKind {
+        match self {
+            Self::InvalidRequest { .. } | Self::PathNotAbsolute { .. } => ErrorKind::InvalidInput,
+            Self::SystemFailure { .. } => ErrorKind::Io,
+        }
+    }
+}
+
+/// A failed request. `?` makes one from a node's error or from any [`Cause`].
 #[derive(Debug)]
 pub(super) struct ApiError {
     status: StatusCode,
-    message: String,
+    error: Box<vesna_node::Error>,
 }
 
 impl ApiError {
+    /// A fault of the client program. A fault that a user of the page can cause needs a [`Cause`].
     pub(super) fn new(status: StatusCode, message: impl ToString) -> Self {
-        Self { status, message: message.to_string() }
+        Self { status, ..Self::invalid_input(message) }
     }
 
+    /// Like [`Self::new`], with the status 400.
     pub(super) fn invalid_input(message: impl ToString) -> Self {
-        Self::new(StatusCode::BAD_REQUEST, message)
+        RequestError::InvalidRequest { detail: message.to_string() }.into()
     }
 
     pub(super) fn io(message: impl ToString) -> Self {
-        Self::new(StatusCode::INTERNAL_SERVER_ERROR, message)
+        RequestError::SystemFailure { detail: message.to_string() }.into()
     }
 }
 
-impl From<vesna_node::Error> for ApiError {
-    fn from(error: vesna_node::Error) -> Self {
+impl<T: Into<vesna_node::Error>> From<T> for ApiError {
+    fn from(error: T) -> Self {
+        let error = Box::new(error.into());
         let status = match error.kind {
             ErrorKind::InvalidInput | ErrorKind::Passphrase => StatusCode::BAD_REQUEST,
             ErrorKind::NotFound => StatusCode::NOT_FOUND,
@@ -42,7 +81,7 @@ impl From<vesna_node::Error> for ApiError {
             ErrorKind::Io => StatusCode::INTERNAL_SERVER_ERROR,
             ErrorKind::Stopped => StatusCode::SERVICE_UNAVAILABLE,
         };
-        Self::new(status, error.message)
+        Self { status, error }
     }
 }
 
@@ -58,7 +97,8 @@ impl IntoResponse for ApiError {
             status if status.is_client_error() => "invalid_input",
             _ => "io",
         };
-        let body = ErrorBody { code: code.to_owned(), message: self.message };
+        let vesna_node::Error { reason, parameters, message, .. } = *self.error;
+        let body = ErrorBody { code: code.to_owned(), reason, parameters, message };
         (self.status, Json(body)).into_response()
     }
 }

@@ -5,12 +5,18 @@
 
 mod client;
 mod content;
+mod downloads;
 mod endpoint;
 mod error;
+mod friends;
 mod guard;
+mod login;
 mod routes;
+mod search;
 mod server;
 mod settings;
+mod shares;
+mod status;
 pub mod types;
 
 pub use client::{Client, ClientError, Lines};

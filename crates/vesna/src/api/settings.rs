@@ -1,22 +1,24 @@
 //! Reads and changes the settings of a running node.
 
-use axum::Json;
+use axum::routing::get;
+use axum::{Json, Router};
 use serde_json::{Map, Value};
 use vesna_node::Config;
 
 use super::error::ApiError;
-use super::routes::{App, Input, JsonResult, resolve_path};
+use super::routes::{App, AppRouter, Input, JsonResult, resolve_path};
 use crate::config::{convert_limit, save_changes};
 
-pub(super) async fn get_settings(app: App) -> JsonResult<Config> {
+pub(super) fn build_router() -> AppRouter {
+    Router::new().route("/api/settings", get(get_settings).patch(patch_settings))
+}
+
+async fn get_settings(app: App) -> JsonResult<Config> {
     Ok(Json(app.node.get_config().await?))
 }
 
 /// Applies and saves the given fields, or else changes nothing.
-pub(super) async fn patch_settings(
-    app: App,
-    Input(changes): Input<Map<String, Value>>,
-) -> JsonResult<Config> {
+async fn patch_settings(app: App, Input(changes): Input<Map<String, Value>>) -> JsonResult<Config> {
     let data_directory = app.data_directory.lock().await;
     let old = app.node.get_config().await?;
     let new = merge_changes(&old, changes)?;

@@ -7,22 +7,47 @@ use std::path::{self, Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, Subcommand};
 use indicatif::HumanDuration;
 use ureq::http::Method;
 use vesna_node::{ContentHash, Download, DownloadState, Event, StallReason};
 
-use super::args::{DownloadCommand, DownloadId};
 use super::make_absolute;
 use super::output::{Format, Progress, format_size, print_notice};
 use crate::api::types::{DownloadList, DownloadRequest, FriendList};
 use crate::api::{Client, Lines};
+use crate::content_link::parse_hash_or_link;
 
-pub(super) fn run_get(
-    client: &Client,
+#[derive(Args)]
+pub(super) struct GetArguments {
+    /// The hash from a search result, or a vesna: link
+    #[arg(value_parser = parse_hash_or_link)]
     hash: ContentHash,
+    /// A new file, or a directory [default: the download directory]
+    #[arg(long, short, value_name = "PATH")]
     output: Option<PathBuf>,
-    format: Format,
-) -> Result<()> {
+}
+
+#[derive(Subcommand)]
+pub(super) enum DownloadCommand {
+    /// List the downloads
+    List,
+    /// Pause a download, and keep its verified data
+    Pause(DownloadId),
+    /// Resume a paused or failed download in the background
+    Resume(DownloadId),
+    /// Cancel a download and delete its partial data; a completed file is kept
+    Cancel(DownloadId),
+}
+
+#[derive(Args)]
+pub(super) struct DownloadId {
+    /// The number in `download list`
+    pub(super) id: u64,
+}
+
+pub(super) fn run_get(client: &Client, arguments: GetArguments, format: Format) -> Result<()> {
+    let GetArguments { hash, output } = arguments;
     let output = output.as_deref().map(prepare_output_path).transpose()?;
     let download = fetch_file(client, hash, output)?;
     let path = download.path.as_deref().context("the node reported no path")?;

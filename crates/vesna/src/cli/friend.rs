@@ -5,13 +5,13 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
+use clap::Subcommand;
 use indicatif::HumanDuration;
 use qrcode::Color;
 use qrcode::render::Renderer;
 use qrcode::render::unicode::Dense1x2;
 use vesna_node::Friend;
 
-use super::args::FriendCommand;
 use super::output::{Format, print_notice};
 use crate::api::Client;
 use crate::api::types::{AcceptRequest, FriendList, InviteResponse, NameRequest};
@@ -25,6 +25,30 @@ const MAX_CODE_LEN: u64 = 16 * 1024;
 
 /// The light border that scanners need around a QR code, in modules.
 const QUIET_ZONE_WIDTH: u32 = 4;
+
+#[derive(Subcommand)]
+pub(super) enum FriendCommand {
+    /// Print a single-use code to send to a friend
+    Invite {
+        /// Your name for the friend; it stays on this computer
+        name: String,
+    },
+    /// Redeem a friend's code
+    Accept {
+        /// Your name for the friend; it stays on this computer
+        name: String,
+        /// The code, which may contain spaces and line breaks; - reads it from stdin
+        #[arg(required = true)]
+        code: Vec<String>,
+    },
+    /// List friends, with their safety numbers and why they are offline
+    List,
+    /// End a friendship, or revoke an invite
+    Remove {
+        /// The name in `friend list`
+        name: String,
+    },
+}
 
 pub(super) fn run_command(client: &Client, command: FriendCommand, format: Format) -> Result<()> {
     match command {

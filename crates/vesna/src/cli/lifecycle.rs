@@ -1,20 +1,20 @@
 //! `init`, `run`, `stop` and `wipe`: the commands that own the data directory.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{fs, io, iter, thread};
 
 use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 use vesna_node::{Config, ErrorKind, Node};
 
-use super::args::PassphraseSource;
 use super::output::{print_notice, prompt_line};
-use super::passphrase::{MAX_ATTEMPT_COUNT, can_prompt, prompt_passphrase};
+use super::passphrase::{MAX_ATTEMPT_COUNT, PassphraseSource, can_prompt, prompt_passphrase};
 use crate::api::{Client, ENDPOINT_FILE_NAMES, Endpoint, LOCK_FILE_NAME, lock_data_directory};
 use crate::{config, daemon};
 
@@ -26,11 +26,47 @@ const MAX_PORT_ATTEMPT_COUNT: usize = 20;
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
+#[derive(Args)]
+pub(super) struct InitArguments {
+    /// The UDP address for friends, as IP:PORT, IP or PORT [default: all addresses, a random port]
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_listen_address)]
+    listen: Option<SocketAddr>,
+    #[command(flatten)]
+    passphrase: PassphraseSource,
+}
+
+#[derive(Args)]
+pub(super) struct RunArguments {
+    /// What to log on stderr: off, error, warn, info, debug or trace
+    #[arg(long, env = "VESNA_LOG_LEVEL", value_name = "LEVEL", default_value = "info")]
+    log_level: LevelFilter,
+    #[command(flatten)]
+    passphrase: PassphraseSource,
+}
+
+#[derive(Args)]
+pub(super) struct WipeArguments {
+    /// Do not ask for confirmation
+    #[arg(long)]
+    yes: bool,
+}
+
+/// Parses `IP:PORT`, `HOST:PORT`, `IP`, `PORT` or `:PORT`. An absent port is 0.
+fn parse_listen_address(text: &str) -> Result<SocketAddr, &'static str> {
+    if let Ok(port) = text.strip_prefix(':').unwrap_or(text).parse() {
+        return Ok((Ipv6Addr::UNSPECIFIED, port).into());
+    }
+    if let Ok(ip) = text.trim_matches(['[', ']']).parse::<IpAddr>() {
+        return Ok((ip, 0).into());
+    }
+    let addresses = text.to_socket_addrs().into_iter().flatten();
+    addresses.min().ok_or("expected IP:PORT, such as 0.0.0.0:40000, with a port of at most 65535")
+}
+
 pub(super) fn init_node(
     data_directory: &Path,
     is_default_directory: bool,
-    listen: Option<SocketAddr>,
-    source: &PassphraseSource,
+    InitArguments { listen, passphrase: source }: InitArguments,
 ) -> Result<()> {
     ensure!(
         !vesna_store::is_initialized(data_directory),
@@ -76,8 +112,7 @@ fn choose_listen_address(requested: Option<SocketAddr>) -> Result<SocketAddr> {
 
 pub(super) fn run_node(
     data_directory: &Path,
-    log_level: LevelFilter,
-    source: &PassphraseSource,
+    RunArguments { log_level, passphrase: source }: RunArguments,
 ) -> Result<()> {
     // Other crates' messages stay off at every level: they may name a friend's address.
     let filter = Targets::new().with_target("vesna", log_level);
@@ -86,7 +121,7 @@ pub(super) fn run_node(
 
     let config = config::load(data_directory)?;
     daemon::run_node(data_directory, || {
-        let node = start_node(data_directory, &config, source)?;
+        let node = start_node(data_directory, &config, &source)?;
         let port = node.handle().get_status().wait()?.listen.port();
         tracing::info!("the node is running on UDP port {port}; `vesna web` opens its page");
         anyhow::Ok(node)
@@ -125,8 +160,8 @@ pub(super) fn stop_node(data_directory: &Path) -> Result<()> {
     Ok(())
 }
 
-pub(super) fn wipe_node(data_directory: &Path, is_confirmed: bool) -> Result<()> {
-    if !is_confirmed {
+pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Result<()> {
+    if !arguments.yes {
         ensure!(can_prompt(), "wipe cannot be undone; confirm it in a terminal, or give --yes");
         let answer = prompt_line(&format!(
             "Destroy the identity and the friend list in {} for good? [y/N] ",
@@ -148,4 +183,23 @@ pub(super) fn wipe_node(data_directory: &Path, is_confirmed: bool) -> Result<()>
     let _ = fs::remove_dir(data_directory);
     print_notice("Wiped. Shared files and completed downloads are still on disk.");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn listen_address_may_omit_either_part() {
+        for (text, expected) in [
+            ("9000", "[::]:9000"),
+            (":9000", "[::]:9000"),
+            ("::1", "[::1]:0"),
+            ("[::1]:9000", "[::1]:9000"),
+            ("127.0.0.1", "127.0.0.1:0"),
+        ] {
+            assert_eq!(parse_listen_address(text).unwrap().to_string(), expected);
+        }
+        assert!(parse_listen_address("127.0.0.1:70000").is_err());
+    }
 }

@@ -13,7 +13,6 @@ mod search;
 pub(crate) mod share;
 pub(crate) mod status;
 
-use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -61,25 +60,18 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
     let connect = || anyhow::Ok(Client::connect(&find_existing_directory()?)?);
 
     match command {
-        Command::Init { listen, passphrase } => {
-            lifecycle::init_node(&find_directory()?, data_directory.is_none(), listen, &passphrase)
+        Command::Init(arguments) => {
+            lifecycle::init_node(&find_directory()?, data_directory.is_none(), arguments)
         }
-        Command::Run { log_level, passphrase } => {
-            lifecycle::run_node(&find_existing_directory()?, log_level, &passphrase)
-        }
+        Command::Run(arguments) => lifecycle::run_node(&find_existing_directory()?, arguments),
         Command::Stop => lifecycle::stop_node(&find_existing_directory()?),
         // An interrupted wipe may have left files but no identity.
-        Command::Wipe { yes } => lifecycle::wipe_node(&find_directory()?, yes),
-        Command::Web { link, open, no_open } => {
-            let should_open = open || (!no_open && io::stdout().is_terminal());
-            status::show_page(&connect()?, link, should_open, format)
-        }
+        Command::Wipe(arguments) => lifecycle::wipe_node(&find_directory()?, arguments),
+        Command::Web(arguments) => status::show_page(&connect()?, arguments, format),
         Command::Friend(command) => friend::run_command(&connect()?, command, format),
         Command::Share(command) => share::run_command(&connect()?, command, format),
-        Command::Search { words, timeout_s } => {
-            search::run_search(&connect()?, words.join(" "), timeout_s, format)
-        }
-        Command::Get { hash, output } => download::run_get(&connect()?, hash, output, format),
+        Command::Search(arguments) => search::run_search(&connect()?, arguments, format),
+        Command::Get(arguments) => download::run_get(&connect()?, arguments, format),
         Command::Download(command) => download::run_command(&connect()?, command, format),
         Command::Status => status::show_status(&connect()?, format),
         Command::RotateKey => Ok(connect()?.post("rotate-key", &())?),

@@ -4,12 +4,12 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, IsTerminal, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
 use zeroize::Zeroizing;
 
-use super::args::PassphraseSource;
 use super::output::print_notice;
 
 /// The longest passphrase in a file, in bytes.
@@ -19,6 +19,13 @@ const MAX_PASSPHRASE_LEN: usize = 4096;
 pub(super) const MAX_ATTEMPT_COUNT: usize = 3;
 
 pub(super) type Passphrase = Zeroizing<String>;
+
+#[derive(Args)]
+pub(super) struct PassphraseSource {
+    /// Read the passphrase from the first line of this file instead of asking
+    #[arg(long = "passphrase-file", env = "VESNA_PASSPHRASE_FILE", value_name = "PATH")]
+    pub(super) path: Option<PathBuf>,
+}
 
 impl PassphraseSource {
     /// Returns the passphrase in the file, if one is given.

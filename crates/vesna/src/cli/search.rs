@@ -1,21 +1,42 @@
 //! `search`.
 
 use anyhow::Result;
+use clap::Args;
 use ureq::http::Method;
 use vesna_node::{FileInfo, SearchResult, Tags};
 
 use super::output::{Format, format_size, print_notice};
 use crate::api::Client;
-use crate::api::types::{SearchRequest, StatusResponse};
+use crate::api::types::{
+    DEFAULT_SEARCH_TIMEOUT_S, MAX_SEARCH_TIMEOUT_S, SearchRequest, StatusResponse,
+};
+
+#[derive(Args)]
+pub(super) struct SearchArguments {
+    /// Words that must all be in a file's name or tags
+    #[arg(required = true, value_name = "WORD")]
+    words: Vec<String>,
+    /// How long to wait for results, at most 60
+    #[arg(long = "timeout", value_name = "SECONDS", value_parser = parse_search_timeout)]
+    #[arg(default_value_t = DEFAULT_SEARCH_TIMEOUT_S)]
+    timeout_s: f64,
+}
+
+fn parse_search_timeout(text: &str) -> Result<f64, String> {
+    let timeout_s = text.strip_suffix('s').unwrap_or(text).parse().ok();
+    timeout_s
+        .filter(|&timeout_s| timeout_s > 0.0 && timeout_s <= MAX_SEARCH_TIMEOUT_S)
+        .ok_or_else(|| format!("expected seconds, above 0 and at most {MAX_SEARCH_TIMEOUT_S}"))
+}
 
 /// Prints each file once, when its first hit arrives. Finding nothing is not a failure.
 pub(super) fn run_search(
     client: &Client,
-    query: String,
-    timeout_s: f64,
+    arguments: SearchArguments,
     format: Format,
 ) -> Result<()> {
-    let request = SearchRequest { query, timeout_s: Some(timeout_s) };
+    let request =
+        SearchRequest { query: arguments.words.join(" "), timeout_s: Some(arguments.timeout_s) };
     let mut has_results = false;
     for result in client.open_stream(Method::POST, "search", &request)? {
         let result: SearchResult = result?;

@@ -3,16 +3,34 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
+use clap::Subcommand;
 use ureq::http::Method;
 use vesna_node::{LibraryFile, LibraryPage, ShareProgress};
 
-use super::args::ShareCommand;
 use super::make_absolute;
 use super::output::{Format, Progress, format_count, format_size, print_notice};
 use crate::api::Client;
 use crate::api::types::{MAX_PAGE_LEN, PathRequest, ShareList};
 use crate::content_link::format_link;
 use crate::paths::contains_home;
+
+#[derive(Subcommand)]
+pub(super) enum ShareCommand {
+    /// Share a directory or a file, and wait until it is indexed
+    Add {
+        /// The directory or file
+        path: PathBuf,
+    },
+    /// List the shares
+    List,
+    /// List the shared files, with their links
+    Files,
+    /// Stop sharing a directory or a file; nothing is deleted
+    Remove {
+        /// The path in `share list`
+        path: PathBuf,
+    },
+}
 
 pub(super) fn run_command(client: &Client, command: ShareCommand, format: Format) -> Result<()> {
     match command {

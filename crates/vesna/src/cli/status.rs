@@ -1,8 +1,10 @@
 //! `status` and `web`: the two views of a whole node.
 
+use std::io::{self, IsTerminal};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
+use clap::Args;
 use indicatif::HumanDuration;
 use vesna_node::{CircuitBreak, PortMapping, Role};
 
@@ -12,6 +14,18 @@ use crate::api::types::StatusResponse;
 
 /// The most circuit breaks that the text shows. The JSON has all recent ones.
 const MAX_BREAK_COUNT: usize = 5;
+
+#[derive(Args)]
+pub(super) struct WebArguments {
+    /// A vesna: link to show in the page
+    link: Option<String>,
+    /// Open a browser, which is the default in a terminal
+    #[arg(long)]
+    open: bool,
+    /// Only print the address
+    #[arg(long, conflicts_with = "open")]
+    no_open: bool,
+}
 
 pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
     let response: StatusResponse = client.get("status")?;
@@ -59,12 +73,9 @@ fn describe_break(CircuitBreak { hash, role, reason, at_unix_s }: &CircuitBreak)
     format!("{age_s} s ago, {direction} of {:.12}: {reason}", hash.to_string())
 }
 
-pub(super) fn show_page(
-    client: &Client,
-    link: Option<String>,
-    should_open: bool,
-    format: Format,
-) -> Result<()> {
+pub(super) fn show_page(client: &Client, arguments: WebArguments, format: Format) -> Result<()> {
+    let WebArguments { link, open, no_open } = arguments;
+    let should_open = open || (!no_open && io::stdout().is_terminal());
     let url = client.create_page_url(link.clone())?;
     format.print_result(&serde_json::json!({ "url": url }), &url)?;
     if should_open {

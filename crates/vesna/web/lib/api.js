@@ -87,15 +87,17 @@ const LOGIN_CODE_RENEWAL_MS = 5 * 60_000;
 let session;
 let loginCodeIssuedAt = 0;
 
-/** A failed request. `code` is the API's error code, or `stopped` if there was no response. */
+/** A failed request. `reason` is the API's, or `stopped` if there was no response. */
 export class ApiError extends Error {
   /**
-   * @param {string} code
+   * @param {string} reason Selects the message `error.REASON`.
+   * @param {Record<string, string | number>} parameters
    * @param {string} message
    */
-  constructor(code, message = "") {
+  constructor(reason, parameters = {}, message = "") {
     super(message);
-    this.code = code;
+    this.reason = reason;
+    this.parameters = parameters;
   }
 }
 
@@ -186,8 +188,8 @@ async function fetchResponse(method, path, body, signal) {
   }).catch(throwStopped);
   if (response.ok) return response;
   if (response.status === 401 && session) logOut();
-  const { code, message } = await response.json().catch(throwStopped);
-  throw new ApiError(code, message);
+  const { reason, parameters, message } = await response.json().catch(throwStopped);
+  throw new ApiError(reason, parameters, message);
 }
 
 /** @returns {never} */

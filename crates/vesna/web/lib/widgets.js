@@ -33,7 +33,7 @@ export function createButton(label, onClick, { icon, variant = "" } = {}) {
   const button = createElement("button", { type: "button", className: `button ${variant}` });
   setButtonLabel(button, label, icon);
   button.onclick = () =>
-    runExclusively(button, onClick, (error) => showToast(...describeError(error, "")));
+    runExclusively(button, onClick, (error) => showToast(...describeError(error)));
   return button;
 }
 
@@ -89,19 +89,11 @@ export function createField(label, control, { hint, suffix } = {}) {
  * @param {Child[]} options.fields
  * @param {MessageKey} options.submitLabel
  * @param {() => unknown} options.onSubmit
- * @param {string} [options.errorContext] Selects the messages `error.CONTEXT.CODE`.
  * @param {string} [options.variant] The CSS class of the submit button.
  * @param {() => void} [options.onCancel] Adds a button that has the initial focus.
  */
 export function createForm(options) {
-  const {
-    fields,
-    submitLabel,
-    onSubmit,
-    errorContext = "",
-    variant = "primary",
-    onCancel,
-  } = options;
+  const { fields, submitLabel, onSubmit, variant = "primary", onCancel } = options;
   const alert = createElement("div", { className: "error", role: "alert" });
   const submit = createElement(
     "button",
@@ -115,24 +107,24 @@ export function createForm(options) {
   form.onsubmit = (event) => {
     event.preventDefault();
     setChildren(alert);
-    void runExclusively(submit, onSubmit, (error) =>
-      setChildren(alert, ...describeError(error, errorContext)),
-    );
+    void runExclusively(submit, onSubmit, (error) => setChildren(alert, ...describeError(error)));
   };
   return form;
 }
 
 /**
- * Returns a translated summary of `error`, and the node's own message as the detail.
+ * Returns the cause of `error` in the user's language, or else the node's own message.
  * @param {unknown} error
- * @param {string} context
  * @returns {Child[]}
  */
-export function describeError(error, context) {
+export function describeError(error) {
   if (!(error instanceof ApiError)) throw error;
-  const key = [`error.${context}.${error.code}`, `error.${error.code}`].find(hasMessage);
+  const key = `error.${error.reason}`;
+  if (key !== "error.unknown" && hasMessage(key)) {
+    return [createElement("p", {}, sanitizeText(translate(key, error.parameters)))];
+  }
   return [
-    createElement("p", {}, translate(key ?? "error.unknown")),
+    createElement("p", {}, translate("error.unknown")),
     createElement("p", { className: "muted", lang: "en" }, sanitizeText(error.message)),
   ];
 }

@@ -47,7 +47,7 @@ export class DirectoryPicker {
       const placeholder = createElement("p", { className: "muted" }, translate("picker.empty"));
       this.#entries.replaceChildren(...(entries.length > 0 ? entries : [placeholder]));
     } catch (error) {
-      setChildren(this.#entries, ...describeError(error, "directory"));
+      setChildren(this.#entries, ...describeError(error));
     }
     this.#entries.scrollTop = 0;
     if (hadFocus) this.#entries.focus();

@@ -41,7 +41,6 @@ function openInviteDialog() {
     createForm({
       fields: [createNameField(nameInput), createNotice(translate("invite.trust"))],
       submitLabel: "invite.create",
-      errorContext: "invite",
       async onSubmit() {
         const body = { name: nameInput.value };
         showInvite(dialog, await sendRequest("POST", "/api/friends/invite", body));
@@ -67,7 +66,6 @@ function openAcceptDialog() {
         createNotice(translate("invite.trust")),
       ],
       submitLabel: "invite.connect",
-      errorContext: "accept",
       async onSubmit() {
         const body = { name: nameInput.value, code: codeInput.value };
         const { name } = await sendRequest("POST", "/api/friends/accept", body);

@@ -91,7 +91,7 @@ export class LibraryView {
       this.#pager.setTotal(total);
       if (this.#pager.offset !== offset) await this.#loadPage();
     } catch (error) {
-      setChildren(this.#alert, ...describeError(error, "search"));
+      setChildren(this.#alert, ...describeError(error));
     }
   }
 }

@@ -147,7 +147,7 @@ export class SearchView {
       } catch (error) {
         if (signal.aborted) return;
         this.#phase = "idle";
-        setChildren(this.#alert, ...describeError(error, "search"));
+        setChildren(this.#alert, ...describeError(error));
       }
     }
     this.#render();

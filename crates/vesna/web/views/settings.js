@@ -55,7 +55,7 @@ export class SettingsView {
   activate(signal) {
     sendRequest("GET", "/api/settings").then(
       (settings) => setChildren(this.#form, createSettingsForm(settings, this.#reachability)),
-      (error) => setChildren(this.#form, ...describeError(error, "")),
+      (error) => setChildren(this.#form, ...describeError(error)),
     );
     status.subscribe(({ version, listen, addresses, port_mapping, sent_bytes, received_bytes }) => {
       const totals = { sent: formatSize(sent_bytes), received: formatSize(received_bytes) };
@@ -124,7 +124,6 @@ function createSettingsForm(settings, reachability) {
       reachability,
     ],
     submitLabel: "settings.save",
-    errorContext: "settings",
     async onSubmit() {
       await sendRequest("PATCH", "/api/settings", {
         download_directory: directory.value.trim(),

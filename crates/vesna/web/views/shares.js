@@ -62,7 +62,6 @@ export async function openShareDialog() {
     createForm({
       fields: [picker.element, createNotice(translate("shares.warning")), progress, progressText],
       submitLabel: "shares.submit",
-      errorContext: "directory",
       onSubmit: addShare,
     }),
   );

@@ -1,0 +1,60 @@
+//! The failures of commands about friends and invites.
+
+use serde::Serialize;
+use vesna_link::InviteError;
+
+use super::{Cause, ErrorKind};
+
+/// Why the friend list was not changed.
+#[derive(Debug, Serialize, thiserror::Error)]
+#[serde(tag = "reason", rename_all = "snake_case")]
+pub(crate) enum FriendError {
+    #[error("a friend's name must have 1 to {max_length} characters, and no control characters")]
+    InvalidFriendName { max_length: usize },
+    #[error("there is already a friend named {name:?}")]
+    FriendNameTaken { name: String },
+    #[error("there is no friend named {name:?}")]
+    UnknownFriend { name: String },
+    #[error("a node can have {max_count} friends and invites at most")]
+    TooManyFriends { max_count: usize },
+    #[error("this invite is from the friend {name:?}; remove that friend to use it")]
+    InviteFromFriend { name: String },
+    #[error("{}", InviteError::NotACode)]
+    NotAnInvite,
+    #[error("{}", InviteError::Corrupt)]
+    InviteCorrupt,
+    #[error("{}", InviteError::Version(*version))]
+    InviteVersion { version: u8 },
+    #[error("{}", InviteError::Expired)]
+    InviteExpired,
+    #[error("{}", InviteError::OwnInvite)]
+    OwnInvite,
+}
+
+impl Cause for FriendError {
+    fn kind(&self) -> ErrorKind {
+        match self {
+            Self::InvalidFriendName { .. }
+            | Self::TooManyFriends { .. }
+            | Self::NotAnInvite
+            | Self::InviteCorrupt
+            | Self::InviteVersion { .. }
+            | Self::InviteExpired
+            | Self::OwnInvite => ErrorKind::InvalidInput,
+            Self::FriendNameTaken { .. } | Self::InviteFromFriend { .. } => ErrorKind::Conflict,
+            Self::UnknownFriend { .. } => ErrorKind::NotFound,
+        }
+    }
+}
+
+impl From<InviteError> for FriendError {
+    fn from(error: InviteError) -> Self {
+        match error {
+            InviteError::NotACode => Self::NotAnInvite,
+            InviteError::Corrupt => Self::InviteCorrupt,
+            InviteError::Version(version) => Self::InviteVersion { version },
+            InviteError::Expired => Self::InviteExpired,
+            InviteError::OwnInvite => Self::OwnInvite,
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! The routes of friends and invites.
+#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use qrcode::{EcLevel, QrCode};
+use serde::{Deserialize, Serialize};
+use vesna_node::{Friend, Invite};
+
+use super::error::ApiError;
+use super::routes::{App, AppRouter, Input, JsonResult};
+
+#[derive(Serialize, Deserialize)]
+pub struct NameRequest {
+    pub name: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct AcceptRequest {
+    pub name: String,
+    pub code: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct InviteResponse {
+    #[serde(flatten)]
+    pub invite: Invite,
+    pub qr_rows: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct FriendList {
+    pub friends: Vec<Friend>,
+}
+
+pub(super) fn build_router() -> AppRouter {
+    Router::new()
+        .route("/api/friends", get(list_friends))
+        .route("/api/friends/invite", post(create_invite))
+        .route("/api/friends/accept", post(accept_invite))
+        .route("/api/friends/remove", post(remove_friend))
+}
+
+async fn list_friends(app: App) -> JsonResult<FriendList> {
+    Ok(Json(FriendList { friends: app.node.list_friends().await? }))
+}
+
+async fn create_invite(app: App, Input(request): Input<NameRequest>) -> JsonResult<InviteResponse> {
+    let invite = app.node.create_invite(request.name).await?;
+    // A code on a screen is not damaged, and the lowest level gives the largest modules.
+    let qr_code = QrCode::with_error_correction_level(&invite.code, EcLevel::L)
+        .map_err(|error| ApiError::io(format!("cannot encode the invite's QR code: {error}")))?;
+    let modules = qr_code.render().quiet_zone(false).dark_color('1').light_color('0').build();
+    Ok(Json(InviteResponse { invite, qr_rows: modules.lines().map(str::to_owned).collect() }))
+}
+
+async fn accept_invite(app: App, Input(request): Input<AcceptRequest>) -> JsonResult<Friend> {
+    Ok(Json(app.node.accept_invite(request.name, request.code).await?))
+}
+
+async fn remove_friend(app: App, Input(request): Input<NameRequest>) -> JsonResult<()> {
+    Ok(Json(app.node.remove_friend(request.name).await?))
+}

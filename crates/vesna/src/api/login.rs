@@ -1,0 +1,51 @@
+//! The routes that log a browser in.
+#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+
+use std::time::Instant;
+
+use axum::http::StatusCode;
+use axum::routing::post;
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+
+use super::error::ApiError;
+use super::routes::{App, AppRouter, Input, JsonResult};
+use crate::content_link::parse_hash_or_link;
+
+#[derive(Serialize, Deserialize)]
+pub struct LoginCode {
+    pub code: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct LoginCodeRequest {
+    pub link: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Login {
+    pub token: String,
+    pub content_token: String,
+    pub link: Option<String>,
+}
+
+pub(super) fn build_router() -> AppRouter {
+    Router::new()
+        .route("/login", post(redeem_login_code))
+        .route("/api/login-codes", post(create_login_code))
+}
+
+async fn create_login_code(
+    app: App,
+    Input(request): Input<LoginCodeRequest>,
+) -> JsonResult<LoginCode> {
+    request.link.as_deref().map(parse_hash_or_link).transpose()?;
+    Ok(Json(LoginCode { code: app.guard.create_login_code(request.link, Instant::now()) }))
+}
+
+async fn redeem_login_code(app: App, Input(login): Input<LoginCode>) -> JsonResult<Login> {
+    app.guard.redeem_login_code(&login.code, Instant::now()).map(Json).ok_or_else(|| {
+        let message = "the login code is used or expired; run `vesna web` for a new one";
+        ApiError::new(StatusCode::UNAUTHORIZED, message)
+    })
+}

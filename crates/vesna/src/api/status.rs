@@ -1,0 +1,52 @@
+//! The routes about the node as a whole.
+#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+
+use axum::response::Response;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+use vesna_node::{Status, TrafficSample};
+
+use super::routes::{App, AppRouter, JsonResult, stream_lines};
+
+#[derive(Serialize, Deserialize)]
+pub struct StatusResponse {
+    pub version: String,
+    #[serde(flatten)]
+    pub status: Status,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct TrafficList {
+    pub samples: Vec<TrafficSample>,
+}
+
+pub(super) fn build_router() -> AppRouter {
+    Router::new()
+        .route("/api/status", get(get_status))
+        .route("/api/traffic", get(get_traffic))
+        .route("/api/events", get(stream_events))
+        .route("/api/rotate-key", post(rotate_key))
+        .route("/api/shutdown", post(shut_down))
+}
+
+async fn get_status(app: App) -> JsonResult<StatusResponse> {
+    let version = env!("CARGO_PKG_VERSION").to_owned();
+    Ok(Json(StatusResponse { version, status: app.node.get_status().await? }))
+}
+
+async fn get_traffic(app: App) -> JsonResult<TrafficList> {
+    Ok(Json(TrafficList { samples: app.node.get_traffic().await? }))
+}
+
+async fn stream_events(app: App) -> Response {
+    stream_lines(app.node.subscribe())
+}
+
+async fn rotate_key(app: App) -> JsonResult<()> {
+    Ok(Json(app.node.rotate_key().await?))
+}
+
+async fn shut_down(app: App) -> JsonResult<()> {
+    Ok(Json(app.node.shut_down().await?))
+}

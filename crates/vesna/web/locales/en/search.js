@@ -1,0 +1,36 @@
+export const SEARCH = {
+  "search.label": "Words or a vesna: link",
+  "search.placeholder": "Title, speaker, year or a link",
+  "search.submit": "Search",
+  "search.intro": "Search the whole archive",
+  "search.introText":
+    "A search passes from friend to friend without your name or address. Others can work out its words, so put nothing personal in it. This page keeps no search history.",
+  "search.offline": "No friend is online, so a search cannot leave this computer.",
+  "search.offlineLink": "See why",
+  "search.wait": "Searching. The first results take 5 to 10 seconds.",
+  "search.more": "still searching",
+  "search.found": { one: "{count} recording found", other: "{count} recordings found" },
+  "search.none": "Nothing found",
+  "search.noneHint":
+    "Every word must match, so try fewer words. Whoever has the recording may be offline now: try again later.",
+  "search.order": "Sort order",
+  "search.order.arrival": "As they arrive",
+  "search.order.sources": "Most sources",
+  "search.order.name": "By name",
+  "search.order.size": "Largest first",
+  "search.sources": { one: "{count} source", other: "{count} sources" },
+  "search.held": "you have it",
+  "search.link": "From a link. Anyone can write any name into a link.",
+  "search.download": "Download",
+  "search.show": "Show",
+  "search.state.running": "downloading, {percent}",
+  "search.state.paused": "paused at {percent}",
+  "search.state.completed": "downloaded",
+  "search.state.failed": "the download failed",
+
+  "error.too_many_searches": "Too many searches are running. Try again in a few seconds.",
+  "error.query_has_no_word": "There is no word in this search. Type letters or digits.",
+  "error.query_too_long": "This search is too long. Leave a few words.",
+  "error.invalid_link":
+    "This is not a complete link to a recording. Copy it again. If it is an invite, enter it under Friends.",
+};

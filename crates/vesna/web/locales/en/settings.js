@@ -1,0 +1,49 @@
+export const SETTINGS = {
+  "settings.directory": "Download folder",
+  "settings.browse": "Browse",
+  "settings.choose": "Choose this folder",
+  "settings.share": "Share what I download",
+  "settings.shareHint": "More copies make a recording faster to get and harder to remove.",
+  "settings.uploadLimit": "Upload limit, Mbit/s",
+  "settings.downloadLimit": "Download limit, Mbit/s",
+  "settings.noLimit": "No limit",
+  "settings.limitHint":
+    "The limits cover all of Vesna’s traffic, including what it passes on for others. A low upload limit slows your own searches too.",
+  "settings.portMapping": "Open a port on my router (UPnP)",
+  "settings.portMappingHint":
+    "Try this when a friend cannot connect. It leaves an entry in the router that others on your local network can see.",
+  "settings.mapping.pending": "Waiting for the router.",
+  "settings.mapping.mapped": "The router has opened the port.",
+  "settings.mapping.failed": "The router did not open the port. Turn on UPnP in its settings.",
+  "settings.address": "My address for invites",
+  "settings.automatic": "Automatic",
+  "settings.addressHint":
+    "Needed only if you have a permanent host name or have forwarded a port yourself.",
+  "settings.addresses": "New invites contain: {addresses}.",
+  "settings.save": "Save",
+  "settings.saved": "Settings saved.",
+  "settings.about": "Vesna {version} · UDP port {port}",
+
+  "traffic.title": "Traffic",
+  "traffic.graph": "Traffic in the last 2 minutes",
+  "traffic.received": "In",
+  "traffic.sent": "Out",
+  "traffic.totals":
+    "Since Vesna started: {received} in, {sent} out. This includes searches and downloads that you pass on for others.",
+
+  "privacy.title": "What is protected",
+  "privacy.ends":
+    "Nobody is told who searches, who downloads or who has a file, and only your friends see your address. The words of a search are not secret.",
+  "privacy.friends":
+    "Your friends know your IP address. A friend who studies your traffic can often tell what you download or share, and almost always if your upload speed is low. Add only people whom you trust with that.",
+  "privacy.seizure":
+    "Whoever takes this computer finds your recordings, but no search history and no record of what you passed on. A passphrase, if you set one, protects your list of friends while Vesna is stopped; the command “vesna wipe” destroys it.",
+  "privacy.limits":
+    "Vesna does not protect you from someone who watches many connections at once, or from several friends who work together. It has had no outside audit.",
+  "privacy.lock": "Lock this page",
+  "privacy.lockHint": "Vesna keeps running.",
+
+  "error.invalid_limit": "A limit must be a number, such as 2 or 0.5, or empty.",
+  "error.invalid_address":
+    "“{address}” is not a host name or an IP address, with or without a port.",
+};
