@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 
+use crate::mirror::{MirrorStorage, Region};
 use crate::{ContentHash, FileInfo, Locator};
 
 /// The hash of one normalized search word. Never zero.
@@ -23,6 +24,12 @@ pub trait Storage {
 
     /// Returns the shared file whose hash has this locator.
     fn find_by_locator(&mut self, locator: &Locator) -> Option<FileInfo>;
+
+    /// Returns up to `limit` distinct shared files in `region`, without those offered by hash only.
+    fn find_in_region(&mut self, region: Region, limit: usize) -> Vec<FileInfo>;
+
+    /// Returns the mirror. Its complete copies count as shared files in the other methods.
+    fn mirror(&mut self) -> &mut dyn MirrorStorage;
 
     /// Announces that `chunks` of a shared file will be read within a few seconds.
     fn prefetch_chunks(&mut self, hash: &ContentHash, chunks: Range<u32>);

@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 
+use crate::mirror::{MemoryMirror, MirrorStorage, Region};
 use crate::{ContentHash, FileInfo, Locator, Matches, ReadError, Storage, Term, WriteError};
 
 /// The disk of a node that shares and downloads nothing.
@@ -10,6 +11,7 @@ use crate::{ContentHash, FileInfo, Locator, Matches, ReadError, Storage, Term, W
 pub(crate) struct MemoryStorage {
     pub(crate) keys: Vec<u8>,
     pub(crate) is_full: bool,
+    pub(crate) mirror: MemoryMirror,
 }
 
 impl Storage for MemoryStorage {
@@ -19,6 +21,14 @@ impl Storage for MemoryStorage {
 
     fn find_by_locator(&mut self, _: &Locator) -> Option<FileInfo> {
         None
+    }
+
+    fn find_in_region(&mut self, region: Region, limit: usize) -> Vec<FileInfo> {
+        self.mirror.iter_files(region).take(limit).cloned().collect()
+    }
+
+    fn mirror(&mut self) -> &mut dyn MirrorStorage {
+        &mut self.mirror
     }
 
     fn prefetch_chunks(&mut self, _: &ContentHash, _: Range<u32>) {}

@@ -32,6 +32,10 @@ pub const SHARES: &str = "shares";
 pub(crate) const LOCK_FILE: &str = "vesna.lock";
 pub(crate) const TREE_DIRECTORY: &str = "trees";
 pub(crate) const PARTIAL_DIRECTORY: &str = "partial";
+pub(crate) const MIRROR_DIRECTORY: &str = "mirror";
+
+/// The name of the document with the key of everything in [`MIRROR_DIRECTORY`].
+pub(crate) const MIRROR_KEY: &str = "mirror-key";
 
 const PASSPHRASE: &str = "passphrase";
 
@@ -237,7 +241,9 @@ fn delete_state(directory: &Path, kept_names: &[&str]) -> Result<(), Error> {
             fs::remove_file(&path).add_context("delete", &path)?;
         }
     }
-    for subdirectory in [PARTIAL_DIRECTORY, TREE_DIRECTORY].map(|name| directory.join(name)) {
+    for subdirectory in
+        [PARTIAL_DIRECTORY, TREE_DIRECTORY, MIRROR_DIRECTORY].map(|name| directory.join(name))
+    {
         for path in list_content_files(&subdirectory) {
             fs::remove_file(&path).add_context("delete", &path)?;
         }

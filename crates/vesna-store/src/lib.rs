@@ -10,6 +10,7 @@ mod error;
 mod event;
 mod library;
 mod lru;
+mod mirror;
 mod panic;
 mod platform;
 mod store;

@@ -16,7 +16,7 @@ mod rules;
 mod scan;
 mod schedule;
 mod tags;
-mod term_index;
+pub(crate) mod term_index;
 mod watcher;
 
 use std::io;
@@ -27,6 +27,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 
 use parking_lot::Mutex;
+use vesna_proto::mirror::Region;
 use vesna_proto::{ContentHash, FileInfo, Locator, Matches, ReadError, Tags, Term, terms};
 
 pub use self::catalog::Totals;
@@ -244,6 +245,15 @@ impl Library {
             self.withdraw_entry(entry, State::Missing);
         }
         matches
+    }
+
+    /// Returns up to `limit` distinct offered files in `region`.
+    pub(crate) fn find_in_region(&self, region: Region, limit: usize) -> Vec<FileInfo> {
+        let mut entries: Vec<Entry> =
+            self.index.catalog.read().find_in_region(region).take(limit).cloned().collect();
+        entries.retain(|entry| self.check_entry(entry));
+        entries.dedup_by_key(|entry| entry.hash);
+        entries.iter().map(Entry::to_file_info).collect()
     }
 
     /// Returns whether the file of `entry` is unchanged, and withdraws it if not.

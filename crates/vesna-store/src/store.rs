@@ -6,14 +6,16 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
+use vesna_proto::mirror::{MirrorStorage, Region, Space};
 use vesna_proto::{ContentHash, FileInfo, Locator, Matches, ReadError, Storage, Term, WriteError};
 
 use crate::download::Downloads;
 use crate::event::EventQueue;
 use crate::library::Library;
+use crate::mirror::Mirror;
 use crate::{DataDirectory, Destination, Error, Event, LocalFile, Page, Share, Totals};
 
-/// A node's library and partial downloads.
+/// A node's library, partial downloads and mirror.
 ///
 /// Every method is meant for the event loop. Work that grows with the size of a file runs on other
 /// threads and ends in an [`Event`]. Dropping the store stops those threads and waits for them.
@@ -21,6 +23,7 @@ pub struct Store {
     directory: DataDirectory,
     library: Arc<Library>,
     downloads: Downloads,
+    mirror: Mirror,
     events: Arc<EventQueue>,
     indexer: Option<JoinHandle<()>>,
 }
@@ -35,9 +38,10 @@ impl Store {
         wake: impl Fn() + Send + Sync + 'static,
     ) -> Result<Self, Error> {
         let events = Arc::new(EventQueue::new(wake));
+        let mirror = Mirror::new(directory.clone())?;
         let (library, indexer) = Library::open(directory.clone(), share_downloads, events.clone())?;
         let downloads = Downloads::new(directory.clone(), library.clone(), events.clone());
-        Ok(Self { directory, library, downloads, events, indexer: Some(indexer) })
+        Ok(Self { directory, library, downloads, mirror, events, indexer: Some(indexer) })
     }
 
     /// Returns the next result of background work.
@@ -87,6 +91,16 @@ impl Store {
         self.library.find_file(hash)
     }
 
+    /// Sets the mirror's quota. Zero turns the mirror off and destroys its copies.
+    pub fn set_mirror_quota(&mut self, quota_bytes: u64) -> Result<(), Error> {
+        self.mirror.set_quota(quota_bytes)
+    }
+
+    /// Returns the mirror's space, or `None` while it is off or its copies are being loaded.
+    pub fn get_mirror_space(&self) -> Option<Space> {
+        self.mirror.get_space()
+    }
+
     /// Finds the stored chunks of a download, and answers with [`Event::Recovered`].
     ///
     /// Call it, and wait for the answer, each time before chunks of `hash` start to be written.
@@ -114,15 +128,27 @@ impl Store {
 
 impl Storage for Store {
     fn find_by_terms(&mut self, terms: &[Term], limit: usize, seed: u64) -> Matches {
-        self.library.find_by_terms(terms, limit, seed)
+        let shared = self.library.find_by_terms(terms, limit, seed);
+        merge_matches(shared, self.mirror.find_by_terms(terms, limit, seed), limit, seed)
     }
 
     fn find_by_locator(&mut self, locator: &Locator) -> Option<FileInfo> {
-        self.library.find_by_locator(locator)
+        self.library.find_by_locator(locator).or_else(|| self.mirror.find_by_locator(locator))
+    }
+
+    fn find_in_region(&mut self, region: Region, limit: usize) -> Vec<FileInfo> {
+        let to_matches = |files| Matches { files, is_truncated: false };
+        let shared = to_matches(self.library.find_in_region(region, limit));
+        merge_matches(shared, to_matches(self.mirror.find_in_region(region, limit)), limit, 0).files
+    }
+
+    fn mirror(&mut self) -> &mut dyn MirrorStorage {
+        &mut self.mirror
     }
 
     fn prefetch_chunks(&mut self, hash: &ContentHash, chunks: Range<u32>) {
-        self.library.prefetch_chunks(hash, chunks);
+        self.library.prefetch_chunks(hash, chunks.clone());
+        self.mirror.prefetch_chunks(hash, chunks);
     }
 
     fn read_chunk(
@@ -131,7 +157,10 @@ impl Storage for Store {
         index: u32,
         output: &mut Vec<u8>,
     ) -> Result<(), ReadError> {
-        self.library.read_chunk(hash, index, output)
+        match self.library.read_chunk(hash, index, output) {
+            Err(ReadError::Unavailable) => self.mirror.read_chunk(hash, index, output),
+            result => result,
+        }
     }
 
     fn write_chunk(
@@ -147,6 +176,18 @@ impl Storage for Store {
     fn save_keys(&mut self, encoded_keys: &[u8]) -> io::Result<()> {
         self.directory.save_keys(encoded_keys)
     }
+}
+
+/// Merges the library's and the mirror's matches, in an order that does not show which are which.
+fn merge_matches(mut merged: Matches, mirrored: Matches, limit: usize, seed: u64) -> Matches {
+    if !mirrored.files.is_empty() {
+        merged.files.extend(mirrored.files);
+        merged.files.sort_by_key(|file| (file.hash.0[0] ^ seed as u8, file.hash));
+        merged.files.dedup_by_key(|file| file.hash);
+    }
+    merged.is_truncated |= mirrored.is_truncated || merged.files.len() > limit;
+    merged.files.truncate(limit);
+    merged
 }
 
 impl Drop for Store {

@@ -1,10 +1,12 @@
 //! A node's disk, in memory. It holds references into the [`Catalog`] and no content.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use vesna_proto::mirror::{MemoryMirror, MirrorStorage, Position, Region};
 use vesna_proto::{
     ChunkSet, ContentHash, FileInfo, Locator, Matches, ReadError, Resume, Storage, Term,
     WriteError, tree,
@@ -12,6 +14,8 @@ use vesna_proto::{
 use vesna_scenario::Id;
 
 use crate::catalog::{Catalog, FileIndex};
+
+mod mirror;
 
 /// The [`Storage`] of a simulated node.
 ///
@@ -26,10 +30,14 @@ pub struct Disk {
     pub claimed_size: Option<u64>,
     /// If set, receives the index of every chunk that the node serves.
     pub read_log: Option<Vec<u32>>,
+    /// The copies of other users' files.
+    pub mirror: Box<MemoryMirror>,
     /// The chunks that were written since the traffic counters were reset.
     pub(crate) written_count: u64,
     catalog: Arc<Catalog>,
     copies: HashMap<Locator, SharedCopy>,
+    /// The files that were shared at time 0.
+    by_position: BTreeMap<Position, FileIndex>,
     /// Each term of each shared file, sorted.
     postings: Vec<(Term, FileIndex)>,
     partials: HashMap<FileIndex, ChunkSet>,
@@ -52,6 +60,10 @@ impl Disk {
             claimed_size: None,
             read_log: None,
             written_count: 0,
+            mirror: Box::default(),
+            by_position: (files.iter())
+                .map(|&index| ((&catalog.get_entry(index).locator).into(), index))
+                .collect(),
             catalog,
             copies: HashMap::default(),
             postings: Vec::new(),
@@ -72,6 +84,7 @@ impl Disk {
     pub fn wipe(&mut self) {
         self.partials.clear();
         self.encoded_keys = None;
+        self.mirror.clear();
         self.unshare_files(|copy| copy.is_downloaded);
     }
 
@@ -142,6 +155,18 @@ impl Storage for Disk {
         Some(self.describe(&self.catalog.get_entry(copy.file_index).info))
     }
 
+    fn find_in_region(&mut self, region: Region, limit: usize) -> Vec<FileInfo> {
+        let shared = (self.by_position.range(region.to_range()))
+            .map(|(_, &file_index)| self.catalog.get_entry(file_index))
+            .filter(|entry| self.copies.contains_key(&entry.locator));
+        let files = shared.map(|entry| &entry.info).chain(self.mirror.iter_files(region));
+        files.take(limit).map(|file| self.describe(file)).collect()
+    }
+
+    fn mirror(&mut self) -> &mut dyn MirrorStorage {
+        self
+    }
+
     fn prefetch_chunks(&mut self, _hash: &ContentHash, _chunks: Range<u32>) {}
 
     fn read_chunk(
@@ -156,6 +181,7 @@ impl Storage for Disk {
         let copy = *self.copies.get(&entry.locator).ok_or(ReadError::Unavailable)?;
         if copy.is_rotten && index == tree::count_chunks(entry.info.size / 2 + 1) - 1 {
             self.unshare_files(|other| other.file_index == copy.file_index);
+            self.mirror.delete_copy(hash.into());
             return Err(ReadError::Corrupt);
         }
         entry.append_chunk(index, output);

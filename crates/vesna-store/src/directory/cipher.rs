@@ -35,6 +35,14 @@ impl Cipher {
     /// The cipher of a data directory without a passphrase.
     pub(crate) const PLAINTEXT: Self = Self { master_key: None };
 
+    /// The bytes that [`Self::seal`] adds under a key.
+    pub(crate) const OVERHEAD: usize = NONCE_LEN + TAG_LEN;
+
+    /// Creates a cipher that encrypts under `key`, whether or not the directory has a passphrase.
+    pub(crate) fn from_key(key: Key) -> Self {
+        Self { master_key: Some(key) }
+    }
+
     /// Draws a master key, and also returns it sealed under `passphrase`.
     pub(crate) fn generate(passphrase: &str) -> io::Result<(Self, Vec<u8>)> {
         let master_key = Key::new(generate_bytes()?);

@@ -99,6 +99,13 @@ impl DataDirectory {
         self.write_document(format.into(), document, false)
     }
 
+    /// Overwrites and deletes the document `name`, if it exists.
+    pub(crate) fn destroy_document(&self, name: &str) -> Result<(), Error> {
+        let path = self.get_file_path(name);
+        let result = super::overwrite_file(&path).and_then(|()| fs::remove_file(&path));
+        result.allow_missing().add_context("delete", &path).map(drop)
+    }
+
     fn write_document<T: Serialize + ?Sized>(
         &self,
         format: DocumentFormat,

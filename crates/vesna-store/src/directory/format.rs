@@ -20,6 +20,7 @@ pub(crate) struct Format {
 impl Format {
     pub(crate) const INDEX: Self = Self::new(b'I', 1);
     pub(crate) const KEYS: Self = Self::new(b'K', 1);
+    pub(crate) const MIRROR_COPY: Self = Self::new(b'M', 1);
     pub(crate) const PASSPHRASE: Self = Self::new(b'P', 1);
     pub(crate) const TREE: Self = Self::new(b'T', 1);
 

@@ -9,6 +9,7 @@ use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use vesna_proto::mirror::{Position, Region};
 use vesna_proto::{ContentHash, Locator, Term};
 
 use super::entry::Entry;
@@ -178,6 +179,14 @@ impl Catalog {
             .filter(move |slot| slot.entry.hash().to_locator() == locator)
     }
 
+    /// Returns the offered files in `region`. Copies of one file are adjacent.
+    pub(super) fn find_in_region(&self, region: Region) -> impl Iterator<Item = &Entry> {
+        let (first, last) = region.to_range().into_inner();
+        (self.by_locator.range((first.0, 0)..=(last.0, FileId::MAX)))
+            .filter_map(|&(_, id)| self.get(id))
+            .filter_map(|slot| slot.is_offered().then_some(&slot.entry))
+    }
+
     pub(super) fn find_by_hash(&self, hash: &ContentHash) -> impl Iterator<Item = &Slot> {
         self.find_by_locator(hash.to_locator())
     }
@@ -214,5 +223,5 @@ impl Catalog {
 }
 
 fn get_prefix(locator: &Locator) -> u64 {
-    u64::from_le_bytes(std::array::from_fn(|index| locator.0[index]))
+    Position::from(locator).0
 }

@@ -10,24 +10,24 @@ use smallvec::SmallVec;
 use vesna_proto::Term;
 
 /// A file's position in the catalog.
-pub(super) type FileId = u32;
+pub(crate) type FileId = u32;
 
 #[derive(Default)]
-pub(super) struct TermIndex {
+pub(crate) struct TermIndex {
     /// Most terms belong to few files, and four identifiers fit in place of a pointer.
     postings: HashMap<Term, SmallVec<[FileId; 4]>>,
 }
 
 impl TermIndex {
     /// Adds the distinct `terms` of the file `id`, which is greater than every earlier one.
-    pub(super) fn insert(&mut self, id: FileId, terms: impl IntoIterator<Item = Term>) {
+    pub(crate) fn insert(&mut self, id: FileId, terms: impl IntoIterator<Item = Term>) {
         for term in terms {
             self.postings.entry(term).or_default().push(id);
         }
     }
 
     /// Replaces each identifier by its element of `new_ids`, which preserves their order.
-    pub(super) fn renumber(&mut self, new_ids: &[Option<FileId>]) {
+    pub(crate) fn renumber(&mut self, new_ids: &[Option<FileId>]) {
         self.postings.retain(|_, ids| {
             ids.retain(|id| new_ids[*id as usize].map(|new_id| *id = new_id).is_some());
             !ids.is_empty()
@@ -38,7 +38,7 @@ impl TermIndex {
     ///
     /// The lists take turns to skip to each other's next file, so the time to exhaust the iterator
     /// is bounded by the length of the shortest.
-    pub(super) fn intersect(
+    pub(crate) fn intersect(
         &self,
         terms: &[Term],
         range: Range<FileId>,

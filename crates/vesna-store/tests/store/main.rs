@@ -5,3 +5,4 @@ mod directory;
 mod downloads;
 mod fixture;
 mod library;
+mod mirror;

@@ -1,0 +1,158 @@
+//! When a mirror surveys, and which region.
+//!
+//! Every mirror sees every flood, so mirrors share the network's budget as stations share a
+//! carrier: each listens first, and backs off while it is in use. Floods of strangers can slow a
+//! mirror down to its audits, which wait for nothing.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::{Rng, RngExt};
+
+use super::survey::{ANSWER_TIMEOUT, MAX_SURVEY_DEPTH, Purpose};
+use super::{Position, Region};
+use crate::Time;
+use crate::rate::RateMeter;
+
+/// The surveys and reports per second in the whole network while nobody searches.
+const MAX_FLOOD_RATE: f64 = 200.0;
+
+/// The users' queries per second at which that budget has fallen to zero.
+const PEAK_QUERY_RATE: f64 = 300.0;
+
+const RATE_TIME_CONSTANT: Duration = Duration::from_secs(4);
+
+/// The mean interval between a mirror's surveys while they find work.
+const MIN_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The interval is the time since a survey last found work, divided by this.
+const QUIET_TIME_DIVISOR: u32 = 32;
+
+/// The mean interval between audits.
+pub(super) const AUDIT_INTERVAL: Duration = Duration::from_secs(600);
+
+/// How long others avoid a surveyed region: until the copies that it starts answer as pending.
+const EXCLUSION_TIME: Duration = ANSWER_TIMEOUT.saturating_add(Duration::from_secs(1));
+
+/// The most surveyed regions that are remembered.
+const MAX_EXCLUSION_COUNT: usize = 2048;
+
+/// The regions that are drawn in search of one that is not excluded.
+const MAX_DRAW_COUNT: usize = 4;
+
+/// A query of another node, as its summary describes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Traffic {
+    /// A user's keyword search.
+    Search,
+    /// A user's search for one file.
+    Locator(Position),
+    /// A mirror's survey.
+    Survey(Region),
+    /// A mirror's report.
+    Report,
+}
+
+pub(super) struct Pace {
+    /// The depth of the next survey. It starts where no network answers too much.
+    pub(super) depth: u8,
+    user_queries: RateMeter,
+    mirror_floods: RateMeter,
+    /// The recently surveyed regions and when they expire, oldest first.
+    exclusions: VecDeque<(Time, Region)>,
+    found_work_at: Time,
+    /// The least interval. It doubles when the budget is in use, and halves when it is not.
+    backoff: Duration,
+    survey_at: Time,
+    audit_at: Time,
+}
+
+impl Pace {
+    pub(super) fn new(now: Time, rng: &mut impl Rng) -> Self {
+        Self {
+            depth: MAX_SURVEY_DEPTH,
+            user_queries: RateMeter::new(RATE_TIME_CONSTANT),
+            mirror_floods: RateMeter::new(RATE_TIME_CONSTANT),
+            exclusions: VecDeque::new(),
+            found_work_at: now,
+            backoff: MIN_INTERVAL,
+            survey_at: now + draw_delay(2 * RATE_TIME_CONSTANT, rng),
+            audit_at: now + draw_delay(AUDIT_INTERVAL, rng),
+        }
+    }
+
+    pub(super) fn record_traffic(&mut self, now: Time, traffic: Traffic) {
+        match traffic {
+            Traffic::Search | Traffic::Locator(_) => self.user_queries.record(now, 1),
+            Traffic::Survey(_) | Traffic::Report => self.mirror_floods.record(now, 1),
+        }
+        // One much wider survey must not exclude everything.
+        if let Traffic::Survey(region) = traffic
+            && region.depth() + 1 >= self.depth
+        {
+            self.exclude(now, region);
+        }
+    }
+
+    /// Records that a survey saw a file which this mirror should copy, now or later.
+    pub(super) fn record_work(&mut self, now: Time) {
+        self.found_work_at = now;
+        self.survey_at = self.survey_at.min(now + self.backoff);
+    }
+
+    /// Returns how far the network is from its peak: 1 without searches, and 0 at the peak.
+    pub(super) fn get_headroom(&self, now: Time) -> f64 {
+        (1.0 - self.user_queries.get_rate(now) / PEAK_QUERY_RATE).max(0.0)
+    }
+
+    /// Returns the survey that is due, if any. `is_ready` says whether a copy could start.
+    pub(super) fn poll_survey(
+        &mut self,
+        now: Time,
+        is_ready: bool,
+        rng: &mut impl Rng,
+    ) -> Option<(Region, Purpose)> {
+        if now >= self.audit_at {
+            self.audit_at = now + draw_delay(AUDIT_INTERVAL, rng);
+            return is_ready.then(|| (Region::draw(self.depth, rng), Purpose::Audit));
+        }
+        if now < self.survey_at {
+            return None;
+        }
+        let has_budget = self.mirror_floods.get_rate(now) < MAX_FLOOD_RATE * self.get_headroom(now);
+        self.backoff = if has_budget { self.backoff / 2 } else { self.backoff * 2 };
+        self.backoff = self.backoff.clamp(MIN_INTERVAL, AUDIT_INTERVAL / 4);
+        let interval = self.backoff.max((now - self.found_work_at) / QUIET_TIME_DIVISOR);
+        self.survey_at = now + draw_delay(interval, rng);
+        if !has_budget || !is_ready {
+            return None;
+        }
+        self.drop_expired_exclusions(now);
+        let region = (0..MAX_DRAW_COUNT)
+            .map(|_| Region::draw(self.depth, rng))
+            .find(|&region| !self.exclusions.iter().any(|(_, other)| other.overlaps(region)))?;
+        self.exclude(now, region);
+        Some((region, Purpose::Repair))
+    }
+
+    pub(super) fn poll_timeout(&self) -> Time {
+        self.survey_at.min(self.audit_at)
+    }
+
+    fn exclude(&mut self, now: Time, region: Region) {
+        self.drop_expired_exclusions(now);
+        if self.exclusions.len() == MAX_EXCLUSION_COUNT {
+            self.exclusions.pop_front();
+        }
+        self.exclusions.push_back((now + EXCLUSION_TIME, region));
+    }
+
+    fn drop_expired_exclusions(&mut self, now: Time) {
+        while self.exclusions.pop_front_if(|(expires_at, _)| *expires_at <= now).is_some() {}
+    }
+}
+
+/// Returns a delay around `mean`, so that no period links a mirror's floods.
+fn draw_delay(mean: Duration, rng: &mut impl Rng) -> Duration {
+    mean.mul_f64(rng.random_range(0.25..1.75))
+}
