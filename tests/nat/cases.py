@@ -131,8 +131,18 @@ def test_symmetric_nat_and_another_nat_need_port_mapping(network):
     boris.router.start_upnp_mock()
     anna.accept_invite(boris, boris.create_invite(anna))
     wait_until(lambda: count_beacons(anna) and count_beacons(boris), "both have sent a beacon")
-    time.sleep(10)
-    assert anna.get_friend(boris)["problem"] == "inviter_unreachable"
+    # Each beacon has made the other node dial, and each router has dropped those dials.
+    drop_counts = [host.router.count_dropped_packets() for host in (anna, boris)]
+    wait_until(
+        lambda: all(
+            host.router.count_dropped_packets() >= count + 6
+            for host, count in zip((anna, boris), drop_counts, strict=True)
+        ),
+        "both routers have dropped further dials",
+    )
+    wait_until(
+        lambda: anna.get_friend(boris)["problem"] == "inviter_unreachable", "the cause is reported"
+    )
     assert boris.router.list_port_mappings() == []
 
     boris.stop()
@@ -150,6 +160,23 @@ def test_port_mapping_without_upnp_is_reported(network):
     wait_until(
         lambda: anna.get_status()["port_mapping"]["state"] == "failed", "the failure is reported"
     )
+
+
+def test_invite_has_no_address_that_a_vpn_hides(network):
+    anna = network.add_home_host("anna")
+    anna.configure(
+        "address add 2001:db8:1::2/64 dev eth0",
+        "route add default via 2001:db8:1::1",
+        "tuntap add vpn0 mode tun",
+        "link set vpn0 up",
+        "address add 10.8.0.2/24 dev vpn0",
+    )
+    anna.start()
+    [invite] = anna.query_json("friend", "invite", "boris")
+    assert sorted(invite["addresses"]) == [f"192.168.1.2:{PORT}", f"[2001:db8:1::2]:{PORT}"]
+    anna.configure("route replace default dev vpn0")
+    [invite] = anna.query_json("friend", "invite", "vera")
+    assert invite["addresses"] == [f"10.8.0.2:{PORT}"]
 
 
 def run_case(index, name):

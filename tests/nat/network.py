@@ -5,6 +5,7 @@ host (192.168.N.2) -- router (203.0.113.N) -- bridge -- public host (203.0.113.N
 
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -22,7 +23,7 @@ ROUTER_RULES = """
 table inet router {{
     chain input {{
         type filter hook input priority filter
-        iifname "wan" meta l4proto udp drop
+        iifname "wan" meta l4proto udp counter drop
     }}
     chain forward {{
         type filter hook forward priority filter; policy drop
@@ -101,6 +102,10 @@ class Router(Namespace):
         )
         self.run("conntrack", "--flush")
         self.public_ip = public_ip
+
+    def count_dropped_packets(self):
+        chain = self.run("nft", "list", "chain", "inet", "router", "input")
+        return sum(map(int, re.findall(r"packets (\d+)", chain)))
 
     def start_upnp_mock(self):
         self.spawn(

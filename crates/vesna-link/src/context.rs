@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use rand::rngs::StdRng;
@@ -9,11 +10,15 @@ use rand::rngs::StdRng;
 use crate::congestion::uplink::Uplink;
 use crate::event::{Event, Stats};
 use crate::io::socket::{SendBatch, Socket};
-use crate::transport::quic::endpoint::QuicConfig;
 use crate::transport::quic::session::Session;
+use crate::transport::quic::tls::TlsIdentity;
 
 pub(crate) struct Context {
-    pub(crate) quic_config: QuicConfig,
+    pub(crate) identity: TlsIdentity,
+    /// The wire versions that this node speaks.
+    pub(crate) versions: RangeInclusive<u8>,
+    /// Tells this process from others with the same identity.
+    pub(crate) instance: u64,
     pub(crate) rng: StdRng,
     pub(crate) events: VecDeque<Event>,
     pub(crate) uplink: Uplink,

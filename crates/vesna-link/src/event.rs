@@ -11,7 +11,12 @@ use crate::friend::record::Friend;
 #[derive(Debug)]
 pub enum Event {
     /// A connection is ready. For each link, `Up` and `Down` alternate.
-    Up(LinkId),
+    Up {
+        /// The link.
+        link: LinkId,
+        /// The highest wire version that both ends speak.
+        version: u8,
+    },
     /// The connection has ended, and its undelivered messages are lost.
     Down(LinkId),
     /// A friend's message, complete and, except for bulk, in its lane's order.
@@ -55,7 +60,7 @@ pub enum Event {
 impl Event {
     pub(crate) fn get_link(&self) -> Option<LinkId> {
         match self {
-            Self::Up(link)
+            Self::Up { link, .. }
             | Self::Down(link)
             | Self::Message { link, .. }
             | Self::LinkRate { link, .. }
@@ -84,9 +89,12 @@ pub enum OfflineReason {
     /// The other end knows the link's secret but has another identity.
     #[error("the other end has a different identity, or the invite was already used")]
     WrongIdentity,
-    /// The friend runs another version of the wire protocol.
-    #[error("the friend uses wire protocol version {0}, which this version does not support")]
-    WireVersion(u8),
+    /// All of the friend's wire versions are older than ours.
+    #[error("the friend runs a version that is too old to connect")]
+    FriendOutdated,
+    /// All of our wire versions are older than the friend's.
+    #[error("this node runs a version that is too old to connect to the friend")]
+    NodeOutdated,
     /// The friend's node closed the connection, usually to shut down.
     #[error("the friend's node closed the connection")]
     Closed,
@@ -102,6 +110,8 @@ pub struct LinkStatus {
     pub offline_reason: Option<OfflineReason>,
     /// The friend's address, while the link is up.
     pub address: Option<SocketAddr>,
+    /// A number that the friend's node draws at each start, while the link is up.
+    pub instance: Option<u64>,
     /// The lowest round-trip time, while the link is up.
     pub round_trip_time: Option<Duration>,
     /// Bytes of IP packets sent since the start.

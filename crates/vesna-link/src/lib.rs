@@ -10,7 +10,6 @@
 //! links.transmit(now, &mut socket, &mut |lane, is_ready| protocol.poll_message(time, lane, is_ready));
 //! ```
 
-mod codec;
 mod congestion;
 mod context;
 mod event;
@@ -21,6 +20,8 @@ mod io;
 mod links;
 mod peer;
 mod transport;
+#[cfg(test)]
+mod vectors;
 
 pub use event::{Event, LinkStatus, OfflineReason, RateLimits, Stats};
 pub use friend::address::{Address, ParseAddressError};

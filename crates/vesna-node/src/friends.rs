@@ -313,9 +313,9 @@ impl Friends {
             Some(OfflineReason::InviteOpen) => ConnectionProblem::InvitePending,
             Some(OfflineReason::Closed) => ConnectionProblem::Stopped,
             Some(OfflineReason::WrongIdentity) => ConnectionProblem::WrongIdentity,
-            Some(OfflineReason::WireVersion(_) | OfflineReason::Malformed) => {
-                ConnectionProblem::ProtocolViolation
-            }
+            Some(OfflineReason::FriendOutdated) => ConnectionProblem::FriendOutdated,
+            Some(OfflineReason::NodeOutdated) => ConnectionProblem::NodeOutdated,
+            Some(OfflineReason::Malformed) => ConnectionProblem::ProtocolViolation,
             _ if entry.is_host_unresolved => ConnectionProblem::HostNotFound,
             _ if context.now < entry.offline_since + CONNECTING_DURATION => {
                 ConnectionProblem::Connecting

@@ -17,6 +17,7 @@ mod event_loop;
 mod friends;
 mod handle;
 mod inbox;
+mod interfaces;
 mod library;
 mod node;
 mod port_mapping;

@@ -1,12 +1,13 @@
 //! Asks the home router, by UPnP, to forward the node's UDP port.
 
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::thread;
 use std::time::Duration;
 
 use igd_next::{Gateway, PortMappingProtocol, SearchOptions};
 
 use crate::PortMapping;
+use crate::interfaces::find_source_ip;
 
 /// After a crash, the entry stays in the router for this long at most.
 const LEASE_DURATION_S: u32 = 20 * 60;
@@ -71,10 +72,7 @@ fn add_mapping(
 ) -> Result<(Gateway, SocketAddr), Box<dyn std::error::Error>> {
     let gateway = igd_next::search_gateway(SearchOptions::default())
         .map_err(|error| format!("no router answers UPnP: {error}"))?;
-    // Connecting sends nothing. It selects the interface that reaches the router.
-    let probe = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
-    probe.connect(gateway.addr)?;
-    let local_address = SocketAddr::new(probe.local_addr()?.ip(), port);
+    let local_address = SocketAddr::new(find_source_ip(gateway.addr.ip())?, port);
     let protocol = PortMappingProtocol::UDP;
     let external_ip = gateway.get_external_ip()?;
     let external_port = gateway

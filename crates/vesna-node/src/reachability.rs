@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::error::system::SystemError;
 use crate::friends::Friends;
 use crate::inbox::Inbox;
+use crate::interfaces::list_interface_addresses;
 use crate::port_mapping::PortMapper;
 use crate::{Error, PortMapping};
 
@@ -26,8 +27,6 @@ pub(crate) struct Reachability {
     port_mapper: Option<PortMapper>,
     /// The locator queries, beacons included, since the node started.
     locator_count: u64,
-    /// What the link layer was last told.
-    local_addresses: Vec<SocketAddr>,
     /// The node's own IP addresses, local and observed, when they were last known.
     own_ips: BTreeSet<IpAddr>,
     /// The running look-ups. A resolver that hangs costs one thread for each.
@@ -51,7 +50,6 @@ impl Reachability {
             port_mapping: PortMapping::Disabled,
             port_mapper: None,
             locator_count: 0,
-            local_addresses: Vec::new(),
             own_ips: BTreeSet::new(),
             lookups: HashSet::new(),
             reports: Inbox::new(waker),
@@ -100,14 +98,12 @@ impl Reachability {
                 Address::Host(..) => None,
             })
             .collect();
-        if let PortMapping::Mapped { address } = self.port_mapping {
-            addresses.push(address);
-        }
         addresses.extend(list_interface_addresses(self.listen));
-        if addresses != self.local_addresses {
-            self.local_addresses.clone_from(&addresses);
-            context.links.set_local_addresses(addresses);
-        }
+        context.links.set_local_addresses(addresses);
+        context.links.set_mapped_address(match self.port_mapping {
+            PortMapping::Mapped { address } => Some(address),
+            _ => None,
+        });
 
         // Ports are ignored: a symmetric NAT shows every friend a different one.
         let own_ips: BTreeSet<IpAddr> =
@@ -234,28 +230,6 @@ fn parse_advertised_address(text: &str, default_port: u16) -> Result<Address, Er
     text.parse()
         .or_else(|_| format!("{text}:{default_port}").parse())
         .map_err(|_| SystemError::InvalidAddress { address: text.to_owned() }.into())
-}
-
-/// Returns the addresses at which a socket bound to `listen` can be reached, public ones first.
-fn list_interface_addresses(listen: SocketAddr) -> Vec<SocketAddr> {
-    if !listen.ip().is_unspecified() {
-        return vec![listen];
-    }
-    let interfaces = if_addrs::get_if_addrs().unwrap_or_default();
-    let mut ips: Vec<IpAddr> = (interfaces.iter())
-        .filter(|interface| !interface.is_loopback() && !interface.is_link_local())
-        .map(if_addrs::Interface::ip)
-        .filter(|ip| ip.is_ipv4() || listen.is_ipv6())
-        .collect();
-    if ips.is_empty() {
-        // Only another node on this machine can connect.
-        ips.push([127, 0, 0, 1].into());
-    }
-    ips.sort_by_key(|ip| match ip {
-        IpAddr::V4(ip) => (ip.is_private(), 0),
-        IpAddr::V6(ip) => (ip.is_unique_local(), 1),
-    });
-    ips.into_iter().map(|ip| SocketAddr::new(ip, listen.port())).collect()
 }
 
 #[cfg(test)]

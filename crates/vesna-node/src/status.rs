@@ -146,6 +146,10 @@ pub enum ConnectionProblem {
          friend and exchange a new invite"
     )]
     WrongIdentity,
+    #[error("the friend has not upgraded Vesna; the two of you connect again once they have")]
+    FriendOutdated,
+    #[error("the friend runs a newer version of Vesna; upgrade yours to connect again")]
+    NodeOutdated,
     #[error("the friend sent invalid data; check that both of you run the same version")]
     ProtocolViolation,
 }

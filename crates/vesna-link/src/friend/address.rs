@@ -1,10 +1,15 @@
-//! Addresses as people type them.
+//! Addresses, as people type them and as invites, signals and beacons carry them.
 
 use std::fmt;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use vesna_proto::wire::{DecodeError, Reader};
+
+const HOST_TAG: u8 = 1;
+const IPV4_TAG: u8 = 4;
+const IPV6_TAG: u8 = 6;
 
 /// The longest host name that DNS allows, in bytes.
 const MAX_HOST_LEN: usize = 253;
@@ -26,12 +31,39 @@ pub enum Address {
 )]
 pub struct ParseAddressError;
 
+impl Address {
+    pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let ip = match reader.read_u8()? {
+            IPV4_TAG => IpAddr::from(reader.read_array::<4>()?),
+            IPV6_TAG => IpAddr::from(reader.read_array::<16>()?),
+            HOST_TAG => {
+                let text = format!("{}:{}", reader.read_text()?, reader.read_u16()?);
+                return text.parse().map_err(|_| DecodeError::InvalidField("host"));
+            }
+            _ => return Err(DecodeError::InvalidField("address tag")),
+        };
+        // An IPv4-mapped address reaches an IPv4 host, so it must count as IPv4.
+        Ok(Self::Ip(SocketAddr::new(ip.to_canonical(), reader.read_u16()?)))
+    }
+
+    pub(crate) fn write(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Ip(address) => write_socket_address(output, *address),
+            Self::Host(host, port) => {
+                output.extend([HOST_TAG, host.len() as u8]);
+                output.extend(host.bytes().chain(port.to_be_bytes()));
+            }
+        }
+    }
+}
+
 impl FromStr for Address {
     type Err = ParseAddressError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let text = text.trim();
-        if let Ok(address) = text.parse::<SocketAddr>() {
+        if let Ok(mut address) = text.parse::<SocketAddr>() {
+            address.set_ip(address.ip().to_canonical());
             return (address.port() != 0).then_some(Self::Ip(address)).ok_or(ParseAddressError);
         }
         let (host, port) = text.rsplit_once(':').ok_or(ParseAddressError)?;
@@ -72,4 +104,19 @@ impl From<Address> for String {
     fn from(address: Address) -> Self {
         address.to_string()
     }
+}
+
+pub(crate) fn read_socket_address(reader: &mut Reader<'_>) -> Result<SocketAddr, DecodeError> {
+    match Address::read(reader)? {
+        Address::Ip(address) => Ok(address),
+        Address::Host(..) => Err(DecodeError::InvalidField("address tag")),
+    }
+}
+
+pub(crate) fn write_socket_address(output: &mut Vec<u8>, address: SocketAddr) {
+    match address.ip() {
+        IpAddr::V4(ip) => output.extend([IPV4_TAG].into_iter().chain(ip.octets())),
+        IpAddr::V6(ip) => output.extend([IPV6_TAG].into_iter().chain(ip.octets())),
+    }
+    output.extend(address.port().to_be_bytes());
 }

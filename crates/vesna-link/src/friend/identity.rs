@@ -1,10 +1,12 @@
-//! A node's long-term key and the values derived from it.
+//! A node's long-term key, a friendship's secrets, and the values derived from them.
 
 use std::fmt;
 
 use rand::Rng;
 use ring::signature::{Ed25519KeyPair, KeyPair};
 use serde::{Deserialize, Serialize};
+use x25519_dalek::{X25519_BASEPOINT_BYTES, x25519};
+use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 /// The DER prefix of an Ed25519 `SubjectPublicKeyInfo` (RFC 8410).
 const SPKI_PREFIX: [u8; 12] = *b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -13,7 +15,7 @@ const SPKI_PREFIX: [u8; 12] = *b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x0
 const PKCS8_PREFIX: [u8; 16] = *b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 /// A node's Ed25519 private key. Only friends ever see the public half.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, ZeroizeOnDrop)]
 pub struct Identity(#[serde(with = "hex")] [u8; 32]);
 
 impl Identity {
@@ -32,8 +34,8 @@ impl Identity {
         [&SPKI_PREFIX, pair.public_key().as_ref()].concat()
     }
 
-    pub(crate) fn encode_pkcs8(&self) -> Vec<u8> {
-        [&PKCS8_PREFIX[..], &self.0].concat()
+    pub(crate) fn encode_pkcs8(&self) -> Zeroizing<Vec<u8>> {
+        Zeroizing::new([&PKCS8_PREFIX[..], &self.0].concat())
     }
 }
 
@@ -71,12 +73,53 @@ impl fmt::Debug for Fingerprint {
 }
 
 /// 128 random bits that two friends share. They key the packet mask and the beacons.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ZeroizeOnDrop)]
 pub(crate) struct Secret(#[serde(with = "hex")] pub(crate) [u8; 16]);
+
+impl Secret {
+    /// Derives the key for one purpose and one direction of a friendship.
+    pub(crate) fn derive_key<const N: usize>(
+        &self,
+        context: &str,
+        is_from_inviter: bool,
+        serial: u64,
+    ) -> [u8; N] {
+        let material = [&self.0[..], &[is_from_inviter.into()], &serial.to_le_bytes()].concat();
+        derive_bytes(context, &Zeroizing::new(material))
+    }
+}
 
 impl fmt::Debug for Secret {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("Secret(..)")
+    }
+}
+
+/// An X25519 key that is used for one invite: private, public or shared.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ZeroizeOnDrop)]
+pub(crate) struct InviteKey(#[serde(with = "hex")] pub(crate) [u8; InviteKey::LEN]);
+
+impl InviteKey {
+    pub(crate) const LEN: usize = 32;
+
+    /// Draws a private key.
+    pub(crate) fn generate(rng: &mut impl Rng) -> Self {
+        Self(draw_bytes(rng))
+    }
+
+    pub(crate) fn compute_public_key(&self) -> Self {
+        Self(x25519(self.0, X25519_BASEPOINT_BYTES))
+    }
+
+    /// Returns the key that this private key shares with the holder of `public_key`.
+    pub(crate) fn agree(&self, public_key: &Self) -> Self {
+        Self(x25519(self.0, public_key.0))
+    }
+}
+
+impl fmt::Debug for InviteKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("InviteKey(..)")
     }
 }
 
@@ -90,4 +133,11 @@ pub(crate) fn derive_bytes<const N: usize>(context: &str, material: &[u8]) -> [u
     let mut bytes = [0; N];
     blake3::Hasher::new_derive_key(context).update(material).finalize_xof().fill(&mut bytes);
     bytes
+}
+
+/// XORs `bytes` with the output that [`derive_bytes`] gives for `context` and `material`.
+pub(crate) fn apply_keystream(context: &str, material: &[u8], bytes: &mut [u8]) {
+    let mut keystream = vec![0; bytes.len()];
+    blake3::Hasher::new_derive_key(context).update(material).finalize_xof().fill(&mut keystream);
+    bytes.iter_mut().zip(keystream).for_each(|(byte, key)| *byte ^= key);
 }

@@ -1,24 +1,42 @@
 //! Invite codes.
 //!
-//! A code is `vesna-` and the Crockford base 32 form of: version (1 byte), secret (16),
-//! the inviter's fingerprint (16), expiry in Unix minutes (4), addresses, checksum (4).
+//! A code is the Crockford base 32 form of a 4-byte checksum and, under a keystream that is derived
+//! from the checksum: the body's length (2 bytes) and the body. The body is the version (1), the
+//! invite's public key (32), the inviter's fingerprint (16), the expiry in Unix minutes (4), a list
+//! of addresses, and padding. So no symbol of a code is fixed, and its length varies.
 
 use std::fmt;
 use std::str::FromStr;
 use std::sync::LazyLock;
 
 use data_encoding::{Encoding, Specification};
+use vesna_proto::wire::{DecodeError, Reader};
 
 use super::address::Address;
-use super::identity::{Fingerprint, Secret, derive_bytes};
-use crate::codec::{Reader, write_address};
+use super::identity::{Fingerprint, InviteKey, Secret, apply_keystream, derive_bytes};
 
-const PREFIX: &str = "vesna";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const CHECKSUM_LEN: usize = 4;
+const HEADER_LEN: usize = CHECKSUM_LEN + 2;
+
+/// Base 32 encodes this many bytes as this many symbols. A code is a whole number of such groups.
+const GROUP_LEN: usize = 5;
+const GROUP_SYMBOL_COUNT: usize = 8;
+
+/// The most groups that are added to vary a code's length.
+const MAX_PADDING_GROUP_COUNT: u8 = 3;
 
 /// Keeps a code short enough for a QR code that a phone can read.
 const MAX_ADDRESS_COUNT: usize = 6;
+
+/// Above the longest body, which has six host names.
+const MAX_BODY_LEN: usize = 2048;
+
+/// A word with this many symbols, digits among them, is taken for a part of a code.
+const MIN_FRAGMENT_LEN: usize = 20;
+
+/// How every code of version 1 starts.
+const VERSION_1_PREFIX: &str = "vesna-0";
 
 static BASE32: LazyLock<Encoding> = LazyLock::new(|| {
     let mut specification = Specification::new();
@@ -28,13 +46,14 @@ static BASE32: LazyLock<Encoding> = LazyLock::new(|| {
     specification.encoding().expect("the alphabet has 32 distinct symbols")
 });
 
-/// A single-use invitation. `Display` gives the code and `FromStr` reads it.
+/// A single-use invitation. `Display` gives the code, and `FromStr` finds it in a text.
 ///
-/// Parsing ignores letter case, white space, punctuation and invisible characters.
+/// Parsing ignores the text around the code. Inside the code, it ignores letter case and everything
+/// but ASCII letters and digits.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Invite {
     pub(crate) fingerprint: Fingerprint,
-    pub(crate) secret: Secret,
+    pub(crate) public_key: InviteKey,
     pub(crate) expiry_time: u64,
     pub(crate) addresses: Vec<Address>,
 }
@@ -42,14 +61,17 @@ pub struct Invite {
 /// Why an invite cannot be accepted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InviteError {
-    /// The text lacks the prefix.
-    #[error("this is not an invite code: a code starts with \"{PREFIX}-\"")]
+    /// No part of the text resembles a code.
+    #[error("the text has no invite code; a code is more than 100 Latin letters and digits")]
     NotACode,
     /// The checksum does not match.
     #[error("the invite code is incomplete or mistyped; copy all of it again")]
     Corrupt,
-    /// The code is intact, but has another format version.
-    #[error("the invite code has format version {0}; this program reads version {VERSION}")]
+    /// The code has another format version.
+    #[error(
+        "the invite code has format version {0}, and this program reads version {VERSION}; the \
+         older program must be upgraded"
+    )]
     Version(u8),
     /// The expiry time has passed.
     #[error("the invite has expired; ask for a new one, or check this computer's clock")]
@@ -62,13 +84,13 @@ pub enum InviteError {
 impl Invite {
     pub(crate) fn new(
         fingerprint: Fingerprint,
-        secret: Secret,
+        public_key: InviteKey,
         expiry_time: u64,
         mut addresses: Vec<Address>,
     ) -> Self {
         addresses.truncate(MAX_ADDRESS_COUNT);
         let expiry_time = expiry_time.div_ceil(60).min(u32::MAX.into()) * 60;
-        Self { fingerprint, secret, expiry_time, addresses }
+        Self { fingerprint, public_key, expiry_time, addresses }
     }
 
     /// Returns the inviter's fingerprint.
@@ -76,25 +98,37 @@ impl Invite {
         self.fingerprint
     }
 
-    pub(crate) fn decode(mut reader: Reader<'_>) -> Option<Self> {
-        let secret = Secret(reader.read_array()?);
+    /// Returns the secret that opens the first connection. Every holder of the code knows it.
+    pub(crate) fn derive_secret(&self) -> Secret {
+        Secret(derive_bytes("vesna 2 invite secret", &self.public_key.0))
+    }
+
+    pub(crate) fn decode(body: &[u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(body);
+        match reader.read_u8()? {
+            VERSION => {}
+            version => return Err(DecodeError::UnsupportedVersion(version)),
+        }
+        let public_key = InviteKey(reader.read_array()?);
         let fingerprint = Fingerprint(reader.read_array()?);
         let expiry_time = u64::from(reader.read_u32()?) * 60;
-        let mut addresses = Vec::new();
-        while !reader.0.is_empty() {
-            addresses.push(reader.read_address()?);
-        }
-        Some(Self::new(fingerprint, secret, expiry_time, addresses))
+        Ok(Self::new(fingerprint, public_key, expiry_time, reader.read_list(Address::read)?))
     }
 }
 
 impl fmt::Display for Invite {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = [&[VERSION][..], &self.secret.0, &self.fingerprint.0].concat();
-        bytes.extend(((self.expiry_time / 60) as u32).to_le_bytes());
-        self.addresses.iter().for_each(|address| write_address(&mut bytes, address));
-        bytes.extend(compute_checksum(&bytes));
-        write!(formatter, "{PREFIX}-{}", BASE32.encode(&bytes))
+        let mut body = [&[VERSION][..], &self.public_key.0, &self.fingerprint.0].concat();
+        body.extend(((self.expiry_time / 60) as u32).to_be_bytes());
+        body.push(self.addresses.len() as u8);
+        self.addresses.iter().for_each(|address| address.write(&mut body));
+        let padding_count = usize::from(self.public_key.0[0] % (MAX_PADDING_GROUP_COUNT + 1));
+        let group_count = (HEADER_LEN + body.len()).div_ceil(GROUP_LEN) + padding_count;
+        body.resize(group_count * GROUP_LEN - HEADER_LEN, 0);
+        let mut bytes =
+            [&compute_checksum(&body)[..], &(body.len() as u16).to_be_bytes(), &body].concat();
+        scramble_code(&mut bytes);
+        formatter.write_str(&BASE32.encode(&bytes))
     }
 }
 
@@ -102,20 +136,50 @@ impl FromStr for Invite {
     type Err = InviteError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let symbols = text.chars().filter(|symbol| symbol.is_alphanumeric());
-        let text = symbols.collect::<String>().to_ascii_lowercase();
-        let text = text.strip_prefix(PREFIX).ok_or(InviteError::NotACode)?;
-        let bytes = BASE32.decode(text.as_bytes()).map_err(|_| InviteError::Corrupt)?;
-        let (bytes, checksum) = bytes.split_last_chunk().ok_or(InviteError::Corrupt)?;
-        match bytes {
-            _ if *checksum != compute_checksum(bytes) => Err(InviteError::Corrupt),
-            [VERSION, body @ ..] => Self::decode(Reader(body)).ok_or(InviteError::Corrupt),
-            [version, ..] => Err(InviteError::Version(*version)),
-            [] => Err(InviteError::Corrupt),
+        let text = text.to_ascii_lowercase();
+        let words = text.split(|symbol: char| !symbol.is_ascii_alphanumeric());
+        let symbols = words.clone().collect::<String>().into_bytes();
+        let mut start = 0;
+        for word in words.clone().filter(|word| !word.is_empty()) {
+            if let Some(body) = read_body(&symbols[start..]) {
+                return Self::decode(&body).map_err(|error| match error {
+                    DecodeError::UnsupportedVersion(version) => InviteError::Version(version),
+                    _ => InviteError::Corrupt,
+                });
+            }
+            start += word.len();
         }
+        let is_fragment = |word: &str| {
+            word.len() >= MIN_FRAGMENT_LEN && word.contains(|symbol: char| symbol.is_ascii_digit())
+        };
+        Err(match words.into_iter().any(is_fragment) {
+            _ if text.contains(VERSION_1_PREFIX) => InviteError::Version(1),
+            true => InviteError::Corrupt,
+            false => InviteError::NotACode,
+        })
     }
 }
 
-fn compute_checksum(bytes: &[u8]) -> [u8; CHECKSUM_LEN] {
-    derive_bytes("vesna 1 invite checksum", bytes)
+/// Returns the body of the code that `symbols` starts with, if its checksum matches.
+fn read_body(symbols: &[u8]) -> Option<Vec<u8>> {
+    let read_bytes = |len: usize| {
+        let symbol_count = len.div_ceil(GROUP_LEN) * GROUP_SYMBOL_COUNT;
+        let mut bytes = BASE32.decode(symbols.get(..symbol_count)?).ok()?;
+        scramble_code(&mut bytes);
+        Some(bytes)
+    };
+    let header = read_bytes(HEADER_LEN)?;
+    let len = usize::from(u16::from_be_bytes([header[CHECKSUM_LEN], header[CHECKSUM_LEN + 1]]));
+    let body = (len <= MAX_BODY_LEN).then(|| read_bytes(HEADER_LEN + len))??.split_off(HEADER_LEN);
+    (body.len() == len && header[..CHECKSUM_LEN] == compute_checksum(&body)).then_some(body)
+}
+
+/// Applies the keystream to what follows the checksum. This hides patterns, and keeps no secret.
+fn scramble_code(bytes: &mut [u8]) {
+    let (checksum, rest) = bytes.split_at_mut(CHECKSUM_LEN);
+    apply_keystream("vesna 2 invite keystream", checksum, rest);
+}
+
+fn compute_checksum(body: &[u8]) -> [u8; CHECKSUM_LEN] {
+    derive_bytes("vesna 2 invite checksum", body)
 }

@@ -2,7 +2,8 @@
 //!
 //! Behind a NAT, a node learns its public address from its friends. One of them could report an
 //! address of its own, and so learn who the other friends are when they dial it. A report is
-//! therefore passed on only if a second friend agrees, or if no other friend is able to judge it.
+//! therefore passed on only if a second friend agrees. The one exception is an IPv4 address from a
+//! trusted friend, while no other friend is able to judge it.
 
 use std::net::{IpAddr, SocketAddr};
 
@@ -13,19 +14,33 @@ use crate::transport::signal::MAX_ADDRESS_COUNT;
 pub(crate) struct Observation {
     pub(crate) observer: SocketAddr,
     pub(crate) observed: SocketAddr,
+    pub(crate) is_trusted: bool,
 }
 
-/// Returns the credible observed addresses, then the local ones.
+/// Returns the credible observed addresses, then `mapped_address`, then the local ones.
+///
+/// Any device on the local network can claim to be the router, so `mapped_address` is left out if
+/// friends observe only other addresses.
 pub(crate) fn select_addresses(
     observations: &[Observation],
+    mapped_address: Option<SocketAddr>,
     local_addresses: &[SocketAddr],
 ) -> Vec<SocketAddr> {
-    let is_credible = |report: &&Observation| {
-        let realm = get_realm(report.observer);
-        let judges = observations.iter().filter(|other| get_realm(other.observer) == realm);
-        let agreeing = judges.clone().filter(|other| other.observed.ip() == report.observed.ip());
-        get_realm(report.observed) == realm && (agreeing.count() > 1 || judges.count() == 1)
+    // Returns how many friends are able to judge `address`, and how many of them report it.
+    let count_reports = |address: SocketAddr| {
+        let judges =
+            observations.iter().filter(|one| get_realm(one.observer) == get_realm(address));
+        (judges.clone().count(), judges.filter(|one| one.observed.ip() == address.ip()).count())
     };
+    let is_credible = |report: &&Observation| {
+        let (judge_count, report_count) = count_reports(report.observed);
+        let is_exempt = report.is_trusted && report.observed.is_ipv4() && judge_count == 1;
+        get_realm(report.observed) == get_realm(report.observer) && (report_count > 1 || is_exempt)
+    };
+    let mapped_address = mapped_address.filter(|&address| {
+        let (judge_count, report_count) = count_reports(address);
+        judge_count == 0 || report_count > 0
+    });
     let mut addresses = Vec::new();
     let mut extend = |new: &mut dyn Iterator<Item = SocketAddr>, max_count| {
         for address in new.filter(is_dialable) {
@@ -36,7 +51,7 @@ pub(crate) fn select_addresses(
     };
     let mut observed = observations.iter().filter(is_credible).map(|report| report.observed);
     extend(&mut observed, MAX_ADDRESS_COUNT / 2);
-    extend(&mut local_addresses.iter().copied(), MAX_ADDRESS_COUNT);
+    extend(&mut mapped_address.iter().chain(local_addresses).copied(), MAX_ADDRESS_COUNT);
     addresses
 }
 
@@ -57,28 +72,57 @@ fn get_realm(address: SocketAddr) -> (bool, bool) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::transport::signal::Signal;
 
-    fn select_from(reports: &[(&str, &str)]) -> Vec<String> {
+    const HONEST: [(&str, &str); 2] = [("192.0.2.1", "203.0.113.9"), ("192.0.2.2", "203.0.113.9")];
+
+    /// Each report is the observer's IP address and the observed one, which crosses the wire.
+    fn select_from(
+        reports: &[(&str, &str)],
+        is_trusted: bool,
+        mapped: Option<&str>,
+    ) -> Vec<String> {
         let parse = |ip: &str| SocketAddr::new(ip.parse().unwrap(), 1);
-        let observations: Vec<_> = reports
-            .iter()
-            .map(|report| Observation { observer: parse(report.0), observed: parse(report.1) })
-            .collect();
-        select_addresses(&observations, &[]).iter().map(|one| one.ip().to_string()).collect()
+        let receive = |&(observer, observed)| {
+            let signal = Signal::Addresses { observed: parse(observed), own: Vec::new() };
+            let Ok(Some(Signal::Addresses { observed, .. })) = Signal::decode(&signal.encode())
+            else {
+                panic!("the signal did not decode");
+            };
+            Observation { observer: parse(observer), observed, is_trusted }
+        };
+        let observations: Vec<_> = reports.iter().map(receive).collect();
+        let addresses = select_addresses(&observations, mapped.map(parse), &[]);
+        addresses.iter().map(|address| address.ip().to_string()).collect()
     }
 
     #[test]
     fn one_friend_cannot_insert_an_address() {
-        let honest = [("192.0.2.1", "203.0.113.9"), ("192.0.2.2", "203.0.113.9")];
-        for (observer, observed) in [("192.0.2.3", "192.0.2.3"), ("10.0.0.3", "192.0.2.3")] {
-            assert_eq!(select_from(&[honest[0], honest[1], (observer, observed)]), ["203.0.113.9"]);
+        for report in [
+            ("192.0.2.3", "192.0.2.3"),
+            ("10.0.0.3", "192.0.2.3"),
+            ("2001:db8::66", "::ffff:198.51.100.66"),
+            ("2001:db8::66", "2001:db8::67"),
+        ] {
+            for is_trusted in [false, true] {
+                let reports = [HONEST[0], HONEST[1], report];
+                assert_eq!(select_from(&reports, is_trusted, None), ["203.0.113.9"]);
+            }
+            assert!(select_from(&[HONEST[0], report], false, None).is_empty());
+            assert!(select_from(&[report], false, None).is_empty());
         }
-        assert!(select_from(&[honest[0], ("192.0.2.3", "192.0.2.3")]).is_empty());
     }
 
     #[test]
-    fn the_only_friend_in_a_realm_is_believed() {
-        let reports = [("192.0.2.1", "203.0.113.9"), ("10.0.0.2", "10.0.0.1")];
-        assert_eq!(select_from(&reports), ["203.0.113.9", "10.0.0.1"]);
+    fn a_trusted_friend_is_believed_unless_another_disagrees() {
+        assert_eq!(select_from(&HONEST[..1], true, None), ["203.0.113.9"]);
+        assert!(select_from(&[HONEST[0], ("192.0.2.3", "192.0.2.3")], true, None).is_empty());
+    }
+
+    #[test]
+    fn a_mapped_address_is_used_unless_friends_observe_only_others() {
+        assert_eq!(select_from(&[], false, Some("203.0.113.9")), ["203.0.113.9"]);
+        assert_eq!(select_from(&HONEST[..1], false, Some("203.0.113.9")), ["203.0.113.9"]);
+        assert_eq!(select_from(&HONEST, false, Some("198.51.100.66")), ["203.0.113.9"]);
     }
 }

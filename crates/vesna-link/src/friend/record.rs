@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::LinkId;
 
 use super::address::Address;
-use super::identity::{Fingerprint, Identity, Secret, draw_bytes};
+use super::identity::{Fingerprint, Identity, InviteKey, Secret, draw_bytes};
 use super::invite::{Invite, InviteError};
 
 /// Everything that must be stored to connect to one friend.
@@ -32,6 +32,10 @@ pub struct Friend {
     /// `None` until the inviter has sent it.
     pub(crate) secret: Option<Secret>,
     pub(crate) invite_secret: Option<Secret>,
+    /// The inviter's private half of the invite's key, or the acceptor's public half. It is erased
+    /// with `invite_secret`. Invites of wire version 1 have none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) invite_key: Option<InviteKey>,
     /// In Unix seconds; `None` once the two have connected.
     pub(crate) invite_expiry_time: Option<u64>,
     /// The serial number of our newest dial or beacon.
@@ -51,11 +55,17 @@ impl Friend {
         expiry_time: u64,
         rng: &mut impl Rng,
     ) -> (Self, Invite) {
-        let secret = Secret(draw_bytes(rng));
-        let invite = Invite::new(identity.get_fingerprint(), secret, expiry_time, addresses);
+        let key = InviteKey::generate(rng);
+        let invite = Invite::new(
+            identity.get_fingerprint(),
+            key.compute_public_key(),
+            expiry_time,
+            addresses,
+        );
         let friend = Self {
             secret: Some(Secret(draw_bytes(rng))),
-            invite_secret: Some(secret),
+            invite_secret: Some(invite.derive_secret()),
+            invite_key: Some(key),
             invite_expiry_time: Some(expiry_time),
             ..Self::new(true, rng)
         };
@@ -78,7 +88,8 @@ impl Friend {
         Ok(Self {
             addresses: invite.addresses.clone(),
             fingerprint: Some(invite.fingerprint),
-            invite_secret: Some(invite.secret),
+            invite_secret: Some(invite.derive_secret()),
+            invite_key: Some(invite.public_key.clone()),
             invite_expiry_time: Some(invite.expiry_time),
             ..Self::new(false, rng)
         })
@@ -95,7 +106,7 @@ impl Friend {
         let mut create_record = |is_inviter, (fingerprint, addresses)| Self {
             addresses,
             fingerprint: Some(fingerprint),
-            secret,
+            secret: secret.clone(),
             ..Self::new(is_inviter, rng)
         };
         (create_record(true, second), create_record(false, first))
@@ -110,6 +121,7 @@ impl Friend {
             fingerprint: None,
             secret: None,
             invite_secret: None,
+            invite_key: None,
             invite_expiry_time: None,
             sent_serial: 0,
             received_serial: 0,

@@ -10,8 +10,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant, SystemTime};
 
-use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use vesna_proto::{Beacon, Lane, LinkId};
 
 use crate::congestion::uplink::Uplink;
@@ -23,7 +23,7 @@ use crate::friend::record::Friend;
 use crate::io::read_schedule::{BULK_LINGER, BULK_TICK, ReadSchedule};
 use crate::io::socket::Socket;
 use crate::peer::Peer;
-use crate::transport::quic::endpoint::QuicConfig;
+use crate::transport::quic::tls::TlsIdentity;
 
 /// The shortest sleep for a pacer. It is below the shortest burst, so the line does not run dry.
 const MIN_PACER_SLEEP: Duration = Duration::from_millis(8);
@@ -39,6 +39,8 @@ pub struct Links {
     peers: Vec<Peer>,
     context: Context,
     local_addresses: Vec<SocketAddr>,
+    mapped_address: Option<SocketAddr>,
+    trusted_links: Vec<LinkId>,
     /// In IP bytes per second.
     download_limit: Option<f64>,
     read_schedule: ReadSchedule,
@@ -55,9 +57,12 @@ impl Links {
     /// must be secret and random.
     pub fn new(identity: &Identity, seed: [u8; 32], now: Instant, wall_time: SystemTime) -> Self {
         let unix_time = wall_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let mut rng = StdRng::from_seed(seed);
         let context = Context {
-            quic_config: QuicConfig::new(identity),
-            rng: StdRng::from_seed(seed),
+            identity: TlsIdentity::new(identity),
+            versions: vesna_proto::wire::VERSIONS,
+            instance: rng.next_u64(),
+            rng,
             events: Default::default(),
             uplink: Uplink::new(now),
             stats: Stats::default(),
@@ -71,6 +76,8 @@ impl Links {
             peers: Vec::new(),
             context,
             local_addresses: Vec::new(),
+            mapped_address: None,
+            trusted_links: Vec::new(),
             download_limit: None,
             read_schedule: ReadSchedule::new(now),
             is_iteration_due: true,
@@ -138,10 +145,24 @@ impl Links {
         self.context.uplink.set_initial_rate(bits_per_s as f64 / 8.0);
     }
 
-    /// Sets the addresses of this node's interfaces and port mappings, which friends are told.
+    /// Sets the addresses of this node's interfaces, and those that its owner has set, which
+    /// friends are told.
     pub fn set_local_addresses(&mut self, addresses: Vec<SocketAddr>) {
         self.context.is_topology_changed |= addresses != self.local_addresses;
         self.local_addresses = addresses;
+    }
+
+    /// Sets the external address that a router reports for its port mapping.
+    pub fn set_mapped_address(&mut self, address: Option<SocketAddr>) {
+        self.context.is_topology_changed |= address != self.mapped_address;
+        self.mapped_address = address;
+    }
+
+    /// Sets the friends whose report of this node's IPv4 address needs no confirmation. Such a
+    /// friend can learn the addresses of the others by a false report.
+    pub fn set_trusted_links(&mut self, links: &[LinkId]) {
+        self.context.is_topology_changed |= links != self.trusted_links;
+        links.clone_into(&mut self.trusted_links);
     }
 
     /// Returns this node's addresses: those that friends observe, then the local ones.
@@ -150,10 +171,11 @@ impl Links {
         let observations: Vec<_> = connections
             .filter_map(|connection| {
                 let observed = connection.observed_address?;
-                Some(Observation { observer: connection.get_address(), observed })
+                let is_trusted = self.trusted_links.contains(&connection.link);
+                Some(Observation { observer: connection.get_address(), observed, is_trusted })
             })
             .collect();
-        select_addresses(&observations, &self.local_addresses)
+        select_addresses(&observations, self.mapped_address, &self.local_addresses)
     }
 
     /// Adds addresses at which to dial `link`, without storing them, and dials new ones at once.
@@ -163,7 +185,7 @@ impl Links {
         }
     }
 
-    /// Seals this node's addresses for one friend. Works for open and accepted invites too.
+    /// Seals this node's addresses for one friend. An open invite has a beacon only as an answer.
     pub fn seal_beacon(&mut self, now: Instant, link: LinkId) -> Option<Beacon> {
         let addresses = self.get_own_addresses();
         find_peer(&mut self.peers, link)?.seal_beacon(now, &addresses, &mut self.context)

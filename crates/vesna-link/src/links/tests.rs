@@ -1,4 +1,4 @@
-//! Friends that break the wire format, which the public interface cannot produce.
+//! Friends that break or extend the wire format, which the public interface cannot produce.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant, SystemTime};
@@ -6,15 +6,19 @@ use std::time::{Duration, Instant, SystemTime};
 use quinn_proto::{Connection, Dir, StreamId};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use vesna_proto::wire::VERSIONS;
 use vesna_proto::{Lane, MAX_MESSAGE_LEN};
 
-use crate::transport::quic::envelope::WIRE_VERSION;
+use crate::transport::quic::framing::SIGNAL_STREAM;
 use crate::transport::quic::mask::SealKeys;
+use crate::transport::signal::Signal;
 use crate::{Event, Friend, Identity, Links, OfflineReason, SendBatch, Socket, UdpSocket};
 
 struct Node {
     socket: UdpSocket,
     links: Links,
+    /// The wire version of each `Event::Up`.
+    versions: Vec<u8>,
 }
 
 /// Returns node 0 and its friends. Time stands still in these tests, so nothing times out.
@@ -25,7 +29,8 @@ fn create_star<const N: usize>(now: Instant) -> [Node; N] {
         let socket = UdpSocket::bind(SocketAddr::from(([127, 0, 0, 1], 0))).unwrap();
         let identity = Identity::generate(&mut rng);
         cards.push((identity.get_fingerprint(), vec![socket.get_local_address().into()]));
-        Node { socket, links: Links::new(&identity, rng.random(), now, SystemTime::now()) }
+        let links = Links::new(&identity, rng.random(), now, SystemTime::now());
+        Node { socket, links, versions: Vec::new() }
     });
     for index in 1..N {
         let records = Friend::create_pair(cards[0].clone(), cards[index].clone(), &mut rng);
@@ -35,23 +40,32 @@ fn create_star<const N: usize>(now: Instant) -> [Node; N] {
     nodes
 }
 
-/// Runs until node 0 gives the `expected` reasons for its friends.
 #[track_caller]
-fn wait_for_reasons(now: Instant, nodes: &mut [Node], expected: &[Option<OfflineReason>]) {
+fn run_until(now: Instant, nodes: &mut [Node], is_done: impl Fn(&[Node]) -> bool) {
     let deadline = Instant::now() + Duration::from_secs(60);
-    let get_reasons = |node: &Node| -> Vec<_> {
-        node.links.peers.iter().map(|peer| peer.get_status().offline_reason).collect()
-    };
-    while get_reasons(&nodes[0]) != expected {
-        assert!(Instant::now() < deadline, "{:?}", get_reasons(&nodes[0]));
-        for Node { socket, links } in nodes.iter_mut() {
+    while !is_done(nodes) {
+        assert!(Instant::now() < deadline, "{:?}", list_reasons(&nodes[0]));
+        for Node { socket, links, versions } in nodes.iter_mut() {
             links.receive(now, socket).unwrap();
             while let Some(event) = links.poll_event() {
                 assert!(!matches!(event, Event::Message { .. }), "{event:?}");
+                if let Event::Up { version, .. } = event {
+                    versions.push(version);
+                }
             }
             links.transmit(now, socket, &mut |_, _| None);
         }
     }
+}
+
+fn list_reasons(node: &Node) -> Vec<Option<OfflineReason>> {
+    node.links.peers.iter().map(|peer| peer.get_status().offline_reason).collect()
+}
+
+/// Runs until node 0 gives the `expected` reasons for its friends.
+#[track_caller]
+fn wait_for_reasons(now: Instant, nodes: &mut [Node], expected: &[Option<OfflineReason>]) {
+    run_until(now, nodes, |nodes| list_reasons(&nodes[0]) == expected);
 }
 
 fn write_ordered(connection: &mut Connection, index: u64, bytes: &[u8]) {
@@ -62,7 +76,7 @@ fn write_ordered(connection: &mut Connection, index: u64, bytes: &[u8]) {
 #[test]
 fn malformed_streams_cost_only_their_link() {
     let violations: [fn(&mut Connection); 4] = [
-        |connection| write_ordered(connection, 0, &[1, 0, 99]),
+        |connection| write_ordered(connection, 0, &[0, 2, 3, 0]),
         |connection| write_ordered(connection, 1, &[0xff, 0xff]),
         |connection| {
             let id = connection.streams().open(Dir::Uni).unwrap();
@@ -77,7 +91,7 @@ fn malformed_streams_cost_only_their_link() {
         let now = Instant::now();
         let mut nodes = create_star::<3>(now);
         wait_for_reasons(now, &mut nodes, &[None, None]);
-        let Node { socket, links: Links { peers, context, .. } } = &mut nodes[1];
+        let Node { socket, links: Links { peers, context, .. }, .. } = &mut nodes[1];
         let session = &mut peers[0].connection.as_mut().unwrap().session;
         violate(session.quic.connection.as_mut().unwrap());
         session.send_packets(now, usize::MAX, socket, context);
@@ -102,14 +116,74 @@ fn a_link_without_stream_credit_takes_no_uplink_budget() {
 }
 
 #[test]
-fn another_wire_version_is_reported() {
+fn a_dial_of_wire_version_1_is_reported() {
     let now = Instant::now();
     let [node, mut other] = create_star(now);
     let friend = &other.links.peers[0].friend;
-    let keys = SealKeys::new(friend.secret.unwrap(), friend.is_inviter);
+    let keys = SealKeys::new(friend.secret.as_ref().unwrap(), friend.is_inviter);
     let mut contents = Vec::new();
-    keys.seal(&[WIRE_VERSION + 1], 100, &mut other.links.context.rng, &mut contents);
+    keys.seal(&[1], 100, &mut other.links.context.rng, &mut contents);
     let destination = node.socket.get_local_address();
     other.socket.send(&SendBatch { destination, contents: &contents, segment_len: 100 }).unwrap();
-    wait_for_reasons(now, &mut [node], &[Some(OfflineReason::WireVersion(WIRE_VERSION + 1))]);
+    wait_for_reasons(now, &mut [node], &[Some(OfflineReason::FriendOutdated)]);
+}
+
+#[test]
+fn each_link_uses_the_highest_common_version() {
+    let (now, current, next) = (Instant::now(), *VERSIONS.end(), VERSIONS.end() + 1);
+    let mut nodes = create_star::<4>(now);
+    nodes[0].links.context.versions = current..=next;
+    nodes[2].links.context.versions = current..=next;
+    nodes[3].links.context.versions = next..=next + 1;
+    run_until(now, &mut nodes, |nodes| nodes[0].versions.len() == 3);
+    nodes[0].versions.sort();
+    let expected: [&[u8]; 4] = [&[current, next, next], &[current], &[next], &[next]];
+    assert_eq!(nodes.map(|node| node.versions), expected);
+}
+
+#[test]
+fn without_a_common_version_both_ends_know_which_is_outdated() {
+    for newer_index in 0..2 {
+        let (now, next) = (Instant::now(), VERSIONS.end() + 1);
+        let mut nodes = create_star::<2>(now);
+        nodes[newer_index].links.context.versions = next..=next;
+        run_until(now, &mut nodes, |nodes| {
+            list_reasons(&nodes[newer_index]) == [Some(OfflineReason::FriendOutdated)]
+                && list_reasons(&nodes[1 - newer_index]) == [Some(OfflineReason::NodeOutdated)]
+        });
+        assert!(nodes.iter().all(|node| node.versions.is_empty()));
+    }
+}
+
+#[test]
+fn unknown_signals_and_fields_are_skipped() {
+    let now = Instant::now();
+    let mut nodes = create_star::<2>(now);
+    wait_for_reasons(now, &mut nodes, &[None]);
+    let address = SocketAddr::from(([192, 0, 2, 7], 1));
+    let known = Signal::Addresses { observed: address, own: vec![address] }.encode();
+    let streams = &mut nodes[1].links.peers[0].connection.as_mut().unwrap().session.streams;
+    streams.push(SIGNAL_STREAM, &[99, 1, 2, 3]);
+    streams.push(SIGNAL_STREAM, &[&known[..], b"a later field"].concat());
+    run_until(now, &mut nodes, |nodes| {
+        nodes[0].links.peers[0].friend.learned_addresses.contains(&address)
+    });
+    assert_eq!((list_reasons(&nodes[0]), nodes[0].versions.len()), (vec![None], 1));
+}
+
+#[test]
+fn a_dialer_does_not_show_its_key_to_another_identity() {
+    let now = Instant::now();
+    let mut nodes = create_star::<2>(now);
+    // The listener knows the link's secret, never dials, and would accept any key.
+    let mut record = nodes[0].links.peers.remove(0).friend;
+    (record.fingerprint, record.invite_secret) = (None, record.secret.clone());
+    record.addresses.clear();
+    let identity = Identity::generate(&mut StdRng::seed_from_u64(2));
+    nodes[0].links = Links::new(&identity, [0; 32], now, SystemTime::now());
+    nodes[0].links.add_friend(now, record);
+    run_until(now, &mut nodes, |nodes| {
+        nodes.iter().all(|node| list_reasons(node) == [Some(OfflineReason::WrongIdentity)])
+    });
+    assert_eq!(nodes[0].links.peers[0].friend.fingerprint, None);
 }

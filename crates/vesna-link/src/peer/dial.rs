@@ -4,17 +4,20 @@
 //! [`Hello`] on the first one and drops the other; the acceptor answers on that session. A link is
 //! up once the friend's `Hello` has arrived, and that replaces any older connection.
 //!
+//! Each `Hello` has its sender's range of wire versions, and the highest common one is used.
+//!
 //! A dial is answered only if its serial number is above all earlier ones from that friend, and
 //! only at the address that delivered it first. A replay therefore meets silence.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use super::{Peer, derive_keys};
+use super::Peer;
 use crate::context::Context;
 use crate::event::{Event, OfflineReason};
 use crate::friend::address::Address;
 use crate::friend::identity::Secret;
+use crate::friend::record::Friend;
 use crate::io::socket::Socket;
 use crate::links::download_limit::DownloadShare;
 use crate::transport::connection::Connection;
@@ -49,9 +52,6 @@ pub(super) struct Dialer {
     offline_time: Instant,
     next_dial_time: Instant,
     eager_end_time: Instant,
-    /// These rotate through the secrets while the friend may know either.
-    dial_count: usize,
-    pub(super) beacon_count: usize,
 }
 
 struct Handshake {
@@ -73,13 +73,11 @@ impl Dialer {
             offline_time: now,
             next_dial_time: now,
             eager_end_time: now + EAGER_PERIOD,
-            dial_count: 0,
-            beacon_count: 0,
         }
     }
 
     pub(super) fn reset_backoff(&mut self, now: Instant, reason: OfflineReason) {
-        let is_error = matches!(reason, OfflineReason::Malformed | OfflineReason::WrongIdentity);
+        let is_error = !matches!(reason, OfflineReason::NoReply | OfflineReason::Closed);
         (self.offline_time, self.eager_end_time) = (now, now + EAGER_PERIOD);
         self.next_dial_time = if is_error { now + ERROR_BACKOFF } else { now };
     }
@@ -99,8 +97,8 @@ impl Dialer {
     /// Returns whether `datagram` is a masked packet of one of the handshakes.
     pub(super) fn handle_masked(&mut self, time: Instant, datagram: &mut [u8]) -> bool {
         self.handshakes.iter_mut().any(|Handshake { session, .. }| {
-            let Some(trailer) = session.mask.unmask(datagram) else { return false };
-            if session.handle_unmasked(time, datagram) {
+            let Some(trailer) = session.handle_masked(time, datagram) else { return false };
+            if let Some(trailer) = trailer {
                 session.delays.record_arrival(time, trailer);
             }
             true
@@ -110,7 +108,7 @@ impl Dialer {
     fn start_handshake(
         &mut self,
         now: Instant,
-        dial: Dial,
+        dial: Dial<'_>,
         addresses: Vec<SocketAddr>,
         context: &mut Context,
     ) {
@@ -184,11 +182,12 @@ impl Peer {
             }
         }
         let addresses = self.list_candidates();
-        let index = self.dialer.dial_count.checked_rem(self.keys.len());
-        let (Some(index), false) = (index, addresses.is_empty()) else { return };
-        self.dialer.dial_count += 1;
-        let (secret, serial) = (self.keys[index].secret, self.take_serial(now, context));
-        let dial = Dial { secret, serial, is_inviter: self.friend.is_inviter, is_dialer: true };
+        let Some(secret) = self.keys.select_dial_secret().filter(|_| !addresses.is_empty()) else {
+            return;
+        };
+        let serial = self.take_serial(now, context);
+        let Friend { fingerprint, is_inviter, .. } = self.friend;
+        let dial = Dial { secret: &secret, fingerprint, serial, is_inviter, is_dialer: true };
         self.dialer.start_handshake(now, dial, addresses, context);
     }
 
@@ -196,11 +195,11 @@ impl Peer {
         &mut self,
         time: Instant,
         source: SocketAddr,
-        secret: Secret,
+        secret: &Secret,
         packet: HandshakePacket<'_>,
         context: &mut Context,
     ) {
-        let is_inviter = self.friend.is_inviter;
+        let Friend { fingerprint, is_inviter, .. } = self.friend;
         let has_chosen = is_inviter && self.dialer.handshakes.iter().any(|one| one.is_verified);
         if packet.is_from_dialer && packet.serial > self.friend.received_serial && !has_chosen {
             self.friend.received_serial = packet.serial;
@@ -209,7 +208,8 @@ impl Peer {
                 self.set_offline_reason(time, OfflineReason::OneWay);
             }
             self.dialer.add_candidates([source].into_iter());
-            let dial = Dial { secret, serial: packet.serial, is_inviter, is_dialer: false };
+            let dial =
+                Dial { secret, fingerprint, serial: packet.serial, is_inviter, is_dialer: false };
             self.dialer.start_handshake(time, dial, vec![source], context);
         }
         let mut handshakes = self.dialer.handshakes.iter_mut();
@@ -228,7 +228,9 @@ impl Peer {
         for mut handshake in std::mem::take(&mut self.dialer.handshakes) {
             let was_verified = handshake.is_verified;
             match self.advance_handshake(now, &mut handshake, context) {
-                Ok(Some(hello)) => return self.connect(now, *handshake.session, hello, context),
+                Ok(Some((hello, version))) => {
+                    return self.connect(now, *handshake.session, hello, version, context);
+                }
                 Ok(None) if self.friend.is_inviter && handshake.is_verified && !was_verified => {
                     self.send_hello(now, &mut handshake.session, context);
                     self.dialer.handshakes = vec![handshake];
@@ -244,13 +246,13 @@ impl Peer {
         }
     }
 
-    /// Returns the friend's `Hello`, once it has arrived.
+    /// Returns the friend's `Hello` and the wire version, once that has arrived.
     fn advance_handshake(
         &mut self,
         now: Instant,
         handshake: &mut Handshake,
         context: &mut Context,
-    ) -> Result<Option<Hello>, OfflineReason> {
+    ) -> Result<Option<(Hello, u8)>, OfflineReason> {
         if now >= handshake.expiry_time {
             let is_one_way = handshake.has_reply;
             return Err(if is_one_way { OfflineReason::OneWay } else { OfflineReason::NoReply });
@@ -267,6 +269,7 @@ impl Peer {
                 self.friend.fingerprint = Some(actual);
                 self.report_new_keys(context);
             } else if self.friend.fingerprint != Some(actual) {
+                // The handshake started while the invite was open, and another has won.
                 return Err(OfflineReason::WrongIdentity);
             }
             handshake.is_verified = true;
@@ -275,7 +278,9 @@ impl Peer {
             }
         }
         match handshake.session.signals.pop_front() {
-            Some(Signal::Hello(hello)) => Ok(Some(hello)),
+            Some(Signal::Hello(hello)) => {
+                hello.select_version(&context.versions).map(|version| Some((hello, version)))
+            }
             Some(_) => Err(OfflineReason::Malformed),
             None => Ok(None),
         }
@@ -284,20 +289,34 @@ impl Peer {
     fn send_hello(&mut self, now: Instant, session: &mut Session, context: &Context) {
         let sent_serial = self.take_serial(now, context);
         let friend = &self.friend;
-        let secret = friend.secret.filter(|_| friend.is_inviter && friend.invite_secret.is_some());
-        let hello = Hello { sent_serial, received_serial: friend.received_serial, secret };
+        let secret =
+            friend.secret.clone().filter(|_| friend.is_inviter && friend.invite_secret.is_some());
+        let hello = Hello {
+            versions: context.versions.clone(),
+            sent_serial,
+            received_serial: friend.received_serial,
+            instance: context.instance,
+            secret,
+        };
         session.push_signal(&Signal::Hello(hello));
     }
 
-    fn connect(&mut self, now: Instant, mut session: Session, hello: Hello, context: &mut Context) {
+    fn connect(
+        &mut self,
+        now: Instant,
+        mut session: Session,
+        hello: Hello,
+        version: u8,
+        context: &mut Context,
+    ) {
         self.dialer.handshakes.clear();
         self.disconnect(now, OfflineReason::NoReply, context);
         let friend = &mut self.friend;
-        friend.secret = friend.secret.or(hello.secret);
+        friend.secret = friend.secret.take().or(hello.secret);
         if friend.secret.is_some() && friend.invite_secret.take().is_some() {
             // Anyone who saw the code could have raised these, and its packets are void now.
             (friend.received_serial, friend.received_beacon_serial) = (hello.sent_serial, 0);
-            friend.invite_expiry_time = None;
+            (friend.invite_key, friend.invite_expiry_time) = (None, None);
             self.report_new_keys(context);
         } else {
             friend.received_serial = friend.received_serial.max(hello.sent_serial);
@@ -309,16 +328,17 @@ impl Peer {
         self.friend.received_beacon_serial =
             self.friend.received_beacon_serial.max(hello.sent_serial);
         self.connection = Some(Box::new(Connection::new(now, self.link, session)));
+        self.instance = hello.instance;
         self.dialer.candidates.clear();
         (self.download_share, self.reported_rate) = (DownloadShare::default(), 0);
         self.learn_addresses(None, context);
         self.report_change(false, context);
         tracing::debug!("link up");
-        context.events.push_back(Event::Up(self.link));
+        context.events.push_back(Event::Up { link: self.link, version });
     }
 
     fn report_new_keys(&mut self, context: &mut Context) {
-        self.keys = derive_keys(&self.friend);
+        self.keys.update(&self.friend);
         self.report_change(true, context);
     }
 

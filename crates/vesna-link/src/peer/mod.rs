@@ -1,25 +1,25 @@
 //! One friend: its record, its handshakes and its connection.
 
 mod dial;
+mod keys;
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use vesna_proto::wire::DecodeError;
 use vesna_proto::{Beacon, LinkId};
 
 use crate::context::Context;
 use crate::event::{Event, LinkStatus, OfflineReason};
-use crate::friend::beacon::BeaconKeys;
-use crate::friend::identity::Secret;
 use crate::friend::own_addresses::is_dialable;
 use crate::friend::record::Friend;
 use crate::links::download_limit::DownloadShare;
 use crate::transport::connection::Connection;
-use crate::transport::quic::envelope::Envelope;
-use crate::transport::quic::mask::SealKeys;
+use crate::transport::quic::envelope::{ENVELOPE_VERSION, Envelope};
 use crate::transport::signal::Signal;
 
 use dial::Dialer;
+use keys::{Keyring, OpenedBeacon};
 
 /// Longer than the longest pause between a friend's dials.
 const EVIDENCE_LIFETIME: Duration = Duration::from_secs(60);
@@ -27,10 +27,11 @@ const EVIDENCE_LIFETIME: Duration = Duration::from_secs(60);
 pub(crate) struct Peer {
     pub(crate) link: LinkId,
     pub(crate) friend: Friend,
-    /// One entry for each secret in `friend`.
-    keys: Vec<Keys>,
+    keys: Keyring,
     dialer: Dialer,
     pub(crate) connection: Option<Box<Connection>>,
+    /// The friend's process, as of the last connection.
+    instance: u64,
     offline_reason: OfflineReason,
     offline_reason_time: Instant,
     /// IP bytes, without those of the current connection.
@@ -42,20 +43,15 @@ pub(crate) struct Peer {
     pub(crate) reported_rate: u64,
 }
 
-struct Keys {
-    secret: Secret,
-    seal: SealKeys,
-    beacon: BeaconKeys,
-}
-
 impl Peer {
     pub(crate) fn new(now: Instant, friend: Friend) -> Self {
         Self {
             link: friend.get_link(),
-            keys: derive_keys(&friend),
+            keys: Keyring::new(&friend),
             friend,
             dialer: Dialer::new(now),
             connection: None,
+            instance: 0,
             offline_reason: OfflineReason::NoReply,
             offline_reason_time: now,
             sent_bytes: 0,
@@ -71,6 +67,7 @@ impl Peer {
         LinkStatus {
             offline_reason: connection.is_none().then(|| self.get_offline_reason()),
             address: connection.map(Connection::get_address),
+            instance: connection.map(|_| self.instance),
             round_trip_time: quic.map(|quic| quic.min_rtt()),
             sent_bytes: self.sent_bytes + connection.map_or(0, |up| up.session.sent_bytes),
             received_bytes: self.received_bytes,
@@ -86,9 +83,8 @@ impl Peer {
         context: &mut Context,
     ) -> bool {
         let Some(connection) = &mut self.connection else { return false };
-        let Some(trailer) = connection.session.mask.unmask(datagram) else { return false };
-        if connection.session.handle_unmasked(time, datagram)
-            && connection.handle_trailer(time, source, trailer, context)
+        let Some(trailer) = connection.session.handle_masked(time, datagram) else { return false };
+        if trailer.is_some_and(|trailer| connection.handle_trailer(time, source, trailer, context))
         {
             self.learn_addresses(None, context);
         }
@@ -147,9 +143,7 @@ impl Peer {
     ) -> Option<Beacon> {
         let serial = self.take_serial(now, context);
         self.report_change(false, context);
-        let index = self.dialer.beacon_count.checked_rem(self.keys.len())?;
-        self.dialer.beacon_count += 1;
-        Some(self.keys[index].beacon.seal(serial, addresses))
+        self.keys.seal_beacon(serial, addresses, &mut context.rng)
     }
 
     /// Returns whether `beacon` is a fresh one from this friend.
@@ -159,13 +153,16 @@ impl Peer {
         beacon: &Beacon,
         context: &mut Context,
     ) -> bool {
-        let opened = self.keys.iter().find_map(|keys| keys.beacon.open(beacon));
-        let Some((serial, addresses)) = opened else { return false };
-        if serial <= self.friend.received_beacon_serial {
+        let Some(OpenedBeacon { serial, addresses }) = self.keys.open_beacon(beacon) else {
             return false;
+        };
+        if let Some(serial) = serial {
+            if serial <= self.friend.received_beacon_serial {
+                return false;
+            }
+            self.friend.received_beacon_serial = serial;
+            self.report_change(false, context);
         }
-        self.friend.received_beacon_serial = serial;
-        self.report_change(false, context);
         self.dialer.add_candidates(addresses.into_iter().filter(is_dialable));
         self.dial_now(now);
         true
@@ -183,20 +180,19 @@ impl Peer {
         // A first connection keeps the invite's keys after the record has dropped them.
         if let Some(connection) = &mut self.connection
             && let Some(plaintext) = connection.session.sealer.keys.open(datagram, buffer)
-            && connection.handle_envelope(time, Envelope::decode(plaintext)?)
+            && connection.handle_envelope(time, Envelope::decode(plaintext).ok()?)
         {
             return Some(());
         }
-        let keys = self.keys.iter().find(|keys| keys.seal.open(datagram, buffer).is_some())?;
-        let secret = keys.secret;
-        match Envelope::decode(buffer)? {
-            Envelope::Handshake(packet) => {
-                self.handle_handshake(time, source, secret, packet, context)
+        let (secret, is_dial_allowed) = self.keys.open_datagram(datagram, buffer)?;
+        match Envelope::decode(buffer) {
+            Ok(Envelope::Handshake(packet)) if is_dial_allowed || !packet.is_from_dialer => {
+                self.handle_handshake(time, source, &secret, packet, context)
             }
-            Envelope::OtherVersion(version) => {
-                self.set_offline_reason(time, OfflineReason::WireVersion(version))
+            Err(DecodeError::UnsupportedVersion(..ENVELOPE_VERSION)) => {
+                self.set_offline_reason(time, OfflineReason::FriendOutdated)
             }
-            Envelope::Probe { .. } => {}
+            Ok(_) | Err(_) => {}
         }
         Some(())
     }
@@ -261,15 +257,4 @@ impl Peer {
         let friend = Box::new(self.friend.clone());
         context.events.push_back(Event::FriendChanged { friend, is_urgent });
     }
-}
-
-fn derive_keys(friend: &Friend) -> Vec<Keys> {
-    // Nobody but the inviter knows the permanent secret while the invite is open.
-    let secret = friend.fingerprint.and(friend.secret);
-    let derive = |secret| Keys {
-        secret,
-        seal: SealKeys::new(secret, friend.is_inviter),
-        beacon: BeaconKeys::new(secret, friend.is_inviter),
-    };
-    [secret, friend.invite_secret].into_iter().flatten().map(derive).collect()
 }

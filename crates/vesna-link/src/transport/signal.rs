@@ -1,9 +1,16 @@
 //! The link layer's own messages, which travel on a stream of their own.
+//!
+//! A later version may add kinds of signal, fields at the end of a signal, and options to
+//! [`Hello`]. This version skips all three.
 
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 
-use crate::codec::{Reader, write_socket_address};
+use vesna_proto::wire::{DecodeError, Reader};
+
 use crate::congestion::capacity_probe::ProbeReport;
+use crate::event::OfflineReason;
+use crate::friend::address::{read_socket_address, write_socket_address};
 use crate::friend::identity::Secret;
 
 /// The most addresses that a node advertises, and that it remembers for a friend.
@@ -13,6 +20,8 @@ const HELLO: u8 = 0;
 const ADDRESSES: u8 = 1;
 const PROBE_REPORT: u8 = 2;
 const RATE_LIMIT: u8 = 3;
+
+const SECRET_OPTION: u8 = 0;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Signal {
@@ -28,12 +37,17 @@ pub(crate) enum Signal {
     RateLimit(u32),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+/// The fields up to `instance`, then a list of options: kind (1 byte), length (2), value.
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Hello {
+    /// The wire versions that the sender speaks.
+    pub(crate) versions: RangeInclusive<u8>,
     /// Voids the sender's earlier dials, including those that never arrived.
     pub(crate) sent_serial: u64,
     /// Lets a receiver that lost its state skip the serial numbers that it has used.
     pub(crate) received_serial: u64,
+    /// Random for each start of the sender's process.
+    pub(crate) instance: u64,
     /// The friendship's permanent secret, from an inviter that still accepts the invite's.
     pub(crate) secret: Option<Secret>,
 }
@@ -43,45 +57,46 @@ impl Signal {
         let mut output = Vec::new();
         match self {
             Self::Hello(hello) => {
-                output.push(HELLO);
-                output.extend(hello.sent_serial.to_le_bytes());
-                output.extend(hello.received_serial.to_le_bytes());
-                output.extend(hello.secret.iter().flat_map(|secret| secret.0));
+                output.extend([HELLO, *hello.versions.start(), *hello.versions.end()]);
+                output.extend(hello.sent_serial.to_be_bytes());
+                output.extend(hello.received_serial.to_be_bytes());
+                output.extend(hello.instance.to_be_bytes());
+                output.push(hello.secret.is_some().into());
+                if let Some(secret) = &hello.secret {
+                    output.push(SECRET_OPTION);
+                    output.extend((secret.0.len() as u16).to_be_bytes());
+                    output.extend(secret.0);
+                }
             }
             Self::Addresses { observed, own } => {
                 output.push(ADDRESSES);
-                for &address in [observed].into_iter().chain(own) {
-                    write_socket_address(&mut output, address);
-                }
+                write_socket_address(&mut output, *observed);
+                output.push(own.len() as u8);
+                own.iter().for_each(|&address| write_socket_address(&mut output, address));
             }
             Self::ProbeReport(report) => {
                 output.push(PROBE_REPORT);
                 let fields = [report.probe_index, report.packet_count, report.last_stamp];
-                output.extend(fields.map(u16::to_le_bytes).as_flattened());
-                output.extend(report.gap_nanos.to_le_bytes());
+                output.extend(fields.map(u16::to_be_bytes).as_flattened());
+                output.extend(report.gap_nanos.to_be_bytes());
             }
             Self::RateLimit(rate) => {
                 output.push(RATE_LIMIT);
-                output.extend(rate.to_le_bytes());
+                output.extend(rate.to_be_bytes());
             }
         }
         output
     }
 
-    pub(crate) fn decode(message: &[u8]) -> Option<Self> {
-        let mut reader = Reader(message);
-        let signal = match reader.read_u8()? {
-            HELLO => Self::Hello(Hello {
-                sent_serial: reader.read_u64()?,
-                received_serial: reader.read_u64()?,
-                secret: reader.read_array().map(Secret),
-            }),
+    /// Returns `None` for a signal of an unknown kind.
+    pub(crate) fn decode(message: &[u8]) -> Result<Option<Self>, DecodeError> {
+        let mut reader = Reader::new(message);
+        Ok(Some(match reader.read_u8()? {
+            HELLO => Self::Hello(Hello::read(&mut reader)?),
             ADDRESSES => {
-                let observed = reader.read_socket_address()?;
-                let mut own = Vec::new();
-                while !reader.0.is_empty() && own.len() < MAX_ADDRESS_COUNT {
-                    own.push(reader.read_socket_address()?);
-                }
+                let observed = read_socket_address(&mut reader)?;
+                let mut own = reader.read_list(read_socket_address)?;
+                own.truncate(MAX_ADDRESS_COUNT);
                 Self::Addresses { observed, own }
             }
             PROBE_REPORT => Self::ProbeReport(ProbeReport {
@@ -91,8 +106,35 @@ impl Signal {
                 gap_nanos: reader.read_u32()?,
             }),
             RATE_LIMIT => Self::RateLimit(reader.read_u32()?),
-            _ => return None,
-        };
-        reader.0.is_empty().then_some(signal)
+            _ => return Ok(None),
+        }))
+    }
+}
+
+impl Hello {
+    /// Returns the highest version that both this message and `own_versions` contain.
+    pub(crate) fn select_version(
+        &self,
+        own_versions: &RangeInclusive<u8>,
+    ) -> Result<u8, OfflineReason> {
+        match *self.versions.end().min(own_versions.end()) {
+            version if version < *own_versions.start() => Err(OfflineReason::FriendOutdated),
+            version if version < *self.versions.start() => Err(OfflineReason::NodeOutdated),
+            version => Ok(version),
+        }
+    }
+
+    fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let versions = reader.read_u8()?..=reader.read_u8()?;
+        let (sent_serial, received_serial) = (reader.read_u64()?, reader.read_u64()?);
+        let (instance, mut secret) = (reader.read_u64()?, None);
+        for _ in 0..reader.read_u8()? {
+            let (kind, len) = (reader.read_u8()?, reader.read_u16()?);
+            let mut value = Reader::new(reader.read_slice(len.into())?);
+            if kind == SECRET_OPTION {
+                secret = Some(Secret(value.read_array()?));
+            }
+        }
+        Ok(Self { versions, sent_serial, received_serial, instance, secret })
     }
 }

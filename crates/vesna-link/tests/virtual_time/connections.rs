@@ -4,7 +4,7 @@ use rand::RngExt;
 use vesna_link::{Friend, Identity, OfflineReason};
 use vesna_proto::{Lane, MAX_MESSAGE_LEN};
 
-use crate::network::{Line, Network};
+use crate::network::{End, Line, Network};
 use crate::{CLEAN_LINE, assert_connected, connect_pair};
 
 #[test]
@@ -97,8 +97,14 @@ fn a_cut_in_either_direction_is_reported_at_both_ends_and_heals() {
 fn a_restarted_node_replaces_its_stale_connection_at_once() {
     for (node, offset_hours) in [(0, 0), (1, 0), (0, 7), (1, -7), (0, -7)] {
         let (mut network, ends) = connect_pair(4, CLEAN_LINE);
+        let End { node: other, link } = ends[1 - node];
+        let get_instance = |network: &Network| {
+            network.nodes[other].links.get_status(link).unwrap().instance.unwrap()
+        };
+        let old_instance = get_instance(&network);
         network.restart(node, offset_hours);
         network.run_for(0.5);
+        assert_ne!(get_instance(&network), old_instance);
         assert_eq!(ends.map(|end| network.get_friend(end).up_count), [2, 2]);
         assert_connected(&mut network, ends);
     }

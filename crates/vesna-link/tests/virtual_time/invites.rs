@@ -1,8 +1,11 @@
 //! Invite codes, and the friendships made with them.
 
+use std::collections::HashSet;
+
 use rand::RngExt;
 use vesna_link::{Address, Friend, Invite, InviteError, OfflineReason};
 
+use crate::nat::carry_beacon;
 use crate::network::{End, Network};
 use crate::{CLEAN_LINE, assert_connected};
 
@@ -110,6 +113,8 @@ fn a_code_survives_a_messenger() {
         lines.join("\r\n> "),
         lines.join("\u{ad}\u{200b}\u{a0}"),
         format!("\u{feff}«{}».\n", code.to_uppercase()),
+        format!("Anna, [08.01.2027 12:05]\nHere is my code: {code} see you at 5\nAnna"),
+        format!("Вот код:{}. Жду!", lines.join(" ")),
         code.replace('0', "O").replace('1', "l"),
     ] {
         assert_eq!(text.parse(), Ok(invite.clone()));
@@ -120,16 +125,92 @@ fn a_code_survives_a_messenger() {
 fn a_damaged_code_is_refused() {
     let (mut network, _, invite) = start_network(5);
     let code = invite.to_string();
-    assert!(code.len() <= 90, "{} characters", code.len());
+    assert!(code.len() <= 136, "{} characters", code.len());
     assert_eq!("hello".parse::<Invite>(), Err(InviteError::NotACode));
-    for index in "vesna-".len()..code.len() {
-        assert_eq!(code[..index].parse::<Invite>(), Err(InviteError::Corrupt));
+    let version_1_code =
+        "vesna-06ec8w5v3k9d1x7h2m4q0r8t6y5b3n1p9s7a4f2g0j8c6e5w3z1k9d7h2m4q0r8t6y5b3n1p9s7a4";
+    assert_eq!(version_1_code.parse::<Invite>(), Err(InviteError::Version(1)));
+    for index in 0..code.len() {
+        let expected = if index < 20 { InviteError::NotACode } else { InviteError::Corrupt };
+        assert_eq!(code[..index].parse::<Invite>(), Err(expected));
         let mut altered = code.clone();
         altered
             .replace_range(index..=index, if code[index..].starts_with('x') { "y" } else { "x" });
         assert_eq!(altered.parse::<Invite>(), Err(InviteError::Corrupt));
         altered.replace_range(index..=index, &network.rng.random::<char>().to_string());
         assert!(altered.parse::<Invite>().ok().is_none_or(|parsed| parsed == invite));
+    }
+}
+
+#[test]
+fn codes_of_one_inviter_share_no_symbol_and_vary_in_length() {
+    let (mut network, ..) = start_network(7);
+    let address = network.nodes[0].socket.address;
+    let codes: Vec<_> =
+        (0..200).map(|_| create_invite(&mut network, vec![address.into()]).1.to_string()).collect();
+    for index in 0..codes.iter().map(String::len).min().unwrap() {
+        let symbols: HashSet<_> = codes.iter().map(|code| code.as_bytes()[index]).collect();
+        assert!(symbols.len() >= 28, "index {index}: {} symbols", symbols.len());
+    }
+    assert_eq!(codes.iter().map(String::len).collect::<HashSet<_>>().len(), 4);
+}
+
+#[test]
+fn an_inviter_that_has_moved_answers_the_beacon_of_the_acceptor() {
+    let (mut network, inviter, invite) = start_network(8);
+    network.nodes[0].socket.address.set_port(1);
+    for node in &mut network.nodes {
+        node.nat_mappings = Some(Vec::new());
+        node.links.set_local_addresses(vec![node.socket.address]);
+    }
+    let acceptor = accept_invite(&mut network, 1, &invite);
+    assert_eq!(network.nodes[0].links.seal_beacon(network.now, inviter.link), None);
+    for (from, to) in [(acceptor, inviter), (inviter, acceptor)] {
+        network.run_for(3.0);
+        assert!(!network.get_friend(acceptor).is_up);
+        carry_beacon(&mut network, from, to);
+    }
+    network.run_for(3.0);
+    assert_connected(&mut network, [inviter, acceptor]);
+}
+
+/// Gives node 2 the best inviter's record that a holder of `invite` can make, for dialing
+/// `address`.
+fn imitate_inviter(network: &mut Network, invite: &Invite, address: Address) -> End {
+    let identity = &network.nodes[2].identity;
+    let record = Friend::accept_invite(identity, invite, 0, &mut network.rng).unwrap();
+    let mut record = serde_json::to_value(record).unwrap();
+    record["is_inviter"] = true.into();
+    record["fingerprint"] = ().into();
+    record["addresses"] = vec![address.to_string()].into();
+    network.add_friend(2, serde_json::from_value(record).unwrap())
+}
+
+#[test]
+fn a_holder_of_the_code_neither_reads_the_beacons_of_the_acceptor_nor_gets_a_reply() {
+    let (mut network, _, invite) = start_network(9);
+    network.nodes[0].is_running = false;
+    let (acceptor, address) =
+        (accept_invite(&mut network, 1, &invite), network.nodes[1].socket.address);
+    let holder = imitate_inviter(&mut network, &invite, address.into());
+    network.nodes[1].links.set_local_addresses(vec![address]);
+    let beacon = network.nodes[1].links.seal_beacon(network.now, acceptor.link).unwrap();
+    assert_eq!(network.nodes[2].links.handle_beacon(network.now, &beacon), None);
+    network.run_for(20.0);
+    assert!(network.nodes[2].links.get_stats().sent_bytes > 0);
+    assert_eq!(network.nodes[2].links.get_status(holder.link).unwrap().received_bytes, 0);
+}
+
+#[test]
+fn the_key_of_an_invite_is_erased_once_the_two_have_connected() {
+    let (mut network, inviter, invite) = start_network(10);
+    let ends = [inviter, accept_invite(&mut network, 1, &invite)];
+    for expected in [true, false] {
+        for end in ends {
+            let record = serde_json::to_value(&network.get_friend(end).record).unwrap();
+            assert_eq!(record["invite_key"].is_string(), expected);
+        }
+        network.run_for(1.0);
     }
 }
 

@@ -16,7 +16,7 @@ fn move_node(network: &mut Network, node: usize) -> SocketAddr {
 }
 
 /// Carries a beacon as the flood does, which clears one bit.
-fn carry_beacon(network: &mut Network, from: End, to: End) {
+pub(crate) fn carry_beacon(network: &mut Network, from: End, to: End) {
     let mut beacon = network.nodes[from.node].links.seal_beacon(network.now, from.link).unwrap();
     beacon[31] &= 0x7f;
     let links = &mut network.nodes[to.node].links;
@@ -36,6 +36,7 @@ fn two_friends_behind_nats_punch_through() {
 #[test]
 fn a_connection_follows_an_address_change_and_stores_it() {
     let (mut network, ends) = connect_pair(2, CLEAN_LINE);
+    network.nodes[1].links.set_trusted_links(&[ends[1].link]);
     let address = move_node(&mut network, 1);
     assert_connected(&mut network, ends);
     assert_eq!(network.nodes[0].links.get_status(ends[0].link).unwrap().address, Some(address));
@@ -51,7 +52,8 @@ fn a_beacon_reconnects_friends_behind_nats_after_a_move() {
     let ends = network.add_friendship(0, 1);
     for node in 0..2 {
         network.nodes[node].nat_mappings = Some(Vec::new());
-        network.add_friendship(node, 2);
+        let [end, _] = network.add_friendship(node, 2);
+        network.nodes[node].links.set_trusted_links(&[end.link]);
     }
     network.run_for(2.0);
     move_node(&mut network, 0);

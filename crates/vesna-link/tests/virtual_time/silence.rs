@@ -65,6 +65,39 @@ fn handshake_packets_have_no_typical_length() {
     }
 }
 
+/// Returns the lengths of all datagrams that node 0 sends on a link that starts, carries bulk and
+/// searches, and is idle.
+fn capture_lengths(seed: u64) -> Vec<usize> {
+    let (mut network, _, mut packets) = capture_session(seed, 3.0);
+    for (search_len, seconds) in [(24, 1.0), (0, 60.0)] {
+        network.nodes.iter_mut().for_each(|node| node.search_len = search_len);
+        network.run_for(seconds);
+    }
+    packets.extend(network.capture.unwrap());
+    packets.retain(|packet| packet.source == network.nodes[0].socket.address);
+    packets.iter().map(|packet| packet.contents.len()).collect()
+}
+
+#[test]
+fn no_length_is_typical_of_whole_connections() {
+    const CONNECTION_COUNT: usize = 100;
+    // For each length: the connections that have it, and those in which it is frequent.
+    let mut totals = HashMap::<usize, (usize, usize)>::new();
+    for lengths in (0..CONNECTION_COUNT as u64).map(capture_lengths) {
+        let mut counts = HashMap::new();
+        lengths.iter().for_each(|&len| *counts.entry(len).or_insert(0) += 1);
+        for (len, count) in counts {
+            let total = totals.entry(len).or_default();
+            *total = (total.0 + 1, total.1 + usize::from(count > lengths.len() / 50));
+        }
+    }
+    for (len, (any_count, frequent_count)) in totals {
+        // Any long exchange has a packet of each short length, so only their frequency counts.
+        assert!(len < 200 || any_count <= 15, "{len} bytes: in {any_count} connections");
+        assert!(frequent_count <= 8, "{len} bytes: frequent in {frequent_count} connections");
+    }
+}
+
 #[test]
 fn replays_get_no_reply_and_change_nothing() {
     let (mut network, ends, packets) = capture_session(2, 3.0);

@@ -26,9 +26,11 @@ impl EventLoop {
                     context.links.reject_message(context.now, link);
                 }
             }
-            LinkEvent::Up(link) => {
+            LinkEvent::Up { link, .. } => {
                 context.protocol.handle_link_up(context.time, link);
                 friends.set_online(context, link, true);
+                let first_links = friends.iter_entries().take(2).map(|entry| entry.get_link());
+                context.links.set_trusted_links(&first_links.collect::<Vec<_>>());
                 reachability.handle_link_up(context.now, friends, link);
             }
             LinkEvent::Down(link) => {

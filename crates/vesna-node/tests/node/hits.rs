@@ -35,7 +35,7 @@ fn record_hits(source: &TestNode, text: &str) -> (Vec<Vec<u8>>, Vec<FileInfo>) {
         links.receive(now, &mut socket).unwrap();
         while let Some(event) = links.poll_event() {
             match event {
-                LinkEvent::Up(link) => protocol.handle_link_up(time, link),
+                LinkEvent::Up { link, .. } => protocol.handle_link_up(time, link),
                 LinkEvent::Message { link, lane, message } => {
                     messages.extend((lane == Lane::Control).then(|| message.clone()));
                     protocol.handle_message(time, link, lane, message).unwrap();

@@ -13,6 +13,7 @@ use crate::context::{Context, count_ip_bytes};
 use crate::io::socket::Socket;
 use crate::transport::quic::envelope::MAX_SEALED_LEN;
 use crate::transport::quic::framing::{ORDERED_STREAM_COUNT, get_stream_index};
+use crate::transport::quic::lengths::draw_probe_len;
 
 /// QUIC's header, its tag and one stream frame's header.
 const PACKET_OVERHEAD: usize = 28;
@@ -97,8 +98,7 @@ impl Connection {
         if send_quota + min_count + self.get_priority_len() == 0 {
             return;
         }
-        let mtu = self.session.quic.connection.as_ref().map_or(1200, |quic| quic.current_mtu());
-        let payload_len = usize::from(mtu) - PACKET_OVERHEAD;
+        let payload_len = self.session.quic.get_mtu() - PACKET_OVERHEAD;
         let is_backlog_granted = send_quota == self.quic_backlog;
         let mut written_len: usize = (0..ORDERED_STREAM_COUNT)
             .map(|index| self.session.write_stream(index, usize::MAX))
@@ -135,16 +135,17 @@ impl Connection {
         socket: &mut dyn Socket,
         context: &mut Context,
     ) {
-        let ip_len = count_ip_bytes(self.get_address(), MAX_SEALED_LEN, MAX_SEALED_LEN);
+        let len = draw_probe_len(&mut context.rng);
+        let ip_len = count_ip_bytes(self.get_address(), len, len);
         let stamp = self.session.delays.get_stamp(socket.get_time());
         let probe = self.path.start_probe(now, stamp, ip_len, &mut context.uplink);
         // Some queues keep a batch together, so a probe needs many batches to be spread out.
         let batch_count = probe.packet_count.div_ceil(32);
         let mut datagrams = Vec::new();
         for index in 1..=probe.packet_count {
-            self.session.sealer.seal_probe(probe, MAX_SEALED_LEN, &mut context.rng, &mut datagrams);
+            self.session.sealer.seal_probe(probe, len, &mut context.rng, &mut datagrams);
             if index % batch_count == 0 || index == probe.packet_count {
-                self.session.send_datagrams(&datagrams, MAX_SEALED_LEN, socket, context);
+                self.session.send_datagrams(&datagrams, len, socket, context);
                 datagrams.clear();
             }
         }

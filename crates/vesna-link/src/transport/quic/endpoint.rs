@@ -19,57 +19,42 @@ use rand::Rng;
 use rustls::pki_types::CertificateDer;
 
 use super::framing::MAX_STREAM_COUNT;
-use super::mask::MASK_OVERHEAD;
-use super::tls;
-use crate::friend::identity::{Fingerprint, Identity, draw_bytes};
-
-/// The longest datagram: an MTU of 1,500 less the IPv6 and UDP headers.
-const MAX_DATAGRAM_LEN: usize = 1452;
+use super::lengths::draw_mtus;
+use super::tls::TlsIdentity;
+use crate::friend::identity::{Fingerprint, draw_bytes};
 
 /// The most unread data that a friend can make this node hold.
 const RECEIVE_WINDOW: u32 = 4 << 20;
 
 const PLACEHOLDER_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 1);
 
-/// The settings that all of a node's connections share.
-pub(crate) struct QuicConfig {
-    endpoint: Arc<EndpointConfig>,
-    client: ClientConfig,
-    server: Arc<ServerConfig>,
-}
-
-impl QuicConfig {
-    pub(crate) fn new(identity: &Identity) -> Self {
-        let mut acks = AckFrequencyConfig::default();
-        acks.ack_eliciting_threshold(0u32.into()).max_ack_delay(Some(Duration::from_millis(25)));
-        let mut mtu = MtuDiscoveryConfig::default();
-        mtu.upper_bound((MAX_DATAGRAM_LEN - MASK_OVERHEAD) as u16)
-            .black_hole_cooldown(Duration::from_secs(5));
-        let mut transport = TransportConfig::default();
-        transport
-            .max_concurrent_bidi_streams(0u32.into())
-            .max_concurrent_uni_streams(MAX_STREAM_COUNT.into())
-            .send_fairness(false)
-            .max_idle_timeout(None)
-            .receive_window(RECEIVE_WINDOW.into())
-            .stream_receive_window((RECEIVE_WINDOW / 4).into())
-            .datagram_receive_buffer_size(None)
-            .initial_rtt(Duration::from_millis(100))
-            .allow_spin(false)
-            .ack_frequency_config(Some(acks))
-            .mtu_discovery_config(Some(mtu))
-            .congestion_controller_factory(Arc::new(AckCounters::default()));
-        let transport = Arc::new(transport);
-
-        let (client, server) = tls::build_configs(identity).expect("the TLS settings are constant");
-        let mut client = ClientConfig::new(Arc::new(client));
-        client.transport_config(transport.clone());
-        let mut server = ServerConfig::with_crypto(Arc::new(server));
-        server.transport_config(transport).migration(false);
-        let mut endpoint = EndpointConfig::default();
-        endpoint.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(0)));
-        Self { endpoint: Arc::new(endpoint), client, server: Arc::new(server) }
-    }
+fn build_transport_config(rng: &mut impl Rng) -> TransportConfig {
+    let mut acks = AckFrequencyConfig::default();
+    acks.ack_eliciting_threshold(0u32.into()).max_ack_delay(Some(Duration::from_millis(25)));
+    let (base_mtu, target_mtu) = draw_mtus(rng);
+    let mut discovery = MtuDiscoveryConfig::default();
+    // With this `minimum_change`, only `target_mtu` is probed. A binary search has a pattern.
+    discovery
+        .upper_bound(target_mtu)
+        .minimum_change(target_mtu - base_mtu)
+        .black_hole_cooldown(Duration::from_secs(5));
+    let mut config = TransportConfig::default();
+    config
+        .max_concurrent_bidi_streams(0u32.into())
+        .max_concurrent_uni_streams(MAX_STREAM_COUNT.into())
+        .send_fairness(false)
+        .max_idle_timeout(None)
+        .receive_window(RECEIVE_WINDOW.into())
+        .stream_receive_window((RECEIVE_WINDOW / 4).into())
+        .datagram_receive_buffer_size(None)
+        .initial_rtt(Duration::from_millis(100))
+        .allow_spin(false)
+        .ack_frequency_config(Some(acks))
+        .initial_mtu(base_mtu)
+        .min_mtu(base_mtu)
+        .mtu_discovery_config(Some(discovery))
+        .congestion_controller_factory(Arc::new(AckCounters::default()));
+    config
 }
 
 /// A connection and its endpoint.
@@ -80,19 +65,36 @@ pub(crate) struct Quic {
 }
 
 impl Quic {
+    /// Creates one end of a connection that only the key with `fingerprint` can complete.
     pub(crate) fn new(
-        config: &QuicConfig,
-        is_dialer: bool,
         now: Instant,
+        identity: &TlsIdentity,
+        fingerprint: Option<Fingerprint>,
+        is_dialer: bool,
         rng: &mut impl Rng,
     ) -> Self {
-        let server = (!is_dialer).then(|| config.server.clone());
-        let mut endpoint =
-            Endpoint::new(config.endpoint.clone(), server, true, Some(draw_bytes(rng)));
-        let dial = || endpoint.connect(now, config.client.clone(), PLACEHOLDER_ADDRESS, "friend");
-        let connection =
-            is_dialer.then(dial).and_then(Result::ok).map(|(_, connection)| connection);
+        let transport = Arc::new(build_transport_config(rng));
+        let mut config = EndpointConfig::default();
+        config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(0)));
+        let mut endpoint = Endpoint::new(Arc::new(config), None, true, Some(draw_bytes(rng)));
+        let mut connection = None;
+        if is_dialer {
+            let mut client = ClientConfig::new(Arc::new(identity.build_client_config(fingerprint)));
+            client.transport_config(transport);
+            let result = endpoint.connect(now, client, PLACEHOLDER_ADDRESS, "friend");
+            connection = result.ok().map(|(_, connection)| connection);
+        } else {
+            let tls = Arc::new(identity.build_server_config(fingerprint));
+            let mut server = ServerConfig::with_crypto(tls);
+            server.transport_config(transport).migration(false);
+            endpoint.set_server_config(Some(Arc::new(server)));
+        }
         Self { endpoint, connection }
+    }
+
+    /// Returns the length of a full packet.
+    pub(crate) fn get_mtu(&self) -> usize {
+        self.connection.as_ref().map_or(1200, Connection::current_mtu).into()
     }
 
     /// Processes a datagram. Returns whether it was authentic and not a duplicate.

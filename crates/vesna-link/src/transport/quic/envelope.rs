@@ -4,13 +4,14 @@
 //! offset, and each fragment is padded to a random length.
 
 use rand::{Rng, RngExt};
+use vesna_proto::wire::{DecodeError, Reader};
 
 use super::mask::{SEAL_OVERHEAD, SealKeys};
-use crate::codec::Reader;
 use crate::congestion::capacity_probe::Probe;
 
-/// The version of everything inside the seal, including the protocol's messages.
-pub(crate) const WIRE_VERSION: u8 = 1;
+/// The first wire version with this envelope. It never changes: later versions are negotiated
+/// inside TLS, and may add kinds of envelope, which this version ignores.
+pub(crate) const ENVELOPE_VERSION: u8 = 2;
 
 /// The longest sealed datagram. It fits the smallest MTU of IPv6.
 pub(crate) const MAX_SEALED_LEN: usize = 1232;
@@ -26,7 +27,6 @@ const PROBE: u8 = 2;
 pub(crate) enum Envelope<'a> {
     Handshake(HandshakePacket<'a>),
     Probe { serial: u64, probe: Probe },
-    OtherVersion(u8),
 }
 
 #[derive(Clone, Copy)]
@@ -45,26 +45,27 @@ pub(crate) struct Fragment<'a> {
 }
 
 impl<'a> Envelope<'a> {
-    pub(crate) fn decode(plaintext: &'a [u8]) -> Option<Self> {
-        let mut reader = Reader(plaintext);
-        let version = reader.read_u8()?;
-        if version != WIRE_VERSION {
-            return Some(Self::OtherVersion(version));
+    pub(crate) fn decode(plaintext: &'a [u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(plaintext);
+        match reader.read_u8()? {
+            ENVELOPE_VERSION => {}
+            version => return Err(DecodeError::UnsupportedVersion(version)),
         }
         let (kind, serial) = (reader.read_u8()?, reader.read_u64()?);
         match kind {
             FROM_DIALER | FROM_LISTENER => {
                 let (datagram_index, is_tail) = (reader.read_u8()?, reader.read_u8()? != 0);
                 let len = reader.read_u16()?.into();
-                let fragment = Fragment { datagram_index, is_tail, contents: reader.0.get(..len)? };
+                let fragment =
+                    Fragment { datagram_index, is_tail, contents: reader.read_slice(len)? };
                 let is_from_dialer = kind == FROM_DIALER;
-                Some(Self::Handshake(HandshakePacket { serial, is_from_dialer, fragment }))
+                Ok(Self::Handshake(HandshakePacket { serial, is_from_dialer, fragment }))
             }
             PROBE => {
                 let (probe_index, packet_count) = (reader.read_u16()?, reader.read_u16()?);
-                Some(Self::Probe { serial, probe: Probe { probe_index, packet_count } })
+                Ok(Self::Probe { serial, probe: Probe { probe_index, packet_count } })
             }
-            _ => None,
+            _ => Err(DecodeError::InvalidField("envelope kind")),
         }
     }
 }
@@ -104,7 +105,7 @@ impl Sealer {
             let mut plaintext =
                 self.encode_header(if self.is_dialer { FROM_DIALER } else { FROM_LISTENER });
             plaintext.extend([index, is_tail]);
-            plaintext.extend((contents.len() as u16).to_le_bytes());
+            plaintext.extend((contents.len() as u16).to_be_bytes());
             plaintext.extend(contents);
             let min_len = contents.len() + FRAGMENT_OVERHEAD;
             let len = rng.random_range(min_len..=MAX_SEALED_LEN.min(min_len + 400));
@@ -123,7 +124,7 @@ impl Sealer {
         output: &mut Vec<u8>,
     ) {
         let mut plaintext = self.encode_header(PROBE);
-        plaintext.extend([probe.probe_index, probe.packet_count].map(u16::to_le_bytes).concat());
+        plaintext.extend([probe.probe_index, probe.packet_count].map(u16::to_be_bytes).concat());
         self.keys.seal(&plaintext, len, rng, output);
     }
 
@@ -142,6 +143,6 @@ impl Sealer {
     }
 
     fn encode_header(&self, kind: u8) -> Vec<u8> {
-        [&[WIRE_VERSION, kind][..], &self.serial.to_le_bytes()].concat()
+        [&[ENVELOPE_VERSION, kind][..], &self.serial.to_be_bytes()].concat()
     }
 }

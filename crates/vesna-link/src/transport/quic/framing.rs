@@ -1,7 +1,7 @@
 //! Messages on unidirectional QUIC streams.
 //!
 //! Each end first opens three ordered streams, for [`Signal`](crate::transport::signal::Signal)s,
-//! control messages and search messages, on which each message follows a little-endian 16-bit
+//! control messages and search messages, on which each message follows a big-endian 16-bit
 //! length. Every later stream is one bulk message, so a lost packet delays that message and no
 //! other.
 
@@ -66,7 +66,7 @@ impl Streams {
         assert!(message.len() <= MAX_MESSAGE_LEN, "message of {} bytes", message.len());
         let outbox = &mut self.outboxes[index];
         outbox.reserve(PREFIX_LEN + message.len());
-        outbox.put_u16_le(message.len() as u16);
+        outbox.put_u16(message.len() as u16);
         outbox.put_slice(message);
     }
 
@@ -217,8 +217,8 @@ impl Decoder {
         while let [byte, rest @ ..] = input {
             match self {
                 Self::Start => (*self, input) = (Self::HalfPrefix(*byte), rest),
-                Self::HalfPrefix(low) => {
-                    let len = usize::from(u16::from_le_bytes([*low, *byte]));
+                Self::HalfPrefix(high) => {
+                    let len = usize::from(u16::from_be_bytes([*high, *byte]));
                     if len > MAX_MESSAGE_LEN {
                         return Err(Malformed);
                     }
@@ -261,7 +261,7 @@ mod tests {
 
     #[test]
     fn oversized_length_is_rejected_before_its_body() {
-        let prefix = (MAX_MESSAGE_LEN as u16 + 1).to_le_bytes();
+        let prefix = (MAX_MESSAGE_LEN as u16 + 1).to_be_bytes();
         assert_eq!(Decoder::default().decode(&prefix, &mut drop), Err(Malformed));
     }
 }

@@ -2,18 +2,20 @@
 //!
 //! - A *sealed* datagram is `nonce || AES-128-GCM(plaintext)` under a key of the friendship. It
 //!   carries handshakes and probes.
-//! - A *masked* datagram is a 1-RTT QUIC packet and a [`Trailer`], under a key of the session.
-//!   Such a packet is already pseudorandom, except for three bits of its first byte. One AES block
-//!   covers the trailer, four zero bytes and the last six bytes of the packet's tag; one of those
-//!   six masks the first byte. QUIC's own tag then authenticates the rest.
+//! - A *masked* datagram is padding, a 1-RTT QUIC packet and a [`Trailer`], under a key of the
+//!   session. Such a packet is already pseudorandom, except for three bits of its first byte. One
+//!   AES block covers the last six bytes of the packet's tag, the trailer, the padding's length and
+//!   three zero bytes; one of those six masks the first byte. The padding is a keyed hash of that
+//!   block, and QUIC's own tag authenticates the rest.
 
 use aes::cipher::{BlockCipherDecrypt, BlockCipherEncrypt, KeyInit};
 use aes::{Aes128Dec, Aes128Enc};
 use rand::Rng;
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use zeroize::Zeroizing;
 
 use crate::congestion::delay::Trailer;
-use crate::friend::identity::{Secret, derive_bytes, draw_bytes};
+use crate::friend::identity::{Secret, draw_bytes};
 
 /// The bytes that masking adds to a packet.
 pub(crate) const MASK_OVERHEAD: usize = 10;
@@ -23,17 +25,6 @@ pub(crate) const SEAL_OVERHEAD: usize = NONCE_LEN + 16;
 
 const BLOCK_LEN: usize = 16;
 
-/// Derives the key for one purpose and one direction of a friendship.
-pub(crate) fn derive_key<const N: usize>(
-    context: &str,
-    secret: Secret,
-    is_from_inviter: bool,
-    serial: u64,
-) -> [u8; N] {
-    let material = [&secret.0[..], &[is_from_inviter.into()], &serial.to_le_bytes()].concat();
-    derive_bytes(context, &material)
-}
-
 /// Both directions' keys for sealed datagrams.
 #[derive(Clone)]
 pub(crate) struct SealKeys {
@@ -42,9 +33,10 @@ pub(crate) struct SealKeys {
 }
 
 impl SealKeys {
-    pub(crate) fn new(secret: Secret, is_inviter: bool) -> Self {
+    pub(crate) fn new(secret: &Secret, is_inviter: bool) -> Self {
         let [send, receive] = [is_inviter, !is_inviter].map(|direction| {
-            let key: [u8; 16] = derive_key("vesna link seal", secret, direction, 0);
+            // Every wire version has this key, so that each can recognize the others.
+            let key: [u8; 16] = secret.derive_key("vesna link seal", direction, 0);
             LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &key).expect("the key has 16 bytes"))
         });
         Self { send, receive }
@@ -83,46 +75,74 @@ impl SealKeys {
 pub(crate) struct MaskKeys {
     send: Aes128Enc,
     receive: Aes128Dec,
+    padding_key: Zeroizing<[u8; 32]>,
 }
 
 impl MaskKeys {
-    pub(crate) fn new(secret: Secret, is_inviter: bool, session: u64) -> Self {
+    pub(crate) fn new(secret: &Secret, is_inviter: bool, session: u64) -> Self {
         let [send, receive]: [[u8; 16]; 2] = [is_inviter, !is_inviter]
-            .map(|direction| derive_key("vesna 1 link mask", secret, direction, session));
-        Self { send: Aes128Enc::new(&send.into()), receive: Aes128Dec::new(&receive.into()) }
+            .map(|direction| secret.derive_key("vesna 2 link mask", direction, session));
+        Self {
+            send: Aes128Enc::new(&send.into()),
+            receive: Aes128Dec::new(&receive.into()),
+            padding_key: secret.derive_key("vesna 2 link mask padding", false, session).into(),
+        }
     }
 
     /// Appends the masked form of the 1-RTT `packet` to `output`.
-    pub(crate) fn mask(&self, packet: &[u8], trailer: Trailer, output: &mut Vec<u8>) {
+    pub(crate) fn mask(
+        &self,
+        packet: &[u8],
+        trailer: Trailer,
+        padding_len: u8,
+        output: &mut Vec<u8>,
+    ) {
         let start = output.len();
+        output.resize(start + usize::from(padding_len), 0);
         output.extend_from_slice(packet);
-        for field in [trailer.send_stamp, trailer.echo_stamp, trailer.echo_delay, 0, 0] {
-            output.extend_from_slice(&field.to_le_bytes());
+        for field in [trailer.send_stamp, trailer.echo_stamp, trailer.echo_delay] {
+            output.extend_from_slice(&field.to_be_bytes());
         }
-        if let Some(([first, ..], block)) = output[start..].split_last_chunk_mut::<BLOCK_LEN>() {
+        output.extend_from_slice(&[padding_len, 0, 0, 0]);
+        let (padding, rest) = output[start..].split_at_mut(padding_len.into());
+        if let Some(([first, ..], block)) = rest.split_last_chunk_mut::<BLOCK_LEN>() {
             *first ^= block[0];
             self.send.encrypt_block(block.into());
+            self.fill_padding(block, padding);
         }
     }
 
-    /// Restores the packet in the first `datagram.len() - MASK_OVERHEAD` bytes of `datagram`.
-    /// Leaves `datagram` as it was if it belongs to another session.
-    pub(crate) fn unmask(&self, datagram: &mut [u8]) -> Option<Trailer> {
-        let ([first, ..], ciphertext) = datagram.split_last_chunk_mut::<BLOCK_LEN>()? else {
-            return None;
-        };
+    /// Restores the packet inside `datagram`, and returns it. Leaves `datagram` as it was if it
+    /// belongs to another session.
+    pub(crate) fn unmask<'a>(&self, datagram: &'a mut [u8]) -> Option<(&'a [u8], Trailer)> {
+        let packet_end = datagram.len().checked_sub(MASK_OVERHEAD)?;
+        let (head, ciphertext) = datagram.split_last_chunk_mut::<BLOCK_LEN>()?;
         let mut block = *ciphertext;
         self.receive.decrypt_block((&mut block).into());
-        if block[12..] != [0; 4] {
+        let [.., padding_len, 0, 0, 0] = block else { return None };
+        let (padding, [first, ..]) = head.split_at_mut_checked(padding_len.into())? else {
+            return None;
+        };
+        let mut expected = vec![0; padding.len()];
+        self.fill_padding(ciphertext, &mut expected);
+        if *padding != *expected {
             return None;
         }
         *first ^= block[0];
         *ciphertext = block;
-        let read_field = |index: usize| u16::from_le_bytes([block[index], block[index + 1]]);
-        Some(Trailer {
+        let read_field = |index: usize| u16::from_be_bytes([block[index], block[index + 1]]);
+        let trailer = Trailer {
             send_stamp: read_field(6),
             echo_stamp: read_field(8),
             echo_delay: read_field(10),
-        })
+        };
+        Some((&datagram[padding_len.into()..packet_end], trailer))
+    }
+
+    fn fill_padding(&self, ciphertext: &[u8; BLOCK_LEN], padding: &mut [u8]) {
+        if !padding.is_empty() {
+            let mut hasher = blake3::Hasher::new_keyed(&self.padding_key);
+            hasher.update(ciphertext).finalize_xof().fill(padding);
+        }
     }
 }

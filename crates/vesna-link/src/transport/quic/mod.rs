@@ -3,7 +3,8 @@
 pub(crate) mod endpoint;
 pub(crate) mod envelope;
 pub(crate) mod framing;
+pub(crate) mod lengths;
 pub(crate) mod mask;
 pub(crate) mod migration;
 pub(crate) mod session;
-mod tls;
+pub(crate) mod tls;

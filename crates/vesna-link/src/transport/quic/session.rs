@@ -5,16 +5,18 @@ use std::net::SocketAddr;
 use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
-use quinn_proto::{Connection, ConnectionError};
+use quinn_proto::{Connection, ConnectionError, TransportErrorCode};
+use rustls::AlertDescription;
 
 use super::endpoint::Quic;
 use super::envelope::{Fragment, Sealer};
 use super::framing::{Malformed, SIGNAL_STREAM, Streams};
+use super::lengths::Padding;
 use super::mask::{MASK_OVERHEAD, MaskKeys, SealKeys};
-use crate::congestion::delay::{DelayMeter, Departure};
+use crate::congestion::delay::{DelayMeter, Departure, Trailer};
 use crate::context::Context;
 use crate::event::OfflineReason;
-use crate::friend::identity::Secret;
+use crate::friend::identity::{Fingerprint, Secret};
 use crate::io::socket::{SendBatch, Socket};
 use crate::transport::signal::Signal;
 
@@ -23,14 +25,21 @@ const MAX_BATCH_PACKET_COUNT: usize = 44;
 
 const LONG_HEADER_BIT: u8 = 0x80;
 
-/// The reasons that a close frame can carry, indexed by its error code.
-const CLOSE_REASONS: [OfflineReason; 3] =
-    [OfflineReason::Closed, OfflineReason::Malformed, OfflineReason::WrongIdentity];
+/// The reasons that a close frame can carry, indexed by its error code: the sender's, and the
+/// receiver's.
+const CLOSE_REASONS: [(OfflineReason, OfflineReason); 5] = [
+    (OfflineReason::Closed, OfflineReason::Closed),
+    (OfflineReason::Malformed, OfflineReason::Malformed),
+    (OfflineReason::WrongIdentity, OfflineReason::WrongIdentity),
+    (OfflineReason::FriendOutdated, OfflineReason::NodeOutdated),
+    (OfflineReason::NodeOutdated, OfflineReason::FriendOutdated),
+];
 
 pub(crate) struct Session {
     pub(crate) quic: Quic,
     pub(crate) sealer: Sealer,
-    pub(crate) mask: MaskKeys,
+    mask: MaskKeys,
+    padding: Padding,
     /// Every candidate address until the friend replies; from then on exactly one.
     pub(crate) addresses: Vec<SocketAddr>,
     pub(crate) streams: Streams,
@@ -43,8 +52,10 @@ pub(crate) struct Session {
 
 /// What identifies a session.
 #[derive(Clone, Copy)]
-pub(crate) struct Dial {
-    pub(crate) secret: Secret,
+pub(crate) struct Dial<'a> {
+    pub(crate) secret: &'a Secret,
+    /// The friend's, or `None` while our invite is open.
+    pub(crate) fingerprint: Option<Fingerprint>,
     pub(crate) serial: u64,
     pub(crate) is_inviter: bool,
     pub(crate) is_dialer: bool,
@@ -53,16 +64,17 @@ pub(crate) struct Dial {
 impl Session {
     pub(crate) fn new(
         now: Instant,
-        dial: Dial,
+        dial: Dial<'_>,
         addresses: Vec<SocketAddr>,
         context: &mut Context,
     ) -> Self {
-        let Dial { secret, serial, is_inviter, is_dialer } = dial;
+        let Dial { secret, fingerprint, serial, is_inviter, is_dialer } = dial;
         let session = serial << 1 | u64::from(is_inviter == is_dialer);
         Self {
-            quic: Quic::new(&context.quic_config, is_dialer, now, &mut context.rng),
+            quic: Quic::new(now, &context.identity, fingerprint, is_dialer, &mut context.rng),
             sealer: Sealer::new(SealKeys::new(secret, is_inviter), serial, is_dialer),
             mask: MaskKeys::new(secret, is_inviter, session),
+            padding: Padding::new(secret, is_inviter),
             addresses,
             streams: Streams::default(),
             delays: DelayMeter::new(now),
@@ -77,11 +89,15 @@ impl Session {
         datagram.is_some_and(|datagram| self.quic.handle_datagram(time, datagram[..].into()))
     }
 
-    /// Passes a datagram that [`MaskKeys::unmask`] accepted to QUIC. Returns whether it was
-    /// authentic and not a replay.
-    pub(crate) fn handle_unmasked(&mut self, time: Instant, datagram: &[u8]) -> bool {
-        let packet = BytesMut::from(&datagram[..datagram.len() - MASK_OVERHEAD]);
-        self.quic.handle_datagram(time, packet)
+    /// Returns `None` unless `datagram` is a masked packet of this session. Otherwise returns its
+    /// trailer, if QUIC found it authentic and not a replay.
+    pub(crate) fn handle_masked(
+        &mut self,
+        time: Instant,
+        datagram: &mut [u8],
+    ) -> Option<Option<Trailer>> {
+        let (packet, trailer) = self.mask.unmask(datagram)?;
+        Some(self.quic.handle_datagram(time, BytesMut::from(packet)).then_some(trailer))
     }
 
     /// Drains QUIC's events and reads signals. Fails if the connection has ended.
@@ -99,8 +115,8 @@ impl Session {
         }
         let mut is_valid = true;
         self.streams.read(connection, SIGNAL_STREAM, |message| match Signal::decode(&message) {
-            Some(signal) => self.signals.push_back(signal),
-            None => is_valid = false,
+            Ok(signal) => self.signals.extend(signal),
+            Err(_) => is_valid = false,
         })?;
         is_valid.then_some(()).ok_or(OfflineReason::Malformed)
     }
@@ -136,10 +152,9 @@ impl Session {
 
     /// Ends the session, and tells the friend if `reason` has an error code.
     pub(crate) fn close(mut self, now: Instant, reason: OfflineReason, context: &mut Context) {
-        let code = CLOSE_REASONS.iter().position(|&known| known == reason);
-        if let (Some(code), Some(connection)) = (code, &mut self.quic.connection)
-            && !connection.is_closed()
-        {
+        let code = CLOSE_REASONS.iter().position(|&(sent, _)| sent == reason);
+        if let (Some(code), Some(connection)) = (code, &mut self.quic.connection) {
+            // This keeps the error of a connection that has already failed.
             connection.close(now, (code as u32).into(), Bytes::new());
             context.closed_sessions.push(self);
         }
@@ -172,17 +187,22 @@ impl Session {
                 burst_delay: context.uplink.get_burst_delay(),
             };
             let trailer = self.delays.record_departure(departure);
+            // The datagrams of a batch have one length, except for a shorter last one.
+            let max_len = transmit.segment_size.unwrap_or(self.quic.get_mtu()) + MASK_OVERHEAD;
             for packet in packets.chunks(packet_len) {
                 max_count = max_count.saturating_sub(1);
                 if packet[0] & LONG_HEADER_BIT == 0 {
-                    self.mask.mask(packet, trailer, &mut datagrams);
+                    let len = packet.len() + MASK_OVERHEAD;
+                    let padding_len = self.padding.draw_len(len, max_len, &mut context.rng);
+                    self.mask.mask(packet, trailer, padding_len, &mut datagrams);
                     continue;
                 }
                 for fragment in self.sealer.seal_handshake(packet, &mut context.rng) {
                     self.send_datagrams(&fragment, fragment.len(), socket, context);
                 }
             }
-            self.send_datagrams(&datagrams, packet_len + MASK_OVERHEAD, socket, context);
+            let segment_len = transmit.segment_size.map_or(datagrams.len().max(1), |_| max_len);
+            self.send_datagrams(&datagrams, segment_len, socket, context);
         }
         context.buffers = [packets, datagrams];
         max_count > 0
@@ -209,12 +229,21 @@ impl From<Malformed> for OfflineReason {
 }
 
 fn classify_error(error: ConnectionError) -> OfflineReason {
+    let key_mismatch = TransportErrorCode::crypto(AlertDescription::AccessDenied.into());
     match error {
         ConnectionError::ApplicationClosed(close) => {
-            let reason = CLOSE_REASONS.get(close.error_code.into_inner() as usize);
-            reason.copied().unwrap_or(OfflineReason::Closed)
+            let reasons = CLOSE_REASONS.get(close.error_code.into_inner() as usize);
+            reasons.map_or(OfflineReason::Closed, |&(_, received)| received)
         }
-        ConnectionError::TransportError(_) => OfflineReason::Malformed,
+        ConnectionError::TransportError(error) if error.code == key_mismatch => {
+            OfflineReason::WrongIdentity
+        }
+        ConnectionError::ConnectionClosed(close) if close.error_code == key_mismatch => {
+            OfflineReason::WrongIdentity
+        }
+        ConnectionError::TransportError(_) | ConnectionError::ConnectionClosed(_) => {
+            OfflineReason::Malformed
+        }
         _ => OfflineReason::Closed,
     }
 }

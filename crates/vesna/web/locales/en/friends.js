@@ -26,6 +26,10 @@ export const FRIENDS = {
     "Their data reaches you, but yours does not reach them. Check the firewall on both computers.",
   "friend.wrong_identity":
     "Either the invite was already used, or Vesna was set up anew on their computer. Ask them which, then remove this friend and exchange a new invite.",
+  "friend.friend_outdated":
+    "They have not upgraded Vesna yet. You will reconnect once they have, without a new invite.",
+  "friend.node_outdated":
+    "They have a newer version of Vesna. Upgrade yours, and you will reconnect without a new invite.",
   "friend.protocol_violation":
     "Their computer sent data that Vesna does not understand. Check that you both have the same version.",
 
