@@ -6,8 +6,8 @@ use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum, value_parser};
 use vesna_scenario::Scenario;
 use vesna_scenario::generate::{
-    Burst, LineMix, Peak, build_busy_relay, build_idle_hops, build_line_faults, build_route_age,
-    build_slow_hop, build_unshaped_relay,
+    Burst, LineMix, Mirrors, Outage, Peak, build_busy_relay, build_idle_hops, build_line_faults,
+    build_route_age, build_slow_hop, build_unshaped_relay,
 };
 
 use crate::merge::create_output;
@@ -32,6 +32,14 @@ enum Preset {
     Flooder,
     /// 30% of the nodes fetch a new recording from one 10 Mbit/s holder, during the peak's searches
     FlashCrowd,
+    /// The peak, with searches for three series of 300 episodes on 1, 9 and 50 holders
+    Series,
+    /// The peak's searches, with one 20 Mbit/s relay between all searchers and all holders
+    Bottleneck,
+    /// The peak, with the active entries of running downloads killed
+    EntryFailure,
+    /// The peak, with the busiest entries and mirror nodes killed
+    BusiestLost,
     /// 5, 20 and 200 MB across 7 idle hops
     IdleHops,
     /// Fast circuits through a relay whose slow hop carries many others
@@ -44,6 +52,16 @@ enum Preset {
     LineFaults,
     /// Routes that are used 10 minutes after their search, and a download that outlives its keys
     RouteAge,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum MirrorMode {
+    /// No node runs a mirror
+    Off,
+    /// They have a quota, and replicate by the protocol before time 0
+    Replicated,
+    /// Every file gets three holders among them, and the report says so
+    Placed,
 }
 
 #[derive(Args)]
@@ -69,6 +87,21 @@ pub(crate) struct GenerateArgs {
     /// Multiplies fetches only, in those presets
     #[arg(long, default_value_t = 1.0)]
     fetch_load: f64,
+    /// The share of the searches that match nearly every library, in those presets
+    #[arg(long, default_value_t = Peak::default().broad_share)]
+    broad_share: f64,
+    /// How half of the fiber nodes get copies, in those presets
+    #[arg(long, value_enum, default_value_t = MirrorMode::Off)]
+    mirrors: MirrorMode,
+    /// The most time that `--mirrors replicated` gets before time 0
+    #[arg(long, default_value_t = 600)]
+    settle_s: u32,
+    /// Gives each node two random friends as entries, in those presets
+    #[arg(long)]
+    arbitrary_entries: bool,
+    /// Gives the files that nobody fetches the sizes of recordings, for the simulator
+    #[arg(long)]
+    true_sizes: bool,
     /// The number of circuits in slow-hop and busy-relay
     #[arg(long, default_value_t = 2000, value_parser = value_parser!(u32).range(..=100_000))]
     circuits: u32,
@@ -84,6 +117,7 @@ impl GenerateArgs {
             [self.load, self.fetch_load].iter().all(|load| (0.0..=16.0).contains(load)),
             "--load and --fetch-load must be between 0 and 16"
         );
+        ensure!((0.0..=0.6).contains(&self.broad_share), "--broad-share must be between 0 and 0.6");
         let scenario = self.build_scenario();
         match &self.output {
             Some(path) => scenario.write(create_output(path)?)?,
@@ -101,6 +135,14 @@ impl GenerateArgs {
             measure_from_s: self.measure_from_s.into(),
             searches_per_s: reference.searches_per_s * self.load,
             downloads_per_node: reference.downloads_per_node * self.load * self.fetch_load,
+            broad_share: self.broad_share,
+            mirrors: match self.mirrors {
+                MirrorMode::Off => Mirrors::Off,
+                MirrorMode::Replicated => Mirrors::Replicated { settle_s: self.settle_s.into() },
+                MirrorMode::Placed => Mirrors::Placed,
+            },
+            has_arbitrary_entries: self.arbitrary_entries,
+            has_true_sizes: self.true_sizes,
             ..reference
         };
         let burst = Burst {
@@ -122,6 +164,10 @@ impl GenerateArgs {
             Preset::Overload => peak.burst = Some(burst),
             Preset::Flooder => peak.burst = Some(Burst { is_from_one_node: true, ..burst }),
             Preset::FlashCrowd => (peak.crowd_share, peak.downloads_per_node) = (0.3, 0.0),
+            Preset::Series => peak.has_series = true,
+            Preset::Bottleneck => (peak.has_bottleneck, peak.downloads_per_node) = (true, 0.0),
+            Preset::EntryFailure => peak.outage = Some(Outage::ActiveEntries),
+            Preset::BusiestLost => peak.outage = Some(Outage::BusiestNodes),
             Preset::IdleHops => return build_idle_hops(),
             Preset::SlowHop => return build_slow_hop(self.circuits as usize),
             Preset::BusyRelay => return build_busy_relay(self.circuits as usize),

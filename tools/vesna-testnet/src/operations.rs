@@ -28,7 +28,7 @@ pub(crate) async fn perform_search(session: Arc<Session>, search: Search) {
     let recorder = &session.recorder;
     recorder.record_issue(&search.id, search.at_s);
     let mut searcher = Searcher { session: &session, op: &search.id, seen: HashSet::new() };
-    let outcome = searcher.search(&search.query, |_| ());
+    let outcome = searcher.search(&search.query, search.timeout_s(), |_| ());
     if let Ok(Err(reason)) = timeout_at(recorder.to_instant(recorder.duration_s), outcome).await {
         recorder.record_event(|t_s| HistoryEvent::Failed { op: search.id.clone(), t_s, reason });
     }
@@ -41,14 +41,15 @@ struct Searcher<'a> {
 }
 
 impl Searcher<'_> {
-    /// Searches for 10 s, and records each new hash before passing it to `handle_hash`.
+    /// Searches for `timeout_s`, and records each new hash before passing it to `handle_hash`.
     async fn search(
         &mut self,
         query: &str,
+        timeout_s: f64,
         mut handle_hash: impl FnMut(ContentHash),
     ) -> Result<(), String> {
-        let deadline = Instant::now() + Duration::from_secs_f64(SEARCH_TIMEOUT_S);
-        let request = &SearchRequest { query: query.to_owned(), timeout_s: Some(SEARCH_TIMEOUT_S) };
+        let deadline = Instant::now() + Duration::from_secs_f64(timeout_s);
+        let request = &SearchRequest { query: query.to_owned(), timeout_s: Some(timeout_s) };
         let response =
             self.session.retry_request(async |client| client.post("/api/search", request).await);
         let mut stream = match timeout_at(deadline, response).await {
@@ -121,7 +122,7 @@ impl Fetcher {
                 let window = sleep(Duration::from_secs_f64(SEARCH_TIMEOUT_S));
                 // Sending fails only if the scenario has ended.
                 let handle_hash = |hash| _ = (hash == expected).then(|| sender.send(Ok(())));
-                outcome = searcher.search(&fetch.query, handle_hash).await;
+                outcome = searcher.search(&fetch.query, SEARCH_TIMEOUT_S, handle_hash).await;
                 if searcher.seen.contains(&expected) {
                     return;
                 }

@@ -5,18 +5,22 @@
 mod catalog;
 mod faults;
 mod lines;
+mod mirrors;
 mod names;
 mod network;
 mod peak;
 mod presets;
+mod variants;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
 
 pub use lines::{build_line_faults, build_route_age};
+pub use mirrors::Mirrors;
 pub use network::{LineMix, MAX_FRIEND_COUNT, generate_lines, generate_links};
 pub use peak::{Burst, Peak};
 pub use presets::{build_busy_relay, build_idle_hops, build_slow_hop, build_unshaped_relay};
+pub use variants::Outage;
 
 use crate::{Action, Scenario};
 

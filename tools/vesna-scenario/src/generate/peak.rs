@@ -8,18 +8,20 @@ use rand::{RngExt, SeedableRng};
 
 use super::catalog::{Catalog, UNFETCHED_SIZE, draw_size};
 use super::faults::FaultPlan;
+use super::mirrors::draw_mirror_nodes;
 use super::names::{BROAD_QUERY, Subject};
+use super::variants::{add_bottleneck, add_series, draw_arbitrary_entries, draw_true_sizes};
 use super::{
-    LineMix, draw_arrivals, draw_log_normal, finish_scenario, generate_lines, generate_links,
-    round_to_thousandths,
+    LineMix, Mirrors, Outage, draw_arrivals, draw_log_normal, finish_scenario, generate_lines,
+    generate_links, round_to_thousandths,
 };
 use crate::{Action, Fetch, File, Graph, Header, Id, Line, NodeId, Scenario, Search};
 
 /// The share of searches that match nothing.
 const ABSENT_SHARE: f64 = 1.0 / 3.0;
 
-/// The share of searches that match nearly every node that shares anything: 2 a second.
-const BROAD_SHARE: f64 = 0.005;
+/// The number of files that a broad search should find: a page of results.
+const BROAD_RESULT_COUNT: usize = 20;
 
 /// The median and the spread of the target fetch rates: 4 Mbit/s, and 1 Mbit/s for the slowest 5%.
 const TARGET_RATE_BITS_PER_S: f64 = 4e6;
@@ -49,6 +51,8 @@ pub struct Peak {
     pub measure_from_s: f64,
     /// Searches a second in the whole network, including the first search of each fetch.
     pub searches_per_s: f64,
+    /// The share of the searches that match nearly every node that shares anything.
+    pub broad_share: f64,
     /// Active downloads per node if fetches run at the target rates of mixed lines.
     pub downloads_per_node: f64,
     /// The share of the nodes that go offline each minute.
@@ -62,6 +66,18 @@ pub struct Peak {
     /// The share of the nodes that fetch one new recording from one 10 Mbit/s holder at
     /// `measure_from_s`.
     pub crowd_share: f64,
+    /// How half of the fiber nodes get copies.
+    pub mirrors: Mirrors,
+    /// Whether each node's entries are two random friends, whatever their lines.
+    pub has_arbitrary_entries: bool,
+    /// Whether the files that nobody fetches have the sizes of recordings too.
+    pub has_true_sizes: bool,
+    /// Whether three series of 300 episodes are shared and searched for.
+    pub has_series: bool,
+    /// Whether all hits cross one relay of 20 Mbit/s.
+    pub has_bottleneck: bool,
+    /// The nodes that fail after a third of the measured time.
+    pub outage: Option<Outage>,
 }
 
 /// Additional searches during a part of the run.
@@ -86,12 +102,19 @@ impl Default for Peak {
             duration_s: 150.0,
             measure_from_s: 30.0,
             searches_per_s: 400.0,
+            broad_share: 0.02,
             downloads_per_node: 0.2,
             churn_per_minute: 0.0,
             faults_per_action: 0,
             has_rolling_restart: false,
             burst: None,
             crowd_share: 0.0,
+            mirrors: Mirrors::Off,
+            has_arbitrary_entries: false,
+            has_true_sizes: false,
+            has_series: false,
+            has_bottleneck: false,
+            outage: None,
         }
     }
 }
@@ -132,7 +155,32 @@ impl Peak {
             .collect();
         let name = format!("peak-{:?}-{}-seed-{}", self.line_mix, self.node_count, self.seed);
         let header = Header::new(&name.to_lowercase(), self.duration_s, self.measure_from_s);
-        finish_scenario(Scenario { header, lines, links, files, actions, ..Scenario::default() })
+        let mut scenario = Scenario { header, lines, links, files, actions, ..Scenario::default() };
+        self.apply_variants(&mut scenario, std::array::from_fn(|_| fork_rng()));
+        finish_scenario(scenario)
+    }
+
+    /// Each variant has its own stream, so that it is the same whichever others are applied.
+    fn apply_variants(&self, scenario: &mut Scenario, rngs: [StdRng; 5]) {
+        let [mut graph_rng, mut series_rng, mut size_rng, mut entry_rng, mut mirror_rng] = rngs;
+        if self.has_bottleneck {
+            add_bottleneck(&mut graph_rng, scenario);
+        }
+        if self.has_series {
+            add_series(&mut series_rng, scenario);
+        }
+        if self.has_true_sizes {
+            draw_true_sizes(&mut size_rng, scenario);
+        }
+        if self.has_arbitrary_entries {
+            draw_arbitrary_entries(&mut entry_rng, scenario);
+        }
+        let mirror_nodes = draw_mirror_nodes(&mut mirror_rng, &scenario.lines);
+        self.mirrors.apply(&mut mirror_rng, scenario, &mirror_nodes);
+        if let Some(outage) = self.outage {
+            let at_s = self.measure_from_s + (self.duration_s - self.measure_from_s) / 3.0;
+            outage.apply(scenario, &mirror_nodes, round_to_thousandths(at_s));
+        }
     }
 
     /// Generates one sequence of fetches for each download that should be active. The next fetch
@@ -186,23 +234,28 @@ impl Peak {
             searches.push(Search { node: flooder.unwrap_or(search.node), ..search });
         }
         for search in searches.iter_mut().filter(|search| Some(search.node) == flooder) {
-            search.expect.clear();
+            (search.expect, search.expect_count) = (Vec::new(), None);
         }
         searches
     }
 
     fn draw_search(&self, rng: &mut StdRng, catalog: &Catalog, at_s: f64) -> Search {
         let kind: f64 = rng.random();
+        let is_broad = (ABSENT_SHARE..ABSENT_SHARE + self.broad_share).contains(&kind);
         let (query, expect) = if kind < ABSENT_SHARE {
             (Subject::draw_absent(rng).draw_query(rng), vec![])
-        } else if kind < ABSENT_SHARE + BROAD_SHARE {
+        } else if is_broad {
             (BROAD_QUERY.to_owned(), vec![])
         } else {
             let index = catalog.draw_file(rng);
             let expect = catalog.find_matches(index).map(|file| file.id.clone()).collect();
             (catalog.draw_query(rng, index), expect)
         };
-        Search::new(Id::Number(0), at_s, rng.random_range(0..self.node_count), query, expect)
+        Search {
+            expect_count: is_broad.then_some(BROAD_RESULT_COUNT),
+            group: is_broad.then(|| "broad".to_owned()),
+            ..Search::new(Id::Number(0), at_s, rng.random_range(0..self.node_count), query, expect)
+        }
     }
 
     fn plan_faults(
@@ -299,7 +352,8 @@ mod tests {
 
         assert!((395.0..405.0).contains(&(scenario.actions.len() as f64 / 150.0)));
         let searches: Vec<_> = scenario.searches().collect();
-        assert!((0.32..0.36).contains(&get_share(&searches, |search| search.expect.is_empty())));
+        assert!((0.34..0.37).contains(&get_share(&searches, |search| search.expect.is_empty())));
+        assert!((0.017..0.023).contains(&get_share(&searches, |it| it.expect_count.is_some())));
     }
 
     #[test]
@@ -325,6 +379,10 @@ mod tests {
             faults_per_action: 2,
             burst: Some(burst),
             crowd_share: 0.3,
+            mirrors: Mirrors::Replicated { settle_s: 60.0 },
+            has_arbitrary_entries: true,
+            has_true_sizes: true,
+            has_series: true,
             ..Peak::default()
         };
         let mut written = Vec::new();

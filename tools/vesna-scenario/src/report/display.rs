@@ -11,11 +11,20 @@ impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let names: Vec<_> = self.scenarios.iter().map(|it| it.escape_debug().to_string()).collect();
         writeln!(f, "{}: {} nodes", names.join(", "), self.node_count)?;
+        if let Some(count) = self.placed_copies {
+            writeln!(
+                f,
+                "copies were placed by the generator: {count} fast holders for every file"
+            )?;
+        }
         if self.fetch.rate_mbit.count > 0 {
             self.fetch.fmt(f)?;
-            writeln!(f, "roofline, Mbit/s     {}", self.roofline.fair_rate_mbit)?;
             writeln!(f, "breaks at downloaders {:?}", self.downloader_breaks)?;
             writeln!(f, "breaks at sources    {:?}", self.source_breaks)?;
+        }
+        if self.entry_failover_s.count > 0 {
+            let gap = self.entry_failover_s;
+            writeln!(f, "entry failover, s    {gap}  max {:.2}", gap.max)?;
         }
         let search = &self.search;
         if search.recall.total > 0 {
@@ -24,12 +33,14 @@ impl Display for Report {
             search.recall_by_hops.iter().try_for_each(|(hops, it)| write!(f, " {hops}: {it}"))?;
             writeln!(f, "\nsearch latency, s    {}", search.latency_s)?;
         }
+        for (group, recall) in &search.recall_by_group {
+            writeln!(f, "recall of {} {recall}", group.escape_debug())?;
+        }
         let (failed, unknown) = (search.failed_count, search.unknown_result_count);
         writeln!(f, "failed searches {failed}, results with an unknown hash {unknown}")?;
         self.write_timeline(f)?;
 
-        let floor = self.roofline.search_floor_mbit;
-        writeln!(f, "nodes, mean / max (search floor {floor:.2} Mbit/s):")?;
+        writeln!(f, "nodes, mean / median / max:")?;
         writeln!(f, "  all    {}", self.nodes.all)?;
         for (class, usage) in &self.nodes.by_class {
             writeln!(f, "  {:<6} {usage}", format!("{class:?}").to_lowercase())?;
@@ -58,6 +69,8 @@ impl Display for FetchReport {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "fetch rate, Mbit/s   {}", self.rate_mbit)?;
         writeln!(f, "  with one holder    {}", self.single_holder_rate_mbit)?;
+        writeln!(f, "  bound              {}", self.bound_mbit)?;
+        writeln!(f, "  rate / bound       {}", self.share_of_bound)?;
         writeln!(f, "  search, s          {}", self.search_s)?;
         writeln!(f, "  first byte, s      {}", self.first_byte_s)?;
         writeln!(f, "  ramp-up, s         {}", self.ramp_up_s)?;
@@ -112,9 +125,9 @@ impl Display for NodeUsage {
             ("upload Mbit/s", self.upload_mbit),
             ("% of uplink", self.uplink_percent),
         ];
-        columns
-            .iter()
-            .try_for_each(|(name, it)| write!(f, " {name} {:5.2} / {:<5.1}", it.mean, it.max))
+        columns.iter().try_for_each(|(name, it)| {
+            write!(f, " {name} {:5.2} / {:5.2} / {:<5.1}", it.mean, it.median, it.max)
+        })
     }
 }
 

@@ -14,6 +14,9 @@ const RECOVERY_S: f64 = 10.0;
 /// Progress records lag by up to this long, so bytes recorded within it may predate the fault.
 const RECORD_LAG_S: f64 = 1.5;
 
+/// Chunks that were in flight when an entry failed are verified and recorded within this time.
+const DRAIN_S: f64 = 5.0;
+
 /// The fetches from the beginning of a fault until 10 s after its end.
 #[derive(Clone, Debug, Serialize)]
 pub struct FaultReport {
@@ -58,4 +61,26 @@ pub(super) fn build_reports(run: &Run<'_>) -> Vec<FaultReport> {
         }
     };
     run.scenario.faults().filter(|fault| fault.at_s < duration_s).map(build_report).collect()
+}
+
+/// Returns the longest time without a verified chunk, for each download that was running when its
+/// fastest entry went offline. Downloads that lost their own node or every holder are left out.
+pub(super) fn measure_failovers(run: &Run<'_>) -> Vec<f64> {
+    let entries = run.scenario.list_fastest_entries();
+    let mut gaps_s = Vec::new();
+    for (fetch, operation) in run.get_fetches().filter(|it| run.has_reachable_holder(it.0, it.1)) {
+        let outages = entries[fetch.node as usize].into_iter().flat_map(|it| run.list_outages(it));
+        for failed_s in outages.map(|span| span.start) {
+            if !operation.is_downloading(&(failed_s..failed_s)) {
+                continue;
+            }
+            let advances = operation.progress.windows(2).filter(|pair| pair[1].1 > pair[0].1);
+            let later_advances = advances.map(|pair| pair[1].0).filter(|&t_s| t_s > failed_s);
+            let times_s: Vec<f64> =
+                [failed_s].into_iter().chain(later_advances).chain([operation.ended_s]).collect();
+            let gaps = times_s.windows(2).filter(|pair| pair[0] < failed_s + DRAIN_S);
+            gaps_s.push(gaps.map(|pair| pair[1] - pair[0]).fold(0.0, f64::max));
+        }
+    }
+    gaps_s
 }

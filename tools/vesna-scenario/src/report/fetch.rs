@@ -24,6 +24,10 @@ pub struct FetchReport {
     pub rate_mbit: Distribution,
     /// The same, for the files that have one holder at time 0.
     pub single_holder_rate_mbit: Distribution,
+    /// The highest rate that the downlink and the possible sources' uplinks allow each fetch.
+    pub bound_mbit: Distribution,
+    /// Each fetch's rate as a share of its own bound.
+    pub share_of_bound: Distribution,
     /// The completed fetches among those that ended.
     pub completion: Ratio,
     /// The same, for those whose downloader and one of whose holders had no fault meanwhile.
@@ -57,6 +61,7 @@ pub struct FetchSample {
     pub size: u64,
     pub outcome: FetchOutcome,
     pub rate_mbit: f64,
+    pub bound_mbit: f64,
     /// The rate timed from the result instead of from `issued`.
     pub rate_from_result_mbit: Option<f64>,
     pub search_s: Option<f64>,
@@ -103,9 +108,13 @@ impl FetchReport {
         Self {
             rate_mbit: summarize(|it| Some(it.rate_mbit)),
             single_holder_rate_mbit: summarize(|it| (it.holder_count == 1).then_some(it.rate_mbit)),
+            bound_mbit: summarize(|it| Some(it.bound_mbit)),
+            share_of_bound: summarize(|it| {
+                (it.bound_mbit > 0.0).then(|| it.rate_mbit / it.bound_mbit)
+            }),
             completion: ended.iter().map(|(.., it)| it.failure.is_none()).collect(),
             reachable_completion: (ended.iter())
-                .filter(|(run, fetch, operation)| has_reachable_holder(run, fetch, operation))
+                .filter(|(run, fetch, operation)| run.has_reachable_holder(fetch, operation))
                 .map(|(.., operation)| operation.failure.is_none())
                 .collect(),
             unfinished_count: unfinished.len(),
@@ -147,6 +156,7 @@ impl FetchSample {
             size: file.size,
             outcome: operation.outcome,
             rate_mbit: to_mbit(bytes, ended_s - issued_s),
+            bound_mbit: run.source_uplinks.compute_bound_mbit(fetch, file),
             rate_from_result_mbit: result_s.map(|t_s| to_mbit(bytes, ended_s - t_s)),
             search_s: result_s.map(|t_s| t_s - issued_s),
             first_byte_s: first_byte_s.zip(result_s).map(|(end_s, start_s)| end_s - start_s),
@@ -160,12 +170,6 @@ impl FetchSample {
             fastest_holders: holders,
         }
     }
-}
-
-fn has_reachable_holder(run: &Run<'_>, fetch: &Fetch, operation: &Operation<'_>) -> bool {
-    let span = operation.issued_s..operation.ended_s;
-    let is_available = |&node: &NodeId| run.is_available(node, &fetch.file, &span);
-    is_available(&fetch.node) && run.files[&fetch.file].holders.iter().any(is_available)
 }
 
 fn is_stalled(operation: &Operation<'_>) -> bool {

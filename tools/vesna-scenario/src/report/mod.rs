@@ -3,12 +3,12 @@
 //! Only operations issued at or after `measure_from_s` count, except in the timeline and the fault
 //! table. Several runs are pooled as samples, never as averages of percentiles.
 
+mod bound;
 mod display;
 mod distribution;
 mod faults;
 mod fetch;
 mod nodes;
-mod roofline;
 mod run;
 mod search;
 
@@ -20,7 +20,6 @@ pub use distribution::{Distribution, Ratio};
 pub use faults::FaultReport;
 pub use fetch::{FetchOutcome, FetchReport, FetchSample};
 pub use nodes::{NodeReport, NodeUsage};
-pub use roofline::Roofline;
 pub use search::SearchReport;
 
 use crate::{HistoryEvent, Scenario};
@@ -36,20 +35,22 @@ pub struct Report {
     pub scenarios: Vec<String>,
     /// The number of nodes in the largest of them.
     pub node_count: usize,
+    /// The holders that the generator placed for every file, if replication did not make them.
+    pub placed_copies: Option<usize>,
     /// The main job.
     pub fetch: FetchReport,
     /// Recall and latency.
     pub search: SearchReport,
     /// What the nodes used.
     pub nodes: NodeReport,
-    /// What the lines would allow.
-    pub roofline: Roofline,
     /// The number of circuit breaks by reason, as the downloaders reported them.
     pub downloader_breaks: BTreeMap<String, usize>,
     /// The same, as the sources reported them.
     pub source_breaks: BTreeMap<String, usize>,
     /// The fetches during each fault.
     pub faults: Vec<FaultReport>,
+    /// The longest time without a verified chunk of each download whose fastest entry failed.
+    pub entry_failover_s: Distribution,
     /// The whole run, warm-up included, in intervals of 10 s.
     pub timeline: Vec<Interval>,
 }
@@ -95,13 +96,14 @@ impl Report {
         Self {
             scenarios: runs.iter().map(|run| run.scenario.header.name.clone()).collect(),
             node_count: runs.iter().map(|run| run.scenario.lines.len()).max().unwrap_or(0),
+            placed_copies: runs.iter().find_map(|run| run.scenario.header.placed_copies),
             fetch: FetchReport::build(&runs),
             search: SearchReport::build(&runs, &pairs),
             nodes: NodeReport::build(&runs),
-            roofline: Roofline::build(&runs),
             downloader_breaks,
             source_breaks,
             faults: runs.iter().flat_map(faults::build_reports).collect(),
+            entry_failover_s: runs.iter().flat_map(faults::measure_failovers).collect(),
             timeline,
         }
     }
@@ -158,7 +160,11 @@ mod tests {
 "#;
 
     fn build_report() -> Report {
-        let scenario = Scenario::read(SCENARIO.as_bytes()).unwrap();
+        build_report_of(SCENARIO)
+    }
+
+    fn build_report_of(scenario: &str) -> Report {
+        let scenario = Scenario::read(scenario.as_bytes()).unwrap();
         Report::build(&[(&scenario, &read_history(HISTORY.as_bytes()).unwrap())])
     }
 
@@ -180,9 +186,34 @@ mod tests {
     }
 
     #[test]
-    fn roofline_splits_bottleneck_evenly() {
-        let rate = build_report().roofline.fair_rate_mbit;
-        assert!(rate.p5 > 1.8 && rate.max < 2.2, "{rate:?}");
+    fn bound_follows_lines_of_ends_and_ignores_relay() {
+        // 160 Mbit at 90% of 90 Mbit/s take 1.975 s, after 0.4 s of set-up.
+        let sample = build_report().fetch.slowest.pop().unwrap();
+        assert_eq!((sample.rate_mbit, (sample.bound_mbit * 10.0).round()), (2.0, 674.0));
+        assert_eq!(build_report().fetch.share_of_bound.max, 2.0 / sample.bound_mbit);
+    }
+
+    #[test]
+    fn group_recall_uses_own_timeout_and_expected_count() {
+        let search = r#""id":1,"at_s":10,"node":0,"query":"a","expect":[0,1]"#;
+        let compute_recall = |fields: &str| {
+            let text = SCENARIO.replace(search, &format!(r#"{search},"group":"g"{fields}"#));
+            let recall = build_report_of(&text).search.recall_by_group["g"];
+            (recall.count, recall.total)
+        };
+        assert_eq!(compute_recall(""), (1, 2));
+        assert_eq!(compute_recall(r#","timeout_s":30"#), (2, 2));
+        assert_eq!(compute_recall(r#","expect_count":5"#), (1, 5));
+    }
+
+    #[test]
+    fn failover_is_longest_gap_after_failure_of_entry() {
+        assert_eq!(build_report().entry_failover_s.count, 0);
+        let failover_s =
+            build_report_of(&SCENARIO.replace(r#""kill","node":2"#, r#""kill","node":1"#))
+                .entry_failover_s;
+        // The fetches advance at 90 and 99 s, after the fault at 85 s.
+        assert_eq!((failover_s.count, failover_s.p5, failover_s.max), (2, 5.0, 14.0));
     }
 
     #[test]

@@ -3,8 +3,9 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
+use super::bound::SourceUplinks;
 use super::{FetchOutcome, to_mbit};
-use crate::{Fault, Fetch, File, Graph, HistoryEvent, Id, NodeId, Scenario};
+use crate::{Fault, FaultAction, Fetch, File, Graph, HistoryEvent, Id, NodeId, Scenario};
 
 pub(super) struct Run<'a> {
     pub(super) scenario: &'a Scenario,
@@ -12,6 +13,7 @@ pub(super) struct Run<'a> {
     pub(super) graph: Graph,
     pub(super) files: HashMap<&'a Id, &'a File>,
     pub(super) operations: HashMap<&'a Id, Operation<'a>>,
+    pub(super) source_uplinks: SourceUplinks<'a>,
     faults: HashMap<NodeId, Vec<&'a Fault>>,
 }
 
@@ -49,7 +51,8 @@ impl<'a> Run<'a> {
         let mut faults: HashMap<_, Vec<_>> = HashMap::new();
         scenario.faults().for_each(|fault| faults.entry(fault.node).or_default().push(fault));
         let graph = Graph::new(scenario.lines.len(), &scenario.links);
-        Self { scenario, history, graph, files, operations, faults }
+        let source_uplinks = SourceUplinks::new(scenario);
+        Self { scenario, history, graph, files, operations, source_uplinks, faults }
     }
 
     /// Returns the time after the warm-up.
@@ -70,20 +73,38 @@ impl<'a> Run<'a> {
             .collect()
     }
 
+    /// Returns the times during which a fault takes `node` off the network.
+    pub(super) fn list_outages(&self, node: NodeId) -> impl Iterator<Item = Range<f64>> {
+        use FaultAction::{CorruptFile, Cut, Kill, Pause, RotateKey, Stop, Throttle, Wipe};
+        let outages = self.list_faults(node).filter(|fault| match fault.action {
+            Stop | Kill | Pause | Wipe => true,
+            Cut => fault.peer.is_none(),
+            CorruptFile | Throttle | RotateKey => false,
+        });
+        outages.map(|fault| fault.at_s..fault.at_s + fault.for_s.unwrap_or(f64::INFINITY))
+    }
+
     /// Returns whether no fault takes `node` off the network, or damages its copy of `file`, at
-    /// any time within `span`.
+    /// any time within `span`. The node's entries are not considered: their outage is a miss.
     pub(super) fn is_available(&self, node: NodeId, file: &Id, span: &Range<f64>) -> bool {
-        use crate::FaultAction::{CorruptFile, Cut, Kill, Pause, RotateKey, Stop, Throttle, Wipe};
-        !self.faults.get(&node).into_iter().flatten().any(|fault| {
-            let is_relevant = match fault.action {
-                Stop | Kill | Pause | Wipe => true,
-                Cut => fault.peer.is_none(),
-                CorruptFile => fault.file.as_ref() == Some(file),
-                Throttle | RotateKey => false,
-            };
-            let ended_s = fault.for_s.map_or(f64::INFINITY, |for_s| fault.at_s + for_s);
-            is_relevant && fault.at_s < span.end && span.start < ended_s
-        })
+        let is_damaging = |fault: &Fault| {
+            fault.action == FaultAction::CorruptFile
+                && fault.file.as_ref() == Some(file)
+                && fault.at_s < span.end
+        };
+        !self.list_faults(node).any(is_damaging)
+            && !self.list_outages(node).any(|it| it.start < span.end && span.start < it.end)
+    }
+
+    /// Returns whether the downloader and one holder were available throughout `operation`.
+    pub(super) fn has_reachable_holder(&self, fetch: &Fetch, operation: &Operation<'_>) -> bool {
+        let span = operation.issued_s..operation.ended_s;
+        let is_available = |&node: &NodeId| self.is_available(node, &fetch.file, &span);
+        is_available(&fetch.node) && self.files[&fetch.file].holders.iter().any(is_available)
+    }
+
+    fn list_faults(&self, node: NodeId) -> impl Iterator<Item = &'a Fault> {
+        self.faults.get(&node).into_iter().flatten().copied()
     }
 }
 

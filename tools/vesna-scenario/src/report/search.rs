@@ -1,15 +1,15 @@
 //! Recall and search latency.
 //!
-//! A search issued less than 10 s before the end of the run is left out: its window is cut short.
+//! A search whose timeout ends after the run is left out.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use rayon::prelude::*;
 use serde::Serialize;
 
 use super::run::{Operation, Run};
 use super::{Distribution, Ratio};
-use crate::{Graph, NodeId, SEARCH_TIMEOUT_S, Search};
+use crate::{Graph, NodeId, Search};
 
 /// The distance within which every holder must be found.
 const PROMISED_HOPS: u16 = 7;
@@ -17,12 +17,15 @@ const PROMISED_HOPS: u16 = 7;
 /// The measured searches.
 #[derive(Clone, Debug, Serialize)]
 pub struct SearchReport {
-    /// The (search, expected file) pairs with a result within 10 s.
+    /// The (search, expected file) pairs with a result within the search's timeout.
     pub recall: Ratio,
-    /// The same, where the searcher and a holder within 7 hops had no fault in those 10 s.
+    /// The same, where the searcher and a holder within 7 hops had no fault in that time.
     pub reachable_recall: Ratio,
     /// The same, by the distance to the nearest holder without a fault, at any distance.
     pub recall_by_hops: BTreeMap<u16, Ratio>,
+    /// The recall of the searches of each `group`. A search with `expect_count` has that many
+    /// trials, and each file that it found is a success.
+    pub recall_by_group: BTreeMap<String, Ratio>,
     /// From `issued` to the first expected result.
     pub latency_s: Distribution,
     /// The number of searches that a node refused or could not be sent.
@@ -52,7 +55,17 @@ impl SearchReport {
                 get_searches(run).filter(|(it, _)| run.get_measured_span().contains(&it.at_s))
             })
             .collect();
+        let mut trials_by_group: BTreeMap<String, Vec<bool>> = BTreeMap::new();
+        for (search, operation) in &searches {
+            if let Some(group) = &search.group {
+                let trials = trials_by_group.entry(group.clone()).or_default();
+                trials.extend(list_trials(search, operation));
+            }
+        }
         Self {
+            recall_by_group: (trials_by_group.into_iter())
+                .map(|(group, trials)| (group, trials.into_iter().collect()))
+                .collect(),
             recall: pairs.map(|pair| pair.is_found).collect(),
             reachable_recall: (trials_by_hops.range(..=PROMISED_HOPS))
                 .flat_map(|(_, trials)| trials.iter().copied())
@@ -75,6 +88,17 @@ impl SearchReport {
     }
 }
 
+/// Returns whether each result that `search` expects came in time.
+fn list_trials(search: &Search, operation: &Operation<'_>) -> Vec<bool> {
+    let deadline_s = operation.issued_s + search.timeout_s();
+    let timely_results = operation.results.iter().filter(|&&(_, t_s)| t_s <= deadline_s);
+    let found: HashSet<_> = timely_results.filter_map(|&(file, _)| file).collect();
+    match search.expect_count {
+        Some(count) => (0..count).map(|index| index < found.len()).collect(),
+        None => search.expect.iter().map(|file| found.contains(file)).collect(),
+    }
+}
+
 /// Returns every pair of the run, including those of the warm-up.
 pub(super) fn collect_pairs(run: &Run<'_>) -> Vec<Pair> {
     let mut searches_by_node: HashMap<NodeId, Vec<_>> = HashMap::new();
@@ -85,7 +109,7 @@ pub(super) fn collect_pairs(run: &Run<'_>) -> Vec<Pair> {
         let distances = run.graph.compute_distances(node);
         let mut pairs = Vec::new();
         for (search, operation) in searches {
-            let span = operation.issued_s..operation.issued_s + SEARCH_TIMEOUT_S;
+            let span = operation.issued_s..operation.issued_s + search.timeout_s();
             pairs.extend(search.expect.iter().map(|file| {
                 Pair {
                     issued_s: span.start,
@@ -108,6 +132,6 @@ pub(super) fn collect_pairs(run: &Run<'_>) -> Vec<Pair> {
 
 fn get_searches<'a>(run: &'a Run<'_>) -> impl Iterator<Item = (&'a Search, &'a Operation<'a>)> {
     (run.scenario.searches())
-        .filter(|search| search.at_s + SEARCH_TIMEOUT_S <= run.scenario.header.duration_s)
+        .filter(|search| search.at_s + search.timeout_s() <= run.scenario.header.duration_s)
         .filter_map(|search| Some((search, run.operations.get(&search.id)?)))
 }
