@@ -184,7 +184,7 @@ def measure_download(nodes: list[Node], size_mb: int) -> Measurement:
     """Share a new random file on the last node, and fetch it from the first."""
     downloader, *relays, source = nodes
     word = os.urandom(6).hex()
-    original, copy = source.directory / word / f"{word}.bin", downloader.directory / word
+    original, copy = source.directory / word / f"{word}.mp3", downloader.directory / word
     original.parent.mkdir()
     with original.open("wb") as file:
         file.writelines(os.urandom(1_000_000) for _ in range(size_mb))

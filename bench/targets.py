@@ -20,10 +20,21 @@ PEAK_OPTIONS = "--nodes 500 --fetch-load 1.5"
 # The arguments of `vesna-testnet generate`, by scenario name.
 SCENARIOS = {
     "peak": f"peak {PEAK_OPTIONS}",
+    "placed": f"peak {PEAK_OPTIONS} --mirrors placed",
+    "replicated": f"peak {PEAK_OPTIONS} --mirrors replicated",
+    "arbitrary-entries": f"peak {PEAK_OPTIONS} --mirrors placed --arbitrary-entries",
     "slow-lines": "slow-lines --nodes 500",
+    "slow-lines-placed": "slow-lines --nodes 500 --mirrors placed",
     "searches-only": "searches-only --nodes 500",
     "churn": f"churn {PEAK_OPTIONS}",
+    "churn-placed": f"churn {PEAK_OPTIONS} --mirrors placed",
+    "entry-failure": f"entry-failure {PEAK_OPTIONS}",
+    "busiest-lost": f"busiest-lost {PEAK_OPTIONS} --mirrors placed",
+    "series": f"series {PEAK_OPTIONS}",
+    "bottleneck": "bottleneck --nodes 500",
+    "broad": f"peak {PEAK_OPTIONS} --broad-share 0.3",
     "twice-peak": f"peak {PEAK_OPTIONS} --load 2",
+    "broad-overload": "searches-only --nodes 500 --load 4 --broad-share 0.3",
     "overload": f"overload {PEAK_OPTIONS}",
     "flooder": f"flooder {PEAK_OPTIONS}",
     "flash-crowd": "flash-crowd --nodes 500",
@@ -73,18 +84,23 @@ def summarize_network(report: Record) -> str:
         parts += [
             f"Mbit/s {format_values(fetch['rate_mbit'], 'median', 'p5')}",
             f"n={fetch['rate_mbit']['count']}",
-            f"roofline {format_values(report['roofline']['fair_rate_mbit'], 'median', 'p5')}",
+            f"of bound {format_values(fetch['share_of_bound'], 'median', 'p5')}",
             f"completed {format_ratio(fetch['reachable_completion'])}",
             f"stalled {fetch['stalled_count']}",
             f"active {fetch['active_per_node']:.3f}",
         ]
+    if report["entry_failover_s"]["count"]:
+        parts.append(f"failover {format_values(report['entry_failover_s'], 'median', 'max')}")
+    adsl_share = report["nodes"]["by_class"]["adsl"]["uplink_percent"]
     parts += [
         f"recall {format_ratio(search['reachable_recall'])}",
+        *(f"{group} {format_ratio(ratio)}" for group, ratio in search["recall_by_group"].items()),
         f"latency {format_values(search['latency_s'], 'median', 'p95')}",
         f"CPU% {format_values(nodes['cpu_percent'], 'mean', 'max')}",
         f"RSS {format_values(nodes['peak_rss_mb'], 'mean', 'max')}",
         f"upload {format_values(nodes['upload_mbit'], 'mean')}",
         f"uplink% {format_values(nodes['uplink_percent'], 'max')}",
+        f"ADSL uplink% {format_values(adsl_share, 'median')}",
     ]
     return " ".join(parts)
 
@@ -155,7 +171,7 @@ def summarize_runs(testnet: Path, name: str, directories: list[Path]) -> str:
             parts = [summarize_faults(report), *map(summarize_relay, directories)]
         case "unshaped-relay":
             parts = [*map(summarize_relay, directories)]
-        case "overload" | "flooder":
+        case "overload" | "flooder" | "busiest-lost":
             parts = [summarize_network(report), summarize_timeline(report)]
         case _:
             parts = [summarize_network(report)]

@@ -37,6 +37,7 @@ impl Incident {
 
 pub(crate) struct Network {
     graph: Graph,
+    entries: Vec<Vec<NodeId>>,
     /// Sorted by their beginning.
     pub(crate) incidents: Vec<Incident>,
     incident_indexes_by_node: Vec<Vec<usize>>,
@@ -69,11 +70,20 @@ impl Network {
                 incidents[index].span.end = t_s;
             }
         }
-        Self { graph: Graph::new(node_count, &scenario.links), incidents, incident_indexes_by_node }
+        let (graph, entries) = (Graph::new(node_count, &scenario.links), scenario.list_entries());
+        Self { graph, entries, incidents, incident_indexes_by_node }
     }
 
-    pub(crate) fn count_friends(&self, node: NodeId) -> usize {
-        self.graph.friends(node).len()
+    /// Returns whether no other node's circuit can cross `node`: it has one friend, and is not the
+    /// entry of that friend if the friend `has_circuits`.
+    pub(crate) fn is_leaf(&self, node: NodeId, has_circuits: impl Fn(NodeId) -> bool) -> bool {
+        let &[friend] = self.graph.friends(node) else { return false };
+        !(self.entries[friend as usize].contains(&node) && has_circuits(friend))
+    }
+
+    /// Returns whether `node` has an entry on a link that no fault with `is_blocking` affects.
+    pub(crate) fn has_entry(&self, node: NodeId, is_blocking: impl Fn(&Incident) -> bool) -> bool {
+        self.entries[node as usize].iter().any(|&entry| self.is_link_up(node, entry, &is_blocking))
     }
 
     pub(crate) fn list_incidents(&self, node: NodeId) -> impl Iterator<Item = &Incident> {
@@ -106,6 +116,16 @@ impl Network {
         labels
     }
 
+    fn is_link_up(&self, a: NodeId, b: NodeId, is_blocking: &impl Fn(&Incident) -> bool) -> bool {
+        let is_blocked = |node, friend| {
+            let affects_link =
+                |it: &Incident| it.action != Cut || it.peer.is_none_or(|it| it == friend);
+            self.list_incidents(node)
+                .any(|it| it.is_disruptive() && affects_link(it) && is_blocking(it))
+        };
+        !is_blocked(a, b) && !is_blocked(b, a)
+    }
+
     fn traverse(
         &self,
         origin: NodeId,
@@ -114,21 +134,12 @@ impl Network {
         is_visited: &mut [bool],
         mut visit_node: impl FnMut(NodeId),
     ) {
-        let is_blocked = |node, friend| {
-            let affects_link =
-                |it: &Incident| it.action != Cut || it.peer.is_none_or(|it| it == friend);
-            self.list_incidents(node)
-                .any(|it| it.is_disruptive() && affects_link(it) && is_blocking(it))
-        };
         is_visited[origin as usize] = true;
         let mut queue = VecDeque::from([(origin, 0)]);
         while let Some((node, hop_count)) = queue.pop_front() {
             visit_node(node);
             for &friend in self.graph.friends(node).iter().filter(|_| hop_count < max_hop_count) {
-                if !is_visited[friend as usize]
-                    && !is_blocked(node, friend)
-                    && !is_blocked(friend, node)
-                {
+                if !is_visited[friend as usize] && self.is_link_up(node, friend, is_blocking) {
                     is_visited[friend as usize] = true;
                     queue.push_back((friend, hop_count + 1));
                 }

@@ -4,7 +4,8 @@ use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use vesna_scenario::{
-    Action, FaultAction, Fetch, File, HistoryEvent, Id, NodeId, NodeStats, Scenario,
+    Action, FaultAction, Fetch, File, HistoryEvent, Id, NodeId, NodeStats, SEARCH_TIMEOUT_S,
+    Scenario,
 };
 
 use crate::load::Load;
@@ -41,6 +42,8 @@ pub(crate) struct Operation<'a> {
     pub(crate) query: &'a str,
     /// The files that should be found.
     pub(crate) expected_files: &'a [Id],
+    /// The time within which they should be found.
+    pub(crate) timeout_s: f64,
     pub(crate) fetch: Option<&'a Fetch>,
     /// The time at which the scenario issues the operation, and the time at which the harness did.
     pub(crate) planned_s: f64,
@@ -146,7 +149,8 @@ impl<'a> Run<'a> {
     pub(crate) fn list_possible_sources(&self, file: &File, t_s: f64) -> Vec<NodeId> {
         let downloaded = self.downloaded_copies.get(&file.id).into_iter().flatten();
         let downloaded = downloaded.filter(|copy| copy.0 <= t_s).map(|copy| copy.1);
-        file.holders.iter().copied().chain(downloaded).collect()
+        let mirrors = self.scenario.mirror_bytes.keys();
+        file.holders.iter().chain(mirrors).copied().chain(downloaded).collect()
     }
 
     /// Returns whether a node in `is_reachable` certainly has an intact copy of `file` at `t_s`.
@@ -212,6 +216,10 @@ fn index_operations<'a>(
             Action::Fetch(it) => (&it.id, &it.query, std::slice::from_ref(&it.file), Some(it)),
             Action::Fault(_) => continue,
         };
+        let timeout_s = match action {
+            Action::Search(search) => search.timeout_s(),
+            _ => SEARCH_TIMEOUT_S,
+        };
         let events = events_by_op.remove(id).unwrap_or_default();
         let Some((&&HistoryEvent::Issued { t_s: issued_s, .. }, events)) = events.split_first()
         else {
@@ -225,6 +233,7 @@ fn index_operations<'a>(
             node,
             query,
             expected_files,
+            timeout_s,
             fetch,
             planned_s: action.at_s(),
             issued_s,

@@ -256,6 +256,27 @@ fn download_advances_or_is_told_to_wait() {
 }
 
 #[test]
+fn missing_entry_excuses_stall_but_not_missed_result() {
+    // Node 3 is a second friend of the source, and is offline from 30 s on.
+    let add_friend = |case: &mut Case, entries: Value| {
+        case.scenario[3]["entries"] = entries;
+        case.scenario.insert(4, case.scenario[1].clone());
+        case.scenario[4]["id"] = 3.into();
+        case.scenario.insert(5, json!({"type": "link", "a": 2, "b": 3}));
+        case.history.push(case.history[0].clone());
+        case.history.last_mut().unwrap()["node"] = 3.into();
+        case.add_fault(json!({"at_s": 30, "action": "pause", "node": 3, "for_s": 40}));
+        case.remove_events("progress", 30.0..75.0);
+    };
+    assert_violates(&[Rule::NoStall], |case| add_friend(case, json!([3, 1])));
+    assert_violates(&[], |case| add_friend(case, json!([3])));
+    assert_violates(&[Rule::Recall], |case| {
+        add_friend(case, json!([3]));
+        case.add_search(45.0, 0, &[1]);
+    });
+}
+
+#[test]
 fn downloads_move_soon_after_restart() {
     for (stalled_until_s, expected) in [(71.0, &[][..]), (73.0, &[Rule::QuickRestart])] {
         assert_violates(expected, |case| {

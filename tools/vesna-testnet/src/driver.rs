@@ -19,6 +19,7 @@ use vesna_scenario::{
 use crate::operations::{Fetcher, perform_search};
 use crate::recorder::{Record, Recorder};
 use crate::session::Session;
+use crate::settling::Settling;
 use crate::setup::LocalFiles;
 use crate::shard::Shard;
 use crate::supervisor::{FileCopy, Instruction};
@@ -29,6 +30,8 @@ use crate::usage::{MachineReport, MachineSample};
 const LINK_TIMEOUT: Duration = Duration::from_secs(60);
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(300);
+
+const SETTLING_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -90,13 +93,18 @@ impl<'a> Driver<'a> {
     /// Runs the scenario to its end.
     pub(crate) async fn run(self) -> Result<MachineReport> {
         let mut operations = JoinSet::new();
-        let mut first_s = 0.0;
+        let (mut first_s, mut settling) = (0.0, None);
         if self.shard.is_resumed {
             self.recorder.start_clock(self.shard.start_time.map_or_else(Instant::now, to_instant));
             first_s = self.recorder.get_time_s();
             self.resume_fetches(&mut operations);
         } else {
-            self.wait_for_time_zero().await;
+            let start = self.shard.start_time.map(to_instant);
+            self.wait_until_ready(start).await;
+            settling = self.wait_for_mirrors(start).await;
+            let time_zero = start.unwrap_or_else(Instant::now);
+            sleep_until(time_zero).await;
+            self.recorder.start_clock(time_zero);
             self.instruct_all(|| Instruction::ResetUsage);
         }
         let ((), report) =
@@ -112,12 +120,12 @@ impl<'a> Driver<'a> {
             }
         }
         let max_lateness_s = self.recorder.get_max_lateness_s();
-        Ok(MachineReport { max_lateness_s, counters, ..report? })
+        Ok(MachineReport { max_lateness_s, counters, settling, ..report? })
     }
 
-    async fn wait_for_time_zero(&self) {
+    /// Waits until every link is up and every share is indexed, but not beyond `start`.
+    async fn wait_until_ready(&self, start: Option<Instant>) {
         let began = Instant::now();
-        let start = self.shard.start_time.map(to_instant);
         let mut link_deadline = began + LINK_TIMEOUT;
         let mut unready: Vec<NodeId> = self.nodes.keys().copied().collect();
         while !unready.is_empty()
@@ -139,9 +147,25 @@ impl<'a> Driver<'a> {
         let (ready_count, elapsed_s) =
             (self.nodes.len() - unready.len(), began.elapsed().as_secs_f64());
         eprintln!("{ready_count} nodes ready {elapsed_s:.1} s after their start");
-        let time_zero = start.unwrap_or_else(Instant::now);
-        sleep_until(time_zero).await;
-        self.recorder.start_clock(time_zero);
+    }
+
+    /// Lets the mirrors replicate until they are idle or `settle_s` has passed. Shards cannot tell
+    /// each other that, so with a `start` they replicate until then.
+    async fn wait_for_mirrors(&self, start: Option<Instant>) -> Option<Settling> {
+        let began = Instant::now();
+        let settle_time = Duration::from_secs_f64(self.scenario.header.settle_s?);
+        let deadline = start.map_or(began + settle_time, |start| start - STATUS_TIMEOUT);
+        let mut poll_at = if start.is_some() { deadline } else { began };
+        loop {
+            sleep_until(poll_at).await;
+            let statuses = self.fetch_statuses(self.scenario.mirror_bytes.keys().copied()).await;
+            let statuses: Vec<_> = statuses.into_values().collect();
+            let settling = Settling::new(&statuses, began.elapsed().as_secs_f64());
+            if settling.is_settled() || poll_at == deadline {
+                return Some(settling);
+            }
+            poll_at = deadline.min(Instant::now() + SETTLING_POLL_INTERVAL);
+        }
     }
 
     /// Performs the steps from `first_s` on.

@@ -4,6 +4,7 @@
 
 mod audit;
 mod client;
+mod disk;
 mod driver;
 mod generate;
 mod line;
@@ -13,6 +14,7 @@ mod operations;
 mod placement;
 mod recorder;
 mod session;
+mod settling;
 mod setup;
 mod shard;
 mod supervisor;
@@ -20,17 +22,19 @@ mod usage;
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::net::{IpAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use clap::{Args, Parser, value_parser};
-use vesna_scenario::{Report, Scenario, read_history};
+use vesna_scenario::{Graph, Report, Scenario, read_history};
 
+use disk::DiskUsage;
 use generate::GenerateArgs;
 use merge::{HISTORY_FILE_NAME, SCENARIO_FILE_NAME, create_output, merge_shards, open_input};
+use placement::place_nodes;
 use shard::Shard;
 
 const ETHERNET_MTU: u16 = 1500;
@@ -43,6 +47,13 @@ enum Command {
     Generate(GenerateArgs),
     /// Runs a scenario on this machine, and writes history.jsonl and report.json
     Run(RunArgs),
+    /// Prints the disk space that the fullest machine needs for a scenario
+    Plan {
+        scenario: PathBuf,
+        /// The number of machines
+        #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
+        machines: u16,
+    },
     /// Runs one machine's part of a scenario, and writes shard-INDEX.jsonl
     Shard(ShardArgs),
     /// Writes history.jsonl and report.json from the shards of one run
@@ -111,6 +122,7 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Generate(args) => args.write_scenario(),
         Command::Run(args) => run_scenario(&args),
+        Command::Plan { scenario, machines } => print_disk_usage(&scenario, machines.into()),
         Command::Shard(args) => run_shard(&args),
         Command::Merge { scenario: path, shards, output_directory } => {
             read_scenario(&path).and_then(|it| write_outputs(&it, &shards, &output_directory))
@@ -147,6 +159,23 @@ fn run_scenario(args: &RunArgs) -> Result<()> {
     write_outputs(&scenario, std::slice::from_ref(&records_path), &args.output_directory)?;
     fs::remove_file(records_path)?;
     Ok(work_directory.close()?)
+}
+
+fn print_disk_usage(scenario_path: &Path, host_count: usize) -> Result<()> {
+    let scenario = read_scenario(scenario_path)?;
+    let graph = Graph::new(scenario.lines.len(), &scenario.links);
+    let locations = place_nodes(&graph, &vec![Ipv4Addr::LOCALHOST.into(); host_count])?;
+    let host_indexes: Vec<_> = locations.iter().map(|location| location.host_index).collect();
+    let hosts = DiskUsage::estimate(&scenario, &host_indexes, false);
+    let find_max_gb =
+        |get: fn(&DiskUsage) -> u64| hosts.iter().map(get).max().unwrap_or(0) as f64 / 1e9;
+    println!(
+        "at most {:.1} GB of shared files, {:.1} GB in the work directory, {:.1} GB together",
+        find_max_gb(|it| it.share_bytes),
+        find_max_gb(|it| it.work_bytes),
+        find_max_gb(|it| it.share_bytes + it.work_bytes),
+    );
+    Ok(())
 }
 
 fn run_shard(args: &ShardArgs) -> Result<()> {

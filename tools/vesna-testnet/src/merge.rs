@@ -16,6 +16,7 @@ use vesna_scenario::{
 };
 
 use crate::recorder::Record;
+use crate::settling::Settling;
 use crate::setup::MAX_SMALL_FILE_SIZE;
 use crate::usage::MachineReport;
 
@@ -36,6 +37,8 @@ struct RunReport {
     metrics: Report,
     /// The nodes' diagnostic counters, summed.
     counters: BTreeMap<String, u64>,
+    /// The mirrors at time 0.
+    settling: Option<Settling>,
     machines: Vec<MachineReport>,
     warnings: Vec<String>,
 }
@@ -108,8 +111,9 @@ pub(crate) fn merge_shards(
 
     std::fs::create_dir_all(output_directory)?;
     write_history(create_output(&output_directory.join(HISTORY_FILE_NAME))?, &history)?;
-    let report =
-        RunReport { metrics: Report::build(&[(scenario, &history)]), counters, machines, warnings };
+    let metrics = Report::build(&[(scenario, &history)]);
+    let settling = machines.iter().filter_map(|it| it.settling).reduce(Settling::merge);
+    let report = RunReport { metrics, counters, settling, machines, warnings };
     let mut writer = create_output(&output_directory.join(REPORT_FILE_NAME))?;
     serde_json::to_writer_pretty(&mut writer, &report)?;
     writer.flush()?;
@@ -143,6 +147,7 @@ fn print_summary(output: &mut impl Write, report: &RunReport) -> std::io::Result
     let find_mean =
         |get: fn(&MachineReport) -> f64| machines.iter().map(get).collect::<Distribution>().mean;
     write!(output, "{}", report.metrics)?;
+    report.settling.iter().try_for_each(|settling| writeln!(output, "{settling}"))?;
     writeln!(
         output,
         "{} machines: CPU {:.0}% mean, {:.0}% on the busiest ({:.0}% in its peak second); harness \

@@ -42,6 +42,9 @@ pub(crate) struct NodeSettings {
     pub(crate) listen: SocketAddr,
     pub(crate) line: Line,
     pub(crate) friends: Vec<(NodeId, SocketAddr)>,
+    pub(crate) entries: Vec<NodeId>,
+    /// 0 if the node runs no mirror.
+    pub(crate) mirror_bytes: u64,
     pub(crate) mtu: usize,
 }
 
@@ -53,7 +56,7 @@ pub(crate) fn run_node_process(directory: &Path, harness_pid: i32) -> Result<()>
     logger.with_writer(std::io::stderr).init();
 
     let paths = NodePaths::new(directory.to_owned());
-    let NodeSettings { listen, line, friends, mtu } =
+    let NodeSettings { listen, line, friends, mtu, .. } =
         serde_json::from_slice(&fs::read(&paths.settings)?)?;
     let control = LineControl::open(&paths.line_control, friends.len())?;
     let socket = UdpSocket::bind(listen).with_context(|| format!("cannot bind {listen}"))?;

@@ -15,11 +15,12 @@ use tokio::task::JoinSet;
 use vesna_scenario::{Graph, NodeId, Scenario};
 
 use crate::audit::record_stray_files;
+use crate::disk::DiskUsage;
 use crate::driver::{Driver, NodeHandle};
 use crate::line::LineControl;
 use crate::merge::read_shard;
 use crate::node_process::{NodePaths, NodeSettings};
-use crate::placement::place_nodes;
+use crate::placement::{Location, place_nodes};
 use crate::recorder::{Record, Recorder};
 use crate::session::Session;
 use crate::setup::{LocalFiles, LocalNode, provision_nodes};
@@ -63,7 +64,12 @@ impl Shard<'_> {
         let log_directory = self.output_directory.join("logs");
         fs::create_dir_all(&log_directory)
             .with_context(|| format!("cannot create {}", log_directory.display()))?;
-        let nodes = self.describe_nodes(scenario)?;
+        let graph = Graph::new(scenario.lines.len(), &scenario.links);
+        let locations = place_nodes(&graph, self.hosts)?;
+        let nodes = self.describe_nodes(scenario, &graph, &locations)?;
+        if !self.is_resumed {
+            self.check_disk_space(scenario, &locations)?;
+        }
         let scenario = select_part(scenario, &nodes);
         let files = LocalFiles::new(&scenario, &nodes);
         let mut earlier_records = Vec::new();
@@ -109,12 +115,23 @@ impl Shard<'_> {
         Ok(records_path)
     }
 
-    fn describe_nodes(&self, scenario: &Scenario) -> Result<HashMap<NodeId, LocalNode>> {
+    fn check_disk_space(&self, scenario: &Scenario, locations: &[Location]) -> Result<()> {
+        let host_indexes: Vec<_> = locations.iter().map(|location| location.host_index).collect();
+        let hosts = DiskUsage::estimate(scenario, &host_indexes, self.deletes_downloads);
+        let usage = hosts.get(self.host_index).copied().unwrap_or_default();
+        usage.check_space(self.share_directory, self.work_directory)
+    }
+
+    fn describe_nodes(
+        &self,
+        scenario: &Scenario,
+        graph: &Graph,
+        locations: &[Location],
+    ) -> Result<HashMap<NodeId, LocalNode>> {
         if self.host_index >= self.hosts.len() {
             bail!("the index is {}, but there are {} hosts", self.host_index, self.hosts.len());
         }
-        let graph = Graph::new(scenario.lines.len(), &scenario.links);
-        let locations = place_nodes(&graph, self.hosts)?;
+        let entries = scenario.list_entries();
         let work_directory = self.work_directory.canonicalize()?;
         let share_directory = self.share_directory.canonicalize()?;
         let describe_node = |id: NodeId| LocalNode {
@@ -126,18 +143,20 @@ impl Shard<'_> {
                 friends: (graph.friends(id).iter())
                     .map(|&friend| (friend, locations[friend as usize].address))
                     .collect(),
+                entries: entries[id as usize].clone(),
+                mirror_bytes: scenario.mirror_bytes.get(&id).copied().unwrap_or(0),
                 mtu: self.mtu,
             },
         };
         Ok((0..)
-            .zip(&locations)
+            .zip(locations)
             .filter(|(_, location)| location.host_index == self.host_index)
             .map(|(id, _)| (id, describe_node(id)))
             .collect())
     }
 }
 
-/// Returns the actions of `nodes` before the end of the run, and the files that they use.
+/// Returns the mirrors among `nodes`, their actions before the end of the run, and their files.
 fn select_part(scenario: &Scenario, nodes: &HashMap<NodeId, LocalNode>) -> Scenario {
     let header = scenario.header.clone();
     let actions = (scenario.actions.iter())
@@ -154,5 +173,7 @@ fn select_part(scenario: &Scenario, nodes: &HashMap<NodeId, LocalNode>) -> Scena
         })
         .cloned()
         .collect();
-    Scenario { files, ..part }
+    let mut mirror_bytes = scenario.mirror_bytes.clone();
+    mirror_bytes.retain(|node, _| nodes.contains_key(node));
+    Scenario { files, mirror_bytes, ..part }
 }

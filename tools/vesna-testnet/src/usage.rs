@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use vesna_scenario::NodeId;
 
 use crate::line::{Counter, LineControl};
+use crate::settling::Settling;
 
 /// What one process has used since it started.
 #[derive(Clone, Copy, Default)]
@@ -50,6 +51,8 @@ pub(crate) struct MachineReport {
     pub(crate) transit_lateness_ms: f64,
     /// Datagrams that the kernel dropped because a socket's buffer was full, in any program.
     pub(crate) kernel_drop_count: u64,
+    /// The machine's mirrors at time 0, if the scenario has `settle_s`.
+    pub(crate) settling: Option<Settling>,
     /// The nodes' diagnostic counters, summed. They start with each node's last process.
     pub(crate) counters: BTreeMap<String, u64>,
 }

@@ -63,12 +63,17 @@ pub(super) fn check_progress(run: &Run<'_>, outcome: &mut Outcome) {
     }
 }
 
-/// A node with one friend relays nothing, so its received bytes are its own downloads.
+/// A node that relays nothing and runs no mirror receives only its own downloads.
 pub(super) fn check_received_bytes(run: &Run<'_>, outcome: &mut Outcome) {
     let mut verified_bytes_by_node = HashMap::<NodeId, u64>::new();
-    for (operation, file) in
-        run.list_fetches().filter(|it| run.network.count_friends(it.0.node) == 1)
-    {
+    let mirrors = &run.scenario.mirror_bytes;
+    let ends: HashSet<NodeId> = (run.list_fetches())
+        .flat_map(|(operation, file)| file.holders.iter().copied().chain([operation.node]))
+        .chain(mirrors.keys().copied())
+        .collect();
+    let is_leaf =
+        |node| !mirrors.contains_key(&node) && run.network.is_leaf(node, |it| ends.contains(&it));
+    for (operation, file) in run.list_fetches().filter(|(operation, _)| is_leaf(operation.node)) {
         let max_bytes = operation.progress.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0);
         *verified_bytes_by_node.entry(operation.node).or_default() +=
             if operation.is_completed() { file.size } else { max_bytes };

@@ -41,6 +41,7 @@ fn may_fail(run: &Run<'_>, operation: &Operation<'_>) -> bool {
     let mut own_incidents = run.network.list_incidents(node).filter(|it| it.overlaps(&lifetime));
     let Some(file) = operation.fetch.map(|fetch| run.files[&fetch.file]) else {
         return is_overloaded
+            || !run.network.has_entry(node, |it| it.overlaps(&lifetime))
             || own_incidents.any(|it| it.ends_process() || it.action == FaultAction::Pause);
     };
     if operation.find_result_time(&file.id).is_none_or(|t_s| t_s > ended_s) {
@@ -101,16 +102,20 @@ fn find_stall(
         })
 }
 
-/// Returns whether one path to an intact copy is free of faults with `is_relevant` in `window`.
+/// Returns whether one path to an intact copy is free of faults with `is_relevant` in `window`,
+/// as is one entry of each end. Without an entry, a download waits.
 fn can_reach_copy(
     run: &Run<'_>,
     (node, file): (NodeId, &File),
     window: Range<f64>,
     is_relevant: impl Fn(&Incident) -> bool,
 ) -> bool {
-    let is_reachable =
-        run.network.find_reachable(node, |it| it.overlaps(&window) && is_relevant(it));
-    run.has_intact_copy(file, &is_reachable, window.end)
+    let is_blocking = |it: &Incident| it.overlaps(&window) && is_relevant(it);
+    let mut is_reachable = run.network.find_reachable(node, is_blocking);
+    for &holder in &file.holders {
+        is_reachable[holder as usize] &= run.network.has_entry(holder, is_blocking);
+    }
+    run.network.has_entry(node, is_blocking) && run.has_intact_copy(file, &is_reachable, window.end)
 }
 
 pub(super) fn check_restarts(run: &Run<'_>, outcome: &mut Outcome) {

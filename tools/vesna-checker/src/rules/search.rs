@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use rayon::prelude::*;
-use vesna_scenario::SEARCH_TIMEOUT_S;
 
 use crate::Outcome;
 use crate::load::LoadLevel;
@@ -46,7 +45,7 @@ pub(super) fn check_results(run: &Run<'_>, outcome: &mut Outcome) {
 pub(super) fn check_recall(run: &Run<'_>, outcome: &mut Outcome) {
     let samples: Vec<_> = (run.operations.par_iter())
         .filter(|it| !it.expected_files.is_empty())
-        .filter(|it| it.issued_s + SEARCH_TIMEOUT_S <= run.get_duration_s())
+        .filter(|it| it.issued_s + it.timeout_s <= run.get_duration_s())
         .map(|it| (run.load.find_level(it.node, it.issued_s), count_found_files(run, it)))
         .collect();
     let mut counts_by_level = BTreeMap::<LoadLevel, (usize, usize)>::new();
@@ -67,9 +66,9 @@ pub(super) fn check_recall(run: &Run<'_>, outcome: &mut Outcome) {
 }
 
 /// Returns how many of the expected files that stayed reachable were found in time, and how many
-/// such files there are.
+/// such files there are. An end that has no entry online counts as reachable, and so as a miss.
 fn count_found_files(run: &Run<'_>, operation: &Operation<'_>) -> (usize, usize) {
-    let window = operation.issued_s - RECONNECT_S..operation.issued_s + SEARCH_TIMEOUT_S;
+    let window = operation.issued_s - RECONNECT_S..operation.issued_s + operation.timeout_s;
     let mut is_reachable = run.network.find_reachable(operation.node, |it| it.overlaps(&window));
     is_reachable[operation.node as usize] = false;
     let reachable_files = (operation.expected_files.iter())

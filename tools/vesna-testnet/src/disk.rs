@@ -1,0 +1,105 @@
+//! The disk space that one machine's nodes need, which is checked before anything is written.
+
+use std::collections::HashMap;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use vesna_scenario::{NodeId, Scenario};
+
+/// The allocation unit of common file systems.
+const BLOCK_SIZE: u64 = 4096;
+
+/// The number of copies of each file that replication aims at.
+const MIRROR_COPY_COUNT: u64 = 3;
+
+/// An estimate for the end of a run in which every fetch completes that its downlink allows.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct DiskUsage {
+    pub(crate) share_bytes: u64,
+    /// Downloads and the mirrors' stores.
+    pub(crate) work_bytes: u64,
+}
+
+impl DiskUsage {
+    /// Returns the usage of each machine. `host_indexes` has the machine of each node.
+    pub(crate) fn estimate(
+        scenario: &Scenario,
+        host_indexes: &[usize],
+        deletes_downloads: bool,
+    ) -> Vec<Self> {
+        let get_host = |node: NodeId| host_indexes[node as usize];
+        let mut hosts = vec![Self::default(); host_indexes.iter().max().map_or(0, |max| max + 1)];
+        let sizes: HashMap<_, _> = scenario
+            .files
+            .iter()
+            .map(|it| (&it.id, it.size.next_multiple_of(BLOCK_SIZE)))
+            .collect();
+        for file in &scenario.files {
+            // The copies on one machine are hard links.
+            let mut indexes: Vec<usize> = file.holders.iter().copied().map(get_host).collect();
+            indexes.sort_unstable();
+            indexes.dedup();
+            indexes.into_iter().for_each(|index| hosts[index].share_bytes += sizes[&file.id]);
+        }
+        for fetch in scenario.fetches().filter(|_| !deletes_downloads) {
+            let bytes_per_s = scenario.lines[fetch.node as usize].down_kbit * 125.0;
+            let max_bytes = bytes_per_s * (scenario.header.duration_s - fetch.at_s);
+            hosts[get_host(fetch.node)].work_bytes += sizes[&fetch.file].min(max_bytes as u64);
+        }
+        let mirror_count = (scenario.mirror_bytes.len() as u64).max(MIRROR_COPY_COUNT);
+        let mean_bytes = sizes.values().sum::<u64>() * MIRROR_COPY_COUNT / mirror_count;
+        for (&node, &quota) in &scenario.mirror_bytes {
+            hosts[get_host(node)].work_bytes += quota.min(mean_bytes);
+        }
+        hosts
+    }
+
+    /// Fails if the directories' file systems have less free space than this.
+    pub(crate) fn check_space(self, share_directory: &Path, work_directory: &Path) -> Result<()> {
+        if share_directory.metadata()?.dev() == work_directory.metadata()?.dev() {
+            return check_directory(work_directory, self.share_bytes + self.work_bytes);
+        }
+        check_directory(share_directory, self.share_bytes)?;
+        check_directory(work_directory, self.work_bytes)
+    }
+}
+
+fn check_directory(directory: &Path, needed_bytes: u64) -> Result<()> {
+    let stats = rustix::fs::statvfs(directory)?;
+    let free_bytes = stats.f_bavail * stats.f_frsize;
+    ensure!(
+        needed_bytes <= free_bytes,
+        "the run needs {:.1} GB in {}, which has {:.1} GB free",
+        needed_bytes as f64 / 1e9,
+        directory.display(),
+        free_bytes as f64 / 1e9,
+    );
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use vesna_scenario::generate::build_idle_hops;
+
+    use super::*;
+
+    #[test]
+    fn shares_count_at_holder_and_downloads_at_downloader() {
+        let scenario = build_idle_hops();
+        let hosts = DiskUsage::estimate(&scenario, &[0, 0, 0, 0, 1, 1, 1, 1], false);
+        let megabytes =
+            hosts.iter().map(|it| [it.share_bytes, it.work_bytes].map(|it| it / 1_000_000));
+        assert_eq!(megabytes.collect::<Vec<_>>(), [[0, 225], [225, 0]]);
+    }
+
+    #[test]
+    fn run_that_does_not_fit_is_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let check = |work_bytes| {
+            DiskUsage { share_bytes: 1, work_bytes }.check_space(directory.path(), directory.path())
+        };
+        check(1).unwrap();
+        assert!(check(1 << 60).unwrap_err().to_string().starts_with("the run needs"));
+    }
+}

@@ -1,0 +1,63 @@
+//! The state of the mirrors at time 0.
+
+use std::fmt::{self, Display, Formatter};
+
+use serde::{Deserialize, Serialize};
+use vesna_node::Status;
+
+/// Replication has settled when this share of the mirrors is idle.
+const SETTLED_SHARE: f64 = 0.99;
+
+/// Sums over a set of mirrors.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Settling {
+    mirror_count: u64,
+    idle_count: u64,
+    copy_count: u64,
+    used_bytes: u64,
+    /// The time from the moment at which the nodes were ready until time 0.
+    duration_s: f64,
+}
+
+impl Settling {
+    /// Sums the mirrors' `statuses`. A mirror that did not answer is not idle.
+    pub(crate) fn new(statuses: &[Option<Status>], duration_s: f64) -> Self {
+        let sum =
+            |name: &str| statuses.iter().flatten().filter_map(|it| it.counters.get(name)).sum();
+        Self {
+            mirror_count: statuses.len() as u64,
+            idle_count: sum("mirror_is_idle"),
+            copy_count: sum("mirror_copy_count"),
+            used_bytes: sum("mirror_used_bytes"),
+            duration_s,
+        }
+    }
+
+    /// Combines the figures of two machines.
+    pub(crate) fn merge(self, other: Self) -> Self {
+        Self {
+            mirror_count: self.mirror_count + other.mirror_count,
+            idle_count: self.idle_count + other.idle_count,
+            copy_count: self.copy_count + other.copy_count,
+            used_bytes: self.used_bytes + other.used_bytes,
+            duration_s: self.duration_s.max(other.duration_s),
+        }
+    }
+
+    pub(crate) fn is_settled(&self) -> bool {
+        self.idle_count as f64 >= SETTLED_SHARE * self.mirror_count as f64
+    }
+}
+
+impl Display for Settling {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Self { mirror_count, idle_count, copy_count, duration_s, .. } = self;
+        let state = if self.is_settled() { "settled" } else { "had not settled" };
+        write!(
+            f,
+            "replication {state} after {duration_s:.0} s: {idle_count} of {mirror_count} mirrors \
+             idle, with {copy_count} copies in {:.2} GB",
+            self.used_bytes as f64 / 1e9,
+        )
+    }
+}
