@@ -1,23 +1,35 @@
 //! The data directory: its lock, its passphrase and its small documents.
 //!
-//! A directory counts as initialized from the moment at which it has an [`IDENTITY`].
+//! A directory counts as initialized from the moment at which it has an [`IDENTITY`], until a
+//! [`wipe`] begins.
 
 mod cipher;
 mod document;
+mod encrypt;
 mod format;
 mod key_file;
+mod lock;
+mod passphrase;
+mod temporary;
+mod wipe;
 
-use std::fs::{self, File, TryLockError};
-use std::io::{self, Read, Write};
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use vesna_proto::ContentHash;
+use zeroize::Zeroizing;
 
 pub(crate) use self::cipher::{Cipher, generate_bytes};
-pub use self::document::{DocumentFormat, Migration};
+pub use self::document::{DetachedDocument, DocumentFormat, Migration};
+pub use self::encrypt::add_passphrase;
 pub(crate) use self::format::{Format, HEADER_LEN};
+pub(crate) use self::lock::LOCK_FILE;
+use self::lock::LockFile;
+pub use self::passphrase::{change_passphrase, has_passphrase, seal_archive, unseal_archive};
+pub use self::wipe::{destroy_keys, discard_volatile_state, wipe};
 use crate::error::IoResultExt;
 use crate::{Error, platform};
 
@@ -25,19 +37,21 @@ use crate::{Error, platform};
 pub const IDENTITY: &str = "identity";
 /// The name of the document with the friends and the open invites.
 pub const FRIENDS: &str = "friends";
-/// The name of the document with the shared paths, a `Vec<PathBuf>`.
+/// The name of the document with the shared paths.
 pub const SHARES: &str = "shares";
-
-/// The lock file. It also marks a data directory, so that no scan enters one.
-pub(crate) const LOCK_FILE: &str = "vesna.lock";
-pub(crate) const TREE_DIRECTORY: &str = "trees";
-pub(crate) const PARTIAL_DIRECTORY: &str = "partial";
-pub(crate) const MIRROR_DIRECTORY: &str = "mirror";
 
 /// The name of the document with the key of everything in [`MIRROR_DIRECTORY`].
 pub(crate) const MIRROR_KEY: &str = "mirror-key";
 
 const PASSPHRASE: &str = "passphrase";
+
+/// The files that cannot be computed or fetched again. Each gets an empty marker file once it
+/// exists, so that its loss is an error and not an empty list.
+const IRREPLACEABLE: [&str; 4] = [PASSPHRASE, IDENTITY, FRIENDS, SHARES];
+
+pub(crate) const TREE_DIRECTORY: &str = "trees";
+pub(crate) const PARTIAL_DIRECTORY: &str = "partial";
+pub(crate) const MIRROR_DIRECTORY: &str = "mirror";
 
 /// The extension of the files that this crate creates directly in the data directory.
 const EXTENSION: &str = "vesna";
@@ -51,16 +65,7 @@ struct Inner {
     cipher: Cipher,
     /// Writers of one document share its temporary file.
     write_lock: Mutex<()>,
-    _lock_file: LockFile,
-}
-
-/// Unlocks explicitly, because a child process holds a copy of the descriptor until it executes.
-struct LockFile(File);
-
-impl Drop for LockFile {
-    fn drop(&mut self) {
-        let _ = self.0.unlock();
-    }
+    lock_file: LockFile,
 }
 
 impl DataDirectory {
@@ -73,45 +78,36 @@ impl DataDirectory {
             false => Ok(()),
         };
         check_absence()?;
-        let lock_file = lock_directory(&path)?;
+        let lock_file = LockFile::acquire(&path)?;
         check_absence()?;
         // An interrupted creation or wipe may have left files under another key.
-        delete_state(&path, &[])?;
-        let Some(passphrase) = passphrase else {
-            return Self::new(&path, Cipher::PLAINTEXT, lock_file);
+        wipe::delete_state(&path, &[])?;
+        lock_file.clear_wipe_mark().add_context("create", &path)?;
+        let cipher = match passphrase {
+            Some(passphrase) => passphrase::create_master_key(&path, passphrase)?,
+            None => Cipher::PLAINTEXT,
         };
-        let (cipher, sealed_key) = Cipher::generate(passphrase).add_context("encrypt", &path)?;
-        let directory = Self::new(&path, cipher, lock_file)?;
-        directory.replace_file(PASSPHRASE, Format::PASSPHRASE, &sealed_key, true)?;
-        Ok(directory)
+        Self::new(&path, cipher, lock_file)
     }
 
-    /// Opens an initialized directory. `passphrase` is ignored if the directory has none.
+    /// Opens an initialized directory. `passphrase` must be given if and only if it has one.
     pub fn open(path: &Path, passphrase: Option<&str>) -> Result<Self, Error> {
-        if !build_file_path(path, IDENTITY).try_exists().add_context("open", path)? {
+        build_file_path(path, IDENTITY).try_exists().add_context("open", path)?;
+        if !is_initialized(path) {
             return Err(Error::NotInitialized { path: path.to_owned() });
         }
-        let lock_file = lock_directory(path)?;
-        let key_path = build_file_path(path, PASSPHRASE);
-        let cipher = match fs::read(&key_path).allow_missing().add_context("read", &key_path)? {
-            None => Cipher::PLAINTEXT,
-            Some(content) => {
-                let (_, sealed_key) = Format::PASSPHRASE.split_header(&content, &key_path)?;
-                Cipher::unlock(passphrase.ok_or(Error::PassphraseRequired)?, sealed_key, &key_path)?
-            }
-        };
-        Self::new(path, cipher, lock_file)
+        let lock_file = LockFile::acquire(path)?;
+        encrypt::resolve_interrupted(path)?;
+        let directory = Self::new(path, passphrase::unlock(path, passphrase)?, lock_file)?;
+        temporary::delete_recorded_files(path);
+        encrypt::encrypt_old_partials(&directory);
+        Ok(directory)
     }
 
     fn new(path: &Path, cipher: Cipher, lock_file: LockFile) -> Result<Self, Error> {
         platform::restrict_to_owner(path).add_context("restrict access to", path)?;
         let path = path.canonicalize().add_context("open", path)?;
-        Ok(Self(Arc::new(Inner {
-            path,
-            cipher,
-            write_lock: Mutex::new(()),
-            _lock_file: lock_file,
-        })))
+        Ok(Self(Arc::new(Inner { path, cipher, write_lock: Mutex::new(()), lock_file })))
     }
 
     /// Returns the canonical path of the directory.
@@ -135,23 +131,18 @@ impl DataDirectory {
         self.replace_with(name, is_durable, write_content).add_context("write", &path)
     }
 
-    /// Atomically replaces the file `name` with what `write_content` writes.
+    /// Atomically replaces the file `name` with what `write_content` writes. Once a wipe has
+    /// begun, it writes nothing.
     pub(crate) fn replace_with(
         &self,
         name: &str,
         is_durable: bool,
         write_content: impl FnOnce(&mut File) -> io::Result<()>,
     ) -> io::Result<()> {
-        let path = self.get_file_path(name);
-        let temporary_path = self.get_file_path(&format!("{name}.new"));
-        let mut file = platform::build_private_options().truncate(true).open(&temporary_path)?;
-        let temporary_path = tempfile::TempPath::try_from_path(temporary_path)?;
-        write_content(&mut file)?;
-        if is_durable {
-            file.sync_all()?;
+        if self.0.lock_file.has_wipe_mark() {
+            return Ok(());
         }
-        temporary_path.persist(&path)?;
-        if is_durable { platform::sync_parent(&path) } else { Ok(()) }
+        replace_file_with(self.path(), name, is_durable, write_content)
     }
 
     pub(crate) fn get_file_path(&self, name: &str) -> PathBuf {
@@ -168,54 +159,64 @@ impl DataDirectory {
     }
 }
 
-/// Returns whether the directory at `path` has an identity.
+/// Returns whether the directory at `path` has an identity, or has lost it other than by a wipe.
 pub fn is_initialized(path: &Path) -> bool {
-    build_file_path(path, IDENTITY).exists()
-}
-
-/// Overwrites and deletes the identity, friends, keys and index, and deletes partial downloads.
-///
-/// Shared files, completed downloads and files that this crate did not create are left alone.
-pub fn wipe(path: &Path) -> Result<(), Error> {
-    if !path.join(LOCK_FILE).exists() && !is_initialized(path) {
-        return Err(Error::NotInitialized { path: path.to_owned() });
-    }
-    let lock_file = lock_directory(path)?;
-    let mut files = list_files(path)?;
-    // With the master key gone, an interruption no longer matters.
-    files.sort_by_key(|file| *file != build_file_path(path, PASSPHRASE));
-    // A file that cannot be overwritten, as on a full copy-on-write disk, is still deleted.
-    let failures: Vec<Error> = (files.iter())
-        .filter_map(|file| overwrite_file(file).add_context("overwrite", file).err())
-        .collect();
-    delete_state(path, &[])?;
-    drop(lock_file);
-    let lock_path = path.join(LOCK_FILE);
-    fs::remove_file(&lock_path).add_context("delete", &lock_path)?;
-    platform::sync_parent(&lock_path).add_context("flush", path)?;
-    failures.into_iter().next().map_or(Ok(()), Err)
-}
-
-/// Deletes all of a stopped node's state except [`IDENTITY`], [`FRIENDS`] and [`SHARES`].
-pub fn discard_volatile_state(path: &Path) -> Result<(), Error> {
-    let _lock_file = lock_directory(path)?;
-    delete_state(path, &[PASSPHRASE, IDENTITY, FRIENDS, SHARES])
+    (build_file_path(path, IDENTITY).exists() || build_marker_path(path, IDENTITY).exists())
+        && !lock::has_wipe_mark(path)
 }
 
 fn build_file_path(directory: &Path, name: &str) -> PathBuf {
     directory.join(format!("{name}.{EXTENSION}"))
 }
 
-fn lock_directory(directory: &Path) -> Result<LockFile, Error> {
-    let path = directory.join(LOCK_FILE);
-    let file = platform::build_private_options().open(&path).add_context("open", &path)?;
-    match file.try_lock() {
-        Ok(()) => Ok(LockFile(file)),
-        Err(TryLockError::WouldBlock) => Err(Error::Locked { path: directory.to_owned() }),
-        Err(TryLockError::Error(cause)) => Err(cause).add_context("lock", &path),
+fn build_marker_path(directory: &Path, name: &str) -> PathBuf {
+    build_file_path(directory, &format!("{name}.required"))
+}
+
+/// Records that the file `name` exists. A failure only leaves a later loss undetected.
+fn create_marker(directory: &Path, name: &str) {
+    if IRREPLACEABLE.contains(&name) {
+        let _ = platform::build_private_options().open(build_marker_path(directory, name));
     }
 }
 
+/// Returns the content of the file `name`, or `None` if it has never existed.
+fn read_file(directory: &Path, name: &str) -> Result<Option<Zeroizing<Vec<u8>>>, Error> {
+    let (path, marker_path) =
+        (build_file_path(directory, name), build_marker_path(directory, name));
+    match fs::read(&path).allow_missing().add_context("read", &path)? {
+        Some(content) => {
+            create_marker(directory, name);
+            Ok(Some(Zeroizing::new(content)))
+        }
+        None if marker_path.exists() => Err(Error::Missing { path, marker_path }),
+        None => Ok(None),
+    }
+}
+
+fn replace_file_with(
+    directory: &Path,
+    name: &str,
+    is_durable: bool,
+    write_content: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
+    let path = build_file_path(directory, name);
+    let temporary_path = build_file_path(directory, &format!("{name}.new"));
+    let mut file = platform::build_private_options().truncate(true).open(&temporary_path)?;
+    let temporary_path = tempfile::TempPath::try_from_path(temporary_path)?;
+    write_content(&mut file)?;
+    if is_durable {
+        file.sync_all()?;
+    }
+    temporary_path.persist(&path)?;
+    if is_durable {
+        platform::sync_parent(&path)?;
+        create_marker(directory, name);
+    }
+    Ok(())
+}
+
+/// Returns the files with [`EXTENSION`] directly in `directory`.
 fn list_files(directory: &Path) -> Result<Vec<PathBuf>, Error> {
     let paths: io::Result<Vec<PathBuf>> = fs::read_dir(directory)
         .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
@@ -229,31 +230,9 @@ fn list_files(directory: &Path) -> Result<Vec<PathBuf>, Error> {
 pub(crate) fn list_content_files(subdirectory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     let paths =
         fs::read_dir(subdirectory).into_iter().flatten().flatten().map(|entry| entry.path());
-    paths.filter(|path| {
-        let stem = path.file_stem().and_then(|stem| stem.to_str());
-        stem.is_some_and(|stem| stem.parse::<ContentHash>().is_ok())
-    })
+    paths.filter(|path| parse_file_stem(path).is_some())
 }
 
-fn delete_state(directory: &Path, kept_names: &[&str]) -> Result<(), Error> {
-    for path in list_files(directory)? {
-        if kept_names.iter().all(|name| path != build_file_path(directory, name)) {
-            fs::remove_file(&path).add_context("delete", &path)?;
-        }
-    }
-    for subdirectory in
-        [PARTIAL_DIRECTORY, TREE_DIRECTORY, MIRROR_DIRECTORY].map(|name| directory.join(name))
-    {
-        for path in list_content_files(&subdirectory) {
-            fs::remove_file(&path).add_context("delete", &path)?;
-        }
-        let _ = fs::remove_dir(subdirectory);
-    }
-    Ok(())
-}
-
-fn overwrite_file(path: &Path) -> io::Result<()> {
-    let mut file = File::options().write(true).open(path)?;
-    io::copy(&mut io::repeat(0).take(file.metadata()?.len()), &mut file)?;
-    file.sync_data()
+fn parse_file_stem(path: &Path) -> Option<ContentHash> {
+    path.file_stem()?.to_str()?.parse().ok()
 }

@@ -1,5 +1,6 @@
 //! Downloads on disk, from the first chunk to the final name.
 
+pub(crate) mod content_file;
 mod jobs;
 mod name;
 mod partial;
@@ -155,7 +156,12 @@ impl Context {
         let source_name = std::mem::take(&mut file.name);
         file.name = name::sanitize_name(&source_name);
         let partial = PartialPaths::new(&self.directory, &file.hash);
-        let publication = Publication { file: &file, destination, is_cancelled: &self.is_stopping };
+        let publication = Publication {
+            directory: &self.directory,
+            file: &file,
+            destination,
+            is_cancelled: &self.is_stopping,
+        };
         let mut tree_path = Some(partial.tree.as_path());
         let mut result = match partial.content.exists() {
             true => publication.move_from(&partial.content),

@@ -20,6 +20,12 @@ pub enum Error {
     PassphraseRequired,
     #[error("the passphrase is wrong")]
     WrongPassphrase,
+    #[error("{path:?} is not encrypted; give no passphrase, or add one with `vesna passphrase`")]
+    NotEncrypted { path: PathBuf },
+    #[error("the passphrase is empty")]
+    EmptyPassphrase,
+    #[error("{path:?} is missing; restore it, or delete {marker_path:?} to go on without it")]
+    Missing { path: PathBuf, marker_path: PathBuf },
     #[error("{path:?} has format version {version}, which needs a newer version of Vesna")]
     UnsupportedVersion { path: PathBuf, version: u8 },
     #[error("{path:?} is damaged")]
@@ -81,6 +87,8 @@ impl Error {
                 ErrorKind::Conflict
             }
             Self::PassphraseRequired | Self::WrongPassphrase => ErrorKind::Passphrase,
+            Self::NotEncrypted { .. } | Self::EmptyPassphrase => ErrorKind::InvalidInput,
+            Self::Missing { .. } => ErrorKind::Io,
             Self::ContentMismatch => ErrorKind::Corrupt,
             Self::Io { cause, .. } if is_disk_full(cause) => ErrorKind::DiskFull,
             Self::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound => {

@@ -17,8 +17,9 @@ mod store;
 mod tree_file;
 
 pub use directory::{
-    DataDirectory, DocumentFormat, FRIENDS, IDENTITY, Migration, SHARES, discard_volatile_state,
-    is_initialized, wipe,
+    DataDirectory, DetachedDocument, DocumentFormat, FRIENDS, IDENTITY, Migration, SHARES,
+    add_passphrase, change_passphrase, destroy_keys, discard_volatile_state, has_passphrase,
+    is_initialized, seal_archive, unseal_archive, wipe,
 };
 pub use download::Destination;
 pub use error::{Error, ErrorKind};

@@ -27,7 +27,12 @@ pub(crate) fn restrict_to_owner(directory: &Path) -> io::Result<()> {
 
 /// Makes the creation or renaming of `path` survive a power loss.
 pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
-    match path.parent().filter(|_| cfg!(unix)).map(|parent| File::open(parent)?.sync_all()) {
+    path.parent().map_or(Ok(()), sync_directory)
+}
+
+/// Makes the changes to the entries of `directory` survive a power loss.
+pub(crate) fn sync_directory(directory: &Path) -> io::Result<()> {
+    match cfg!(unix).then(|| File::open(directory)?.sync_all()) {
         // Some network and FUSE file systems cannot flush a directory.
         Some(Err(error)) if error.kind() == io::ErrorKind::InvalidInput => Ok(()),
         result => result.unwrap_or(Ok(())),

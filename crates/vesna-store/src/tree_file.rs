@@ -2,6 +2,8 @@
 //!
 //! Nothing here is flushed or checksummed. A chunk verifies only if its nodes are right, so a
 //! damaged tree is detected where it is used, and is computed or fetched again.
+//!
+//! With a passphrase the nodes are encrypted, and from version 2 on the content's size too.
 
 use std::fs::{self, File};
 use std::io;
@@ -42,31 +44,58 @@ impl TreeFile {
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
         let mut file = platform::build_private_options().truncate(true).open(path)?;
         let nonce: [u8; NONCE_LEN] = generate_bytes()?;
-        let prefix = [&Format::TREE.build_header()[..], &content_size.to_le_bytes(), &nonce];
-        file.write_all_at(0, &prefix.concat())?;
-        Ok(Self {
-            file,
-            content_size,
-            keystream: cipher.derive_keystream(&nonce),
-            pages: Vec::new(),
-        })
+        let stored_size = (content_size ^ derive_size_mask(cipher, &nonce)).to_le_bytes();
+        file.write_all_at(0, &[&Format::TREE.build_header()[..], &stored_size, &nonce].concat())?;
+        Ok(Self::new(file, content_size, cipher, &nonce))
     }
 
     pub(crate) fn open(path: &Path, cipher: &Cipher) -> io::Result<Self> {
         let file = File::options().read(true).write(true).open(path)?;
         let mut prefix = [0; PREFIX_LEN];
         file.read_exact_at(0, &mut prefix)?;
-        let (content_size, nonce) = (prefix.strip_prefix(&Format::TREE.build_header()))
-            .and_then(<[u8]>::split_first_chunk)
-            .map(|(size, nonce)| (u64::from_le_bytes(*size), nonce))
+        let (content_size, nonce) = (Format::TREE.split_header(&prefix, path).ok())
+            .and_then(|(version, body)| {
+                let (size, nonce) = body.split_first_chunk()?;
+                let mask = if version == 1 { 0 } else { derive_size_mask(cipher, nonce) };
+                Some((u64::from_le_bytes(*size) ^ mask, nonce))
+            })
             .filter(|&(size, _)| size <= MAX_FILE_SIZE)
             .ok_or(io::ErrorKind::InvalidData)?;
-        Ok(Self {
-            file,
-            content_size,
-            keystream: cipher.derive_keystream(nonce),
-            pages: Vec::new(),
-        })
+        Ok(Self::new(file, content_size, cipher, nonce))
+    }
+
+    fn new(file: File, content_size: u64, cipher: &Cipher, nonce: &[u8]) -> Self {
+        let keystream = cipher.derive_keystream("vesna 1 stored tree", nonce);
+        Self { file, content_size, keystream, pages: Vec::new() }
+    }
+
+    /// Returns whether `error`, from [`Self::open`], means that the tree is absent or damaged.
+    pub(crate) fn is_unusable(error: &io::Error) -> bool {
+        use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+        matches!(error.kind(), NotFound | InvalidData | UnexpectedEof)
+    }
+
+    /// Writes the nodes that are present to a new tree at `path`.
+    pub(crate) fn copy_to(
+        &mut self,
+        path: &Path,
+        cipher: &Cipher,
+        is_durable: bool,
+    ) -> io::Result<()> {
+        let mut copy = Self::create(path, self.content_size, cipher)?;
+        let node_count = tree::count_nodes(self.content_size);
+        for first_index in (0..node_count).step_by(PAGE_NODE_COUNT as usize) {
+            let mut page = self.read_page(first_index / PAGE_NODE_COUNT)?;
+            let nodes = &mut page.nodes[..(node_count - first_index).min(PAGE_NODE_COUNT) as usize];
+            for (index, node) in (first_index..).zip(nodes.iter_mut()) {
+                if *node != Node::default() {
+                    self.apply_keystream(index, node);
+                    copy.apply_keystream(index, node);
+                }
+            }
+            copy.file.write_all_at(get_node_offset(first_index), nodes.as_flattened())?;
+        }
+        if is_durable { copy.file.sync_all().and(platform::sync_parent(path)) } else { Ok(()) }
     }
 
     /// Returns the length of the file that holds a complete tree.
@@ -90,7 +119,7 @@ impl TreeFile {
     /// Appends the encoded chunk `index` of `content` to `output` if it verifies against `hash`.
     pub(crate) fn read_chunk(
         &mut self,
-        content: &File,
+        content: &impl ReadAt,
         hash: &ContentHash,
         index: u32,
         output: &mut Vec<u8>,
@@ -105,7 +134,12 @@ impl TreeFile {
             .inspect_err(|_| output.truncate(start))
     }
 
-    fn append_chunk(&mut self, content: &File, index: u32, output: &mut Vec<u8>) -> io::Result<()> {
+    fn append_chunk(
+        &mut self,
+        content: &impl ReadAt,
+        index: u32,
+        output: &mut Vec<u8>,
+    ) -> io::Result<()> {
         for (position, node_index) in tree::iter_proof_indexes(self.content_size, index).enumerate()
         {
             output.extend_from_slice(&self.read_node(position, node_index)?);
@@ -157,4 +191,13 @@ impl TreeFile {
 
 fn get_node_offset(index: u32) -> u64 {
     PREFIX_LEN as u64 + u64::from(index) * NODE_LEN as u64
+}
+
+/// Returns what the stored size is XORed with. An exact size would identify a recording.
+fn derive_size_mask(cipher: &Cipher, nonce: &[u8]) -> u64 {
+    let mut mask = [0; size_of::<u64>()];
+    if let Some(mut keystream) = cipher.derive_keystream("vesna 2 stored size", nonce) {
+        keystream.fill(&mut mask);
+    }
+    u64::from_le_bytes(mask)
 }

@@ -13,6 +13,7 @@ use vesna_proto::ContentHash;
 use zeroize::Zeroizing;
 
 use crate::Error;
+use crate::error::IoResultExt;
 
 /// The length of a checksum or an authentication tag, in bytes.
 const TAG_LEN: usize = 16;
@@ -38,29 +39,42 @@ impl Cipher {
     /// The bytes that [`Self::seal`] adds under a key.
     pub(crate) const OVERHEAD: usize = NONCE_LEN + TAG_LEN;
 
-    /// Creates a cipher that encrypts under `key`, whether or not the directory has a passphrase.
-    pub(crate) fn from_key(key: Key) -> Self {
-        Self { master_key: Some(key) }
+    /// Creates a cipher that encrypts under `master_key`.
+    pub(crate) fn from_key(master_key: Key) -> Self {
+        Self { master_key: Some(master_key) }
     }
 
-    /// Draws a master key, and also returns it sealed under `passphrase`.
-    pub(crate) fn generate(passphrase: &str) -> io::Result<(Self, Vec<u8>)> {
-        let master_key = Key::new(generate_bytes()?);
+    /// Draws a master key.
+    pub(crate) fn generate() -> io::Result<Self> {
+        Ok(Self::from_key(Key::new(generate_bytes()?)))
+    }
+
+    pub(crate) fn master_key(&self) -> Option<&[u8; 32]> {
+        self.master_key.as_deref()
+    }
+
+    /// Returns a random salt, and `plaintext` sealed under the key of that salt and `passphrase`.
+    pub(super) fn seal_with_passphrase(
+        label: &str,
+        plaintext: &[u8],
+        passphrase: &str,
+    ) -> io::Result<Vec<u8>> {
         let salt: [u8; SALT_LEN] = generate_bytes()?;
-        let sealed_key =
-            Self::from_passphrase(passphrase, &salt)?.seal("master key", &*master_key)?;
-        Ok((Self { master_key: Some(master_key) }, [&salt[..], &sealed_key].concat()))
+        let sealed = Self::from_passphrase(passphrase, &salt)?.seal(label, plaintext)?;
+        Ok([&salt[..], &sealed].concat())
     }
 
-    /// Opens a master key that [`Self::generate`] sealed, and that was read from `path`.
-    pub(crate) fn unlock(passphrase: &str, stored: &[u8], path: &Path) -> Result<Self, Error> {
-        let damaged = || Error::Damaged { path: path.to_owned() };
-        let (salt, sealed_key) = stored.split_first_chunk().ok_or_else(damaged)?;
-        let master_key = Self::from_passphrase(passphrase, salt)
-            .map_err(|cause| Error::Io { action: "decrypt", path: path.to_owned(), cause })?
-            .open("master key", sealed_key)
-            .ok_or(Error::WrongPassphrase)?;
-        Ok(Self { master_key: Some(Key::new(master_key[..].try_into().map_err(|_| damaged())?)) })
+    /// Reverses [`Self::seal_with_passphrase`] for what was read from `path`.
+    pub(super) fn open_with_passphrase(
+        label: &str,
+        stored: &[u8],
+        passphrase: &str,
+        path: &Path,
+    ) -> Result<Zeroizing<Vec<u8>>, Error> {
+        let (salt, sealed) =
+            stored.split_first_chunk().ok_or_else(|| Error::Damaged { path: path.to_owned() })?;
+        let cipher = Self::from_passphrase(passphrase, salt).add_context("decrypt", path)?;
+        cipher.open(label, sealed).ok_or(Error::WrongPassphrase)
     }
 
     fn from_passphrase(passphrase: &str, salt: &[u8; SALT_LEN]) -> io::Result<Self> {
@@ -68,10 +82,16 @@ impl Cipher {
         let passphrase = Zeroizing::new(passphrase.nfkc().collect::<String>());
         let mut key = Key::default();
         argon2::Params::new(ARGON2_MEMORY_KIB, ARGON2_PASS_COUNT, ARGON2_LANE_COUNT, None)
-            .map(argon2::Argon2::from)
-            .and_then(|argon2| argon2.hash_password_into(passphrase.as_bytes(), salt, &mut *key))
+            .and_then(|parameters| {
+                // `hash_password_into` would free the blocks, which yield the key, uncleared.
+                let mut blocks =
+                    Zeroizing::new(vec![argon2::Block::new(); parameters.block_count()]);
+                let (argon2, passphrase) =
+                    (argon2::Argon2::from(parameters), passphrase.as_bytes());
+                argon2.hash_password_into_with_memory(passphrase, salt, &mut *key, &mut *blocks)
+            })
             .map_err(|error| io::Error::other(error.to_string()))?;
-        Ok(Self { master_key: Some(key) })
+        Ok(Self::from_key(key))
     }
 
     /// Returns `plaintext` in a form that opens only unchanged and under the same `label`.
@@ -113,8 +133,12 @@ impl Cipher {
     }
 
     /// Returns a seekable keystream, for data that the content hash already authenticates.
-    pub(crate) fn derive_keystream(&self, nonce: &[u8]) -> Option<blake3::OutputReader> {
-        let key = self.derive_key("vesna 1 stored tree")?;
+    pub(crate) fn derive_keystream(
+        &self,
+        context: &str,
+        nonce: &[u8],
+    ) -> Option<blake3::OutputReader> {
+        let key = self.derive_key(context)?;
         Some(blake3::Hasher::new_keyed(&key).update(nonce).finalize_xof())
     }
 

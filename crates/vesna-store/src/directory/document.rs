@@ -3,14 +3,18 @@
 //! A document is replaced by an atomic rename, so a crash leaves either the old or the new one.
 //! One of an earlier version is migrated in memory, and keeps its version until it is next saved.
 
-use std::{fs, io};
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use zeroize::Zeroizing;
 
-use super::{DataDirectory, Format};
+use super::passphrase::decode_master_key;
+use super::wipe::overwrite_file;
+use super::{Cipher, DataDirectory, Format, PASSPHRASE, build_file_path, read_file};
 use crate::Error;
 use crate::error::IoResultExt;
 
@@ -35,15 +39,19 @@ impl DocumentFormat {
         Format::new(b'D', self.migrations.len() as u8 + 1)
     }
 
-    /// Returns the label that binds the sealed content to its file, and to the header's `version`.
-    fn build_label(self, version: u8) -> String {
-        match version {
-            1 => self.name.to_owned(),
-            _ => format!("{} {version}", self.name),
-        }
+    /// Decodes the `content` that was read from `path`.
+    fn decode_file<T: DeserializeOwned>(
+        self,
+        content: &[u8],
+        cipher: &Cipher,
+        path: PathBuf,
+    ) -> Result<T, Error> {
+        let (version, sealed) = self.get_file_format().split_header(content, &path)?;
+        let json = cipher.open(&build_label(self.name, version), sealed);
+        json.and_then(|json| self.decode_json(version, &json)).ok_or(Error::Damaged { path })
     }
 
-    fn decode<T: DeserializeOwned>(self, version: u8, json: &[u8]) -> Option<T> {
+    fn decode_json<T: DeserializeOwned>(self, version: u8, json: &[u8]) -> Option<T> {
         match &self.migrations[usize::from(version) - 1..] {
             // This leaves no copy of a secret in a `Value`, which cannot be zeroized.
             [] => serde_json::from_slice(json).ok(),
@@ -71,14 +79,9 @@ impl DataDirectory {
         format: impl Into<DocumentFormat>,
     ) -> Result<Option<T>, Error> {
         let format = format.into();
+        let content = read_file(self.path(), format.name)?;
         let path = self.get_file_path(format.name);
-        let Some(content) = fs::read(&path).allow_missing().add_context("read", &path)? else {
-            return Ok(None);
-        };
-        let content = Zeroizing::new(content);
-        let (version, sealed) = format.get_file_format().split_header(&content, &path)?;
-        let json = self.cipher().open(&format.build_label(version), sealed);
-        json.and_then(|json| format.decode(version, &json)).map(Some).ok_or(Error::Damaged { path })
+        content.map(|content| format.decode_file(&content, self.cipher(), path)).transpose()
     }
 
     /// Replaces the document of `format`, and returns when it would survive a power loss.
@@ -102,7 +105,9 @@ impl DataDirectory {
     /// Overwrites and deletes the document `name`, if it exists.
     pub(crate) fn destroy_document(&self, name: &str) -> Result<(), Error> {
         let path = self.get_file_path(name);
-        let result = super::overwrite_file(&path).and_then(|()| fs::remove_file(&path));
+        let result = (File::options().write(true).open(&path))
+            .and_then(overwrite_file)
+            .and_then(|()| fs::remove_file(&path));
         result.allow_missing().add_context("delete", &path).map(drop)
     }
 
@@ -113,11 +118,47 @@ impl DataDirectory {
         is_durable: bool,
     ) -> Result<(), Error> {
         let file_format = format.get_file_format();
-        let label = format.build_label(file_format.version);
+        let label = build_label(format.name, file_format.version);
         let sealed = serde_json::to_vec(document)
             .map_err(io::Error::from)
             .and_then(|json| self.cipher().seal(&label, &Zeroizing::new(json)))
             .add_context("encode", &self.get_file_path(format.name))?;
         self.replace_file(format.name, file_format, &Zeroizing::new(sealed), is_durable)
+    }
+}
+
+/// A document and the sealed master key in memory, to be decoded after a wipe has destroyed both.
+pub struct DetachedDocument {
+    directory: PathBuf,
+    format: DocumentFormat,
+    content: Zeroizing<Vec<u8>>,
+    sealed_key: Option<Zeroizing<Vec<u8>>>,
+}
+
+impl DetachedDocument {
+    /// Reads the document of `format`, if it was ever saved, without the lock of `directory`.
+    pub fn read(
+        directory: &Path,
+        format: impl Into<DocumentFormat>,
+    ) -> Result<Option<Self>, Error> {
+        let (format, sealed_key) = (format.into(), read_file(directory, PASSPHRASE)?);
+        let content = read_file(directory, format.name)?;
+        Ok(content.map(|content| Self { directory: directory.into(), format, content, sealed_key }))
+    }
+
+    /// Returns the document in its current version.
+    pub fn decode<T: DeserializeOwned>(&self, passphrase: Option<&str>) -> Result<T, Error> {
+        let sealed_key = self.sealed_key.as_deref().map(Vec::as_slice);
+        let cipher = decode_master_key(&self.directory, sealed_key, passphrase)?;
+        let path = build_file_path(&self.directory, self.format.name);
+        self.format.decode_file(&self.content, &cipher, path)
+    }
+}
+
+/// Returns the label that binds a sealed document to its file, and to the header's `version`.
+pub(super) fn build_label(name: &str, version: u8) -> String {
+    match version {
+        1 => name.to_owned(),
+        _ => format!("{name} {version}"),
     }
 }

@@ -29,6 +29,9 @@ impl DataDirectory {
 
     /// Overwrites the route keys, and returns when they would survive a power loss.
     pub(crate) fn save_keys(&self, encoded_keys: &[u8]) -> io::Result<()> {
+        if self.0.lock_file.has_wipe_mark() {
+            return Ok(());
+        }
         let sealed = Zeroizing::new(self.cipher().seal(NAME, encoded_keys)?);
         let mut slot = Zeroizing::new(Vec::with_capacity(SLOT_LEN));
         slot.extend(Format::KEYS.build_header());

@@ -9,9 +9,9 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use positioned_io::WriteAt;
 use vesna_proto::{ChunkSet, ContentHash, tree};
 
+use super::content_file::{self, ContentFile};
 use crate::directory::PARTIAL_DIRECTORY;
 use crate::tree_file::TreeFile;
 use crate::{DataDirectory, platform};
@@ -29,7 +29,8 @@ pub(super) struct PartialPaths {
 impl PartialPaths {
     pub(super) fn new(directory: &DataDirectory, hash: &ContentHash) -> Self {
         let path = directory.get_content_path(PARTIAL_DIRECTORY, hash);
-        Self { content: path.with_extension("part"), tree: path.with_extension("tree") }
+        let content = content_file::select_path(&path, directory.cipher());
+        Self { content, tree: path.with_extension("tree") }
     }
 
     pub(super) fn flush_files(&self) -> io::Result<()> {
@@ -48,7 +49,7 @@ impl PartialPaths {
 
 /// An unfinished download that is open for writing.
 pub(super) struct Partial {
-    content: File,
+    content: ContentFile,
     tree: TreeFile,
     /// The nodes written since the files were opened. Of a proof's nodes, two are new on average.
     written_nodes: ChunkSet,
@@ -61,35 +62,29 @@ impl Partial {
         hash: &ContentHash,
         size: u64,
     ) -> io::Result<Self> {
-        use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-
         let paths = PartialPaths::new(directory, hash);
         let tree = match TreeFile::open(&paths.tree, directory.cipher()) {
             Ok(tree) if tree.content_size() == size => tree,
             // A lack of descriptors, for example, must not cost the chunks that are stored.
-            Err(error) if !matches!(error.kind(), NotFound | InvalidData | UnexpectedEof) => {
+            Err(error) if !TreeFile::is_unusable(&error) => {
                 return Err(error);
             }
             _ => TreeFile::create(&paths.tree, size, directory.cipher())?,
         };
-        // The file keeps the default permissions, because it is renamed to its destination.
-        let content =
-            File::options().write(true).create(true).truncate(false).open(paths.content)?;
-        if content.metadata()?.len() > size {
-            content.set_len(size)?;
-        }
+        let content = ContentFile::open_for_writing(&paths.content, size, directory.cipher())?;
         Ok(Self { content, tree, written_nodes: ChunkSet::new(tree::count_nodes(size)) })
     }
 
     /// Stores the verified `encoded_chunk`.
     pub(super) fn write_chunk(&mut self, index: u32, encoded_chunk: &[u8]) -> io::Result<()> {
-        if platform::get_free_space(&self.content).is_some_and(|space| space < RESERVED_SPACE) {
+        if platform::get_free_space(self.content.file()).is_some_and(|space| space < RESERVED_SPACE)
+        {
             return Err(io::ErrorKind::StorageFull.into());
         }
         let size = self.tree.content_size();
         let (proof, data) = (encoded_chunk.split_at_checked(tree::get_proof_len(size, index)))
             .ok_or(io::ErrorKind::InvalidInput)?;
-        self.content.write_all_at(tree::get_chunk_offset(index), data)?;
+        self.content.write_chunk(tree::get_chunk_offset(index), data)?;
         for (node_index, node) in tree::iter_proof_indexes(size, index).zip(proof.as_chunks().0) {
             if !self.written_nodes.contains(node_index) {
                 self.tree.write_nodes(node_index, &mut [*node])?;
@@ -108,7 +103,7 @@ pub(super) fn recover_chunks(
 ) -> Option<(u64, ChunkSet)> {
     let paths = PartialPaths::new(directory, hash);
     let mut tree = TreeFile::open(&paths.tree, directory.cipher()).ok()?;
-    let content = File::open(&paths.content).ok()?;
+    let content = ContentFile::open_for_reading(&paths.content, directory.cipher()).ok()?;
     let chunk_count = tree::count_chunks(tree.content_size());
     let mut chunks = ChunkSet::new(chunk_count);
     let mut buffer = Vec::new();

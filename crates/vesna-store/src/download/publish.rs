@@ -5,16 +5,16 @@
 //! the partial download remains until it does.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use tempfile::TempPath;
 use vesna_proto::FileInfo;
 
+use super::content_file::{self, ContentFile};
 use super::name;
 use crate::error::IoResultExt;
-use crate::{Error, platform};
+use crate::{DataDirectory, Error, platform};
 
 const BUFFER_LEN: usize = 128 * 1024;
 
@@ -51,14 +51,21 @@ impl Destination {
 
 /// One attempt to save `file`, whose name is sanitized.
 pub(super) struct Publication<'a> {
+    pub(super) directory: &'a DataDirectory,
     pub(super) file: &'a FileInfo,
     pub(super) destination: &'a Destination,
     pub(super) is_cancelled: &'a AtomicBool,
 }
 
 impl Publication<'_> {
-    /// Renames the partial download at `source`, or copies it to another file system.
+    /// Renames the partial download at `source`, or copies it if it is encrypted or on another
+    /// file system.
     pub(super) fn move_from(&self, source: &Path) -> Result<PathBuf, Error> {
+        if content_file::is_encrypted(source) {
+            let content = ContentFile::open_for_reading(source, self.directory.cipher());
+            return self
+                .copy_content(content.add_context("read", source)?.into_reader(self.file.size));
+        }
         let content =
             File::options().read(true).write(true).open(source).add_context("read", source)?;
         self.create_directory()?;
@@ -83,26 +90,24 @@ impl Publication<'_> {
 
     /// Copies `source` through a hidden file beside the destination.
     pub(super) fn copy_from(&self, source: &Path) -> Result<PathBuf, Error> {
+        self.copy_content(File::open(source).add_context("read", source)?)
+    }
+
+    fn copy_content(&self, content: impl Read) -> Result<PathBuf, Error> {
         self.create_directory()?;
         // A repeated request costs no copy, and needs no free space.
         if let Some(path) = self.iter_paths().next().filter(|path| self.has_content(path)) {
             return flush_published(path);
         }
-        let content = File::open(source).add_context("read", source)?;
         let directory = self.destination.directory();
-        // The name is fixed so that the next attempt removes what a crash has left.
-        let name = format!(".vesna-{}.part", hex::encode(self.file.hash.to_locator().0));
-        let temporary_path = directory.join(name);
-        let _ = fs::remove_file(&temporary_path);
-        let copy = File::create_new(&temporary_path).add_context("write in", directory)?;
-        let temporary_path =
-            TempPath::try_from_path(temporary_path).add_context("write in", directory)?;
-        if !self.copy_and_verify(&content, &copy).add_context("write in", directory)? {
+        let (copy, temporary) =
+            self.directory.create_temporary_file(directory).add_context("write in", directory)?;
+        if !self.copy_and_verify(content, &copy).add_context("write in", directory)? {
             return Err(Error::ContentMismatch);
         }
         copy.sync_all().add_context("write in", directory)?;
         drop(copy);
-        self.rename_to_destination(&temporary_path)
+        self.rename_to_destination(&temporary.path)
     }
 
     fn create_directory(&self) -> Result<(), Error> {
@@ -146,11 +151,11 @@ impl Publication<'_> {
     }
 
     /// Writes `source` to `output`, and returns whether it has the expected hash.
-    fn copy_and_verify(&self, mut source: &File, mut output: impl Write) -> io::Result<bool> {
+    fn copy_and_verify(&self, mut source: impl Read, mut output: impl Write) -> io::Result<bool> {
         let mut hasher = blake3::Hasher::new();
         let mut buffer = vec![0; BUFFER_LEN];
         while !self.is_cancelled.load(Ordering::Relaxed) {
-            let len = io::Read::read(&mut source, &mut buffer)?;
+            let len = source.read(&mut buffer)?;
             if len == 0 {
                 return Ok(hasher.finalize() == self.file.hash.0);
             }

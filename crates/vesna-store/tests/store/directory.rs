@@ -1,9 +1,10 @@
 use std::fs;
+use std::path::Path;
 
-use vesna_proto::Storage;
+use vesna_proto::{CHUNK_LEN, Storage};
 use vesna_store::{
-    DataDirectory, DocumentFormat, Error, FRIENDS, IDENTITY, Migration, discard_volatile_state,
-    wipe,
+    DataDirectory, Destination, DocumentFormat, Error, FRIENDS, IDENTITY, Migration, SHARES,
+    add_passphrase, change_passphrase, discard_volatile_state, wipe,
 };
 
 use crate::fixture::{Fixture, LARGE_SIZE, Recording, damage_file, flip_middle_byte, list_files};
@@ -17,7 +18,6 @@ fn directory_is_created_once_and_opened_by_one_node() {
     directory.save(IDENTITY, &7).unwrap();
     assert!(matches!(DataDirectory::create(&path, None), Err(Error::Exists { .. })));
     assert!(matches!(DataDirectory::open(&path, None), Err(Error::Locked { .. })));
-    assert!(matches!(wipe(&path), Err(Error::Locked { .. })));
     drop(directory);
 
     let directory = DataDirectory::open(&path, None).unwrap();
@@ -60,25 +60,48 @@ fn older_document_is_migrated_through_every_later_version() {
 }
 
 #[test]
-fn passphrase_hides_names_hashes_and_keys() {
-    let mut fixture = Fixture::with_passphrase(Some("тайный"));
+fn passphrase_hides_names_hashes_keys_and_unfinished_content() {
+    check_encryption(Fixture::with_passphrase(Some("тайный")), |_| {});
+}
+
+#[test]
+fn added_passphrase_hides_the_same_and_loses_nothing() {
+    check_encryption(Fixture::new(), |data| add_passphrase(data, "тайный").unwrap());
+}
+
+#[test]
+fn changed_passphrase_replaces_the_old_one() {
+    check_encryption(Fixture::with_passphrase(Some("other")), |data| {
+        assert!(matches!(change_passphrase(data, "wrong", "new"), Err(Error::WrongPassphrase)));
+        assert!(matches!(change_passphrase(data, "other", ""), Err(Error::EmptyPassphrase)));
+        change_passphrase(data, "other", "тайный").unwrap();
+    });
+}
+
+/// `set_passphrase` runs on the data directory of the stopped store.
+fn check_encryption(mut fixture: Fixture, set_passphrase: impl FnOnce(&Path)) {
     let shared = fixture.write_recording("share/samizdat.ogg", LARGE_SIZE);
     let partial = Recording::new("partial.ogg", LARGE_SIZE);
     fixture.index_share("share");
     fixture.write_chunks(&partial, [91, 5]);
     fixture.store.save_keys(b"secret keys").unwrap();
 
+    fixture.passphrase = Some("тайный");
     let mut fixture = fixture.restart(|root| {
         let data = root.join("data");
+        set_passphrase(&data);
         let mut secrets = vec![b"secret".to_vec(), b"samizdat".to_vec(), b"/share".to_vec()];
         for recording in [&shared, &partial] {
             let hash = recording.info.hash;
             let node = recording.encode_chunk(5)[..32].to_vec();
-            secrets.extend([hash.0.to_vec(), hash.to_string().into_bytes(), node]);
+            let data = recording.content[5 * CHUNK_LEN..][..32].to_vec();
+            let size = recording.info.size.to_le_bytes().to_vec();
+            secrets.extend([hash.0.to_vec(), hash.to_string().into_bytes(), node, data, size]);
         }
         for path in list_files(&data) {
             let name = path.file_name().unwrap().as_encoded_bytes();
             let stored = [name, &fs::read(&path).unwrap()].concat();
+            assert_ne!(path.metadata().unwrap().len(), partial.info.size, "{path:?}");
             for secret in &secrets {
                 assert!(!stored.windows(secret.len()).any(|window| window == secret), "{path:?}");
             }
@@ -90,6 +113,58 @@ fn passphrase_hides_names_hashes_and_keys() {
     });
     assert_eq!(fixture.serve(&shared), Ok(()));
     assert_eq!(fixture.recover(&partial).unwrap().1.len(), 2);
+    assert_eq!(fixture.index_share("share").hashed_bytes, 0);
+    fixture.write_chunks(&partial, (0..91).filter(|&index| index != 5));
+    let path = fixture.publish(&partial, Destination::Directory(fixture.get_path("downloads")));
+    assert!(fs::read(path.unwrap()).unwrap() == partial.content);
+}
+
+#[test]
+fn passphrase_for_an_unencrypted_directory_is_an_error() {
+    Fixture::new().restart(|root| {
+        let result = DataDirectory::open(&root.join("data"), Some("passphrase"));
+        assert!(matches!(result, Err(Error::NotEncrypted { .. })));
+    });
+}
+
+#[test]
+fn lost_or_damaged_irreplaceable_file_is_named() {
+    let root = tempfile::tempdir().unwrap();
+    let names = [IDENTITY, FRIENDS, SHARES];
+    let directory = DataDirectory::create(root.path(), Some("passphrase")).unwrap();
+    names.iter().for_each(|name| directory.save(*name, &7).unwrap());
+    drop(directory);
+    let load_all = || {
+        let directory = DataDirectory::open(root.path(), Some("passphrase"))?;
+        names.into_iter().try_for_each(|name| directory.load::<u32>(name).map(drop))
+    };
+    for name in ["passphrase", IDENTITY, FRIENDS, SHARES] {
+        let file_path = root.path().canonicalize().unwrap().join(format!("{name}.vesna"));
+        let content = fs::read(&file_path).unwrap();
+        damage_file(&file_path, flip_middle_byte);
+        assert!(matches!(load_all(), Err(Error::Damaged { path }) if path == file_path), "{name}");
+        fs::remove_file(&file_path).unwrap();
+        assert!(matches!(load_all(), Err(Error::Missing { path, .. }) if path == file_path));
+        assert!(matches!(DataDirectory::create(root.path(), None), Err(Error::Exists { .. })));
+        fs::write(&file_path, content).unwrap();
+    }
+    load_all().unwrap();
+}
+
+#[test]
+fn keys_are_destroyed_under_an_open_directory_and_stay_destroyed() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = DataDirectory::create(root.path(), Some("passphrase")).unwrap();
+    directory.save(IDENTITY, "identity").unwrap();
+    assert!(matches!(wipe(root.path()), Err(Error::Locked { .. })));
+    directory.save(FRIENDS, "friends").unwrap();
+    for path in list_files(root.path()) {
+        assert!(fs::read(&path).unwrap().iter().all(|&byte| byte == 0), "{path:?}");
+    }
+    drop(directory);
+    assert!(matches!(DataDirectory::open(root.path(), None), Err(Error::NotInitialized { .. })));
+    wipe(root.path()).unwrap();
+    assert!(list_files(root.path()).is_empty());
 }
 
 #[test]

@@ -49,7 +49,7 @@ impl Recording {
 pub(crate) struct Fixture {
     pub(crate) store: Store,
     wake_ups: mpsc::Receiver<()>,
-    passphrase: Option<&'static str>,
+    pub(crate) passphrase: Option<&'static str>,
     root: tempfile::TempDir,
 }
 

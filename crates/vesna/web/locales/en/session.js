@@ -13,4 +13,7 @@ export const SESSION = {
   "error.wrong_passphrase": "The passphrase is wrong.",
   "error.unsupported_version": "“{path}” was written by a newer Vesna. Update the program.",
   "error.damaged": "“{path}” is damaged.",
+  "error.not_encrypted": "“{path}” has no passphrase.",
+  "error.empty_passphrase": "The passphrase is empty.",
+  "error.missing": "“{path}” is missing. Restore it, or delete “{marker_path}” to go on without it.",
 };

@@ -14,4 +14,7 @@ export const SESSION = {
   "error.unsupported_version":
     "Файл «{path}» записан более новой версией Vesna. Обновите программу.",
   "error.damaged": "Файл «{path}» повреждён.",
+  "error.not_encrypted": "У папки «{path}» нет парольной фразы.",
+  "error.empty_passphrase": "Парольная фраза пуста.",
+  "error.missing": "Файл «{path}» пропал. Восстановите его или удалите «{marker_path}», чтобы продолжить без него.",
 };

@@ -1,0 +1,55 @@
+//! The lock file, which admits one process and tells it of a wipe.
+//!
+//! The file is empty until a wipe extends it. That needs neither the lock nor free space, and the
+//! holder of the lock sees it through its own descriptor even after the file is deleted.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::Path;
+
+use crate::error::IoResultExt;
+use crate::{Error, platform};
+
+/// The file's name. It also marks a data directory, so that no scan enters one.
+pub(crate) const LOCK_FILE: &str = "vesna.lock";
+
+pub(super) struct LockFile(File);
+
+impl LockFile {
+    pub(super) fn acquire(directory: &Path) -> Result<Self, Error> {
+        let path = directory.join(LOCK_FILE);
+        let file = platform::build_private_options().open(&path).add_context("open", &path)?;
+        match file.try_lock() {
+            Ok(()) => Ok(Self(file)),
+            Err(TryLockError::WouldBlock) => Err(Error::Locked { path: directory.to_owned() }),
+            Err(TryLockError::Error(cause)) => Err(cause).add_context("lock", &path),
+        }
+    }
+
+    pub(super) fn has_wipe_mark(&self) -> bool {
+        self.0.metadata().is_ok_and(|metadata| metadata.len() > 0)
+    }
+
+    pub(super) fn clear_wipe_mark(&self) -> io::Result<()> {
+        if self.has_wipe_mark() {
+            self.0.set_len(0)?;
+            self.0.sync_all()?;
+        }
+        Ok(())
+    }
+}
+
+/// Unlocks explicitly, because a child process holds a copy of the descriptor until it executes.
+impl Drop for LockFile {
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
+pub(super) fn set_wipe_mark(directory: &Path) -> io::Result<()> {
+    platform::build_private_options().open(directory.join(LOCK_FILE))?.set_len(1)
+}
+
+pub(super) fn has_wipe_mark(directory: &Path) -> bool {
+    fs::metadata(directory.join(LOCK_FILE)).is_ok_and(|metadata| metadata.len() > 0)
+}

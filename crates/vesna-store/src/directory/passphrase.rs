@@ -1,0 +1,124 @@
+//! The file that holds the master key, sealed under the passphrase.
+//!
+//! Version 2 ends with a checksum, which tells a damaged file from a wrong passphrase. A file of
+//! version 1 is replaced when it is first unlocked.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::Path;
+
+use zeroize::Zeroizing;
+
+use super::wipe::overwrite_file;
+use super::{
+    Cipher, Format, PASSPHRASE, build_file_path, build_marker_path, read_file, replace_file_with,
+};
+use crate::Error;
+use crate::error::IoResultExt;
+
+const MASTER_KEY_LABEL: &str = "master key";
+const ARCHIVE_LABEL: &str = "archive";
+
+/// The length of version 1 after its header: a salt, a nonce, the key and a tag.
+const VERSION_1_BODY_LEN: usize = 16 + 12 + 32 + 16;
+
+/// Returns whether the data directory at `path` is encrypted.
+pub fn has_passphrase(path: &Path) -> bool {
+    build_file_path(path, PASSPHRASE).exists() || build_marker_path(path, PASSPHRASE).exists()
+}
+
+/// Replaces the passphrase of the data directory at `path`, whose node may be running.
+pub fn change_passphrase(path: &Path, current: &str, new: &str) -> Result<(), Error> {
+    save_master_key(path, &unlock(path, Some(current))?, new)
+}
+
+/// Encrypts `plaintext` under `passphrase`, as a file that is kept outside a data directory.
+pub fn seal_archive(plaintext: &[u8], passphrase: &str, path: &Path) -> Result<Vec<u8>, Error> {
+    seal_file(Format::ARCHIVE, ARCHIVE_LABEL, plaintext, passphrase, path)
+}
+
+/// Reverses [`seal_archive`] for the `content` that was read from `path`.
+pub fn unseal_archive(
+    content: &[u8],
+    passphrase: &str,
+    path: &Path,
+) -> Result<Zeroizing<Vec<u8>>, Error> {
+    let (_, body) = Format::ARCHIVE.split_header(content, path)?;
+    let sealed = verify_checksum(ARCHIVE_LABEL, body, path)?;
+    Cipher::open_with_passphrase(ARCHIVE_LABEL, &sealed, passphrase, path)
+}
+
+pub(super) fn create_master_key(directory: &Path, passphrase: &str) -> Result<Cipher, Error> {
+    let cipher = Cipher::generate().add_context("encrypt", directory)?;
+    save_master_key(directory, &cipher, passphrase)?;
+    Ok(cipher)
+}
+
+/// Returns the cipher of `directory`.
+pub(super) fn unlock(directory: &Path, passphrase: Option<&str>) -> Result<Cipher, Error> {
+    let content = read_file(directory, PASSPHRASE)?;
+    let content = content.as_deref().map(Vec::as_slice);
+    let cipher = decode_master_key(directory, content, passphrase)?;
+    if let Some((content, passphrase)) = content.zip(passphrase)
+        && !content.starts_with(&Format::PASSPHRASE.build_header())
+    {
+        // On a full or read-only disk, version 1 stays usable.
+        let _ = save_master_key(directory, &cipher, passphrase);
+    }
+    Ok(cipher)
+}
+
+/// Returns the cipher of `directory`, whose passphrase file has `content`, if it has one.
+pub(super) fn decode_master_key(
+    directory: &Path,
+    content: Option<&[u8]>,
+    passphrase: Option<&str>,
+) -> Result<Cipher, Error> {
+    let Some(content) = content else {
+        return match passphrase {
+            Some(_) => Err(Error::NotEncrypted { path: directory.to_owned() }),
+            None => Ok(Cipher::PLAINTEXT),
+        };
+    };
+    let path = build_file_path(directory, PASSPHRASE);
+    let damaged = || Error::Damaged { path: path.clone() };
+    let sealed = match Format::PASSPHRASE.split_header(content, &path)? {
+        (1, body) if body.len() == VERSION_1_BODY_LEN => Zeroizing::new(body.to_vec()),
+        (_, body) => verify_checksum(MASTER_KEY_LABEL, body, &path)?,
+    };
+    let passphrase = passphrase.ok_or(Error::PassphraseRequired)?;
+    let key = Cipher::open_with_passphrase(MASTER_KEY_LABEL, &sealed, passphrase, &path)?;
+    Ok(Cipher::from_key(Zeroizing::new(key[..].try_into().map_err(|_| damaged())?)))
+}
+
+fn save_master_key(directory: &Path, cipher: &Cipher, passphrase: &str) -> Result<(), Error> {
+    let path = build_file_path(directory, PASSPHRASE);
+    let key = cipher.master_key().ok_or(Error::NotEncrypted { path: directory.to_owned() })?;
+    let content = seal_file(Format::PASSPHRASE, MASTER_KEY_LABEL, key, passphrase, &path)?;
+    let old_file = File::options().write(true).open(&path).ok();
+    replace_file_with(directory, PASSPHRASE, true, |file| file.write_all(&content))
+        .add_context("write", &path)?;
+    // The freed blocks would still open with the old passphrase. The new one is in effect anyway.
+    let _ = old_file.map(overwrite_file);
+    Ok(())
+}
+
+fn seal_file(
+    format: Format,
+    label: &str,
+    plaintext: &[u8],
+    passphrase: &str,
+    path: &Path,
+) -> Result<Vec<u8>, Error> {
+    if passphrase.is_empty() {
+        return Err(Error::EmptyPassphrase);
+    }
+    let body = Cipher::seal_with_passphrase(label, plaintext, passphrase)
+        .and_then(|sealed| Cipher::PLAINTEXT.seal(label, &sealed))
+        .add_context("encrypt", path)?;
+    Ok([&format.build_header()[..], &body].concat())
+}
+
+fn verify_checksum(label: &str, body: &[u8], path: &Path) -> Result<Zeroizing<Vec<u8>>, Error> {
+    Cipher::PLAINTEXT.open(label, body).ok_or_else(|| Error::Damaged { path: path.to_owned() })
+}

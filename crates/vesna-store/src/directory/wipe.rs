@@ -1,0 +1,96 @@
+//! Destroys a data directory: first its secrets, whoever holds the lock, and then the rest.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::Path;
+
+use super::lock::{self, LOCK_FILE, LockFile};
+use super::{
+    IRREPLACEABLE, MIRROR_DIRECTORY, PARTIAL_DIRECTORY, PASSPHRASE, TREE_DIRECTORY,
+    build_file_path, encrypt, is_initialized, list_content_files, list_files, temporary,
+};
+use crate::error::IoResultExt;
+use crate::{Error, platform};
+
+/// Overwrites the master key, and then every other document, smallest first.
+///
+/// It does not wait for a node that has the directory open. That node saves no document from now
+/// on, and no node opens the directory again. Stop the node, and call [`wipe`] for the rest.
+pub fn destroy_keys(path: &Path) -> Result<(), Error> {
+    if !path.join(LOCK_FILE).exists() && !is_initialized(path) {
+        return Err(Error::NotInitialized { path: path.to_owned() });
+    }
+    let mark_result = lock::set_wipe_mark(path).add_context("write in", path);
+    let mut files = list_files(path)?;
+    for directory in encrypt::list_directories(path) {
+        files.extend(list_files(&directory)?);
+    }
+    let key_name = build_file_path(Path::new(""), PASSPHRASE);
+    files.sort_by_cached_key(|file| {
+        (!file.ends_with(&key_name), fs::metadata(file).map_or(0, |metadata| metadata.len()))
+    });
+    // A failure does not spare the other files. The node may have renamed one in the meantime.
+    let results = files.iter().map(|file| {
+        let result = File::options().write(true).open(file).and_then(overwrite_file);
+        result.allow_missing().map(drop).add_context("overwrite", file)
+    });
+    results.fold(mark_result, Result::and)
+}
+
+/// Overwrites and deletes the identity, friends, keys and index of a stopped node, and deletes its
+/// partial downloads and its mirror.
+///
+/// Shared files, completed downloads and files that this crate did not create are left alone.
+pub fn wipe(path: &Path) -> Result<(), Error> {
+    // A file that cannot be overwritten, as on a full copy-on-write disk, is still deleted.
+    let overwrite_result = match destroy_keys(path) {
+        Err(error @ Error::NotInitialized { .. }) => return Err(error),
+        result => result,
+    };
+    let lock_file = LockFile::acquire(path)?;
+    delete_state(path, &[])?;
+    drop(lock_file);
+    let lock_path = path.join(LOCK_FILE);
+    fs::remove_file(&lock_path).add_context("delete", &lock_path)?;
+    platform::sync_parent(&lock_path).add_context("flush", path)?;
+    overwrite_result
+}
+
+/// Deletes all of a stopped node's state except its identity, its friends and its shares.
+pub fn discard_volatile_state(path: &Path) -> Result<(), Error> {
+    let _lock_file = LockFile::acquire(path)?;
+    delete_state(path, &IRREPLACEABLE)
+}
+
+pub(super) fn delete_state(directory: &Path, kept_names: &[&str]) -> Result<(), Error> {
+    temporary::delete_recorded_files(directory);
+    for path in list_files(directory)? {
+        if kept_names.iter().all(|name| path != build_file_path(directory, name)) {
+            fs::remove_file(&path).add_context("delete", &path)?;
+        }
+    }
+    for path in encrypt::list_directories(directory) {
+        fs::remove_dir_all(&path).add_context("delete", &path)?;
+    }
+    for name in [PARTIAL_DIRECTORY, TREE_DIRECTORY, MIRROR_DIRECTORY] {
+        delete_content_files(&directory.join(name))?;
+    }
+    Ok(())
+}
+
+/// Also deletes `subdirectory`, unless it has other files.
+pub(super) fn delete_content_files(subdirectory: &Path) -> Result<(), Error> {
+    for path in list_content_files(subdirectory) {
+        fs::remove_file(&path).add_context("delete", &path)?;
+    }
+    let _ = fs::remove_dir(subdirectory);
+    Ok(())
+}
+
+/// Fills `file` with zeros, and flushes it.
+pub(super) fn overwrite_file(mut file: File) -> io::Result<()> {
+    match file.metadata()?.len() {
+        0 => Ok(()),
+        len => io::copy(&mut io::repeat(0).take(len), &mut file).and_then(|_| file.sync_data()),
+    }
+}
