@@ -28,9 +28,11 @@ pub enum Event {
         /// The download, which no longer exists.
         hash: ContentHash,
     },
-    /// The download gave up. Its verified chunks remain in the storage.
-    DownloadFailed {
-        /// The download, which no longer exists.
+    /// Three locators have found no usable source. The download waits until the caller stops it.
+    ///
+    /// It is reported again only after another chunk.
+    DownloadUnavailable {
+        /// The download, which is still running.
         hash: ContentHash,
         /// The cause.
         error: DownloadError,
@@ -81,7 +83,7 @@ pub enum BreakReason {
     CorruptData,
 }
 
-/// Why a download gave up.
+/// Why a download has no source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 #[expect(missing_docs, reason = "the messages describe the variants")]
@@ -103,6 +105,8 @@ pub enum StallReason {
     Offline,
     #[error("searching for a source")]
     Searching,
+    #[error("waiting for a node that shares the file")]
+    NotFound,
     #[error("connecting to a source")]
     Connecting,
     #[error("the disk is full")]

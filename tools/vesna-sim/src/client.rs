@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use vesna_proto::{ContentHash, Event, FileInfo, Protocol, Role, SearchId, Time};
+use vesna_proto::{ContentHash, DownloadError, Event, FileInfo, Protocol, Role, SearchId, Time};
 use vesna_scenario::{HistoryEvent, Id, MAX_FETCH_SEARCHES, SEARCH_TIMEOUT_S};
 
 use crate::catalog::{Catalog, FileIndex};
@@ -168,7 +168,13 @@ impl Client {
                     });
                 }
             }
-            Event::DownloadFailed { hash, error } => {
+            Event::DownloadUnavailable { hash, error } => {
+                // A download that has chunks waits for its holder to return.
+                let status = session.protocol.get_download_status(hash);
+                if *error == DownloadError::NotFound && status.is_some_and(|it| it.size.is_some()) {
+                    return;
+                }
+                session.protocol.stop_download(session.uptime, hash);
                 for op in self.list_downloads(hash) {
                     self.record_failure(session.now, op, error);
                 }

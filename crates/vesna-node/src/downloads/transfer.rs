@@ -142,7 +142,10 @@ impl Driver<'_> {
     }
 
     pub(crate) fn handle_download_failed(&mut self, hash: ContentHash, error: DownloadError) {
+        let status = self.context.protocol.get_download_status(&hash);
         let failure = match error {
+            // A download that has chunks waits for its holder to return.
+            DownloadError::NotFound if status.is_some_and(|status| status.size.is_some()) => return,
             DownloadError::NotFound => DownloadFailure::NotFound,
             DownloadError::CorruptData => DownloadFailure::CorruptData,
         };

@@ -72,7 +72,7 @@ impl EventLoop {
                 ProtocolEvent::DownloadVerified { hash } => {
                     self.downloads.bind(context).handle_download_verified(hash);
                 }
-                ProtocolEvent::DownloadFailed { hash, error } => {
+                ProtocolEvent::DownloadUnavailable { hash, error } => {
                     self.downloads.bind(context).handle_download_failed(hash, error);
                 }
                 ProtocolEvent::CircuitBroken { hash, role, reason } => {

@@ -105,6 +105,8 @@ pub(crate) struct Cell {
 }
 
 impl Cell {
+    pub(crate) const HEADER_LEN: usize = HEADER_LEN;
+
     pub(crate) fn get_encoded_len(&self) -> usize {
         self.body.0.len()
     }

@@ -1,46 +1,90 @@
 //! The encrypted messages between the two ends of a circuit.
 //!
 //! ```text
-//! open body:            ticket (60) | downloader's nonce (16) | sealed frame | tag (16)
-//! request body:                                                 sealed frame | tag (16)
+//! open body:            ticket (64) | downloader's nonce (16) | sealed frame | tag (16)
+//! request body:                   end of the circuit's ID (8) | sealed frame | tag (16)
 //! status or data body:                    source's nonce (16) | sealed frame | tag (16)
-//! frame:                newest counter received (4) | type (1) | fields
+//! frame:                newest counter received (4) | type (1) | fields | padding
 //! ```
+//!
+//! A receiver ignores frames of unknown types, and whatever follows the fields that it knows.
 
 use std::ops::Range;
 
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
-use crate::BreakReason;
 use crate::endpoint::transfer::Grant;
-use crate::wire::{Body, Kind, Label};
-use crate::wire::{DecodeError, Reader};
+use crate::tree::MAX_PROOF_LEN;
+use crate::wire::{Body, DecodeError, Kind, Label, Reader};
+use crate::{BreakReason, CHUNK_LEN};
 
 /// The most chunks in one request.
 pub(crate) const MAX_REQUEST_LEN: u32 = 64;
 
+pub(crate) const TAG_LEN: usize = 16;
+
+/// The length to which every data body is padded. A shorter proof or last chunk would give each
+/// relay the file's size, which identifies the file.
+pub(crate) const DATA_BODY_LEN: usize =
+    size_of::<CircuitNonce>() + 9 + MAX_PROOF_LEN + CHUNK_LEN + TAG_LEN;
+
 /// The reasons that an end gives for closing, in the order of their codes. `None` is success.
-const CLOSE_REASONS: [Option<BreakReason>; 5] = [
+const CLOSE_REASONS: [Option<BreakReason>; 9] = [
     None,
     Some(BreakReason::Congested),
     Some(BreakReason::SourceBusy),
     Some(BreakReason::SourceUnavailable),
     Some(BreakReason::CorruptData),
+    Some(BreakReason::LinkDown),
+    Some(BreakReason::InvalidRoute),
+    Some(BreakReason::RouteExpired),
+    Some(BreakReason::Timeout),
 ];
+
+/// What a source needs to know about a circuit, sealed by that source.
+pub(crate) type Ticket = [u8; 64];
+
+/// The secret that belongs to a ticket.
+pub(crate) type CircuitSecret = [u8; 16];
 
 /// One end's fresh contribution to a circuit's keys.
 pub(crate) type CircuitNonce = [u8; 16];
+
+/// A hash of the ticket and the downloader's nonce.
+///
+/// A downloader that could choose it could give two circuits the same one, and learn from the
+/// collision that their files have one holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct CircuitId {
+    /// The first half, which is in the header of each cell.
+    pub(crate) label: Label,
+    /// The second half, which is in the body of each request.
+    pub(crate) suffix: u64,
+}
+
+impl CircuitId {
+    pub(crate) fn derive(ticket: &Ticket, nonce: &CircuitNonce) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("vesna 2 circuit ID");
+        let digest = hasher.update(ticket).update(nonce).finalize();
+        let words = digest.as_bytes().as_chunks().0;
+        Self { label: Label::from_be_bytes(words[0]), suffix: u64::from_be_bytes(words[1]) }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Frame<'a> {
     /// Asks for chunks, in this order. An empty request is the downloader's keepalive.
     Request(Vec<Range<u32>>),
-    /// The source's keepalive. The grant replaces the one that opened the circuit.
-    Status(Grant),
-    /// A chunk. The counter that this frame acknowledges is that of its request.
-    Data { index: u32, encoded_chunk: &'a [u8] },
-    /// Ends the circuit. The reason is one of [`CLOSE_REASONS`].
+    /// The source's keepalive.
+    Status,
+    /// A chunk, followed by padding. The counter that this frame acknowledges is that of its request.
+    Data { index: u32, padded_chunk: &'a [u8] },
+    /// Ends the circuit. `None` is success.
     Close(Option<BreakReason>),
+    /// A grant for later circuits, which the reverse route of this cell belongs to.
+    Renewal(Grant),
+    /// A type of a later version.
+    Unknown(u8),
 }
 
 impl<'a> Frame<'a> {
@@ -54,19 +98,21 @@ impl<'a> Frame<'a> {
                     output.push(run.len() as u8);
                 }
             }
-            Self::Status(grant) => {
-                output.push(1);
-                grant.encode(output);
-            }
-            Self::Data { index, encoded_chunk } => {
+            Self::Status => output.push(1),
+            Self::Data { index, padded_chunk } => {
                 output.push(2);
                 output.extend(index.to_be_bytes());
-                output.extend_from_slice(encoded_chunk);
+                output.extend_from_slice(padded_chunk);
             }
             Self::Close(reason) => {
                 let code = CLOSE_REASONS.iter().take_while(|&other| other != reason).count();
                 output.extend([3, code as u8]);
             }
+            Self::Renewal(grant) => {
+                output.push(4);
+                grant.encode(output);
+            }
+            Self::Unknown(code) => output.push(*code),
         }
     }
 
@@ -85,18 +131,13 @@ impl<'a> Frame<'a> {
                 }
                 Self::Request(runs)
             }
-            1 => Self::Status(Grant::decode(&mut reader)?),
-            2 => {
-                let index = reader.read_u32()?;
-                return Ok((ack, Self::Data { index, encoded_chunk: reader.into_rest() }));
-            }
-            3 => {
-                let reason = CLOSE_REASONS.get(usize::from(reader.read_u8()?));
-                Self::Close(*reason.ok_or(DecodeError::InvalidField("close_reason"))?)
-            }
-            _ => return Err(DecodeError::InvalidField("frame_type")),
+            1 => Self::Status,
+            2 => Self::Data { index: reader.read_u32()?, padded_chunk: reader.into_rest() },
+            // A reason of a later version still ends the circuit.
+            3 => Self::Close(CLOSE_REASONS.get(usize::from(reader.read_u8()?)).copied().flatten()),
+            4 => Self::Renewal(Grant::decode(&mut reader)?),
+            code => Self::Unknown(code),
         };
-        reader.finish()?;
         Ok((ack, frame))
     }
 }
@@ -107,9 +148,9 @@ pub(crate) struct FrameKey(LessSafeKey);
 impl FrameKey {
     /// Derives the key of open cells from the downloader's nonce, or that of all other cells from
     /// both nonces. A replayed open gets a new nonce from the source, and so never repeats a key.
-    pub(crate) fn derive(grant: &Grant, label: Label, nonces: &[CircuitNonce]) -> Self {
-        let mut hasher = blake3::Hasher::new_derive_key("vesna 1 circuit key");
-        hasher.update(&grant.secret).update(&label.to_be_bytes()).update(nonces.as_flattened());
+    pub(crate) fn derive(secret: &CircuitSecret, nonces: &[CircuitNonce]) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("vesna 2 circuit key");
+        hasher.update(secret).update(nonces.as_flattened());
         let key = UnboundKey::new(&AES_128_GCM, &hasher.finalize().as_bytes()[..16]);
         Self(LessSafeKey::new(key.expect("the key has 16 bytes")))
     }
@@ -122,15 +163,14 @@ impl FrameKey {
         body.as_output().extend(tag.expect("a cell is within the cipher's limit").as_ref());
     }
 
-    /// Decrypts and decodes a frame in place. Returns the acknowledged counter with it.
+    /// Decrypts a frame in place, or returns `None` if it does not authenticate.
     pub(crate) fn open<'a>(
         &self,
         kind: Kind,
         counter: u32,
         sealed: &'a mut [u8],
-    ) -> Option<(u32, Frame<'a>)> {
-        let plaintext = self.0.open_in_place(to_nonce(kind, counter), Aad::empty(), sealed).ok()?;
-        Frame::decode(plaintext).ok()
+    ) -> Option<&'a [u8]> {
+        Some(self.0.open_in_place(to_nonce(kind, counter), Aad::empty(), sealed).ok()?)
     }
 }
 

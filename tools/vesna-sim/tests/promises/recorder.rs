@@ -68,7 +68,7 @@ impl Interceptor for Recorder {
             Event::SearchResult { .. } => drop(self.first_result_at.get_or_insert(context.now)),
             Event::CircuitBroken { reason, .. } => self.breaks.push((context.now, reason)),
             Event::DownloadVerified { .. } => self.outcome = Some(Ok(())),
-            Event::DownloadFailed { error, .. } => self.outcome = Some(Err(error)),
+            Event::DownloadUnavailable { error, .. } => self.outcome = Some(Err(error)),
             Event::DownloadStarted { .. } | Event::Beacon(_) => {}
         }
     }

@@ -62,14 +62,14 @@ impl Responder {
             if !is_alive || !budget.try_take_one(context.now) {
                 continue;
             }
-            let grant = Grant::issue(context.router, &hash, context.rng);
+            let grant = Grant::issue(context, &hash);
             let hit = Hit { file, grant, has_more: is_truncated };
             let Some(body) = hit.seal(&query.question.public_key, context.rng) else { return };
             let path = Path::from_reverse(link, query.route.clone(), hops, context.rng);
             let delay = query_delay + hops.draw_round_trip(context.rng);
             let marks = Marks::new(flood.get_hit_weight(id));
             let payload = Payload { kind: Kind::Hit, label: id, counter: 0, marks, body };
-            context.send(&path, &hash.0, delay, payload);
+            context.send(&path, hit.grant.ticket(), delay, payload);
         }
     }
 }

@@ -1,51 +1,70 @@
 //! Tickets, with which a source recognizes its own hit without having kept it.
 
-use rand::{Rng, RngExt};
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::RngExt;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 
-use crate::ContentHash;
-use crate::route::Router;
+use crate::endpoint::Context;
+use crate::route::ROUTE_LIFETIME;
+use crate::wire::frame::{CircuitSecret, Ticket};
 use crate::wire::{DecodeError, Reader};
+use crate::{ContentHash, Time};
 
-/// `nonce (12) | sealed content hash (32) | tag (16)`, under a key that rotates with the route
-/// keys. It has no key identifier, which would name the source.
-pub(crate) type Ticket = [u8; 60];
+/// The time for which a ticket outlives [`ROUTE_LIFETIME`]. It is random, and ends before the
+/// ticket's key is erased, so that the expiry shows neither the source's clock nor its rotation.
+const EXTRA_LIFETIME: Range<Duration> = Duration::from_secs(30)..Duration::from_secs(60);
+
+const NONCE_LEN: usize = 12;
+const PLAINTEXT_LEN: usize = 36;
 
 /// The right to open circuits for one file at one source.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Grant {
-    /// Shown to the source, and so to every relay.
+    /// Shown to the source, and so to every relay: `nonce (12) | sealed content hash (32) and
+    /// expiry (4) | tag (16)`. Its key rotates with the route keys and has no identifier, which
+    /// would name the source.
     pub(crate) ticket: Ticket,
     /// Keys the circuits. The source derives it again from the ticket.
-    pub(crate) secret: [u8; 32],
+    pub(crate) secret: CircuitSecret,
 }
 
 impl Grant {
-    pub(crate) fn issue(router: &Router, hash: &ContentHash, rng: &mut impl Rng) -> Self {
-        let route_key = router.iter_keys().next().expect("a key ring is never empty");
-        let nonce: [u8; 12] = rng.random();
-        let mut ticket = [0; 60];
-        ticket[..12].copy_from_slice(&nonce);
-        ticket[12..44].copy_from_slice(&hash.0);
-        let nonce = Nonce::assume_unique_for_key(nonce);
-        let tag = derive_ticket_key(route_key)
-            .seal_in_place_separate_tag(nonce, Aad::empty(), &mut ticket[12..44])
-            .expect("32 bytes are within the cipher's limit");
-        ticket[44..].copy_from_slice(tag.as_ref());
+    pub(crate) fn issue(context: &mut Context<'_>, hash: &ContentHash) -> Self {
+        let route_key = context.router.iter_keys().next().expect("a key ring is never empty");
+        let expires_at = context.now + ROUTE_LIFETIME + context.rng.random_range(EXTRA_LIFETIME);
+        let nonce: [u8; NONCE_LEN] = context.rng.random();
+        let mut sealed = [&hash.0[..], &to_wrapped_millis(expires_at).to_be_bytes()].concat();
+        derive_ticket_key(route_key)
+            .seal_in_place_append_tag(
+                Nonce::assume_unique_for_key(nonce),
+                Aad::empty(),
+                &mut sealed,
+            )
+            .expect("the plaintext is within the cipher's limit");
+        let ticket = [&nonce[..], &sealed].concat().try_into().expect("the fields fill a ticket");
         Self { ticket, secret: derive_secret(route_key, &ticket) }
     }
 
-    /// Returns the grant and its file, if this node issued `ticket` under a live key.
-    pub(crate) fn redeem(router: &Router, ticket: Ticket) -> Option<(Self, ContentHash)> {
-        router.iter_keys().find_map(|route_key| {
+    /// Returns the grant and its file, if this node issued `ticket` and it has not expired.
+    pub(crate) fn redeem(context: &Context<'_>, ticket: Ticket) -> Option<(Self, ContentHash)> {
+        context.router.iter_keys().find_map(|route_key| {
             let mut copy = ticket;
             let (nonce, sealed) = copy.split_first_chunk_mut()?;
             let nonce = Nonce::assume_unique_for_key(*nonce);
-            let hash =
-                derive_ticket_key(route_key).open_in_place(nonce, Aad::empty(), sealed).ok()?;
+            derive_ticket_key(route_key).open_in_place(nonce, Aad::empty(), sealed).ok()?;
+            let mut reader = Reader::new(&sealed[..PLAINTEXT_LEN]);
+            let (hash, expires_at) = (reader.read_array().ok()?, reader.read_u32().ok()?);
+            let is_live = expires_at.wrapping_sub(to_wrapped_millis(context.now)).cast_signed() > 0;
             let grant = Self { ticket, secret: derive_secret(route_key, &ticket) };
-            Some((grant, ContentHash(hash.try_into().ok()?)))
+            (is_live || !context.tuning.limits_route_age).then_some((grant, ContentHash(hash)))
         })
+    }
+
+    /// Returns the subject of the routes on which this grant opens circuits.
+    pub(crate) fn ticket(&self) -> &[u8] {
+        &self.ticket
     }
 
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
@@ -58,12 +77,18 @@ impl Grant {
     }
 }
 
+fn to_wrapped_millis(time: Time) -> u32 {
+    (time.as_micros() / 1000) as u32
+}
+
 fn derive_ticket_key(route_key: &[u8; 32]) -> LessSafeKey {
-    let key = blake3::derive_key("vesna 1 ticket key", route_key);
+    let key = blake3::derive_key("vesna 2 ticket key", route_key);
     LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &key).expect("the key has 32 bytes"))
 }
 
-fn derive_secret(route_key: &[u8; 32], ticket: &Ticket) -> [u8; 32] {
-    let mut hasher = blake3::Hasher::new_derive_key("vesna 1 ticket secret");
-    hasher.update(route_key).update(ticket).finalize().into()
+fn derive_secret(route_key: &[u8; 32], ticket: &Ticket) -> CircuitSecret {
+    let mut hasher = blake3::Hasher::new_derive_key("vesna 2 ticket secret");
+    let mut secret = CircuitSecret::default();
+    hasher.update(route_key).update(ticket).finalize_xof().fill(&mut secret);
+    secret
 }

@@ -10,7 +10,7 @@ pub(super) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(3);
 
 /// Counted from when the newest acknowledged cell was *sent*, which was before any break. So a
 /// break in either direction is reported to both ends within the promised 15 s.
-const BREAK_TIMEOUT: Duration = Duration::from_secs(13);
+pub(super) const BREAK_TIMEOUT: Duration = Duration::from_secs(13);
 
 /// The resolution of the recorded sending times. It can only make the timeout earlier.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);

@@ -20,6 +20,7 @@ export const DOWNLOADS = {
 
   "stall.queued": "Waiting for other downloads to finish.",
   "stall.offline": "No friend is online. The download continues when one connects.",
+  "stall.not_found": "Nobody who has this recording is online. Waiting for them to return…",
   "stall.searching": "Looking for someone who has this recording…",
   "stall.connecting": "Connecting to a source…",
   "stall.disk_full": "The disk is full. Free some space, and the download will continue.",

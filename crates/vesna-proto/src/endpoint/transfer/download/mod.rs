@@ -1,28 +1,35 @@
-//! One download, from its first source to its last verified chunk.
+//! One download, from its first source to its last verified chunk. It never gives up by itself.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::Pool;
-use super::circuit::{Circuit, Reply};
-use super::controller::MIN_RATE;
-use super::discovery::{Discovery, Supply};
-use super::progress::{Progress, Resume};
-use super::source::Source;
+use self::circuit::{Circuit, Reply};
+use self::controller::MIN_RATE;
+use self::discovery::{Discovery, DueLocator, SourceState};
+use self::progress::Progress;
+use super::DropReason;
 use crate::endpoint::Context;
+use crate::rate::MBIT;
 use crate::tree::verify_chunk;
 use crate::wire::{Cell, Label, RouteError};
 use crate::{
-    BreakReason, ContentHash, DownloadError, DownloadStatus, Event, LinkId, Role, StallReason,
-    Time, WriteError,
+    BreakReason, CHUNK_LEN, ContentHash, DownloadStatus, Event, LinkId, Role, StallReason, Time,
+    WriteError,
 };
 
+mod channel;
+mod circuit;
+mod controller;
+mod discovery;
+mod progress;
 mod requests;
 mod selection;
+mod source;
+mod table;
 
-/// The most unused sources that are kept. The slowest is dropped.
-pub(super) const MAX_SOURCE_COUNT: usize = 16;
-
-const MAX_BUSY_SOURCE_COUNT: usize = 3;
+pub use progress::Resume;
+pub(crate) use source::Source;
+pub(super) use table::CircuitTable;
 
 /// The longest time for which circuits may pass keepalives and no usable chunk. That is a route
 /// without capacity, or a source that withholds the proof of a false size.
@@ -33,37 +40,50 @@ const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// The longest interval between two checks of the timers.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The share of the slow rate that remains when the network's locators are at their budget. Without
+/// it, one member's locators would stop every download from searching for further routes.
+const MIN_SLOW_SHARE: f64 = 0.1;
+
 pub(super) struct Download {
     pub(super) hash: ContentHash,
+    pub(super) serial: u64,
     pub(super) poll_at: Time,
-    /// `None` until a source claims a size.
-    progress: Option<Progress>,
+    /// The weight in queues that the circuits share.
+    weight: f64,
+    /// For each size that a circuit's hit claims. Only the true one remains once it is proved.
+    progress_by_size: BTreeMap<u64, Progress>,
     circuits: Vec<Circuit>,
-    /// The sources that have no circuit.
+    /// The sources that have no circuit, best first.
     sources: Vec<Source>,
     discovery: Discovery,
     has_started: bool,
-    /// When a chunk was last stored, or the download last had no circuit.
+    /// When a chunk was last stored.
     advanced_at: Time,
     last_break: Option<BreakReason>,
     write_error: Option<WriteError>,
     /// No circuit opens before this time.
     paused_until: Time,
     /// The reason if the node, and not the download, lacks the means for a circuit.
-    obstacle: Option<StallReason>,
+    stall_reason: Option<StallReason>,
 }
 
 impl Download {
     pub(super) fn new(
         context: &mut Context<'_>,
         hash: ContentHash,
+        serial: u64,
+        weight: f64,
         resume: Option<Resume>,
     ) -> Self {
+        let discovery = Discovery::new(context.now, resume.is_some(), context.rng);
+        let progress = resume.map(|resume| (resume.size, Progress::from_resume(resume)));
         Self {
             hash,
+            serial,
+            weight,
             poll_at: context.now,
-            discovery: Discovery::new(context.now, resume.is_some(), context.rng),
-            progress: resume.map(Progress::from_resume),
+            discovery,
+            progress_by_size: progress.into_iter().collect(),
             circuits: Vec::new(),
             sources: Vec::new(),
             has_started: false,
@@ -71,124 +91,115 @@ impl Download {
             last_break: None,
             write_error: None,
             paused_until: context.now,
-            obstacle: None,
+            stall_reason: None,
         }
     }
 
-    pub(super) fn add_source(&mut self, source: Source) {
-        self.poll_at = self.poll_at.min(source.retry_at);
-        self.sources.push(source);
-        // New sources come first, so that broken ones with a high old rate cannot displace them.
-        self.sources
-            .sort_by(|a, b| a.failure_count.cmp(&b.failure_count).then(b.rate.total_cmp(&a.rate)));
-        self.sources.truncate(MAX_SOURCE_COUNT);
+    pub(super) fn handle_link_up(&mut self, now: Time) {
+        self.discovery.handle_link_up();
+        // The old routes get one more attempt before a locator, since the link may be theirs.
+        if self.last_break == Some(BreakReason::LinkDown) {
+            for source in &mut self.sources {
+                (source.failure_count, source.retry_at) = (source.failure_count.min(1), now);
+            }
+        }
     }
 
     pub(super) fn handle_cell(
         &mut self,
         context: &mut Context<'_>,
-        pool: &mut Pool,
+        table: &mut CircuitTable,
         link: LinkId,
         mut cell: Cell,
-    ) -> Option<()> {
-        let position = self.find_circuit(cell.label)?;
-        let (circuit, progress) = (&mut self.circuits[position], self.progress.as_mut()?);
+    ) -> Result<(), DropReason> {
+        let index = self.find_circuit(cell.label)?;
+        let circuit = &mut self.circuits[index];
+        let progress = get_progress(&mut self.progress_by_size, circuit);
         let reply = circuit.handle_cell(context, link, &mut cell, progress)?;
         self.poll_at = self.poll_at.min(circuit.controller.get_request_time().max(context.now));
         match reply {
-            Reply::Closed(reason) => self.break_circuit(context, pool, position, reason),
-            Reply::Chunk { index, encoded_chunk } => {
-                self.store_chunk(context, pool, position, index, encoded_chunk);
+            Reply::Alive => {}
+            Reply::Closed(reason) => self.break_circuit(context, table, index, reason),
+            Reply::Chunk { index: chunk_index, padded_chunk } => {
+                self.handle_chunk(context, table, index, chunk_index, padded_chunk);
             }
         }
-        Some(())
+        Ok(())
     }
 
     pub(super) fn handle_error(
         &mut self,
         context: &mut Context<'_>,
-        pool: &mut Pool,
+        table: &mut CircuitTable,
         error: &RouteError,
-    ) {
-        let RouteError { label, counter, reason, .. } = *error;
-        if let Some(position) = self.find_circuit(label)
-            && self.circuits[position].liveness.is_unacked(counter)
-        {
-            self.break_circuit(context, pool, position, reason);
+    ) -> Result<(), DropReason> {
+        let index = self.find_circuit(error.label)?;
+        if !self.circuits[index].channel.liveness.is_unacked(error.counter) {
+            return Err(DropReason::Replayed);
         }
+        self.break_circuit(context, table, index, error.reason);
+        Ok(())
     }
 
-    /// Runs the timers, opens circuits and sends requests. Returns the result once there is one.
+    /// Runs the timers, opens circuits and sends requests. Returns the locator that is due.
     pub(super) fn poll(
         &mut self,
         context: &mut Context<'_>,
-        pool: &mut Pool,
-    ) -> Option<Result<(), DownloadError>> {
+        table: &mut CircuitTable,
+        network_load: f64,
+    ) -> Option<DueLocator> {
         let now = context.now;
-        if self.is_complete() {
-            return Some(Ok(()));
-        }
-        for position in (0..self.circuits.len()).rev() {
-            if let Err(reason) = self.circuits[position].check_timers(now, self.progress.as_mut()?)
-            {
-                self.break_circuit(context, pool, position, reason);
+        self.check_timers(context, table);
+        let mut locator = None;
+        self.stall_reason = table.find_stall_reason(context).filter(|_| self.circuits.is_empty());
+        if self.stall_reason.is_none() && now >= self.paused_until {
+            self.update_circuits(context, table);
+            let state = self.assess_sources(context, network_load);
+            if let Some(error) = self.discovery.poll_error(now, state) {
+                context.events.push_back(Event::DownloadUnavailable { hash: self.hash, error });
             }
+            locator = self.discovery.find_due_locator(now, state, network_load, context.tuning);
         }
-        while now - self.advanced_at >= CHUNK_TIMEOUT && !self.circuits.is_empty() {
-            self.circuits[0].send_close(context, Some(BreakReason::Congested));
-            self.break_circuit(context, pool, 0, BreakReason::Congested);
-        }
-        if self.circuits.is_empty() {
-            self.advanced_at = now;
-        }
-        if self.sources.extract_if(.., |source| source.is_expired(now)).count() > 0
-            && self.sources.is_empty()
-        {
-            self.last_break = Some(BreakReason::RouteExpired);
-        }
-
-        self.obstacle = pool.find_obstacle(context).filter(|_| self.circuits.is_empty());
-        if self.obstacle.is_none() && now >= self.paused_until {
-            self.close_negligible_circuit(context, pool);
-            while self.open_circuit(context, pool).is_some() {}
-            let supply = self.assess_supply(context, pool);
-            match self.discovery.is_flood_due(now, &supply, context.tuning) {
-                Ok(true) if pool.request_locator(now, self.hash) => {
-                    self.discovery.record_flood(now, &supply);
-                }
-                Ok(_) => {}
-                Err(error) => return Some(Err(error)),
-            }
-        }
-        for position in 0..self.circuits.len() {
-            self.send_requests(context, position);
+        for index in 0..self.circuits.len() {
+            self.send_requests(context, index);
         }
         // A circuit whose request time has passed waits for a chunk to open its window.
         let request_times = self.circuits.iter().map(|c| c.controller.get_request_time());
         let grid_micros = POLL_INTERVAL.as_micros() as u64;
         let check_at = Time::from_micros((now.as_micros() + 1).next_multiple_of(grid_micros));
         self.poll_at = request_times.filter(|&at| at > now).fold(check_at, Time::min);
-        None
+        locator
     }
 
-    /// Closes every circuit in good order, and returns all sources.
-    pub(super) fn close(&mut self, context: &mut Context<'_>, pool: &mut Pool) -> Vec<Source> {
+    pub(super) fn record_locator(&mut self, now: Time, locator: &DueLocator) {
+        self.discovery.record_locator(now, locator);
+    }
+
+    /// Closes every circuit in good order, and returns all sources, best first.
+    pub(super) fn close(
+        &mut self,
+        context: &mut Context<'_>,
+        table: &mut CircuitTable,
+    ) -> Vec<Source> {
         while !self.circuits.is_empty() {
-            let source = self.close_circuit(context, pool, 0);
-            self.sources.push(source);
+            let source = self.close_circuit(context, table, 0, None);
+            self.sources.insert(0, source);
         }
         std::mem::take(&mut self.sources)
     }
 
     pub(super) fn get_status(&self) -> DownloadStatus {
-        let progress = self.progress.as_ref().filter(|progress| progress.is_size_proved);
-        let circuit_count = self.count_delivering_circuits();
-        let stall = match (self.write_error, self.obstacle, self.last_break) {
+        let progress = self.find_proved_progress();
+        let circuit_count = self.count_proven_circuits();
+        let stall = match (self.write_error, self.stall_reason, self.last_break) {
             (Some(WriteError::DiskFull), ..) => Some(StallReason::DiskFull),
             (Some(WriteError::Failed), ..) => Some(StallReason::WriteFailed),
             _ if circuit_count > 0 => None,
             (_, Some(StallReason::Offline), Some(reason)) => Some(StallReason::Broken(reason)),
-            (_, Some(obstacle), _) => Some(obstacle),
+            (_, Some(reason), _) => Some(reason),
+            _ if self.discovery.is_unavailable() && self.sources.is_empty() => {
+                Some(StallReason::NotFound)
+            }
             (_, _, Some(reason)) => Some(StallReason::Broken(reason)),
             _ if self.circuits.is_empty() => Some(StallReason::Searching),
             _ => Some(StallReason::Connecting),
@@ -201,93 +212,150 @@ impl Download {
         }
     }
 
-    fn is_complete(&self) -> bool {
-        self.progress.as_ref().is_some_and(Progress::is_complete)
+    pub(super) fn is_complete(&self) -> bool {
+        self.find_proved_progress().is_some_and(Progress::is_complete)
     }
 
-    fn store_chunk(
+    fn check_timers(&mut self, context: &mut Context<'_>, table: &mut CircuitTable) {
+        let now = context.now;
+        for index in (0..self.circuits.len()).rev() {
+            let circuit = &mut self.circuits[index];
+            let progress = get_progress(&mut self.progress_by_size, circuit);
+            if let Err(reason) = circuit.check_timers(context, progress) {
+                self.break_circuit(context, table, index, reason);
+            } else if now - self.advanced_at.max(circuit.opened_at) >= CHUNK_TIMEOUT {
+                self.break_circuit(context, table, index, BreakReason::Congested);
+            }
+        }
+        if self.sources.extract_if(.., |source| source.get_expiry_time() <= now).count() > 0
+            && self.sources.is_empty()
+        {
+            self.last_break = Some(BreakReason::RouteExpired);
+        }
+    }
+
+    /// Verifies and stores a chunk that arrived on the circuit at `index`.
+    fn handle_chunk(
         &mut self,
         context: &mut Context<'_>,
-        pool: &mut Pool,
-        position: usize,
-        index: u32,
-        encoded_chunk: &[u8],
-    ) -> Option<()> {
-        let progress = self.progress.as_mut().filter(|progress| !progress.is_verified(index))?;
-        if verify_chunk(&self.hash, progress.size, index, encoded_chunk).is_err() {
-            progress.release(index);
-            self.circuits[position].send_close(context, Some(BreakReason::CorruptData));
-            self.break_circuit(context, pool, position, BreakReason::CorruptData);
-            return None;
+        table: &mut CircuitTable,
+        index: usize,
+        chunk_index: u32,
+        padded_chunk: &[u8],
+    ) {
+        let progress = get_progress(&mut self.progress_by_size, &self.circuits[index]);
+        if progress.is_verified(chunk_index) {
+            return;
         }
-        progress.is_size_proved |= index == progress.get_last_index();
+        let (size, encoded_chunk) =
+            (progress.size, progress.strip_padding(chunk_index, padded_chunk));
+        if verify_chunk(&self.hash, size, chunk_index, encoded_chunk).is_err() {
+            progress.release(chunk_index);
+            return self.break_circuit(context, table, index, BreakReason::CorruptData);
+        }
+        let is_proof = !progress.is_size_proved && chunk_index == progress.get_last_index();
+        progress.is_size_proved |= is_proof;
         if !progress.is_size_proved {
-            progress.release(index);
-            return None;
+            return progress.keep_early_chunk(chunk_index, encoded_chunk);
         }
-        let result = context.storage.write_chunk(&self.hash, progress.size, index, encoded_chunk);
-        self.write_error = result.err();
-        if result.is_err() {
-            progress.release(index);
-            self.paused_until = context.now + WRITE_RETRY_INTERVAL;
-            self.sources = self.close(context, pool);
-            self.sources.iter_mut().for_each(|source| source.rate = MIN_RATE);
-            return None;
+        let early_chunks = progress.take_early_chunks();
+        let early_chunks = early_chunks.iter().map(|(index, bytes)| (*index, &bytes[..]));
+        self.write_error = None;
+        for (chunk_index, bytes) in [(chunk_index, encoded_chunk)].into_iter().chain(early_chunks) {
+            if !progress.is_verified(chunk_index) {
+                match context.storage.write_chunk(&self.hash, size, chunk_index, bytes) {
+                    Ok(()) => progress.mark_verified(chunk_index),
+                    Err(error) => {
+                        progress.release(chunk_index);
+                        self.write_error = Some(error);
+                    }
+                }
+            }
         }
-        progress.mark_verified(index);
+        match self.write_error {
+            None => self.record_progress(context, index),
+            Some(_) => {
+                self.paused_until = context.now + WRITE_RETRY_INTERVAL;
+                self.sources = self.close(context, table);
+                self.sources.iter_mut().for_each(|source| source.rate = MIN_RATE);
+            }
+        }
+        if is_proof {
+            self.remove_false_sizes(context, table, size);
+        }
+    }
+
+    fn record_progress(&mut self, context: &mut Context<'_>, index: usize) {
         self.discovery.record_chunk(context.now);
         (self.last_break, self.advanced_at) = (None, context.now);
-        let source = &mut self.circuits[position].source;
-        source.failure_count = 0;
+        let circuit = &mut self.circuits[index];
+        (circuit.is_proven, circuit.source.failure_count) = (true, 0);
         if !std::mem::replace(&mut self.has_started, true) {
-            context.events.push_back(Event::DownloadStarted { file: source.file.clone() });
+            context.events.push_back(Event::DownloadStarted { file: circuit.source.file.clone() });
         }
         if self.is_complete() {
             self.poll_at = context.now;
         }
-        Some(())
     }
 
-    fn assess_supply(&self, context: &Context<'_>, pool: &Pool) -> Supply {
-        // A circuit that retries a broken route says nothing until it delivers.
-        let is_flowing = self.circuits.iter().any(|circuit| circuit.source.failure_count == 0);
-        match &self.progress {
-            Some(progress) if is_flowing => {
-                let rate = self.get_rate();
-                if rate >= pool.get_slow_rate(context) || self.count_delivering_circuits() == 0 {
-                    return Supply::Sufficient;
-                }
-                let remaining_s = f64::from(progress.count_unclaimed()) / rate;
-                Supply::Slow { rate, remaining_time: Duration::from_secs_f64(remaining_s) }
+    fn remove_false_sizes(
+        &mut self,
+        context: &mut Context<'_>,
+        table: &mut CircuitTable,
+        size: u64,
+    ) {
+        while let Some(index) = self.circuits.iter().position(|it| it.source.file.size != size) {
+            self.close_circuit(context, table, index, None);
+        }
+        self.sources.retain(|source| source.file.size == size);
+    }
+
+    fn assess_sources(&self, context: &Context<'_>, network_load: f64) -> SourceState {
+        if let Some(progress) = self.find_proved_progress()
+            && self.count_proven_circuits() > 0
+        {
+            let slow_share = (1.0 - network_load).max(MIN_SLOW_SHARE);
+            let slow_rate =
+                slow_share * context.tuning.slow_download_mbit * MBIT / CHUNK_LEN as f64;
+            let rate = self.get_expected_rate(context.now);
+            let remaining_time =
+                Duration::from_secs_f64(f64::from(progress.count_unclaimed()) / rate);
+            return match rate < slow_rate {
+                true => SourceState::Slow { rate, remaining_time },
+                false => SourceState::Sufficient,
+            };
+        }
+        let in_use = self.circuits.iter().map(|circuit| &circuit.source);
+        let usable =
+            in_use.chain(&self.sources).filter(|it| context.scheduler.has_link(it.path.link));
+        let failure_counts = usable.map(|source| source.failure_count);
+        match (failure_counts.clone().min(), self.last_break) {
+            (None, _) if self.sources.is_empty() => SourceState::Empty,
+            (Some(0), _) => SourceState::Sufficient,
+            (Some(_), Some(BreakReason::SourceBusy)) => SourceState::Busy,
+            (Some(_), Some(BreakReason::Congested)) => SourceState::Congested,
+            // A relay that restarts still opens the route, so one retry spares the network a flood.
+            (_, Some(BreakReason::LinkDown)) if failure_counts.max() == Some(1) => {
+                SourceState::Sufficient
             }
-            _ if self.circuits.is_empty() && self.sources.is_empty() => Supply::Empty,
-            _ if self.last_break == Some(BreakReason::SourceBusy)
-                && pool.get_slow_rate(context) > 0.0 =>
-            {
-                Supply::Busy
-            }
-            _ if self.last_break == Some(BreakReason::Congested) => Supply::Congested,
-            _ => Supply::Broken,
+            _ => SourceState::Broken,
         }
     }
 
     fn break_circuit(
         &mut self,
         context: &mut Context<'_>,
-        pool: &mut Pool,
-        position: usize,
+        table: &mut CircuitTable,
+        index: usize,
         reason: BreakReason,
     ) {
-        let source = self.remove_circuit(pool, position);
-        if let Some(source) = source.into_retry(context.now, reason, context.rng) {
-            self.add_source(source);
+        // Anyone can claim to hold a bad copy. That must not discredit a download that has chunks.
+        let is_credible = self.circuits[index].is_proven || self.find_proved_progress().is_none();
+        if reason == BreakReason::CorruptData && is_credible {
+            self.discovery.record_corruption();
         }
-        if reason == BreakReason::SourceBusy {
-            // Each search adds a route to the same holders, and a crowd would retry them all.
-            let untried_count = self.sources.partition_point(|source| source.failure_count == 0);
-            self.sources.truncate(untried_count + MAX_BUSY_SOURCE_COUNT);
-        }
-        self.discovery.record_break(reason);
+        let source = self.close_circuit(context, table, index, Some(reason));
+        self.schedule_retry(context, source, reason);
         (self.last_break, self.poll_at) = (Some(reason), context.now);
         let (hash, role) = (self.hash, Role::Downloader);
         context.events.push_back(Event::CircuitBroken { hash, role, reason });
@@ -296,41 +364,55 @@ impl Download {
     fn close_circuit(
         &mut self,
         context: &mut Context<'_>,
-        pool: &mut Pool,
-        position: usize,
+        table: &mut CircuitTable,
+        index: usize,
+        reason: Option<BreakReason>,
     ) -> Source {
-        self.circuits[position].send_close(context, None);
-        self.remove_circuit(pool, position)
-    }
-
-    fn remove_circuit(&mut self, pool: &mut Pool, position: usize) -> Source {
-        let mut circuit = self.circuits.remove(position);
-        pool.circuits.remove(&circuit.label);
-        if let Some(progress) = &mut self.progress {
-            circuit.release_pending(progress);
+        let mut circuit = self.circuits.remove(index);
+        let progress = get_progress(&mut self.progress_by_size, &circuit);
+        circuit.release_pending(progress);
+        let is_claimed = |size| self.circuits.iter().any(|other| other.source.file.size == size);
+        if !progress.is_size_proved && !is_claimed(progress.size) {
+            self.progress_by_size.remove(&circuit.source.file.size);
         }
         if let Some(rate) = circuit.controller.get_measured_rate() {
             circuit.source.rate = rate;
         }
+        table.close(context, circuit.channel, reason);
         circuit.source
     }
 
-    fn find_circuit(&self, label: Label) -> Option<usize> {
-        self.circuits.iter().position(|circuit| circuit.label == label)
+    fn find_circuit(&self, label: Label) -> Result<usize, DropReason> {
+        let index = self.circuits.iter().position(|circuit| circuit.channel.label() == label);
+        index.ok_or(DropReason::UnknownCircuit)
     }
 
-    fn count_delivering_circuits(&self) -> usize {
-        self.circuits.iter().filter(|circuit| circuit.delivered_at.is_some()).count()
+    fn find_proved_progress(&self) -> Option<&Progress> {
+        self.progress_by_size.values().find(|progress| progress.is_size_proved)
     }
 
-    /// Returns the rate of the circuits that have delivered. The others may never do so.
+    fn count_proven_circuits(&self) -> usize {
+        self.circuits.iter().filter(|circuit| circuit.is_proven).count()
+    }
+
+    /// Returns the rate of the circuits that have delivered, in chunks per second.
     fn get_delivered_rate(&self) -> f64 {
-        let delivering = self.circuits.iter().filter(|circuit| circuit.delivered_at.is_some());
-        delivering.map(|circuit| circuit.controller.get_rate()).sum()
+        let proven = self.circuits.iter().filter(|circuit| circuit.is_proven);
+        proven.map(|circuit| circuit.controller.get_rate()).sum()
     }
 
-    /// Returns the expected rate of all circuits, in chunks per second.
-    fn get_rate(&self) -> f64 {
-        self.circuits.iter().map(|circuit| circuit.controller.get_rate()).sum()
+    /// Returns the rate of the circuits that have delivered or may still do so.
+    fn get_expected_rate(&self, now: Time) -> f64 {
+        let expected = self.circuits.iter().filter(|circuit| !circuit.is_overdue(now));
+        expected.map(|circuit| circuit.controller.get_rate()).sum()
     }
+}
+
+/// Returns the progress under the size that the hit of `circuit` claims.
+fn get_progress<'a>(
+    progress_by_size: &'a mut BTreeMap<u64, Progress>,
+    circuit: &Circuit,
+) -> &'a mut Progress {
+    let size = circuit.source.file.size;
+    progress_by_size.entry(size).or_insert_with(|| Progress::new(size))
 }

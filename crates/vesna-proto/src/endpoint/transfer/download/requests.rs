@@ -11,14 +11,13 @@ use crate::endpoint::Context;
 const DUPLICATION_GAIN: Duration = Duration::from_millis(300);
 
 impl Download {
-    pub(super) fn send_requests(&mut self, context: &mut Context<'_>, position: usize) {
+    pub(super) fn send_requests(&mut self, context: &mut Context<'_>, index: usize) {
         loop {
-            let allowance = self.circuits[position].get_allowance(context);
-            let (runs, is_duplicated) = self.assign_chunks(context.now, position, allowance);
+            let allowance = self.circuits[index].get_allowance(context);
+            let (runs, is_duplicated) = self.assign_chunks(context.now, index, allowance);
             let is_done = runs.is_empty();
-            let weight =
-                if context.tuning.is_coupled { self.compute_weight(position) } else { 1.0 };
-            self.circuits[position].send_request(context, runs, is_duplicated, weight);
+            let weight = self.weight * self.compute_weight(index);
+            self.circuits[index].send_request(context, runs, is_duplicated, weight);
             if is_done {
                 return;
             }
@@ -29,15 +28,16 @@ impl Download {
     fn assign_chunks(
         &mut self,
         now: Time,
-        position: usize,
+        index: usize,
         mut allowance: u32,
     ) -> (Vec<Range<u32>>, bool) {
         let mut runs = Vec::new();
-        let Some(progress) = self.progress.as_mut().filter(|_| allowance > 0) else {
+        let size = self.circuits[index].source.file.size;
+        let Some(progress) = self.progress_by_size.get_mut(&size).filter(|_| allowance > 0) else {
             return (runs, false);
         };
         let last_index = progress.get_last_index();
-        if !progress.is_size_proved && !self.circuits[position].is_pending(last_index) {
+        if !progress.is_size_proved && !self.circuits[index].is_pending(last_index) {
             progress.claim(last_index);
             runs.push(last_index..last_index + 1);
             allowance -= 1;
@@ -48,25 +48,25 @@ impl Download {
             allowance -= run.len() as u32;
             runs.push(run);
         }
-        if !runs.is_empty() || self.circuits[position].delivered_at.is_none() {
+        if !runs.is_empty() || !self.circuits[index].is_proven {
             return (runs, false);
         }
 
         // Every chunk is requested. Take over those that a slower circuit would deliver last.
-        let deadline = now + self.circuits[position].controller.get_latency() + DUPLICATION_GAIN;
-        for other in (0..self.circuits.len()).filter(|&other| other != position) {
+        let deadline = now + self.circuits[index].controller.get_latency() + DUPLICATION_GAIN;
+        for other in (0..self.circuits.len()).filter(|&other| other != index) {
             let max_count = allowance as usize - runs.len();
-            let indexes = self.circuits[other].take_late_chunks(now, deadline, max_count, progress);
-            runs.extend(indexes.into_iter().map(|index| index..index + 1));
+            let chunks = self.circuits[other].take_late_chunks(now, deadline, max_count, progress);
+            runs.extend(chunks.into_iter().map(|chunk| chunk..chunk + 1));
         }
         (runs, true)
     }
 
     /// Returns a circuit's share of the rate. Such weights give a download one fair share in all,
     /// so that a popular file's many routes do not starve a rare file's one.
-    fn compute_weight(&self, position: usize) -> f64 {
-        let circuit = &self.circuits[position];
+    fn compute_weight(&self, index: usize) -> f64 {
+        let circuit = &self.circuits[index];
         let rate = circuit.controller.get_rate();
-        rate / (self.get_delivered_rate() + if circuit.delivered_at.is_some() { 0.0 } else { rate })
+        rate / (self.get_delivered_rate() + if circuit.is_proven { 0.0 } else { rate })
     }
 }

@@ -1,14 +1,27 @@
 //! The choice of the sources on which a download has circuits.
+//!
+//! Anyone who knows a hash can send hits for it, with any size and any mark. Only a chunk shows
+//! that a source is real. So while none arrives, the download tries more and more sources at once,
+//! in random order.
 
 use std::time::Duration;
 
-use super::{Download, POLL_INTERVAL};
-use crate::Time;
+use rand::seq::IteratorRandom;
+
+use super::circuit::Circuit;
+use super::source::{MIN_INITIAL_RATE, Source};
+use super::{CircuitTable, Download, POLL_INTERVAL, get_progress};
 use crate::endpoint::Context;
-use crate::endpoint::transfer::circuit::Circuit;
-use crate::endpoint::transfer::progress::Progress;
-use crate::endpoint::transfer::{CELL_LEN, Pool};
+use crate::endpoint::transfer::CELL_LEN;
 use crate::rate::MBIT;
+use crate::{BreakReason, Time};
+
+/// The most unused sources that are kept while a circuit delivers, and while none does.
+const MAX_SPARE_SOURCE_COUNT: usize = 16;
+const MAX_CANDIDATE_COUNT: usize = 1024;
+
+/// Each search adds a route to the same busy holders, and a crowd would retry them all.
+const MAX_BUSY_SOURCE_COUNT: usize = 3;
 
 /// The rate, in chunks per second, from which a download opens no further circuit.
 const SUFFICIENT_RATE: f64 = 24.0 * MBIT / CELL_LEN;
@@ -21,73 +34,126 @@ const MIN_EXTRA_RATE: f64 = 2.0;
 const TRIAL_TIME: Duration = Duration::from_secs(5);
 
 impl Download {
-    /// Opens a circuit on the best source that is ready, if the download gains by one.
-    pub(super) fn open_circuit(
+    /// Adds a source, unless it repeats a ticket or claims a size that is known to be false.
+    pub(crate) fn add_source(&mut self, source: Source) {
+        let is_delivering = self.count_proven_circuits() > 0;
+        // Without a chunk the marks are only claims, so a higher one displaces no untried source.
+        let is_full =
+            self.sources.get(MAX_CANDIDATE_COUNT - 1).is_some_and(|it| it.failure_count == 0);
+        let in_use = self.circuits.iter().map(|circuit| &circuit.source);
+        if (is_full && !is_delivering)
+            || in_use.chain(&self.sources).any(|other| other.grant.ticket == source.grant.ticket)
+            || self.find_proved_progress().is_some_and(|it| it.size != source.file.size)
+        {
+            return;
+        }
+        self.poll_at = self.poll_at.min(source.retry_at);
+        // New sources come first, so that broken ones with a high old rate cannot displace them.
+        let index = self.sources.partition_point(|other| {
+            (other.failure_count, -other.rate) <= (source.failure_count, -source.rate)
+        });
+        self.sources.insert(index, source);
+        let max_count = if is_delivering { MAX_SPARE_SOURCE_COUNT } else { MAX_CANDIDATE_COUNT };
+        self.sources.truncate(max_count);
+    }
+
+    pub(super) fn schedule_retry(
         &mut self,
         context: &mut Context<'_>,
-        pool: &mut Pool,
-    ) -> Option<()> {
-        let now = context.now;
-        // All circuits work with one size. An unproved one is given up with its last circuit.
-        self.progress.take_if(|progress| !progress.is_size_proved && self.circuits.is_empty());
-        if let Some(progress) = self.progress.as_ref().filter(|progress| progress.is_size_proved) {
-            self.sources.retain(|source| source.file.size == progress.size);
+        source: Source,
+        reason: BreakReason,
+    ) {
+        if let Some(source) = source.into_retry(context.now, reason, context.rng) {
+            self.add_source(source);
         }
-        let size = self.progress.as_ref().map(|progress| progress.size);
-        let best = self.sources.iter().position(|source| {
-            source.retry_at <= now && size.is_none_or(|size| size == source.file.size)
-        })?;
+        if reason == BreakReason::SourceBusy {
+            let untried_count = self.sources.partition_point(|source| source.failure_count == 0);
+            self.sources.truncate(untried_count + MAX_BUSY_SOURCE_COUNT);
+        }
+    }
 
-        if !self.circuits.is_empty() {
-            let rate = self.get_rate();
-            let has_work = f64::from(self.progress.as_ref()?.count_unclaimed()) > rate;
-            let is_useful = self.sources[best].rate >= 1.5 * self.get_negligible_rate(context);
-            if !has_work
-                || !is_useful
-                || rate >= SUFFICIENT_RATE
-                || !pool.has_room_for_extra(context)
-            {
-                return None;
-            }
+    /// Closes a circuit that adds little, and opens those by which the download gains.
+    pub(super) fn update_circuits(&mut self, context: &mut Context<'_>, table: &mut CircuitTable) {
+        self.close_negligible_circuit(context, table);
+        while let Some((index, rate)) = self.choose_source(context, table) {
+            let circuit = Circuit::new(context, self.sources.remove(index), rate);
+            get_progress(&mut self.progress_by_size, &circuit);
+            table.insert(circuit.channel.label(), self.hash);
+            self.circuits.push(circuit);
         }
-        if self.circuits.len() >= context.tuning.max_circuit_count {
+    }
+
+    /// Returns the index of the source for one more circuit, and the rate at which that starts.
+    fn choose_source(
+        &mut self,
+        context: &mut Context<'_>,
+        table: &mut CircuitTable,
+    ) -> Option<(usize, f64)> {
+        let now = context.now;
+        let is_ready = |source: &Source| {
+            source.retry_at <= now && context.scheduler.has_link(source.path.link)
+        };
+        let best = self.sources.iter().position(is_ready)?;
+        let Source { rate, failure_count, .. } = self.sources[best];
+        if self.circuits.is_empty() {
+            return Some((best, rate));
+        }
+        if !table.has_room_for_extra(context) {
+            return None;
+        }
+        let overdue_count = self.circuits.iter().filter(|it| it.is_overdue(now)).count();
+        let active_count = self.circuits.len() - overdue_count;
+        if self.count_proven_circuits() == 0 && overdue_count > 0 && failure_count == 0 {
+            let untried_count = self.sources.partition_point(|source| source.failure_count == 0);
+            let candidates = (0..untried_count).filter(|&index| is_ready(&self.sources[index]));
+            let index = candidates.choose(context.rng)?;
+            let max_count = context.tuning.max_circuit_count + 2 * overdue_count;
+            return (active_count < max_count).then_some((index, MIN_INITIAL_RATE));
+        }
+
+        let expected_rate = self.get_expected_rate(now);
+        let progress = self.progress_by_size.get(&self.sources[best].file.size);
+        // A size that no circuit has claimed yet may be the true one.
+        if let Some(progress) = progress
+            && (f64::from(progress.count_unclaimed()) <= expected_rate
+                || rate < 1.5 * self.get_negligible_rate(context)
+                || expected_rate >= SUFFICIENT_RATE)
+        {
+            return None;
+        }
+        if active_count >= context.tuning.max_circuit_count {
             let slowest = self.find_slowest_circuit(now)?;
-            if self.sources[best].rate < 2.0 * self.circuits[slowest].controller.get_rate() {
+            if rate < 2.0 * self.circuits[slowest].controller.get_rate() {
                 return None;
             }
-            self.close_circuit(context, pool, slowest);
+            self.close_circuit(context, table, slowest, None);
         }
-        let source = self.sources.remove(best);
-        self.progress.get_or_insert_with(|| Progress::new(source.file.size));
-        let circuit = Circuit::new(context, source);
-        pool.circuits.insert(circuit.label, self.hash);
-        self.circuits.push(circuit);
-        Some(())
+        Some((best, rate))
     }
 
     /// Closes a circuit that adds little here, and whose weak hop may be all that others have.
-    pub(super) fn close_negligible_circuit(&mut self, context: &mut Context<'_>, pool: &mut Pool) {
+    fn close_negligible_circuit(&mut self, context: &mut Context<'_>, table: &mut CircuitTable) {
         let min_rate = self.get_negligible_rate(context);
-        if let Some(position) = self.find_slowest_circuit(context.now)
-            && self.circuits[position].controller.get_rate() < min_rate
-            && self.count_delivering_circuits()
-                > usize::from(self.circuits[position].delivered_at.is_some())
+        if let Some(index) = self.find_slowest_circuit(context.now)
+            && self.circuits[index].controller.get_rate() < min_rate
+            && self.count_proven_circuits() > usize::from(self.circuits[index].is_proven)
         {
-            let source = self.close_circuit(context, pool, position);
+            let mut source = self.close_circuit(context, table, index, None);
+            source.rate = source.rate.min(min_rate);
             self.add_source(source);
         }
     }
 
-    /// Returns the position of the slowest circuit that may be closed for being slow.
+    /// Returns the index of the slowest circuit that may be closed for being slow.
     ///
     /// A silent circuit may be broken, so it is left to its timeout, which reports that.
     fn find_slowest_circuit(&self, now: Time) -> Option<usize> {
-        let get_rate = |position: &usize| self.circuits[*position].controller.get_rate();
+        let get_rate = |index: &usize| self.circuits[*index].controller.get_rate();
         (0..self.circuits.len())
-            .filter(|&position| {
-                let Circuit { opened_at, heard_at, .. } = self.circuits[position];
-                now - opened_at >= TRIAL_TIME
-                    && heard_at.is_some_and(|at| now - at <= POLL_INTERVAL)
+            .filter(|&index| {
+                let Circuit { opened_at, channel, .. } = &self.circuits[index];
+                now - *opened_at >= TRIAL_TIME
+                    && channel.heard_at.is_some_and(|at| now - at <= POLL_INTERVAL)
             })
             .min_by(|a, b| get_rate(a).total_cmp(&get_rate(b)))
     }

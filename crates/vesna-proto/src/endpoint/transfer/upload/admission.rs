@@ -19,7 +19,7 @@ const RAMP_TIME: Duration = Duration::from_secs(4);
 
 /// One circuit for the file.
 #[derive(Clone, Copy)]
-pub(super) struct Member {
+pub(super) struct CircuitLoad {
     /// The weights of one download's circuits add up to about 1, so they count downloads.
     pub(super) weight: f64,
     /// `None` unless the circuit is open.
@@ -39,11 +39,11 @@ pub(super) enum Service {
 /// Decides how to serve `candidate`, given the file's other circuits and the number for any file.
 pub(super) fn decide_service(
     context: &Context<'_>,
-    candidate: Member,
-    others: &[Member],
+    candidate: CircuitLoad,
+    others: &[CircuitLoad],
     total_count: usize,
 ) -> Service {
-    let sum_weights = |is_counted: &dyn Fn(&Member) -> bool| -> f64 {
+    let sum_weights = |is_counted: &dyn Fn(&CircuitLoad) -> bool| -> f64 {
         others.iter().filter(|other| is_counted(other)).map(|other| other.weight).sum()
     };
     let uplink_rate = context.scheduler.get_uplink_rate();
@@ -59,7 +59,7 @@ pub(super) fn decide_service(
     let is_full = context.scheduler.get_spare_rate(context.now) < uplink_rate / 4.0;
     let is_refused = match candidate.age {
         None => {
-            let is_ramping = |other: &Member| other.age.is_some_and(|age| age < RAMP_TIME);
+            let is_ramping = |other: &CircuitLoad| other.age.is_some_and(|age| age < RAMP_TIME);
             is_full || sum_weights(&is_ramping) >= slot_count / 4.0
         }
         // A circuit that carries much shows that the older ones are slow elsewhere, and stays.

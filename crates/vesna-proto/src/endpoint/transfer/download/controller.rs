@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::CELL_LEN;
+use crate::endpoint::transfer::CELL_LEN;
 use crate::rate::TokenBucket;
 use crate::wire::Marks;
 use crate::wire::frame::MAX_REQUEST_LEN;
@@ -131,10 +131,9 @@ impl Controller {
             // The window limits the circuit now. The pacer only smooths its requests.
             return self.set_rate(delivered_rate, PROBE_GAIN);
         }
-        let increase = match (tuning.uses_spare_marks, marks.is_spare_rate_capped()) {
-            (false, _) => delivered_rate,
-            (true, false) => SPARE_GAIN * marks.get_spare_rate() / CELL_LEN,
-            (true, true) => delivered_rate.max(marks.get_spare_rate() / CELL_LEN),
+        let increase = match marks.is_spare_rate_capped() {
+            false => SPARE_GAIN * marks.get_spare_rate() / CELL_LEN,
+            true => delivered_rate.max(marks.get_spare_rate() / CELL_LEN),
         };
         self.set_rate((delivered_rate * PROBE_GAIN).max(delivered_rate + increase), 1.0);
     }

@@ -1,21 +1,17 @@
-//! The downloader's end of one circuit.
-//!
-//! Everything that it sends waits for the round trip of its virtual hops, so no reaction reaches
-//! the first friend sooner than that of a distant node would.
+//! The chunks that a downloader has requested on one circuit.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use rand::RngExt;
-
+use super::channel::Channel;
 use super::controller::Controller;
-use super::liveness::{KEEPALIVE_INTERVAL, Liveness};
 use super::progress::Progress;
 use super::source::Source;
-use crate::endpoint::{Context, Path, Payload};
-use crate::wire::frame::{CircuitNonce, Frame, FrameKey};
-use crate::wire::{Body, Cell, Kind, Label, Marks};
+use crate::endpoint::transfer::DropReason;
+use crate::endpoint::{Context, Path};
+use crate::wire::frame::Frame;
+use crate::wire::{Cell, Marks};
 use crate::{BreakReason, LinkId, MAX_QUEUE_DELAY, Time};
 
 /// A generous guess at the round trip beyond this node's own virtual hops.
@@ -42,116 +38,85 @@ struct Pending {
 
 /// What a cell from the source means for the download.
 pub(super) enum Reply<'a> {
-    Chunk { index: u32, encoded_chunk: &'a [u8] },
+    Chunk { index: u32, padded_chunk: &'a [u8] },
+    Alive,
     Closed(BreakReason),
 }
 
 pub(super) struct Circuit {
-    pub(super) label: Label,
-    /// Holds the newest route and grant, with which a later circuit can open.
+    pub(super) channel: Channel,
+    /// Holds the newest grant and its route, with which a later circuit can open.
     pub(super) source: Source,
     pub(super) controller: Controller,
-    pub(super) liveness: Liveness,
     pub(super) opened_at: Time,
+    /// Whether a chunk from this circuit has been stored. Until then, its hit is only a claim.
+    pub(super) is_proven: bool,
     /// When the newest chunk arrived.
-    pub(super) delivered_at: Option<Time>,
-    /// When the newest cell of any kind arrived.
-    pub(super) heard_at: Option<Time>,
-    nonce: CircuitNonce,
-    open_key: FrameKey,
-    /// Known from the source's first reply.
-    key: Option<FrameKey>,
-    /// The newest counters of status and of data cells, which overtake each other.
-    received_counters: [u32; 2],
+    delivered_at: Option<Time>,
     /// In the order of the requests, in which the source sends the responses.
     pending: VecDeque<Pending>,
-    sent_at: Time,
-    release_at: Time,
 }
 
 impl Circuit {
-    pub(super) fn new(context: &mut Context<'_>, source: Source) -> Self {
-        let (label, nonce) = (context.rng.random(), context.rng.random());
+    /// Creates a circuit that starts at `rate`, in chunks per second.
+    pub(super) fn new(context: &mut Context<'_>, source: Source, rate: f64) -> Self {
         let round_trip = source.path.hops.round_trip + INITIAL_REMOTE_ROUND_TRIP;
-        let rate = if context.tuning.uses_spare_marks { source.rate } else { 5.0 };
         Self {
-            label,
-            controller: Controller::new(rate, round_trip),
-            liveness: Liveness::new(context.now),
-            opened_at: context.now,
-            delivered_at: None,
-            heard_at: None,
-            nonce,
-            open_key: FrameKey::derive(&source.grant, label, &[nonce]),
-            key: None,
+            channel: Channel::new(context, &source),
             source,
-            received_counters: [0; 2],
+            controller: Controller::new(rate, round_trip),
+            opened_at: context.now,
+            is_proven: false,
+            delivered_at: None,
             pending: VecDeque::new(),
-            sent_at: context.now,
-            release_at: context.now,
         }
     }
 
-    /// Handles a status or data cell. One that is replayed or does not authenticate has no effect.
+    /// Returns whether the first chunk is later than an honest source on a working route sends it.
+    pub(super) fn is_overdue(&self, now: Time) -> bool {
+        let round_trip = self.source.path.hops.round_trip + INITIAL_REMOTE_ROUND_TRIP;
+        !self.is_proven && now - self.opened_at >= round_trip + OVERDUE_MARGIN
+    }
+
+    /// Handles a status or data cell.
     pub(super) fn handle_cell<'a>(
         &mut self,
         context: &mut Context<'_>,
         link: LinkId,
         cell: &'a mut Cell,
         progress: &mut Progress,
-    ) -> Option<Reply<'a>> {
-        let Cell { kind, counter, marks, .. } = *cell;
-        let lane_index = usize::from(kind == Kind::Data);
-        let is_late = counter <= self.received_counters[lane_index];
-        if is_late && kind != Kind::Data {
-            return None;
-        }
-        let (source_nonce, sealed) = cell.body.as_mut_slice().split_first_chunk_mut()?;
-        let (ack, frame) = match &self.key {
-            Some(key) => key.open(kind, counter, sealed)?,
-            None => {
-                let nonces = [self.nonce, *source_nonce];
-                let key = FrameKey::derive(&self.source.grant, self.label, &nonces);
-                let opened = key.open(kind, counter, sealed)?;
-                self.key = Some(key);
-                opened
-            }
+    ) -> Result<Reply<'a>, DropReason> {
+        let (marks, reverse) = (cell.marks, cell.reverse.clone());
+        let is_pending = |counter, index| {
+            self.pending.iter().any(|pending| (pending.counter, pending.index) == (counter, index))
         };
-        let is_expected = |index| self.pending.iter().any(|p| (p.counter, p.index) == (ack, index));
-        if is_late && !matches!(frame, Frame::Data { index, .. } if is_expected(index)) {
-            return None;
-        }
-        if counter > self.get_ack() {
-            let hops = self.source.path.hops;
-            self.source.path = Path::from_reverse(link, cell.reverse.clone(), hops, context.rng);
-        }
-        self.received_counters[lane_index] = self.received_counters[lane_index].max(counter);
-        self.liveness.record_ack(ack);
-        self.heard_at = Some(context.now);
-
-        match frame {
-            Frame::Data { index, encoded_chunk } => {
+        let (ack, frame) = self.channel.open_cell(context, link, cell, is_pending)?;
+        Ok(match frame {
+            Frame::Data { index, padded_chunk } => {
                 self.record_chunk(context, (ack, index), marks, progress);
-                Some(Reply::Chunk { index, encoded_chunk })
+                Reply::Chunk { index, padded_chunk }
             }
-            Frame::Status(grant) => {
-                (self.source.grant, self.source.issued_at) = (grant, context.now);
-                None
+            Frame::Renewal(grant) => {
+                let path = Path::from_reverse(link, reverse, self.source.path.hops, context.rng);
+                self.source.renew(context.now, grant, path);
+                Reply::Alive
             }
-            Frame::Close(reason) => {
-                Some(Reply::Closed(reason.unwrap_or(BreakReason::SourceUnavailable)))
-            }
-            Frame::Request(_) => None,
-        }
+            Frame::Close(reason) => Reply::Closed(reason.unwrap_or(BreakReason::SourceUnavailable)),
+            Frame::Status | Frame::Request(_) | Frame::Unknown(_) => Reply::Alive,
+        })
     }
 
     /// Releases the chunks whose requests have timed out, and checks that the circuit works.
     pub(super) fn check_timers(
         &mut self,
-        now: Time,
+        context: &Context<'_>,
         progress: &mut Progress,
     ) -> Result<(), BreakReason> {
-        if now >= self.liveness.get_deadline() {
+        let now = context.now;
+        if !context.scheduler.has_link(self.channel.path.link) {
+            return Err(BreakReason::LinkDown);
+        }
+        if now >= self.channel.liveness.get_deadline() {
             return Err(BreakReason::Timeout);
         }
         let timeout = self.controller.get_latency() + MAX_QUEUE_DELAY;
@@ -211,10 +176,10 @@ impl Circuit {
         weight: f64,
     ) {
         let now = context.now;
-        if runs.is_empty() && now - self.sent_at < KEEPALIVE_INTERVAL {
+        if runs.is_empty() && !self.channel.is_keepalive_due(now) {
             return;
         }
-        let counter = self.send_frame(context, &Frame::Request(runs.clone()), weight);
+        let counter = self.channel.send_frame(context, &Frame::Request(runs.clone()), weight);
         let previous_count = self.pending.len();
         let create_pending = |index| Pending {
             counter,
@@ -227,10 +192,6 @@ impl Circuit {
         if self.pending.len() > previous_count {
             self.controller.record_request(now, self.pending.len() - previous_count);
         }
-    }
-
-    pub(super) fn send_close(&mut self, context: &mut Context<'_>, reason: Option<BreakReason>) {
-        self.send_frame(context, &Frame::Close(reason), 1.0);
     }
 
     pub(super) fn release_pending(&mut self, progress: &mut Progress) {
@@ -259,34 +220,5 @@ impl Circuit {
         let round_trip = requested_at.map(|requested_at| now - requested_at);
         self.controller.handle_chunk(now, round_trip, marks, lost_count > 0, context.tuning);
         self.delivered_at = Some(now);
-    }
-
-    /// Returns the cell's counter.
-    fn send_frame(&mut self, context: &mut Context<'_>, frame: &Frame<'_>, weight: f64) -> u32 {
-        let now = context.now;
-        let mut body = Body::with_capacity(128);
-        let (kind, key) = match &self.key {
-            Some(key) => (Kind::Request, key),
-            None => {
-                body.as_output().extend(self.source.grant.ticket);
-                body.as_output().extend(self.nonce);
-                (Kind::Open, &self.open_key)
-            }
-        };
-        let offset = body.as_mut_slice().len();
-        frame.encode(self.get_ack(), body.as_output());
-        let counter = self.liveness.record_sent(now);
-        key.seal(kind, counter, &mut body, offset);
-
-        let path = &self.source.path;
-        self.sent_at = now;
-        self.release_at = self.release_at.max(now + path.hops.draw_round_trip(context.rng));
-        let payload = Payload { kind, label: self.label, counter, marks: Marks::new(weight), body };
-        context.send(path, &self.label.to_be_bytes(), self.release_at - now, payload);
-        counter
-    }
-
-    fn get_ack(&self) -> u32 {
-        self.received_counters[0].max(self.received_counters[1])
     }
 }

@@ -2,8 +2,11 @@
 
 use std::ops::Range;
 
-use crate::tree::{count_chunks, get_chunk_len};
+use crate::tree::{count_chunks, get_chunk_len, get_proof_len};
 use crate::{CHUNK_LEN, ChunkSet};
+
+/// The most chunks that wait in memory for the proof of the size: one full request.
+const MAX_EARLY_CHUNK_COUNT: usize = 64;
 
 /// The stored part of an interrupted download.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,6 +26,8 @@ pub(super) struct Progress {
     claimed: ChunkSet,
     /// No earlier chunk is unclaimed.
     cursor: u32,
+    /// The indexes and bytes of the chunks that overtook the last one.
+    early_chunks: Vec<(u32, Vec<u8>)>,
 }
 
 impl Progress {
@@ -33,11 +38,36 @@ impl Progress {
     }
 
     pub(super) fn from_resume(Resume { size, verified }: Resume) -> Self {
-        Self { size, is_size_proved: true, claimed: verified.clone(), verified, cursor: 0 }
+        Self {
+            size,
+            is_size_proved: true,
+            claimed: verified.clone(),
+            verified,
+            cursor: 0,
+            early_chunks: Vec::new(),
+        }
     }
 
     pub(super) fn get_last_index(&self) -> u32 {
         count_chunks(self.size) - 1
+    }
+
+    /// Returns the encoded chunk `index` at the start of `padded_chunk`.
+    pub(super) fn strip_padding<'a>(&self, index: u32, padded_chunk: &'a [u8]) -> &'a [u8] {
+        let len = get_proof_len(self.size, index) + get_chunk_len(self.size, index);
+        &padded_chunk[..len.min(padded_chunk.len())]
+    }
+
+    /// Keeps a chunk that cannot be stored before the size is proved, or releases it.
+    pub(super) fn keep_early_chunk(&mut self, index: u32, encoded_chunk: &[u8]) {
+        match self.early_chunks.len() < MAX_EARLY_CHUNK_COUNT {
+            true => self.early_chunks.push((index, encoded_chunk.to_vec())),
+            false => self.release(index),
+        }
+    }
+
+    pub(super) fn take_early_chunks(&mut self) -> Vec<(u32, Vec<u8>)> {
+        std::mem::take(&mut self.early_chunks)
     }
 
     /// Claims the first unclaimed run of at most `max_len` chunks.

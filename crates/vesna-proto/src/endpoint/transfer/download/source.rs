@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 
-use super::CELL_LEN;
 use super::controller::MIN_RATE;
-use super::grant::Grant;
 use crate::endpoint::Path;
+use crate::endpoint::transfer::{CELL_LEN, Grant};
 use crate::route::ROUTE_LIFETIME;
 use crate::wire::Marks;
 use crate::{BreakReason, FileInfo, Time};
@@ -16,16 +15,16 @@ use crate::{BreakReason, FileInfo, Time};
 const QUICK_RETRY_COUNT: u32 = 40;
 
 /// In chunks per second: half of the lowest rate that marks can express.
-const MIN_INITIAL_RATE: f64 = 1.0;
+pub(super) const MIN_INITIAL_RATE: f64 = 1.0;
 
 /// What a hit provides for opening a circuit. Nothing in it identifies the holder.
 #[derive(Clone)]
 pub(crate) struct Source {
-    pub(super) file: FileInfo,
+    pub(crate) file: FileInfo,
     pub(super) grant: Grant,
     pub(super) path: Path,
     /// When the route and the grant arrived.
-    pub(super) issued_at: Time,
+    issued_at: Time,
     /// The rate at which a circuit starts, in chunks per second.
     pub(super) rate: f64,
     pub(super) retry_at: Time,
@@ -39,8 +38,18 @@ impl Source {
         Self { file, grant, path, issued_at: now, rate, retry_at: now, failure_count: 0 }
     }
 
-    pub(super) fn is_expired(&self, now: Time) -> bool {
-        now - self.issued_at >= ROUTE_LIFETIME
+    /// Returns the rate that the route had to spare, in bytes per second.
+    #[allow(dead_code)]
+    pub(crate) fn get_spare_rate(&self) -> f64 {
+        self.rate * CELL_LEN
+    }
+
+    pub(crate) fn get_expiry_time(&self) -> Time {
+        self.issued_at + ROUTE_LIFETIME
+    }
+
+    pub(super) fn renew(&mut self, now: Time, grant: Grant, path: Path) {
+        (self.grant, self.path, self.issued_at) = (grant, path, now);
     }
 
     /// Schedules the next attempt after a break, or returns `None` if there should be none.
@@ -53,6 +62,7 @@ impl Source {
         rng: &mut impl Rng,
     ) -> Option<Self> {
         let delay_s = match reason {
+            BreakReason::LinkDown if self.failure_count == 0 => 1.0..2.0,
             BreakReason::LinkDown if self.failure_count < QUICK_RETRY_COUNT => 0.5..3.0,
             BreakReason::Timeout if self.failure_count < QUICK_RETRY_COUNT / 4 => 0.0..1.0,
             BreakReason::SourceBusy => 4.0..12.0,

@@ -1,0 +1,182 @@
+//! When a download floods a locator, and when it reports that it has found no source.
+
+use std::time::Duration;
+
+use rand::{Rng, RngExt};
+
+use crate::endpoint::transfer::locator_budget::Priority;
+use crate::{DownloadError, Time, Tuning};
+
+/// The wait for a locator's hits, and the shortest interval between locators that bring none.
+const HIT_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// The locators after which a file that nobody serves is reported as unavailable.
+const MAX_FAILED_LOCATOR_COUNT: u32 = 3;
+
+/// From then on, the interval grows by the time waited, multiplied by the network's load. So a
+/// quiet network finds a returning holder in seconds, and a busy one keeps its budget.
+const MIN_BACKOFF_SHARE: f64 = 0.005;
+const MAX_BACKOFF: Duration = Duration::from_secs(30 * 60);
+
+/// The factor by which the interval is longer while routes are congested. Floods add to their load.
+const CONGESTED_BACKOFF_FACTOR: f64 = 4.0;
+
+/// The remaining time below which the hits of a locator would come too late to help.
+const MIN_REMAINING_TIME: Duration = Duration::from_secs(15);
+
+/// The interval between the first locators of a slow download: about one search.
+const MIN_EXTRA_LOCATOR_INTERVAL: Duration = Duration::from_secs(6);
+
+/// The further time after which a download that is still slow earns another locator.
+const EXTRA_LOCATOR_INTERVAL: Duration = Duration::from_secs(180);
+
+/// The gain in rate which shows that the bottleneck was a relay, and not an end's own line.
+const USEFUL_GAIN: f64 = 1.5;
+
+/// The state of a download's routes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum SourceState {
+    /// Circuits that are fast enough or not yet measured, or a route that has failed only once.
+    Sufficient,
+    /// Circuits that are slow. `rate` is in chunks per second.
+    Slow { rate: f64, remaining_time: Duration },
+    /// Busy sources, whose downloaders will soon be holders.
+    Busy,
+    /// Routes that have no capacity.
+    Congested,
+    /// Routes that are broken and may recover.
+    Broken,
+    /// No route.
+    Empty,
+}
+
+/// A locator that is due.
+pub(crate) struct DueLocator {
+    pub(crate) priority: Priority,
+    state: SourceState,
+}
+
+pub(super) struct Discovery {
+    /// When the last locator was sent.
+    sent_at: Option<Time>,
+    /// When the newest chunk arrived, or the download started.
+    delivered_at: Time,
+    /// That of the next locator, unless it is for more speed.
+    priority: Priority,
+    /// The locators since the last chunk that were sent without any route.
+    failed_locator_count: u32,
+    /// The locators that were sent for more speed since the last that brought some.
+    extra_count: u32,
+    /// The highest rate at which such a locator was sent.
+    extra_rate: f64,
+    /// Scales the intervals, so that downloads that break together do not search together.
+    jitter: f64,
+    has_seen_corruption: bool,
+    /// Whether the lack of a source has been reported since the last chunk.
+    is_reported: bool,
+}
+
+impl Discovery {
+    pub(super) fn new(now: Time, is_resumed: bool, rng: &mut impl Rng) -> Self {
+        Self {
+            sent_at: None,
+            delivered_at: now,
+            priority: if is_resumed { Priority::Resume } else { Priority::Start },
+            failed_locator_count: 0,
+            extra_count: 0,
+            extra_rate: 0.0,
+            jitter: rng.random_range(0.5..1.5),
+            has_seen_corruption: false,
+            is_reported: false,
+        }
+    }
+
+    pub(super) fn record_chunk(&mut self, now: Time) {
+        (self.delivered_at, self.priority) = (now, Priority::Resume);
+        (self.failed_locator_count, self.is_reported) = (0, false);
+    }
+
+    pub(super) fn record_corruption(&mut self) {
+        self.has_seen_corruption = true;
+    }
+
+    /// A new link may reach a holder that earlier locators did not.
+    pub(super) fn handle_link_up(&mut self) {
+        self.priority = self.priority.min(Priority::Resume);
+    }
+
+    /// Returns the locator that is due, while `network_load` of the network's budget is in use.
+    pub(super) fn find_due_locator(
+        &self,
+        now: Time,
+        state: SourceState,
+        network_load: f64,
+        tuning: &Tuning,
+    ) -> Option<DueLocator> {
+        let since_locator = self.sent_at.map_or(Duration::MAX, |at| now - at);
+        let since_chunk = now - self.delivered_at;
+        let excess_wait = since_chunk.saturating_sub(HIT_TIMEOUT * MAX_FAILED_LOCATOR_COUNT);
+        let backoff = excess_wait.mul_f64(network_load.max(MIN_BACKOFF_SHARE)).min(MAX_BACKOFF);
+        let is_due = match state {
+            SourceState::Sufficient => false,
+            SourceState::Slow { rate, remaining_time } => {
+                let max_count = tuning.max_extra_locator_count;
+                let interval = match self.count_extra(rate).checked_sub(max_count) {
+                    None => MIN_EXTRA_LOCATOR_INTERVAL,
+                    Some(_) if max_count == 0 => return None,
+                    Some(excess_count) => EXTRA_LOCATOR_INTERVAL * (excess_count + 1),
+                };
+                remaining_time >= MIN_REMAINING_TIME && since_locator >= interval
+            }
+            SourceState::Busy => since_locator >= (HIT_TIMEOUT + backoff).mul_f64(self.jitter),
+            SourceState::Congested => {
+                let factor = CONGESTED_BACKOFF_FACTOR * (0.5 + self.jitter);
+                since_locator.min(since_chunk) >= (HIT_TIMEOUT + backoff).mul_f64(factor)
+            }
+            SourceState::Broken | SourceState::Empty => {
+                self.priority != Priority::Repeat
+                    || since_locator >= HIT_TIMEOUT + backoff.mul_f64(self.jitter)
+            }
+        };
+        let is_stalled = matches!(state, SourceState::Broken | SourceState::Empty);
+        let priority = if is_stalled { self.priority } else { Priority::Repeat };
+        is_due.then_some(DueLocator { priority, state })
+    }
+
+    pub(super) fn record_locator(&mut self, now: Time, locator: &DueLocator) {
+        self.sent_at = Some(now);
+        if let SourceState::Slow { rate, .. } = locator.state {
+            self.extra_count = self.count_extra(rate) + 1;
+            self.extra_rate = self.extra_rate.max(rate);
+        } else {
+            self.failed_locator_count += u32::from(locator.state == SourceState::Empty);
+            self.priority = Priority::Repeat;
+        }
+    }
+
+    /// Returns the error to report, once, when enough locators have brought no usable source.
+    pub(super) fn poll_error(&mut self, now: Time, state: SourceState) -> Option<DownloadError> {
+        let is_pending = self.sent_at.is_some_and(|sent_at| now - sent_at < HIT_TIMEOUT);
+        let failed_count = self.failed_locator_count.saturating_sub(is_pending.into());
+        if self.is_reported
+            || state != SourceState::Empty
+            || failed_count < MAX_FAILED_LOCATOR_COUNT
+        {
+            return None;
+        }
+        self.is_reported = true;
+        Some(match self.has_seen_corruption {
+            true => DownloadError::CorruptData,
+            false => DownloadError::NotFound,
+        })
+    }
+
+    pub(super) fn is_unavailable(&self) -> bool {
+        self.is_reported
+    }
+
+    /// Returns the locators that have brought no speed, given the current `rate`.
+    fn count_extra(&self, rate: f64) -> u32 {
+        if rate >= USEFUL_GAIN * self.extra_rate { 0 } else { self.extra_count }
+    }
+}

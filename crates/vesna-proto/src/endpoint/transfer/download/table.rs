@@ -1,0 +1,110 @@
+//! The circuits of all of a node's downloads, by label.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::channel::Channel;
+use crate::endpoint::Context;
+use crate::endpoint::transfer::DropReason;
+use crate::endpoint::transfer::liveness::BREAK_TIMEOUT;
+use crate::rate::MBIT;
+use crate::wire::frame::Frame;
+use crate::wire::{Cell, Kind, Label};
+use crate::{BreakReason, ContentHash, LinkId, StallReason, Time};
+
+/// A node has this many circuits as a downloader, or one for this much uplink if that is more.
+const MIN_CIRCUIT_LIMIT: usize = 32;
+const RATE_PER_CIRCUIT: f64 = 0.02 * MBIT;
+
+/// The most closed circuits that are remembered. One more evicts the oldest.
+const MAX_CLOSED_COUNT: usize = 1024;
+
+#[derive(Default)]
+pub(crate) struct CircuitTable {
+    open: BTreeMap<Label, ContentHash>,
+    /// Each repeats its `Close` while the source sends keepalives, so that a source which missed
+    /// the first reports the true reason, and not a timeout.
+    closed: BTreeMap<Label, (Channel, Option<BreakReason>)>,
+    /// When the closed circuits are forgotten, in order.
+    expiries: VecDeque<(Time, Label)>,
+}
+
+impl CircuitTable {
+    pub(super) fn insert(&mut self, label: Label, hash: ContentHash) {
+        self.open.insert(label, hash);
+    }
+
+    /// Ends a circuit, and tells its source unless that has closed it.
+    pub(super) fn close(
+        &mut self,
+        context: &mut Context<'_>,
+        mut channel: Channel,
+        reason: Option<BreakReason>,
+    ) {
+        let label = channel.label();
+        self.open.remove(&label);
+        if channel.is_closed_by_source {
+            return;
+        }
+        // A route that is broken or congested gets no further cell until the source is heard.
+        if !matches!(reason, Some(BreakReason::LinkDown | BreakReason::Congested)) {
+            channel.send_frame(context, &Frame::Close(reason), 1.0);
+        }
+        if self.expiries.len() == MAX_CLOSED_COUNT
+            && let Some((_, oldest)) = self.expiries.pop_front()
+        {
+            self.closed.remove(&oldest);
+        }
+        self.closed.insert(label, (channel, reason));
+        self.expiries.push_back((context.now + BREAK_TIMEOUT, label));
+    }
+
+    /// Handles a cell that belongs to no open circuit.
+    pub(crate) fn handle_late_cell(
+        &mut self,
+        context: &mut Context<'_>,
+        link: LinkId,
+        mut cell: Cell,
+    ) -> Result<(), DropReason> {
+        let closed = self.closed.get_mut(&cell.label).filter(|_| cell.kind == Kind::Status);
+        let (channel, reason) = closed.ok_or(DropReason::UnknownCircuit)?;
+        channel.open_cell(context, link, &mut cell, |_, _| false)?;
+        if !channel.is_closed_by_source {
+            channel.send_frame(context, &Frame::Close(*reason), 1.0);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn remove_expired(&mut self, now: Time) {
+        while let Some((_, label)) = self.expiries.pop_front_if(|(at, _)| *at <= now) {
+            self.closed.remove(&label);
+        }
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Time> {
+        self.expiries.front().map(|&(expires_at, _)| expires_at)
+    }
+
+    pub(crate) fn find_download(&self, label: Label) -> Option<ContentHash> {
+        self.open.get(&label).copied()
+    }
+
+    pub(crate) fn count_open(&self) -> usize {
+        self.open.len()
+    }
+
+    /// Returns why a download cannot have its first circuit now.
+    pub(super) fn find_stall_reason(&self, context: &Context<'_>) -> Option<StallReason> {
+        if !context.scheduler.has_any_link() {
+            return Some(StallReason::Offline);
+        }
+        (self.open.len() >= get_circuit_limit(context)).then_some(StallReason::Queued)
+    }
+
+    pub(super) fn has_room_for_extra(&self, context: &Context<'_>) -> bool {
+        self.open.len() < get_circuit_limit(context) / 2
+    }
+}
+
+fn get_circuit_limit(context: &Context<'_>) -> usize {
+    MIN_CIRCUIT_LIMIT.max((context.scheduler.get_uplink_rate() / RATE_PER_CIRCUIT) as usize)
+}

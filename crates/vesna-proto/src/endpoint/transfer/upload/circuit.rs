@@ -1,0 +1,311 @@
+//! One circuit at its source.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::RngExt;
+
+use super::admission::{CircuitLoad, Service};
+use crate::endpoint::transfer::liveness::{KEEPALIVE_INTERVAL, Liveness};
+use crate::endpoint::transfer::{CELL_LEN, DropReason, Grant};
+use crate::endpoint::{Context, Path, Payload};
+use crate::rate::RateMeter;
+use crate::route::Origin;
+use crate::wire::frame::{CircuitNonce, DATA_BODY_LEN, Frame, FrameKey, TAG_LEN, Ticket};
+use crate::wire::{Body, Cell, Kind, Label, Marks};
+use crate::{BreakReason, ContentHash, Event, LinkId, ReadError, Role, Time};
+
+/// How long a closed circuit is kept after its last cell, so that opens under way do not start it
+/// again.
+const LINGER_TIME: Duration = Duration::from_secs(5);
+
+/// The interval between fresh grants. Each allows further circuits, so the first is not sent at once.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(15);
+
+/// What has arrived for a circuit, and waits for the virtual hops.
+pub(super) enum Input {
+    Cell { counter: u32, ack: u32, marks: Marks, path: Box<Path>, command: Command },
+    Error { counter: u32, reason: BreakReason },
+    Timer,
+}
+
+pub(super) enum Command {
+    Send(Vec<Range<u32>>),
+    Close(Option<BreakReason>),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// The first cell is still inside the virtual hops.
+    Opening,
+    Open {
+        since: Time,
+    },
+    /// Each further request is answered with `reason`, so that a downloader which missed the error
+    /// or the first `Close` reports the true reason, and not a timeout.
+    Closed {
+        until: Time,
+        reason: Option<BreakReason>,
+    },
+}
+
+pub(super) struct Upload {
+    pub(super) hash: ContentHash,
+    /// The subject of the circuit's routes. A route of another hit or circuit opens nothing here.
+    pub(super) ticket: Ticket,
+    pub(super) service: Service,
+    /// When the newest input passes the virtual hops. Jitter never reorders inputs.
+    pub(super) release_at: Time,
+    renewed_ticket: Option<Ticket>,
+    label: Label,
+    state: State,
+    nonce: CircuitNonce,
+    open_key: FrameKey,
+    key: FrameKey,
+    path: Path,
+    weight: f64,
+    sent: RateMeter,
+    liveness: Liveness,
+    /// The newest counter that has arrived, and the newest that has passed the virtual hops.
+    arrived_counter: u32,
+    received_counter: u32,
+    status_at: Time,
+    renewal_at: Time,
+}
+
+impl Upload {
+    pub(super) fn new(
+        context: &mut Context<'_>,
+        label: Label,
+        hash: ContentHash,
+        grant: &Grant,
+        downloader_nonce: CircuitNonce,
+        path: Path,
+    ) -> Self {
+        let nonce = context.rng.random();
+        Self {
+            hash,
+            ticket: grant.ticket,
+            service: Service::Full,
+            release_at: context.now,
+            renewed_ticket: None,
+            label,
+            state: State::Opening,
+            nonce,
+            open_key: FrameKey::derive(&grant.secret, &[downloader_nonce]),
+            key: FrameKey::derive(&grant.secret, &[downloader_nonce, nonce]),
+            path,
+            weight: 1.0,
+            sent: RateMeter::new(KEEPALIVE_INTERVAL / 2),
+            liveness: Liveness::new(context.now),
+            arrived_counter: 0,
+            received_counter: 0,
+            status_at: context.now,
+            renewal_at: context.now + RENEWAL_INTERVAL,
+        }
+    }
+
+    /// Decrypts the frame in the last `sealed_len` bytes of an open or request cell.
+    pub(super) fn open_cell(
+        &mut self,
+        context: &mut Context<'_>,
+        link: LinkId,
+        cell: Cell,
+        sealed_len: usize,
+    ) -> Result<Input, DropReason> {
+        let Cell { kind, counter, reverse, marks, mut body, .. } = cell;
+        if counter <= self.arrived_counter {
+            return Err(DropReason::Replayed);
+        }
+        let key = if kind == Kind::Open { &self.open_key } else { &self.key };
+        let offset = body.as_mut_slice().len() - sealed_len;
+        let plaintext = key.open(kind, counter, &mut body.as_mut_slice()[offset..]);
+        let (ack, frame) = Frame::decode(plaintext.ok_or(DropReason::Unauthenticated)?)?;
+        let command = match frame {
+            Frame::Request(runs) => Command::Send(runs),
+            Frame::Close(reason) => Command::Close(reason),
+            Frame::Unknown(_) => Command::Send(Vec::new()),
+            Frame::Status | Frame::Data { .. } | Frame::Renewal(_) => {
+                return Err(DropReason::Malformed);
+            }
+        };
+        self.arrived_counter = counter;
+        let path = Box::new(Path::from_reverse(link, reverse, self.path.hops, context.rng));
+        Ok(Input::Cell { counter, ack, marks, path, command })
+    }
+
+    pub(super) fn prefetch_chunks(&self, context: &mut Context<'_>, input: &Input) {
+        if let Input::Cell { command: Command::Send(runs), .. } = input {
+            runs.iter().for_each(|run| context.storage.prefetch_chunks(&self.hash, run.clone()));
+        }
+    }
+
+    /// Returns whether a cell of this circuit started the route that ended in `origin`.
+    pub(super) fn has_issued(&self, context: &Context<'_>, origin: &Origin) -> bool {
+        let mut tickets = [&self.ticket].into_iter().chain(&self.renewed_ticket);
+        tickets.any(|ticket| context.router.is_issued_for(origin, ticket))
+    }
+
+    /// Returns when an input that arrives now has passed the virtual hops.
+    pub(super) fn delay_input(&mut self, context: &mut Context<'_>) -> Time {
+        let release_at = context.now + self.path.hops.draw_round_trip(context.rng);
+        self.release_at = self.release_at.max(release_at);
+        self.release_at
+    }
+
+    /// Returns whether [`Self::service`] must be decided before `input` is applied.
+    pub(super) fn needs_admission(&self, input: &Input) -> bool {
+        matches!(
+            (input, self.state),
+            (Input::Cell { .. }, State::Opening) | (Input::Timer, State::Open { .. })
+        )
+    }
+
+    pub(super) fn record_cell(&mut self, counter: u32, ack: u32, marks: Marks, path: Path) {
+        (self.received_counter, self.path, self.weight) = (counter, path, marks.get_weight());
+        self.liveness.record_ack(ack);
+    }
+
+    pub(super) fn handle_command(&mut self, context: &mut Context<'_>, command: Command) {
+        match (command, self.state) {
+            (Command::Close(_), State::Closed { .. }) => {}
+            (Command::Close(reason), _) => self.close(context, reason),
+            (Command::Send(_), State::Closed { reason, .. }) => {
+                self.state = State::Closed { until: context.now + LINGER_TIME, reason };
+                if context.now >= self.status_at {
+                    self.send_close(context, reason);
+                }
+            }
+            _ if self.service == Service::Refused => self.refuse(context),
+            (Command::Send(runs), _) => self.send_chunks(context, runs),
+        }
+    }
+
+    pub(super) fn handle_error(
+        &mut self,
+        context: &mut Context<'_>,
+        counter: u32,
+        reason: BreakReason,
+    ) {
+        if !self.is_closed() && self.liveness.is_unacked(counter) {
+            self.close(context, Some(reason));
+        }
+    }
+
+    /// Sends a keepalive or detects a break. Returns when to be called again, if ever.
+    pub(super) fn handle_timer(&mut self, context: &mut Context<'_>) -> Option<Time> {
+        let now = context.now;
+        if !self.is_closed() && self.service == Service::Refused {
+            self.refuse(context);
+        }
+        if !self.is_closed() && now >= self.liveness.get_deadline() {
+            self.close(context, Some(BreakReason::Timeout));
+        }
+        if let State::Closed { until, .. } = self.state {
+            return (now < until).then_some(until);
+        }
+        if now >= self.status_at {
+            let mut frame = Frame::Status;
+            if now >= self.renewal_at {
+                let grant = Grant::issue(context, &self.hash);
+                (self.renewed_ticket, self.renewal_at) =
+                    (Some(grant.ticket), now + RENEWAL_INTERVAL);
+                frame = Frame::Renewal(grant);
+            }
+            self.send_frame(context, &frame);
+            self.status_at = now + KEEPALIVE_INTERVAL;
+        }
+        Some(self.status_at.min(self.liveness.get_deadline()))
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        matches!(self.state, State::Open { .. })
+    }
+
+    pub(super) fn get_load(&self, now: Time) -> CircuitLoad {
+        let age = match self.state {
+            State::Open { since } => Some(now - since),
+            State::Opening | State::Closed { .. } => None,
+        };
+        CircuitLoad { weight: self.weight, age, rate: self.sent.get_rate(now) }
+    }
+
+    fn is_closed(&self) -> bool {
+        matches!(self.state, State::Closed { .. })
+    }
+
+    fn send_chunks(&mut self, context: &mut Context<'_>, runs: Vec<Range<u32>>) {
+        if self.state == State::Opening {
+            self.state = State::Open { since: context.now };
+        }
+        // Chunks that the queue would drop are not read. The downloader sees the same loss.
+        let room = context.scheduler.get_bulk_room(context.now, self.path.link, self.label);
+        let mut indexes = runs.into_iter().flatten();
+        for index in indexes.by_ref().take(room.div_ceil(CELL_LEN as usize)) {
+            let mut body = self.start_body(&Frame::Data { index, padded_chunk: &[] });
+            if let Err(error) = context.storage.read_chunk(&self.hash, index, body.as_output()) {
+                let reason = Some(match error {
+                    ReadError::Unavailable => BreakReason::SourceUnavailable,
+                    ReadError::Corrupt => BreakReason::CorruptData,
+                });
+                self.send_close(context, reason);
+                return self.close(context, reason);
+            }
+            body.as_output().resize(Cell::HEADER_LEN + DATA_BODY_LEN - TAG_LEN, 0);
+            self.send_body(context, Kind::Data, body, self.ticket);
+        }
+        // A relay's drops leave gaps in the counter, so a friend must see gaps for these too.
+        for _ in indexes {
+            self.liveness.record_sent(context.now);
+        }
+    }
+
+    /// Tells the downloader that the source is busy, which is no break at this end.
+    fn refuse(&mut self, context: &mut Context<'_>) {
+        let reason = Some(BreakReason::SourceBusy);
+        self.send_close(context, reason);
+        self.state = State::Closed { until: context.now + LINGER_TIME, reason };
+    }
+
+    fn send_close(&mut self, context: &mut Context<'_>, reason: Option<BreakReason>) {
+        self.send_frame(context, &Frame::Close(reason));
+        self.status_at = context.now + KEEPALIVE_INTERVAL / 3;
+    }
+
+    fn send_frame(&mut self, context: &mut Context<'_>, frame: &Frame<'_>) {
+        let subject = if let Frame::Renewal(grant) = frame { grant.ticket } else { self.ticket };
+        self.send_body(context, Kind::Status, self.start_body(frame), subject);
+    }
+
+    fn start_body(&self, frame: &Frame<'_>) -> Body {
+        let is_data = matches!(frame, Frame::Data { .. });
+        let mut body = Body::with_capacity(if is_data { DATA_BODY_LEN } else { 128 });
+        body.as_output().extend(self.nonce);
+        frame.encode(self.received_counter, body.as_output());
+        body
+    }
+
+    fn send_body(
+        &mut self,
+        context: &mut Context<'_>,
+        kind: Kind,
+        mut body: Body,
+        subject: Ticket,
+    ) {
+        let counter = self.liveness.record_sent(context.now);
+        self.key.seal(kind, counter, &mut body, self.nonce.len());
+        self.sent.record(context.now, body.as_mut_slice().len());
+        let marks = Marks::new(if self.service == Service::Remainder { 0.0 } else { self.weight });
+        let payload = Payload { kind, label: self.label, counter, marks, body };
+        context.send(&self.path, &subject, Duration::ZERO, payload);
+    }
+
+    fn close(&mut self, context: &mut Context<'_>, reason: Option<BreakReason>) {
+        self.state = State::Closed { until: context.now + LINGER_TIME, reason };
+        self.status_at = context.now;
+        if let Some(reason) = reason {
+            let (hash, role) = (self.hash, Role::Source);
+            context.events.push_back(Event::CircuitBroken { hash, role, reason });
+        }
+    }
+}

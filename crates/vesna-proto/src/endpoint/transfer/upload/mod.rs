@@ -1,0 +1,154 @@
+//! The source's end of circuits.
+//!
+//! Whatever arrives takes effect only after the round trip of the virtual hops: requests, errors,
+//! acknowledgements and newer routes alike. Delaying the input and not the output keeps no chunk in
+//! memory, and gives the disk that time to read ahead.
+//!
+//! No value that a downloader chooses selects state that the circuits of two files share.
+
+use std::collections::BTreeMap;
+
+use self::admission::{CircuitLoad, decide_service};
+use self::circuit::{Input, Upload};
+use super::{DropReason, Grant};
+use crate::endpoint::{Context, DelayQueue, Path};
+use crate::route::Origin;
+use crate::wire::frame::{CircuitId, CircuitNonce, Ticket};
+use crate::wire::{Cell, Kind, Reader, RouteError};
+use crate::{LinkId, Role, Time};
+
+mod admission;
+mod circuit;
+
+/// The most circuits. One more evicts the circuit that has been silent for longest.
+const MAX_UPLOAD_COUNT: usize = 4096;
+const MAX_INPUT_COUNT: usize = 4 * MAX_UPLOAD_COUNT;
+
+/// The most circuits of one ticket, closed ones included. A downloader needs one at a time.
+const MAX_CIRCUITS_PER_TICKET: usize = 4;
+
+/// The circuits on which this node is the source.
+pub(crate) struct Uploads {
+    uploads: BTreeMap<CircuitId, Upload>,
+    inputs: DelayQueue<(CircuitId, Input)>,
+}
+
+impl Uploads {
+    pub(crate) fn new() -> Self {
+        Self { uploads: BTreeMap::new(), inputs: DelayQueue::new() }
+    }
+
+    /// Handles an open or request cell.
+    pub(crate) fn handle_cell(
+        &mut self,
+        context: &mut Context<'_>,
+        link: LinkId,
+        origin: &Origin,
+        mut cell: Cell,
+    ) -> Result<(), DropReason> {
+        self.check_input_count()?;
+        let (label, mut reader) = (cell.label, Reader::new(cell.body.as_mut_slice()));
+        let (id, opening): (_, Option<(Ticket, CircuitNonce)>) = match cell.kind {
+            Kind::Open => {
+                let (ticket, nonce) = (reader.read_array()?, reader.read_array()?);
+                (CircuitId::derive(&ticket, &nonce), Some((ticket, nonce)))
+            }
+            _ => (CircuitId { label, suffix: reader.read_u64()? }, None),
+        };
+        let sealed_len = reader.into_rest().len();
+        if id.label != label {
+            return Err(DropReason::UnknownCircuit);
+        }
+        let mut new_upload = None;
+        if let Some((ticket, nonce)) = opening.filter(|_| !self.uploads.contains_key(&id)) {
+            let (grant, hash) = Grant::redeem(context, ticket).ok_or(DropReason::InvalidTicket)?;
+            let hops = context.router.derive_hops(Role::Source, &hash.0, context.tuning);
+            let path = Path::from_reverse(link, cell.reverse.clone(), hops, context.rng);
+            new_upload = Some(Upload::new(context, label, hash, &grant, nonce, path));
+        }
+        let upload = new_upload.as_mut().or(self.uploads.get_mut(&id));
+        let upload = upload.ok_or(DropReason::UnknownCircuit)?;
+        if !context.router.is_issued_for(origin, &upload.ticket) {
+            return Err(DropReason::WrongRoute);
+        }
+        let input = upload.open_cell(context, link, cell, sealed_len)?;
+        let release_at = upload.delay_input(context);
+        let is_new = new_upload.map(|upload| self.insert(id, upload)).transpose()?.is_some();
+        if let Some(upload) = self.uploads.get(&id) {
+            upload.prefetch_chunks(context, &input);
+        }
+        self.inputs.push(release_at, (id, input));
+        if is_new {
+            self.inputs.push(release_at, (id, Input::Timer));
+        }
+        Ok(())
+    }
+
+    /// Handles a relay's error. `origin` is `None` if this node's own link refused the cell.
+    pub(crate) fn handle_error(
+        &mut self,
+        context: &mut Context<'_>,
+        origin: Option<&Origin>,
+        error: &RouteError,
+    ) -> Result<(), DropReason> {
+        self.check_input_count()?;
+        let RouteError { label, counter, reason, .. } = *error;
+        let ids = CircuitId { label, suffix: 0 }..=CircuitId { label, suffix: u64::MAX };
+        let (&id, upload) = (self.uploads.range_mut(ids))
+            .find(|(_, upload)| origin.is_none_or(|origin| upload.has_issued(context, origin)))
+            .ok_or(DropReason::UnknownCircuit)?;
+        self.inputs.push(upload.delay_input(context), (id, Input::Error { counter, reason }));
+        Ok(())
+    }
+
+    /// Applies the next input that is due, and returns whether there was one.
+    pub(crate) fn apply_next_input(&mut self, context: &mut Context<'_>) -> bool {
+        let Some((id, input)) = self.inputs.pop_due(context.now) else { return false };
+        let Some(mut upload) = self.uploads.remove(&id) else { return true };
+        if upload.needs_admission(&input) {
+            let others = self.uploads.values().filter(|other| other.hash == upload.hash);
+            let others: Vec<CircuitLoad> = others.map(|it| it.get_load(context.now)).collect();
+            let load = upload.get_load(context.now);
+            upload.service = decide_service(context, load, &others, self.uploads.len());
+        }
+        match input {
+            Input::Timer => match upload.handle_timer(context) {
+                Some(timer_at) => self.inputs.push(timer_at, (id, Input::Timer)),
+                None => return true,
+            },
+            Input::Error { counter, reason } => upload.handle_error(context, counter, reason),
+            Input::Cell { counter, ack, marks, path, command } => {
+                upload.record_cell(counter, ack, marks, *path);
+                upload.handle_command(context, command);
+            }
+        }
+        self.uploads.insert(id, upload);
+        true
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Time> {
+        self.inputs.poll_timeout()
+    }
+
+    pub(crate) fn count_open(&self) -> usize {
+        self.uploads.values().filter(|upload| upload.is_open()).count()
+    }
+
+    fn check_input_count(&self) -> Result<(), DropReason> {
+        (self.inputs.len() < MAX_INPUT_COUNT).then_some(()).ok_or(DropReason::OverLimit)
+    }
+
+    fn insert(&mut self, id: CircuitId, upload: Upload) -> Result<(), DropReason> {
+        let same_ticket = self.uploads.values().filter(|other| other.ticket == upload.ticket);
+        if same_ticket.count() >= MAX_CIRCUITS_PER_TICKET {
+            return Err(DropReason::OverLimit);
+        }
+        if self.uploads.len() == MAX_UPLOAD_COUNT
+            && let Some((&evicted, _)) = self.uploads.iter().min_by_key(|(_, it)| it.release_at)
+        {
+            self.uploads.remove(&evicted);
+        }
+        self.uploads.insert(id, upload);
+        Ok(())
+    }
+}
