@@ -54,7 +54,7 @@ fn holds_and_random_lifetimes_hide_the_searcher() {
 fn virtual_hops_and_silence_hide_the_ends_of_a_circuit() {
     check_precisions(
         Experiment::Circuits,
-        160,
+        256,
         &[
             ("Downloader: intact slots", 0.6, 0.95),
             ("Downloader: round trips", 0.7, 0.95),
