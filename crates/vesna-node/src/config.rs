@@ -24,6 +24,9 @@ pub struct Config {
     pub download_limit_kbit: Option<u64>,
     /// Whether completed downloads are shared again.
     pub share_downloads: bool,
+    /// The disk space for copies of other users' files. Zero, the default, is no mirror.
+    #[serde(rename = "mirror_quota_gb", with = "crate::gigabytes")]
+    pub mirror_quota_bytes: u64,
     /// Whether to ask the home router, by UPnP, to forward the port.
     ///
     /// It lets a friend behind a symmetric NAT connect. It is off by default because it announces
@@ -42,6 +45,7 @@ impl Config {
             upload_limit_kbit: None,
             download_limit_kbit: None,
             share_downloads: true,
+            mirror_quota_bytes: 0,
             port_mapping: false,
         }
     }

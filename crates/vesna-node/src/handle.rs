@@ -3,6 +3,7 @@
 mod downloads;
 mod friends;
 mod library;
+mod mirror;
 mod searches;
 
 use crate::channel::{Responder, create_reply, create_subscription};

@@ -19,6 +19,7 @@ mod handle;
 mod inbox;
 mod interfaces;
 mod library;
+mod mirror;
 mod node;
 mod port_mapping;
 pub mod provision;
@@ -33,6 +34,7 @@ pub use config::{Config, DEFAULT_PORT};
 pub use error::{Cause, Error, ErrorKind};
 pub use event::{CircuitBreak, Event, SearchResult, ShareProgress};
 pub use handle::Handle;
+pub use mirror::{MirrorStatus, gigabytes};
 pub use node::{Node, init, wipe};
 pub use status::{
     ConnectionProblem, Download, DownloadFailure, DownloadState, Friend, Invite, LibraryFile,

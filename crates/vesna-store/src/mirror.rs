@@ -58,6 +58,10 @@ impl Mirror {
         Ok(Self { directory, quota_bytes: 0, copies: None, worker })
     }
 
+    pub(crate) fn quota_bytes(&self) -> u64 {
+        self.quota_bytes
+    }
+
     /// Sets the quota. Zero destroys every copy; above zero, the protocol evicts any excess.
     pub(crate) fn set_quota(&mut self, quota_bytes: u64) -> Result<(), Error> {
         let path = self.directory.path().join(MIRROR_DIRECTORY);

@@ -96,6 +96,11 @@ impl Store {
         self.mirror.set_quota(quota_bytes)
     }
 
+    /// Returns the mirror's quota, in bytes.
+    pub fn mirror_quota(&self) -> u64 {
+        self.mirror.quota_bytes()
+    }
+
     /// Returns the mirror's space, or `None` while it is off or its copies are being loaded.
     pub fn get_mirror_space(&self) -> Option<Space> {
         self.mirror.get_space()

@@ -31,6 +31,8 @@ struct ConfigFile {
     upload_limit_kbit: u64,
     download_limit_kbit: u64,
     share_downloads: bool,
+    #[serde(with = "vesna_node::gigabytes")]
+    mirror_quota_gb: u64,
     port_mapping: bool,
 }
 
@@ -50,6 +52,7 @@ impl From<&Config> for ConfigFile {
             upload_limit_kbit: config.upload_limit_kbit.unwrap_or(0),
             download_limit_kbit: config.download_limit_kbit.unwrap_or(0),
             share_downloads: config.share_downloads,
+            mirror_quota_gb: config.mirror_quota_bytes,
             port_mapping: config.port_mapping,
         }
     }
@@ -72,6 +75,7 @@ pub(crate) fn load(data_directory: &Path) -> Result<Config> {
         upload_limit_kbit: convert_limit(file.upload_limit_kbit),
         download_limit_kbit: convert_limit(file.download_limit_kbit),
         share_downloads: file.share_downloads,
+        mirror_quota_bytes: file.mirror_quota_gb,
         port_mapping: file.port_mapping,
     })
 }
@@ -197,6 +201,7 @@ mod tests {
         for (text, expected) in [
             ("\nupload_limit = 5", "line 2 (upload_limit = 5): unknown field `upload_limit`"),
             ("upload_limit_kbit = -1", "line 1 (upload_limit_kbit = -1): invalid value"),
+            ("mirror_quota_gb = -0.5", "line 1 (mirror_quota_gb = -0.5): expected a number"),
             ("version = 2", "version is 2"),
         ] {
             let error = load(create_directory(text).path()).unwrap_err();

@@ -56,12 +56,13 @@ pub(crate) fn run_node_process(directory: &Path, harness_pid: i32) -> Result<()>
     logger.with_writer(std::io::stderr).init();
 
     let paths = NodePaths::new(directory.to_owned());
-    let NodeSettings { listen, line, friends, mtu, .. } =
+    let NodeSettings { listen, line, friends, mtu, mirror_bytes, .. } =
         serde_json::from_slice(&fs::read(&paths.settings)?)?;
     let control = LineControl::open(&paths.line_control, friends.len())?;
     let socket = UdpSocket::bind(listen).with_context(|| format!("cannot bind {listen}"))?;
     let addresses = friends.into_iter().map(|(_, address)| address).collect();
     let socket = EmulatedSocket::new(socket, line, control, addresses, mtu);
-    let config = Config { listen, ..Config::new(&paths.downloads) };
+    let config =
+        Config { listen, mirror_quota_bytes: mirror_bytes, ..Config::new(&paths.downloads) };
     vesna::run_node(&paths.data, || Node::start_with_socket(&paths.data, None, config, socket))
 }

@@ -54,6 +54,7 @@ impl EventLoop {
         let context = &mut self.context;
         check_path(&config.download_directory, "download directory")?;
         self.reachability.set_advertised_addresses(&config.advertised_addresses)?;
+        context.protocol.storage_mut().set_mirror_quota(config.mirror_quota_bytes)?;
         let to_bits_per_s = |limit: Option<u64>| {
             limit.filter(|&kbit| kbit > 0).map(|kbit| kbit.saturating_mul(1000))
         };

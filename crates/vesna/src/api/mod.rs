@@ -11,6 +11,7 @@ mod error;
 mod friends;
 mod guard;
 mod login;
+mod mirror;
 mod routes;
 mod search;
 mod server;

@@ -44,6 +44,7 @@ pub(super) fn build_router(state: AppState) -> Router {
         .merge(super::downloads::build_router())
         .merge(super::friends::build_router())
         .merge(super::login::build_router())
+        .merge(super::mirror::build_router())
         .merge(super::search::build_router())
         .merge(super::settings::build_router())
         .merge(super::shares::build_router())

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use clap::{Parser, Subcommand, ValueHint};
 
-use super::{download, friend, lifecycle, search, share, status};
+use super::{download, friend, lifecycle, mirror, search, share, status};
 
 /// Search and share recordings anonymously, connected only to friends
 #[derive(Parser)]
@@ -44,6 +44,9 @@ pub(super) enum Command {
     /// List, pause, resume and cancel downloads
     #[command(subcommand)]
     Download(download::DownloadCommand),
+    /// Store copies of other people's recordings
+    #[command(subcommand)]
+    Mirror(mirror::MirrorCommand),
     /// Show the state of the node
     Status,
     /// Start sealing routes with a new key now; no download breaks

@@ -13,6 +13,7 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 use vesna_node::{Config, ErrorKind, Node};
 
+use super::mirror;
 use super::output::{print_notice, prompt_line};
 use super::passphrase::{MAX_ATTEMPT_COUNT, PassphraseSource, can_prompt, prompt_passphrase};
 use crate::api::{Client, ENDPOINT_FILE_NAMES, Endpoint, LOCK_FILE_NAME, lock_data_directory};
@@ -31,6 +32,9 @@ pub(super) struct InitArguments {
     /// The UDP address for friends, as IP:PORT, IP or PORT [default: all addresses, a random port]
     #[arg(long, value_name = "ADDRESS", value_parser = parse_listen_address)]
     listen: Option<SocketAddr>,
+    /// Agree to store this many gigabytes of other people's recordings [default: 0]
+    #[arg(long = "mirror-quota-gb", value_name = "GB", value_parser = mirror::parse_quota)]
+    mirror_quota_bytes: Option<u64>,
     #[command(flatten)]
     passphrase: PassphraseSource,
 }
@@ -66,7 +70,7 @@ fn parse_listen_address(text: &str) -> Result<SocketAddr, &'static str> {
 pub(super) fn init_node(
     data_directory: &Path,
     is_default_directory: bool,
-    InitArguments { listen, passphrase: source }: InitArguments,
+    InitArguments { listen, mirror_quota_bytes, passphrase: source }: InitArguments,
 ) -> Result<()> {
     ensure!(
         !vesna_store::is_initialized(data_directory),
@@ -86,6 +90,13 @@ pub(super) fn init_node(
     }
 
     let passphrase = source.choose_new()?;
+    // A script that gives a passphrase file may run in a terminal, and expects no question.
+    let may_ask = can_prompt() && source.path.is_none() && old.mirror_quota_bytes == 0;
+    new.mirror_quota_bytes = match mirror_quota_bytes {
+        Some(quota_bytes) => quota_bytes,
+        None if may_ask => mirror::prompt_quota()?,
+        None => old.mirror_quota_bytes,
+    };
     vesna_node::init(data_directory, passphrase.as_deref().map(String::as_str))?;
     config::save_changes(data_directory, &old, &new)?;
     let protection = if passphrase.is_some() { "an encrypted" } else { "an unencrypted" };

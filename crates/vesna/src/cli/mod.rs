@@ -7,6 +7,7 @@ mod args;
 pub(crate) mod download;
 pub(crate) mod friend;
 mod lifecycle;
+mod mirror;
 pub(crate) mod output;
 pub(crate) mod passphrase;
 mod search;
@@ -73,6 +74,7 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
         Command::Search(arguments) => search::run_search(&connect()?, arguments, format),
         Command::Get(arguments) => download::run_get(&connect()?, arguments, format),
         Command::Download(command) => download::run_command(&connect()?, command, format),
+        Command::Mirror(command) => mirror::run_command(&connect()?, command, format),
         Command::Status => status::show_status(&connect()?, format),
         Command::RotateKey => Ok(connect()?.post("rotate-key", &())?),
         Command::Demo => demo::run_demo(),

@@ -6,6 +6,7 @@ mod commands;
 mod demo;
 mod fetch;
 mod harness;
+mod mirror;
 mod relays;
 #[cfg(unix)]
 mod upgrade;

@@ -15,7 +15,7 @@ const IDLE_INTERVAL_MS = 15_000;
  * A value that is polled while it has a subscriber and the page is visible. Requests never overlap.
  * @template Value
  */
-class Resource {
+export class Resource {
   /** @type {Value | undefined} */
   value;
   /** Whether the latest request failed. */

@@ -5,6 +5,7 @@ import { COMMON } from "./en/common.js";
 import { DOWNLOADS } from "./en/downloads.js";
 import { FRIENDS } from "./en/friends.js";
 import { GUIDE } from "./en/guide.js";
+import { MIRROR } from "./en/mirror.js";
 import { SEARCH } from "./en/search.js";
 import { SESSION } from "./en/session.js";
 import { SETTINGS } from "./en/settings.js";
@@ -15,6 +16,7 @@ export const ENGLISH = {
   ...DOWNLOADS,
   ...FRIENDS,
   ...GUIDE,
+  ...MIRROR,
   ...SEARCH,
   ...SESSION,
   ...SETTINGS,

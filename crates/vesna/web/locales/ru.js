@@ -4,6 +4,7 @@ import { COMMON } from "./ru/common.js";
 import { DOWNLOADS } from "./ru/downloads.js";
 import { FRIENDS } from "./ru/friends.js";
 import { GUIDE } from "./ru/guide.js";
+import { MIRROR } from "./ru/mirror.js";
 import { SEARCH } from "./ru/search.js";
 import { SESSION } from "./ru/session.js";
 import { SETTINGS } from "./ru/settings.js";
@@ -15,6 +16,7 @@ export const RUSSIAN = {
   ...DOWNLOADS,
   ...FRIENDS,
   ...GUIDE,
+  ...MIRROR,
   ...SEARCH,
   ...SESSION,
   ...SETTINGS,

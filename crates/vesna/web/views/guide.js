@@ -6,6 +6,7 @@ import { createIcon } from "../lib/icons.js";
 import { status } from "../lib/resources.js";
 import { createButton, createEmptyState } from "../lib/widgets.js";
 import { createInviteButtons } from "./invite.js";
+import { mirror, openMirrorDialog } from "./mirror.js";
 import { openShareDialog } from "./shares.js";
 
 /** @import { MessageKey } from "../lib/i18n.js" */
@@ -14,6 +15,8 @@ export function createGuide() {
   const friendStep = createStep(1, "guide.friend", "guide.friendText", ...createInviteButtons());
   const shareButton = createButton("shares.add", openShareDialog, { icon: "directory" });
   const shareStep = createStep(2, "guide.share", "guide.shareText", shareButton);
+  const mirrorButton = createButton("mirror.setUp", openMirrorDialog);
+  const mirrorStep = createStep(3, "mirror.guide", "mirror.purpose", mirrorButton);
   const steps = createElement(
     "section",
     { className: "card stack guide", hidden: true },
@@ -23,7 +26,8 @@ export function createGuide() {
       { className: "stack" },
       friendStep,
       shareStep,
-      createStep(3, "guide.search", "guide.searchText"),
+      mirrorStep,
+      createStep(4, "guide.search", "guide.searchText"),
     ),
   );
   const introduction = createEmptyState("shield", "search.intro", "search.introText");
@@ -34,6 +38,7 @@ export function createGuide() {
     steps.hidden = friend_count > 0 && shared_file_count > 0;
     introduction.hidden = !steps.hidden;
   });
+  mirror.subscribe(({ quota_bytes }) => mirrorStep.classList.toggle("done", quota_bytes > 0));
   return createBox("", steps, introduction);
 }
 

@@ -16,6 +16,7 @@ import {
   showToast,
 } from "../lib/widgets.js";
 import { DirectoryPicker } from "./directory-picker.js";
+import { MirrorCard } from "./mirror.js";
 import { createTrafficGraph } from "./traffic.js";
 
 /** @import { Settings } from "../lib/api.js" */
@@ -27,6 +28,7 @@ const PRIVACY_NOTES = ["privacy.ends", "privacy.friends", "privacy.seizure", "pr
 
 export class SettingsView {
   #form = createBox("card");
+  #mirror = new MirrorCard();
   #totals = createElement("p", { className: "muted" });
   #reachability = createElement("p", { className: "muted" });
   #about = createElement("p", { className: "muted" });
@@ -34,6 +36,7 @@ export class SettingsView {
     "stack",
     createViewHeader("nav.settings", createLanguageSelect()),
     this.#form,
+    this.#mirror.element,
     createCard("traffic.title", createTrafficGraph(), this.#totals),
     createCard(
       "privacy.title",
@@ -53,6 +56,7 @@ export class SettingsView {
 
   /** @param {AbortSignal} signal */
   activate(signal) {
+    this.#mirror.activate(signal);
     sendRequest("GET", "/api/settings").then(
       (settings) => setChildren(this.#form, createSettingsForm(settings, this.#reachability)),
       (error) => setChildren(this.#form, ...describeError(error)),

@@ -1,0 +1,110 @@
+//! `mirror`, and the question about it that `init` asks.
+
+use anyhow::Result;
+use clap::Subcommand;
+use serde::Serialize;
+use serde::de::IgnoredAny;
+use ureq::http::Method;
+use vesna_node::{MirrorStatus, gigabytes};
+
+use super::output::{Format, format_count, format_size, print_notice, prompt_line};
+use crate::api::Client;
+
+/// How often `init` asks before it leaves the mirror off.
+const MAX_ATTEMPT_COUNT: usize = 3;
+
+const RISK_NOTICE: [&str; 3] = [
+    "A mirror stores copies of other people's recordings, which makes them faster to fetch and keeps them if their holder is gone.",
+    "You neither choose nor see them, and they may be illegal where you live. They use your line outside peak hours.",
+    "They are encrypted, but without a passphrase whoever seizes this computer also has the key. `vesna wipe` destroys them.",
+];
+
+#[derive(Subcommand)]
+pub(super) enum MirrorCommand {
+    /// Show how much the mirror stores
+    Status,
+    /// Agree to store copies of other people's recordings, or stop doing so
+    Quota {
+        /// The most disk space, in gigabytes; 0 turns the mirror off and deletes its copies
+        #[arg(value_name = "GB", value_parser = parse_quota, allow_negative_numbers = true)]
+        quota_bytes: u64,
+    },
+}
+
+#[derive(Serialize)]
+struct QuotaChange {
+    #[serde(with = "gigabytes")]
+    mirror_quota_gb: u64,
+}
+
+pub(super) fn run_command(client: &Client, command: MirrorCommand, format: Format) -> Result<()> {
+    let mut status: MirrorStatus = client.get("mirror")?;
+    if let MirrorCommand::Quota { quota_bytes } = command {
+        client.call::<IgnoredAny>(
+            Method::PATCH,
+            "settings",
+            &QuotaChange { mirror_quota_gb: quota_bytes },
+        )?;
+        if status.quota_bytes == 0 && quota_bytes > 0 {
+            RISK_NOTICE.into_iter().for_each(print_notice);
+        }
+        status = client.get("mirror")?;
+    }
+    format.print_result(&status, describe_status(&status))
+}
+
+fn describe_status(status: &MirrorStatus) -> String {
+    let quota = format_size(status.quota_bytes);
+    if status.quota_bytes == 0 {
+        return "The mirror is off. `vesna mirror quota GB` turns it on.".to_owned();
+    }
+    if status.is_loading {
+        return format!("The mirror is starting, with a quota of {quota}.");
+    }
+    let (files, used) = (format_count(status.copy_count, "file"), format_size(status.used_bytes));
+    let mut text = format!("The mirror stores {files} in {used} of {quota}.");
+    if status.capacity_bytes < status.quota_bytes {
+        text += &format!(" The disk can spare only {}.", format_size(status.capacity_bytes));
+    }
+    text
+}
+
+/// Explains the risk and asks for a quota, in bytes. No answer is 0.
+pub(super) fn prompt_quota() -> Result<u64> {
+    RISK_NOTICE.into_iter().for_each(print_notice);
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let answer = prompt_line("Gigabytes for a mirror, such as 100 (empty for no mirror): ")?;
+        match parse_quota(if answer.is_empty() { "0" } else { &answer }) {
+            Ok(quota_bytes) => return Ok(quota_bytes),
+            Err(error) => print_notice(error),
+        }
+    }
+    print_notice("The mirror stays off.");
+    Ok(0)
+}
+
+/// Parses gigabytes as people type them, and returns bytes.
+pub(super) fn parse_quota(text: &str) -> Result<u64, gigabytes::RangeError> {
+    let text = text.trim().to_lowercase();
+    if ["n", "no", "off", "нет"].contains(&text.as_str()) {
+        return Ok(0);
+    }
+    let number = ["gb", "g", "гб"].iter().find_map(|unit| text.strip_suffix(unit)).unwrap_or(&text);
+    gigabytes::to_bytes(number.trim().replace(',', ".").parse().or(Err(gigabytes::RangeError))?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quota_is_parsed_as_typed() {
+        for (text, expected_bytes) in [("50", 50e9), (" 0,5 ГБ", 5e8), ("1.5GB", 15e8), ("No", 0.0)]
+        {
+            assert_eq!(parse_quota(text).unwrap(), expected_bytes as u64, "{text}");
+        }
+        for text in ["", "yes", "-1", "nan", "inf", "500 MB", "1 TB", "2000000"] {
+            assert!(parse_quota(text).is_err(), "{text}");
+        }
+    }
+}

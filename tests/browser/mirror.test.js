@@ -1,0 +1,33 @@
+// A user agrees to a mirror in the first-run steps, and turns it off in the settings.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { checkLayout, clickButton, openView, useBrowser } from "./support/browser.js";
+import { TestNode } from "./support/network.js";
+
+const openPage = useBrowser();
+let node;
+
+before(async () => (node = await TestNode.create()));
+after(() => node.destroy());
+
+test("the mirror needs a quota and consent, and turning it off needs confirmation", async () => {
+  const page = await openPage(node);
+  await clickButton(page, "Set up a mirror");
+  await page.getByText("may be illegal where you live").waitFor();
+  await page.getByLabel("Disk space, GB").fill("a lot");
+  await clickButton(page, "I agree");
+  await page.getByText("must be a number of gigabytes").waitFor();
+  await checkLayout(page, "mirror-consent");
+  await page.getByLabel("Disk space, GB").fill("0,5 GB");
+  await clickButton(page, "I agree");
+  await page.getByRole("dialog").waitFor({ state: "detached" });
+
+  await openView(page, "settings");
+  await page.getByText(/0 copies in .* of 500\sMB/).waitFor();
+  await checkLayout(page, "mirror-settings");
+  await clickButton(page, "Turn off");
+  assert.match(await page.getByRole("dialog").innerText(), /Your own files stay/);
+  await clickButton(page.getByRole("dialog"), "Turn off");
+  await page.getByText("The mirror is off.").waitFor();
+});
