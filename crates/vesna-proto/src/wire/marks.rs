@@ -72,9 +72,9 @@ impl Marks {
 
     pub(super) fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let [weight_class, spare_class, delay_class] = reader.read_array()?;
-        if weight_class >= Self::WEIGHT_CLASS_COUNT || spare_class > Self::MAX_SPARE_CLASS {
-            return Err(DecodeError::InvalidField("marks"));
-        }
+        // The classes of a later version count as the nearest known ones.
+        let weight_class = weight_class.min(Self::WEIGHT_CLASS_COUNT - 1);
+        let spare_class = spare_class.min(Self::MAX_SPARE_CLASS);
         Ok(Self { weight_class, spare_class, delay_class })
     }
 }
