@@ -38,7 +38,7 @@ const FRIENDS: [Line; 9] = [
 type Experiment = fn(u64, Line) -> Vec<f64>;
 
 fn main() {
-    let experiments: [(&str, Experiment); 10] = [
+    let experiments: [(&str, Experiment); 11] = [
         ("Searches only: estimate % at 2 s, 5 s and 60 s; wake-ups/s; packets/s", measure_idle),
         (
             "Upload to 9 friends: goodput % in the first second, then; line use %; \
@@ -58,8 +58,11 @@ fn main() {
         (
             "Upload throttled to a fifth: estimate % after 2 s; goodput %; queue ms p95; \
              goodput % 3 to 5 s after the end",
-            measure_throttle,
+            |seed, line| measure_throttle(seed, line, 5),
         ),
+        ("Upload throttled to half: the same columns", |seed, line| {
+            measure_throttle(seed, line, 2)
+        }),
         (
             "Upload in bursts of 0.3 s with a mean load of 50%: estimate %; queue ms p95; dropped %",
             measure_bursts,
@@ -154,12 +157,12 @@ fn measure_download(seed: u64, line: Line) -> Vec<f64> {
     vec![100.0 * load[0] / line.down_mbit, load[1], load[2], load[3], extra_kbit]
 }
 
-fn measure_throttle(seed: u64, line: Line) -> Vec<f64> {
+fn measure_throttle(seed: u64, line: Line, divisor: u8) -> Vec<f64> {
     let mut star = start_star(seed, line);
-    star.network.nodes[0].search_len /= 5;
+    star.network.nodes[0].search_len /= usize::from(divisor);
     star.set_bulk(0, 9);
     star.network.run_for(3.0);
-    let slow_mbit = line.up_mbit / 5.0;
+    let slow_mbit = line.up_mbit / f64::from(divisor);
     star.network.nodes[0].line.up_mbit = slow_mbit;
     star.network.run_for(2.0);
     let estimate = 100.0 * star.network.get_uplink_mbit(0) / slow_mbit;
@@ -218,6 +221,8 @@ fn measure_light_wander(seed: u64, line: Line) -> Vec<f64> {
 
 fn measure_competition(seed: u64, line: Line) -> Vec<f64> {
     let mut star = start_star(seed, line);
+    // Searches take a tenth of a weak line, as the protocol's do.
+    star.network.nodes[0].search_len = (line.up_mbit * 30.0).min(450.0) as usize;
     star.set_bulk(0, 9);
     star.network.nodes[0].competing_flow = Some(Default::default());
     let mbit: f64 = star.measure_goodput(60.0).iter().sum();

@@ -65,7 +65,7 @@ fn any_feedback_gives_a_positive_finite_rate() {
         let trailer = Trailer { send_stamp: rng.random(), echo_stamp, echo_delay: rng.random() };
         delays.record_arrival(time, trailer);
         let report = ProbeReport {
-            probe_index: probes.start(stamp, 1260, 1e6).probe_index,
+            probe_index: probes.start(stamp, 1260, 1e6, f64::INFINITY).probe_index,
             packet_count: rng.random::<u16>() >> rng.random_range(0..16),
             last_stamp: rng.random(),
             gap_nanos: rng.random::<u32>() >> rng.random_range(0..32),

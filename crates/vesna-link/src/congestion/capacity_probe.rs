@@ -23,6 +23,9 @@ const MAX_GROWTH: u16 = 8;
 /// 24 ms at 100 Mbit/s. Faster paths are left to the rate controller.
 const MAX_PACKET_COUNT: u16 = 256;
 
+/// Under a rate limit, a probe has at most this many seconds of that limit.
+const MAX_LIMITED_DURATION: f64 = 0.1;
+
 /// A rate that has grown by this factor since its last probe is measured again, since the probe
 /// was too low, and a new one is quicker than more growth.
 pub(crate) const REMEASURE_GROWTH: f64 = 1.12;
@@ -63,18 +66,29 @@ pub(crate) struct ProbeSender {
     next_packet_count: Option<u16>,
     /// Whether any probe has been reported.
     has_result: bool,
+    /// The most packets that the last probe was allowed.
+    max_packet_count: u16,
     /// The unreported probe, its send stamp and the IP length of its packets.
     pending: Option<(Probe, Stamp, usize)>,
 }
 
 impl ProbeSender {
     /// Plans a probe of packets with `packet_len` IP bytes, for a path that is expected to carry
-    /// `expected_rate`.
-    pub(crate) fn start(&mut self, stamp: Stamp, packet_len: usize, expected_rate: f64) -> Probe {
+    /// `expected_rate` and may carry `limit`.
+    pub(crate) fn start(
+        &mut self,
+        stamp: Stamp,
+        packet_len: usize,
+        expected_rate: f64,
+        limit: f64,
+    ) -> Probe {
+        self.max_packet_count = ((limit * MAX_LIMITED_DURATION / packet_len as f64) as u16)
+            .clamp(MIN_PACKET_COUNT, MAX_PACKET_COUNT);
         let max_count = if self.has_result { MAX_PACKET_COUNT } else { FIRST_PACKET_COUNT };
         let packet_count =
             self.next_packet_count.unwrap_or(count_packets(expected_rate, packet_len));
-        let packet_count = packet_count.clamp(MIN_PACKET_COUNT, max_count);
+        let packet_count =
+            packet_count.clamp(MIN_PACKET_COUNT, max_count.min(self.max_packet_count));
         self.next_index = self.next_index.wrapping_add(1);
         let probe = Probe { probe_index: self.next_index, packet_count };
         self.pending = Some((probe, stamp, packet_len));
@@ -97,7 +111,7 @@ impl ProbeSender {
         let spread = f64::from(report.gap_nanos) * 1e-9 * received_count;
         let duration = spread.max(transit / 1.3).max(0.001);
         let rate = received_count * packet_len as f64 / duration;
-        let is_final = probe.packet_count == MAX_PACKET_COUNT
+        let is_final = probe.packet_count == self.max_packet_count
             || (duration >= MIN_DURATION && self.has_result)
             || duration >= 2.0 * MIN_DURATION;
         // A shaper lets a short probe pass at any speed.

@@ -190,7 +190,13 @@ impl Path {
     ) -> Probe {
         self.remaining_probe_count -= 1;
         uplink.record_probe(now);
-        self.probe_sender.start(stamp, packet_len, self.get_capacity().min(uplink.get_capacity()))
+        let expected_rate = self.get_capacity().min(uplink.get_capacity());
+        self.probe_sender.start(
+            stamp,
+            packet_len,
+            expected_rate,
+            self.friend_limit.min(uplink.limit),
+        )
     }
 
     pub(crate) fn handle_probe_report(

@@ -33,6 +33,15 @@ const DRAIN_TIME: f64 = 0.4;
 /// Against a queue that other traffic keeps full, this share of the rate is kept.
 const MIN_DRAIN_FACTOR: f64 = 0.5;
 
+/// A queue at the uplink that has not shrunk in this many epochs of a reduced rate is other traffic's.
+const FOREIGN_QUEUE_EPOCH_COUNT: u8 = 15;
+
+/// The share of the peak that is the lowest rate while such a queue stands.
+const COMPETING_SHARE: f64 = 0.6;
+
+/// After this many epochs the rate is reduced again, in case the queue has become our own.
+const MAX_COMPETING_EPOCH_COUNT: u8 = 250;
+
 /// While we send well below the capacity, loss or queue growth of up to this share is put down to
 /// other traffic. Yielding to it again and again would leave us nothing.
 const MAX_FOREIGN_EXCESS: f64 = 0.25;
@@ -128,6 +137,8 @@ pub(crate) struct RateController {
     /// How many times in a row the standing queue has grown steeply.
     steep_step_count: u8,
     quiet_epoch_count: u8,
+    /// The epochs in which the uplink's present queue has not shrunk, although the rate was reduced.
+    standing_epoch_count: u8,
     /// The epochs since the last quiet one, modulo [`PAUSE_PERIOD`].
     busy_epoch_count: u8,
     /// This epoch's sample with the lowest delay.
@@ -153,6 +164,7 @@ impl RateController {
             full_epoch_count: 0,
             steep_step_count: 0,
             quiet_epoch_count: 0,
+            standing_epoch_count: 0,
             busy_epoch_count: 0,
             lowest: None,
             anchor: None,
@@ -179,7 +191,8 @@ impl RateController {
     pub(crate) fn get_rate(&self) -> f64 {
         let excess = (self.queue_delay - self.get_threshold() / 2.0).max(0.0);
         let max_factor = if self.busy_epoch_count == PAUSE_PERIOD - 1 { PAUSE_FACTOR } else { 1.0 };
-        self.capacity * (1.0 - excess / DRAIN_TIME).clamp(MIN_DRAIN_FACTOR, max_factor)
+        let rate = self.capacity * (1.0 - excess / DRAIN_TIME).clamp(MIN_DRAIN_FACTOR, max_factor);
+        if self.is_competing() { rate.max(COMPETING_SHARE * self.peak) } else { rate }
     }
 
     pub(crate) fn set_estimates(&mut self, capacity: f64, peak: f64) {
@@ -215,6 +228,8 @@ impl RateController {
             // A link that carries a few packets has not caused the queue at its far end.
             Scope::Link { uplink_delay } => (uplink_delay, utilization > 0.5, 8.0),
         };
+        let is_standing = self.is_competing()
+            || (self.get_rate() < 0.9 * self.capacity && sample.delay >= 0.95 * self.queue_delay);
         let load = if sample.delay > self.get_threshold() + 2.0 * uplink_delay.unwrap_or(0.0) {
             let overflow = overflow.filter(|_| uplink_delay.is_none());
             self.handle_queue(sample, overflow, min_packet_count * FULL_PACKET_LEN);
@@ -231,6 +246,13 @@ impl RateController {
                 _ => Load::Light,
             }
         };
+        let is_shared_queue = matches!(scope, Scope::Uplink(_))
+            && self.queue_delay > 0.0
+            && overflow.is_none_or(|overflow| overflow.loss < MAX_FOREIGN_EXCESS);
+        self.standing_epoch_count = match is_shared_queue {
+            true => (self.standing_epoch_count + u8::from(is_standing)) % MAX_COMPETING_EPOCH_COUNT,
+            false => 0,
+        };
         if load == Load::Congested {
             self.recent_capacity += RECENT_WEIGHT * (self.capacity - self.recent_capacity);
         }
@@ -243,6 +265,10 @@ impl RateController {
             Load::Unknown => {}
         }
         load
+    }
+
+    fn is_competing(&self) -> bool {
+        self.standing_epoch_count >= FOREIGN_QUEUE_EPOCH_COUNT
     }
 
     fn get_threshold(&self) -> f64 {

@@ -38,7 +38,7 @@ const MAX_PROBE_RATE_COUNT: usize = 12;
 pub(crate) struct Uplink {
     pub(super) controller: RateController,
     pub(crate) pacer: Pacer,
-    limit: f64,
+    pub(super) limit: f64,
     /// The final results of the first probes, in ascending order.
     probe_rates: Vec<f64>,
     /// Whether the controller has cut a probe's estimate, which says more than any probe.
@@ -84,9 +84,9 @@ impl Uplink {
         self.controller.is_queue_suspected()
     }
 
-    /// Returns the rate that the node can use when no queue stands.
+    /// Returns the rate that the node can use when no queue of its own stands.
     pub(crate) fn get_capacity(&self) -> f64 {
-        self.controller.get_capacity().min(self.limit)
+        self.controller.get_capacity().max(self.controller.get_rate()).min(self.limit)
     }
 
     pub(crate) fn advance(&mut self, now: Instant) {

@@ -133,3 +133,19 @@ fn a_busy_node_wakes_once_a_tick_and_an_idle_one_rarely() {
         assert!(turn_count <= max_turn_count, "{turn_count} turns");
     }
 }
+
+#[test]
+fn capacity_probes_keep_the_upload_limit_after_a_start() {
+    for (seed, limit_mbit) in [(1, 1.0), (2, 1.0), (3, 4.0)] {
+        let mut star = Star::new(seed, Line::FAST_FIBER, &[Line::FAST_FIBER; 4]);
+        let upload_bits_per_s = Some((limit_mbit * 1e6) as u64);
+        let limits = RateLimits { upload_bits_per_s, download_bits_per_s: None };
+        star.network.nodes[0].links.set_rate_limits(limits);
+        star.network.nodes[0].search_len = 0;
+        star.set_bulk(0, 4);
+        for _ in 0..8 {
+            assert_ratio(measure_traffic(&mut star, 1.0)[0], limit_mbit, 0.0, 1.2);
+        }
+        assert_ratio(star.measure_goodput(2.0).iter().sum(), limit_mbit, 0.8, 1.0);
+    }
+}
