@@ -28,7 +28,9 @@ pub use self::encrypt::add_passphrase;
 pub(crate) use self::format::{Format, HEADER_LEN};
 pub(crate) use self::lock::LOCK_FILE;
 use self::lock::LockFile;
-pub use self::passphrase::{change_passphrase, has_passphrase, seal_archive, unseal_archive};
+pub use self::passphrase::{
+    change_passphrase, check_passphrase, has_passphrase, seal_archive, unseal_archive,
+};
 pub use self::wipe::{destroy_keys, discard_volatile_state, wipe};
 use crate::error::IoResultExt;
 use crate::{Error, platform};

@@ -18,8 +18,8 @@ mod tree_file;
 
 pub use directory::{
     DataDirectory, DetachedDocument, DocumentFormat, FRIENDS, IDENTITY, Migration, SHARES,
-    add_passphrase, change_passphrase, destroy_keys, discard_volatile_state, has_passphrase,
-    is_initialized, seal_archive, unseal_archive, wipe,
+    add_passphrase, change_passphrase, check_passphrase, destroy_keys, discard_volatile_state,
+    has_passphrase, is_initialized, seal_archive, unseal_archive, wipe,
 };
 pub use download::Destination;
 pub use error::{Error, ErrorKind};

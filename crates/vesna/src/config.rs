@@ -17,6 +17,7 @@ use vesna_node::Config;
 use crate::paths::{expand_home, stage_file};
 
 pub(crate) const FILE_NAME: &str = "config.toml";
+pub(crate) const DEFAULT_DOWNLOAD_DIRECTORY: &str = "downloads";
 const FORMAT_VERSION: u32 = 1;
 const TEMPLATE: &str = include_str!("config.toml");
 
@@ -38,7 +39,7 @@ struct ConfigFile {
 
 impl Default for ConfigFile {
     fn default() -> Self {
-        Self::from(&Config::new("downloads"))
+        Self::from(&Config::new(DEFAULT_DOWNLOAD_DIRECTORY))
     }
 }
 

@@ -1,12 +1,11 @@
 //! Runs a node with its API until it is told to stop.
 //!
-//! The node's loop has its own thread. The calling thread serves the API, and has no timer: it
+//! The node's loop has its own thread. The calling thread serves the API, and
 //! sleeps until a request, an event or a signal arrives.
 
-use std::future::pending;
 use std::io;
 use std::path::Path;
-use std::time::Duration;
+use std::pin::pin;
 
 use anyhow::{Context, Result};
 use tokio::runtime::Runtime;
@@ -16,9 +15,6 @@ use crate::api::Server;
 
 /// The threads that read files for the player and list directories. They exit when idle.
 const MAX_BLOCKING_THREAD_COUNT: usize = 4;
-
-/// How long the last responses get to reach their clients after the node has stopped.
-const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Runs a full node with its API, until SIGTERM, SIGINT, a shutdown request or a fatal error.
 ///
@@ -32,28 +28,30 @@ pub fn run_node<E: Into<anyhow::Error>>(
     let server = Server::bind(data_directory)?;
     let node = start_node().map_err(Into::into)?;
     let runtime = build_runtime()?;
-    runtime.block_on(async {
-        let handle = node.handle();
-        let stop_node_on_signal = async {
-            wait_for_signal().await?;
-            // The outcome is reported by `join`.
-            let _ = handle.shut_down().await;
-            pending().await
-        };
-        let wait_for_drain_timeout = async {
-            let _ = handle.wait_until_stopped().await;
-            tokio::time::sleep(DRAIN_TIMEOUT).await;
-        };
-        tokio::select! {
-            biased;
-            result = stop_node_on_signal => result,
-            result = server.serve(handle.clone()) => result,
-            () = wait_for_drain_timeout => Ok(()),
-        }
-        .context("cannot serve the API")
-    })?;
+    let result = runtime.block_on(serve_until_stopped(&server, node));
     runtime.shutdown_background();
-    Ok(node.join()?)
+    result
+}
+
+async fn serve_until_stopped(server: &Server, mut node: Node) -> Result<()> {
+    let mut signal = pin!(wait_for_signal());
+    loop {
+        let mut serving = pin!(server.serve(node.handle().clone()));
+        let successor = tokio::select! {
+            biased;
+            result = &mut signal => {
+                result.context("cannot wait for signals")?;
+                // The outcome is reported by `join`.
+                drop(node.handle().shut_down());
+                serving.await.map(|_| None)
+            }
+            result = &mut serving => result,
+        };
+        match successor.context("cannot serve the API")? {
+            Some(successor) => node = successor,
+            None => return Ok(node.join()?),
+        }
+    }
 }
 
 /// Creates a runtime that runs on the calling thread.

@@ -10,7 +10,9 @@ mod content_link;
 mod daemon;
 mod demo;
 mod paths;
+mod process;
 mod web;
+mod wipe;
 
 pub use cli::run_command_line;
 pub use daemon::run_node;

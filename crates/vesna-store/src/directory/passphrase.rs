@@ -27,6 +27,11 @@ pub fn has_passphrase(path: &Path) -> bool {
     build_file_path(path, PASSPHRASE).exists() || build_marker_path(path, PASSPHRASE).exists()
 }
 
+/// Fails unless `passphrase` would open the data directory at `path`.
+pub fn check_passphrase(path: &Path, passphrase: Option<&str>) -> Result<(), Error> {
+    unlock(path, passphrase).map(drop)
+}
+
 /// Replaces the passphrase of the data directory at `path`, whose node may be running.
 pub fn change_passphrase(path: &Path, current: &str, new: &str) -> Result<(), Error> {
     save_master_key(path, &unlock(path, Some(current))?, new)

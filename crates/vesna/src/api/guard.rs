@@ -1,18 +1,23 @@
 //! Decides who may use the API.
 //!
-//! The token keeps out other users of the machine. The `Host` check defeats DNS rebinding, and the
-//! `Origin` check other sites. There are no cookies, which browsers send to every port of a host.
+//! The tokens keep out other users of the machine. The `Host` check defeats DNS rebinding, and the
+//! `Origin` and `Sec-Fetch-Site` checks other sites. There are no cookies, which browsers send to
+//! every port of a host.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
+use futures_util::StreamExt;
 use subtle::ConstantTimeEq;
+use tokio::sync::watch;
 
+use super::connections::Authentication;
 use super::error::ApiError;
 use super::types::Login;
 
@@ -22,13 +27,32 @@ const LOGIN_CODE_LIFETIME: Duration = Duration::from_secs(600);
 /// The most unused login codes. A further one replaces the oldest.
 const MAX_LOGIN_CODE_COUNT: usize = 64;
 
+/// The headers of every response that does not set them itself, refusals included.
+const DEFAULT_HEADERS: [(&str, &str); 4] = [
+    // A browser's disk cache would be a record of searches and recordings.
+    ("cache-control", "no-store"),
+    ("x-content-type-options", "nosniff"),
+    ("content-security-policy", "sandbox; default-src 'none'"),
+    // Otherwise any site could detect a running node by a request that succeeds.
+    ("cross-origin-resource-policy", "same-origin"),
+];
+
 /// The secrets of one run of a node.
 pub(super) struct Guard {
     hosts: [String; 2],
+    /// The token in the endpoint file. No browser gets it.
+    token: String,
+    page_access: Mutex<PageAccess>,
+}
+
+/// Everything that browsers hold. Replacing it revokes all of that.
+struct PageAccess {
     token: String,
     /// Opens content only, because an `<audio>` element has to carry it in a URL.
     content_token: String,
-    login_codes: Mutex<VecDeque<PendingLogin>>,
+    login_codes: VecDeque<PendingLogin>,
+    /// Its receivers end the responses that are still being sent when it is dropped.
+    revocation: watch::Sender<()>,
 }
 
 struct PendingLogin {
@@ -38,13 +62,31 @@ struct PendingLogin {
     link: Option<String>,
 }
 
+/// Who has sent a request.
+enum Caller {
+    Anonymous,
+    Owner,
+    /// The receiver closes when the page's access is revoked.
+    Page(watch::Receiver<()>),
+}
+
+impl PageAccess {
+    fn generate() -> Self {
+        Self {
+            token: generate_secret(),
+            content_token: generate_secret(),
+            login_codes: VecDeque::new(),
+            revocation: watch::Sender::new(()),
+        }
+    }
+}
+
 impl Guard {
     pub(super) fn new(port: u16) -> Self {
         Self {
             hosts: ["127.0.0.1", "localhost"].map(|host| format!("{host}:{port}")),
             token: generate_secret(),
-            content_token: generate_secret(),
-            login_codes: Mutex::default(),
+            page_access: Mutex::new(PageAccess::generate()),
         }
     }
 
@@ -55,50 +97,70 @@ impl Guard {
     /// Returns a code that [`Self::redeem_login_code`] accepts once.
     pub(super) fn create_login_code(&self, link: Option<String>, now: Instant) -> String {
         let code = generate_secret();
-        let mut codes = self.lock_login_codes();
-        codes.push_front(PendingLogin {
-            code: code.clone(),
-            expiry: now + LOGIN_CODE_LIFETIME,
-            link,
-        });
+        let codes = &mut self.lock_page_access().login_codes;
+        let expiry = now + LOGIN_CODE_LIFETIME;
+        codes.push_front(PendingLogin { code: code.clone(), expiry, link });
         codes.truncate(MAX_LOGIN_CODE_COUNT);
         code
     }
 
     pub(super) fn redeem_login_code(&self, code: &str, now: Instant) -> Option<Login> {
-        let mut codes = self.lock_login_codes();
-        codes.retain(|login| now < login.expiry);
-        let index = codes.iter().position(|login| is_secret_equal(code, &login.code))?;
-        let link = codes.remove(index)?.link;
-        Some(Login { token: self.token.clone(), content_token: self.content_token.clone(), link })
+        let PageAccess { token, content_token, login_codes, .. } = &mut *self.lock_page_access();
+        login_codes.retain(|login| now < login.expiry);
+        let index = login_codes.iter().position(|login| is_secret_equal(code, &login.code))?;
+        let link = login_codes.remove(index)?.link;
+        Some(Login { token: token.clone(), content_token: content_token.clone(), link })
     }
 
-    fn lock_login_codes(&self) -> MutexGuard<'_, VecDeque<PendingLogin>> {
-        self.login_codes.lock().unwrap_or_else(PoisonError::into_inner)
+    /// Invalidates the tokens of every tab and every unused login code.
+    pub(super) fn revoke_page_access(&self) {
+        *self.lock_page_access() = PageAccess::generate();
     }
 
-    fn check_request(&self, request: &Request) -> Result<(), ApiError> {
+    fn lock_page_access(&self) -> MutexGuard<'_, PageAccess> {
+        self.page_access.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn identify_caller(&self, request: &Request) -> Result<Caller, ApiError> {
         let get_header =
             |name| request.headers().get(name).map(|value| value.to_str().unwrap_or_default());
-        let host = get_header(header::HOST).unwrap_or_default();
+        let host = get_header(header::HOST.as_str()).unwrap_or_default();
         if !self.hosts.iter().any(|expected| host.eq_ignore_ascii_case(expected)) {
             let message = format!("the Host header must be {}", self.hosts.join(" or "));
             return Err(ApiError::new(StatusCode::FORBIDDEN, message));
         }
-        if get_header(header::ORIGIN).is_some_and(|origin| origin != format!("http://{host}")) {
+        let origin = get_header(header::ORIGIN.as_str());
+        if origin.is_some_and(|origin| origin != format!("http://{host}")) {
             let message = format!("the Origin header must be absent or http://{host}");
             return Err(ApiError::new(StatusCode::FORBIDDEN, message));
         }
+        // `vesna web` opens the page from a local file, which is another site.
+        let is_page_load =
+            request.uri().path() == "/" && get_header("sec-fetch-dest") == Some("document");
+        if !matches!(get_header("sec-fetch-site"), None | Some("same-origin" | "none"))
+            && !is_page_load
+        {
+            let message = "the Sec-Fetch-Site header must be absent, same-origin or none";
+            return Err(ApiError::new(StatusCode::FORBIDDEN, message));
+        }
 
-        let Some(resource) = request.uri().path().strip_prefix("/api/") else { return Ok(()) };
-        let has_token = get_header(header::AUTHORIZATION)
+        let Some(resource) = request.uri().path().strip_prefix("/api/") else {
+            return Ok(Caller::Anonymous);
+        };
+        let token = get_header(header::AUTHORIZATION.as_str())
             .and_then(|value| value.strip_prefix("Bearer "))
-            .is_some_and(|token| is_secret_equal(token, &self.token));
+            .unwrap_or_default();
+        if is_secret_equal(token, &self.token) {
+            return Ok(Caller::Owner);
+        }
+        let page = self.lock_page_access();
         let has_content_token = (request.uri().query().unwrap_or_default().split('&'))
             .filter_map(|parameter| parameter.strip_prefix("token="))
-            .any(|token| is_secret_equal(token, &self.content_token));
-        if has_token || (has_content_token && resource.starts_with("content/")) {
-            return Ok(());
+            .any(|token| is_secret_equal(token, &page.content_token));
+        if is_secret_equal(token, &page.token)
+            || (has_content_token && resource.starts_with("content/"))
+        {
+            return Ok(Caller::Page(page.revocation.subscribe()));
         }
         Err(ApiError::new(StatusCode::UNAUTHORIZED, "the token is missing or wrong"))
     }
@@ -109,19 +171,32 @@ pub(super) async fn guard_request(
     State(guard): State<Arc<Guard>>,
     request: Request,
     next: Next,
-) -> Result<Response, ApiError> {
-    guard.check_request(&request)?;
-    let mut response = next.run(request).await;
-    for (name, value) in [
-        // A browser's disk cache would be a record of searches and recordings.
-        ("cache-control", "no-store"),
-        ("x-content-type-options", "nosniff"),
-        ("content-security-policy", "sandbox; default-src 'none'"),
-        ("cross-origin-resource-policy", "same-origin"),
-    ] {
+) -> Response {
+    let caller = guard.identify_caller(&request);
+    if let Ok(Caller::Owner | Caller::Page(_)) = caller
+        && let Some(authentication) = request.extensions().get::<Authentication>()
+    {
+        authentication.confirm();
+    }
+    let mut response = match caller {
+        Ok(Caller::Anonymous | Caller::Owner) => next.run(request).await,
+        Ok(Caller::Page(revocation)) => end_at_revocation(next.run(request).await, revocation),
+        Err(error) => error.into_response(),
+    };
+    for (name, value) in DEFAULT_HEADERS {
         response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
     }
-    Ok(response)
+    response
+}
+
+/// Cuts a streamed body short when `revocation` closes. A body that is complete is left alone.
+fn end_at_revocation(response: Response, mut revocation: watch::Receiver<()>) -> Response {
+    response.map(|body| match axum::body::HttpBody::size_hint(&body).exact() {
+        Some(_) => body,
+        None => Body::from_stream(
+            body.into_data_stream().take_until(async move { revocation.changed().await }),
+        ),
+    })
 }
 
 fn generate_secret() -> String {
@@ -141,7 +216,7 @@ mod tests {
         let (guard, now) = (Guard::new(1), Instant::now());
         let [first, second] = [(); 2].map(|()| guard.create_login_code(None, now));
         assert!(guard.redeem_login_code("", now).is_none());
-        assert_eq!(guard.redeem_login_code(&first, now).unwrap().token, guard.token());
+        assert_ne!(guard.redeem_login_code(&first, now).unwrap().token, guard.token());
         assert!(guard.redeem_login_code(&first, now).is_none());
         assert!(guard.redeem_login_code(&second, now + LOGIN_CODE_LIFETIME).is_none());
     }

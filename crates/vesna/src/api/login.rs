@@ -1,4 +1,4 @@
-//! The routes that log a browser in.
+//! The routes that log a browser in and out.
 #![expect(missing_docs, reason = "docs/api.md describes the fields")]
 
 use std::time::Instant;
@@ -33,6 +33,7 @@ pub(super) fn build_router() -> AppRouter {
     Router::new()
         .route("/login", post(redeem_login_code))
         .route("/api/login-codes", post(create_login_code))
+        .route("/api/lock", post(lock_pages))
 }
 
 async fn create_login_code(
@@ -48,4 +49,9 @@ async fn redeem_login_code(app: App, Input(login): Input<LoginCode>) -> JsonResu
         let message = "the login code is used or expired; run `vesna web` for a new one";
         ApiError::new(StatusCode::UNAUTHORIZED, message)
     })
+}
+
+async fn lock_pages(app: App) -> Json<()> {
+    app.guard.revoke_page_access();
+    Json(())
 }

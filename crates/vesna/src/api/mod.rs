@@ -4,6 +4,7 @@
 //! of the machine and other sites in the owner's browser get nothing but the page's assets.
 
 mod client;
+mod connections;
 mod content;
 mod downloads;
 mod endpoint;
@@ -14,6 +15,7 @@ mod login;
 mod mirror;
 mod routes;
 mod search;
+mod secrets;
 mod server;
 mod settings;
 mod shares;

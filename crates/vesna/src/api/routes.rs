@@ -14,7 +14,7 @@ use axum::{Json, Router};
 use futures_util::{Stream, StreamExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use vesna_node::Handle;
+use vesna_node::{Handle, Node};
 
 use super::error::{ApiError, RequestError};
 use super::guard::Guard;
@@ -24,21 +24,17 @@ use crate::paths::expand_home;
 pub(super) struct AppState {
     pub(super) node: Handle,
     pub(super) guard: Arc<Guard>,
-    /// Held while the settings are read, changed and saved.
+    /// Held while a request changes the directory: its settings, its passphrase, or by a wipe.
     pub(super) data_directory: tokio::sync::Mutex<PathBuf>,
-}
-
-impl AppState {
-    pub(super) fn new(node: Handle, guard: Arc<Guard>, data_directory: PathBuf) -> Self {
-        Self { node, guard, data_directory: data_directory.into() }
-    }
+    /// The node that takes over after a request has stopped `node`.
+    pub(super) successor: tokio::sync::Mutex<Option<Node>>,
 }
 
 pub(super) type App = State<Arc<AppState>>;
 pub(super) type AppRouter = Router<Arc<AppState>>;
 pub(super) type JsonResult<T> = Result<Json<T>, ApiError>;
 
-pub(super) fn build_router(state: AppState) -> Router {
+pub(super) fn build_router(state: Arc<AppState>) -> Router {
     Router::new()
         .merge(super::content::build_router())
         .merge(super::downloads::build_router())
@@ -46,10 +42,11 @@ pub(super) fn build_router(state: AppState) -> Router {
         .merge(super::login::build_router())
         .merge(super::mirror::build_router())
         .merge(super::search::build_router())
+        .merge(super::secrets::build_router())
         .merge(super::settings::build_router())
         .merge(super::shares::build_router())
         .merge(super::status::build_router())
-        .with_state(Arc::new(state))
+        .with_state(state)
         .merge(crate::web::build_router())
 }
 

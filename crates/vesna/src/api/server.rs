@@ -8,22 +8,28 @@ use std::io;
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::extract::DefaultBodyLimit;
 use axum::middleware;
-use axum::serve::ListenerExt;
-use vesna_node::Handle;
+use tokio::sync::Mutex;
+use vesna_node::{Handle, Node};
 
+use super::connections::Connections;
 use super::endpoint::{Endpoint, EndpointFile};
 use super::error::convert_rejection;
 use super::guard::{Guard, guard_request};
 use super::routes::{AppState, build_router};
+use crate::process;
 
 pub(crate) const LOCK_FILE_NAME: &str = "run.lock";
 
 /// The longest request body, in bytes. The longest valid one holds a path.
 const MAX_BODY_LEN: usize = 64 * 1024;
+
+/// How long the last responses get to reach their clients after the node has stopped.
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The API of a node that is about to start.
 pub(crate) struct Server {
@@ -32,6 +38,7 @@ pub(crate) struct Server {
     data_directory: PathBuf,
     // Dropped in this order, so that the next run's endpoint file is never removed.
     _endpoint_file: EndpointFile,
+    _registration: File,
     _lock: File,
 }
 
@@ -41,6 +48,8 @@ impl Server {
         let lock = lock_data_directory(data_directory)?.with_context(|| {
             format!("a node is already running in {}", data_directory.display())
         })?;
+        let describe_failure = || format!("cannot write to {}", data_directory.display());
+        let registration = process::register_node(data_directory).with_context(describe_failure)?;
         let listener =
             TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).context("cannot bind the API's port")?;
         listener.set_nonblocking(true)?;
@@ -48,31 +57,40 @@ impl Server {
         let guard = Arc::new(Guard::new(address.port()));
         let endpoint_file = Endpoint::new(address, guard.token().to_owned())
             .publish(data_directory)
-            .with_context(|| format!("cannot write to {}", data_directory.display()))?;
+            .with_context(describe_failure)?;
         Ok(Self {
             listener,
             guard,
             data_directory: data_directory.to_owned(),
             _endpoint_file: endpoint_file,
+            _registration: registration,
             _lock: lock,
         })
     }
 
-    /// Answers requests until the node has stopped and the last response is sent.
-    pub(crate) async fn serve(&self, node: Handle) -> io::Result<()> {
-        let listener = tokio::net::TcpListener::from_std(self.listener.try_clone()?)?.tap_io(
-            // Without it, a short line of a stream waits for the previous line's acknowledgement.
-            |stream| drop(stream.set_nodelay(true)),
-        );
-        let stopped = node.wait_until_stopped();
-        let router =
-            build_router(AppState::new(node, Arc::clone(&self.guard), self.data_directory.clone()))
-                .layer(DefaultBodyLimit::max(MAX_BODY_LEN))
-                .layer(middleware::map_response(convert_rejection))
-                .layer(middleware::from_fn_with_state(Arc::clone(&self.guard), guard_request));
-        axum::serve(listener, router.into_make_service())
-            .with_graceful_shutdown(async { drop(stopped.await) })
-            .await
+    /// Answers requests until `node` has stopped and the last response is sent. Returns the node
+    /// that a request has started in its place, if any.
+    pub(crate) async fn serve(&self, node: Handle) -> io::Result<Option<Node>> {
+        let listener = tokio::net::TcpListener::from_std(self.listener.try_clone()?)?;
+        let state = Arc::new(AppState {
+            node,
+            guard: Arc::clone(&self.guard),
+            data_directory: Mutex::new(self.data_directory.clone()),
+            successor: Mutex::default(),
+        });
+        let router = build_router(Arc::clone(&state))
+            .layer(DefaultBodyLimit::max(MAX_BODY_LEN))
+            .layer(middleware::map_response(convert_rejection))
+            .layer(middleware::from_fn_with_state(Arc::clone(&self.guard), guard_request));
+        let mut connections = Connections::default();
+        tokio::select! {
+            _ = connections.accept_all(&listener, &router, &state.node) => {}
+            _ = state.node.wait_until_stopped() => {}
+        }
+        // The request that has stopped the node may still be working on its directory.
+        drop(state.data_directory.lock().await);
+        let _ = tokio::time::timeout(DRAIN_TIMEOUT, connections.join_all()).await;
+        Ok(state.successor.lock().await.take())
     }
 }
 

@@ -6,5 +6,6 @@ pub use super::error::*;
 pub use super::friends::*;
 pub use super::login::*;
 pub use super::search::*;
+pub use super::secrets::*;
 pub use super::shares::*;
 pub use super::status::*;

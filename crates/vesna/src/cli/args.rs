@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use clap::{Parser, Subcommand, ValueHint};
 
-use super::{download, friend, lifecycle, mirror, search, share, status};
+use super::{download, friend, lifecycle, mirror, passphrase, search, share, web, wipe};
 
 /// Search and share recordings anonymously, connected only to friends
 #[derive(Parser)]
@@ -30,7 +30,7 @@ pub(super) enum Command {
     /// Stop the running node
     Stop,
     /// Print the address of the web page, and open it in a browser
-    Web(status::WebArguments),
+    Web(web::WebArguments),
     /// Invite, accept, list and remove friends
     #[command(subcommand)]
     Friend(friend::FriendCommand),
@@ -51,8 +51,10 @@ pub(super) enum Command {
     Status,
     /// Start sealing routes with a new key now; no download breaks
     RotateKey,
+    /// Add or change the passphrase that encrypts the data directory
+    Passphrase(passphrase::PassphraseArguments),
     /// Stop the node, and destroy its identity, friends, keys and index
-    Wipe(lifecycle::WipeArguments),
+    Wipe(wipe::WipeArguments),
     /// Start a local network, and fetch a recording across 7 hops
     Demo,
     /// Run one node of the demo in a temporary directory, until stdin closes

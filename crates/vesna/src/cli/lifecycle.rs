@@ -1,22 +1,22 @@
-//! `init`, `run`, `stop` and `wipe`: the commands that own the data directory.
+//! `init`, `run` and `stop`: the commands that own the data directory.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, Instant};
-use std::{fs, io, iter, thread};
+use std::{io, iter, thread};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
-use vesna_node::{Config, ErrorKind, Node};
+use vesna_node::Node;
 
 use super::mirror;
-use super::output::{print_notice, prompt_line};
-use super::passphrase::{MAX_ATTEMPT_COUNT, PassphraseSource, can_prompt, prompt_passphrase};
-use crate::api::{Client, ENDPOINT_FILE_NAMES, Endpoint, LOCK_FILE_NAME, lock_data_directory};
+use super::output::print_notice;
+use super::passphrase::{PassphraseSource, can_prompt};
+use crate::api::{Client, lock_data_directory};
 use crate::{config, daemon};
 
 /// Where a new node's port is drawn from, since a well-known port would name the protocol.
@@ -24,7 +24,7 @@ use crate::{config, daemon};
 const PORT_RANGE: Range<u16> = 10_000..32_768;
 const MAX_PORT_ATTEMPT_COUNT: usize = 20;
 
-const STOP_TIMEOUT: Duration = Duration::from_secs(30);
+pub(super) const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Args)]
@@ -46,13 +46,6 @@ pub(super) struct RunArguments {
     log_level: LevelFilter,
     #[command(flatten)]
     passphrase: PassphraseSource,
-}
-
-#[derive(Args)]
-pub(super) struct WipeArguments {
-    /// Do not ask for confirmation
-    #[arg(long)]
-    yes: bool,
 }
 
 /// Parses `IP:PORT`, `HOST:PORT`, `IP`, `PORT` or `:PORT`. An absent port is 0.
@@ -132,85 +125,30 @@ pub(super) fn run_node(
 
     let config = config::load(data_directory)?;
     daemon::run_node(data_directory, || {
-        let node = start_node(data_directory, &config, &source)?;
+        let node =
+            source.unlock(|passphrase| Node::start(data_directory, passphrase, config.clone()))?;
         let port = node.handle().get_status().wait()?.listen.port();
         tracing::info!("the node is running on UDP port {port}; `vesna web` opens its page");
         anyhow::Ok(node)
     })
 }
 
-/// Starts the node, and asks for the passphrase if there is one and no file has it.
-fn start_node(data_directory: &Path, config: &Config, source: &PassphraseSource) -> Result<Node> {
-    let mut passphrase = source.read_file()?;
-    let mut attempt_count = 0;
-    loop {
-        let text = passphrase.as_deref().map(String::as_str);
-        let error = match Node::start(data_directory, text, config.clone()) {
-            Err(error) if error.kind == ErrorKind::Passphrase && source.path.is_none() => error,
-            result => return Ok(result?),
-        };
-        ensure!(can_prompt(), "{error}; run in a terminal, or give --passphrase-file");
-        match attempt_count {
-            0 => {}
-            MAX_ATTEMPT_COUNT => bail!(error),
-            _ => print_notice("The passphrase is wrong."),
-        }
-        passphrase = Some(prompt_passphrase("Passphrase: ")?);
-        attempt_count += 1;
-    }
-}
-
 /// Stops the node, and waits until its process has released the data directory.
 pub(super) fn stop_node(data_directory: &Path) -> Result<()> {
     Client::connect(data_directory)?.post::<()>("shutdown", &())?;
-    let deadline = Instant::now() + STOP_TIMEOUT;
+    let is_released = wait_until_released(data_directory, STOP_TIMEOUT)?;
+    ensure!(is_released, "the node has not stopped within {STOP_TIMEOUT:?}");
+    Ok(())
+}
+
+/// Returns whether no node's process holds `data_directory` any more, within `timeout`.
+pub(super) fn wait_until_released(data_directory: &Path, timeout: Duration) -> Result<bool> {
+    let deadline = Instant::now() + timeout;
     while lock_data_directory(data_directory)?.is_none() {
-        ensure!(Instant::now() < deadline, "the node has not stopped within {STOP_TIMEOUT:?}");
+        if Instant::now() >= deadline {
+            return Ok(false);
+        }
         thread::sleep(STOP_POLL_INTERVAL);
     }
-    Ok(())
-}
-
-pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Result<()> {
-    if !arguments.yes {
-        ensure!(can_prompt(), "wipe cannot be undone; confirm it in a terminal, or give --yes");
-        let answer = prompt_line(&format!(
-            "Destroy the identity and the friend list in {} for good? [y/N] ",
-            data_directory.display()
-        ))?;
-        ensure!(matches!(answer.to_lowercase().as_str(), "y" | "yes"), "nothing was wiped");
-    }
-    if Endpoint::read(data_directory).is_ok() {
-        stop_node(data_directory)?;
-    }
-    vesna_node::wipe(data_directory)?;
-    for name in [config::FILE_NAME, LOCK_FILE_NAME].into_iter().chain(ENDPOINT_FILE_NAMES) {
-        let path = data_directory.join(name);
-        if path.exists() {
-            fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?;
-        }
-    }
-    // This fails, as it should, if downloads or other files of the user's are in the directory.
-    let _ = fs::remove_dir(data_directory);
-    print_notice("Wiped. Shared files and completed downloads are still on disk.");
-    Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn listen_address_may_omit_either_part() {
-        for (text, expected) in [
-            ("9000", "[::]:9000"),
-            (":9000", "[::]:9000"),
-            ("::1", "[::1]:0"),
-            ("[::1]:9000", "[::1]:9000"),
-            ("127.0.0.1", "127.0.0.1:0"),
-        ] {
-            assert_eq!(parse_listen_address(text).unwrap().to_string(), expected);
-        }
-        assert!(parse_listen_address("127.0.0.1:70000").is_err());
-    }
+    Ok(true)
 }

@@ -13,6 +13,8 @@ pub(crate) mod passphrase;
 mod search;
 pub(crate) mod share;
 pub(crate) mod status;
+pub(crate) mod web;
+mod wipe;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -24,8 +26,8 @@ use clap::{CommandFactory, Parser};
 use self::args::{Arguments, Command};
 use self::output::{Format, StdoutClosed, print_notice, write_stdout};
 use crate::api::Client;
-use crate::demo;
 use crate::paths::expand_home;
+use crate::{demo, process};
 
 const USAGE_EXIT_CODE: u8 = 2;
 
@@ -47,6 +49,7 @@ pub fn run_command_line() -> ExitCode {
 }
 
 fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result<()> {
+    process::forbid_memory_dumps().context("cannot disable core dumps")?;
     let format = if json { Format::Json } else { Format::Text };
     let find_directory = || find_data_directory(data_directory.as_deref());
     let find_existing_directory = || {
@@ -66,9 +69,12 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
         }
         Command::Run(arguments) => lifecycle::run_node(&find_existing_directory()?, arguments),
         Command::Stop => lifecycle::stop_node(&find_existing_directory()?),
+        Command::Passphrase(arguments) => {
+            passphrase::set_passphrase(&find_existing_directory()?, arguments)
+        }
         // An interrupted wipe may have left files but no identity.
-        Command::Wipe(arguments) => lifecycle::wipe_node(&find_directory()?, arguments),
-        Command::Web(arguments) => status::show_page(&connect()?, arguments, format),
+        Command::Wipe(arguments) => wipe::wipe_node(&find_directory()?, arguments),
+        Command::Web(arguments) => web::show_page(&find_existing_directory()?, arguments, format),
         Command::Friend(command) => friend::run_command(&connect()?, command, format),
         Command::Share(command) => share::run_command(&connect()?, command, format),
         Command::Search(arguments) => search::run_search(&connect()?, arguments, format),

@@ -75,6 +75,12 @@ pub(crate) fn prompt_line(question: &str) -> io::Result<String> {
     Ok(answer.trim().to_owned())
 }
 
+/// Asks a question whose default answer is no.
+pub(crate) fn confirm_action(question: &str) -> io::Result<bool> {
+    let answer = prompt_line(&format!("{question} [y/N] "))?.to_lowercase();
+    Ok(matches!(answer.as_str(), "y" | "yes" | "д" | "да"))
+}
+
 /// Formats a number of bytes for people.
 pub(crate) fn format_size(size: u64) -> String {
     DecimalBytes(size).to_string()

@@ -1,6 +1,6 @@
-//! Obtains the passphrase from a file or the terminal.
+//! `passphrase`, and how every command obtains one: from a file or the terminal.
 //!
-//! It is never an argument or an environment variable, which other processes can read.
+//! A passphrase is never an argument or an environment variable, which other processes can read.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, IsTerminal, Read};
@@ -8,15 +8,18 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use vesna_node::ErrorKind;
 use zeroize::Zeroizing;
 
 use super::output::print_notice;
+use crate::api::types::PassphraseRequest;
+use crate::api::{Client, Endpoint};
 
 /// The longest passphrase in a file, in bytes.
 const MAX_PASSPHRASE_LEN: usize = 4096;
 
 /// How often the user is asked before the command fails.
-pub(super) const MAX_ATTEMPT_COUNT: usize = 3;
+const MAX_ATTEMPT_COUNT: usize = 3;
 
 pub(super) type Passphrase = Zeroizing<String>;
 
@@ -27,35 +30,99 @@ pub(super) struct PassphraseSource {
     pub(super) path: Option<PathBuf>,
 }
 
+#[derive(Args)]
+pub(super) struct PassphraseArguments {
+    #[command(flatten)]
+    current: PassphraseSource,
+    /// Read the new passphrase from the first line of this file instead of asking
+    #[arg(long = "new-passphrase-file", value_name = "PATH")]
+    new_path: Option<PathBuf>,
+}
+
 impl PassphraseSource {
-    /// Returns the passphrase in the file, if one is given.
-    pub(super) fn read_file(&self) -> Result<Option<Passphrase>> {
-        let read = |path: &Path| {
-            read_first_line(path)
-                .with_context(|| format!("cannot read the passphrase from {}", path.display()))
-        };
-        self.path.as_deref().map(read).transpose()
+    /// Calls `open` with the passphrase in the file, or else with none. If `open` needs one, asks
+    /// for it until it is right.
+    pub(super) fn unlock<T, E: Into<vesna_node::Error>>(
+        &self,
+        mut open: impl FnMut(Option<&str>) -> Result<T, E>,
+    ) -> Result<T> {
+        let mut passphrase = self.path.as_deref().map(read_passphrase).transpose()?;
+        let mut attempt_count = 0;
+        loop {
+            let error = match open(passphrase.as_deref().map(String::as_str)).map_err(Into::into) {
+                Err(error) if error.kind == ErrorKind::Passphrase && self.path.is_none() => error,
+                result => return Ok(result?),
+            };
+            ensure!(can_prompt(), "{error}; run in a terminal, or give --passphrase-file");
+            match attempt_count {
+                0 => {}
+                MAX_ATTEMPT_COUNT => bail!(error),
+                _ => print_notice("The passphrase is wrong."),
+            }
+            passphrase = Some(prompt_passphrase("Passphrase: ")?);
+            attempt_count += 1;
+        }
     }
 
     /// Returns the passphrase for a new identity, or `None` for an unencrypted one.
     pub(super) fn choose_new(&self) -> Result<Option<Passphrase>> {
         if self.path.is_some() || !can_prompt() {
-            return self.read_file();
+            return self.path.as_deref().map(read_passphrase).transpose();
         }
         print_notice("A passphrase protects your identity and friends if this computer is seized.");
-        print_notice("Use five or more random words. A forgotten passphrase cannot be recovered.");
-        for _ in 0..MAX_ATTEMPT_COUNT {
-            let passphrase = prompt_passphrase("Passphrase (empty for none): ")?;
-            if passphrase.is_empty() {
-                return Ok(None);
-            }
-            if passphrase == prompt_passphrase("Repeat the passphrase: ")? {
-                return Ok(Some(passphrase));
-            }
-            print_notice("The passphrases differ.");
-        }
-        bail!("the passphrases differ")
+        prompt_new_passphrase("Passphrase (empty for none): ")
     }
+}
+
+/// Adds or changes the passphrase, whether or not the node is running.
+pub(super) fn set_passphrase(data_directory: &Path, arguments: PassphraseArguments) -> Result<()> {
+    let current = arguments.current.unlock(|passphrase| {
+        vesna_store::check_passphrase(data_directory, passphrase)
+            .map(|()| passphrase.map(|text| Zeroizing::new(text.to_owned())))
+    })?;
+    let new =
+        require_new(arguments.new_path.as_deref(), "--new-passphrase-file", "New passphrase: ")?;
+    match current {
+        Some(current) => vesna_store::change_passphrase(data_directory, &current, &new)?,
+        None => match Endpoint::read(data_directory) {
+            Ok(endpoint) => {
+                Client::new(endpoint).post("passphrase", &PassphraseRequest { current, new })?
+            }
+            Err(_) => vesna_store::add_passphrase(data_directory, &new)?,
+        },
+    }
+    print_notice("The passphrase is set. `vesna run` asks for it from now on.");
+    Ok(())
+}
+
+/// Returns the passphrase in the file at `path`, which `option` names, or else asks for a new one.
+pub(super) fn require_new(path: Option<&Path>, option: &str, prompt: &str) -> Result<Passphrase> {
+    if let Some(path) = path {
+        return read_passphrase(path);
+    }
+    ensure!(can_prompt(), "a new passphrase is needed; run in a terminal, or give {option}");
+    prompt_new_passphrase(prompt)?.context("the passphrase is empty")
+}
+
+/// Asks for a passphrase twice. Returns `None` for an empty one.
+fn prompt_new_passphrase(prompt: &str) -> Result<Option<Passphrase>> {
+    print_notice("Use five or more random words. A forgotten passphrase cannot be recovered.");
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let passphrase = prompt_passphrase(prompt)?;
+        if passphrase.is_empty() {
+            return Ok(None);
+        }
+        if passphrase == prompt_passphrase("Repeat the passphrase: ")? {
+            return Ok(Some(passphrase));
+        }
+        print_notice("The passphrases differ.");
+    }
+    bail!("the passphrases differ")
+}
+
+fn read_passphrase(path: &Path) -> Result<Passphrase> {
+    read_first_line(path)
+        .with_context(|| format!("cannot read the passphrase from {}", path.display()))
 }
 
 /// Returns whether a person can see a question and answer it.
@@ -63,7 +130,7 @@ pub(crate) fn can_prompt() -> bool {
     io::stdin().is_terminal() && io::stderr().is_terminal()
 }
 
-pub(super) fn prompt_passphrase(prompt: &str) -> Result<Passphrase> {
+fn prompt_passphrase(prompt: &str) -> Result<Passphrase> {
     rpassword::prompt_password(prompt).map(Zeroizing::new).context("cannot read the passphrase")
 }
 

@@ -1,31 +1,17 @@
-//! `status` and `web`: the two views of a whole node.
+//! `status`.
 
-use std::io::{self, IsTerminal};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
-use clap::Args;
 use indicatif::HumanDuration;
 use vesna_node::{CircuitBreak, PortMapping, Role};
 
-use super::output::{Format, format_count, format_size, print_json, print_line, print_notice};
+use super::output::{Format, format_count, format_size, print_json, print_line};
 use crate::api::Client;
 use crate::api::types::StatusResponse;
 
 /// The most circuit breaks that the text shows. The JSON has all recent ones.
 const MAX_BREAK_COUNT: usize = 5;
-
-#[derive(Args)]
-pub(super) struct WebArguments {
-    /// A vesna: link to show in the page
-    link: Option<String>,
-    /// Open a browser, which is the default in a terminal
-    #[arg(long)]
-    open: bool,
-    /// Only print the address
-    #[arg(long, conflicts_with = "open")]
-    no_open: bool,
-}
 
 pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
     let response: StatusResponse = client.get("status")?;
@@ -71,23 +57,4 @@ fn describe_break(CircuitBreak { hash, role, reason, at_unix_s }: &CircuitBreak)
     };
     let age_s = now_unix_s.saturating_sub(*at_unix_s);
     format!("{age_s} s ago, {direction} of {:.12}: {reason}", hash.to_string())
-}
-
-pub(super) fn show_page(client: &Client, arguments: WebArguments, format: Format) -> Result<()> {
-    let WebArguments { link, open, no_open } = arguments;
-    let should_open = open || (!no_open && io::stdout().is_terminal());
-    let url = client.create_page_url(link.clone())?;
-    format.print_result(&serde_json::json!({ "url": url }), &url)?;
-    if should_open {
-        // The browser gets a code of its own, so the printed one stays valid.
-        open_browser(&client.create_page_url(link)?);
-    }
-    Ok(())
-}
-
-/// Opens `url` in the default browser. The caller has printed an address, so a failure is minor.
-pub(crate) fn open_browser(url: &str) {
-    if open::that_detached(url).is_err() {
-        print_notice("Open this address in a browser. It works once, within 10 minutes.");
-    }
 }

@@ -1,12 +1,12 @@
 //! The API's guards and limits, seen through raw HTTP.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 
 use serde_json::{Value, json};
 use vesna::api::Endpoint;
 
-use crate::harness::TestNode;
+use crate::harness::{TestNode, WAIT_TIMEOUT, wait_until};
 
 struct Response {
     status: u16,
@@ -55,6 +55,10 @@ fn log_in(node: &TestNode, link: &[&str]) -> (String, Value) {
     (body, login)
 }
 
+fn build_authorization(login: &Value) -> String {
+    format!("Authorization: Bearer {}", login["token"].as_str().unwrap())
+}
+
 #[test]
 fn only_the_owner_passes_the_guard() {
     let node = TestNode::start();
@@ -96,8 +100,80 @@ fn login_code_works_once_and_carries_the_link() {
     let node = TestNode::start();
     let link = format!("vesna:{}", "ab".repeat(32));
     let (request_body, login) = log_in(&node, &[&link]);
-    assert_eq!([&login["token"], &login["link"]], [&read_endpoint(&node).token, &link]);
+    assert_eq!(login["link"], link);
+    assert_eq!(
+        send_request(&node, "GET /api/status", &[&build_authorization(&login)], "").status,
+        200
+    );
     assert_eq!(send_request(&node, "POST /login", &[], &request_body).status, 401);
+}
+
+#[test]
+fn lock_revokes_every_token_code_and_stream_of_the_page() {
+    let node = TestNode::start();
+    let hash = node.share_file("a.mp3", b"abc");
+    let [first, second] = [(); 2].map(|()| log_in(&node, &[]).1);
+    let unused_url = node.expect_success(&["web"]);
+    let address = read_endpoint(&node).address;
+    let mut events = TcpStream::connect(address).unwrap();
+    let authorization = build_authorization(&second);
+    write!(events, "GET /api/events HTTP/1.0\r\nHost: {address}\r\n{authorization}\r\n\r\n")
+        .unwrap();
+    let mut status_line = [0; 12];
+    events.read_exact(&mut status_line).unwrap();
+    assert_eq!(&status_line[9..], b"200");
+
+    assert_eq!(
+        send_request(&node, "POST /api/lock", &[&build_authorization(&first)], "").status,
+        200
+    );
+    assert_eq!(send_request(&node, "GET /api/status", &[&authorization], "").status, 401);
+    let request =
+        format!("GET /api/content/{hash}?token={}", second["content_token"].as_str().unwrap());
+    assert_eq!(send_request(&node, &request, &[], "").status, 401);
+    let body = json!({ "code": unused_url.trim().split_once("=").unwrap().1 }).to_string();
+    assert_eq!(send_request(&node, "POST /login", &[], &body).status, 401);
+    events.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
+    events.read_to_end(&mut Vec::new()).unwrap();
+    assert_eq!(send_as_owner(&node, "GET /api/status", &[], "").status, 200);
+}
+
+#[test]
+fn other_sites_get_the_same_refusal_for_every_path() {
+    let node = TestNode::start();
+    for request in ["GET /", "GET /assets/icon.svg", "GET /api/status", "GET /absent"] {
+        for (headers, is_refused) in [
+            (&[][..], false),
+            (&["Host: other.example"], true),
+            (&["Sec-Fetch-Site: cross-site", "Sec-Fetch-Dest: image"], true),
+            (&["Sec-Fetch-Site: same-site", "Sec-Fetch-Dest: iframe"], true),
+            (&["Sec-Fetch-Site: cross-site", "Sec-Fetch-Dest: document"], request != "GET /"),
+        ] {
+            let response = send_request(&node, request, headers, "");
+            assert_eq!(response.status == 403, is_refused, "{request} with {headers:?}");
+            assert!(response.head.contains("cross-origin-resource-policy: same-origin"));
+        }
+    }
+}
+
+#[test]
+fn idle_connections_are_closed_and_do_not_lock_the_owner_out() {
+    let node = TestNode::start();
+    let address = read_endpoint(&node).address;
+    let mut connections: Vec<_> = (0..600).map(|_| TcpStream::connect(address).unwrap()).collect();
+    node.expect_success(&["status"]);
+    let count_open = |connections: &[TcpStream]| {
+        let is_open = |connection: &&TcpStream| {
+            connection.set_nonblocking(true).unwrap();
+            connection.peek(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+        };
+        connections.iter().filter(is_open).count()
+    };
+    assert!(count_open(&connections) <= 256);
+
+    connections.push(TcpStream::connect(address).unwrap());
+    connections[600].write_all(b"GET / HTTP/1.1\r\n").unwrap();
+    wait_until(|| count_open(&connections) == 0);
 }
 
 #[test]

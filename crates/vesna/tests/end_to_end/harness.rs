@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Output, Stdio};
+use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use vesna::api::Endpoint;
 
 /// Bounds a hung test. It is far above what any step takes on a loaded machine.
-const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A home directory with a data directory in it, and perhaps a running node.
 pub(crate) struct TestNode {
@@ -62,7 +62,11 @@ impl TestNode {
     }
 
     pub(crate) fn expect_clean_exit(&mut self) {
-        assert!(self.process.take().unwrap().wait().unwrap().success());
+        assert!(self.wait_for_exit().success());
+    }
+
+    pub(crate) fn wait_for_exit(&mut self) -> ExitStatus {
+        self.process.take().unwrap().wait().unwrap()
     }
 
     pub(crate) fn get_process_id(&self) -> u32 {

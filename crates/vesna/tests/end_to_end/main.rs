@@ -9,4 +9,6 @@ mod harness;
 mod mirror;
 mod relays;
 #[cfg(unix)]
+mod secrets;
+#[cfg(unix)]
 mod upgrade;

@@ -1,0 +1,116 @@
+//! Accepts and serves connections, within limits.
+//!
+//! Any user of the machine can connect. Without limits, idle connections would use up the
+//! descriptors that uploads and route keys need. With only a cap, they would lock the owner out.
+
+use std::collections::HashMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use axum::{Extension, Router};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{self, AbortHandle, JoinSet};
+use tokio::time::{sleep, timeout};
+use vesna_node::Handle;
+
+/// A quarter of the usual limit of 1,024 descriptors.
+const MAX_CONNECTION_COUNT: usize = 256;
+
+/// How long a connection may be idle or take for a request's head. It is above the 15 s after
+/// which [`super::Client`] drops an idle connection, so the two never race.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// How long connections get to present a token once [`MAX_CONNECTION_COUNT`] is reached.
+const EVICTION_DELAY: Duration = Duration::from_millis(200);
+
+/// The wait after `accept` has failed, usually for lack of descriptors.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Whether a connection has presented a token. It is an extension of each of its requests.
+#[derive(Clone, Default)]
+pub(super) struct Authentication(Arc<AtomicBool>);
+
+impl Authentication {
+    pub(super) fn confirm(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+/// The open connections. Dropping them closes them.
+#[derive(Default)]
+pub(super) struct Connections {
+    tasks: JoinSet<()>,
+    states: HashMap<task::Id, (AbortHandle, Authentication)>,
+}
+
+impl Connections {
+    /// Serves each connection to `listener` with `router`, and closes it once `node` has stopped.
+    pub(super) async fn accept_all(
+        &mut self,
+        listener: &TcpListener,
+        router: &Router,
+        node: &Handle,
+    ) -> ! {
+        loop {
+            if self.tasks.len() >= MAX_CONNECTION_COUNT {
+                if timeout(EVICTION_DELAY, self.join_next()).await.is_err() {
+                    self.evict_anonymous();
+                }
+                continue;
+            }
+            tokio::select! {
+                Some(()) = self.join_next() => {}
+                result = listener.accept() => match result {
+                    Ok((stream, _)) => self.spawn(stream, router.clone(), node.clone()),
+                    Err(_) => sleep(ACCEPT_RETRY_DELAY).await,
+                },
+            }
+        }
+    }
+
+    /// Resolves when every connection has closed.
+    pub(super) async fn join_all(&mut self) {
+        while self.join_next().await.is_some() {}
+    }
+
+    fn spawn(&mut self, stream: TcpStream, router: Router, node: Handle) {
+        let authentication = Authentication::default();
+        let router = router.layer(Extension(authentication.clone()));
+        let task = self.tasks.spawn(serve_connection(stream, router, node));
+        self.states.insert(task.id(), (task, authentication));
+    }
+
+    async fn join_next(&mut self) -> Option<()> {
+        let result = self.tasks.join_next_with_id().await?;
+        self.states.remove(&result.map_or_else(|error| error.id(), |(id, ())| id));
+        Some(())
+    }
+
+    fn evict_anonymous(&self) {
+        for (task, Authentication(is_confirmed)) in self.states.values() {
+            if !is_confirmed.load(Ordering::Relaxed) {
+                task.abort();
+            }
+        }
+    }
+}
+
+async fn serve_connection(stream: TcpStream, router: Router, node: Handle) {
+    // Without it, a short line of a stream waits for the previous line's acknowledgement.
+    let _ = stream.set_nodelay(true);
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
+    let mut connection =
+        pin!(builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)));
+    // A failed connection concerns only its client.
+    tokio::select! {
+        _ = &mut connection => return,
+        _ = node.wait_until_stopped() => connection.as_mut().graceful_shutdown(),
+    }
+    let _ = connection.await;
+}

@@ -1,0 +1,89 @@
+//! The routes that protect or destroy the data directory.
+#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+use vesna_node::{DownloadState, Node};
+use zeroize::Zeroizing;
+
+use super::error::ApiError;
+use super::routes::{App, AppRouter, Input, JsonResult};
+use crate::wipe::{self, SavedFile};
+
+#[derive(Serialize, Deserialize)]
+pub struct PassphraseState {
+    pub has_passphrase: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PassphraseRequest {
+    pub current: Option<Zeroizing<String>>,
+    pub new: Zeroizing<String>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct WipeRequest {
+    pub delete_downloads: bool,
+}
+
+pub(super) fn build_router() -> AppRouter {
+    Router::new()
+        .route("/api/passphrase", get(get_passphrase_state).post(set_passphrase))
+        .route("/api/wipe", post(wipe_node))
+}
+
+async fn get_passphrase_state(app: App) -> Json<PassphraseState> {
+    let has_passphrase = vesna_store::has_passphrase(&app.data_directory.lock().await);
+    Json(PassphraseState { has_passphrase })
+}
+
+/// Changes the passphrase, or stops the node, encrypts its directory and starts it again.
+async fn set_passphrase(app: App, Input(request): Input<PassphraseRequest>) -> JsonResult<()> {
+    run_to_completion(move || {
+        let PassphraseRequest { current, new } = request;
+        let directory = app.data_directory.blocking_lock();
+        if let Some(current) = current {
+            return Ok(vesna_store::change_passphrase(&directory, &current, &new)?);
+        }
+        if vesna_store::has_passphrase(&directory) {
+            return Err(vesna_store::Error::PassphraseRequired.into());
+        }
+        let mut config = app.node.get_config().wait()?;
+        config.listen = app.node.get_status().wait()?.listen;
+        app.node.shut_down().wait()?;
+        let result = vesna_store::add_passphrase(&directory, &new);
+        let passphrase = vesna_store::has_passphrase(&directory).then_some(new.as_str());
+        *app.successor.blocking_lock() = Some(Node::start(&directory, passphrase, config)?);
+        Ok(result?)
+    })
+    .await
+}
+
+async fn wipe_node(app: App, Input(request): Input<WipeRequest>) -> JsonResult<()> {
+    run_to_completion(move || {
+        let directory = app.data_directory.blocking_lock();
+        // The rest of the wipe tries again, and reports a failure.
+        let _ = vesna_store::destroy_keys(&directory);
+        let downloads = app.node.list_downloads().wait().unwrap_or_default();
+        app.node.shut_down().wait()?;
+        let saved_files = (downloads.into_iter())
+            .filter(|download| {
+                request.delete_downloads && download.state == DownloadState::Completed
+            })
+            .filter_map(|download| Some(SavedFile { path: download.path?, size: download.size? }));
+        (wipe::delete_saved_files(saved_files).map(drop))
+            .and(wipe::delete_directory(&directory))
+            .map_err(|error| ApiError::io(format!("{error:#}")))
+    })
+    .await
+}
+
+/// Runs `job` on another thread, where a client that disconnects does not interrupt it.
+async fn run_to_completion(
+    job: impl FnOnce() -> Result<(), ApiError> + Send + 'static,
+) -> JsonResult<()> {
+    tokio::task::spawn_blocking(job).await.map_err(ApiError::io)?.map(Json)
+}

@@ -1,0 +1,123 @@
+//! What is left for whoever seizes or shares the machine.
+
+use std::fs;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+
+use crate::harness::{TestNode, send_signal, start_line, wait_until};
+use crate::upgrade::Fixture;
+
+const FIRST_PASSPHRASE: [&str; 2] = ["--passphrase-file", "first.txt"];
+
+/// Returns whether a file below `directory` contains `text`.
+fn contains_text(node: &TestNode, directory: &str, text: &str) -> bool {
+    // The node may rename a temporary file in the meantime.
+    fs::read_dir(node.resolve_path(directory)).unwrap().any(|entry| {
+        let path = entry.unwrap().path();
+        match fs::read(&path) {
+            Ok(content) => content.windows(text.len()).any(|window| window == text.as_bytes()),
+            Err(_) => path.is_dir() && contains_text(node, path.to_str().unwrap(), text),
+        }
+    })
+}
+
+#[test]
+fn wipe_ends_a_suspended_node() {
+    let mut node = TestNode::start();
+    node.expect_success(&["friend", "invite", "Anna"]);
+    send_signal("STOP", node.get_process_id());
+    node.expect_success(&["wipe", "--yes"]);
+    node.wait_for_exit();
+    assert!(!node.resolve_path("data").exists());
+}
+
+#[test]
+fn wipe_kills_a_node_that_does_not_respond() {
+    let mut node = TestNode::new();
+    node.write_file("first.txt", b"five random words");
+    node.init(&FIRST_PASSPHRASE);
+    // The node blocks in opening a pipe that has no writer.
+    let pipe_path = node.resolve_path("pipe");
+    assert!(std::process::Command::new("mkfifo").arg(pipe_path).status().unwrap().success());
+    node.run(&["--passphrase-file", "pipe"]);
+    node.expect_success(&["wipe", "--yes"]);
+    node.wait_for_exit();
+    assert!(!node.resolve_path("data").exists());
+}
+
+#[test]
+fn passphrase_is_added_to_a_running_node_and_then_changed() {
+    let [mut node, friend] = start_line();
+    node.write_file("first.txt", b"five random words");
+    node.write_file("second.txt", "пять других слов".as_bytes());
+    let hash = node.share_file("samizdat.mp3", b"abc");
+    assert!(contains_text(&node, "data", "samizdat") && contains_text(&node, "data", "\"next\""));
+
+    node.expect_failure(&["passphrase"], "--new-passphrase-file");
+    node.expect_success(&["passphrase", "--new-passphrase-file", "first.txt"]);
+    assert!(!contains_text(&node, "data", "samizdat") && !contains_text(&node, "data", "\"next\""));
+    node.wait_for_friends();
+    friend.expect_success(&["get", &hash]);
+
+    let change = ["passphrase", "--new-passphrase-file", "second.txt"];
+    node.expect_failure(&change, "--passphrase-file");
+    node.expect_success(&[&change[..], &FIRST_PASSPHRASE].concat());
+    node.expect_success(&["stop"]);
+    node.expect_clean_exit();
+    node.expect_failure(&["run", "--passphrase-file", "first.txt"], "wrong");
+    node.run(&["--passphrase-file", "second.txt"]);
+    assert_eq!(node.query_json(&["status"])[0]["friend_count"], 1);
+}
+
+#[test]
+fn passphrase_file_for_an_unencrypted_directory_is_refused() {
+    let node = TestNode::new();
+    node.write_file("first.txt", b"five random words");
+    node.init(&[]);
+    node.expect_failure(&["run", "--passphrase-file", "first.txt"], "is not encrypted");
+}
+
+#[test]
+fn unfinished_download_of_the_first_release_is_encrypted_at_the_first_start() {
+    let mut fixture = Fixture::extract();
+    // The samples repeat the file's name.
+    assert!(contains_text(&fixture.encrypted, "data/partial", "long plain"));
+    fixture.run();
+    assert!(!contains_text(&fixture.encrypted, "data/partial", "long plain"));
+}
+
+#[test]
+fn lost_friend_list_stops_the_start_and_is_named() {
+    let mut node = TestNode::start();
+    node.expect_success(&["friend", "invite", "Anna"]);
+    node.kill();
+    fs::remove_file(node.resolve_path("data/friends.vesna")).unwrap();
+    node.expect_failure(&["run"], "friends.vesna\" is missing");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn node_cannot_dump_core() {
+    let node = TestNode::start();
+    let limits = fs::read_to_string(format!("/proc/{}/limits", node.get_process_id())).unwrap();
+    let line = limits.lines().find_map(|line| line.strip_prefix("Max core file size")).unwrap();
+    assert!(line.split_whitespace().eq(["0", "0", "bytes"]), "{line}");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn browser_gets_its_login_code_through_a_private_file() {
+    let node = TestNode::start();
+    node.write_file("bin/xdg-open", b"#!/bin/sh\necho \"$@\" >arguments.txt\n");
+    fs::set_permissions(node.resolve_path("bin/xdg-open"), PermissionsExt::from_mode(0o700))
+        .unwrap();
+    let mut command = node.build_command(&["web", "--open"]);
+    assert!(command.env("PATH", node.resolve_path("bin")).output().unwrap().status.success());
+
+    let read_arguments =
+        || fs::read_to_string(node.resolve_path("arguments.txt")).unwrap_or_default();
+    wait_until(|| read_arguments().ends_with('\n'));
+    let path = node.resolve_path("data/login.html");
+    assert_eq!(read_arguments().trim_end(), path.to_str().unwrap());
+    assert_eq!(path.metadata().unwrap().mode() & 0o077, 0);
+    assert!(fs::read_to_string(path).unwrap().contains("/#login="));
+}
