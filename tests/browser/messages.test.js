@@ -19,7 +19,7 @@ const PREFIXES = {
 
 /** Yields the enums of the crates that the API is built from. */
 function* readEnums() {
-  for (const crate of ["vesna", "vesna-node", "vesna-proto", "vesna-store"]) {
+  for (const crate of ["vesna", "vesna-downloads", "vesna-node", "vesna-proto", "vesna-store"]) {
     const directory = new URL(`../../crates/${crate}/src/`, import.meta.url);
     for (const path of readdirSync(directory, { recursive: true })) {
       if (!path.endsWith(".rs")) continue;

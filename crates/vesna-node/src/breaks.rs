@@ -1,9 +1,9 @@
 //! The recent circuit breaks, which the status lists.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use crate::CircuitBreak;
+use crate::{CircuitBreak, ContentHash};
 
 const MAX_BREAK_COUNT: usize = 32;
 const BREAK_LIFETIME: Duration = Duration::from_secs(10 * 60);
@@ -22,6 +22,11 @@ impl RecentBreaks {
 
     pub(crate) fn expire_breaks(&mut self, now: Instant) {
         self.0.retain(|(expiry_time, _)| now < *expiry_time);
+    }
+
+    /// Forgets the breaks of files whose downloads the user has removed.
+    pub(crate) fn forget_hashes(&mut self, hashes: &HashSet<ContentHash>) {
+        self.0.retain(|(_, report)| !hashes.contains(&report.hash));
     }
 
     pub(crate) fn list_breaks(&self) -> Vec<CircuitBreak> {

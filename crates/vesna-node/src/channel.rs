@@ -84,18 +84,24 @@ impl<T> Stream for Subscription<T> {
 }
 
 /// Creates the two ends of a reply.
-pub(crate) fn create_reply<T>() -> (Responder<T>, Reply<T>) {
+pub(crate) fn create_reply<T: Send>() -> (Responder<T>, Reply<T>) {
     let (sender, receiver) = flume::bounded(1);
-    (Responder(sender), Reply::new(receiver, || Err(Error::stopped())))
+    // The caller may have dropped the reply.
+    let responder = Responder(Box::new(move |result| _ = sender.try_send(result)));
+    (responder, Reply::new(receiver, || Err(Error::stopped())))
 }
 
 /// The loop's end of a [`Reply`]. Dropping it reports that the node has stopped.
-pub(crate) struct Responder<T>(flume::Sender<Result<T, Error>>);
+pub(crate) struct Responder<T>(Box<dyn FnOnce(Result<T, Error>) + Send>);
 
-impl<T> Responder<T> {
+impl<T: 'static> Responder<T> {
     pub(crate) fn send(self, result: Result<T, Error>) {
-        // The caller may have dropped the reply.
-        let _ = self.0.try_send(result);
+        (self.0)(result);
+    }
+
+    /// Returns a responder that sends what `convert` makes of its value.
+    pub(crate) fn map<U: 'static>(self, convert: fn(U) -> T) -> Responder<U> {
+        Responder(Box::new(move |result| self.send(result.map(convert))))
     }
 }
 

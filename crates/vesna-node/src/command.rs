@@ -1,9 +1,5 @@
 //! What a [`crate::Handle`] asks of the loop.
 
-use std::path::PathBuf;
-
-use vesna_proto::ContentHash;
-
 use crate::channel::{Publisher, Responder};
 use crate::context::Context;
 use crate::downloads::Downloads;
@@ -11,7 +7,7 @@ use crate::friends::Friends;
 use crate::inbox::InboxSender;
 use crate::library::Library;
 use crate::searches::Searches;
-use crate::{Config, Download, Event, Invite, Status, TrafficSample};
+use crate::{Config, Download, Event, Invite, NewRequest, Status, TrafficSample};
 
 pub(crate) type CommandSender = InboxSender<Command>;
 
@@ -24,9 +20,8 @@ pub(crate) enum Command {
     Library(Call<Library>),
     Searches(Call<Searches>),
     Downloads(Call<Downloads>),
-    QueryDownloads(Call<Downloads>),
     CreateInvite(String, Responder<Invite>),
-    StartDownload(ContentHash, Option<PathBuf>, Responder<Download>),
+    StartDownloads(Vec<NewRequest>, Responder<Vec<Download>>),
     GetStatus(Responder<Status>),
     GetTraffic(Responder<Vec<TrafficSample>>),
     GetConfig(Responder<Config>),

@@ -7,7 +7,7 @@ use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use vesna_store::DataDirectory;
+use vesna_store::{DataDirectory, DocumentFormat};
 
 use crate::Error;
 use crate::channel::Responder;
@@ -31,11 +31,11 @@ pub(crate) enum Document {
 impl Document {
     const ALL: [Self; 3] = [Self::Friends, Self::Downloads, Self::UplinkRate];
 
-    pub(crate) fn get_name(self) -> &'static str {
+    pub(crate) fn get_format(self) -> DocumentFormat {
         match self {
-            Self::Friends => vesna_store::FRIENDS,
-            Self::Downloads => "requests",
-            Self::UplinkRate => "uplink",
+            Self::Friends => vesna_store::FRIENDS.into(),
+            Self::Downloads => crate::REQUESTS,
+            Self::UplinkRate => "uplink".into(),
         }
     }
 }
@@ -91,9 +91,19 @@ impl Documents {
         if result.is_err() {
             return responder.send(result);
         }
+        self.run_after_save(now, document, |write_result| responder.send(write_result.and(result)));
+    }
+
+    /// Saves `document` at once, and calls `waiter` with the result on another thread.
+    pub(crate) fn run_after_save(
+        &mut self,
+        now: Instant,
+        document: Document,
+        waiter: impl FnOnce(Result<(), Error>) + Send + 'static,
+    ) {
         let slot = &mut self.slots[document as usize];
         slot.set_due(now);
-        slot.waiters.push(Box::new(move |write_result| responder.send(write_result.and(result))));
+        slot.waiters.push(Box::new(waiter));
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Instant> {
@@ -132,7 +142,7 @@ impl Documents {
         let waiters = std::mem::take(&mut slot.waiters);
         let (directory, ended_writes) = (self.directory.clone(), self.ended_writes.create_sender());
         self.worker.run(move || {
-            let result = directory.save(document.get_name(), &snapshot).map_err(|cause| {
+            let result = directory.save(document.get_format(), &snapshot).map_err(|cause| {
                 tracing::warn!(?document, cause = ?cause.kind(), "cannot save a document");
                 let mut error = Error::from(cause);
                 error.message += "; the change is in effect, and the node keeps trying to save it";

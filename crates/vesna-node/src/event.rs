@@ -11,7 +11,7 @@ use crate::{Download, Friend};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {
-    /// A download was requested, paused or resumed.
+    /// A download was requested, paused or resumed, or its file went missing or came back.
     DownloadChanged(Download),
     /// The first chunk since the download was started or resumed is verified.
     DownloadStarted(Download),
@@ -19,7 +19,7 @@ pub enum Event {
     DownloadProgress(Download),
     /// The file is on disk under `path`. Sent once for each output path.
     DownloadCompleted(Download),
-    /// The download gave up. Its verified chunks are kept, and it can be resumed.
+    /// The download failed. Its verified chunks are kept, and it can be resumed.
     DownloadFailed(Download),
     /// The download was cancelled, or taken off the list.
     DownloadRemoved(Download),

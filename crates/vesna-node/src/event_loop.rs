@@ -97,6 +97,7 @@ impl EventLoop {
         self.run_friend_actions();
 
         self.reachability.send_due_beacons(&mut self.context, &self.friends);
+        self.downloads.handle_timeout(&mut self.context);
         self.context.protocol.handle_timeout(time);
         self.handle_protocol_events();
         let Context { links, protocol, .. } = &mut self.context;
@@ -107,8 +108,7 @@ impl EventLoop {
         self.handle_protocol_events();
 
         self.searches.handle_timeout(&mut self.context);
-        self.downloads.bind(&mut self.context).report_progress();
-        self.downloads.bind(&mut self.context).run_deferred_queries();
+        self.recent_breaks.forget_hashes(&self.downloads.take_removed_hashes());
         self.save_due_documents();
         Ok(())
     }
@@ -128,6 +128,7 @@ impl EventLoop {
         self.friends.expire_invites(&mut self.context);
         self.recent_breaks.expire_breaks(self.context.now);
         self.reachability.refresh_local_addresses(&mut self.context, &self.friends);
+        self.downloads.check_all_files();
         self.save_changed_uplink_rate();
     }
 
@@ -140,12 +141,15 @@ impl EventLoop {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
+        let to_instant = |time: Time| self.start.0 + (time - self.start.1);
+        let (query_deadline, download_time) = self.downloads.poll_timeouts();
         let deadlines = [
-            self.context.protocol.poll_timeout().map(|time| self.start.0 + (time - self.start.1)),
+            self.context.protocol.poll_timeout().map(to_instant),
             self.context.documents.poll_timeout(),
             self.reachability.poll_timeout(),
             self.searches.poll_timeout(),
-            self.downloads.poll_timeout(),
+            query_deadline,
+            download_time.map(to_instant),
         ];
         deadlines.into_iter().flatten().min()
     }

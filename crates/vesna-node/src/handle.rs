@@ -74,7 +74,7 @@ impl Handle {
     }
 
     /// Sends the command that `create_command` builds around the responder of the reply.
-    fn request<T>(&self, create_command: impl FnOnce(Responder<T>) -> Command) -> Reply<T> {
+    fn request<T: Send>(&self, create_command: impl FnOnce(Responder<T>) -> Command) -> Reply<T> {
         let (responder, reply) = create_reply();
         self.commands.send(create_command(responder));
         reply

@@ -31,13 +31,18 @@ mod worker;
 
 pub use channel::{Reply, Subscription};
 pub use config::{Config, DEFAULT_PORT};
+pub use downloads::REQUESTS;
 pub use error::{Cause, Error, ErrorKind};
 pub use event::{CircuitBreak, Event, SearchResult, ShareProgress};
 pub use handle::Handle;
 pub use mirror::{MirrorStatus, gigabytes};
 pub use node::{Node, init, wipe};
 pub use status::{
-    ConnectionProblem, Download, DownloadFailure, DownloadState, Friend, Invite, LibraryFile,
-    LibraryPage, PortMapping, Share, Status, TrafficSample,
+    ConnectionProblem, Friend, Invite, LibraryFile, LibraryPage, PortMapping, Share, Status,
+    TrafficSample,
 };
-pub use vesna_proto::{BreakReason, ContentHash, FileInfo, Role, StallReason, Tags};
+pub use vesna_downloads::{
+    CollectionSummary, Download, DownloadFailure, DownloadState, FailureCause, Label, Membership,
+    NewRequest, Removal, StoredRequests,
+};
+pub use vesna_proto::{BreakReason, ContentHash, DownloadError, FileInfo, Role, StallReason, Tags};

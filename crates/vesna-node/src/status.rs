@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize, Serializer};
-use vesna_proto::{ContentHash, FileInfo, StallReason};
+use vesna_proto::FileInfo;
 
 use crate::CircuitBreak;
 
@@ -187,62 +187,6 @@ pub struct LibraryFile {
     /// Where the file is.
     #[serde(serialize_with = "serialize_path_lossily")]
     pub path: PathBuf,
-}
-
-/// A request for a file. Requests for one hash to several paths share one transfer.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Download {
-    /// Identifies the request, across restarts too.
-    pub id: u64,
-    /// The hash of the content.
-    pub hash: ContentHash,
-    /// The file name that the source gave, once known. Untrusted text.
-    pub name: Option<String>,
-    /// The size in bytes, once known.
-    pub size: Option<u64>,
-    /// Where the file is, when completed. Before that, the requested output path, if any.
-    pub path: Option<PathBuf>,
-    /// The stage.
-    pub state: DownloadState,
-    /// The bytes that are verified and stored.
-    pub verified_bytes: u64,
-    /// The recent rate, in bytes per second.
-    pub bytes_per_s: u64,
-    /// The estimated seconds until completion.
-    pub remaining_s: Option<u64>,
-    /// The number of circuits that are delivering data.
-    pub circuit_count: usize,
-    /// Why a running download receives no data.
-    pub stall: Option<StallReason>,
-    /// Why the download failed.
-    pub failure: Option<DownloadFailure>,
-}
-
-/// The stage of a [`Download`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum DownloadState {
-    /// Queued, searching, receiving or being flushed to disk.
-    Running,
-    /// Stopped by the user.
-    Paused,
-    /// Verified and on disk under its name.
-    Completed,
-    /// Given up. It can be resumed.
-    Failed,
-}
-
-/// Why a download failed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[serde(tag = "reason", rename_all = "snake_case")]
-#[expect(missing_docs, reason = "the messages describe the variants")]
-pub enum DownloadFailure {
-    #[error("no reachable node shares a file with this hash")]
-    NotFound,
-    #[error("no reachable copy matches the hash")]
-    CorruptData,
-    #[error("the file cannot be saved: {message}")]
-    SaveFailed { message: String },
 }
 
 /// Old archives have names in legacy encodings, and one such name must not fail a whole page.

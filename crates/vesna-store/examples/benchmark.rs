@@ -15,8 +15,9 @@ use positioned_io::WriteAt;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, RngExt, SeedableRng};
+use vesna_downloads::Target;
 use vesna_proto::{Storage, terms, tree};
-use vesna_store::{DataDirectory, Destination, Event, IDENTITY, Store};
+use vesna_store::{DataDirectory, DownloadEvent, Event, IDENTITY, Store};
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
@@ -201,11 +202,19 @@ fn measure_large_files(root: &Path) -> Result {
     let mut source = Node::open(&root.join("one file"))?;
     let file = source.store.list_files("", 0, 1).files.remove(0).file;
     let mut downloader = Node::open(&root.join("downloader"))?;
+    let target = Target {
+        id: 0,
+        hash: file.hash,
+        output_path: Some(root.join("downloads/")),
+        directory: String::new(),
+        name: file.name,
+        is_member: false,
+    };
     let mut indexes: Vec<u32> = (0..tree::count_chunks(file.size)).collect();
     for order in ["in order", "in random order"] {
         downloader.store.discard_download(file.hash);
-        downloader.store.recover_download(file.hash);
-        downloader.wait_for_event(|event| matches!(event, Event::Recovered { .. }))?;
+        downloader.store.recover_download(target.clone());
+        downloader.wait_for_event(|event| matches!(event, Event::Download(_)))?;
         let [mut read_time, mut verify_time, mut write_time, mut plain_time] = [Duration::ZERO; 4];
         let mut plain_file = tempfile::tempfile_in(root)?;
         let mut chunk = Vec::new();
@@ -232,13 +241,13 @@ fn measure_large_files(root: &Path) -> Result {
         indexes.shuffle(&mut rng);
     }
     let started_at = Instant::now();
-    downloader.store.recover_download(file.hash);
-    downloader.wait_for_event(|event| matches!(event, Event::Recovered { .. }))?;
+    downloader.store.recover_download(target.clone());
+    downloader.wait_for_event(|event| matches!(event, Event::Download(_)))?;
     println!("recover 400 MB: {:.0?}", started_at.elapsed());
     let started_at = Instant::now();
-    downloader.store.publish_download(0, file, Destination::Directory(root.join("downloads")));
-    if let Event::Published { result, .. } =
-        downloader.wait_for_event(|event| matches!(event, Event::Published { .. }))?
+    downloader.store.publish_download(target, file.size);
+    if let Event::Download(DownloadEvent::Published { result, .. }) =
+        downloader.wait_for_event(|event| matches!(event, Event::Download(_)))?
     {
         result?;
     }

@@ -156,6 +156,14 @@ impl DataDirectory {
         self.path().join(subdirectory).join(self.cipher().derive_file_name(hash))
     }
 
+    /// Returns whether the canonical `path` is this directory, or is one whose files the node owns.
+    pub(crate) fn is_managed_directory(&self, path: &Path) -> bool {
+        self.path().canonicalize().is_ok_and(|root| {
+            let subdirectories = [TREE_DIRECTORY, PARTIAL_DIRECTORY, MIRROR_DIRECTORY];
+            path == root || subdirectories.iter().any(|name| path.starts_with(root.join(name)))
+        })
+    }
+
     pub(crate) fn cipher(&self) -> &Cipher {
         &self.0.cipher
     }

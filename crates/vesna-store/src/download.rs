@@ -1,23 +1,29 @@
 //! Downloads on disk, from the first chunk to the final name.
 
 pub(crate) mod content_file;
+pub(crate) mod destination;
 mod jobs;
 mod name;
+mod operations;
 mod partial;
 mod publish;
+mod saved;
 
 use std::collections::HashSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use vesna_proto::{ContentHash, FileInfo, WriteError};
+use vesna_downloads::{Recovery, SavedFile, Target};
+use vesna_proto::{ContentHash, WriteError};
 
+use self::destination::Destination;
+pub use self::destination::OutputKind;
 use self::jobs::JobQueue;
+use self::operations::Operations;
 use self::partial::{Partial, PartialPaths};
-pub use self::publish::Destination;
-use self::publish::Publication;
+pub use self::saved::{delete_saved_file, is_file_present};
 use crate::directory::{PARTIAL_DIRECTORY, list_content_files};
 use crate::error::is_disk_full;
 use crate::event::EventQueue;
@@ -30,7 +36,9 @@ use crate::{DataDirectory, Error, Event};
 const FLUSH_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) struct Downloads {
-    context: Arc<Context>,
+    operations: Arc<Operations>,
+    /// Where a target without an output path is saved.
+    download_directory: PathBuf,
     open_partials: Lru<Partial>,
     jobs: Arc<JobQueue>,
     /// The downloads that were written since `flushed_at`.
@@ -38,12 +46,30 @@ pub(crate) struct Downloads {
     flushed_at: Instant,
 }
 
-/// What the jobs need.
-struct Context {
-    directory: DataDirectory,
-    library: Arc<Library>,
-    events: Arc<EventQueue>,
-    is_stopping: AtomicBool,
+/// The answer to an operation on a download.
+#[derive(Debug)]
+pub enum DownloadEvent {
+    /// The answer to [`crate::Store::recover_download`].
+    Recovered {
+        /// The content.
+        hash: ContentHash,
+        /// What is stored of it.
+        recovery: Recovery,
+    },
+    /// The answer to [`crate::Store::publish_download`].
+    Published {
+        /// The request.
+        id: u64,
+        /// The file, which now survives a power loss, and whether it did not exist before.
+        result: Result<(SavedFile, bool), Error>,
+    },
+    /// The answer to [`crate::Store::remove_download`].
+    Removed {
+        /// The request.
+        id: u64,
+        /// Whether everything was erased.
+        result: Result<(), Error>,
+    },
 }
 
 impl Downloads {
@@ -52,9 +78,11 @@ impl Downloads {
         library: Arc<Library>,
         events: Arc<EventQueue>,
     ) -> Self {
-        let context = Arc::new(Context { directory, library, events, is_stopping: false.into() });
+        let operations =
+            Arc::new(Operations { directory, library, events, is_stopping: false.into() });
         Self {
-            context,
+            operations,
+            download_directory: PathBuf::new(),
             open_partials: Lru::new(),
             jobs: Arc::default(),
             unflushed: HashSet::new(),
@@ -71,7 +99,7 @@ impl Downloads {
     ) -> Result<(), WriteError> {
         (self
             .open_partials
-            .get_or_open(hash, || Partial::open(&self.context.directory, hash, size)))
+            .get_or_open(hash, || Partial::open(&self.operations.directory, hash, size)))
         .and_then(|partial| partial.write_chunk(index, encoded_chunk))
         .map_err(
             |error| if is_disk_full(&error) { WriteError::DiskFull } else { WriteError::Failed },
@@ -87,44 +115,79 @@ impl Downloads {
     fn flush_partials(&mut self) {
         self.flushed_at = Instant::now();
         for hash in self.unflushed.extract_if(|hash| !self.jobs.has_job(hash)) {
-            let paths = PartialPaths::new(&self.context.directory, &hash);
+            let paths = PartialPaths::new(&self.operations.directory, &hash);
             // After a failure the chunks are verified again, and are then fetched again.
             self.jobs.submit(hash, move || _ = paths.flush_files());
         }
     }
 
-    pub(crate) fn recover(&mut self, hash: ContentHash) {
+    pub(crate) fn set_download_directory(&mut self, directory: &Path) {
+        // The separator makes it a directory even while it does not exist.
+        self.download_directory = directory.join("");
+    }
+
+    pub(crate) fn check_output_path(&self, path: Option<&Path>) -> Result<OutputKind, Error> {
+        let path = path.unwrap_or(&self.download_directory);
+        destination::check_output_path(&self.operations.directory, path)
+    }
+
+    /// Answers at once if nothing needs hashing, so that a new download waits for no other.
+    pub(crate) fn recover(&mut self, mut target: Target) {
+        let (hash, operations) = (target.hash, &self.operations);
+        target.output_path.get_or_insert_with(|| self.download_directory.clone());
+        let is_new = || {
+            !PartialPaths::new(&operations.directory, &hash).content.exists()
+                && Destination::resolve(&target, |_| false).iter_existing_paths().next().is_none()
+        };
         if !self.jobs.has_job(&hash)
-            && !PartialPaths::new(&self.context.directory, &hash).content.exists()
+            && let Some(recovery) = operations
+                .find_held_copy(&target)
+                .or_else(|| is_new().then_some(Recovery::Partial(None)))
         {
             self.open_partials.remove(&hash);
-            return self.context.events.push(Event::Recovered { hash, resume: None });
+            return operations.report(DownloadEvent::Recovered { hash, recovery });
         }
-        self.submit_job(hash, move |context| {
-            let resume = partial::recover_chunks(&context.directory, &hash, &context.is_stopping);
-            context.events.push(Event::Recovered { hash, resume });
+        self.submit_job(hash, move |operations| {
+            let held = operations.find_held_copy(&target);
+            let recovery = held.unwrap_or_else(|| operations.recover(&target));
+            operations.report(DownloadEvent::Recovered { hash, recovery });
         });
     }
 
-    pub(crate) fn publish(&mut self, request: u64, file: FileInfo, destination: Destination) {
-        self.submit_job(file.hash, move |context| {
-            let result = context.publish(file, &destination);
+    pub(crate) fn publish(&mut self, mut target: Target, size: u64) {
+        target.output_path.get_or_insert_with(|| self.download_directory.clone());
+        self.submit_job(target.hash, move |operations| {
+            let result = operations.publish(&target, size);
             let is_published = result.is_ok();
-            context.events.push(Event::Published { request, result });
-            if is_published && let Err(error) = context.library.flush() {
+            operations.report(DownloadEvent::Published { id: target.id, result });
+            if is_published && let Err(error) = operations.library.flush() {
                 tracing::warn!(cause = %error.kind(), "cannot flush the library index");
             }
         });
     }
 
+    pub(crate) fn remove(
+        &mut self,
+        id: u64,
+        hash: ContentHash,
+        file: Option<SavedFile>,
+        deletes_file: bool,
+    ) {
+        let operations = self.operations.clone();
+        self.jobs.submit(hash, move || {
+            let result = file.map_or(Ok(()), |file| operations.remove(&file, deletes_file));
+            operations.report(DownloadEvent::Removed { id, result });
+        });
+    }
+
     pub(crate) fn discard(&mut self, hash: ContentHash) {
-        self.submit_job(hash, move |context| {
-            PartialPaths::new(&context.directory, &hash).delete_files()
+        self.submit_job(hash, move |operations| {
+            PartialPaths::new(&operations.directory, &hash).delete_files()
         });
     }
 
     pub(crate) fn discard_except(&mut self, hashes: impl IntoIterator<Item = ContentHash>) {
-        let directory = &self.context.directory;
+        let directory = &self.operations.directory;
         let kept_paths: HashSet<PathBuf> = hashes
             .into_iter()
             .map(|hash| directory.get_content_path(PARTIAL_DIRECTORY, &hash))
@@ -136,55 +199,22 @@ impl Downloads {
         }
     }
 
-    fn submit_job(&mut self, hash: ContentHash, job: impl FnOnce(&Context) + Send + 'static) {
+    fn submit_job(&mut self, hash: ContentHash, job: impl FnOnce(&Operations) + Send + 'static) {
         self.open_partials.remove(&hash);
-        let context = self.context.clone();
-        self.jobs.submit(hash, move || job(&context));
+        let operations = self.operations.clone();
+        self.jobs.submit(hash, move || job(&operations));
     }
 }
 
 impl Drop for Downloads {
     fn drop(&mut self) {
-        self.context.is_stopping.store(true, Ordering::Relaxed);
+        self.operations.is_stopping.store(true, Ordering::Relaxed);
         self.jobs.wait_until_idle();
     }
 }
 
-impl Context {
-    /// Saves the partial download of `file` if that is complete, or else a copy from the library.
-    fn publish(&self, mut file: FileInfo, destination: &Destination) -> Result<PathBuf, Error> {
-        let source_name = std::mem::take(&mut file.name);
-        file.name = name::sanitize_name(&source_name);
-        let partial = PartialPaths::new(&self.directory, &file.hash);
-        let publication = Publication {
-            directory: &self.directory,
-            file: &file,
-            destination,
-            is_cancelled: &self.is_stopping,
-        };
-        let mut tree_path = Some(partial.tree.as_path());
-        let mut result = match partial.content.exists() {
-            true => publication.move_from(&partial.content),
-            false => Err(Error::ContentMismatch),
-        };
-        while matches!(result, Err(Error::ContentMismatch))
-            && let Some(held) = self.library.find_file(&file.hash)
-        {
-            tree_path = None;
-            result = publication.copy_from(&held.path);
-            if matches!(result, Err(Error::ContentMismatch)) {
-                self.library.report_corruption(&held.path);
-            }
-        }
-        let path = result?;
-        // Offering the file exactly as its source did gives this node no fingerprint.
-        if !source_name.is_empty() {
-            file.name = source_name;
-        }
-        if let Err(error) = self.library.add_download(&path, file, tree_path) {
-            tracing::warn!(cause = %error.kind(), "cannot add a download to the library");
-        }
-        partial.delete_files();
-        Ok(path)
+impl Operations {
+    fn report(&self, event: DownloadEvent) {
+        self.events.push(Event::Download(event));
     }
 }

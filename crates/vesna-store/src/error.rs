@@ -46,6 +46,10 @@ pub enum Error {
     NotShared { path: PathBuf },
     #[error("{path:?} already exists and has other content")]
     DestinationExists { path: PathBuf },
+    #[error("{path:?} holds the node's keys and other state; choose another directory")]
+    SavingAmongKeys { path: PathBuf },
+    #[error("{path:?} has changed since it was downloaded, so it was not deleted")]
+    DownloadChanged { path: PathBuf },
     #[error("the stored data does not match the hash")]
     ContentMismatch,
     #[error("cannot {action} {path:?}: {cause}")]
@@ -89,6 +93,8 @@ impl Error {
             Self::PassphraseRequired | Self::WrongPassphrase => ErrorKind::Passphrase,
             Self::NotEncrypted { .. } | Self::EmptyPassphrase => ErrorKind::InvalidInput,
             Self::Missing { .. } => ErrorKind::Io,
+            Self::SavingAmongKeys { .. } => ErrorKind::InvalidInput,
+            Self::DownloadChanged { .. } => ErrorKind::Conflict,
             Self::ContentMismatch => ErrorKind::Corrupt,
             Self::Io { cause, .. } if is_disk_full(cause) => ErrorKind::DiskFull,
             Self::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound => {

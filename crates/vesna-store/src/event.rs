@@ -4,9 +4,8 @@ use std::collections::VecDeque;
 use std::path::PathBuf;
 
 use parking_lot::Mutex;
-use vesna_proto::{ChunkSet, ContentHash};
 
-use crate::Error;
+use crate::DownloadEvent;
 
 /// The result of work that ran off the event loop.
 #[derive(Debug)]
@@ -22,20 +21,8 @@ pub enum Event {
     },
     /// The set of shared files changed.
     LibraryChanged,
-    /// The answer to [`crate::Store::recover_download`].
-    Recovered {
-        /// The download.
-        hash: ContentHash,
-        /// The proved size and the stored chunks that verify, if there are any.
-        resume: Option<(u64, ChunkSet)>,
-    },
-    /// The answer to [`crate::Store::publish_download`].
-    Published {
-        /// The caller's identifier.
-        request: u64,
-        /// The path at which the file now survives a power loss.
-        result: Result<PathBuf, Error>,
-    },
+    /// An operation on a download has ended.
+    Download(DownloadEvent),
 }
 
 /// How far the indexing of one share has come.

@@ -21,7 +21,7 @@ pub use directory::{
     add_passphrase, change_passphrase, check_passphrase, destroy_keys, discard_volatile_state,
     has_passphrase, is_initialized, seal_archive, unseal_archive, wipe,
 };
-pub use download::Destination;
+pub use download::{DownloadEvent, OutputKind, delete_saved_file, is_file_present};
 pub use error::{Error, ErrorKind};
 pub use event::{Event, Progress};
 pub use library::{LocalFile, Page, Share, Totals};

@@ -6,14 +6,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
+use vesna_downloads::{SavedFile, Target};
 use vesna_proto::mirror::{MirrorStorage, Region, Space};
 use vesna_proto::{ContentHash, FileInfo, Locator, Matches, ReadError, Storage, Term, WriteError};
 
-use crate::download::Downloads;
+use crate::download::{Downloads, destination};
 use crate::event::EventQueue;
 use crate::library::Library;
 use crate::mirror::Mirror;
-use crate::{DataDirectory, Destination, Error, Event, LocalFile, Page, Share, Totals};
+use crate::{DataDirectory, Error, Event, LocalFile, OutputKind, Page, Share, Totals};
 
 /// A node's library, partial downloads and mirror.
 ///
@@ -106,17 +107,44 @@ impl Store {
         self.mirror.get_space()
     }
 
-    /// Finds the stored chunks of a download, and answers with [`Event::Recovered`].
-    ///
-    /// Call it, and wait for the answer, each time before chunks of `hash` start to be written.
-    pub fn recover_download(&mut self, hash: ContentHash) {
-        self.downloads.recover(hash);
+    /// Sets where a download without an output path is saved.
+    pub fn set_download_directory(&mut self, directory: &Path) {
+        self.downloads.set_download_directory(directory);
     }
 
-    /// Saves a complete download, or a copy of a file in the library, and answers with
-    /// [`Event::Published`]. The result is offered as `file`, whatever its path.
-    pub fn publish_download(&mut self, request: u64, file: FileInfo, destination: Destination) {
-        self.downloads.publish(request, file, destination);
+    /// Refuses a `directory` in which no download can or should be saved. It need not exist yet.
+    pub fn check_download_directory(&self, directory: &Path) -> Result<(), Error> {
+        destination::check_directory(&self.directory, directory)
+    }
+
+    /// Interprets an output path, or else the download directory, and refuses an unusable one.
+    pub fn check_output_path(&self, path: Option<&Path>) -> Result<OutputKind, Error> {
+        self.downloads.check_output_path(path)
+    }
+
+    /// Finds what is stored of a download, and answers with [`crate::DownloadEvent::Recovered`].
+    ///
+    /// Call it, and wait for the answer, each time before chunks of the hash start to be written.
+    pub fn recover_download(&mut self, target: Target) {
+        self.downloads.recover(target);
+    }
+
+    /// Saves a complete download of `size` bytes, or a copy of a file in the library, and answers
+    /// with [`crate::DownloadEvent::Published`].
+    pub fn publish_download(&mut self, target: Target, size: u64) {
+        self.downloads.publish(target, size);
+    }
+
+    /// Ends the offer of `file` and erases its records, after all earlier operations on `hash`.
+    /// Answers with [`crate::DownloadEvent::Removed`].
+    pub fn remove_download(
+        &mut self,
+        id: u64,
+        hash: ContentHash,
+        file: Option<SavedFile>,
+        deletes_file: bool,
+    ) {
+        self.downloads.remove(id, hash, file, deletes_file);
     }
 
     /// Deletes the partial download of `hash`, if there is one.

@@ -131,6 +131,13 @@ fn parse(text: &str) -> Result<ConfigFile> {
         "version is {}, but this program reads version {FORMAT_VERSION}",
         file.version
     );
+    let directory = file.download_directory.to_string_lossy();
+    ensure!(!directory.trim().is_empty(), "download_directory is empty; name a directory");
+    ensure!(
+        !directory.starts_with(['$', '%']),
+        "download_directory is {directory:?}, but variables are not expanded; write ~ for the home \
+         directory"
+    );
     Ok(file)
 }
 

@@ -28,7 +28,7 @@ const DOWNLOADS = [
   [HITS[1], 0.62, { bytes_per_s: 640_000, remaining_s: 31 }],
   [createHit(10, "Evening concert.flac", { size: 412e6 }), 0.27, { stall: "link_down" }],
   [createHit(11, "Новости 1993-10-04.mp3", { size: 18e6 }), 0.45, { state: "paused" }],
-  [createHit(12, null, { size: null }), 0, { state: "failed", failure: { reason: "not_found" } }],
+  [createHit(12, null, { size: null }), 0, { stall: "not_found" }],
 ].map(([{ hash, name, size }, fraction, fields], id) => ({
   ...{ id, hash, name, size, verified_bytes: size * fraction, state: "running", path: null },
   ...{ bytes_per_s: 0, remaining_s: null, stall: null, failure: null, ...fields },

@@ -1,17 +1,18 @@
 //! A node's user: issues a scenario's searches and fetches, and records what comes back.
 
+mod actions;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
-use vesna_proto::{ContentHash, DownloadError, Event, FileInfo, Protocol, Role, SearchId, Time};
+use vesna_downloads::{Change, Download, Downloads, StoredRequests};
+use vesna_proto::{ContentHash, Event, FileInfo, Protocol, Role, SearchId, Time};
 use vesna_scenario::{HistoryEvent, Id, MAX_FETCH_SEARCHES, SEARCH_TIMEOUT_S};
 
 use crate::catalog::{Catalog, FileIndex};
 use crate::{Disk, NodeId};
-
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The user's operations. They outlive restarts of the node.
 pub(crate) struct Client {
@@ -21,6 +22,8 @@ pub(crate) struct Client {
     op_by_search: HashMap<SearchId, Id>,
     seen_results: HashSet<(Id, Option<FileIndex>)>,
     fetches: BTreeMap<Id, FetchState>,
+    /// The node's own state machine. Its list counts as stored after every change.
+    downloads: Downloads,
     next_timeout: Duration,
 }
 
@@ -35,10 +38,9 @@ struct FetchState {
     query: String,
     hash: ContentHash,
     search_count: u32,
-    is_downloading: bool,
     verified_bytes: u64,
-    /// When to search again or to record progress.
-    timeout: Duration,
+    /// When to search again. Absent once the download is requested.
+    search_time: Option<Duration>,
 }
 
 impl Client {
@@ -50,6 +52,7 @@ impl Client {
             op_by_search: HashMap::default(),
             seen_results: HashSet::default(),
             fetches: BTreeMap::new(),
+            downloads: Downloads::new(Time::ZERO, StoredRequests::default()),
             next_timeout: Duration::MAX,
         }
     }
@@ -76,9 +79,8 @@ impl Client {
                     query,
                     hash: self.catalog.get_info(file).hash,
                     search_count: 0,
-                    is_downloading: false,
                     verified_bytes: 0,
-                    timeout: now,
+                    search_time: Some(now),
                 };
                 self.fetches.insert(op, state);
                 self.next_timeout = now;
@@ -102,14 +104,14 @@ impl Client {
     /// Resumes the downloads, as a node does from its disk when it starts.
     pub(crate) fn handle_restart(&mut self, session: &mut Session) {
         self.op_by_search.clear();
-        for fetch in self.fetches.values().filter(|fetch| fetch.is_downloading) {
-            fetch.start_download(session);
-        }
+        self.downloads = Downloads::new(session.uptime, self.downloads.to_stored());
+        self.run_actions(session);
     }
 
     /// Fails the downloads, of which a wiped node knows nothing.
     pub(crate) fn handle_wipe(&mut self, now: Duration) {
-        for op in self.list_ops(|fetch| fetch.is_downloading) {
+        self.downloads = Downloads::new(Time::ZERO, StoredRequests::default());
+        for op in self.list_ops(|fetch| fetch.search_time.is_none()) {
             self.record_failure(now, op, "the node was wiped");
         }
     }
@@ -119,65 +121,68 @@ impl Client {
         if now < self.next_timeout {
             return;
         }
-        for op in self.list_ops(|fetch| fetch.timeout <= now) {
+        for op in self.list_ops(|fetch| fetch.search_time.is_some_and(|time| time <= now)) {
             let Some(fetch) = self.fetches.get_mut(&op) else { continue };
-            if fetch.is_downloading {
-                self.record_progress(session, op);
-            } else if fetch.search_count == MAX_FETCH_SEARCHES {
+            if fetch.search_count == MAX_FETCH_SEARCHES {
                 self.record_failure(now, op, "no search found the file");
             } else {
                 fetch.search_count += 1;
-                fetch.timeout = now + Duration::from_secs_f64(SEARCH_TIMEOUT_S);
+                fetch.search_time = Some(now + Duration::from_secs_f64(SEARCH_TIMEOUT_S));
                 let query = fetch.query.clone();
                 self.start_search(session, op, &query);
             }
         }
-        let timeouts = self.fetches.values().map(|fetch| fetch.timeout);
-        self.next_timeout = timeouts.min().unwrap_or(Duration::MAX);
+        let get_status = |hash: &_| session.protocol.get_download_status(hash);
+        self.downloads.handle_timeout(session.uptime, get_status);
+        self.run_actions(session);
     }
 
-    fn record_progress(&mut self, session: &Session, op: Id) {
-        let Some(fetch) = self.fetches.get_mut(&op) else { return };
-        fetch.timeout = session.now + PROGRESS_INTERVAL;
-        self.next_timeout = self.next_timeout.min(fetch.timeout);
-        fetch.verified_bytes = fetch.get_verified_bytes(Some(session.protocol));
-        if fetch.verified_bytes > 0 {
-            let (t_s, verified_bytes) = (session.now.as_secs_f64(), fetch.verified_bytes);
-            self.history.push(HistoryEvent::Progress { op, t_s, verified_bytes });
+    /// Executes the state machine's actions, and sets the next timeout.
+    fn run_actions(&mut self, session: &mut Session) {
+        while let Some(action) = self.downloads.poll_action() {
+            let notification = actions::execute_action(&mut self.downloads, session, action);
+            if let Some((change, download)) = notification {
+                self.record_change(session.now, change, &download);
+            }
+        }
+        let report_time =
+            self.downloads.poll_timeout().map(|time| session.now + (time - session.uptime));
+        let search_times = self.fetches.values().filter_map(|fetch| fetch.search_time);
+        self.next_timeout = search_times.chain(report_time).min().unwrap_or(Duration::MAX);
+    }
+
+    fn record_change(&mut self, now: Duration, change: Change, download: &Download) {
+        let (t_s, verified_bytes) = (now.as_secs_f64(), download.verified_bytes);
+        for op in self.list_downloads(&download.hash) {
+            match (change, &download.failure) {
+                (_, Some(failure)) => self.record_failure(now, op, failure),
+                (Change::Completed, _) => {
+                    self.fetches.remove(&op);
+                    let blake3 = download.hash.to_string();
+                    self.history.push(HistoryEvent::Completed { op, t_s, blake3 });
+                }
+                (Change::Started | Change::Progress, _) if verified_bytes > 0 => {
+                    self.fetches
+                        .entry(op.clone())
+                        .and_modify(|it| it.verified_bytes = verified_bytes);
+                    self.history.push(HistoryEvent::Progress { op, t_s, verified_bytes });
+                }
+                _ => {}
+            }
         }
     }
 
     pub(crate) fn handle_event(&mut self, session: &mut Session, event: &Event) {
-        let t_s = session.now.as_secs_f64();
+        let (t_s, uptime) = (session.now.as_secs_f64(), session.uptime);
         match event {
             Event::SearchResult { search, file } => self.handle_result(session, *search, file),
             Event::DownloadStarted { file } => {
-                for op in self.list_downloads(&file.hash) {
-                    self.record_progress(session, op);
-                }
+                let status = session.protocol.get_download_status(&file.hash);
+                self.downloads.handle_started(uptime, file, status);
             }
-            Event::DownloadVerified { hash } => {
-                let file_index = self.catalog.find_index(hash).expect("a verified hash is known");
-                session.protocol.storage_mut().publish_download(file_index);
-                for op in self.list_downloads(hash) {
-                    self.fetches.remove(&op);
-                    self.history.push(HistoryEvent::Completed {
-                        op,
-                        t_s,
-                        blake3: hash.to_string(),
-                    });
-                }
-            }
+            Event::DownloadVerified { hash } => self.downloads.handle_verified(uptime, *hash),
             Event::DownloadUnavailable { hash, error } => {
-                // A download that has chunks waits for its holder to return.
-                let status = session.protocol.get_download_status(hash);
-                if *error == DownloadError::NotFound && status.is_some_and(|it| it.size.is_some()) {
-                    return;
-                }
-                session.protocol.stop_download(session.uptime, hash);
-                for op in self.list_downloads(hash) {
-                    self.record_failure(session.now, op, error);
-                }
+                self.downloads.handle_unavailable(uptime, *hash, *error);
             }
             Event::CircuitBroken { hash, role, reason } => {
                 let ops = match role {
@@ -190,8 +195,9 @@ impl Client {
                     self.history.push(HistoryEvent::CircuitBroken { op, node, t_s, reason });
                 }
             }
-            Event::Beacon(_) => {}
+            Event::Beacon(_) => return,
         }
+        self.run_actions(session);
     }
 
     fn handle_result(&mut self, session: &mut Session, search: SearchId, file: &FileInfo) {
@@ -203,12 +209,14 @@ impl Client {
             self.history.push(HistoryEvent::Result { op: op.clone(), t_s, file });
         }
         if let Some(fetch) = self.fetches.get_mut(&op)
-            && !fetch.is_downloading
+            && fetch.search_time.is_some()
             && fetch.hash == file.hash
         {
-            fetch.is_downloading = true;
-            fetch.start_download(session);
-            self.record_progress(session, op);
+            fetch.search_time = None;
+            let requests = vec![file.hash.into()];
+            if let Err(error) = self.downloads.start_requests(session.uptime, requests) {
+                self.record_failure(session.now, op, error);
+            }
         }
     }
 
@@ -225,7 +233,7 @@ impl Client {
     }
 
     fn list_downloads(&self, hash: &ContentHash) -> Vec<Id> {
-        self.list_ops(|fetch| fetch.is_downloading && fetch.hash == *hash)
+        self.list_ops(|fetch| fetch.search_time.is_none() && fetch.hash == *hash)
     }
 
     fn list_ops(&self, is_listed: impl Fn(&FetchState) -> bool) -> Vec<Id> {
@@ -238,11 +246,6 @@ impl Client {
 }
 
 impl FetchState {
-    fn start_download(&self, session: &mut Session) {
-        let resume = session.protocol.storage().get_resume(&self.hash);
-        session.protocol.start_download(session.uptime, self.hash, resume);
-    }
-
     fn get_verified_bytes(&self, protocol: Option<&Protocol<Disk>>) -> u64 {
         let status = protocol.and_then(|protocol| protocol.get_download_status(&self.hash));
         status.map_or(self.verified_bytes, |status| status.verified_bytes)

@@ -100,7 +100,8 @@ impl Disk {
     }
 
     /// Turns a partial download into a shared file. Panics if a chunk is missing.
-    pub(crate) fn publish_download(&mut self, file_index: FileIndex) {
+    pub(crate) fn publish_download(&mut self, hash: &ContentHash) {
+        let file_index = self.catalog.find_index(hash).expect("a verified hash is known");
         let missing_count = self.partials.remove(&file_index).map(|set| set.count_absent());
         assert_eq!(missing_count, Some(0), "missing chunks of verified file {file_index}");
         self.share_files(&[file_index], true);

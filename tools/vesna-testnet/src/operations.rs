@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
-use vesna::api::types::{DownloadList, DownloadRequest, SearchRequest};
+use vesna::api::types::{DownloadItem, DownloadList, DownloadRequest, SearchRequest};
 use vesna_node::{ContentHash, Download, DownloadState, Event, SearchResult};
 use vesna_scenario::{Fetch, HistoryEvent, Id, MAX_FETCH_SEARCHES, SEARCH_TIMEOUT_S, Search};
 
@@ -168,7 +168,8 @@ impl Fetcher {
     }
 
     async fn start_download(&self) -> Result<Download, String> {
-        let request = &DownloadRequest { hash: self.hash.to_string(), output: None };
+        let item = DownloadItem { hash: self.hash.to_string(), ..DownloadItem::default() };
+        let request = &DownloadRequest { item, output: None };
         let post = async |client: Arc<Client>| {
             client.post("/api/downloads", request).await?.read_json().await
         };

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use serde::Serialize;
+use vesna_downloads::RequestError;
 
 use super::{Cause, ErrorKind};
 
@@ -10,14 +11,10 @@ use super::{Cause, ErrorKind};
 #[derive(Debug, Serialize, thiserror::Error)]
 #[serde(tag = "reason", rename_all = "snake_case")]
 pub(crate) enum DownloadCommandError {
-    #[error("{max_count} downloads are unfinished; remove some")]
-    TooManyDownloads { max_count: usize },
     #[error("{path:?} is the output path of another download")]
     OutputPathRequested { path: PathBuf },
     #[error("{path:?} already exists")]
     OutputPathExists { path: PathBuf },
-    #[error("there is no download with ID {id}")]
-    UnknownDownload { id: u64 },
     #[error("this node has no complete file with that hash")]
     FileNotHeld,
 }
@@ -25,9 +22,17 @@ pub(crate) enum DownloadCommandError {
 impl Cause for DownloadCommandError {
     fn kind(&self) -> ErrorKind {
         match self {
-            Self::TooManyDownloads { .. } => ErrorKind::Busy,
             Self::OutputPathRequested { .. } | Self::OutputPathExists { .. } => ErrorKind::Conflict,
-            Self::UnknownDownload { .. } | Self::FileNotHeld => ErrorKind::NotFound,
+            Self::FileNotHeld => ErrorKind::NotFound,
+        }
+    }
+}
+
+impl Cause for RequestError {
+    fn kind(&self) -> ErrorKind {
+        match self {
+            Self::TooManyDownloads { .. } => ErrorKind::Busy,
+            Self::UnknownDownload { .. } => ErrorKind::NotFound,
         }
     }
 }

@@ -9,7 +9,7 @@ use super::persistence::create_key_error;
 use crate::command::Command;
 use crate::documents::Document;
 use crate::error::check_path;
-use crate::{Config, DownloadState, Error, Status};
+use crate::{Config, Error, Label, Status};
 
 impl EventLoop {
     pub(super) fn run_command(&mut self, command: Command) {
@@ -19,7 +19,6 @@ impl EventLoop {
             Command::Library(call) => call(&mut self.library, context),
             Command::Searches(call) => call(&mut self.searches, context),
             Command::Downloads(call) => call(&mut self.downloads, context),
-            Command::QueryDownloads(call) => self.downloads.bind(context).run_after_recovery(call),
             Command::CreateInvite(name, responder) => {
                 self.reachability.refresh_local_addresses(context, &self.friends);
                 let addresses = self.reachability.list_own_addresses(&context.links);
@@ -31,10 +30,16 @@ impl EventLoop {
                     result,
                 );
             }
-            Command::StartDownload(hash, output_path, responder) => {
-                let claim = self.searches.find_claim(&hash);
-                let claim = claim.map(|claim| (claim.name.clone(), claim.size));
-                let result = self.downloads.bind(context).start_download(hash, output_path, claim);
+            Command::StartDownloads(mut requests, responder) => {
+                for request in requests.iter_mut().filter(|request| request.label.is_none()) {
+                    request.default_label =
+                        self.searches.find_claim(&request.hash).map(|claim| Label {
+                            name: claim.name.clone(),
+                            directory: String::new(),
+                            size: Some(claim.size),
+                        });
+                }
+                let result = self.downloads.start_downloads(context, requests);
                 let document = Document::Downloads;
                 context.documents.reply_after_save(context.now, document, responder, result);
             }
@@ -53,6 +58,10 @@ impl EventLoop {
     pub(super) fn set_config(&mut self, config: Config) -> Result<(), Error> {
         let context = &mut self.context;
         check_path(&config.download_directory, "download directory")?;
+        // A directory whose disk is absent must not prevent changes of other settings.
+        if config.download_directory != self.config.download_directory {
+            context.protocol.storage().check_download_directory(&config.download_directory)?;
+        }
         self.reachability.set_advertised_addresses(&config.advertised_addresses)?;
         context.protocol.storage_mut().set_mirror_quota(config.mirror_quota_bytes)?;
         let to_bits_per_s = |limit: Option<u64>| {
@@ -63,7 +72,7 @@ impl EventLoop {
             download_bits_per_s: to_bits_per_s(config.download_limit_kbit),
         });
         context.protocol.storage_mut().set_share_downloads(config.share_downloads);
-        self.downloads.download_directory.clone_from(&config.download_directory);
+        context.protocol.storage_mut().set_download_directory(&config.download_directory);
         self.reachability.set_port_mapping_enabled(config.port_mapping);
         self.reachability.refresh_local_addresses(context, &self.friends);
         self.config = config;
@@ -91,7 +100,7 @@ impl EventLoop {
             shared_file_count: totals.file_count,
             shared_bytes: totals.size,
             is_indexing: store.is_indexing(),
-            active_download_count: self.downloads.count_in_state(DownloadState::Running),
+            active_download_count: self.downloads.count_running(),
             upload_count: protocol_stats.upload_count,
             uplink_kbit: link_stats.uplink_bits_per_s / 1000,
             sent_bytes: link_stats.sent_bytes,

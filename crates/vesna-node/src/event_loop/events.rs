@@ -67,13 +67,13 @@ impl EventLoop {
                     self.searches.handle_search_result(context, search, file);
                 }
                 ProtocolEvent::DownloadStarted { file } => {
-                    self.downloads.bind(context).handle_download_started(file);
+                    self.downloads.handle_started(context, &file);
                 }
                 ProtocolEvent::DownloadVerified { hash } => {
-                    self.downloads.bind(context).handle_download_verified(hash);
+                    self.downloads.handle_verified(context, hash);
                 }
                 ProtocolEvent::DownloadUnavailable { hash, error } => {
-                    self.downloads.bind(context).handle_download_failed(hash, error);
+                    self.downloads.handle_unavailable(context, hash, error);
                 }
                 ProtocolEvent::CircuitBroken { hash, role, reason } => {
                     let report = CircuitBreak { hash, role, reason, at_unix_s: get_unix_time() };
@@ -93,12 +93,7 @@ impl EventLoop {
                     self.library.handle_share_progress(&path, progress, is_done);
                 }
                 StoreEvent::LibraryChanged => context.events.publish(Event::LibraryChanged),
-                StoreEvent::Recovered { hash, resume } => {
-                    self.downloads.bind(context).handle_recovered(hash, resume);
-                }
-                StoreEvent::Published { request, result } => {
-                    self.downloads.bind(context).handle_published(request, result);
-                }
+                StoreEvent::Download(event) => self.downloads.handle_store_event(context, event),
             }
         }
     }

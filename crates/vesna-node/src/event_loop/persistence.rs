@@ -46,17 +46,21 @@ impl EventLoop {
             vesna_store::Error::NotInitialized { path: directory.path().to_owned() }
         })?;
         let friends: Vec<FriendRecord> =
-            directory.load(Document::Friends.get_name())?.unwrap_or_default();
-        let requests = directory.load(Document::Downloads.get_name())?.unwrap_or_default();
+            directory.load(Document::Friends.get_format())?.unwrap_or_default();
+        let requests = directory.load(Document::Downloads.get_format())?.unwrap_or_default();
         // The rate is a hint, and lost route keys cost routes only, so neither stops the node.
         let uplink_rate: Option<u64> =
-            directory.load(Document::UplinkRate.get_name()).ok().flatten();
+            directory.load(Document::UplinkRate.get_format()).ok().flatten();
         let stored_keys = directory.load_keys()?.and_then(|bytes| KeyRing::decode(&bytes).ok());
         let keys = stored_keys.unwrap_or_else(|| KeyRing::generate(&mut rng));
 
         let store_waker = waker.clone();
         let wake_loop = move || store_waker.wake_by_ref();
         let store = Store::open(directory.clone(), config.share_downloads, wake_loop)?;
+        // A directory that is absent may be on a disk that is attached later.
+        if config.download_directory.exists() {
+            store.check_download_directory(&config.download_directory)?;
+        }
         let (now, time) = (Instant::now(), keys.uptime());
         let protocol = Protocol::new(keys, store, rng.random(), Tuning::default())
             .map_err(create_key_error)?;
@@ -66,16 +70,18 @@ impl EventLoop {
         }
         let documents = Documents::new(directory, waker.clone());
         let events = Publishers::new();
+        let mut context = Context { now, time, rng, protocol, links, documents, events };
+        let downloads = Downloads::load(&mut context, requests, waker.clone());
 
         let mut node = Self {
-            context: Context { now, time, rng, protocol, links, documents, events },
+            context,
             config: config.clone(),
             commands,
             friends: Friends::new(identity),
             reachability: Reachability::new(listen, waker),
             library: Library::default(),
             searches: Searches::default(),
-            downloads: Downloads::new(now, requests),
+            downloads,
             traffic: TrafficHistory::new(),
             recent_breaks: RecentBreaks::default(),
             start: (now, time),
@@ -89,14 +95,13 @@ impl EventLoop {
         node.saved_uplink.0 = context.links.get_stats().uplink_bits_per_s;
         context.protocol.set_uplink_rate(node.saved_uplink.0);
         friends.into_iter().for_each(|record| node.friends.insert_friend(context, record));
-        node.downloads.bind(context).resume_stored_downloads();
         Ok(node)
     }
 
     /// Saves every unsaved change, for a shutdown.
     pub(super) fn save_state(&mut self) -> Result<(), Error> {
         self.save_uplink_rate();
-        if self.downloads.poll_timeout().is_some() {
+        if self.downloads.count_running() > 0 {
             self.context.save_later(Document::Downloads);
         }
         for document in self.context.documents.list_unsaved() {
@@ -140,7 +145,7 @@ impl EventLoop {
         let Context { documents, links, .. } = &mut self.context;
         match document {
             Document::Friends => documents.write_snapshot(document, self.friends.list_records()),
-            Document::Downloads => documents.write_snapshot(document, self.downloads.list.clone()),
+            Document::Downloads => documents.write_snapshot(document, self.downloads.to_stored()),
             Document::UplinkRate => {
                 documents.write_snapshot(document, links.get_stats().uplink_bits_per_s);
             }

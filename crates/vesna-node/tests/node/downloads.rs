@@ -3,7 +3,10 @@
 use std::fs;
 use std::time::Duration;
 
-use vesna_node::{ContentHash, Download, DownloadFailure, DownloadState, ErrorKind, Event, Role};
+use vesna_node::{
+    ContentHash, Download, DownloadFailure, DownloadState, ErrorKind, Event, Removal, Role,
+    StallReason,
+};
 
 use crate::harness::{TestNode, WAIT_TIMEOUT, connect, start_pair, wait_until};
 
@@ -123,36 +126,40 @@ fn unusable_output_path_is_refused_at_once() {
 #[test]
 fn failure_to_save_keeps_the_data_for_a_resume() {
     let (anna, mut boris) = start_pair();
-    let (hash, content) = boris.share_file("interview.mp3", 100_000);
+    let (download, content) = start_slow_download(&boris, &anna);
     fs::write(&anna.config.download_directory, "not a directory").unwrap();
-    let failed = anna.wait_for_download(anna.start_download(hash, None).wait().unwrap().id);
-    assert!(matches!(failed.failure, Some(DownloadFailure::SaveFailed { .. })), "{failed:?}");
+    set_upload_limit(&boris, None);
+    let failed = anna.wait_for_download(download.id);
+    assert!(matches!(failed.failure, Some(DownloadFailure::SaveFailed(_))), "{failed:?}");
 
     boris.stop();
     fs::remove_file(&anna.config.download_directory).unwrap();
-    anna.resume_download(failed.id).wait().unwrap();
+    anna.resume_downloads(vec![failed.id]).wait().unwrap();
     assert_eq!(read_completed(anna.wait_for_download(failed.id)), content);
 }
 
 #[test]
-fn unknown_hash_fails_as_not_found() {
-    let (anna, _boris) = start_pair();
-    let id = anna.start_download(ContentHash([1; 32]), None).wait().unwrap().id;
-    assert_eq!(anna.wait_for_download(id).failure, Some(DownloadFailure::NotFound));
+fn download_waits_for_a_holder_and_says_so() {
+    let (anna, boris) = start_pair();
+    let (hash, content) = TestNode::start().share_file("interview.mp3", 1000);
+    let id = anna.start_download(hash, None).wait().unwrap().id;
+    wait_until(|| anna.get_download(id).wait().unwrap().stall == Some(StallReason::NotFound));
+    boris.share_file("interview.mp3", 1000);
+    assert_eq!(read_completed(anna.wait_for_download(id)), content);
 }
 
 #[test]
 fn paused_download_stays_paused_and_keeps_its_chunks_across_a_restart() {
     let (mut anna, boris) = start_pair();
     let (download, content) = start_slow_download(&boris, &anna);
-    let paused = anna.pause_download(download.id).wait().unwrap();
+    let paused = anna.pause_downloads(vec![download.id]).wait().unwrap().remove(0);
     anna.stop();
     anna.run();
     assert_eq!(anna.list_downloads().wait().unwrap(), std::slice::from_ref(&paused));
 
     set_upload_limit(&boris, None);
     let mut events = anna.subscribe();
-    anna.resume_download(download.id).wait().unwrap();
+    anna.resume_downloads(vec![download.id]).wait().unwrap();
     loop {
         match events.recv_timeout(WAIT_TIMEOUT).unwrap() {
             Event::DownloadStarted(download) | Event::DownloadProgress(download) => {
@@ -172,7 +179,7 @@ fn removed_download_leaves_no_file() {
     let (download, _) = start_slow_download(&boris, &anna);
     let count_partial_files = || fs::read_dir(anna.resolve_path("data/partial")).unwrap().count();
     assert!(count_partial_files() > 0);
-    anna.remove_download(download.id).wait().unwrap();
+    anna.remove_downloads(vec![download.id], Removal::KeepFile).wait().unwrap();
     wait_until(|| count_partial_files() == 0);
     assert_eq!(anna.get_download(download.id).wait().unwrap_err().kind, ErrorKind::NotFound);
     assert!(!anna.config.download_directory.exists());

@@ -2,7 +2,7 @@
 //!
 //! Jobs for one hash run in the order of their submission. Threads exist only while there is work.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::thread;
 
@@ -24,6 +24,8 @@ pub(super) struct JobQueue {
 struct State {
     waiting: VecDeque<(ContentHash, Job)>,
     running: HashSet<ContentHash>,
+    /// The number of waiting and running jobs of each hash that has any.
+    job_counts: HashMap<ContentHash, usize>,
     thread_count: usize,
 }
 
@@ -31,6 +33,7 @@ impl JobQueue {
     pub(super) fn submit(self: &Arc<Self>, hash: ContentHash, job: impl FnOnce() + Send + 'static) {
         let mut state = self.state.lock();
         state.waiting.push_back((hash, Box::new(job)));
+        *state.job_counts.entry(hash).or_default() += 1;
         if state.thread_count == MAX_THREAD_COUNT {
             return;
         }
@@ -45,8 +48,7 @@ impl JobQueue {
 
     /// Returns whether a job for `hash` is waiting or running.
     pub(super) fn has_job(&self, hash: &ContentHash) -> bool {
-        let state = self.state.lock();
-        state.running.contains(hash) || state.waiting.iter().any(|(waiting, _)| waiting == hash)
+        self.state.lock().job_counts.contains_key(hash)
     }
 
     pub(super) fn wait_until_idle(&self) {
@@ -62,6 +64,9 @@ impl JobQueue {
             state.running.insert(hash);
             parking_lot::MutexGuard::unlocked(&mut state, job);
             state.running.remove(&hash);
+            if let Some(count @ 2..) = state.job_counts.remove(&hash) {
+                state.job_counts.insert(hash, count - 1);
+            }
         }
         state.thread_count -= 1;
         self.thread_ended.notify_all();

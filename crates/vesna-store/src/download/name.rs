@@ -11,6 +11,10 @@ const MAX_NAME_LEN: usize = 255;
 /// The longest ending, with its dot, that counts as an extension and survives shortening.
 const MAX_EXTENSION_LEN: usize = 16;
 
+/// The most directories above a file, and the most bytes in their path. The rest is left out.
+const MAX_DIRECTORY_COUNT: usize = 16;
+const MAX_DIRECTORY_LEN: usize = 700;
+
 const FALLBACK_NAME: &str = "download";
 
 /// Returns the safe file name that is closest to `name`.
@@ -42,6 +46,26 @@ pub(super) fn sanitize_name(name: &str) -> String {
 /// Returns the sanitized `name`, then `name (2)`, `name (3)` and so on, each with the extension.
 pub(super) fn iter_candidates(name: &str) -> impl Iterator<Item = String> {
     let numbered = (2..u32::MAX).map(|number| insert_suffix(name, &format!(" ({number})")));
+    [name.to_owned()].into_iter().chain(numbered)
+}
+
+/// Returns the safe components of the relative path `directory`.
+pub(super) fn sanitize_directory(directory: &str) -> Vec<String> {
+    let components = directory.split('/').filter(|component| !trim_name(component).is_empty());
+    let mut len = 0;
+    let has_room = |component: &String| {
+        len += component.len() + 1;
+        len <= MAX_DIRECTORY_LEN
+    };
+    components.take(MAX_DIRECTORY_COUNT).map(sanitize_name).take_while(has_room).collect()
+}
+
+/// Like [`iter_candidates`], but a directory's name has no extension.
+pub(super) fn iter_directory_candidates(name: &str) -> impl Iterator<Item = String> {
+    let numbered = (2..u32::MAX).map(|number| {
+        let suffix = format!(" ({number})");
+        format!("{}{suffix}", &name[..name.floor_char_boundary(MAX_NAME_LEN - suffix.len())])
+    });
     [name.to_owned()].into_iter().chain(numbered)
 }
 
@@ -101,6 +125,20 @@ mod tests {
         assert_eq!(iter_candidates(&name).nth(1), Some(format!("{} (2).flac", "я".repeat(123))));
     }
 
+    #[test]
+    fn directory_stays_below_its_parent() {
+        for (directory, expected) in [
+            ("Автор - Книга/Том 1", &["Автор - Книга", "Том 1"][..]),
+            ("/../.ssh//./x. ", &["ssh", "x"]),
+            ("C:\\..\\x/aux/LPT1.old", &["C__.._x", "_aux", "_LPT1.old"]),
+            ("", &[]),
+        ] {
+            assert_eq!(sanitize_directory(directory), expected);
+        }
+        assert_eq!(sanitize_directory(&"a/".repeat(1000)).len(), MAX_DIRECTORY_COUNT);
+        assert_eq!(sanitize_directory(&format!("{}/", "я".repeat(200)).repeat(9)).len(), 2);
+    }
+
     proptest! {
         #[test]
         fn result_is_one_visible_component(name in "([./\\\\ \\x00\u{200b}я-]|(?s:.)){0,300}") {
@@ -109,7 +147,7 @@ mod tests {
                 prop_assert_eq!(components, [Component::Normal(candidate.as_ref())]);
                 prop_assert!(candidate.len() <= MAX_NAME_LEN);
                 prop_assert!(!candidate.starts_with(['.', '-']) && !candidate.ends_with(['.', ' ']));
-                prop_assert!(!candidate.contains(char::is_control));
+                prop_assert!(!candidate.contains(char::is_control) && !is_device_name(&candidate));
             }
         }
     }

@@ -9,69 +9,52 @@ use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use vesna_proto::FileInfo;
+use vesna_proto::ContentHash;
 
 use super::content_file::{self, ContentFile};
-use super::name;
+use super::destination::Destination;
 use crate::error::IoResultExt;
 use crate::{DataDirectory, Error, platform};
 
 const BUFFER_LEN: usize = 128 * 1024;
 
-/// Where a download is saved.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Destination {
-    /// In this directory, which is created if necessary, under a safe and unused form of its name.
-    Directory(PathBuf),
-    /// At exactly this path, which must not exist unless it already has the content.
-    File(PathBuf),
-}
-
-impl Destination {
-    /// Interprets a path that the user gave, and rejects one whose directory does not exist.
-    pub fn resolve(path: &Path) -> Result<Self, Error> {
-        let last_byte = path.as_os_str().as_encoded_bytes().last();
-        if path.is_dir() || last_byte.is_some_and(|&byte| std::path::is_separator(byte.into())) {
-            return Ok(Self::Directory(path.to_owned()));
-        }
-        let destination = Self::File(path.to_owned());
-        fs::metadata(destination.directory()).add_context("save in", destination.directory())?;
-        // This reports a name that is too long, and a parent that is not a directory.
-        fs::symlink_metadata(path).allow_missing().add_context("save as", path)?;
-        Ok(destination)
-    }
-
-    fn directory(&self) -> &Path {
-        match self {
-            Self::Directory(directory) => directory,
-            Self::File(path) => path.parent().unwrap_or(path),
-        }
-    }
-}
-
-/// One attempt to save `file`, whose name is sanitized.
+/// One attempt to save the content of `hash`.
 pub(super) struct Publication<'a> {
     pub(super) directory: &'a DataDirectory,
-    pub(super) file: &'a FileInfo,
+    pub(super) hash: ContentHash,
+    /// The content's size. Only [`Self::find_saved_copy`] works without it.
+    pub(super) size: Option<u64>,
     pub(super) destination: &'a Destination,
     pub(super) is_cancelled: &'a AtomicBool,
 }
 
 impl Publication<'_> {
+    /// Returns the path and the size of a file at the destination that has the content.
+    pub(super) fn find_saved_copy(&self) -> Option<(PathBuf, u64)> {
+        let path = self.destination.iter_existing_paths().find(|path| self.has_content(path))?;
+        fs::metadata(&path).ok().map(|data| (path, data.len()))
+    }
+
+    /// Makes a file that [`Self::find_saved_copy`] finds durable. That needs no free space.
+    pub(super) fn adopt_saved_copy(&self) -> Result<Option<PathBuf>, Error> {
+        self.find_saved_copy().map(|(path, _)| flush_published(path)).transpose()
+    }
+
     /// Renames the partial download at `source`, or copies it if it is encrypted or on another
     /// file system.
     pub(super) fn move_from(&self, source: &Path) -> Result<PathBuf, Error> {
         if content_file::is_encrypted(source) {
             let content = ContentFile::open_for_reading(source, self.directory.cipher());
-            return self
-                .copy_content(content.add_context("read", source)?.into_reader(self.file.size));
+            return self.copy_content(
+                content.add_context("read", source)?.into_reader(self.size.unwrap_or(0)),
+            );
         }
         let content =
             File::options().read(true).write(true).open(source).add_context("read", source)?;
         self.create_directory()?;
         let get_device =
             |path| fs::metadata(path).ok().map(|data| platform::get_device_and_inode(&data).0);
-        if get_device(source) != get_device(self.destination.directory()) {
+        if get_device(source) != get_device(&self.destination.directory) {
             return self.copy_from(source);
         }
         if !self.copy_and_verify(&content, io::sink()).add_context("read", source)? {
@@ -95,11 +78,7 @@ impl Publication<'_> {
 
     fn copy_content(&self, content: impl Read) -> Result<PathBuf, Error> {
         self.create_directory()?;
-        // A repeated request costs no copy, and needs no free space.
-        if let Some(path) = self.iter_paths().next().filter(|path| self.has_content(path)) {
-            return flush_published(path);
-        }
-        let directory = self.destination.directory();
+        let directory = &self.destination.directory;
         let (copy, temporary) =
             self.directory.create_temporary_file(directory).add_context("write in", directory)?;
         if !self.copy_and_verify(content, &copy).add_context("write in", directory)? {
@@ -111,23 +90,13 @@ impl Publication<'_> {
     }
 
     fn create_directory(&self) -> Result<(), Error> {
-        let directory = self.destination.directory();
+        let directory = &self.destination.directory;
         platform::create_durable_directory(directory).add_context("create", directory)
-    }
-
-    /// Returns the paths to try, in order.
-    fn iter_paths(&self) -> Box<dyn Iterator<Item = PathBuf> + '_> {
-        match self.destination {
-            Destination::File(path) => Box::new([path.clone()].into_iter()),
-            Destination::Directory(directory) => {
-                Box::new(name::iter_candidates(&self.file.name).map(|name| directory.join(name)))
-            }
-        }
     }
 
     fn rename_to_destination(&self, source: &Path) -> Result<PathBuf, Error> {
         let mut last_path = PathBuf::new();
-        for path in self.iter_paths() {
+        for path in self.destination.iter_paths() {
             match platform::rename_without_replacing(source, &path) {
                 Ok(()) => {
                     return platform::sync_parent(&path).add_context("flush", &path).map(|()| path);
@@ -135,8 +104,6 @@ impl Publication<'_> {
                 Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
                     return Err(error).add_context("save as", &path);
                 }
-                // An earlier attempt may have crashed after its rename.
-                Err(_) if self.has_content(&path) => return flush_published(path),
                 Err(_) => last_path = path,
             }
         }
@@ -144,7 +111,8 @@ impl Publication<'_> {
     }
 
     fn has_content(&self, path: &Path) -> bool {
-        fs::symlink_metadata(path).is_ok_and(|data| data.is_file() && data.len() == self.file.size)
+        fs::symlink_metadata(path)
+            .is_ok_and(|data| data.is_file() && self.size.is_none_or(|size| size == data.len()))
             && File::open(path)
                 .and_then(|file| self.copy_and_verify(&file, io::sink()))
                 .unwrap_or(false)
@@ -157,7 +125,7 @@ impl Publication<'_> {
         while !self.is_cancelled.load(Ordering::Relaxed) {
             let len = source.read(&mut buffer)?;
             if len == 0 {
-                return Ok(hasher.finalize() == self.file.hash.0);
+                return Ok(hasher.finalize() == self.hash.0);
             }
             hasher.update(&buffer[..len]);
             output.write_all(&buffer[..len])?;

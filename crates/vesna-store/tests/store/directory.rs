@@ -3,8 +3,8 @@ use std::path::Path;
 
 use vesna_proto::{CHUNK_LEN, Storage};
 use vesna_store::{
-    DataDirectory, Destination, DocumentFormat, Error, FRIENDS, IDENTITY, Migration, SHARES,
-    add_passphrase, change_passphrase, discard_volatile_state, wipe,
+    DataDirectory, DocumentFormat, Error, FRIENDS, IDENTITY, Migration, SHARES, add_passphrase,
+    change_passphrase, discard_volatile_state, wipe,
 };
 
 use crate::fixture::{Fixture, LARGE_SIZE, Recording, damage_file, flip_middle_byte, list_files};
@@ -115,7 +115,7 @@ fn check_encryption(mut fixture: Fixture, set_passphrase: impl FnOnce(&Path)) {
     assert_eq!(fixture.recover(&partial).unwrap().1.len(), 2);
     assert_eq!(fixture.index_share("share").hashed_bytes, 0);
     fixture.write_chunks(&partial, (0..91).filter(|&index| index != 5));
-    let path = fixture.publish(&partial, Destination::Directory(fixture.get_path("downloads")));
+    let path = fixture.publish(&partial, fixture.get_path("downloads/"));
     assert!(fs::read(path.unwrap()).unwrap() == partial.content);
 }
 

@@ -4,7 +4,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use vesna_proto::{CHUNK_LEN, ChunkSet, ReadError, Storage};
-use vesna_store::{Destination, ErrorKind};
+use vesna_store::{ErrorKind, OutputKind};
 
 use crate::fixture::{Fixture, LARGE_SIZE, Recording, damage_file, flip_middle_byte, list_files};
 
@@ -70,7 +70,7 @@ fn lost_writes_cost_only_their_chunks() {
         // The first two nodes are the siblings of chunks 1 and 0.
         damage_file(&files[1], |tree| tree[32..96].fill(0));
     });
-    let destination = Destination::File(fixture.get_path("share/a.ogg"));
+    let destination = fixture.get_path("share/a.ogg");
     assert_eq!(
         fixture.publish(&recording, destination.clone()).unwrap_err().kind(),
         ErrorKind::Corrupt
@@ -109,7 +109,7 @@ fn existing_file_is_never_replaced() {
     let recording = Recording::new("../a.ogg", 20);
     fixture.write_chunks(&recording, [0]);
     let existing_path = fixture.get_path("downloads/_a.ogg");
-    let error = fixture.publish(&recording, Destination::File(existing_path.clone())).unwrap_err();
+    let error = fixture.publish(&recording, existing_path.clone()).unwrap_err();
     assert_eq!(error.kind(), ErrorKind::Conflict);
 
     // The second request is what follows a crash between the rename and the answer.
@@ -126,7 +126,7 @@ fn second_destination_gets_a_verified_copy() {
     let recording = Recording::new("a.ogg", LARGE_SIZE);
     let first_path = fixture.download(&recording);
     let second_path = fixture.get_path("share/my private name");
-    fixture.publish(&recording, Destination::resolve(&second_path).unwrap()).unwrap();
+    fixture.publish(&recording, second_path.clone()).unwrap();
     assert!(fs::read(&second_path).unwrap() == recording.content);
     assert_eq!(fixture.index_share("share").total_bytes, 0);
     assert!(fixture.search("private").is_empty());
@@ -135,8 +135,7 @@ fn second_destination_gets_a_verified_copy() {
         damage_file(&first_path, flip_middle_byte);
         damage_file(&second_path, flip_middle_byte);
     });
-    let error =
-        fixture.publish(&recording, Destination::Directory(fixture.get_path("third"))).unwrap_err();
+    let error = fixture.publish(&recording, fixture.get_path("third/")).unwrap_err();
     assert_eq!(error.kind(), ErrorKind::Corrupt);
     assert!(list_files(&fixture.get_path("third")).is_empty());
 }
@@ -148,8 +147,7 @@ fn destination_may_be_on_another_file_system() {
     let directory = tempfile::tempdir_in("/dev/shm").unwrap();
     let recording = Recording::new("a.ogg", LARGE_SIZE);
     fixture.write_chunks(&recording, 0..recording.count_chunks());
-    let path =
-        fixture.publish(&recording, Destination::resolve(directory.path()).unwrap()).unwrap();
+    let path = fixture.publish(&recording, directory.path().into()).unwrap();
     assert!(fs::read(&path).unwrap() == recording.content);
     assert_eq!(list_files(directory.path()), [path]);
     assert!(list_files(&fixture.get_path("data/partial")).is_empty());
@@ -188,9 +186,25 @@ fn deleted_download_leaves_no_name_in_the_index() {
 fn unusable_output_path_is_rejected_early() {
     let fixture = Fixture::new();
     fixture.write_recording("file", 1);
-    for path in ["absent/a.ogg", "file/a.ogg", &"a".repeat(300)] {
-        assert!(Destination::resolve(&fixture.get_path(path)).is_err(), "{path}");
+    for path in [
+        "absent/a.ogg",
+        "file/a.ogg",
+        "file/",
+        "file/new/",
+        "data",
+        "data/a.ogg",
+        "data/partial/",
+        &"a".repeat(300),
+    ] {
+        assert!(fixture.store.check_output_path(Some(&fixture.get_path(path))).is_err(), "{path}");
     }
-    let directory = fixture.get_path("new/");
-    assert_eq!(Destination::resolve(&directory).unwrap(), Destination::Directory(directory));
+    for (path, expected) in [
+        ("new/newer/", OutputKind::Directory),
+        ("data/downloads/", OutputKind::Directory),
+        ("share/a.ogg", OutputKind::File),
+    ] {
+        let kind = fixture.store.check_output_path(Some(&fixture.get_path(path)));
+        assert_eq!(kind.unwrap(), expected, "{path}");
+    }
+    assert!(!fixture.get_path("new").exists());
 }

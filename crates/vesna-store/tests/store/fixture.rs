@@ -3,9 +3,10 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
 
+use vesna_downloads::{Recovery, SavedFile, Target};
 use vesna_proto::tree::{self, Tree};
 use vesna_proto::{ChunkSet, ContentHash, FileInfo, ReadError, Storage, Tags, terms};
-use vesna_store::{DataDirectory, Destination, Error, Event, IDENTITY, Progress, Store};
+use vesna_store::{DataDirectory, DownloadEvent, Error, Event, IDENTITY, Progress, Store};
 
 /// Only a failing test waits this long.
 const EVENT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -32,6 +33,11 @@ impl Recording {
             tags: Tags::default(),
         };
         Self { tree: Tree::build(&content), content, info }
+    }
+
+    pub(crate) fn to_target(&self, output_path: PathBuf) -> Target {
+        let FileInfo { hash, name, directory, .. } = self.info.clone();
+        Target { id: 1, hash, output_path: Some(output_path), directory, name, is_member: false }
     }
 
     pub(crate) fn count_chunks(&self) -> u32 {
@@ -161,30 +167,43 @@ impl Fixture {
         }
     }
 
-    pub(crate) fn recover(&mut self, recording: &Recording) -> Option<(u64, ChunkSet)> {
-        self.store.recover_download(recording.info.hash);
+    pub(crate) fn recover_target(&mut self, target: Target) -> Recovery {
+        self.store.recover_download(target);
         self.wait_for_event(|event| match event {
-            Event::Recovered { resume, .. } => Some(resume),
+            Event::Download(DownloadEvent::Recovered { recovery, .. }) => Some(recovery),
             _ => None,
         })
+    }
+
+    /// Returns the size and the chunks of the partial download of `recording`.
+    pub(crate) fn recover(&mut self, recording: &Recording) -> Option<(u64, ChunkSet)> {
+        match self.recover_target(recording.to_target(self.get_path("downloads/"))) {
+            Recovery::Partial(resume) => resume.map(|resume| (resume.size, resume.verified)),
+            Recovery::Complete { .. } => panic!("the download is complete"),
+        }
+    }
+
+    pub(crate) fn publish_target(&mut self, target: Target, size: u64) -> Result<SavedFile, Error> {
+        self.store.publish_download(target, size);
+        self.wait_for_event(|event| match event {
+            Event::Download(DownloadEvent::Published { result, .. }) => Some(result),
+            _ => None,
+        })
+        .map(|(file, _)| file)
     }
 
     pub(crate) fn publish(
         &mut self,
         recording: &Recording,
-        destination: Destination,
+        output_path: PathBuf,
     ) -> Result<PathBuf, Error> {
-        self.store.publish_download(1, recording.info.clone(), destination);
-        self.wait_for_event(|event| match event {
-            Event::Published { result, .. } => Some(result),
-            _ => None,
-        })
+        Ok(self.publish_target(recording.to_target(output_path), recording.info.size)?.path)
     }
 
     /// Downloads `recording` into `root/downloads`.
     pub(crate) fn download(&mut self, recording: &Recording) -> PathBuf {
         self.write_chunks(recording, (0..recording.count_chunks()).rev());
-        self.publish(recording, Destination::Directory(self.get_path("downloads"))).unwrap()
+        self.publish(recording, self.get_path("downloads/")).unwrap()
     }
 }
 

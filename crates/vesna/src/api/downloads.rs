@@ -3,19 +3,47 @@
 
 use std::path::PathBuf;
 
-use axum::extract::Path;
+use axum::extract::{DefaultBodyLimit, Path};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use vesna_node::Download;
+use vesna_node::{Download, Label, NewRequest, Removal};
 
+use super::error::ApiError;
 use super::routes::{App, AppRouter, Input, JsonResult, resolve_path};
 use crate::content_link::parse_hash_or_link;
 
+/// The longest body of a route for many downloads, in bytes: 20,000 items of 800 bytes.
+const MAX_BATCH_BODY_LEN: usize = 16 << 20;
+
+/// The longest `name` and `directory`, in bytes. Both are stored with the request.
+const MAX_LABEL_LEN: usize = 4096;
+
+/// One file or collection to fetch. A search result has these fields.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct DownloadItem {
+    pub hash: String,
+    pub name: Option<String>,
+    pub directory: Option<String>,
+    pub size: Option<u64>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct DownloadRequest {
-    pub hash: String,
+    #[serde(flatten)]
+    pub item: DownloadItem,
     pub output: Option<PathBuf>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct DownloadBatch {
+    pub items: Vec<DownloadItem>,
+    pub output: Option<PathBuf>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct DownloadIds {
+    pub ids: Vec<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -24,11 +52,39 @@ pub struct DownloadList {
 }
 
 pub(super) fn build_router() -> AppRouter {
+    let batch_routes = Router::new()
+        .route("/api/downloads/batch", post(start_downloads))
+        .route("/api/downloads/pause", post(pause_downloads))
+        .route("/api/downloads/resume", post(resume_downloads))
+        .route("/api/downloads/cancel", post(cancel_downloads))
+        .route("/api/downloads/delete", post(delete_downloads))
+        .layer(DefaultBodyLimit::max(MAX_BATCH_BODY_LEN));
     Router::new()
         .route("/api/downloads", get(list_downloads).post(start_download))
-        .route("/api/downloads/{id}", get(get_download).delete(remove_download))
+        .route("/api/downloads/{id}", get(get_download).delete(cancel_download))
         .route("/api/downloads/{id}/pause", post(pause_download))
         .route("/api/downloads/{id}/resume", post(resume_download))
+        .route("/api/downloads/{id}/delete", post(delete_download))
+        .merge(batch_routes)
+}
+
+impl DownloadItem {
+    /// The item's own `name` takes precedence over that of a link in `hash`.
+    fn into_request(self, output_path: Option<PathBuf>) -> Result<NewRequest, ApiError> {
+        let hash = parse_hash_or_link(&self.hash)?;
+        let directory = self.directory.unwrap_or_default();
+        let name = self.name.filter(|name| !name.is_empty());
+        if name.iter().chain([&directory]).any(|text| text.len() > MAX_LABEL_LEN) {
+            let message = format!("name and directory must have at most {MAX_LABEL_LEN} bytes");
+            return Err(ApiError::invalid_input(message));
+        }
+        let label = name.map(|name| Label { name, directory, size: self.size });
+        Ok(NewRequest { hash, output_path, label, default_label: None })
+    }
+}
+
+fn resolve_output(output: Option<PathBuf>) -> Result<Option<PathBuf>, ApiError> {
+    output.map(|path| resolve_path("output", &path)).transpose()
 }
 
 async fn list_downloads(app: App) -> JsonResult<DownloadList> {
@@ -36,9 +92,18 @@ async fn list_downloads(app: App) -> JsonResult<DownloadList> {
 }
 
 async fn start_download(app: App, Input(request): Input<DownloadRequest>) -> JsonResult<Download> {
-    let hash = parse_hash_or_link(&request.hash)?;
-    let output = request.output.map(|path| resolve_path("output", &path)).transpose()?;
-    Ok(Json(app.node.start_download(hash, output).await?))
+    let request = request.item.into_request(resolve_output(request.output)?)?;
+    Ok(Json(app.node.start_downloads(vec![request]).await?.remove(0)))
+}
+
+/// The `output` of several items is a directory, whether it exists or not.
+async fn start_downloads(app: App, Input(batch): Input<DownloadBatch>) -> JsonResult<DownloadList> {
+    let has_several_items = batch.items.len() > 1;
+    let output_path = resolve_output(batch.output)?
+        .map(|path| if has_several_items { path.join("") } else { path });
+    let requests = batch.items.into_iter().map(|item| item.into_request(output_path.clone()));
+    let downloads = app.node.start_downloads(requests.collect::<Result<_, _>>()?).await?;
+    Ok(Json(DownloadList { downloads }))
 }
 
 async fn get_download(app: App, Path(id): Path<u64>) -> JsonResult<Download> {
@@ -46,13 +111,33 @@ async fn get_download(app: App, Path(id): Path<u64>) -> JsonResult<Download> {
 }
 
 async fn pause_download(app: App, Path(id): Path<u64>) -> JsonResult<Download> {
-    Ok(Json(app.node.pause_download(id).await?))
+    Ok(Json(app.node.pause_downloads(vec![id]).await?.remove(0)))
+}
+
+async fn pause_downloads(app: App, Input(body): Input<DownloadIds>) -> JsonResult<DownloadList> {
+    Ok(Json(DownloadList { downloads: app.node.pause_downloads(body.ids).await? }))
 }
 
 async fn resume_download(app: App, Path(id): Path<u64>) -> JsonResult<Download> {
-    Ok(Json(app.node.resume_download(id).await?))
+    Ok(Json(app.node.resume_downloads(vec![id]).await?.remove(0)))
 }
 
-async fn remove_download(app: App, Path(id): Path<u64>) -> JsonResult<()> {
-    Ok(Json(app.node.remove_download(id).await?))
+async fn resume_downloads(app: App, Input(body): Input<DownloadIds>) -> JsonResult<DownloadList> {
+    Ok(Json(DownloadList { downloads: app.node.resume_downloads(body.ids).await? }))
+}
+
+async fn cancel_download(app: App, Path(id): Path<u64>) -> JsonResult<()> {
+    Ok(Json(app.node.remove_downloads(vec![id], Removal::KeepFile).await?))
+}
+
+async fn cancel_downloads(app: App, Input(body): Input<DownloadIds>) -> JsonResult<()> {
+    Ok(Json(app.node.remove_downloads(body.ids, Removal::KeepFile).await?))
+}
+
+async fn delete_download(app: App, Path(id): Path<u64>) -> JsonResult<()> {
+    Ok(Json(app.node.remove_downloads(vec![id], Removal::DeleteFile).await?))
+}
+
+async fn delete_downloads(app: App, Input(body): Input<DownloadIds>) -> JsonResult<()> {
+    Ok(Json(app.node.remove_downloads(body.ids, Removal::DeleteFile).await?))
 }

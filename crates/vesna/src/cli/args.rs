@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use clap::{Parser, Subcommand, ValueHint};
 
-use super::{download, friend, lifecycle, mirror, passphrase, search, share, web, wipe};
+use super::{download, friend, get, lifecycle, mirror, passphrase, search, share, web, wipe};
 
 /// Search and share recordings anonymously, connected only to friends
 #[derive(Parser)]
@@ -39,9 +39,9 @@ pub(super) enum Command {
     Share(share::ShareCommand),
     /// Search the network, and print results as they arrive
     Search(search::SearchArguments),
-    /// Download a file, or resume its download, and print its path
-    Get(download::GetArguments),
-    /// List, pause, resume and cancel downloads
+    /// Download files or collections, or resume their downloads, and print their paths
+    Get(get::GetArguments),
+    /// List, pause, resume, cancel and delete downloads
     #[command(subcommand)]
     Download(download::DownloadCommand),
     /// Store copies of other people's recordings

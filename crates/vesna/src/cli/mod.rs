@@ -4,8 +4,9 @@
 //! non-zero status: 2 for wrong usage, and 1 otherwise.
 
 mod args;
-pub(crate) mod download;
+mod download;
 pub(crate) mod friend;
+pub(crate) mod get;
 mod lifecycle;
 mod mirror;
 pub(crate) mod output;
@@ -78,7 +79,7 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
         Command::Friend(command) => friend::run_command(&connect()?, command, format),
         Command::Share(command) => share::run_command(&connect()?, command, format),
         Command::Search(arguments) => search::run_search(&connect()?, arguments, format),
-        Command::Get(arguments) => download::run_get(&connect()?, arguments, format),
+        Command::Get(arguments) => get::run_get(&connect()?, arguments, format),
         Command::Download(command) => download::run_command(&connect()?, command, format),
         Command::Mirror(command) => mirror::run_command(&connect()?, command, format),
         Command::Status => status::show_status(&connect()?, format),

@@ -110,6 +110,11 @@ impl Progress {
         self.0.set_message(sanitize_text(message));
     }
 
+    /// Runs `print` while the bar is erased.
+    pub(super) fn suspend<T>(&self, print: impl FnOnce() -> T) -> T {
+        self.0.suspend(print)
+    }
+
     pub(super) fn is_visible(&self) -> bool {
         !self.0.is_hidden()
     }

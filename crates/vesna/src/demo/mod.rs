@@ -19,8 +19,8 @@ use self::process::{DemoNode, Processes};
 use crate::api::types::{
     AcceptRequest, InviteResponse, MAX_SEARCH_TIMEOUT_S, NameRequest, SearchRequest,
 };
-use crate::cli::download::fetch_file;
 use crate::cli::friend::wait_until_online;
+use crate::cli::get::fetch_file;
 use crate::cli::output::{format_size, print_line, prompt_line};
 use crate::cli::passphrase::can_prompt;
 use crate::cli::share::add_share;
@@ -75,7 +75,7 @@ fn run_steps(nodes: &[DemoNode]) -> Result<()> {
     ))?;
 
     let start = Instant::now();
-    let path = fetch_file(&searcher.client, file.hash, None)?.path.context("no path is known")?;
+    let path = fetch_file(&searcher.client, file.hash)?.path.context("no path is known")?;
     let (hop_count, elapsed_s) = (nodes.len() - 1, start.elapsed().as_secs_f64());
     print_line(format_args!("Downloaded across {hop_count} hops in {elapsed_s:.1} s."))?;
 

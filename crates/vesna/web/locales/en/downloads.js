@@ -36,9 +36,13 @@ export const DOWNLOADS = {
   "stall.source_unavailable": "The source no longer has this recording. Looking for another.",
   "stall.corrupt_data": "A source sent damaged data, which was discarded. Looking for another.",
 
-  "failure.not_found": "Nobody who is online has this recording. Try again later.",
   "failure.corrupt_data": "Every copy that was found is damaged or altered, so nothing was saved.",
   "failure.save_failed": "The file cannot be saved. Check the download folder in Settings.",
+  "failure.unstable_disk": "The downloaded data keeps changing on disk. The disk may be failing.",
+  "failure.invalid_collection": "This collection is damaged or forged, so it was refused.",
+  "failure.too_many_downloads":
+    "Too many downloads are unfinished (the limit is {max_count}). Remove some.",
+  "failure.false_size": "The collection gives a false size for this file. It may be a forgery.",
 
   "player.title": "Player",
   "player.play": "Play",
@@ -57,5 +61,8 @@ export const DOWNLOADS = {
   "error.unknown_download": "This download is no longer in the list.",
   "error.file_not_held": "This recording is not on this computer.",
   "error.destination_exists": "“{path}” already exists and has other content.",
+  "error.saving_among_keys": "“{path}” holds Vesna’s keys. Choose another folder.",
+  "error.download_changed":
+    "“{path}” has changed since it was downloaded, so it was not deleted. Delete it yourself.",
   "error.content_mismatch": "The file has changed on disk since it was verified.",
 };

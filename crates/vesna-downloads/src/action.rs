@@ -1,0 +1,121 @@
+//! What the state machine asks of its caller, and the caller's answers.
+
+use std::path::PathBuf;
+
+use vesna_proto::{ContentHash, Resume};
+
+use crate::{Download, DownloadFailure};
+
+/// Work for the caller. Actions on the storage for one hash must run in order.
+#[derive(Debug, PartialEq)]
+pub enum Action {
+    /// Find what is stored of the target's hash, and answer with `handle_recovered`.
+    Recover(Target),
+    /// Start the protocol's download, and pass its first status to `handle_status`.
+    StartTransfer {
+        /// The content.
+        hash: ContentHash,
+        /// The chunks that are stored.
+        resume: Option<Resume>,
+    },
+    /// Pass the last status of the protocol's download to `handle_status`, and stop it.
+    StopTransfer(ContentHash),
+    /// Verify and save the complete content, and answer with `handle_published` or, if it is a
+    /// collection, with `handle_collection`.
+    Publish {
+        /// Where the file goes.
+        target: Target,
+        /// The size of the content, in bytes.
+        size: u64,
+        /// Whether the list must be stored first. After a crash, the name in the stored list is
+        /// what finds a file that was already renamed.
+        needs_stored_list: bool,
+    },
+    /// Delete the partial download.
+    DiscardPartial(ContentHash),
+    /// Erase the storage's records of `file`, and answer with `handle_removed`.
+    Remove {
+        /// The request.
+        id: u64,
+        /// The content.
+        hash: ContentHash,
+        /// Absent if the request has no file of its own. The answer is then only a barrier.
+        file: Option<SavedFile>,
+        /// Whether to delete `file` too.
+        deletes_file: bool,
+    },
+    /// Store the list of requests soon.
+    StoreList,
+    /// Tell the user.
+    Notify(Change, Box<Download>),
+}
+
+/// Where a request's file goes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Target {
+    /// The request.
+    pub id: u64,
+    /// The content.
+    pub hash: ContentHash,
+    /// A file or a directory. `None` is the download directory.
+    pub output_path: Option<PathBuf>,
+    /// The directories to create in a directory, joined by `/`. Untrusted text.
+    pub directory: String,
+    /// The name to use in a directory, or empty if nobody has given one. Untrusted text.
+    pub name: String,
+    /// Whether the request is a member of a collection, and so is never one itself.
+    pub is_member: bool,
+}
+
+/// The file of a completed request.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct SavedFile {
+    /// Where the file is.
+    pub path: PathBuf,
+    /// Its size, in bytes.
+    pub size: u64,
+    /// The number of directories above `path` that have their names from the request.
+    pub directory_count: usize,
+}
+
+/// What happened to a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// It was made, paused or resumed, or its file went missing or came back.
+    State,
+    /// Its first chunk since it was started or resumed is verified.
+    Started,
+    /// Its figures or its stall have changed.
+    Progress,
+    /// Its file is on disk.
+    Completed,
+    /// It failed.
+    Failed,
+    /// It left the list.
+    Removed,
+}
+
+/// The answer to [`Action::Recover`].
+#[derive(Debug, PartialEq, Eq)]
+pub enum Recovery {
+    /// The chunks of a partial download that verify, if there are any.
+    Partial(Option<Resume>),
+    /// The node has a complete copy.
+    Complete {
+        /// The copy's file name.
+        name: String,
+        /// The copy's size, in bytes.
+        size: u64,
+    },
+}
+
+/// Why [`Action::Publish`] saved nothing.
+#[derive(Debug, PartialEq, Eq)]
+pub enum SaveError {
+    /// The stored content has changed since it was verified. The damaged part is fetched again.
+    Corrupt,
+    /// The destination has no space. The action is repeated until it has.
+    DiskFull,
+    /// The request fails.
+    Failed(DownloadFailure),
+}

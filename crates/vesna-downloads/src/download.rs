@@ -1,0 +1,115 @@
+//! What a user sees of a request.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::{ContentHash, StallReason};
+
+/// A request for a file or a collection. Requests for one hash to several paths share one transfer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Download {
+    /// Identifies the request, across restarts too.
+    pub id: u64,
+    /// The hash of the content.
+    pub hash: ContentHash,
+    /// The name from the link or the search result, or else the source's. Untrusted text.
+    pub name: Option<String>,
+    /// The directories that go with `name`, joined by `/`. Untrusted text.
+    pub directory: String,
+    /// The size in bytes, once known. For a collection, that of its members.
+    pub size: Option<u64>,
+    /// Where the file or the collection's directory is. Before that, the output path, if any.
+    pub path: Option<PathBuf>,
+    /// The stage.
+    pub state: DownloadState,
+    /// The bytes that are verified and stored.
+    pub verified_bytes: u64,
+    /// The recent rate, in bytes per second.
+    pub bytes_per_s: u64,
+    /// The estimated seconds until completion.
+    pub remaining_s: Option<u64>,
+    /// The number of circuits that are delivering data.
+    pub circuit_count: usize,
+    /// Why a running download receives no data.
+    pub stall: Option<StallReason>,
+    /// Why the download failed.
+    pub failure: Option<DownloadFailure>,
+    /// Present once the download is known to be a collection.
+    pub collection: Option<CollectionSummary>,
+    /// Present if the download is a file of a collection.
+    pub member_of: Option<Membership>,
+}
+
+/// The stage of a [`Download`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DownloadState {
+    /// Queued, waiting for a holder, receiving or being flushed to disk.
+    Running,
+    /// Stopped by the user.
+    Paused,
+    /// Verified and on disk under its name.
+    Completed,
+    /// Stopped by a cause that waiting cannot end. It can be resumed.
+    Failed,
+    /// Completed, but the file is gone or has another size. The request will be forgotten.
+    Missing,
+}
+
+impl DownloadState {
+    /// Returns whether a request in this state has been completed.
+    pub fn is_finished(self) -> bool {
+        matches!(self, Self::Completed | Self::Missing)
+    }
+}
+
+/// Why a download failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(tag = "reason", rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the messages describe the variants")]
+pub enum DownloadFailure {
+    #[error("no reachable copy matches the hash")]
+    CorruptData,
+    #[error("the file cannot be saved: {}", .0.message)]
+    SaveFailed(FailureCause),
+    #[error("the verified data keeps changing on disk; check the disk of the data directory")]
+    UnstableDisk,
+    #[error("the collection is refused: {}", .0.message)]
+    InvalidCollection(FailureCause),
+    #[error("at most {max_count} downloads can be unfinished; remove some")]
+    TooManyDownloads { max_count: usize },
+    #[error("the collection lists {listed_size} bytes for a file that has {size} bytes")]
+    FalseSize { listed_size: u64, size: u64 },
+}
+
+/// The error behind a [`DownloadFailure`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct FailureCause {
+    /// One line of English.
+    pub message: String,
+    /// The error's stable identifier, such as `permission_denied`.
+    pub cause: String,
+    /// The values that `message` names.
+    pub parameters: serde_json::Map<String, serde_json::Value>,
+}
+
+/// What a collection's request adds to a [`Download`], whose figures are the sums of its members'.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CollectionSummary {
+    /// The number of members in the list of downloads.
+    pub file_count: usize,
+    /// The number of members that are completed.
+    pub completed_file_count: usize,
+    /// The key whose signature of the collection is valid, if it is signed.
+    pub publisher_key: Option<String>,
+}
+
+/// The position of a file in a collection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// The ID of the collection's download.
+    pub id: u64,
+    /// The index of the file in the collection, from 0.
+    pub index: usize,
+}

@@ -1,0 +1,27 @@
+//! The state machine of a node's download requests, without threads, clocks or I/O.
+//!
+//! A *request* asks for one hash at one destination, and is stored. All running requests for a
+//! hash share one *transfer*, which is not. A request for a collection becomes one request for each
+//! of its files, its *members*.
+//!
+//! Commands and `handle_*` methods change [`Downloads`]. After each, the caller executes what
+//! [`Downloads::poll_action`] returns. The node and the simulator are the two callers.
+
+mod action;
+mod collection;
+mod download;
+mod machine;
+mod presence;
+mod progress;
+mod removal;
+mod request;
+mod transfer;
+
+pub use action::{Action, Change, Recovery, SaveError, SavedFile, Target};
+pub use collection::{CollectionListing, Member};
+pub use download::{
+    CollectionSummary, Download, DownloadFailure, DownloadState, FailureCause, Membership,
+};
+pub use machine::{Downloads, MAX_UNFINISHED_COUNT, RequestError};
+pub use removal::Removal;
+pub use request::{Label, NewRequest, StoredRequests};

@@ -1,0 +1,115 @@
+//! The timer: progress reports, retries and expiry.
+
+use std::time::Duration;
+
+use vesna_proto::{ContentHash, DownloadStatus, Time};
+
+use crate::request::{Activity, Request};
+use crate::transfer::{Stage, Transfer};
+use crate::{Change, Downloads};
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The time constant of the displayed rate: a few round trips of a circuit.
+const RATE_TIME_CONSTANT_S: f64 = 4.0;
+
+/// The smoothed rate of one transfer.
+pub(crate) struct RateMeter {
+    sample_time: Time,
+    verified_bytes: Option<u64>,
+    bytes_per_s: f64,
+}
+
+impl RateMeter {
+    pub(crate) fn new(now: Time) -> Self {
+        Self { sample_time: now, verified_bytes: None, bytes_per_s: 0.0 }
+    }
+
+    /// Returns the rate in bytes per second. Samples closer than half a report are skipped.
+    fn record_status(&mut self, now: Time, status: &DownloadStatus) -> u64 {
+        let elapsed_s = (now - self.sample_time).as_secs_f64();
+        if elapsed_s >= REPORT_INTERVAL.as_secs_f64() / 2.0 || self.verified_bytes.is_none() {
+            if let Some(earlier_bytes) = self.verified_bytes {
+                let sample = status.verified_bytes.saturating_sub(earlier_bytes) as f64 / elapsed_s;
+                let is_first_sample = self.bytes_per_s < 1.0;
+                let weight = if is_first_sample { 1.0 } else { elapsed_s / RATE_TIME_CONSTANT_S };
+                self.bytes_per_s += (sample - self.bytes_per_s) * weight.min(1.0);
+            }
+            (self.sample_time, self.verified_bytes) = (now, Some(status.verified_bytes));
+        }
+        if status.stall.is_some() { 0 } else { self.bytes_per_s as u64 }
+    }
+}
+
+impl Downloads {
+    /// Returns when [`Self::handle_timeout`] has work.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        if self.stale_collections.is_empty() { self.report_time } else { Some(Time::ZERO) }
+    }
+
+    /// Runs what is due. `get_status` returns the status of one of the protocol's downloads.
+    pub fn handle_timeout(
+        &mut self,
+        now: Time,
+        get_status: impl Fn(&ContentHash) -> Option<DownloadStatus>,
+    ) {
+        if self.report_time.take_if(|time| *time <= now).is_some() {
+            for hash in self.transfers.keys().copied().collect::<Vec<_>>() {
+                self.report_transfer(now, hash, get_status(&hash));
+            }
+            self.forget_oldest_completed(now);
+            if self.forget_missing(now) || !self.transfers.is_empty() {
+                self.schedule_report(now);
+            }
+        }
+        self.refresh_collections(now);
+    }
+
+    /// Copies the protocol's `status` into the requests for `hash`, without a notification.
+    pub fn handle_status(&mut self, now: Time, hash: ContentHash, status: DownloadStatus) {
+        self.apply_status(now, hash, status);
+    }
+
+    pub(crate) fn schedule_report(&mut self, now: Time) {
+        self.report_time.get_or_insert(now + REPORT_INTERVAL);
+    }
+
+    fn report_transfer(&mut self, now: Time, hash: ContentHash, status: Option<DownloadStatus>) {
+        match (self.transfers.get(&hash).map(|transfer| &transfer.stage), status) {
+            (Some(&Stage::AwaitingSpace { size, retry_time }), _) if retry_time <= now => {
+                self.publish_file(now, hash, size);
+            }
+            (Some(Stage::Receiving { .. }), Some(status)) => {
+                for id in self.apply_status(now, hash, status) {
+                    self.report_change(id, Change::Progress);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns the IDs of the active requests that `status` has changed.
+    fn apply_status(&mut self, now: Time, hash: ContentHash, status: DownloadStatus) -> Vec<u64> {
+        let DownloadStatus { verified_bytes, circuit_count, stall, .. } = status;
+        let activity = match self.transfers.get_mut(&hash) {
+            Some(Transfer { stage: Stage::Receiving { meter, .. }, .. }) => {
+                let bytes_per_s = meter.record_status(now, &status);
+                Activity { bytes_per_s, circuit_count, stall, is_deferred: false }
+            }
+            _ => Activity::default(),
+        };
+        let mut ids = self.requests.list_ids(hash, Request::needs_content);
+        ids.retain(|&id| {
+            let Some(request) = self.requests.get_mut(id) else { return false };
+            self.stale_collections.extend(request.member_of.map(|member| member.id));
+            let old_bytes = std::mem::replace(&mut request.verified_bytes, verified_bytes);
+            if request.member_of.is_none() {
+                request.label.size = status.size.or(request.label.size);
+            }
+            request.is_active()
+                && (std::mem::replace(&mut request.activity, activity), old_bytes)
+                    != (activity, verified_bytes)
+        });
+        ids
+    }
+}

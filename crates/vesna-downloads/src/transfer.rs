@@ -1,0 +1,262 @@
+//! Takes a hash from its stored chunks, through the network, to each request's destination.
+//!
+//! ```text
+//! Recovering -> Receiving -> Publishing (once for each request) <-> AwaitingSpace
+//! ```
+//!
+//! A file that the node already holds skips `Receiving`. Every path to a completed request goes
+//! through `Publishing`, which hashes the whole file once more. `Receiving` has no timeout: it
+//! waits for a holder for as long as a request is running.
+
+use std::time::Duration;
+
+use vesna_proto::{ContentHash, DownloadError, DownloadStatus, FileInfo, StallReason, Time};
+
+use crate::progress::RateMeter;
+use crate::request::{Activity, Request};
+use crate::{
+    Action, Change, DownloadFailure, DownloadState, Downloads, Recovery, SaveError, SavedFile,
+};
+
+/// The wait before another attempt to save a file on a full disk.
+const DISK_FULL_RETRY_DELAY: Duration = Duration::from_secs(10);
+
+/// How often verified data may turn out changed on disk before the request fails.
+const MAX_CORRUPTION_COUNT: u32 = 3;
+
+pub(crate) struct Transfer {
+    pub(crate) stage: Stage,
+    corruption_count: u32,
+}
+
+pub(crate) enum Stage {
+    /// The storage is verifying the chunks that it has.
+    Recovering,
+    /// The protocol is running the download. `size` is proved.
+    Receiving { meter: RateMeter, size: Option<u64> },
+    /// The storage is saving the file for one request.
+    Publishing { size: u64 },
+    /// The file is complete, and the destination's disk is full.
+    AwaitingSpace { size: u64, retry_time: Time },
+}
+
+impl Downloads {
+    /// Returns whether stored chunks are being counted, so that `verified_bytes` may be stale.
+    pub fn is_recovering(&self) -> bool {
+        self.transfers.values().any(|transfer| matches!(transfer.stage, Stage::Recovering))
+    }
+
+    /// Handles the answer to [`Action::Recover`].
+    pub fn handle_recovered(&mut self, now: Time, hash: ContentHash, recovery: Recovery) {
+        match recovery {
+            _ if self.find_active_request(hash).is_none() => self.end_transfer(hash),
+            Recovery::Complete { name, size } => {
+                self.set_default_label(hash, &name, "");
+                self.publish_file(now, hash, size);
+            }
+            Recovery::Partial(Some(resume)) if resume.verified.count_absent() == 0 => {
+                self.publish_file(now, hash, resume.size);
+            }
+            Recovery::Partial(resume) => {
+                self.actions.push_back(Action::StartTransfer { hash, resume });
+                self.set_stage(
+                    now,
+                    hash,
+                    Stage::Receiving { meter: RateMeter::new(now), size: None },
+                );
+                self.start_removals(hash);
+            }
+        }
+    }
+
+    /// Handles the protocol's first verified chunk, which proves `file.size`.
+    ///
+    /// `status` is absent if that chunk has completed the download.
+    pub fn handle_started(&mut self, now: Time, file: &FileInfo, status: Option<DownloadStatus>) {
+        let Some(Transfer { stage: Stage::Receiving { size, .. }, .. }) =
+            self.transfers.get_mut(&file.hash)
+        else {
+            return;
+        };
+        *size = Some(file.size);
+        status.into_iter().for_each(|status| self.handle_status(now, file.hash, status));
+        self.set_default_label(file.hash, &file.name, &file.directory);
+        self.set_proved_size(file.hash, file.size);
+        for id in self.requests.list_ids(file.hash, Request::is_active) {
+            self.report_change(id, Change::Started);
+        }
+        self.advance_transfer(now, file.hash);
+    }
+
+    /// Handles the protocol's report that every chunk of `hash` is verified and stored.
+    pub fn handle_verified(&mut self, now: Time, hash: ContentHash) {
+        match self.transfers.get(&hash).map(|transfer| &transfer.stage) {
+            Some(&Stage::Receiving { size: Some(size), .. }) => self.publish_file(now, hash, size),
+            Some(Stage::Receiving { .. }) => self.recover_chunks(now, hash),
+            _ => {}
+        }
+    }
+
+    /// Handles the protocol's report that it has no usable source of `hash`.
+    ///
+    /// A holder that is absent may return, so only copies that fail verification end a request.
+    pub fn handle_unavailable(&mut self, now: Time, hash: ContentHash, error: DownloadError) {
+        if error == DownloadError::CorruptData {
+            for id in self.requests.list_ids(hash, Request::is_active) {
+                self.fail_request(id, DownloadFailure::CorruptData);
+            }
+            self.advance_transfer(now, hash);
+        }
+    }
+
+    /// Handles the answer to [`Action::Publish`]: the file, and whether the action created it.
+    pub fn handle_published(
+        &mut self,
+        now: Time,
+        id: u64,
+        result: Result<(SavedFile, bool), SaveError>,
+    ) {
+        let Some(hash) = self.requests.get(id).map(|request| request.hash) else { return };
+        let Some(Transfer { stage: Stage::Publishing { size }, corruption_count }) =
+            self.transfers.get_mut(&hash)
+        else {
+            return;
+        };
+        match result {
+            Ok((file, is_new)) => self.complete_request(id, file, is_new),
+            Err(SaveError::Corrupt) if *corruption_count < MAX_CORRUPTION_COUNT => {
+                *corruption_count += 1;
+                return self.recover_chunks(now, hash);
+            }
+            Err(SaveError::Corrupt) => self.fail_request(id, DownloadFailure::UnstableDisk),
+            Err(SaveError::DiskFull) => {
+                let (size, retry_time) = (*size, now + DISK_FULL_RETRY_DELAY);
+                self.set_stage(now, hash, Stage::AwaitingSpace { size, retry_time });
+                return self.advance_transfer(now, hash);
+            }
+            Err(SaveError::Failed(failure)) => self.fail_request(id, failure),
+        }
+        self.end_publication(now, hash);
+    }
+
+    /// Goes on with the next request for `hash`, if there is one.
+    pub(crate) fn end_publication(&mut self, now: Time, hash: ContentHash) {
+        self.transfers.remove(&hash);
+        self.advance_transfer(now, hash);
+    }
+
+    fn complete_request(&mut self, id: u64, file: SavedFile, is_new: bool) {
+        self.release_path(id, &file.path);
+        let Some(request) = self.requests.get_mut(id) else { return };
+        request.set_state(DownloadState::Completed);
+        request.verified_bytes = file.size;
+        if request.label.name.is_empty() {
+            let name = file.path.file_name().unwrap_or_default();
+            request.label.name = name.to_string_lossy().into_owned();
+        }
+        request.file = Some(file);
+        match &mut request.removal {
+            Some(removal) => removal.handle_late_file(is_new),
+            None => self.report_change(id, Change::Completed),
+        }
+    }
+
+    /// Starts or stops the transfer of `hash` to match its requests.
+    pub(crate) fn advance_transfer(&mut self, now: Time, hash: ContentHash) {
+        let is_requested = self.find_active_request(hash).is_some();
+        match self.transfers.get(&hash).map(|transfer| &transfer.stage) {
+            // The handler of the storage's answer goes on from here.
+            Some(Stage::Recovering | Stage::Publishing { .. }) => {}
+            Some(_) if is_requested => self.start_removals(hash),
+            None if is_requested => self.recover_chunks(now, hash),
+            _ => self.end_transfer(hash),
+        }
+    }
+
+    fn recover_chunks(&mut self, now: Time, hash: ContentHash) {
+        match self.find_active_request(hash) {
+            Some(request) => {
+                self.actions.push_back(Action::Recover(request.to_target()));
+                self.set_stage(now, hash, Stage::Recovering);
+            }
+            None => self.end_transfer(hash),
+        }
+    }
+
+    /// Asks the storage to save the complete content for the oldest active request.
+    pub(crate) fn publish_file(&mut self, now: Time, hash: ContentHash, size: u64) {
+        self.set_proved_size(hash, size);
+        let ids = self.requests.list_ids(hash, Request::is_active);
+        for &id in &ids {
+            if let Some(request) = self.requests.get_mut(id) {
+                (request.verified_bytes, request.activity) = (size, Activity::default());
+            }
+        }
+        let Some(request) = ids.first().and_then(|&id| self.requests.get_mut(id)) else {
+            return self.end_transfer(hash);
+        };
+        let needs_stored_list = std::mem::take(&mut request.has_unstored_label);
+        let target = request.to_target();
+        self.actions.push_back(Action::Publish { target, size, needs_stored_list });
+        self.set_stage(now, hash, Stage::Publishing { size });
+    }
+
+    /// Stops the protocol's download, so that the next one starts with no backoff.
+    pub(crate) fn stop_receiving(&mut self, hash: ContentHash) {
+        if let Some(Transfer { stage: Stage::Receiving { .. }, .. }) = self.transfers.get(&hash) {
+            self.transfers.remove(&hash);
+            self.actions.push_back(Action::StopTransfer(hash));
+        }
+    }
+
+    fn end_transfer(&mut self, hash: ContentHash) {
+        self.stop_receiving(hash);
+        self.transfers.remove(&hash);
+        if !self.requests.iter_by_hash(hash).any(Request::needs_content) {
+            self.actions.push_back(Action::DiscardPartial(hash));
+        }
+        self.start_removals(hash);
+    }
+
+    fn set_stage(&mut self, now: Time, hash: ContentHash, stage: Stage) {
+        if let Stage::AwaitingSpace { .. } = stage {
+            let activity = Activity { stall: Some(StallReason::DiskFull), ..Activity::default() };
+            for id in self.requests.list_ids(hash, Request::is_active) {
+                self.requests.get_mut(id).into_iter().for_each(|it| it.activity = activity);
+                self.report_change(id, Change::Progress);
+            }
+        }
+        let corruption_count = self.transfers.get(&hash).map_or(0, |old| old.corruption_count);
+        self.transfers.insert(hash, Transfer { stage, corruption_count });
+        self.schedule_report(now);
+    }
+
+    /// Names the requests for `hash` that have no name yet.
+    fn set_default_label(&mut self, hash: ContentHash, name: &str, directory: &str) {
+        let is_unnamed = |request: &Request| request.label.name.is_empty();
+        for id in self.requests.list_ids(hash, is_unnamed) {
+            if let Some(request) = self.requests.get_mut(id) {
+                (request.label.name, request.label.directory) = (name.into(), directory.into());
+                request.has_unstored_label = true;
+            }
+        }
+    }
+
+    /// Replaces the claimed sizes of `hash`, and fails the members whose collection has lied.
+    fn set_proved_size(&mut self, hash: ContentHash, size: u64) {
+        for id in self.requests.list_ids(hash, Request::is_active) {
+            let Some(request) = self.requests.get_mut(id) else { continue };
+            match request.label.size.filter(|_| request.member_of.is_some()) {
+                Some(listed_size) if listed_size != size => {
+                    request.verified_bytes = 0;
+                    self.fail_request(id, DownloadFailure::FalseSize { listed_size, size });
+                }
+                _ => request.label.size = Some(size),
+            }
+        }
+    }
+
+    fn find_active_request(&self, hash: ContentHash) -> Option<&Request> {
+        self.requests.iter_by_hash(hash).find(|request| request.is_active())
+    }
+}

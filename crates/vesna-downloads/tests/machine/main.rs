@@ -1,0 +1,7 @@
+//! Tests of the state machine, with a scripted storage and protocol.
+#![expect(clippy::unwrap_used, reason = "a failed step fails the test")]
+
+mod collections;
+mod harness;
+mod removal;
+mod requests;

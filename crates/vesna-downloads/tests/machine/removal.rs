@@ -1,0 +1,82 @@
+use std::path::Path;
+
+use vesna_downloads::{Action, DownloadState, Removal, SavedFile};
+
+use crate::harness::{Harness, create_hash, create_request};
+
+#[test]
+fn request_stays_listed_until_its_file_is_deleted() {
+    let mut harness = Harness::new();
+    let id = harness.download_file(1, "a.mp3");
+    harness.downloads.remove_requests(harness.now, &[id], Removal::DeleteFile).unwrap();
+    harness.run_actions();
+    harness.pending.clear();
+    harness.downloads.handle_removed(harness.now, id, false);
+    assert_eq!(harness.get_state(id), DownloadState::Completed);
+
+    harness.downloads.remove_requests(harness.now, &[id], Removal::DeleteFile).unwrap();
+    assert_eq!(harness.confirm_removals(), [Path::new("/downloads/a.mp3")]);
+    assert!(!harness.serialize_list().contains("a.mp3"));
+}
+
+#[test]
+fn cancellation_during_saving_deletes_only_a_file_that_the_request_created() {
+    for is_new in [true, false] {
+        let mut harness = Harness::new();
+        let id = harness.start(create_request(1, "a.mp3"));
+        harness.receive_file(1, 100);
+        harness.downloads.remove_requests(harness.now, &[id], Removal::KeepFile).unwrap();
+        assert!(harness.confirm_removals().is_empty() && harness.downloads.is_removing(id));
+
+        let file = SavedFile { path: "/a.mp3".into(), size: 100, directory_count: 0 };
+        harness.downloads.handle_published(harness.now, id, Ok((file, is_new)));
+        assert_eq!(harness.confirm_removals().len(), usize::from(is_new));
+        assert_eq!(harness.downloads.list_downloads(), []);
+    }
+}
+
+#[test]
+fn partial_download_is_discarded_with_its_last_request() {
+    let mut harness = Harness::new();
+    let mut second = create_request(1, "a.mp3");
+    second.output_path = Some("/copy.mp3".into());
+    let ids = [harness.start(create_request(1, "a.mp3")), harness.start(second)];
+    for (id, expected) in
+        ids.into_iter().zip([vec![], vec![Action::DiscardPartial(create_hash(1))]])
+    {
+        harness.downloads.remove_requests(harness.now, &[id], Removal::KeepFile).unwrap();
+        harness.confirm_removals();
+        assert_eq!(harness.pending, expected);
+    }
+    assert!(harness.transfers.is_empty());
+}
+
+#[test]
+fn missing_file_is_shown_but_not_stored_and_then_forgotten() {
+    let mut harness = Harness::new();
+    let [gone, returned] = [(1, "gone.mp3"), (2, "back.mp3")].map(|(number, name)| {
+        let id = harness.download_file(number, name);
+        harness.downloads.handle_file_check(harness.now, id, false);
+        id
+    });
+    harness.advance_clock(60);
+    assert_eq!(harness.get_state(gone), DownloadState::Missing);
+    assert!(!harness.serialize_list().contains(".mp3"));
+
+    harness.downloads.handle_file_check(harness.now, returned, true);
+    harness.advance_clock(60);
+    assert!(harness.confirm_removals().is_empty());
+    assert!(harness.downloads.get_download(gone).is_err());
+    assert_eq!(harness.get_state(returned), DownloadState::Completed);
+    assert!(harness.serialize_list().contains("back.mp3"));
+}
+
+#[test]
+fn deleting_an_old_request_spares_the_file_that_took_its_path() {
+    let mut harness = Harness::new();
+    let [old, new] = [1, 2].map(|number| harness.download_file(number, "01.mp3"));
+    assert_eq!(harness.get_state(old), DownloadState::Missing);
+    harness.downloads.remove_requests(harness.now, &[old], Removal::DeleteFile).unwrap();
+    assert!(harness.confirm_removals().is_empty());
+    assert_eq!(harness.get_state(new), DownloadState::Completed);
+}

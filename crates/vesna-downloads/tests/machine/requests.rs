@@ -1,0 +1,119 @@
+use std::path::Path;
+
+use vesna_downloads::{
+    Action, DownloadFailure, DownloadState, MAX_UNFINISHED_COUNT, RequestError, SaveError,
+};
+use vesna_proto::{DownloadError, StallReason};
+
+use crate::harness::{Harness, SOURCE_NAME, create_hash, create_request};
+
+#[test]
+fn request_waits_a_day_for_a_holder_and_says_so() {
+    let mut harness = Harness::new();
+    let (id, hash) = (harness.start(create_request(1, "a.mp3")), create_hash(1));
+    harness.transfers.get_mut(&hash).unwrap().stall = Some(StallReason::NotFound);
+    harness.downloads.handle_unavailable(harness.now, hash, DownloadError::NotFound);
+    harness.advance_clock(24 * 60 * 60);
+    let download = harness.get(id);
+    assert_eq!(
+        (download.state, download.stall),
+        (DownloadState::Running, Some(StallReason::NotFound))
+    );
+
+    harness.receive_file(1, 100);
+    harness.save_file();
+    assert_eq!(harness.get_state(id), DownloadState::Completed);
+}
+
+#[test]
+fn corrupt_copies_fail_the_request_and_keep_its_chunks() {
+    let mut harness = Harness::new();
+    let id = harness.start(create_request(1, "a.mp3"));
+    harness.downloads.handle_unavailable(harness.now, create_hash(1), DownloadError::CorruptData);
+    harness.run_actions();
+    assert_eq!(harness.get(id).failure, Some(DownloadFailure::CorruptData));
+    assert!(harness.transfers.is_empty() && harness.pending.is_empty());
+}
+
+#[test]
+fn chosen_name_outlives_a_restart_and_the_source() {
+    let mut harness = Harness::new();
+    let id = harness.start(create_hash(1).into());
+    assert_eq!(harness.start(create_request(1, "chosen.mp3")), id);
+    harness.restart();
+    harness.receive_file(1, 100);
+    assert_eq!(harness.save_file(), Path::new("/downloads/chosen.mp3"));
+
+    assert_eq!(harness.start(create_hash(1).into()), id);
+    assert_ne!(harness.start(create_request(1, "another.mp3")), id);
+}
+
+#[test]
+fn name_from_the_source_is_stored_before_the_file_is_saved() {
+    let mut harness = Harness::new();
+    for (number, request, expected) in [
+        (1, create_hash(1).into(), (SOURCE_NAME, true)),
+        (2, create_request(2, "a.mp3"), ("a.mp3", false)),
+    ] {
+        harness.start(request);
+        harness.receive_file(number, 100);
+        let (target, _, needs_stored_list) = harness.take_publication();
+        assert_eq!((target.name.as_str(), needs_stored_list), expected);
+    }
+}
+
+#[test]
+fn full_disk_is_waited_for() {
+    let mut harness = Harness::new();
+    let id = harness.start(create_request(1, "a.mp3"));
+    harness.receive_file(1, 100);
+    for _ in 0..100 {
+        harness.take_publication();
+        harness.downloads.handle_published(harness.now, id, Err(SaveError::DiskFull));
+        assert_eq!(harness.get(id).stall, Some(StallReason::DiskFull));
+        harness.advance_clock(10);
+    }
+    harness.save_file();
+    assert_eq!(harness.get_state(id), DownloadState::Completed);
+    assert_eq!(harness.pending, [Action::DiscardPartial(create_hash(1))]);
+}
+
+#[test]
+fn data_that_keeps_changing_on_disk_fails_the_request() {
+    let mut harness = Harness::new();
+    let id = harness.start(create_request(1, "a.mp3"));
+    for _ in 0..4 {
+        harness.receive_file(1, 100);
+        harness.take_publication();
+        harness.downloads.handle_published(harness.now, id, Err(SaveError::Corrupt));
+        harness.run_actions();
+    }
+    assert_eq!(harness.get(id).failure, Some(DownloadFailure::UnstableDisk));
+}
+
+#[test]
+fn batch_beyond_the_limit_adds_nothing() {
+    let mut harness = Harness::new();
+    let requests = (0..=MAX_UNFINISHED_COUNT).map(|number| create_hash(number).into()).collect();
+    let expected = RequestError::TooManyDownloads { max_count: MAX_UNFINISHED_COUNT };
+    assert_eq!(harness.downloads.start_requests(harness.now, requests), Err(expected));
+    assert_eq!(harness.downloads.list_downloads(), []);
+}
+
+#[test]
+fn idle_machine_has_no_timer() {
+    let mut harness = Harness::new();
+    harness.download_file(1, "a.mp3");
+    harness.advance_clock(1);
+    assert_eq!(harness.downloads.poll_timeout(), None);
+}
+
+#[test]
+fn repeating_a_waiting_request_searches_again() {
+    let mut harness = Harness::new();
+    let id = harness.start(create_request(1, "a.mp3"));
+    harness.transfers.get_mut(&create_hash(1)).unwrap().stall = Some(StallReason::NotFound);
+    harness.advance_clock(30);
+    assert_eq!(harness.start(create_hash(1).into()), id);
+    assert_eq!(harness.get(id).stall, Some(StallReason::Searching));
+}

@@ -1,0 +1,104 @@
+//! Executes the state machine's actions, and passes the store's answers back to it.
+
+use vesna_downloads::{Action, Change, DownloadFailure, FailureCause, SaveError};
+use vesna_proto::ContentHash;
+use vesna_store::DownloadEvent;
+
+use super::Downloads;
+use crate::context::Context;
+use crate::documents::Document;
+use crate::{Download, Error, Event};
+
+impl Downloads {
+    pub(super) fn run_actions(&mut self, context: &mut Context) {
+        while let Some(action) = self.machine.poll_action() {
+            self.run_action(context, action);
+        }
+    }
+
+    fn run_action(&mut self, context: &mut Context, action: Action) {
+        let store = context.protocol.storage_mut();
+        match action {
+            Action::Recover(target) => store.recover_download(target),
+            Action::StartTransfer { hash, resume } => {
+                context.protocol.start_download(context.time, hash, resume);
+                self.copy_status(context, hash);
+            }
+            Action::StopTransfer(hash) => {
+                self.copy_status(context, hash);
+                context.protocol.stop_download(context.time, &hash);
+            }
+            Action::Publish { target, size, needs_stored_list: false } => {
+                store.publish_download(target, size);
+            }
+            Action::Publish { target, size, needs_stored_list: true } => {
+                // If the list cannot be stored, the file is still saved.
+                let ready_publications = self.ready_publications.create_sender();
+                let publish = move |_| ready_publications.send((target, size));
+                context.documents.run_after_save(context.now, Document::Downloads, publish);
+            }
+            Action::DiscardPartial(hash) => store.discard_download(hash),
+            Action::Remove { id, hash, file, deletes_file } => {
+                store.remove_download(id, hash, file, deletes_file);
+            }
+            Action::StoreList => context.save_later(Document::Downloads),
+            Action::Notify(change, download) => {
+                if change == Change::Removed {
+                    self.removed_hashes.insert(download.hash);
+                }
+                let download = annotate_download(context, *download);
+                context.events.publish(create_event(change, download));
+            }
+        }
+    }
+
+    fn copy_status(&mut self, context: &Context, hash: ContentHash) {
+        if let Some(status) = context.protocol.get_download_status(&hash) {
+            self.machine.handle_status(context.time, hash, status);
+        }
+    }
+
+    pub(crate) fn handle_store_event(&mut self, context: &mut Context, event: DownloadEvent) {
+        match event {
+            DownloadEvent::Recovered { hash, recovery } => {
+                self.machine.handle_recovered(context.time, hash, recovery);
+            }
+            DownloadEvent::Published { id, result } => {
+                self.machine.handle_published(context.time, id, result.map_err(to_save_error));
+            }
+            DownloadEvent::Removed { id, result } => {
+                self.handle_removed(context, id, result.map_err(Error::from));
+            }
+        }
+        self.run_actions(context);
+    }
+}
+
+/// Adds what the library knows of `download`.
+pub(super) fn annotate_download(_context: &Context, download: Download) -> Download {
+    download
+}
+
+fn create_event(change: Change, download: Download) -> Event {
+    match change {
+        Change::State => Event::DownloadChanged(download),
+        Change::Started => Event::DownloadStarted(download),
+        Change::Progress => Event::DownloadProgress(download),
+        Change::Completed => Event::DownloadCompleted(download),
+        Change::Failed => Event::DownloadFailed(download),
+        Change::Removed => Event::DownloadRemoved(download),
+    }
+}
+
+fn to_save_error(error: vesna_store::Error) -> SaveError {
+    match error.kind() {
+        vesna_store::ErrorKind::Corrupt => SaveError::Corrupt,
+        vesna_store::ErrorKind::DiskFull => SaveError::DiskFull,
+        _ => SaveError::Failed(DownloadFailure::SaveFailed(to_failure_cause(error))),
+    }
+}
+
+fn to_failure_cause(error: impl Into<Error>) -> FailureCause {
+    let Error { reason, parameters, message, .. } = error.into();
+    FailureCause { message, cause: reason, parameters }
+}

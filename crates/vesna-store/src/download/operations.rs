@@ -1,0 +1,129 @@
+//! The work on a download that runs off the event loop.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use vesna_downloads::{Recovery, SavedFile, Target};
+use vesna_proto::{FileInfo, Resume, Tags};
+
+use super::destination::Destination;
+use super::partial::{self, PartialPaths};
+use super::publish::Publication;
+use super::saved::delete_saved_file;
+use crate::error::IoResultExt;
+use crate::event::EventQueue;
+use crate::library::Library;
+use crate::{DataDirectory, Error};
+
+/// What the jobs share.
+pub(super) struct Operations {
+    pub(super) directory: DataDirectory,
+    pub(super) library: Arc<Library>,
+    pub(super) events: Arc<EventQueue>,
+    pub(super) is_stopping: AtomicBool,
+}
+
+impl Operations {
+    /// Returns whether a file saved in the existing `directory` would be shared or be the node's.
+    pub(super) fn is_reserved(&self, directory: &Path) -> bool {
+        let Ok(directory) = directory.canonicalize() else { return true };
+        self.directory.path().canonicalize().is_ok_and(|path| path == directory)
+            || self.library.list_shares().iter().any(|share| share.path == directory)
+    }
+
+    pub(super) fn resolve_destination(&self, target: &Target) -> Destination {
+        Destination::resolve(target, |directory| self.is_reserved(directory))
+    }
+
+    /// Returns a complete copy in the library, which publishing verifies.
+    pub(super) fn find_held_copy(&self, target: &Target) -> Option<Recovery> {
+        let held = self.library.find_file(&target.hash)?;
+        Some(describe_copy(&held.path, held.file.size))
+    }
+
+    /// Looks at the destination first: a crash may have followed the rename, and an earlier
+    /// version of a collection may have put the file there.
+    pub(super) fn recover(&self, target: &Target) -> Recovery {
+        let destination = self.resolve_destination(target);
+        let saved = self.create_publication(target, None, &destination).find_saved_copy();
+        if let Some((path, size)) = saved {
+            return describe_copy(&path, size);
+        }
+        let chunks = partial::recover_chunks(&self.directory, &target.hash, &self.is_stopping);
+        Recovery::Partial(chunks.map(|(size, verified)| Resume { size, verified }))
+    }
+
+    /// Saves the content of `target`, and returns its file and whether that is new.
+    pub(super) fn publish(&self, target: &Target, size: u64) -> Result<(SavedFile, bool), Error> {
+        let destination = self.resolve_destination(target);
+        let publication = self.create_publication(target, Some(size), &destination);
+        let partial = PartialPaths::new(&self.directory, &target.hash);
+        let adopted_path = publication.adopt_saved_copy()?;
+        let is_new = adopted_path.is_none();
+        let (path, tree_path) = match adopted_path {
+            Some(path) => (path, None),
+            None => self.write_file(target, &publication, &partial)?,
+        };
+        if let Err(error) = self.record_file(target, size, &path, tree_path) {
+            tracing::warn!(cause = %error.kind(), "cannot add a download to the library");
+        }
+        partial.delete_files();
+        Ok((SavedFile { path, size, directory_count: destination.directory_count }, is_new))
+    }
+
+    /// Moves the partial download if that is complete, or else copies a file of the library.
+    /// Returns the file's path and, in the first case, that of its tree.
+    fn write_file<'a>(
+        &self,
+        target: &Target,
+        publication: &Publication,
+        partial: &'a PartialPaths,
+    ) -> Result<(PathBuf, Option<&'a Path>), Error> {
+        match partial.content.exists().then(|| publication.move_from(&partial.content)) {
+            None | Some(Err(Error::ContentMismatch)) => {}
+            Some(result) => return Ok((result?, Some(&partial.tree))),
+        }
+        while let Some(held) = self.library.find_file(&target.hash) {
+            match publication.copy_from(&held.path) {
+                Err(Error::ContentMismatch) => self.library.report_corruption(&held.path),
+                result => return Ok((result?, None)),
+            }
+        }
+        Err(Error::ContentMismatch)
+    }
+
+    fn record_file(
+        &self,
+        target: &Target,
+        size: u64,
+        path: &Path,
+        tree_path: Option<&Path>,
+    ) -> std::io::Result<()> {
+        let (hash, name) = (target.hash, target.name.clone());
+        let file = FileInfo { hash, name, directory: String::new(), size, tags: Tags::default() };
+        self.library.add_download(path, file, tree_path)
+    }
+
+    /// Ends the offer of `file`, erases the library's record of it, and perhaps deletes it.
+    pub(super) fn remove(&self, file: &SavedFile, deletes_file: bool) -> Result<(), Error> {
+        if deletes_file {
+            delete_saved_file(file)?;
+        }
+        self.library.flush().add_context("write in", self.directory.path())
+    }
+
+    fn create_publication<'a>(
+        &'a self,
+        target: &Target,
+        size: Option<u64>,
+        destination: &'a Destination,
+    ) -> Publication<'a> {
+        let (directory, is_cancelled) = (&self.directory, &self.is_stopping);
+        Publication { directory, hash: target.hash, size, destination, is_cancelled }
+    }
+}
+
+fn describe_copy(path: &Path, size: u64) -> Recovery {
+    Recovery::Complete { name: path.file_name().unwrap_or_default().to_string_lossy().into(), size }
+}

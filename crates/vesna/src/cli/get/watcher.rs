@@ -1,0 +1,193 @@
+//! Follows the downloads of one `get` through the node's events.
+
+use std::collections::{HashMap, VecDeque};
+use std::fmt::Display;
+use std::mem::{Discriminant, discriminant};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, ensure};
+use ureq::http::Method;
+use vesna_node::{Download, DownloadError, DownloadState, Event, StallReason};
+
+use crate::api::types::{DownloadBatch, DownloadList, FriendList};
+use crate::api::{Client, Lines};
+use crate::cli::download::{describe_amount, describe_bytes, describe_rate, describe_state};
+use crate::cli::output::{Progress, format_count, print_notice};
+
+/// The least time between two sums over the downloads, of which there may be thousands.
+const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(super) struct Watcher<'a> {
+    client: &'a Client,
+    events: Lines<Event>,
+    /// The IDs that [`Self::wait_for_next`] has not returned, in the order of the items.
+    pending_ids: VecDeque<u64>,
+    downloads: HashMap<u64, Watched>,
+    waits_for_holder: bool,
+    reported_stalls: Vec<Discriminant<StallReason>>,
+    progress: Progress,
+    redraw_time: Instant,
+}
+
+struct Watched {
+    download: Download,
+    is_removed: bool,
+}
+
+impl<'a> Watcher<'a> {
+    /// Requests `batch`. Without `waits_for_holder`, a download that has no holder has ended.
+    pub(super) fn start(
+        client: &'a Client,
+        batch: &DownloadBatch,
+        waits_for_holder: bool,
+    ) -> Result<Self> {
+        // Subscribing comes first, so that no change is missed.
+        let events = client.open_stream(Method::GET, "events", &())?;
+        let DownloadList { downloads } = client.post("downloads/batch", batch)?;
+        let to_entry = |download: Download| (download.id, Watched { download, is_removed: false });
+        Ok(Self {
+            client,
+            events,
+            pending_ids: downloads.iter().map(|download| download.id).collect(),
+            downloads: downloads.into_iter().map(to_entry).collect(),
+            waits_for_holder,
+            reported_stalls: Vec::new(),
+            progress: Progress::new()?,
+            redraw_time: Instant::now(),
+        })
+    }
+
+    /// Waits until the next download has ended, and returns it with its result.
+    pub(super) fn wait_for_next(&mut self) -> Result<Option<(Download, Result<()>)>> {
+        let Some(id) = self.pending_ids.pop_front() else { return Ok(None) };
+        loop {
+            let watched = &self.downloads[&id];
+            if let Some(result) = self.get_result(watched) {
+                return Ok(Some((watched.download.clone(), result)));
+            }
+            if let Some(stall) = watched.download.stall {
+                self.report_stall(stall)?;
+            }
+            self.draw_progress(id);
+            self.read_event()?;
+        }
+    }
+
+    pub(super) fn print_notice(&self, text: impl Display) {
+        self.suspend_progress(|| print_notice(text));
+    }
+
+    /// Runs `print` while the progress bar is erased.
+    pub(super) fn suspend_progress<T>(&self, print: impl FnOnce() -> T) -> T {
+        self.progress.suspend(print)
+    }
+
+    fn get_result(&self, Watched { download, is_removed }: &Watched) -> Option<Result<()>> {
+        Some(Err(match (download.state, download.stall) {
+            (DownloadState::Completed, _) => return Some(Ok(())),
+            _ if *is_removed => anyhow!("the download was cancelled"),
+            (DownloadState::Failed | DownloadState::Missing, _) => {
+                anyhow!("{}", describe_state(download))
+            }
+            (DownloadState::Paused, _) => anyhow!("the download was paused; `get` resumes it"),
+            (DownloadState::Running, Some(StallReason::NotFound)) if !self.waits_for_holder => {
+                let cause = match &download.collection {
+                    Some(collection) => {
+                        let count = collection.file_count - collection.completed_file_count;
+                        let files = format_count(count as u64, "file");
+                        format!("no reachable node shares the collection's remaining {files}")
+                    }
+                    None => DownloadError::NotFound.to_string(),
+                };
+                let id = download.id;
+                anyhow!(
+                    "{cause}; the node keeps waiting: watch it with `get --wait`, or end it with \
+                     `download cancel {id}`"
+                )
+            }
+            (DownloadState::Running, _) => return None,
+        }))
+    }
+
+    fn read_event(&mut self) -> Result<()> {
+        let (download, is_removed) = match self.events.next().transpose()? {
+            Some(Event::DownloadRemoved(download)) => (download, true),
+            Some(
+                Event::DownloadChanged(download)
+                | Event::DownloadStarted(download)
+                | Event::DownloadProgress(download)
+                | Event::DownloadCompleted(download)
+                | Event::DownloadFailed(download),
+            ) => (download, false),
+            Some(_) => return Ok(()),
+            None => return self.subscribe_again(),
+        };
+        self.update_download(download, is_removed);
+        Ok(())
+    }
+
+    /// The node ends the stream of a client that falls behind, as a suspended one does.
+    fn subscribe_again(&mut self) -> Result<()> {
+        self.events = self.client.open_stream(Method::GET, "events", &())?;
+        let DownloadList { downloads } = self.client.get("downloads")?;
+        self.downloads.values_mut().for_each(|watched| watched.is_removed = true);
+        downloads.into_iter().for_each(|download| self.update_download(download, false));
+        Ok(())
+    }
+
+    fn update_download(&mut self, download: Download, is_removed: bool) {
+        if let Some(watched) = self.downloads.get_mut(&download.id) {
+            *watched = Watched { download, is_removed };
+        }
+    }
+
+    /// Reports, once, a stall that may last, unless the bar shows it.
+    fn report_stall(&mut self, stall: StallReason) -> Result<()> {
+        use StallReason::{Broken, Connecting, Offline, Queued, Searching};
+        if matches!(stall, Broken(_) | Connecting | Queued | Searching)
+            || self.reported_stalls.contains(&discriminant(&stall))
+        {
+            return Ok(());
+        }
+        self.reported_stalls.push(discriminant(&stall));
+        if stall == Offline && !self.waits_for_holder {
+            let FriendList { friends } = self.client.get("friends")?;
+            ensure!(
+                !friends.is_empty(),
+                "this node has no friends; the download waits for the first"
+            );
+        }
+        if !self.progress.is_visible() {
+            print_notice(format_args!("Waiting: {stall}."));
+        }
+        Ok(())
+    }
+
+    /// Shows the sum of all downloads, and the stall of `id` if no data arrives.
+    fn draw_progress(&mut self, id: u64) {
+        let is_single = self.downloads.len() == 1;
+        if !self.progress.is_visible() || (!is_single && Instant::now() < self.redraw_time) {
+            return;
+        }
+        self.redraw_time = Instant::now() + REDRAW_INTERVAL;
+        let sum = |get_value: fn(&Download) -> u64| -> u64 {
+            let values = self.downloads.values().map(|watched| get_value(&watched.download));
+            values.fold(0, u64::saturating_add)
+        };
+        let (verified_bytes, size) = (sum(|it| it.verified_bytes), sum(|it| it.size.unwrap_or(0)));
+        let current = &self.downloads[&id].download;
+        let amount = match is_single {
+            true => describe_amount(current),
+            false => {
+                let completed_count = sum(|it| u64::from(it.state == DownloadState::Completed));
+                let bytes = describe_bytes(verified_bytes, size);
+                format!("{completed_count} of {}, {bytes}", self.downloads.len())
+            }
+        };
+        let state = match sum(|it| it.bytes_per_s) {
+            0 => describe_state(current),
+            rate => describe_rate(rate, Some(size.saturating_sub(verified_bytes) / rate)),
+        };
+        self.progress.update(verified_bytes, size, &format!("{amount}, {state}"));
+    }
+}
