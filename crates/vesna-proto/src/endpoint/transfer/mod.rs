@@ -13,6 +13,8 @@ mod grant;
 mod hit_cache;
 mod liveness;
 mod locator_budget;
+#[cfg(test)]
+mod tests;
 mod upload;
 
 pub use download::Resume;

@@ -180,3 +180,55 @@ impl Discovery {
         if rate >= USEFUL_GAIN * self.extra_rate { 0 } else { self.extra_count }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+
+    /// Returns the seconds at which locators are sent in `duration_s`.
+    fn list_locator_times(
+        duration_s: u64,
+        network_load: f64,
+        get_state: impl Fn(u64) -> SourceState,
+    ) -> Vec<u64> {
+        let mut discovery = Discovery::new(Time::ZERO, false, &mut StdRng::seed_from_u64(1));
+        let is_sent = |&second: &u64| {
+            let now = Time::ZERO + Duration::from_secs(second);
+            let state = get_state(second);
+            let locator = discovery.find_due_locator(now, state, network_load, &Tuning::default());
+            locator.map(|locator| discovery.record_locator(now, &locator)).is_some()
+        };
+        (0..duration_s).filter(is_sent).collect()
+    }
+
+    #[test]
+    fn waiting_download_never_stops_and_slows_with_the_load_of_the_network() {
+        let [quiet, busy] =
+            [0.0, 1.0].map(|load| list_locator_times(86_400, load, |_| SourceState::Empty));
+        for times in [&quiet, &busy] {
+            assert_eq!(times[..4], [0, 8, 16, 24]);
+            assert!(times[times.len() - 1] > 86_400 - 2800);
+        }
+        assert!((100..2000).contains(&quiet.len()), "{} locators", quiet.len());
+        assert!(busy.len() < 110, "{} locators", busy.len());
+    }
+
+    #[test]
+    fn slow_download_repeats_locators_only_while_they_bring_speed() {
+        let to_state = |rate| SourceState::Slow { rate, remaining_time: Duration::MAX };
+        assert_eq!(list_locator_times(180, 0.0, |_| to_state(5.0)).len(), 2);
+        let growing = list_locator_times(60, 0.0, |second| to_state((second as f64 / 6.0).exp2()));
+        assert!(growing.len() >= 10, "{growing:?}");
+        let ending = SourceState::Slow { rate: 5.0, remaining_time: Duration::from_secs(2) };
+        assert_eq!(list_locator_times(60, 0.0, |_| ending), []);
+    }
+
+    #[test]
+    fn congested_routes_are_not_replaced_at_once() {
+        assert_eq!(list_locator_times(1, 0.0, |_| SourceState::Broken), [0]);
+        assert!(list_locator_times(120, 0.0, |_| SourceState::Congested)[0] >= 32);
+    }
+}

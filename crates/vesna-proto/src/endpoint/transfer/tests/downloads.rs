@@ -1,0 +1,207 @@
+//! Downloads that wait, break, or get forged hits.
+
+use super::testbed::{LINK, Testbed};
+use crate::tree::count_chunks;
+use crate::wire::{Kind, RouteError};
+use crate::{
+    BreakReason, CHUNK_LEN, ChunkSet, ContentHash, DownloadError, Event, FileInfo, Resume,
+    StallReason, Time,
+};
+
+fn create_hash(index: u16) -> ContentHash {
+    ContentHash(blake3::hash(&index.to_be_bytes()).into())
+}
+
+fn list_errors(testbed: &Testbed) -> Vec<DownloadError> {
+    let get_error = |event: &Event| match *event {
+        Event::DownloadUnavailable { error, .. } => Some(error),
+        _ => None,
+    };
+    testbed.downloader.events.iter().filter_map(get_error).collect()
+}
+
+fn list_breaks<'a>(events: impl IntoIterator<Item = &'a Event>) -> Vec<BreakReason> {
+    let get_reason = |event: &Event| match *event {
+        Event::CircuitBroken { reason, .. } => Some(reason),
+        _ => None,
+    };
+    events.into_iter().filter_map(get_reason).collect()
+}
+
+fn add_source(testbed: &mut Testbed, file: &FileInfo, spare_rate: f64) {
+    let source = testbed.create_source(file, spare_rate);
+    testbed.downloads.add_source(source);
+}
+
+/// Starts a download that takes minutes.
+fn start_slow_download(testbed: &mut Testbed) -> FileInfo {
+    let file = testbed.share_file(1, 2000 * CHUNK_LEN);
+    testbed.is_delivered = |cell| cell.kind != Kind::Data || cell.counter % 3 != 1;
+    add_source(testbed, &file, 1e5);
+    testbed.start_download(file.hash);
+    testbed.wait_until(20.0, |it| it.downloads.get_status(&file.hash).unwrap().verified_bytes > 0);
+    file
+}
+
+#[test]
+fn download_reports_a_missing_holder_once_and_goes_on_when_one_appears() {
+    let mut testbed = Testbed::new(1);
+    let file = testbed.share_file(1, 100_000);
+    testbed.start_download(file.hash);
+    let waited_s = testbed.wait_until(26.0, |testbed| !list_errors(testbed).is_empty());
+    assert!(waited_s >= 24.0, "{waited_s} s");
+    testbed.run_for(250.0);
+    assert_eq!(list_errors(&testbed), [DownloadError::NotFound]);
+    assert_eq!(
+        testbed.downloads.get_status(&file.hash).unwrap().stall,
+        Some(StallReason::NotFound)
+    );
+
+    let locator_count = testbed.locators.len();
+    testbed.wait_until(10.5, |testbed| testbed.locators.len() > locator_count);
+    add_source(&mut testbed, &file, 1e6);
+    testbed.wait_until(5.0, |testbed| testbed.is_verified(file.hash));
+}
+
+#[test]
+fn new_download_searches_at_once_beside_300_waiting_ones() {
+    for waited_s in [0.0, 120.0] {
+        let mut testbed = Testbed::new(2);
+        for index in 0..300 {
+            let resume = Resume { size: 100_000, verified: ChunkSet::new(count_chunks(100_000)) };
+            let context = &mut testbed.downloader.borrow_context();
+            testbed.downloads.start(context, create_hash(index), Some(resume));
+        }
+        testbed.run_for(0.5 + waited_s);
+        assert!(testbed.locators.len() <= 320 + 4 * waited_s as usize);
+        let hash = create_hash(300);
+        testbed.start_download(hash);
+        testbed.wait_until(0.6, |it| it.locators.iter().any(|&(_, other)| other == hash));
+    }
+}
+
+#[test]
+fn hits_for_thousands_of_files_serve_their_downloads_without_a_locator() {
+    let mut testbed = Testbed::new(3);
+    let files: Vec<_> = (0..4000).map(|id| testbed.share_file(id, 8)).collect();
+    files.iter().for_each(|file| add_source(&mut testbed, file, 1e6));
+    files.iter().for_each(|file| testbed.start_download(file.hash));
+    testbed.wait_until(60.0, |testbed| testbed.is_verified(files[3999].hash));
+    testbed.run_for(5.0);
+    assert!(files.iter().all(|file| testbed.downloads.get_status(&file.hash).is_none()));
+    assert_eq!(testbed.locators, []);
+}
+
+#[test]
+fn new_link_starts_a_locator_at_once() {
+    let mut testbed = Testbed::new(4);
+    testbed.start_download(create_hash(0));
+    testbed.run_for(1.0);
+    testbed.downloads.handle_link_up(testbed.now());
+    testbed.run_for(0.5);
+    assert_eq!(testbed.locators.len(), 2);
+}
+
+#[test]
+fn own_link_that_goes_down_breaks_the_circuit_and_starts_a_locator_at_once() {
+    let mut testbed = Testbed::new(5);
+    start_slow_download(&mut testbed);
+    testbed.locators.clear();
+    let other_link = crate::LinkId::from_bytes([2; 6]);
+    testbed.downloader.scheduler.add_link(Time::ZERO, other_link, 0);
+    testbed.downloader.scheduler.remove_link(LINK);
+    testbed.run_for(0.3);
+    assert_eq!(list_breaks(&testbed.downloader.events), [BreakReason::LinkDown]);
+    assert_eq!(testbed.locators.len(), 1);
+}
+
+#[test]
+fn end_that_missed_the_error_learns_the_reason_from_the_other() {
+    for is_error_at_source in [false, true] {
+        let mut testbed = Testbed::new(6);
+        testbed.is_recording = true;
+        start_slow_download(&mut testbed);
+        testbed.is_delivered = |_| false;
+        testbed.run_for(3.5);
+        let cell = testbed.replies.last().unwrap().clone();
+        let mut error: RouteError = cell.into_error(BreakReason::Congested);
+        if is_error_at_source {
+            testbed
+                .uploads
+                .handle_error(&mut testbed.holder.borrow_context(), None, &error)
+                .unwrap();
+        } else {
+            let context = &mut testbed.downloader.borrow_context();
+            let is_accepted = (1..1000).any(|counter| {
+                error.counter = counter;
+                testbed.downloads.handle_error(context, None, &error).is_ok()
+            });
+            assert!(is_accepted);
+        }
+        testbed.run_for(1.5);
+        testbed.is_delivered = |_| true;
+        testbed.run_for(15.0);
+        assert_eq!(list_breaks(&testbed.downloader.events), [BreakReason::Congested]);
+        assert_eq!(list_breaks(&testbed.holder.events), [BreakReason::Congested]);
+    }
+}
+
+#[test]
+fn renewed_grant_reopens_a_circuit_after_the_hit_has_expired() {
+    let mut testbed = Testbed::new(7);
+    let file = testbed.share_file(1, 2000 * CHUNK_LEN);
+    testbed.is_delivered = |cell| cell.kind != Kind::Data || cell.counter % 3 != 1;
+    add_source(&mut testbed, &file, 1e5);
+    testbed.run_for(600.0);
+    testbed.start_download(file.hash);
+    testbed.run_for(20.0);
+    testbed.downloads.stop(&mut testbed.downloader.borrow_context(), &file.hash);
+    testbed.run_for(120.0);
+    testbed.start_download(file.hash);
+    testbed.is_delivered = |_| true;
+    testbed.wait_until(60.0, |testbed| testbed.is_verified(file.hash));
+}
+
+#[test]
+fn hundreds_of_forged_hits_with_the_top_mark_do_not_block_a_download() {
+    for (seed, size_offset) in (0..8).zip([0, 1 << 20].into_iter().cycle()) {
+        let (mut testbed, mut forger) = (Testbed::new(seed), Testbed::new(100));
+        let file = testbed.share_file(1, 64 * CHUNK_LEN);
+        let claim = FileInfo { size: file.size + size_offset, ..file.clone() };
+        testbed.start_download(file.hash);
+        let repeated = forger.create_source(&claim, 1e9);
+        for index in 0..2000 {
+            let source =
+                if index < 300 { forger.create_source(&claim, 1e9) } else { repeated.clone() };
+            testbed.downloads.add_source(source);
+            testbed.run_for(if index == 0 { 0.1 } else { 0.0 });
+        }
+        add_source(&mut testbed, &file, 2e5);
+        testbed.wait_until(25.0, |testbed| testbed.is_verified(file.hash));
+    }
+}
+
+#[test]
+fn source_that_delivered_nothing_cannot_report_a_resumed_download_as_corrupt() {
+    let mut testbed = Testbed::new(8);
+    let file = testbed.share_file(1, 100_000);
+    testbed.holder.storage.files.get_mut(&file.hash).unwrap().1.fill(0xff);
+    let resume = Resume { size: file.size, verified: ChunkSet::new(count_chunks(file.size)) };
+    testbed.downloads.start(&mut testbed.downloader.borrow_context(), file.hash, Some(resume));
+    add_source(&mut testbed, &file, 1e6);
+    testbed.run_for(60.0);
+    assert_eq!(list_breaks(&testbed.downloader.events), [BreakReason::CorruptData]);
+    assert_eq!(list_errors(&testbed), [DownloadError::NotFound]);
+}
+
+#[test]
+fn chunks_that_overtake_the_proof_of_the_size_are_not_requested_again() {
+    let mut testbed = Testbed::new(9);
+    let file = testbed.share_file(1, 8 * CHUNK_LEN);
+    testbed.is_recording = true;
+    testbed.is_delivered = |cell| (cell.kind, cell.counter) != (Kind::Data, 1);
+    add_source(&mut testbed, &file, 1e9);
+    testbed.start_download(file.hash);
+    testbed.wait_until(10.0, |testbed| testbed.is_verified(file.hash));
+    assert_eq!(testbed.replies.iter().filter(|cell| cell.kind == Kind::Data).count(), 9);
+}

@@ -1,0 +1,184 @@
+//! The two ends of circuits, joined by one link without queues.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use crate::endpoint::transfer::{Downloads, DropReason, Grant, Source, Uploads};
+use crate::endpoint::{Context, DelayQueue, Path, Transit};
+use crate::route::{NextHop, Purpose, Router, VirtualHops};
+use crate::scheduler::Scheduler;
+use crate::testing::MemoryStorage;
+use crate::tree::Tree;
+use crate::wire::{Cell, Marks};
+use crate::{ContentHash, Event, FileInfo, KeyRing, LinkId, Tags, Time, Tuning};
+
+pub(super) const LINK: LinkId = LinkId::from_bytes([1; LinkId::LEN]);
+
+const STEP: Duration = Duration::from_millis(50);
+
+/// What a [`Context`] borrows.
+pub(super) struct Node {
+    pub(super) now: Time,
+    pub(super) tuning: Tuning,
+    pub(super) router: Router,
+    pub(super) scheduler: Scheduler,
+    pub(super) storage: MemoryStorage,
+    pub(super) rng: StdRng,
+    pub(super) events: VecDeque<Event>,
+    outbox: DelayQueue<Transit>,
+}
+
+impl Node {
+    fn new(seed: u64) -> Self {
+        let (mut rng, tuning) = (StdRng::seed_from_u64(seed), Tuning::default());
+        let mut router = Router::new(KeyRing::generate(&mut rng), &tuning);
+        router.add_link(LINK);
+        let mut scheduler = Scheduler::new();
+        scheduler.add_link(Time::ZERO, LINK, seed);
+        scheduler.set_uplink_rate(2.5e6, tuning.hit_share);
+        let (storage, events, outbox) = (Default::default(), VecDeque::new(), DelayQueue::new());
+        Self { now: Time::ZERO, tuning, router, scheduler, storage, rng, events, outbox }
+    }
+
+    pub(super) fn borrow_context(&mut self) -> Context<'_> {
+        let Self { now, tuning, router, scheduler, storage, rng, outbox, events } = self;
+        Context { now: *now, tuning, router, scheduler, storage, rng, outbox, events }
+    }
+
+    fn poll_cell(&mut self) -> Option<Cell> {
+        let Transit { arrival, next, mut cell } = self.outbox.pop_due(self.now)?;
+        self.router.push(&mut cell.reverse, arrival, next, Purpose::Circuit);
+        Some(cell)
+    }
+
+    fn pop_route(&mut self, cell: &mut Cell) -> NextHop {
+        self.router.pop(self.now, &mut cell.forward, LINK, Purpose::Circuit, &mut self.rng)
+    }
+}
+
+pub(super) struct Testbed {
+    pub(super) downloader: Node,
+    pub(super) downloads: Downloads,
+    pub(super) holder: Node,
+    pub(super) uploads: Uploads,
+    /// Cells for which this returns `false` are lost.
+    pub(super) is_delivered: fn(&Cell) -> bool,
+    /// Whether the cells of the holder are kept in `replies`.
+    pub(super) is_recording: bool,
+    pub(super) replies: Vec<Cell>,
+    /// Why the holder discarded cells.
+    pub(super) drop_reasons: Vec<DropReason>,
+    pub(super) locators: Vec<(Time, ContentHash)>,
+}
+
+impl Testbed {
+    pub(super) fn new(seed: u64) -> Self {
+        Self {
+            downloader: Node::new(2 * seed),
+            downloads: Downloads::new(),
+            holder: Node::new(2 * seed + 1),
+            uploads: Uploads::new(),
+            is_delivered: |_| true,
+            is_recording: false,
+            replies: Vec::new(),
+            drop_reasons: Vec::new(),
+            locators: Vec::new(),
+        }
+    }
+
+    pub(super) fn now(&self) -> Time {
+        self.downloader.now
+    }
+
+    /// Makes the holder share `size` bytes that depend on `id`.
+    pub(super) fn share_file(&mut self, id: u32, size: usize) -> FileInfo {
+        let content: Vec<u8> = id.to_be_bytes().into_iter().cycle().take(size).collect();
+        let tree = Tree::build(&content);
+        let (hash, size) = (tree.hash(), tree.size());
+        self.holder.storage.files.insert(hash, (tree, content));
+        FileInfo {
+            hash,
+            name: id.to_string(),
+            directory: String::new(),
+            size,
+            tags: Tags::default(),
+        }
+    }
+
+    /// Returns the grant and the path of a new hit of the holder.
+    pub(super) fn issue_hit(&mut self, hash: &ContentHash) -> (Grant, Path) {
+        let grant = Grant::issue(&mut self.holder.borrow_context(), hash);
+        let Node { now, router, rng, .. } = &mut self.holder;
+        let hops = VirtualHops::default();
+        let (mut route, arrival) =
+            router.start_route(*now, grant.ticket(), &hops, Purpose::Circuit, rng);
+        router.push(&mut route, arrival, LINK, Purpose::Circuit);
+        (grant, Path { link: LINK, route, hops })
+    }
+
+    /// Returns a source for `file` whose route has `spare_rate`, in bytes per second.
+    pub(super) fn create_source(&mut self, file: &FileInfo, spare_rate: f64) -> Source {
+        let (grant, path) = self.issue_hit(&file.hash);
+        let mut marks = Marks::new(1.0);
+        marks.record_hop(spare_rate, Duration::ZERO);
+        Source::new(self.now(), file.clone(), grant, path, marks)
+    }
+
+    pub(super) fn start_download(&mut self, hash: ContentHash) {
+        self.downloads.start(&mut self.downloader.borrow_context(), hash, None);
+    }
+
+    pub(super) fn is_verified(&self, hash: ContentHash) -> bool {
+        self.downloader.events.contains(&Event::DownloadVerified { hash })
+    }
+
+    pub(super) fn run_for(&mut self, seconds: f64) {
+        let end = self.now() + Duration::from_secs_f64(seconds);
+        while self.now() < end {
+            self.step();
+        }
+    }
+
+    /// Runs until `condition` holds, and returns the seconds that passed. Panics after `timeout_s`.
+    #[track_caller]
+    pub(super) fn wait_until(&mut self, timeout_s: f64, condition: impl Fn(&Self) -> bool) -> f64 {
+        let started_at = self.now();
+        while !condition(self) {
+            assert!(
+                (self.now() - started_at).as_secs_f64() < timeout_s,
+                "not within {timeout_s} s"
+            );
+            self.step();
+        }
+        (self.now() - started_at).as_secs_f64()
+    }
+
+    fn step(&mut self) {
+        let now = self.now() + STEP;
+        (self.downloader.now, self.holder.now) = (now, now);
+        let hashes = self.downloads.handle_timeout(&mut self.downloader.borrow_context());
+        self.locators.extend(hashes.into_iter().map(|hash| (now, hash)));
+        while let Some(mut cell) = self.downloader.poll_cell() {
+            if (self.is_delivered)(&cell)
+                && let NextHop::Local(origin) = self.holder.pop_route(&mut cell)
+            {
+                let context = &mut self.holder.borrow_context();
+                self.drop_reasons
+                    .extend(self.uploads.handle_cell(context, LINK, &origin, cell).err());
+            }
+        }
+        while self.uploads.apply_next_input(&mut self.holder.borrow_context()) {}
+        while let Some(mut cell) = self.holder.poll_cell() {
+            self.replies.extend(self.is_recording.then(|| cell.clone()));
+            if (self.is_delivered)(&cell)
+                && let NextHop::Local(origin) = self.downloader.pop_route(&mut cell)
+            {
+                let context = &mut self.downloader.borrow_context();
+                self.downloads.handle_cell(context, LINK, &origin, cell).ok();
+            }
+        }
+    }
+}
