@@ -1,21 +1,22 @@
-"""Measures how often search terms match when they should, and when they should not.
+"""Measures how often a query finds a word when it should, and when it should not.
 
-Run from the repository's root, after `pip install iuliia pymorphy3 wordfreq`. With `--verbose`, it
-prints examples of each kind of error.
+Run from the repository's root, after
+`pip install iuliia pymorphy3 pymorphy3-dicts-uk snowballstemmer wordfreq`.
 """
 
+import argparse
 import collections
 import itertools
 import random
 import re
 import subprocess
-import sys
+from collections.abc import Callable, Iterable
 
-import iuliia
-import pymorphy3
+import iuliia  # type: ignore
+import pymorphy3  # type: ignore
+import snowballstemmer  # type: ignore
 import wordfreq
 
-WORD_COUNT = 20_000
 SCHEMAS = [
     "bgn_pcgn",
     "icao_doc_9303",
@@ -26,82 +27,131 @@ SCHEMAS = [
     "gost_779_alt",
     "scientific",
 ]
+PATTERNS = {"ru": "[а-яё]{3,}", "uk": "[а-щьюяєіїґ]{3,}", "en": "[a-z]{3,}"}
+
+Pair = tuple[str, str]
+"""A query and a name."""
 
 
-def extract_terms(texts):
+def run_example(name: str, lines: Iterable[str]) -> list[str]:
+    command = ["cargo", "run", "-q", "-p", "vesna-proto", "--example", name]
+    text = "".join(f"{line}\n" for line in lines)
+    return subprocess.check_output(command, input=text, text=True).splitlines()
+
+
+def extract_terms(texts: Iterable[str]) -> dict[str, list[set[str]]]:
     """Returns a map from each text to its query terms and its file terms."""
-    texts = sorted(set(texts))
-    command = ["cargo", "run", "-q", "-p", "vesna-proto", "--example", "print_terms"]
-    output = subprocess.check_output(command, input="\n".join(texts) + "\n", text=True)
-    rows = ([set(part.split()) for part in line.split("\t")] for line in output.splitlines())
-    return dict(zip(texts, rows, strict=True))
+    distinct_texts = sorted(set(texts))
+    lines = run_example("print_terms", distinct_texts)
+    rows = ([set(part.split()) for part in line.split("\t")] for line in lines)
+    return dict(zip(distinct_texts, rows, strict=True))
 
 
-def print_rate(label, errors, total_count, is_recall):
-    rate = len(errors) / total_count
-    print(f"{label}: {1 - rate if is_recall else rate:.1%} of {total_count}")
-    if "--verbose" in sys.argv:
-        print("   ", random.Random(1).sample(errors, min(len(errors), 25)))
+def select_accepted(pairs: list[Pair]) -> list[Pair]:
+    verdicts = run_example("judge_pairs", map("\t".join, pairs))
+    return [pair for pair, verdict in zip(pairs, verdicts, strict=True) if verdict == "true"]
 
 
-def measure_recall(label, pairs):
-    """Prints the share of (query, name) pairs that match."""
+def print_examples(pairs: Iterable[Pair], count: int) -> None:
+    candidates = sorted(pairs)
+    if count:
+        sample = random.Random(1).sample(candidates, min(len(candidates), count))
+        print("   ", ", ".join("/".join(pair) for pair in sample))
+
+
+def measure_recall(label: str, pairs: list[Pair], example_count: int) -> None:
+    """Prints the share of `pairs` that the terms find, and that the searcher then accepts."""
     terms = extract_terms(itertools.chain.from_iterable(pairs))
-    misses = [(query, name) for query, name in pairs if not terms[query][0] <= terms[name][1]]
-    print_rate(f"found, {label}", misses, len(pairs), is_recall=True)
+    candidates = [(query, name) for query, name in pairs if terms[query][0] <= terms[name][1]]
+    accepted = select_accepted(candidates)
+    print(
+        f"found, {label}: {len(accepted) / len(pairs):.1%} of {len(pairs)}"
+        f" (candidates {len(candidates) / len(pairs):.1%})"
+    )
+    print_examples(set(pairs) - set(accepted), example_count)
 
 
-def measure_confusion(label, words):
-    """Prints the share of `words` that also find another one of them."""
+def measure_confusion(
+    label: str, words: list[str], is_related: Callable[[str, str], bool], example_count: int
+) -> None:
+    """Prints the share of `words` that find an unrelated one of them."""
     terms = extract_terms(words)
     words_by_term = collections.defaultdict(set)
     for word in words:
         for term in terms[word][1]:
             words_by_term[term].add(word)
-    found = {
-        word: set.intersection(*(words_by_term[term] for term in terms[word][0])) for word in words
-    }
-    errors = [(word, sorted(found[word] - {word})[:3]) for word in words if len(found[word]) > 1]
-    print_rate(f"finds another word, {label}", errors, len(words), is_recall=False)
-    print(f"    words found per query: {sum(map(len, found.values())) / len(words):.2f}")
+    candidates = [
+        (query, name)
+        for query in words
+        for name in set.intersection(*(words_by_term[term] for term in terms[query][0]))
+        if not is_related(query, name)
+    ]
+    accepted = select_accepted(candidates)
+    shares = [len({query for query, _ in pairs}) / len(words) for pairs in (accepted, candidates)]
+    print(f"finds another word, {label}: {shares[0]:.1%} of {len(words)} (terms {shares[1]:.1%})")
+    print_examples(accepted, example_count)
 
 
-def list_frequent_words(language, pattern):
-    words = (word for word in wordfreq.iter_wordlist(language) if re.fullmatch(pattern, word))
-    return list(itertools.islice(words, WORD_COUNT))
+def measure_snowball(label: str, pairs: list[Pair], lemmas: list[str]) -> None:
+    """Prints the figures of equal Snowball stems, the usual alternative, for comparison."""
+    stem = snowballstemmer.stemmer("russian").stemWord
+    recall = sum(stem(query.lower()) == stem(name.lower()) for query, name in pairs) / len(pairs)
+    counts = collections.Counter(map(stem, lemmas))
+    confusion = sum(count for count in counts.values() if count > 1) / len(lemmas)
+    print(f"Snowball, {label}: found {recall:.1%}; finds another lemma {confusion:.1%}")
 
 
-def main():
-    russian = list_frequent_words("ru", "[а-яё]{3,}")
-    analyzer = pymorphy3.MorphAnalyzer()
-    parses = [(word, analyzer.parse(word)[0]) for word in russian]
-    is_name = lambda tag: bool({"Name", "Surn", "Geox"} & tag.grammemes)
-    lemmas = set()
-    for label, is_selected in [
-        ("names and places", is_name),
-        ("nouns", lambda tag: tag.POS == "NOUN" and not is_name(tag)),
-        ("adjectives", lambda tag: tag.POS == "ADJF" and not is_name(tag)),
-    ]:
-        spell = str.capitalize if is_selected is is_name else str
-        pairs = [
-            (spell(parse.normal_form), spell(word))
-            for word, parse in parses
-            if is_selected(parse.tag)
-        ]
-        lemmas.update(lemma for lemma, _ in pairs)
-        pairs = [(lemma, word) for lemma, word in pairs if lemma != word]
-        measure_recall(f"{label}, inflected name", pairs)
-        measure_recall(f"{label}, inflected query", [(word, lemma) for lemma, word in pairs])
-    for name in SCHEMAS:
-        schema = iuliia.schemas.get(name)
-        measure_recall(f"romanized by {name}", [(schema.translate(word), word) for word in russian])
-    measure_confusion("Russian lemmas", sorted({lemma.lower() for lemma in lemmas}))
-    measure_confusion("English words", list_frequent_words("en", "[a-z]{3,}"))
-    rng = random.Random(1)
-    draw_word = lambda: "".join(rng.choice("bdgklmnprstvz") + rng.choice("aeiou") for _ in range(4))
+def measure_inflection(language: str, words: list[str], example_count: int) -> None:
+    analyzer = pymorphy3.MorphAnalyzer(lang=language)
+    parses = {word: analyzer.parse(word) for word in words}
+    groups: dict[str, list[Pair]] = {"names and places": [], "nouns": [], "adjectives": []}
+    for word, (parse, *_) in parses.items():
+        if {"Name", "Surn", "Geox"} & parse.tag.grammemes:
+            groups["names and places"].append((parse.normal_form.capitalize(), word.capitalize()))
+        elif parse.tag.POS in ("NOUN", "ADJF"):
+            label = "nouns" if parse.tag.POS == "NOUN" else "adjectives"
+            groups[label].append((parse.normal_form, word))
+    lemmas = {lemma.lower() for pairs in groups.values() for lemma, _ in pairs}
+    lemma_list = sorted(lemma for lemma in lemmas if re.fullmatch(PATTERNS[language], lemma))
+    for label, group in groups.items():
+        pairs = [(lemma, word) for lemma, word in group if lemma != word]
+        if not pairs:
+            continue
+        measure_recall(f"{language} {label}, inflected name", pairs, example_count)
+        reversed_pairs = [(word, lemma) for lemma, word in pairs]
+        measure_recall(f"{language} {label}, inflected query", reversed_pairs, example_count)
+        if language == "ru":
+            measure_snowball(label, pairs, lemma_list)
+
+    def list_lemmas(word: str) -> set[str]:
+        return {parse.normal_form for parse in analyzer.parse(word)}
+
+    measure_confusion(f"{language} lemmas", lemma_list, str.__eq__, example_count)
     measure_confusion(
-        "made-up words of 4 syllables", sorted({draw_word() for _ in range(WORD_COUNT)})
+        f"{language} lemmas, unless one is a form of the other",
+        lemma_list,
+        lambda query, name: bool(list_lemmas(query) & list_lemmas(name)),
+        example_count,
     )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--skip", type=int, default=0, help="most frequent words to leave out")
+    parser.add_argument("--count", type=int, default=20_000, help="words of each language")
+    parser.add_argument("--examples", type=int, default=0, help="errors to print of each kind")
+    arguments = parser.parse_args()
+
+    def list_words(language: str) -> list[str]:
+        words = filter(re.compile(PATTERNS[language]).fullmatch, wordfreq.iter_wordlist(language))
+        return list(itertools.islice(words, arguments.skip, arguments.skip + arguments.count))
+
+    for language in ("ru", "uk"):
+        measure_inflection(language, list_words(language), arguments.examples)
+    for name in SCHEMAS:
+        pairs = [(iuliia.schemas.get(name).translate(word), word) for word in list_words("ru")]
+        measure_recall(f"romanized by {name}", pairs, arguments.examples)
+    measure_confusion("English words", list_words("en"), str.__eq__, arguments.examples)
 
 
 if __name__ == "__main__":

@@ -5,10 +5,17 @@
 
 use unicode_normalization::UnicodeNormalization;
 
-use super::words::APOSTROPHES;
+use super::tokens::APOSTROPHES;
 
-/// Letters of Ukrainian and Belarusian that Russian lacks, after normalization.
-pub(super) const UKRAINIAN_LETTERS: [char; 6] = ['і', 'І', 'є', 'Є', 'ґ', 'Ґ'];
+/// What Ukrainian and Belarusian have, after normalization, and Russian lacks.
+const UKRAINIAN_MARKERS: [&str; 8] = ["і", "І", "є", "Є", "ґ", "Ґ", "ський", "ського"];
+
+/// Letters of Russian that Ukrainian lacks.
+pub(super) const RUSSIAN_ONLY_LETTERS: [char; 3] = ['ъ', 'ы', 'э'];
+
+/// Latin and Cyrillic letters that look alike in upper or lower case, at equal indexes.
+const LATIN_HOMOGLYPHS: &str = "abcehikmoptxy";
+const CYRILLIC_HOMOGLYPHS: &str = "авсенікмортху";
 
 /// The romanization of `а` to `я`.
 const RUSSIAN_LETTERS: [&str; 32] = [
@@ -54,18 +61,45 @@ pub(super) enum Romanization {
 const MIN_SCIENTIFIC_LETTER_COUNT: usize = 7;
 
 impl Romanization {
-    /// Returns the other romanizations that spell `word` differently.
+    /// Returns the other romanizations that spell lower-case `word` differently.
     pub(super) fn list_alternatives(word: &str, is_ukrainian: bool) -> impl Iterator<Item = Self> {
-        let lowercase = word.to_lowercase();
-        let has_carons = lowercase.contains(['ж', 'ч', 'ш', 'щ'])
-            && lowercase.chars().count() >= MIN_SCIENTIFIC_LETTER_COUNT;
+        let has_carons = word.contains(['ж', 'ч', 'ш', 'щ'])
+            && word.chars().count() >= MIN_SCIENTIFIC_LETTER_COUNT;
         [('ж', "j"), ('х', "x"), ('х', "ch")]
             .into_iter()
             .chain(is_ukrainian.then_some(('г', "h")))
-            .filter(move |&(letter, _)| lowercase.contains(letter))
+            .filter(move |&(letter, _)| word.contains(letter))
             .map(|(letter, latin)| Self::Replacing(letter, latin))
             .chain(has_carons.then_some(Self::Scientific))
     }
+}
+
+pub(super) fn is_ukrainian_text(text: &str) -> bool {
+    UKRAINIAN_MARKERS.iter().any(|marker| text.contains(marker))
+}
+
+pub(super) fn is_cyrillic(character: char) -> bool {
+    matches!(character, '\u{400}'..='\u{52f}')
+}
+
+/// Puts lower-case `word` into one script, if its letters of the other script have look-alikes.
+pub(super) fn replace_homoglyphs(word: String) -> String {
+    let latin_count = word.bytes().filter(u8::is_ascii_lowercase).count();
+    let cyrillic_count = word.chars().filter(|&character| is_cyrillic(character)).count();
+    if latin_count == 0 || cyrillic_count == 0 {
+        return word;
+    }
+    let convert = |to_cyrillic: bool| -> Option<String> {
+        let pairs = LATIN_HOMOGLYPHS.chars().zip(CYRILLIC_HOMOGLYPHS.chars());
+        let convert_letter = |letter: char| match to_cyrillic {
+            _ if is_cyrillic(letter) == to_cyrillic => Some(letter),
+            true => pairs.clone().find(|pair| pair.0 == letter).map(|pair| pair.1),
+            false => pairs.clone().find(|pair| pair.1 == letter).map(|pair| pair.0),
+        };
+        word.chars().map(convert_letter).collect()
+    };
+    let is_mostly_cyrillic = cyrillic_count >= latin_count;
+    convert(is_mostly_cyrillic).or_else(|| convert(!is_mostly_cyrillic)).unwrap_or(word)
 }
 
 /// Returns normalized `word` in lower case, and in ASCII if its script has letter case.

@@ -1,4 +1,4 @@
-//! Removal of Slavic case endings from folded words.
+//! Removal of Slavic case endings from folded words, for terms.
 //!
 //! Endings are removed until none is left. A nominative that merely looks inflected (`Вадим`)
 //! therefore reaches the same stem as its real inflections (`Вадима`, `Вадимом`). Derivational
@@ -35,15 +35,17 @@ pub(super) fn reduce_to_stem(mut word: Vec<u8>) -> String {
     {
         word.remove(word.len() - 2);
     }
+    // Ukrainian alternates this vowel, as in `Львів` and `Львові`, or `Київ` and `Києва`.
+    if let [_, .., vowel @ (b'e' | b'i'), b'v'] = word.as_mut_slice() {
+        *vowel = b'o';
+    }
     word.into_iter().map(char::from).collect()
 }
 
-/// Returns `word` without `ов` or `ев`, unless its capital letter marks it as a surname.
+/// Returns lower-case `word` without the `ов` or `ев` of a genitive plural.
 pub(super) fn strip_genitive_plural(word: &str) -> Option<&str> {
-    let is_capitalized = word.starts_with(char::is_uppercase) && word.ends_with('в');
-    let stem =
-        ["ов", "ев", "ів", "ОВ", "ЕВ", "ІВ"].iter().find_map(|end| word.strip_suffix(end))?;
-    (!is_capitalized && stem.chars().count() >= MIN_STEM_LEN).then_some(stem)
+    let stem = ["ов", "ев", "ів"].iter().find_map(|ending| word.strip_suffix(ending))?;
+    (stem.chars().count() >= MIN_STEM_LEN).then_some(stem)
 }
 
 fn is_vowel(letter: &u8) -> bool {

@@ -14,9 +14,15 @@ fn describe_file(name: &str) -> FileInfo {
     }
 }
 
+/// Returns the rank of `file` if the network's terms find it and the searcher accepts it.
+fn find_rank(query: &str, file: &FileInfo) -> Option<Rank> {
+    let file_terms = extract_file_terms(file);
+    let is_candidate = extract_terms(query).iter().all(|term| file_terms.contains(term));
+    Query::parse(query).judge(file).ok().filter(|_| is_candidate)
+}
+
 fn is_match(query: &str, file: &FileInfo) -> bool {
-    let (terms, file_terms) = (extract_terms(query), extract_file_terms(file));
-    !terms.is_empty() && terms.iter().all(|term| file_terms.contains(term))
+    find_rank(query, file).is_some()
 }
 
 /// Asserts the result of each of the comma-separated queries against each name.
@@ -139,6 +145,163 @@ fn different_words_and_numbers_do_not_match() {
 }
 
 #[test]
+fn words_that_only_share_a_term_do_not_match() {
+    assert_matches(
+        false,
+        &[
+            ("жесть.mp3", "есть"),
+            ("роса.mp3", "Россия, Rossiya"),
+            ("Россия.mp3", "роса, rosa"),
+            ("Артём", "арт"),
+            ("война", "воин, вон"),
+            ("Голодомор", "Холодомор"),
+            ("год", "ход, hod"),
+            ("car", "care"),
+        ],
+    );
+}
+
+#[test]
+fn date_is_one_value_in_any_notation() {
+    let notations = "1987-01-09, 19870109, 09011987, 9.1.1987, 09.01.1987, 09-01-1987, 1987_01_09, \
+        09.01.87, 87-01-09, 9 января 1987, 9-го января 1987 года, 9января1987г, 9 січня 1987, \
+        9 yanvarya 1987, January 9th 1987, 9 Jan 1987, 1987 01 09, 9 1 1987";
+    let coarser = "эфир 1987, январь 1987, 1987-01, 1987 01, 01.1987, 9 января, 09.01";
+    let others = "01.09.1987, 1987-09-01, 19870901, 1 сентября 1987, 9 января 1988, 1987-09, \
+        сентябрь 1987, 1 сентября, 1988";
+    for notation in notations.split(", ") {
+        let name = format!("01. эфир_{notation}.mp3");
+        assert_matches(true, &[(&name, notations), (&name, coarser)]);
+        assert_matches(false, &[(&name, others)]);
+    }
+    assert_matches(
+        true,
+        &[
+            ("эфир 1.4.2020.mp3", "01.04.2020"),
+            ("06/25/1974", "25.06.1974"),
+            ("rec19870109123000", "9 января 1987"),
+            ("01.09.01.1987", "9 января 1987"),
+            ("03 - Концерт 1975", "1975 03"),
+            ("Выпуск 09.01.1987", "выпуск 9 января 1987"),
+        ],
+    );
+    assert_matches(
+        false,
+        &[("эфир 2020-01-04.mp3", "01.04.2020, 1 4 2020, эфир 4"), ("эфир 12-10-45", "1945")],
+    );
+}
+
+#[test]
+fn part_is_one_value_with_its_number() {
+    let notations = "часть 2, часть 02, ч.2, ч2, Часть №2, часть II, часть вторая, вторая часть, \
+        2-я часть, 2 часть, part 2, Part two, chast 2, частина 2";
+    for notation in notations.split(", ") {
+        let name = format!("Хроника, выпуск 5, {notation}.mp3");
+        assert_matches(true, &[(&name, notations), (&name, "выпуск 5 часть 2, хроника 5")]);
+        assert_matches(false, &[(&name, "часть 5, выпуск 2, часть 12, глава 2")]);
+    }
+    assert_matches(
+        true,
+        &[("2 сезон 5 серия", "сезон 2 серия 5"), ("Лекция о музыке 02", "лекция 2, лекция")],
+    );
+    assert_matches(
+        false,
+        &[("2 сезон 5 серия", "сезон 5"), ("01 Глава 2", "глава 1"), ("Часть 2 из 5", "часть 5")],
+    );
+}
+
+#[test]
+fn ukrainian_forms_and_romanizations_match() {
+    assert_matches(
+        true,
+        &[
+            ("Голодомор.mp3", "Holodomor, Golodomor"),
+            ("у Львові.mp3", "Львів, Львова, Lviv, Львов"),
+            ("Львів", "у Львові, Львова"),
+            ("Київ", "Києва, Києві, Киев, Kyiv, Kiev"),
+            ("Тернопіль", "Тернополя"),
+            ("у Празі", "Прага, Praha"),
+            ("Ігор і Богдан", "Ihor Bohdan"),
+            ("Чайковський", "Чайковский, Чайковського"),
+        ],
+    );
+}
+
+#[test]
+fn abbreviations_and_letters_of_the_other_script_match() {
+    assert_matches(
+        true,
+        &[
+            ("Д.Д.Т.mp3", "ДДТ, Д.Д.Т., DDT"),
+            ("ДДТ - Осень", "Д.Д.Т. осень, д. д. т"),
+            ("Б.Г. Концерт", "БГ, Б.Г."),
+            ("\u{43}ахаров", "Сахаров, Sakharov"),
+            ("Сахаров", "\u{43}\u{61}харов"),
+            ("\u{421}hopin", "Chopin"),
+            ("Ки\u{69}в", "Київ"),
+        ],
+    );
+    assert_matches(false, &[("А.Д. Сахаров", "ад"), ("Д.Д.Т. Осень", "Д.Т.П. осень")]);
+}
+
+#[test]
+fn initials_and_the_word_year_are_optional() {
+    assert_matches(
+        true,
+        &[
+            ("Интервью 1975.mp3", "интервью 1975 год, интервью 1975 года, интервью 1975г., 1975-й"),
+            ("Сахаров", "А. Сахаров, А.Д.Сахаров, Сахаров А. Д., а сахаров, A. Sakharov"),
+            ("А.Д. Сахаров", "А.Д., А. Д. Сахаров"),
+        ],
+    );
+    assert_matches(
+        false,
+        &[("Новый 1975", "новый год 1975"), ("Пётр III", "Пётр I"), ("5a", "5b")],
+    );
+}
+
+#[test]
+fn exact_words_rank_first() {
+    for (name, query, expected) in [
+        ("Ёлка, Dvořák", "елка dvorak", Rank::Exact),
+        ("Андрей Сахаров 1975", "А. Сахаров в 1975 году", Rank::Exact),
+        ("Б. Сахаров", "А. Сахаров", Rank::Similar),
+        ("о Сахарове", "Сахаров", Rank::Similar),
+        ("Sakharov", "Сахаров", Rank::Similar),
+    ] {
+        assert_eq!(find_rank(query, &describe_file(name)), Some(expected), "{name}, {query}");
+    }
+}
+
+#[test]
+fn mismatch_names_the_missing_words() {
+    let query = Query::parse("Россия эфир 01.04.2020");
+    let mismatch = query.judge(&describe_file("роса эфир 2020-01-04")).unwrap_err();
+    assert_eq!(mismatch.missing_words, ["Россия", "01.04.2020"]);
+}
+
+#[test]
+fn cut_text_may_have_held_a_missing_word() {
+    let judge = |query, name: &str| Query::parse(query).judge(&describe_file(name)).ok();
+    let name = format!("Хроника {} часть 1…", "слово ".repeat(40));
+    assert_eq!(judge("хроника", &name), Some(Rank::Exact));
+    assert_eq!(judge("хроника Сахаров", &name), Some(Rank::Partial));
+    assert_eq!(judge("хроника часть 1", &name), Some(Rank::Partial));
+    assert_eq!(judge("Сахаров", &name), Some(Rank::Unconfirmed));
+    assert_eq!(judge("хроника Сахаров", "Хроника…"), None);
+    assert_eq!(judge("хроника Сахаров", name.trim_end_matches('…')), None);
+}
+
+#[test]
+fn directory_is_searchable() {
+    let file = FileInfo {
+        directory: "Автор - Книга/Часть 1".into(), ..describe_file("02.mp3")
+    };
+    assert!(is_match("автор", &file) && is_match("книга часть 1 02", &file));
+    assert!(!is_match("часть 2", &file));
+}
+
+#[test]
 fn tags_are_searchable() {
     let mut file = describe_file("01.ogg");
     file.tags = Tags { artist: "Галич".into(), date: "1974-06-25".into(), ..Tags::default() };
@@ -165,6 +328,13 @@ proptest! {
         for query in [name.nfc().collect::<String>(), name.nfd().collect()] {
             prop_assert!(extract_terms(&query).iter().all(|term| file_terms.contains(term)));
         }
+    }
+
+    #[test]
+    fn file_with_values_is_found_by_its_name(
+        name in "((часть|ч|мая|года|А|i|я|a1b2|1987|19870109|01|9|87|эфир)(|[-. _]|\\. | - )){1,8}",
+    ) {
+        prop_assert!(is_match(&name, &describe_file(&name)));
     }
 
     #[test]

@@ -1,0 +1,135 @@
+//! Everything by which a file can be found, from its name, its directory and its tags.
+
+use super::date::Date;
+use super::items::{
+    Item, ItemKind, MAX_INITIAL_COUNT, Part, group_tokens, remove_ordinal_suffixes,
+};
+use super::spelling::{expand_carons, is_ukrainian_text};
+use super::tokens::{Token, TokenKind, join_tokens, normalize_text, split_compound, split_tokens};
+use super::vocabulary::find_label;
+use super::word::Word;
+use crate::FileInfo;
+
+/// Leading zeros are part of a longer number, such as a catalogue's. Shorter ones are padding.
+const MAX_PADDED_NUMBER_LEN: usize = 3;
+
+#[derive(Default)]
+pub(super) struct FileText {
+    pub(super) words: Vec<Word>,
+    /// Pairs of letters such as `А. Д.`, joined. Unlike `Д.Д.Т.`, they are rarely a word.
+    pub(super) initials: Vec<Word>,
+    pub(super) numbers: Vec<String>,
+    pub(super) dates: Vec<Date>,
+    pub(super) parts: Vec<Part>,
+    /// The runs of unspaced scripts. A run spans separators, since a query may omit them.
+    pub(super) unspaced_runs: Vec<String>,
+    is_ukrainian: bool,
+}
+
+pub(super) fn list_fields(file: &FileInfo) -> [&str; 6] {
+    let tags = &file.tags;
+    [&file.name, &file.directory, &tags.title, &tags.artist, &tags.album, &tags.date]
+}
+
+/// Returns the key of a number in a query.
+pub(super) fn derive_number_key(digits: &str) -> &str {
+    if digits.len() <= MAX_PADDED_NUMBER_LEN { strip_leading_zeros(digits) } else { digits }
+}
+
+impl FileText {
+    pub(super) fn parse(file: &FileInfo) -> Self {
+        Self::parse_fields(&list_fields(file))
+    }
+
+    pub(super) fn parse_fields(fields: &[&str]) -> Self {
+        // Normalization removes the carons that one romanization needs.
+        let expanded_fields = fields.iter().filter_map(|field| expand_carons(field));
+        let texts: Vec<String> = (fields.iter().map(|field| normalize_text(field)))
+            .chain(expanded_fields.map(|field| normalize_text(&field)))
+            .collect();
+        let is_ukrainian = texts.iter().any(|text| is_ukrainian_text(text));
+        let mut file_text = Self { is_ukrainian, ..Self::default() };
+        for text in &texts {
+            let tokens = split_tokens(text, true);
+            if tokens.iter().any(|token| token.kind == TokenKind::Identifier) {
+                file_text.add_tokens(split_tokens(text, false));
+            }
+            file_text.add_tokens(tokens);
+        }
+        file_text
+    }
+
+    /// Returns the keys of all queries that may match, with repeats.
+    pub(super) fn iter_keys(&self) -> impl Iterator<Item = String> {
+        let label_keys = self.words.iter().filter_map(find_label).map(|label| label.derive_key());
+        let unspaced_keys = self.unspaced_runs.iter().flat_map(|run| {
+            let pairs = run.chars().zip(run.chars().skip(1));
+            (pairs.map(|(left, right)| String::from_iter([left, right])))
+                .chain(run.chars().map(String::from))
+        });
+        (self.words.iter().chain(&self.initials).flat_map(Word::list_keys))
+            .chain(self.numbers.iter().cloned())
+            .chain(self.dates.iter().map(|date| date.derive_key()))
+            .chain(label_keys)
+            .chain(unspaced_keys)
+    }
+
+    fn add_tokens(&mut self, mut tokens: Vec<Token<'_>>) {
+        remove_ordinal_suffixes(&mut tokens);
+        for run in tokens.chunk_by(|left, right| left.kind == right.kind) {
+            if run[0].kind == TokenKind::Unspaced {
+                self.unspaced_runs.push(join_tokens(run));
+            }
+        }
+        for Item { kind, tokens } in group_tokens(&tokens) {
+            match kind {
+                ItemKind::Date(found) => {
+                    self.dates.extend(found.date.list_generalizations());
+                    self.numbers.extend(found.date.year.map(|year| year.to_string()));
+                    if found.is_certain {
+                        continue;
+                    }
+                }
+                ItemKind::Part(part) => {
+                    self.parts.push(part);
+                    self.numbers.push(part.number.to_string());
+                }
+                ItemKind::Letters if tokens.len() > 1 => {
+                    let word = Word::new(&join_tokens(tokens), self.is_ukrainian);
+                    if tokens.len() > MAX_INITIAL_COUNT {
+                        self.words.push(word)
+                    } else {
+                        self.initials.push(word)
+                    }
+                }
+                ItemKind::Letters | ItemKind::Token => {}
+            }
+            tokens.iter().for_each(|token| self.add_token(token));
+        }
+    }
+
+    fn add_token(&mut self, token: &Token<'_>) {
+        match token.kind {
+            TokenKind::Number => {
+                self.numbers.push(derive_number_key(token.text).to_owned());
+                self.numbers.push(strip_leading_zeros(token.text).to_owned());
+            }
+            TokenKind::Word | TokenKind::Identifier => {
+                self.add_word(token.text);
+                for piece in split_compound(token.text).filter(|&piece| piece != token.text) {
+                    self.add_word(piece);
+                }
+            }
+            TokenKind::Unspaced => {}
+        }
+    }
+
+    fn add_word(&mut self, text: &str) {
+        self.words.push(Word::new(text, self.is_ukrainian));
+    }
+}
+
+fn strip_leading_zeros(digits: &str) -> &str {
+    let zero_count = digits.len() - digits.trim_start_matches('0').len();
+    &digits[zero_count.min(digits.len() - 1)..]
+}

@@ -1,0 +1,259 @@
+//! A query as a list of conditions, and its judgement of a file's full text.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+
+use super::date::{Date, DateMatch, is_space};
+use super::file_text::{FileText, derive_number_key, list_fields};
+use super::hash_key;
+use super::inflection::is_vowel;
+use super::items::{
+    Item, ItemKind, MAX_INITIAL_COUNT, Part, group_tokens, remove_ordinal_suffixes,
+};
+use super::tokens::{
+    Token, TokenKind, cover_with_pairs, join_tokens, normalize_text, split_tokens,
+};
+use super::vocabulary::{find_label, is_stop_word, is_year_word};
+use super::word::Word;
+use crate::{FileInfo, Term};
+
+/// Ends a field that a hit had no room for.
+const ELLIPSIS: char = '…';
+
+/// A hit with less text, in bytes, had room for all of it, whatever its fields end in.
+const MIN_CUT_TEXT_LEN: usize = 400;
+
+/// How well a file matches a query. A better rank is a lesser one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Rank {
+    /// The file has every word as it was typed, but for letter case and diacritics.
+    Exact,
+    /// The file has some word in another form or spelling, or lacks an initial.
+    Similar,
+    /// The file's text was cut. The rest has only some of the words.
+    Partial,
+    /// The file's text was cut. The rest has none of the words, so anyone can forge this.
+    Unconfirmed,
+}
+
+/// Why a file does not match a query.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Mismatch<'a> {
+    /// The words and values of the query that the file lacks. Never empty for a query with terms.
+    pub missing_words: Vec<&'a str>,
+}
+
+/// The parsed text of a search.
+#[derive(Clone)]
+pub struct Query {
+    conditions: Vec<Condition>,
+}
+
+#[derive(Clone)]
+struct Condition {
+    /// The normalized text that the condition was parsed from.
+    text: String,
+    test: Test,
+    /// Whether a file that fails the test is no match. Otherwise it only ranks lower.
+    is_required: bool,
+}
+
+#[derive(Clone)]
+enum Test {
+    /// An abbreviation, such as `Б.Г.` or `БГ`, also matches a pair of initials.
+    Word {
+        word: Word,
+        is_abbreviation: bool,
+    },
+    Number(String),
+    Unspaced(String),
+    /// `numbers` are the other reading of a date such as `1975 03`, or empty.
+    Date {
+        date: Date,
+        numbers: Vec<String>,
+    },
+    Part(Part),
+    /// Each of these begins a word.
+    Initials(Vec<Word>),
+}
+
+impl Query {
+    /// Parses `text`. The result has no terms if `text` has no letter or digit.
+    pub fn parse(text: &str) -> Self {
+        let text = normalize_text(text);
+        let mut tokens = split_tokens(&text, true);
+        remove_ordinal_suffixes(&mut tokens);
+        let items = group_tokens(&tokens);
+        let mut conditions: Vec<Condition> = (items.iter().enumerate())
+            .filter(|&(index, _)| !is_filler(&items, index))
+            .map(|(index, item)| Condition::new(item, is_optional(&items, index)))
+            .collect();
+        if !conditions.iter().any(|condition| condition.is_required) {
+            conditions = items.iter().map(|item| Condition::new(item, false)).collect();
+        }
+        Self { conditions }
+    }
+
+    /// Returns the distinct terms that a matching file has, the most selective first.
+    pub fn list_terms(&self) -> Vec<Term> {
+        let mut keys: Vec<_> =
+            self.iter_required().flat_map(|condition| condition.test.list_keys()).collect();
+        keys.sort_by_key(|&(selectivity, _)| Reverse(selectivity));
+        let mut seen = std::collections::BTreeSet::new();
+        keys.iter().map(|(_, key)| hash_key(key)).filter(|&term| seen.insert(term)).collect()
+    }
+
+    /// Returns the words and values that a matching file has, as [`Mismatch`] names them.
+    pub fn iter_words(&self) -> impl Iterator<Item = &str> {
+        self.iter_required().map(|condition| condition.text.as_str())
+    }
+
+    /// Returns how well `file` matches.
+    ///
+    /// A field that ends in `…` may have been cut to fit into a hit. If so, a missing word gives
+    /// one of the last two ranks.
+    pub fn judge(&self, file: &FileInfo) -> Result<Rank, Mismatch<'_>> {
+        let fields = list_fields(file);
+        let is_cut = fields.iter().any(|field| field.ends_with(ELLIPSIS))
+            && fields.iter().map(|field| field.len()).sum::<usize>() >= MIN_CUT_TEXT_LEN;
+        // `часть 1…` may have been `часть 12`.
+        let text =
+            FileText::parse_fields(&fields.map(|field| match field.strip_suffix(ELLIPSIS) {
+                Some(start) if is_cut => start.trim_end_matches(char::is_alphanumeric),
+                _ => field,
+            }));
+        let mut rank = Rank::Exact;
+        let mut missing_words = Vec::new();
+        for condition in &self.conditions {
+            match condition.test.apply(&text) {
+                Some(condition_rank) => rank = rank.max(condition_rank),
+                None if condition.is_required => missing_words.push(condition.text.as_str()),
+                None => rank = rank.max(Rank::Similar),
+            }
+        }
+        let required_count = self.iter_required().count();
+        match missing_words.len() {
+            _ if required_count == 0 => Err(Mismatch { missing_words }),
+            0 => Ok(rank),
+            _ if !is_cut => Err(Mismatch { missing_words }),
+            missing_count if missing_count < required_count => Ok(Rank::Partial),
+            _ => Ok(Rank::Unconfirmed),
+        }
+    }
+
+    fn iter_required(&self) -> impl Iterator<Item = &Condition> {
+        self.conditions.iter().filter(|condition| condition.is_required)
+    }
+}
+
+/// Returns whether the item at `index` is a preposition, or the word `год` after a number.
+fn is_filler(items: &[Item<'_>], index: usize) -> bool {
+    let [token] = items[index].tokens else { return false };
+    let previous = index.checked_sub(1).and_then(|index| items[index].tokens.last());
+    let word = Word::new(token.text, false);
+    (is_stop_word(&word) && !token.has_full_stop)
+        || (is_year_word(&word) && previous.is_some_and(|token| token.kind == TokenKind::Number))
+}
+
+/// Returns whether the item at `index` is one or two initials. `Пётр I`, `5a` and `Д.Д.Т.` are not.
+fn is_optional(items: &[Item<'_>], index: usize) -> bool {
+    let item = &items[index];
+    let first = item.tokens[0];
+    let is_numeral =
+        matches!(first.text, "I" | "V" | "X" | "i" | "v" | "x") && !first.has_full_stop;
+    let is_attached = index > 0 && first.separator.is_empty();
+    matches!(item.kind, ItemKind::Letters)
+        && item.tokens.len() <= MAX_INITIAL_COUNT
+        && !is_numeral
+        && !is_attached
+}
+
+impl Condition {
+    fn new(item: &Item<'_>, is_optional: bool) -> Self {
+        let Item { kind, tokens } = *item;
+        let first = tokens[0];
+        let test = match (kind, first.kind) {
+            (ItemKind::Date(found), _) => Test::from_date(found, tokens),
+            (ItemKind::Part(part), _) => Test::Part(part),
+            (ItemKind::Letters, _) if is_optional => {
+                Test::Initials(tokens.iter().map(|token| Word::new(token.text, false)).collect())
+            }
+            (_, TokenKind::Number) => Test::Number(derive_number_key(first.text).to_owned()),
+            (_, TokenKind::Unspaced) => Test::Unspaced(first.text.to_owned()),
+            (_, TokenKind::Word | TokenKind::Identifier) => {
+                let word = Word::new(&join_tokens(tokens), false);
+                let is_abbreviation =
+                    tokens.len() > 1 || (word.is_cyrillic() && !word.text.contains(is_vowel));
+                Test::Word { word, is_abbreviation }
+            }
+        };
+        let rest = tokens[1..].iter().flat_map(|token| [token.separator, token.text]);
+        let text = [first.text].into_iter().chain(rest).collect();
+        Self { text, test, is_required: !is_optional }
+    }
+}
+
+impl Test {
+    fn from_date(found: DateMatch, tokens: &[Token<'_>]) -> Self {
+        let are_separate_numbers = tokens.iter().all(|token| token.kind == TokenKind::Number)
+            && tokens.get(1).is_some_and(|token| is_space(token.separator));
+        let numbers = tokens.iter().filter(|_| are_separate_numbers);
+        let numbers = numbers.map(|token| derive_number_key(token.text).to_owned()).collect();
+        Self::Date { date: found.date, numbers }
+    }
+
+    /// Returns the keys that a file has if it passes, each with an estimate of its selectivity.
+    fn list_keys(&self) -> Vec<(usize, String)> {
+        let by_length = |key: &str| (key.chars().count(), key.to_owned());
+        match self {
+            Self::Word { word, .. } => vec![(word.text.chars().count(), word.derive_key())],
+            Self::Number(digits) => vec![by_length(digits)],
+            Self::Unspaced(run) => cover_with_pairs(run).into_iter().map(by_length).collect(),
+            // Both readings have only the year in common.
+            Self::Date { date: Date { year: Some(year), .. }, numbers } if !numbers.is_empty() => {
+                vec![by_length(&year.to_string())]
+            }
+            Self::Date { date, .. } => vec![(usize::MAX, date.derive_key())],
+            Self::Part(part) => {
+                vec![(usize::MAX, part.number.to_string()), (0, part.label.derive_key())]
+            }
+            Self::Initials(_) => Vec::new(),
+        }
+    }
+
+    fn apply(&self, text: &FileText) -> Option<Rank> {
+        let convert = |is_passed: bool, rank| is_passed.then_some(rank);
+        match self {
+            Self::Word { word, is_abbreviation } => {
+                let initials = text.initials.iter().filter(|_| *is_abbreviation);
+                text.words.iter().chain(initials).filter_map(|other| word.compare(other)).min()
+            }
+            Self::Number(digits) => convert(text.numbers.contains(digits), Rank::Exact),
+            Self::Unspaced(run) => {
+                convert(text.unspaced_runs.iter().any(|other| other.contains(run)), Rank::Exact)
+            }
+            Self::Date { date, .. } if text.dates.contains(date) => Some(Rank::Exact),
+            Self::Date { numbers, .. } => {
+                let has_numbers = numbers.iter().all(|digits| text.numbers.contains(digits));
+                convert(!numbers.is_empty() && has_numbers, Rank::Similar)
+            }
+            Self::Part(part) if text.parts.contains(part) => Some(Rank::Exact),
+            // `Лекция о музыке 02` numbers its parts, but does not say which label the number has.
+            Self::Part(Part { label, number }) => {
+                let is_numbered = text.parts.iter().any(|part| part.label == *label);
+                let is_claimed = text.parts.iter().any(|part| part.number == *number);
+                let has_label = text.words.iter().any(|word| find_label(word) == Some(*label));
+                let has_number = text.numbers.contains(&number.to_string());
+                convert(has_label && has_number && !is_numbered && !is_claimed, Rank::Similar)
+            }
+            Self::Initials(letters) => {
+                let begins_word = |letter: &Word| {
+                    text.words.iter().any(|word| word.romanize().starts_with(&letter.romanize()))
+                };
+                convert(letters.iter().all(begins_word), Rank::Exact)
+            }
+        }
+    }
+}

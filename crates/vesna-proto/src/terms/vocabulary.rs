@@ -1,0 +1,139 @@
+//! The words that make a date or a part out of a number.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
+use super::inflection::list_forms;
+use super::spelling::Romanization;
+use super::word::{Word, fold_word};
+
+const MONTHS: [&str; 12] = [
+    "январь янв січень січня січні january jan",
+    "февраль фев февр лютий лютого лютому february feb",
+    "март мар березень березня березні march mar",
+    "апрель апр квітень квітня квітні april apr",
+    "май травень травня травні may",
+    "июнь июн червень червня червні june jun",
+    "июль июл липень липня липні july jul",
+    "август авг серпень серпня серпні august aug",
+    "сентябрь сен сент вересень вересня вересні september sep sept",
+    "октябрь окт жовтень жовтня жовтні october oct",
+    "ноябрь ноя нояб листопад листопада листопаді november nov",
+    "декабрь дек грудень грудня грудні december dec",
+];
+
+/// Each line has the synonyms of one kind of part. The first gives the term.
+const LABELS: [&str; 13] = [
+    "часть ч частина part pt",
+    "выпуск вып випуск issue",
+    "серия серія эпизод епізод episode ep",
+    "глава гл розділ chapter",
+    "том т volume vol",
+    "книга кн book",
+    "сезон season",
+    "диск disc disk cd",
+    "трек дорожка track",
+    "лекция лекція lecture",
+    "передача",
+    "программа програма",
+    "беседа бесіда",
+];
+
+/// The ordinal numbers from 1, as they follow or precede a label.
+const ORDINALS: [&str; 10] = [
+    "первый перший перша first one",
+    "второй другий друга second two",
+    "третий третья третьей третій третя third three",
+    "четвертый четвертий четверта fourth four",
+    "пятый пятий пята fifth five",
+    "шестой шостий шоста sixth six",
+    "седьмой сьомий сьома seventh seven",
+    "восьмой восьмий восьма eighth eight",
+    "девятый девятий девята ninth nine",
+    "десятый десятий десята tenth ten",
+];
+
+const ROMAN_UNITS: [&str; 10] = ["", "i", "ii", "iii", "iv", "v", "vi", "vii", "viii", "ix"];
+
+/// Words that say only that the preceding number is a year.
+const YEAR_WORDS: &str = "год г гг р рр рік року році роки year";
+
+/// The endings that make the preceding number an ordinal one, as in `9-го` and `9th`.
+const ORDINAL_SUFFIXES: &str = "й я е х м ю ый ий ой ая ое ые го ого st nd rd th";
+
+/// Words that a query drops unless it has no others. They vary with the case that they govern.
+const STOP_WORDS: &str = "в во для з за и из к на о об от по с со у s";
+
+/// A kind of part, such as a chapter or an episode.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Label(usize);
+
+impl Label {
+    pub(super) fn derive_key(self) -> String {
+        Word::new(LABELS[self.0].split(' ').next().unwrap_or_default(), false).derive_key()
+    }
+}
+
+/// Maps each word of a list of lines to the index of its line. Romanizations count too, and so do
+/// the case forms of a line's first word.
+struct Table(BTreeMap<String, usize>);
+
+impl Table {
+    fn new(lines: &[&str]) -> Self {
+        let mut indexes = BTreeMap::new();
+        for (index, line) in lines.iter().enumerate() {
+            let mut words = line.split(' ');
+            let forms = words.next().map(list_forms).unwrap_or_default();
+            for word in words.map(str::to_owned).chain(forms) {
+                // The romanization of a short abbreviation is too often another word.
+                if word.chars().count() > 2 {
+                    indexes.insert(fold_word(&word, Romanization::Standard), index);
+                }
+                indexes.insert(word, index);
+            }
+        }
+        Self(indexes)
+    }
+
+    fn find(&self, word: &Word) -> Option<usize> {
+        let find_romanized = || match word.is_cyrillic() {
+            true => None,
+            false => self.0.get(&fold_word(&word.text, Romanization::Standard)),
+        };
+        self.0.get(&word.text).or_else(find_romanized).copied()
+    }
+}
+
+/// Returns the month that `word` names, from 1 to 12.
+pub(super) fn find_month(word: &Word) -> Option<u32> {
+    static TABLE: LazyLock<Table> = LazyLock::new(|| Table::new(&MONTHS));
+    TABLE.find(word).map(|index| index as u32 + 1)
+}
+
+pub(super) fn find_label(word: &Word) -> Option<Label> {
+    static TABLE: LazyLock<Table> = LazyLock::new(|| Table::new(&LABELS));
+    TABLE.find(word).map(Label)
+}
+
+/// Returns the value of an ordinal number up to 10, or of a Roman numeral up to 39.
+pub(super) fn find_number(word: &Word) -> Option<u32> {
+    static TABLE: LazyLock<Table> = LazyLock::new(|| Table::new(&ORDINALS));
+    let units = word.text.trim_start_matches('x');
+    let ten_count = word.text.len() - units.len();
+    let roman = ROMAN_UNITS.iter().position(|&unit| unit == units && ten_count <= 3);
+    let value = roman.map(|unit| 10 * ten_count + unit).or_else(|| Some(TABLE.find(word)? + 1));
+    value.map(|value| value as u32)
+}
+
+pub(super) fn is_year_word(word: &Word) -> bool {
+    static TABLE: LazyLock<Table> = LazyLock::new(|| Table::new(&[YEAR_WORDS]));
+    TABLE.find(word).is_some()
+}
+
+pub(super) fn is_ordinal_suffix(word: &Word) -> bool {
+    ORDINAL_SUFFIXES.split(' ').any(|suffix| suffix == word.text)
+}
+
+pub(super) fn is_stop_word(word: &Word) -> bool {
+    STOP_WORDS.split(' ').any(|stop_word| stop_word == word.text)
+}
