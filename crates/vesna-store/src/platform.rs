@@ -48,9 +48,32 @@ pub(crate) fn create_durable_directory(directory: &Path) -> io::Result<()> {
 
 /// Renames `source` to `destination` atomically, or fails if `destination` exists.
 pub(crate) fn rename_without_replacing(source: &Path, destination: &Path) -> io::Result<()> {
-    let mut source = tempfile::TempPath::try_from_path(source)?;
-    source.disable_cleanup(true);
-    source.persist_noclobber(destination).map_err(|failure| failure.error)
+    let mut path = tempfile::TempPath::try_from_path(source)?;
+    path.disable_cleanup(true);
+    match path.persist_noclobber(destination).map_err(|failure| failure.error) {
+        // Without `RENAME_NOREPLACE` that made a hard link, which exFAT in FUSE and shared folders
+        // of virtual machines refuse with one of these errors.
+        Err(error)
+            if matches!(
+                error.kind(),
+                io::ErrorKind::PermissionDenied | io::ErrorKind::Unsupported
+            ) =>
+        {
+            rename_if_absent(source, destination)
+        }
+        result => result,
+    }
+}
+
+/// Renames `source` unless `destination` exists. Only another process can come between the two.
+fn rename_if_absent(source: &Path, destination: &Path) -> io::Result<()> {
+    static LOCK: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+    let _guard = LOCK.lock();
+    match fs::symlink_metadata(destination) {
+        Ok(_) => Err(io::ErrorKind::AlreadyExists.into()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => fs::rename(source, destination),
+        Err(error) => Err(error),
+    }
 }
 
 /// Returns the device and the inode number of a file, or zeros where there are none.
@@ -100,6 +123,25 @@ pub(crate) fn prefetch_bytes(file: &File, bytes: Range<u64>) {
         }
         _ => {
             let _ = (file, bytes);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn neither_way_of_renaming_replaces_a_file() {
+        for rename in [rename_without_replacing, rename_if_absent] {
+            let directory = tempfile::tempdir().unwrap();
+            let [source, taken, free] = ["a", "b", "c"].map(|name| directory.path().join(name));
+            fs::write(&source, "new").unwrap();
+            fs::write(&taken, "old").unwrap();
+            assert_eq!(rename(&source, &taken).unwrap_err().kind(), io::ErrorKind::AlreadyExists);
+            rename(&source, &free).unwrap();
+            let contents = [source, taken, free].map(|path| fs::read_to_string(path).ok());
+            assert_eq!(contents, [None, Some("old".into()), Some("new".into())]);
         }
     }
 }

@@ -11,7 +11,7 @@ use std::path::Path;
 
 use positioned_io::{ReadAt, WriteAt};
 use vesna_proto::tree::{self, NODE_LEN, Node};
-use vesna_proto::{ContentHash, MAX_FILE_SIZE, ReadError};
+use vesna_proto::{CHUNK_LEN, ContentHash, MAX_FILE_SIZE, ReadError};
 
 use crate::directory::{Cipher, Format, HEADER_LEN, generate_bytes};
 use crate::platform;
@@ -95,6 +95,7 @@ impl TreeFile {
             }
             copy.file.write_all_at(get_node_offset(first_index), nodes.as_flattened())?;
         }
+        self.read_last_chunk().map_or(Ok(()), |data| copy.write_last_chunk(&data))?;
         if is_durable { copy.file.sync_all().and(platform::sync_parent(path)) } else { Ok(()) }
     }
 
@@ -114,6 +115,37 @@ impl TreeFile {
             self.apply_keystream(index, node);
         }
         self.file.write_all_at(get_node_offset(first_index), nodes.as_flattened())
+    }
+
+    /// Stores the content's last chunk, `data`, behind the nodes.
+    pub(crate) fn write_last_chunk(&mut self, data: &[u8]) -> io::Result<()> {
+        // The full length, since an exact size would identify the recording.
+        let mut chunk = data.to_vec();
+        chunk.resize(CHUNK_LEN, 0);
+        self.apply_chunk_keystream(&mut chunk);
+        self.file.write_all_at(Self::get_complete_len(self.content_size), &chunk)
+    }
+
+    /// Returns what [`Self::write_last_chunk`] has stored, if anything. It is not verified.
+    pub(crate) fn read_last_chunk(&mut self) -> Option<Vec<u8>> {
+        let mut chunk = vec![0; CHUNK_LEN];
+        self.file.read_exact_at(Self::get_complete_len(self.content_size), &mut chunk).ok()?;
+        self.apply_chunk_keystream(&mut chunk);
+        let last_index = tree::count_chunks(self.content_size) - 1;
+        chunk.truncate(tree::get_chunk_len(self.content_size, last_index));
+        Some(chunk)
+    }
+
+    pub(crate) fn remove_last_chunk(&mut self) -> io::Result<()> {
+        self.file.set_len(Self::get_complete_len(self.content_size))
+    }
+
+    /// The keystream of the last chunk follows that of the nodes.
+    fn apply_chunk_keystream(&mut self, chunk: &mut [u8]) {
+        for (index, block) in (tree::count_nodes(self.content_size)..).zip(chunk.as_chunks_mut().0)
+        {
+            self.apply_keystream(index, block);
+        }
     }
 
     /// Appends the encoded chunk `index` of `content` to `output` if it verifies against `hash`.

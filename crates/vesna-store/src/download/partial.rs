@@ -1,14 +1,19 @@
-//! An unfinished download: a sparse file with the content, and a sparse tree.
+//! An unfinished download: a file with the content, and its tree.
 //!
 //! There is no list of stored chunks that could disagree with them. A chunk is stored if its data
 //! and its proof are on disk and verify. Writes go straight to the kernel, so a killed process
 //! loses nothing, and after a power loss only the chunks that reached the disk verify.
+//!
+//! The last chunk arrives first, to prove the size. Written at its offset, it would make a file
+//! system without sparse files (exFAT, HFS+, NTFS) write zeros up to there, on the event loop. So
+//! it waits in the tree's file until the download is saved. The other chunks arrive nearly in order.
 
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use positioned_io::ReadAt;
 use vesna_proto::{ChunkSet, ContentHash, tree};
 
 use super::content_file::{self, ContentFile};
@@ -19,6 +24,9 @@ use crate::{DataDirectory, platform};
 /// The space, in bytes, that downloads leave free. The node must still be able to save its friends
 /// and its list of downloads, if only to cancel one.
 const RESERVED_SPACE: u64 = 512 * 1024;
+
+/// The longest gap, in bytes, that writing the last chunk may leave in the content.
+const MAX_GAP_LEN: u64 = 2 << 20;
 
 /// The two files of an unfinished download.
 pub(super) struct PartialPaths {
@@ -84,7 +92,14 @@ impl Partial {
         let size = self.tree.content_size();
         let (proof, data) = (encoded_chunk.split_at_checked(tree::get_proof_len(size, index)))
             .ok_or(io::ErrorKind::InvalidInput)?;
-        self.content.write_chunk(tree::get_chunk_offset(index), data)?;
+        let offset = tree::get_chunk_offset(index);
+        if index + 1 == tree::count_chunks(size)
+            && offset > self.content.file().metadata()?.len() + MAX_GAP_LEN
+        {
+            self.tree.write_last_chunk(data)?;
+        } else {
+            self.content.write_chunk(offset, data)?;
+        }
         for (node_index, node) in tree::iter_proof_indexes(size, index).zip(proof.as_chunks().0) {
             if !self.written_nodes.contains(node_index) {
                 self.tree.write_nodes(node_index, &mut [*node])?;
@@ -113,5 +128,34 @@ pub(super) fn recover_chunks(
             chunks.insert(index);
         }
     }
+    if let Some(data) = tree.read_last_chunk()
+        && tree.read_chunk(&LastChunk(data), hash, chunk_count - 1, &mut buffer).is_ok()
+    {
+        chunks.insert(chunk_count - 1);
+    }
     (!chunks.is_empty()).then_some((tree.content_size(), chunks))
+}
+
+/// Moves the last chunk of the download of `hash` from its tree's file into its content.
+pub(super) fn merge_last_chunk(directory: &DataDirectory, hash: &ContentHash) -> io::Result<()> {
+    let paths = PartialPaths::new(directory, hash);
+    // Without a tree the content may still be complete, which publishing finds out.
+    let Ok(mut tree) = TreeFile::open(&paths.tree, directory.cipher()) else { return Ok(()) };
+    let Some(data) = tree.read_last_chunk() else { return Ok(()) };
+    let (size, chunk) = (tree.content_size(), LastChunk(data));
+    let index = tree::count_chunks(size) - 1;
+    if tree.read_chunk(&chunk, hash, index, &mut Vec::new()).is_ok() {
+        ContentFile::open_for_writing(&paths.content, size, directory.cipher())?
+            .write_chunk(tree::get_chunk_offset(index), &chunk.0)?;
+    }
+    tree.remove_last_chunk()
+}
+
+/// Content that is read only at the offset of its last chunk.
+struct LastChunk(Vec<u8>);
+
+impl ReadAt for LastChunk {
+    fn read_at(&self, _position: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read_at(0, buffer)
+    }
 }

@@ -13,6 +13,7 @@ use vesna_proto::ContentHash;
 
 use super::content_file::{self, ContentFile};
 use super::destination::Destination;
+use super::partial;
 use crate::error::IoResultExt;
 use crate::{DataDirectory, Error, platform};
 
@@ -43,6 +44,7 @@ impl Publication<'_> {
     /// Renames the partial download at `source`, or copies it if it is encrypted or on another
     /// file system.
     pub(super) fn move_from(&self, source: &Path) -> Result<PathBuf, Error> {
+        partial::merge_last_chunk(self.directory, &self.hash).add_context("write", source)?;
         if content_file::is_encrypted(source) {
             let content = ContentFile::open_for_reading(source, self.directory.cipher());
             return self.copy_content(

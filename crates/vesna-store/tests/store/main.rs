@@ -6,3 +6,4 @@ mod downloads;
 mod fixture;
 mod library;
 mod mirror;
+mod saving;

@@ -1,0 +1,70 @@
+//! Where and how a download reaches its final path.
+
+use std::fs;
+
+use vesna_downloads::{Recovery, Target};
+use vesna_proto::CHUNK_LEN;
+
+use crate::fixture::{Fixture, Recording, list_files};
+
+#[test]
+fn last_chunk_does_not_extend_the_content_and_survives_a_restart() {
+    for passphrase in [None, Some("passphrase")] {
+        let mut fixture = Fixture::with_passphrase(passphrase);
+        let recording = Recording::new("a.ogg", 200 * CHUNK_LEN + 100);
+        fixture.write_chunks(&recording, [200, 0]);
+        let mut fixture = fixture.restart(|root| {
+            for path in list_files(&root.join("data/partial")) {
+                let content = fs::read(path).unwrap();
+                assert!(content.len() < 3 * CHUNK_LEN, "a file has {} bytes", content.len());
+                let tail = &recording.content[200 * CHUNK_LEN..];
+                assert!(passphrase.is_none() || !content.windows(100).any(|bytes| bytes == tail));
+            }
+        });
+        let chunks = fixture.recover(&recording).unwrap().1;
+        assert!(chunks.len() == 2 && chunks.contains(200));
+        fixture.write_chunks(&recording, 1..200);
+        let path = fixture.publish(&recording, fixture.get_path("downloads/")).unwrap();
+        assert!(fs::read(path).unwrap() == recording.content);
+        assert_eq!(fixture.serve(&recording), Ok(()));
+    }
+}
+
+#[test]
+fn file_at_its_destination_is_found_beside_others_of_its_name() {
+    let mut fixture = Fixture::new();
+    let recording = Recording::new("a.ogg", 5000);
+    fixture.write_recording("downloads/a.ogg", 4000);
+    fs::write(fixture.get_path("downloads/a (2).ogg"), &recording.content).unwrap();
+    let recovery = fixture.recover_target(recording.to_target(fixture.get_path("downloads/")));
+    assert_eq!(recovery, Recovery::Complete { name: "a (2).ogg".into(), size: 5000 });
+}
+
+#[cfg(unix)]
+#[test]
+fn directory_from_a_source_enters_no_link_share_or_data_directory() {
+    let mut fixture = Fixture::new();
+    fixture.index_share("share");
+    fs::create_dir(fixture.get_path("private")).unwrap();
+    std::os::unix::fs::symlink("private", fixture.get_path("link")).unwrap();
+    fixture.write_recording("file", 1);
+    for (directory, expected) in [
+        ("Автор - Книга/1", "Автор - Книга/1"),
+        ("../../etc/", "etc"),
+        ("link/a", "link (2)/a"),
+        ("share", "share (2)"),
+        ("data", "data (2)"),
+        ("file", "file (2)"),
+    ] {
+        let recording = Recording::new(directory, 100);
+        fixture.write_chunks(&recording, [0]);
+        let (name, directory) = ("01.mp3".into(), directory.into());
+        let target = Target { name, directory, ..recording.to_target(fixture.get_path("")) };
+        let file = fixture.publish_target(target, 100).unwrap();
+        assert_eq!(file.path, fixture.get_path(expected).join("01.mp3"));
+
+        vesna_store::delete_saved_file(&file).unwrap();
+        let top_directory = expected.split('/').next().unwrap();
+        assert!(!fixture.get_path(top_directory).exists(), "{top_directory} is left");
+    }
+}
