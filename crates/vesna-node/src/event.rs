@@ -71,7 +71,7 @@ pub struct ShareProgress {
     pub hashed_bytes: u64,
     /// The bytes that need hashing.
     pub total_bytes: u64,
-    /// The files that are left out because they are unreadable or too large.
+    /// The files that are left out for any [`crate::OmissionReason`].
     pub skipped_file_count: u64,
     /// Whether the share is indexed and searchable.
     pub is_done: bool,

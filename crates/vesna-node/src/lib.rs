@@ -37,12 +37,13 @@ pub use event::{CircuitBreak, Event, SearchResult, ShareProgress};
 pub use handle::Handle;
 pub use mirror::{MirrorStatus, gigabytes};
 pub use node::{Node, init, wipe};
-pub use status::{
-    ConnectionProblem, Friend, Invite, LibraryFile, LibraryPage, PortMapping, Share, Status,
-    TrafficSample,
-};
+pub use status::{ConnectionProblem, Friend, Invite, PortMapping, Status, TrafficSample};
 pub use vesna_downloads::{
     CollectionSummary, Download, DownloadFailure, DownloadState, FailureCause, Label, Membership,
     NewRequest, Removal, StoredRequests,
 };
 pub use vesna_proto::{BreakReason, ContentHash, DownloadError, FileInfo, Role, StallReason, Tags};
+pub use vesna_store::{
+    ContentReader, LocalFile as LibraryFile, Offer, Omission, OmissionPage, OmissionReason,
+    Page as LibraryPage, Share, ShareOptions, ShareRemoval,
+};

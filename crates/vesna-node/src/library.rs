@@ -1,68 +1,74 @@
 //! The commands and events of shares and of the files in them.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use vesna_proto::ContentHash;
-use vesna_store::{LocalFile, Progress};
+use vesna_store::Progress;
 
-use crate::channel::{Publisher, Subscription, create_subscription};
+use crate::channel::{Publisher, Responder, Subscription, create_subscription};
 use crate::context::Context;
 use crate::error::check_path;
 use crate::error::downloads::DownloadCommandError;
-use crate::{Error, LibraryFile, LibraryPage, Share, ShareProgress};
-
-/// A page is built on the loop, so its size is bounded.
-const MAX_PAGE_LEN: usize = 1000;
+use crate::worker::Worker;
+use crate::{Error, LibraryFile, ShareOptions, ShareProgress, ShareRemoval};
 
 #[derive(Default)]
 pub(crate) struct Library {
     /// The subscribers to the progress of each share that is being indexed.
     share_publishers: Vec<(PathBuf, Publisher<ShareProgress>)>,
+    /// Runs the queries that read the disk, or all of the library.
+    worker: Worker,
 }
 
 impl Library {
     pub(crate) fn add_share(
         &mut self,
-        context: &mut Context,
+        context: &Context,
+        path: &Path,
+        options: ShareOptions,
+    ) -> Result<Subscription<ShareProgress>, Error> {
+        check_path(path, "share")?;
+        Ok(self.subscribe(context.protocol.storage().library().add_share(path, options)?))
+    }
+
+    pub(crate) fn accept_changes(
+        &mut self,
+        context: &Context,
         path: &Path,
     ) -> Result<Subscription<ShareProgress>, Error> {
         check_path(path, "share")?;
-        let path = context.protocol.storage_mut().add_share(path)?;
+        Ok(self.subscribe(context.protocol.storage().library().accept_changes(path)?))
+    }
+
+    fn subscribe(&mut self, share_path: PathBuf) -> Subscription<ShareProgress> {
         let (publisher, subscription) = create_subscription();
-        self.share_publishers.push((path, publisher));
-        Ok(subscription)
+        self.share_publishers.push((share_path, publisher));
+        subscription
     }
 
-    pub(crate) fn remove_share(&mut self, context: &mut Context, path: &Path) -> Result<(), Error> {
-        context.protocol.storage_mut().remove_share(path)?;
-        let shares = context.protocol.storage().list_shares();
-        self.share_publishers.retain(|(path, _)| shares.iter().any(|share| share.path == *path));
-        Ok(())
-    }
-
-    pub(crate) fn list_shares(&self, context: &Context) -> Vec<Share> {
-        let shares = context.protocol.storage().list_shares().into_iter();
-        shares
-            .map(|share| Share {
-                path: share.path,
-                file_count: share.file_count,
-                size: share.size,
-                is_indexing: share.progress.is_some(),
-                is_missing: share.is_missing,
-            })
-            .collect()
-    }
-
-    pub(crate) fn list_library(
-        &self,
+    pub(crate) fn remove_share(
+        &mut self,
         context: &Context,
-        filter: &str,
-        offset: usize,
-        limit: usize,
-    ) -> LibraryPage {
-        let page = context.protocol.storage().list_files(filter, offset, limit.min(MAX_PAGE_LEN));
-        let files = page.files.into_iter().map(LibraryFile::from).collect();
-        LibraryPage { total_count: page.total_count, files }
+        path: &Path,
+    ) -> Result<ShareRemoval, Error> {
+        check_path(path, "share")?;
+        let library = context.protocol.storage().library();
+        let removal = library.remove_share(path)?;
+        let shares = library.list_shares();
+        self.share_publishers.retain(|(path, _)| shares.iter().any(|share| share.path == *path));
+        Ok(removal)
+    }
+
+    /// Runs `query` off the loop, and sends its result to `responder`.
+    pub(crate) fn run_query<T: Send + 'static>(
+        &mut self,
+        context: &Context,
+        responder: Responder<T>,
+        query: impl FnOnce(&Arc<vesna_store::Library>) -> Result<T, Error> + Send + 'static,
+    ) {
+        let library = context.protocol.storage().library().clone();
+        self.worker.run(move || responder.send(query(&library)));
     }
 
     pub(crate) fn find_file(
@@ -74,7 +80,6 @@ impl Library {
             .protocol
             .storage()
             .find_file(hash)
-            .map(LibraryFile::from)
             .ok_or_else(|| DownloadCommandError::FileNotHeld.into())
     }
 
@@ -91,11 +96,5 @@ impl Library {
         self.share_publishers.retain(|(share_path, publisher)| {
             share_path != path || (publisher.send(report.clone()) && !is_done)
         });
-    }
-}
-
-impl From<LocalFile> for LibraryFile {
-    fn from(LocalFile { file, path }: LocalFile) -> Self {
-        Self { file, path }
     }
 }

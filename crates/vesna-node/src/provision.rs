@@ -63,7 +63,7 @@ pub fn provision_node(data_directory: &Path, spec: &NodeSpec) -> Result<(), Erro
 
     let directory = DataDirectory::create(data_directory, None)?;
     directory.save_unsynced(vesna_store::FRIENDS, &friends)?;
-    directory.save_unsynced(vesna_store::SHARES, &shares)?;
+    vesna_store::provision_shares(&directory, shares)?;
     Ok(directory.save_unsynced(vesna_store::IDENTITY, &identity)?)
 }
 

@@ -2,10 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
 
-use serde::{Deserialize, Serialize, Serializer};
-use vesna_proto::FileInfo;
+use serde::{Deserialize, Serialize};
 
 use crate::CircuitBreak;
 
@@ -152,44 +150,4 @@ pub enum ConnectionProblem {
     NodeOutdated,
     #[error("the friend sent invalid data; check that both of you run the same version")]
     ProtocolViolation,
-}
-
-/// A shared directory or file.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Share {
-    /// The canonical path.
-    pub path: PathBuf,
-    /// The number of indexed files.
-    pub file_count: u64,
-    /// Their size, in bytes.
-    pub size: u64,
-    /// Whether the share is being indexed.
-    pub is_indexing: bool,
-    /// Whether the path does not exist now, as when its disk is unplugged.
-    pub is_missing: bool,
-}
-
-/// A part of the list of shared files.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LibraryPage {
-    /// The number of files that match the filter, on all pages.
-    pub total_count: u64,
-    /// The files of this page.
-    pub files: Vec<LibraryFile>,
-}
-
-/// A complete file on this node's disk.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LibraryFile {
-    /// The hash, name, size and tags.
-    #[serde(flatten)]
-    pub file: FileInfo,
-    /// Where the file is.
-    #[serde(serialize_with = "serialize_path_lossily")]
-    pub path: PathBuf,
-}
-
-/// Old archives have names in legacy encodings, and one such name must not fail a whole page.
-fn serialize_path_lossily<S: Serializer>(path: &Path, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.collect_str(&path.display())
 }

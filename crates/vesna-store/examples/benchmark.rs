@@ -54,7 +54,7 @@ impl Node {
     /// Returns the time to index `share` and the number of bytes that were hashed.
     fn index_share(&mut self, share: &Path) -> Result<(Duration, u64)> {
         let started_at = Instant::now();
-        self.store.add_share(share)?;
+        self.store.library().add_share(share, Default::default())?;
         match self
             .wait_for_event(|event| matches!(event, Event::ShareProgress { is_done: true, .. }))?
         {
@@ -155,9 +155,9 @@ fn measure_restart(root: &Path) -> Result {
         println!("lookup, {label}: {:.2?}", started_at.elapsed() / queries.len() as u32);
     }
     let started_at = Instant::now();
-    black_box(node.store.list_files("", 99_000, 100));
+    black_box(node.store.library().list_files("", 99_000, 100));
     println!("list a page: {:.1?}", started_at.elapsed());
-    let files = node.store.list_files("", 0, 5000).files;
+    let files = node.store.library().list_files("", 0, 5000).files;
     let started_at = Instant::now();
     let term_count: usize =
         files.iter().map(|local| terms::extract_file_terms(&local.file).len()).sum();
@@ -167,7 +167,7 @@ fn measure_restart(root: &Path) -> Result {
         started_at.elapsed() / files.len() as u32
     );
     let started_at = Instant::now();
-    black_box(node.store.list_shares());
+    black_box(node.store.library().list_shares());
     println!("list the shares: {:.1?}", started_at.elapsed());
 
     fs::rename(root.join("library"), root.join("moved"))?;
@@ -200,7 +200,7 @@ fn measure_large_files(root: &Path) -> Result {
     }
 
     let mut source = Node::open(&root.join("one file"))?;
-    let file = source.store.list_files("", 0, 1).files.remove(0).file;
+    let file = source.store.library().list_files("", 0, 1).files.remove(0).file;
     let mut downloader = Node::open(&root.join("downloader"))?;
     let target = Target {
         id: 0,

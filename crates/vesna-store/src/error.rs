@@ -32,18 +32,26 @@ pub enum Error {
     Damaged { path: PathBuf },
     #[error("{path:?} cannot be shared: it is part of a node's data directory")]
     ShareInDataDirectory { path: PathBuf },
+    #[error(
+        "{path:?} cannot be shared: it is your home directory, or contains it; share the directory with your recordings"
+    )]
+    ShareContainsHome { path: PathBuf },
+    #[error("{path:?} cannot be shared: it is in a recycle bin")]
+    ShareInRecycleBin { path: PathBuf },
     #[error("{path:?} cannot be shared: its path is not valid Unicode")]
     ShareNotUnicode { path: PathBuf },
     #[error("{path:?} cannot be shared: it is neither a directory nor a regular file")]
     ShareIsSpecialFile { path: PathBuf },
     #[error("{path:?} cannot be shared: it is a hidden file")]
     ShareIsHidden { path: PathBuf },
-    #[error("{path:?} cannot be shared: it is an unfinished download")]
+    #[error("{path:?} cannot be shared: it is a temporary file or an unfinished download")]
     ShareIsPartial { path: PathBuf },
     #[error("{path:?} cannot be shared: it is larger than 64 GiB")]
     ShareTooLarge { path: PathBuf },
     #[error("{path:?} is not shared")]
     NotShared { path: PathBuf },
+    #[error("{path:?} has no changed file that waits to be accepted")]
+    NotWithheld { path: PathBuf },
     #[error("{path:?} already exists and has other content")]
     DestinationExists { path: PathBuf },
     #[error("{path:?} holds the node's keys and other state; choose another directory")]
@@ -81,12 +89,16 @@ impl Error {
     pub fn kind(&self) -> ErrorKind {
         match self {
             Self::ShareInDataDirectory { .. }
+            | Self::ShareContainsHome { .. }
+            | Self::ShareInRecycleBin { .. }
             | Self::ShareNotUnicode { .. }
             | Self::ShareIsSpecialFile { .. }
             | Self::ShareIsHidden { .. }
             | Self::ShareIsPartial { .. }
             | Self::ShareTooLarge { .. } => ErrorKind::InvalidInput,
-            Self::NotInitialized { .. } | Self::NotShared { .. } => ErrorKind::NotFound,
+            Self::NotInitialized { .. } | Self::NotShared { .. } | Self::NotWithheld { .. } => {
+                ErrorKind::NotFound
+            }
             Self::Exists { .. } | Self::Locked { .. } | Self::DestinationExists { .. } => {
                 ErrorKind::Conflict
             }

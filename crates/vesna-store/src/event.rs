@@ -36,7 +36,7 @@ pub struct Progress {
     pub hashed_bytes: u64,
     /// The bytes that need hashing.
     pub total_bytes: u64,
-    /// The files that are left out because they are unreadable, too large or still being written.
+    /// The files that are left out for any [`crate::OmissionReason`]. A directory counts as one.
     pub skipped_file_count: u64,
 }
 

@@ -24,6 +24,9 @@ pub use directory::{
 pub use download::{DownloadEvent, OutputKind, delete_saved_file, is_file_present};
 pub use error::{Error, ErrorKind};
 pub use event::{Event, Progress};
-pub use library::{LocalFile, Page, Share, Totals};
+pub use library::{
+    ContentReader, Library, LocalFile, Offer, Omission, OmissionPage, OmissionReason, Page, Share,
+    ShareOptions, ShareRemoval, Totals, provision_shares,
+};
 pub use panic::install_panic_hook;
 pub use store::Store;

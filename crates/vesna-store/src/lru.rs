@@ -37,8 +37,4 @@ impl<T> Lru<T> {
     pub(crate) fn clear(&mut self) {
         self.0.clear();
     }
-
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
 }

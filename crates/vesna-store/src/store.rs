@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
@@ -14,7 +14,7 @@ use crate::download::{Downloads, destination};
 use crate::event::EventQueue;
 use crate::library::Library;
 use crate::mirror::Mirror;
-use crate::{DataDirectory, Error, Event, LocalFile, OutputKind, Page, Share, Totals};
+use crate::{DataDirectory, Error, Event, LocalFile, OutputKind, Totals};
 
 /// A node's library, partial downloads and mirror.
 ///
@@ -50,24 +50,12 @@ impl Store {
         self.events.pop()
     }
 
-    /// Shares a directory or a file durably, or scans it again, and returns its canonical path.
-    ///
-    /// [`Event::ShareProgress`] follows until the share is indexed or removed.
-    pub fn add_share(&mut self, path: &Path) -> Result<PathBuf, Error> {
-        self.library.add_share(path)
+    /// Returns the library, whose commands and lists are meant for another thread.
+    pub fn library(&self) -> &Arc<Library> {
+        &self.library
     }
 
-    /// Stops sharing `path`, durably and at once. The files stay on disk.
-    pub fn remove_share(&mut self, path: &Path) -> Result<(), Error> {
-        self.library.remove_share(path)
-    }
-
-    /// Returns the shares, in the order in which they were added.
-    pub fn list_shares(&self) -> Vec<Share> {
-        self.library.list_shares()
-    }
-
-    /// Sets whether completed downloads outside the shares are offered, past ones included.
+    /// Sets whether completed downloads are offered by hash for their first 20 to 60 minutes.
     pub fn set_share_downloads(&mut self, share_downloads: bool) {
         self.library.set_share_downloads(share_downloads);
     }
@@ -80,11 +68,6 @@ impl Store {
     /// Returns the number and the size of the offered files.
     pub fn get_totals(&self) -> Totals {
         self.library.get_totals()
-    }
-
-    /// Returns up to `limit` offered files from `offset` on, among those that match `filter`.
-    pub fn list_files(&self, filter: &str, offset: usize, limit: usize) -> Page {
-        self.library.list_files(filter, offset, limit)
     }
 
     /// Returns a shared file or a completed download with `hash`. Never a partial download.

@@ -94,7 +94,7 @@ export class TestNode {
   }
 
   async shareFiles(files) {
-    await this.runCommand("share", "add", await this.writeFiles(files));
+    await this.runCommand("share", "add", "--all-files", await this.writeFiles(files));
   }
 
   async getHash(name) {

@@ -1,32 +1,88 @@
 //! The commands on shares and on the files in them.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use vesna_proto::ContentHash;
+use vesna_store::Library;
 
 use crate::command::Command;
-use crate::{Handle, LibraryFile, LibraryPage, Reply, Share, ShareProgress, Subscription};
+use crate::{
+    Error, Handle, LibraryFile, LibraryPage, OmissionPage, Reply, Share, ShareOptions,
+    ShareProgress, ShareRemoval, Subscription,
+};
+
+/// The most rows in one page of a list.
+const MAX_PAGE_LEN: usize = 1000;
 
 impl Handle {
-    /// Shares the absolute `path`, or scans it again. Indexing goes on if the stream is dropped.
-    pub fn add_share(&self, path: PathBuf) -> Reply<Subscription<ShareProgress>> {
-        self.call(Command::Library, move |library, context| library.add_share(context, &path))
+    /// Shares the absolute `path`, or scans it again. Downloads in it join the library.
+    ///
+    /// Indexing goes on if the stream is dropped.
+    pub fn add_share(
+        &self,
+        path: PathBuf,
+        options: ShareOptions,
+    ) -> Reply<Subscription<ShareProgress>> {
+        self.call(Command::Library, move |library, context| {
+            library.add_share(context, &path, options)
+        })
+    }
+
+    /// Offers the changed files at and below the absolute `path` with their new content.
+    pub fn accept_changes(&self, path: PathBuf) -> Reply<Subscription<ShareProgress>> {
+        self.call(Command::Library, move |library, context| library.accept_changes(context, &path))
+    }
+
+    /// Stops offering everything at and below the absolute `path`. The files stay on disk.
+    pub fn remove_share(&self, path: PathBuf) -> Reply<ShareRemoval> {
+        self.call(Command::Library, move |library, context| library.remove_share(context, &path))
     }
 
     /// Returns the shares.
     pub fn list_shares(&self) -> Reply<Vec<Share>> {
-        self.call(Command::Library, |library, context| Ok(library.list_shares(context)))
+        self.query_library(|library| Ok(library.list_shares()))
     }
 
-    /// Stops sharing the absolute `path`. The files stay on disk.
-    pub fn remove_share(&self, path: PathBuf) -> Reply<()> {
-        self.call(Command::Library, move |library, context| library.remove_share(context, &path))
-    }
-
-    /// Returns up to `limit` shared files from `offset` on, among those with all words of `filter`.
+    /// Returns up to `limit` offered files from `offset` on, among those with all words of `filter`.
     pub fn list_library(&self, filter: String, offset: usize, limit: usize) -> Reply<LibraryPage> {
-        self.call(Command::Library, move |library, context| {
-            Ok(library.list_library(context, &filter, offset, limit))
+        self.query_library(move |library| {
+            Ok(library.list_files(&filter, offset, limit.min(MAX_PAGE_LEN)))
+        })
+    }
+
+    /// Returns up to `limit` of the paths that the shares leave out, from `offset` on, among those
+    /// at and below `path`.
+    pub fn list_omissions(
+        &self,
+        path: Option<PathBuf>,
+        offset: usize,
+        limit: usize,
+    ) -> Reply<OmissionPage> {
+        self.query_library(move |library| {
+            Ok(library.list_omissions(path.as_deref(), offset, limit.min(MAX_PAGE_LEN)))
+        })
+    }
+
+    /// Returns whether the user has yet to be told that an upgrade narrowed what is offered.
+    pub fn has_upgrade_notice(&self) -> Reply<bool> {
+        self.query_library(|library| Ok(library.has_upgrade_notice()))
+    }
+
+    /// Records that the user has seen the notice of [`Self::has_upgrade_notice`].
+    pub fn dismiss_upgrade_notice(&self) -> Reply<()> {
+        self.query_library(|library| Ok(library.dismiss_upgrade_notice()?))
+    }
+
+    /// Runs `query` on the library, off the loop.
+    pub(crate) fn query_library<T: Send>(
+        &self,
+        query: impl FnOnce(&Arc<Library>) -> Result<T, Error> + Send + 'static,
+    ) -> Reply<T> {
+        self.request(|responder| {
+            Command::Library(Box::new(|library, context| {
+                library.run_query(context, responder, query)
+            }))
         })
     }
 

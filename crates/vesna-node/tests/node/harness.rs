@@ -56,7 +56,7 @@ impl TestNode {
         let directory = self.resolve_path("share");
         fs::create_dir_all(&directory).unwrap();
         fs::write(directory.join(name), &content).unwrap();
-        let mut progress = self.add_share(directory).wait().unwrap();
+        let mut progress = self.add_share(directory, Default::default()).wait().unwrap();
         while !progress.recv_timeout(WAIT_TIMEOUT).unwrap().is_done {}
         (ContentHash(blake3::hash(&content).into()), content)
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use vesna_downloads::{Recovery, SavedFile, Target};
-use vesna_proto::{FileInfo, Resume, Tags};
+use vesna_proto::Resume;
 
 use super::destination::Destination;
 use super::partial::{self, PartialPaths};
@@ -62,10 +62,14 @@ impl Operations {
         let adopted_path = publication.adopt_saved_copy()?;
         let is_new = adopted_path.is_none();
         let (path, tree_path) = match adopted_path {
+            // A crash after the rename leaves the tree without its content.
+            Some(path) if partial.tree.exists() && !partial.content.exists() => {
+                (path, Some(&*partial.tree))
+            }
             Some(path) => (path, None),
             None => self.write_file(target, &publication, &partial)?,
         };
-        if let Err(error) = self.record_file(target, size, &path, tree_path) {
+        if let Err(error) = self.library.add_download(&path, target.hash, tree_path) {
             tracing::warn!(cause = %error.kind(), "cannot add a download to the library");
         }
         partial.delete_files();
@@ -93,23 +97,12 @@ impl Operations {
         Err(Error::ContentMismatch)
     }
 
-    fn record_file(
-        &self,
-        target: &Target,
-        size: u64,
-        path: &Path,
-        tree_path: Option<&Path>,
-    ) -> std::io::Result<()> {
-        let (hash, name) = (target.hash, target.name.clone());
-        let file = FileInfo { hash, name, directory: String::new(), size, tags: Tags::default() };
-        self.library.add_download(path, file, tree_path)
-    }
-
     /// Ends the offer of `file`, erases the library's record of it, and perhaps deletes it.
     pub(super) fn remove(&self, file: &SavedFile, deletes_file: bool) -> Result<(), Error> {
         if deletes_file {
             delete_saved_file(file)?;
         }
+        self.library.forget_download(&file.path)?;
         self.library.flush().add_context("write in", self.directory.path())
     }
 

@@ -1,19 +1,18 @@
 //! The library in memory, indexed by path, locator and term.
 //!
-//! A file is *offered* to the network if it is present and either lies in a share or is a download
-//! while those are shared. Other entries are kept only so that they need no hashing later.
+//! Each entry carries the policy's decision on it. Entries that are not offered are kept so that
+//! they need no hashing later.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
-
-use std::path::{Path, PathBuf};
+use std::ops::Bound;
 use std::sync::Arc;
 
 use vesna_proto::mirror::{Position, Region};
 use vesna_proto::{ContentHash, Locator, Term};
 
 use super::entry::Entry;
-use super::rules;
+use super::policy::{Offer, Policy};
 use super::term_index::{FileId, TermIndex};
 
 /// The number and the size of a set of files.
@@ -38,12 +37,13 @@ pub(super) enum State {
 pub(super) struct Slot {
     pub(super) entry: Entry,
     pub(super) state: State,
-    is_in_scope: bool,
+    /// How the file is offered while it is present.
+    pub(super) offer: Offer,
 }
 
 impl Slot {
-    pub(super) fn is_offered(&self) -> bool {
-        self.is_in_scope && self.state == State::Present
+    pub(super) fn current_offer(&self) -> Offer {
+        if self.state == State::Present { self.offer } else { Offer::None }
     }
 }
 
@@ -54,35 +54,29 @@ pub(super) struct Catalog {
     /// Keyed by a prefix of the locator. Copies of a file have the same one.
     by_locator: BTreeSet<(u64, FileId)>,
     by_term: TermIndex,
-    /// Each share, and the totals of its offered files.
-    shares: Vec<(PathBuf, Totals)>,
-    share_downloads: bool,
-    offered: Totals,
-    /// Changes whenever a file starts or stops being offered.
+    policy: Arc<Policy>,
+    /// The totals of the files that are offered by name, in each share and in all.
+    share_totals: Vec<Totals>,
+    totals: Totals,
+    /// No download is offered after this time, in seconds since the Unix epoch.
+    last_offer_end_unix_s: u64,
+    /// Changes whenever a file's offer does.
     revision: u64,
 }
 
 impl Catalog {
-    /// Sets which entries may be offered.
-    pub(super) fn set_scope(&mut self, roots: Vec<PathBuf>, share_downloads: bool) {
-        self.shares = roots.into_iter().map(|root| (root, Totals::default())).collect();
-        (self.share_downloads, self.offered) = (share_downloads, Totals::default());
+    /// Decides anew how each entry is offered.
+    pub(super) fn set_policy(&mut self, policy: Arc<Policy>) {
+        self.share_totals = vec![Totals::default(); policy.shares().len()];
+        (self.policy, self.totals) = (policy, Totals::default());
         self.revision += 1;
         for id in 0..self.next_id() {
-            let Some(is_in_scope) = self.get(id).map(|slot| self.is_in_scope(&slot.entry)) else {
-                continue;
-            };
-            self.slots[id as usize].iter_mut().for_each(|slot| slot.is_in_scope = false);
-            self.update(id, |slot| slot.is_in_scope = is_in_scope);
+            if let Some(slot) = &mut self.slots[id as usize] {
+                let offer = self.policy.decide_offer(&slot.entry);
+                slot.offer = Offer::None;
+                self.update(id, |slot| slot.offer = offer);
+            }
         }
-    }
-
-    fn is_in_scope(&self, entry: &Entry) -> bool {
-        let is_shared_download = self.share_downloads
-            && entry.download_name.is_some()
-            && !entry.path().file_name().is_some_and(rules::is_hidden);
-        is_shared_download
-            || self.shares.iter().any(|(root, _)| rules::is_in_share(root, entry.path()))
     }
 
     /// Adds a present file, and returns the entry that it replaces.
@@ -96,8 +90,8 @@ impl Catalog {
         self.by_path.insert(entry.path.clone(), id);
         self.by_locator.insert((get_prefix(&entry.hash().to_locator()), id));
         self.by_term.insert(id, terms);
-        let is_in_scope = self.is_in_scope(&entry);
-        self.slots.push(Some(Slot { entry, state: State::Missing, is_in_scope }));
+        let offer = self.policy.decide_offer(&entry);
+        self.slots.push(Some(Slot { entry, state: State::Missing, offer }));
         self.update(id, |slot| slot.state = State::Present);
         replaced
     }
@@ -113,19 +107,25 @@ impl Catalog {
     /// Applies `change`, which must keep the path, the hash and the size, to the slot `id`.
     pub(super) fn update(&mut self, id: FileId, change: impl FnOnce(&mut Slot)) {
         let Some(slot) = &mut self.slots[id as usize] else { return };
-        let was_offered = slot.is_offered();
+        let old_offer = slot.current_offer();
         change(slot);
-        let sign = i64::from(slot.is_offered()) - i64::from(was_offered);
+        let new_offer = slot.current_offer();
+        self.revision += u64::from(new_offer != old_offer);
+        if let Offer::ByHash { until_unix_s } = new_offer {
+            self.last_offer_end_unix_s = self.last_offer_end_unix_s.max(until_unix_s);
+        }
+        let sign = i64::from(new_offer == Offer::ByName) - i64::from(old_offer == Offer::ByName);
         if sign == 0 {
             return;
         }
-        let shares = self.shares.iter_mut();
-        let shares = shares.filter(|(root, _)| rules::is_in_share(root, slot.entry.path()));
-        for totals in shares.map(|(_, totals)| totals).chain([&mut self.offered]) {
+        let update_totals = |totals: &mut Totals| {
             totals.file_count = totals.file_count.wrapping_add_signed(sign);
             totals.size = totals.size.wrapping_add_signed(sign * slot.entry.stamp.size as i64);
+        };
+        update_totals(&mut self.totals);
+        for index in self.policy.iter_shares(slot.entry.path()) {
+            update_totals(&mut self.share_totals[index]);
         }
-        self.revision += 1;
     }
 
     /// Frees the slots of removed files if they are the majority. This changes every identifier.
@@ -155,8 +155,12 @@ impl Catalog {
         self.slots.len() as FileId
     }
 
-    pub(super) fn offered(&self) -> Totals {
-        self.offered
+    pub(super) fn totals(&self) -> Totals {
+        self.totals
+    }
+
+    pub(super) fn last_offer_end_unix_s(&self) -> u64 {
+        self.last_offer_end_unix_s
     }
 
     pub(super) fn revision(&self) -> u64 {
@@ -183,8 +187,7 @@ impl Catalog {
     pub(super) fn find_in_region(&self, region: Region) -> impl Iterator<Item = &Entry> {
         let (first, last) = region.to_range().into_inner();
         (self.by_locator.range((first.0, 0)..=(last.0, FileId::MAX)))
-            .filter_map(|&(_, id)| self.get(id))
-            .filter_map(|slot| slot.is_offered().then_some(&slot.entry))
+            .filter_map(|&(_, id)| self.get_offered(id))
     }
 
     pub(super) fn find_by_hash(&self, hash: &ContentHash) -> impl Iterator<Item = &Slot> {
@@ -199,26 +202,27 @@ impl Catalog {
             .filter_map(|id| self.get_offered(id))
     }
 
-    /// Returns the number of offered files that have all of `terms`, and those files in the order of
-    /// their paths. Empty `terms` select all.
-    pub(super) fn list_offered(&self, terms: &[Term]) -> (u64, impl Iterator<Item = &Entry>) {
-        let mut is_selected = vec![terms.is_empty(); self.slots.len()];
-        let mut count = if terms.is_empty() { self.offered.file_count } else { 0 };
-        for id in self.by_term.intersect(terms, 0..self.next_id()) {
-            is_selected[id as usize] = true;
-            count += u64::from(self.get_offered(id).is_some());
-        }
-        let ids = self.by_path.values().filter(move |&&id| is_selected[id as usize]);
-        (count, ids.filter_map(|&id| self.get_offered(id)).take(count as usize))
+    /// Returns the slots whose paths follow `path`, in the order of their paths.
+    pub(super) fn iter_after(
+        &self,
+        path: &OsStr,
+    ) -> impl Iterator<Item = (FileId, &Slot)> + use<'_> {
+        let ids = self.by_path.range::<OsStr, _>((Bound::Excluded(path), Bound::Unbounded));
+        ids.filter_map(|(_, &id)| Some((id, self.get(id)?)))
     }
 
-    /// Returns the totals of the offered files in the share `root`.
-    pub(super) fn get_share_totals(&self, root: &Path) -> Totals {
-        self.shares.iter().find(|share| share.0 == root).map(|share| share.1).unwrap_or_default()
+    /// Returns whether the file `id` has all of `terms`, of which there is at least one.
+    pub(super) fn has_terms(&self, id: FileId, terms: &[Term]) -> bool {
+        !terms.is_empty() && terms.iter().all(|&term| self.by_term.contains(term, id))
     }
 
+    pub(super) fn get_share_totals(&self, share_index: usize) -> Totals {
+        self.share_totals[share_index]
+    }
+
+    /// Returns the entry `id` if it is offered by name.
     fn get_offered(&self, id: FileId) -> Option<&Entry> {
-        self.get(id).filter(|slot| slot.is_offered()).map(|slot| &slot.entry)
+        self.get(id).filter(|slot| slot.current_offer() == Offer::ByName).map(|slot| &slot.entry)
     }
 }
 

@@ -1,4 +1,4 @@
-//! Hashes files in parallel and adds them to the index.
+//! Reads new and changed files in parallel, and adds them to the index.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -11,12 +11,13 @@ use parking_lot::Mutex;
 use vesna_proto::tree::TreeBuilder;
 use vesna_proto::{CHUNK_LEN, ContentHash};
 
-use super::entry::{Entry, Stamp};
+use super::entry::Entry;
 use super::index::Index;
+use super::job::{Job, Work};
 use super::log::{MAX_BATCH_LEN, Record};
-use super::scan::Job;
-use super::tags;
-use crate::Progress;
+use super::open::open_regular_file;
+use super::reader::OpenFile;
+use super::report::Reporter;
 use crate::directory::generate_bytes;
 use crate::tree_file::TreeFile;
 
@@ -36,25 +37,56 @@ const BUFFER_LEN: usize = 16 * CHUNK_LEN;
 /// file takes longer.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Applies a change to the progress of a share, given by its position among the roots.
-pub(super) type ReportProgress<'a> = dyn Fn(usize, &dyn Fn(&mut Progress)) + Sync + 'a;
+/// Runs a job with a thread's buffer, and returns its result for the index.
+type RunJob<'a> = dyn Fn(Job, &mut Vec<u8>) -> Option<Record> + Sync + 'a;
 
 pub(super) struct Hashing<'a> {
     pub(super) index: &'a Index,
     pub(super) is_cancelled: &'a AtomicBool,
-    pub(super) report_progress: &'a ReportProgress<'a>,
+    pub(super) reporter: &'a Reporter<'a>,
 }
 
 impl Hashing<'_> {
     /// Returns when all `jobs` are done or `is_cancelled` is set.
     pub(super) fn run_jobs(&self, jobs: Vec<Job>) {
-        let work: u64 = jobs.iter().map(|job| job.stamp.size + BYTES_PER_FILE).sum();
+        // Known files come first, because each takes far less time to be offered again.
+        let (sampled, hashed): (Vec<Job>, _) =
+            jobs.into_iter().partition(|job| job.work != Work::Hash);
+        let (hashed, verified) = (Mutex::new(hashed), Mutex::new(Vec::new()));
+        self.run_in_parallel(sampled, &|mut job, _| {
+            let entry = self.sample_file(&job);
+            match (&entry, job.work) {
+                (Some(entry), Work::Sample) => {
+                    self.reporter.report_result(&job, Ok(entry.get_omission_reason()));
+                }
+                (Some(_), _) => verified.lock().push(job),
+                (None, _) => {
+                    let extra_len = job.stamp.size - job.count_bytes_to_hash();
+                    self.reporter
+                        .report_progress(&job, &|progress| progress.total_bytes += extra_len);
+                    job.work = Work::Hash;
+                    hashed.lock().push(job);
+                }
+            }
+            entry.map(Record::from_entry)
+        });
+        let jobs = hashed.into_inner().into_iter().chain(verified.into_inner()).collect();
+        self.run_in_parallel(jobs, &|job, buffer| {
+            let result = self.index_file(&job, buffer);
+            let reason = result.as_ref().map(|entry| entry.as_ref()?.get_omission_reason());
+            self.reporter.report_result(&job, reason);
+            Some(result.ok()?.map_or(Record::Remove(job.path), Record::from_entry))
+        });
+    }
+
+    fn run_in_parallel(&self, jobs: Vec<Job>, run_job: &RunJob<'_>) {
+        let work: u64 = jobs.iter().map(|job| job.count_bytes_to_hash() + BYTES_PER_FILE).sum();
         let thread_count = (thread::available_parallelism().map_or(1, usize::from))
             .min(MAX_THREAD_COUNT)
             .min(jobs.len())
             .min(work.div_ceil(BYTES_PER_THREAD) as usize);
         let jobs = Mutex::new(jobs.into_iter());
-        let run_worker = || self.run_worker(std::iter::from_fn(|| jobs.lock().next()));
+        let run_worker = || self.run_worker(std::iter::from_fn(|| jobs.lock().next()), run_job);
         thread::scope(|scope| {
             for _ in 1..thread_count {
                 // If a thread cannot start, the others do its share.
@@ -64,63 +96,63 @@ impl Hashing<'_> {
         });
     }
 
-    fn run_worker(&self, jobs: impl Iterator<Item = Job>) {
+    fn run_worker(&self, jobs: impl Iterator<Item = Job>, run_job: &RunJob<'_>) {
         let mut buffer = Vec::new();
         let mut batch = Vec::new();
         let mut committed_at = Instant::now();
-        for job in jobs {
-            let result = self.index_file(&job, &mut buffer);
-            if self.is_cancelled.load(Ordering::Relaxed) {
-                break;
-            }
-            self.report(&job, &|progress| match result {
-                Ok(_) => progress.indexed_file_count += 1,
-                Err(_) => progress.skipped_file_count += 1,
-            });
-            match result {
-                Ok(record) => batch.push(record),
-                Err(error) => tracing::debug!(cause = %error.kind(), "cannot index a file"),
-            }
+        for job in jobs.take_while(|_| !self.is_cancelled.load(Ordering::Relaxed)) {
+            batch.extend(run_job(job, &mut buffer));
             if batch.len() == MAX_BATCH_LEN || committed_at.elapsed() >= COMMIT_INTERVAL {
-                self.index.commit(batch.drain(..));
+                self.index.commit_results(std::mem::take(&mut batch));
                 committed_at = Instant::now();
             }
         }
-        self.index.commit(batch);
+        self.index.commit_results(batch);
     }
 
-    fn index_file(&self, job: &Job, buffer: &mut Vec<u8>) -> io::Result<Record> {
-        let path = Path::new(&*job.path);
-        let check_stamp = |stamp: Option<Stamp>| match stamp.map(|stamp| stamp.identity()) {
-            Some(identity) if identity == job.stamp.identity() => Ok(()),
-            _ => Err(io::Error::from(io::ErrorKind::ResourceBusy)),
-        };
-        // The first check keeps a named pipe from being opened. The second finds a file that was
-        // written to, or replaced by a symbolic link, in the meantime.
-        check_stamp(Stamp::read(path))?;
-        let file = File::open(path)?;
+    /// Returns the new entry for a file whose sample and tags agree with its old entry.
+    fn sample_file(&self, job: &Job) -> Option<Entry> {
+        let previous = self.index.get_entry(&job.path)?;
+        let file = open_regular_file(job.path()).ok()?;
+        let is_intact = OpenFile::open(previous.clone(), self.index).ok()?.verify_sample();
+        let entry = job.describe_file(&file, previous.hash(), Some(&previous));
+        let has_same_tags = !previous.has_current_tags() || previous.tags == entry.tags;
+        (is_intact && has_same_tags && job.check_stamp(&file).is_ok()).then_some(entry)
+    }
+
+    /// Hashes the file of `job`, and returns its entry, or `None` if it must have none.
+    fn index_file(&self, job: &Job, buffer: &mut Vec<u8>) -> io::Result<Option<Entry>> {
+        let file = open_regular_file(job.path())?;
+        job.check_stamp(&file)?;
         let temporary_path = match job.stamp.has_stored_tree() {
             true => Some(self.index.get_tree_path(&ContentHash(generate_bytes()?))),
             false => None,
         };
         let temporary_path = temporary_path.map(tempfile::TempPath::try_from_path).transpose()?;
-        let hash = self.hash_file(&file, job, temporary_path.as_deref(), buffer)?;
-        check_stamp(Some(Stamp::new(&file.metadata()?)))?;
+        let hash = self.hash_file(&file, job, temporary_path.as_deref(), buffer);
+        job.check_stamp(&file)?;
+        let hash = hash?;
 
-        let previous = (self.index.catalog.read().find_by_path(&job.path))
-            .map(|(_, slot)| slot.entry.clone())
-            .filter(|entry| entry.hash() == hash && entry.download_name.is_some());
-        let (tags, download_name) = match previous {
-            Some(download) => (download.tags, download.download_name),
-            None if job.share.is_some() => (tags::read_tags(&file, path), None),
-            // The user has saved something else over a download, and never chose to share that.
-            None => return Ok(Record::Remove(job.path.clone())),
+        let previous = self.index.get_entry(&job.path);
+        // An ordinary edit gives a shared file a new time. Any other change needs consent.
+        let is_suspect = |previous: &&Entry| {
+            previous.hash() != hash
+                && (previous.stamp.version() == job.stamp.version()
+                    || previous.get_omission_reason().is_some())
         };
-        if let Some(temporary_path) = temporary_path {
-            self.index.install_tree(&temporary_path, &hash)?;
+        match previous.as_ref().filter(is_suspect) {
+            Some(_) if job.share_index.is_none() => Ok(None),
+            Some(old) => {
+                let entry = job.build_entry(old.hash());
+                Ok(Some(Entry { is_withheld: true, download: old.download, ..entry }))
+            }
+            None => {
+                if let Some(temporary_path) = temporary_path {
+                    self.index.install_tree(&temporary_path, &hash)?;
+                }
+                Ok(Some(job.describe_file(&file, hash, previous.as_ref())))
+            }
         }
-        let path = job.path.clone();
-        Ok(Record::from_entry(Entry { path, hash: hash.0, stamp: job.stamp, tags, download_name }))
     }
 
     /// Returns the hash of `file`, and writes its tree to `tree_path`.
@@ -144,7 +176,7 @@ impl Hashing<'_> {
             remaining_len -= block_len;
             let chunks = buffer.chunks(CHUNK_LEN).chain((size == 0).then_some(&[][..]));
             let hash = chunks.filter_map(|chunk| builder.push_chunk(chunk, &mut nodes)).last();
-            self.report(job, &|progress| progress.hashed_bytes += block_len);
+            self.reporter.report_progress(job, &|progress| progress.hashed_bytes += block_len);
             if let Some(tree) = &mut tree
                 && (hash.is_some() || size_of_val(nodes.as_slice()) >= BUFFER_LEN / 4)
             {
@@ -157,11 +189,5 @@ impl Hashing<'_> {
             }
         }
         Err(io::ErrorKind::Interrupted.into())
-    }
-
-    fn report(&self, job: &Job, change: &dyn Fn(&mut Progress)) {
-        if let Some(share) = job.share {
-            (self.report_progress)(share, change);
-        }
     }
 }

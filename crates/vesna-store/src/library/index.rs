@@ -4,17 +4,19 @@
 //! for one batch in memory at most, so the event loop never waits for the disk here.
 
 use std::collections::HashMap;
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use vesna_proto::{ContentHash, Term};
 
-use super::catalog::{Catalog, State};
+use super::catalog::{Catalog, Slot, State};
 use super::entry::Entry;
 use super::log::{Log, MAX_BATCH_LEN, Record};
+use super::policy::Policy;
 use crate::DataDirectory;
 use crate::directory::{TREE_DIRECTORY, list_content_files};
 use crate::tree_file::TreeFile;
@@ -33,13 +35,9 @@ struct Writer {
 }
 
 impl Index {
-    pub(super) fn load(
-        directory: DataDirectory,
-        roots: Vec<PathBuf>,
-        share_downloads: bool,
-    ) -> Self {
+    pub(super) fn load(directory: DataDirectory, policy: Arc<Policy>) -> Self {
         let mut catalog = Catalog::default();
-        catalog.set_scope(roots, share_downloads);
+        catalog.set_policy(policy);
         let log = Log::load(directory.clone(), |record| drop(apply_record(&mut catalog, record)));
         let writer = Mutex::new(Writer { log, removed_hashes: Vec::new() });
         Self { directory, catalog: RwLock::new(catalog), writer }
@@ -63,18 +61,34 @@ impl Index {
         Ok(())
     }
 
-    fn commit_batch(&self, writer: &mut Writer, mut batch: Vec<Record>) {
-        // A scan may have found a download between its rename and its record.
-        batch.retain(|record| {
-            let Record::Insert(entry @ Entry { download_name: None, .. }, _) = record else {
-                return true;
-            };
-            !self.catalog.read().find_by_path(&entry.path).is_some_and(|(_, slot)| {
-                slot.entry.download_name.is_some()
-                    && slot.entry.hash == entry.hash
-                    && slot.is_offered()
-            })
-        });
+    /// Commits the results of at most [`MAX_BATCH_LEN`] jobs.
+    pub(super) fn commit_results(&self, mut batch: Vec<Record>) {
+        if batch.is_empty() {
+            return;
+        }
+        let mut writer = self.writer.lock();
+        // While a job ran, its file may have been recorded as a download, or its offer ended.
+        for record in &mut batch {
+            if let Record::Insert(entry, _) = record
+                && let Some(current) = self.get_entry(&entry.path)
+                && current.hash == entry.hash
+            {
+                entry.download = current.download;
+            }
+        }
+        self.commit_batch(&mut writer, batch);
+    }
+
+    /// Applies `change` to the entry at `path`, if there is one.
+    pub(super) fn update_entry(&self, path: &OsStr, change: impl FnOnce(&mut Entry)) {
+        let mut writer = self.writer.lock();
+        if let Some(mut entry) = self.get_entry(path) {
+            change(&mut entry);
+            self.commit_batch(&mut writer, vec![Record::from_entry(entry)]);
+        }
+    }
+
+    fn commit_batch(&self, writer: &mut Writer, batch: Vec<Record>) {
         writer.log.append(&batch);
         let mut catalog = self.catalog.write();
         let removed = batch.into_iter().filter_map(|record| apply_record(&mut catalog, record));
@@ -86,6 +100,10 @@ impl Index {
     pub(super) fn flush(&self) -> io::Result<()> {
         let file = self.writer.lock().log.open_file()?;
         file.sync_data()
+    }
+
+    pub(super) fn is_outdated(&self) -> bool {
+        self.writer.lock().log.is_outdated()
     }
 
     pub(super) fn request_rewrite(&self) {
@@ -123,7 +141,9 @@ impl Index {
         let mut is_used: HashMap<OsString, bool> = list_content_files(&tree_directory)
             .filter_map(|path| Some((path.file_name()?.to_owned(), false)))
             .collect();
-        for entry in self.iter_entries().filter(|entry| entry.stamp.has_stored_tree()) {
+        for entry in
+            self.iter_entries().filter(|entry| entry.stamp.has_stored_tree() && !entry.is_withheld)
+        {
             let path = self.get_tree_path(&entry.hash());
             let expected_len = TreeFile::get_complete_len(entry.stamp.size);
             match path.file_name().and_then(|name| is_used.get_mut(name)) {
@@ -151,8 +171,29 @@ impl Index {
         }
     }
 
+    pub(super) fn get_entry(&self, path: &OsStr) -> Option<Entry> {
+        Some(self.catalog.read().find_by_path(path)?.1.entry.clone())
+    }
+
+    /// Passes each slot to `visit`, in the order of the paths, with whether it has all of `terms`.
+    ///
+    /// The catalog is locked for one batch at a time, so that the event loop never waits for long.
+    pub(super) fn visit_slots(&self, terms: &[Term], mut visit: impl FnMut(&Slot, bool)) {
+        let mut last_path: Arc<OsStr> = OsStr::new("").into();
+        loop {
+            let catalog = self.catalog.read();
+            let mut last_slot = None;
+            for (id, slot) in catalog.iter_after(&last_path).take(MAX_BATCH_LEN) {
+                visit(slot, catalog.has_terms(id, terms));
+                last_slot = Some(slot);
+            }
+            let Some(slot) = last_slot else { return };
+            last_path = slot.entry.path.clone();
+        }
+    }
+
     /// Returns a copy of each entry, and locks the catalog for one at a time.
-    fn iter_entries(&self) -> impl Iterator<Item = Entry> {
+    pub(super) fn iter_entries(&self) -> impl Iterator<Item = Entry> {
         let ids = 0..self.catalog.read().next_id();
         ids.filter_map(|id| Some(self.catalog.read().get(id)?.entry.clone()))
     }

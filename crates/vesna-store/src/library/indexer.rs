@@ -3,112 +3,168 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use super::Library;
+use super::entry::Entry;
 use super::hashing::Hashing;
+use super::job::Job;
+use super::log::Record;
+use super::policy::Policy;
+use super::report::Reporter;
 use super::scan::Scan;
-use super::schedule::{ShareState, Task};
+use super::schedule::{Consent, ShareState, Task};
 use super::watcher::Watcher;
-use crate::{Event, Progress};
+use super::withdrawals::WithdrawalTracker;
+use super::writers::Writers;
+use super::{Library, OmissionReason};
+use crate::Event;
 
 /// The time between scans while every share is watched. Network file systems notify nobody.
 const WATCHED_SCAN_INTERVAL: Duration = Duration::from_secs(600);
 
-/// The time between scans while a share is absent or cannot be watched.
+/// The time between scans while a share cannot be watched.
 const UNWATCHED_SCAN_INTERVAL: Duration = Duration::from_secs(30);
+
+/// The time between scans while a file is being written, or the data disk is full.
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The pause after a walk, in multiples of its duration, before one that a change causes.
 const NOTIFIED_PAUSE_FACTOR: u32 = 5;
 
+/// The same before a retry, which therefore takes at most 4% of a core.
+const RETRY_PAUSE_FACTOR: u32 = 25;
+
 /// The same before a periodic one, which therefore takes at most 0.2% of a core.
 const PERIODIC_PAUSE_FACTOR: u32 = 500;
 
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+/// Open files are closed this often, so that a disk can be unmounted and deleted files free space.
+const CLOSE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// What the indexer thread remembers between scans.
+struct Indexer<'a> {
+    library: &'a Library,
+    watcher: Watcher,
+    writers: Writers,
+    withdrawals: WithdrawalTracker,
+    /// The catalog's revision at the last [`Event::LibraryChanged`].
+    revision: u64,
+    earliest_at: Instant,
+    periodic_at: Instant,
+}
 
 impl Library {
     /// The body of the indexer thread.
     pub(super) fn run_indexer(self: Arc<Self>) {
-        let mut watcher = Watcher::new(self.index.directory.path().to_owned());
-        let mut revision = self.index.catalog.read().revision();
-        let (mut earliest_at, mut periodic_at) = (Instant::now(), Instant::now());
+        let mut indexer = Indexer {
+            library: &self,
+            watcher: Watcher::new(self.index.directory.path().to_owned(), self.schedule.clone()),
+            writers: Writers::default(),
+            withdrawals: WithdrawalTracker::default(),
+            revision: self.index.catalog.read().revision(),
+            earliest_at: Instant::now(),
+            periodic_at: Instant::now(),
+        };
         self.index.check_trees();
-        while let Some(task) = self.schedule.wait_for_task(earliest_at, periodic_at) {
-            let Task::Scan { roots, is_purge_requested } = task else {
+        let mut closed_at = Instant::now();
+        while let Some(task) = self.schedule.wait_for_task(indexer.earliest_at, indexer.periodic_at)
+        {
+            match task {
+                Task::Scan { policy, consents } => {
+                    consents.iter().for_each(|consent| self.apply_consent(&policy, consent));
+                    indexer.run_scan(&policy);
+                }
+                Task::Poll if indexer.watcher.has_target_moved() => self.schedule.report_change(),
+                Task::Poll => {}
+            }
+            if closed_at.elapsed() >= CLOSE_INTERVAL {
                 self.close_files();
-                continue;
-            };
-            if is_purge_requested {
-                self.index.request_rewrite();
+                closed_at = Instant::now();
             }
-            let schedule = self.schedule.clone();
-            watcher.watch_roots(&roots, move || schedule.report_change());
-            let started_at = Instant::now();
-            let Some(scan) = Scan::run(&self.index, &roots, &self.schedule.is_cancelled) else {
-                continue;
-            };
-            let walk_duration = started_at.elapsed();
-            self.hash_files(scan);
-
-            if let Err(error) = self.index.collect_garbage() {
-                tracing::warn!(cause = %error.kind(), "cannot rewrite the library index");
-            }
-            let new_revision = self.index.catalog.read().revision();
-            if std::mem::replace(&mut revision, new_revision) != new_revision {
-                self.events.push(Event::LibraryChanged);
-            }
-            let interval = match watcher.is_incomplete() {
-                true => UNWATCHED_SCAN_INTERVAL,
-                false => WATCHED_SCAN_INTERVAL,
-            };
-            let pause = (walk_duration * PERIODIC_PAUSE_FACTOR).min(6 * WATCHED_SCAN_INTERVAL);
-            earliest_at = started_at + walk_duration * (1 + NOTIFIED_PAUSE_FACTOR);
-            periodic_at = Instant::now() + interval.max(pause);
         }
+        // A name that the user has withdrawn or deleted must not outlast a quick shutdown.
+        indexer.collect_garbage();
     }
 
-    fn hash_files(&self, scan: Scan<'_>) {
-        let has_jobs = !scan.jobs.is_empty();
-        self.schedule.update_shares(|control| {
-            for (share, progress) in control.shares.iter_mut().zip(&scan.progress) {
-                let is_hashing = progress.total_bytes > 0;
-                share.progress = (share.is_pending || is_hashing).then_some(*progress);
+    fn apply_consent(&self, policy: &Policy, consent: &Consent) {
+        let entries = self.index.iter_entries();
+        let entries = entries.filter(|entry| entry.path().starts_with(consent.path()));
+        self.index.commit(entries.filter_map(|entry| match consent {
+            Consent::ShareDownloads(_) => {
+                (entry.download.is_some() && policy.is_shared(entry.path())).then(|| {
+                    Record::from_entry(Entry { download: None, description_version: 0, ..entry })
+                })
             }
-            control.reported_at = None;
-        });
-        if has_jobs {
-            let report_progress =
-                &|share, change: &dyn Fn(&mut _)| self.report_progress(share, change);
-            let hashing = Hashing {
-                index: &self.index,
-                is_cancelled: &self.schedule.is_cancelled,
-                report_progress,
+            Consent::AcceptChanges(_) => entry.is_withheld.then_some(Record::Remove(entry.path)),
+        }));
+    }
+}
+
+impl Indexer<'_> {
+    /// Returns `None` if the scan was cancelled, in which case another follows at once.
+    fn run_scan(&mut self, policy: &Policy) -> Option<()> {
+        let Library { index, schedule, .. } = self.library;
+        self.watcher.watch_roots(policy.shares().iter().map(|share| share.path.clone()).collect());
+        let started_at = Instant::now();
+        let mut scan = Scan::run(index, policy, &schedule.is_cancelled)?;
+        self.watcher.set_mount_points(std::mem::take(&mut scan.mount_points));
+        self.withdrawals.update_rules(self.library, policy, &scan.withdrawals, started_at);
+        self.postpone_unfinished_files(policy, &mut scan)?;
+        let walk_duration = started_at.elapsed();
+
+        let Scan { jobs, reports, needs_retry, .. } = scan;
+        let reporter = Reporter::new(self.library, reports);
+        schedule.update_shares(|control| reporter.start(control, &jobs))?;
+        self.announce_changes();
+        Hashing { index, is_cancelled: &schedule.is_cancelled, reporter: &reporter }.run_jobs(jobs);
+        let is_collected = self.collect_garbage();
+        self.announce_changes();
+        schedule.update_shares(|control| reporter.finish(control))?;
+
+        let periodic_pause = (walk_duration * PERIODIC_PAUSE_FACTOR).min(6 * WATCHED_SCAN_INTERVAL);
+        let pause = if needs_retry || reporter.needs_retry() || !is_collected {
+            RETRY_INTERVAL.max(walk_duration * RETRY_PAUSE_FACTOR)
+        } else if self.watcher.is_incomplete() || self.withdrawals.has_absent_paths() {
+            UNWATCHED_SCAN_INTERVAL.max(periodic_pause)
+        } else {
+            WATCHED_SCAN_INTERVAL.max(periodic_pause)
+        };
+        self.earliest_at = started_at + walk_duration * (1 + NOTIFIED_PAUSE_FACTOR);
+        self.periodic_at = Instant::now() + pause;
+        Some(())
+    }
+
+    fn postpone_unfinished_files(&mut self, policy: &Policy, scan: &mut Scan<'_>) -> Option<()> {
+        let is_requested: Vec<bool> = self.library.schedule.update_shares(|control| {
+            let is_requested = |share: &ShareState| {
+                policy.iter_shares(&share.root).any(|index| control.shares[index].is_pending)
             };
-            hashing.run_jobs(scan.jobs);
+            control.shares.iter().map(is_requested).collect()
+        })?;
+        let is_requested = |job: &Job| job.share_index.is_none_or(|index| is_requested[index]);
+        for job in self.writers.take_unfinished(&mut scan.jobs, is_requested, Instant::now()) {
+            scan.needs_retry = true;
+            if let Some(index) = job.share_index {
+                scan.reports[index].omissions.add(job.path(), OmissionReason::BeingWritten);
+            }
         }
-        self.schedule.update_shares(|control| {
-            for share in &mut control.shares {
-                let progress = share.progress.take().unwrap_or_default();
-                self.send_progress(share, progress, true);
-                share.is_pending = false;
-            }
-        });
+        Some(())
     }
 
-    fn report_progress(&self, share: usize, change: &dyn Fn(&mut Progress)) {
-        self.schedule.update_shares(|control| {
-            let share = &mut control.shares[share];
-            let Some(progress) = &mut share.progress else { return };
-            change(progress);
-            let progress = *progress;
-            if control.reported_at.is_none_or(|time| time.elapsed() >= PROGRESS_INTERVAL) {
-                control.reported_at = Some(Instant::now());
-                self.send_progress(share, progress, false);
-            }
-        });
+    /// Returns whether the log is in order.
+    fn collect_garbage(&self) -> bool {
+        let index = &self.library.index;
+        if std::mem::take(&mut self.library.schedule.lock().is_purge_requested) {
+            index.request_rewrite();
+        }
+        let result = index.collect_garbage();
+        if let Err(error) = &result {
+            tracing::warn!(cause = %error.kind(), "cannot rewrite the library index");
+        }
+        result.is_ok()
     }
 
-    fn send_progress(&self, share: &ShareState, progress: Progress, is_done: bool) {
-        if share.is_pending {
-            self.events.push(Event::ShareProgress { path: share.root.clone(), progress, is_done });
+    fn announce_changes(&mut self) {
+        let revision = self.library.index.catalog.read().revision();
+        if std::mem::replace(&mut self.revision, revision) != revision {
+            self.library.events.push(Event::LibraryChanged);
         }
     }
 }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use vesna_proto::terms;
 
-use super::entry::Entry;
+use super::entry::{Entry, EntryV1};
 use crate::DataDirectory;
 use crate::directory::{Format, HEADER_LEN};
 
@@ -35,8 +35,28 @@ pub(super) enum Record {
 
 impl Record {
     pub(super) fn from_entry(entry: Entry) -> Self {
-        let terms = terms::extract_file_terms(&entry.to_file_info());
+        let terms = match entry.has_current_tags() {
+            true => terms::extract_file_terms(&entry.to_file_info()),
+            false => Vec::new(),
+        };
         Self::Insert(entry, terms.into_iter().map(|term| term.0).collect())
+    }
+}
+
+/// A [`Record`] in version 1 of the index.
+#[derive(Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly all records are insertions")]
+enum RecordV1 {
+    Insert(EntryV1, #[expect(dead_code, reason = "the terms have changed")] Vec<NonZeroU32>),
+    Remove(Arc<OsStr>),
+}
+
+impl From<RecordV1> for Record {
+    fn from(old: RecordV1) -> Self {
+        match old {
+            RecordV1::Insert(entry, _) => Self::from_entry(entry.into()),
+            RecordV1::Remove(path) => Self::Remove(path),
+        }
     }
 }
 
@@ -46,6 +66,8 @@ pub(super) struct Log {
     len: u64,
     record_count: usize,
     needs_rewrite: bool,
+    /// Whether the file is of version 1. Nothing is appended to it before it is rewritten.
+    is_outdated: bool,
     rewritten_at: Instant,
 }
 
@@ -57,12 +79,17 @@ impl Log {
             len: 0,
             record_count: 0,
             needs_rewrite: false,
+            is_outdated: false,
             rewritten_at: Instant::now(),
         };
-        let Ok(file) = File::open(log.directory.get_file_path(NAME)) else { return log };
+        let path = log.directory.get_file_path(NAME);
+        let Ok(file) = File::open(&path) else { return log };
         let mut reader = BufReader::new(file);
         let mut header = [0; HEADER_LEN];
-        if reader.read_exact(&mut header).is_ok() && header == Format::INDEX.build_header() {
+        if reader.read_exact(&mut header).is_ok()
+            && let Ok((version, _)) = Format::INDEX.split_header(&header, &path)
+        {
+            log.is_outdated = version == 1;
             log.len = HEADER_LEN as u64;
             while let Some(records) = log.read_batch(&mut reader) {
                 log.record_count += records.len();
@@ -77,7 +104,14 @@ impl Log {
         reader.read_exact(&mut prefix).ok()?;
         let mut sealed = Vec::new();
         reader.take(u32::from_le_bytes(prefix).into()).read_to_end(&mut sealed).ok()?;
-        let records = postcard::from_bytes(&self.directory.cipher().open(NAME, &sealed)?).ok()?;
+        let plaintext = self.directory.cipher().open(NAME, &sealed)?;
+        let records = match self.is_outdated {
+            true => {
+                let records: Vec<RecordV1> = postcard::from_bytes(&plaintext).ok()?;
+                records.into_iter().map(Record::from).collect()
+            }
+            false => postcard::from_bytes(&plaintext).ok()?,
+        };
         self.len += (prefix.len() + sealed.len()) as u64;
         Some(records)
     }
@@ -89,8 +123,14 @@ impl Log {
         Ok([&(sealed.len() as u32).to_le_bytes()[..], &sealed].concat())
     }
 
+    pub(super) fn is_outdated(&self) -> bool {
+        self.is_outdated
+    }
+
     pub(super) fn append(&mut self, records: &[Record]) {
-        if let Err(error) = self.write_batch(records) {
+        if !self.is_outdated
+            && let Err(error) = self.write_batch(records)
+        {
             tracing::warn!(cause = %error.kind(), "cannot write the library index");
             self.needs_rewrite = true;
         }
@@ -128,7 +168,7 @@ impl Log {
     ) -> io::Result<()> {
         let may_purge = self.rewritten_at.elapsed() >= PURGE_DELAY_PER_ENTRY * entry_count as u32;
         let max_record_count = if may_purge { entry_count } else { 2 * entry_count };
-        if !self.needs_rewrite && self.record_count <= max_record_count {
+        if !self.needs_rewrite && !self.is_outdated && self.record_count <= max_record_count {
             return Ok(());
         }
         let mut records = entries.map(Record::from_entry).peekable();
@@ -143,7 +183,7 @@ impl Log {
             Ok(())
         })?;
         (self.len, self.record_count, self.needs_rewrite) = (len, entry_count, false);
-        self.rewritten_at = Instant::now();
+        (self.is_outdated, self.rewritten_at) = (false, Instant::now());
         Ok(())
     }
 }

@@ -9,6 +9,7 @@ use vesna_proto::{ContentHash, ReadError};
 
 use super::entry::Entry;
 use super::index::Index;
+use super::open::open_regular_file;
 use crate::platform;
 use crate::tree_file::TreeFile;
 
@@ -28,11 +29,7 @@ enum Content {
 
 impl OpenFile {
     pub(super) fn open(entry: Entry, index: &Index) -> Result<Self, ReadError> {
-        // Opening a named pipe that replaced the file would block.
-        if !entry.is_unchanged_on_disk() {
-            return Err(ReadError::Unavailable);
-        }
-        let file = File::open(entry.path()).map_err(|_| ReadError::Unavailable)?;
+        let file = open_regular_file(entry.path()).map_err(|_| ReadError::Unavailable)?;
         let content = if entry.stamp.has_stored_tree() {
             let tree =
                 TreeFile::open(&index.get_tree_path(&entry.hash()), index.directory.cipher());

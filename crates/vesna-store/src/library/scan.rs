@@ -1,109 +1,131 @@
-//! Compares the shares with the catalog, and lists the files that need hashing.
+//! Compares the shares with the catalog, and lists the files that have to be read.
 //!
 //! Every scan covers the whole library. A move, even between shares, is then simply a file that
 //! vanished and a file that appeared with the same stamp.
 
-use std::collections::{HashMap, HashSet};
+mod moves;
+
+use std::collections::{BTreeSet, HashSet};
 use std::ffi::OsStr;
 use std::fs;
-use std::hash::{BuildHasher, RandomState};
-use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use vesna_proto::MAX_FILE_SIZE;
-use walkdir::WalkDir;
+use parking_lot::RwLockUpgradableReadGuard;
 
 use super::catalog::{Slot, State};
 use super::entry::{Entry, Stamp};
 use super::index::Index;
+use super::job::Job;
 use super::log::Record;
-use super::reader::OpenFile;
-use super::rules;
+use super::omission::Omissions;
+use super::policy::{Policy, Withdrawal};
 use super::term_index::FileId;
-use crate::Progress;
+use super::walk::{Item, Walk};
+use super::{OmissionReason, rules};
 
-/// A file that is new or has changed.
-pub(super) struct Job {
-    pub(super) path: Arc<OsStr>,
-    pub(super) stamp: Stamp,
-    /// The position of its share among the roots, or `None` for a download outside the shares.
-    pub(super) share: Option<usize>,
+/// The most mount points that are polled.
+const MAX_MOUNT_POINT_COUNT: usize = 32;
+
+/// What a scan found in one share, without the shares inside it.
+#[derive(Clone, Default)]
+pub(super) struct ShareReport {
+    /// The files that are offered without being read.
+    pub(super) unchanged_count: u64,
+    pub(super) omissions: Omissions,
+    pub(super) is_missing: bool,
+    has_items: bool,
 }
 
 pub(super) struct Scan<'a> {
     index: &'a Index,
-    roots: &'a [PathBuf],
+    policy: &'a Policy,
     /// Whether each entry that existed at the start was found unchanged.
     is_seen: Vec<bool>,
     unreadable_paths: Vec<PathBuf>,
+    /// Entries with a new path or directory depth, whose terms must be derived again.
+    redescribed: Vec<Entry>,
     pub(super) jobs: Vec<Job>,
-    /// One element for each root.
-    pub(super) progress: Vec<Progress>,
+    /// One element for each share.
+    pub(super) reports: Vec<ShareReport>,
+    /// The withdrawals that were found, as they are now, with their indexes in the policy.
+    pub(super) withdrawals: Vec<(usize, Withdrawal)>,
+    /// The directories below which the files of an absent disk were.
+    pub(super) mount_points: BTreeSet<PathBuf>,
+    /// Whether something was left out for a reason that may pass without a notification.
+    pub(super) needs_retry: bool,
 }
 
 impl<'a> Scan<'a> {
     /// Applies all moves and deletions to `index`. Returns `None` if `is_cancelled` was set.
     pub(super) fn run(
         index: &'a Index,
-        roots: &'a [PathBuf],
+        policy: &'a Policy,
         is_cancelled: &AtomicBool,
     ) -> Option<Self> {
         let mut scan = Self {
             index,
-            roots,
+            policy,
             is_seen: vec![false; index.catalog.read().next_id() as usize],
             unreadable_paths: Vec::new(),
+            redescribed: Vec::new(),
             jobs: Vec::new(),
-            progress: vec![Progress::default(); roots.len()],
+            reports: vec![ShareReport::default(); policy.shares().len()],
+            withdrawals: Vec::new(),
+            mount_points: BTreeSet::new(),
+            needs_retry: false,
         };
         // The share that was added last is the one that the user is waiting for.
-        for share in (0..roots.len()).rev() {
-            scan.walk_share(share, is_cancelled)?;
+        for share_index in (0..policy.shares().len()).rev() {
+            for item in Walk::new(policy, share_index) {
+                if is_cancelled.load(Ordering::Relaxed) {
+                    return None;
+                }
+                scan.visit_item(item, share_index);
+            }
         }
         scan.visit_downloads();
-        scan.drop_repeated_jobs();
-        let moved = scan.remove_moved();
+        scan.match_jobs_with_entries();
         scan.apply_deletions();
         // Freeing the old entries first keeps a move of the whole library from doubling its memory.
         index.catalog.write().compact();
-        index.commit(moved.into_iter().map(Record::from_entry));
-        for job in &scan.jobs {
-            if let Some(share) = job.share {
-                scan.progress[share].total_bytes += job.stamp.size;
-            }
-        }
+        index.commit(scan.redescribed.drain(..).map(Record::from_entry));
         Some(scan)
     }
 
-    fn walk_share(&mut self, share: usize, is_cancelled: &AtomicBool) -> Option<()> {
-        for item in WalkDir::new(&self.roots[share]).into_iter().filter_entry(rules::is_scanned) {
-            if is_cancelled.load(Ordering::Relaxed) {
-                return None;
+    fn visit_item(&mut self, item: Item, share_index: usize) {
+        self.reports[share_index].has_items = true;
+        let (path, reason) = match item {
+            Item::File(path, stamp) => return self.visit_file(&path, stamp, Some(share_index)),
+            Item::Omitted(path, reason) => (path, reason),
+            Item::Withdrawn(path, stamp, index) => {
+                let file_id = Some(stamp.file_id()).filter(|&id| id != 0);
+                self.withdrawals.push((index, Withdrawal { path: path.clone().into(), file_id }));
+                (path, OmissionReason::Withdrawn)
             }
-            let file = item.and_then(|item| match item.file_type().is_file() {
-                true => Ok(Some((Stamp::new(&item.metadata()?), item))),
-                false => Ok(None),
-            });
-            match file {
-                Ok(Some((stamp, item))) => self.visit_file(item.path(), stamp, Some(share)),
-                Ok(None) => {}
-                Err(error)
-                    if error.io_error().map(io::Error::kind) == Some(io::ErrorKind::NotFound) => {}
-                Err(error) => {
-                    self.progress[share].total_file_count += 1;
-                    self.progress[share].skipped_file_count += 1;
-                    self.unreadable_paths.push(error.path().unwrap_or(&self.roots[share]).into());
-                }
+            Item::Unreadable(path, is_transient) => {
+                self.needs_retry |= is_transient;
+                self.unreadable_paths.push(path.clone());
+                (path, OmissionReason::Unreadable)
             }
+        };
+        // Its entry is kept, so that asking for all files later hashes nothing.
+        if reason == OmissionReason::NotRecording
+            && let Some((id, slot)) = self.index.catalog.read().find_by_path(path.as_os_str())
+            && slot.entry.download.is_none()
+            && let Some(is_seen) = self.is_seen.get_mut(id as usize)
+        {
+            *is_seen = true;
         }
-        Some(())
+        self.reports[share_index].omissions.add(&path, reason);
     }
 
+    /// Visits the downloads that no share has taken.
     fn visit_downloads(&mut self) {
-        let downloads: Vec<_> =
-            self.iter_unseen(|slot| slot.entry.download_name.is_some()).collect();
+        let visited: HashSet<&OsStr> = self.jobs.iter().map(|job| &*job.path).collect();
+        let downloads: Vec<_> = (self.iter_unseen(|slot| slot.entry.download.is_some()))
+            .filter(|(_, entry)| !visited.contains(&*entry.path))
+            .collect();
         for (_, entry) in downloads {
             if let Some(stamp) = Stamp::read(entry.path()) {
                 self.visit_file(entry.path(), stamp, None);
@@ -111,126 +133,83 @@ impl<'a> Scan<'a> {
         }
     }
 
-    fn visit_file(&mut self, path: &Path, stamp: Stamp, share: Option<usize>) {
-        let is_unchanged = self.mark_if_unchanged(path, stamp);
-        let is_too_large = stamp.size > MAX_FILE_SIZE;
-        if let Some(share) = share {
-            self.progress[share].total_file_count += 1;
-            self.progress[share].indexed_file_count += u64::from(is_unchanged);
-            self.progress[share].skipped_file_count += u64::from(is_too_large);
-        }
-        if !is_unchanged && !is_too_large {
-            self.jobs.push(Job { path: path.as_os_str().into(), stamp, share });
-        }
-    }
-
-    fn mark_if_unchanged(&mut self, path: &Path, stamp: Stamp) -> bool {
+    fn visit_file(&mut self, path: &Path, stamp: Stamp, share_index: Option<usize>) {
+        let directory_depth = self.policy.get_directory_depth(path);
         let catalog = self.index.catalog.upgradable_read();
-        let Some((id, slot)) = catalog.find_by_path(path.as_os_str()) else { return false };
-        if slot.state == State::Unverified || slot.entry.stamp.identity() != stamp.identity() {
-            return false;
-        }
-        if slot.state == State::Missing || slot.entry.stamp.device != stamp.device {
-            parking_lot::RwLockUpgradableReadGuard::upgrade(catalog).update(id, |slot| {
-                (slot.state, slot.entry.stamp) = (State::Present, stamp);
-            });
-        }
+        let known = catalog.find_by_path(path.as_os_str()).filter(|(_, slot)| {
+            slot.state != State::Unverified
+                && slot.entry.stamp.state() == stamp.state()
+                && slot.entry.is_described()
+        });
+        let Some((id, slot)) = known else {
+            return self.jobs.push(Job::new(path, stamp, share_index, directory_depth));
+        };
         if let Some(is_seen) = self.is_seen.get_mut(id as usize) {
             *is_seen = true;
         }
-        true
-    }
-
-    /// A file is visited twice if one share contains another, or if it is a changed download.
-    fn drop_repeated_jobs(&mut self) {
-        let mut paths = HashSet::new();
-        self.jobs.retain(|job| {
-            let is_first = paths.insert(job.path.clone());
-            if let Some(share) = job.share.filter(|_| !is_first) {
-                self.progress[share].indexed_file_count += 1;
+        if let Some(share_index) = share_index {
+            self.reports[share_index].add_unchanged(&slot.entry);
+            if slot.entry.directory_depth != directory_depth {
+                self.redescribed.push(Entry { directory_depth, stamp, ..slot.entry.clone() });
             }
-            is_first
-        });
-    }
-
-    /// Removes the entries whose files were renamed, moved or remounted, and their jobs. Returns
-    /// the entries with their new paths and stamps.
-    fn remove_moved(&mut self) -> Vec<Entry> {
-        if self.jobs.is_empty() {
-            return Vec::new();
         }
-        // Keys are 64-bit digests, because a whole library may move at once.
-        let hasher = RandomState::new();
-        let digest_identity = |stamp: &Stamp| hasher.hash_one(stamp.identity());
-        let digest_version = |stamp: &Stamp, path: &OsStr| {
-            hasher.hash_one((stamp.version(), Path::new(path).file_name()))
-        };
-        let (mut by_identity, mut by_version) = (HashMap::new(), HashMap::new());
-        for (id, entry) in self.iter_unseen(|slot| slot.state != State::Unverified) {
-            by_identity.insert(digest_identity(&entry.stamp), id);
-            by_version.insert(digest_version(&entry.stamp, &entry.path), id);
+        if slot.state == State::Missing || slot.entry.stamp.device != stamp.device {
+            RwLockUpgradableReadGuard::upgrade(catalog).update(id, |slot| {
+                (slot.state, slot.entry.stamp) = (State::Present, stamp);
+            });
         }
-        let mut moved = Vec::new();
-        let mut old_paths = Vec::new();
-        self.jobs.retain(|job| {
-            let same_file = by_identity.get(&digest_identity(&job.stamp));
-            let id = same_file.or(by_version.get(&digest_version(&job.stamp, &job.path)));
-            let Some(old) =
-                id.and_then(|&id| Some(self.index.catalog.read().get(id)?.entry.clone()))
-            else {
-                return true;
-            };
-            let mut entry = Entry { path: job.path.clone(), stamp: job.stamp, ..old.clone() };
-            if entry.path().file_name() != old.path().file_name() {
-                entry.download_name = None;
-            }
-            // Another inode with the same name, size and time is almost certainly a copy.
-            let is_same_content = same_file.is_some()
-                || OpenFile::open(entry.clone(), self.index)
-                    .is_ok_and(|mut file| file.verify_sample());
-            // Outside the shares, a path stays in the library only while it holds its download.
-            if !is_same_content || (job.share.is_none() && entry.path != old.path) {
-                return true;
-            }
-            if let Some(share) = job.share {
-                self.progress[share].indexed_file_count += 1;
-            }
-            old_paths.push(old.path);
-            moved.push(entry);
-            false
-        });
-        self.index.commit(old_paths.into_iter().map(Record::Remove));
-        moved
     }
 
-    fn apply_deletions(&self) {
-        let mut pending_paths = None;
+    fn apply_deletions(&mut self) {
+        let pending_paths: HashSet<&OsStr> = self.jobs.iter().map(|job| &*job.path).collect();
+        let mut absent_paths = BTreeSet::new();
         let deleted = self.iter_unseen(|_| true).filter_map(|(_, entry)| {
-            let pending_paths: &HashSet<&OsStr> = pending_paths
-                .get_or_insert_with(|| self.jobs.iter().map(|job| &*job.path).collect());
-            if pending_paths.contains(&*entry.path) || self.is_unreachable(&entry) {
-                self.index.set_state(&entry, State::Missing);
-                return None;
+            if !pending_paths.contains(&*entry.path) && !self.is_unreadable(entry.path()) {
+                let Some(mount_point) = self.find_absent_disk(&entry) else {
+                    return Some(Record::Remove(entry.path));
+                };
+                if absent_paths.len() < MAX_MOUNT_POINT_COUNT {
+                    absent_paths.insert(mount_point);
+                }
             }
-            Some(Record::Remove(entry.path))
+            self.index.set_state(&entry, State::Missing);
+            None
         });
         self.index.commit(deleted);
+        for path in &absent_paths {
+            if let Some(share_index) = self.policy.find_share(path) {
+                let report = &mut self.reports[share_index];
+                match *path == self.policy.shares()[share_index].path {
+                    true => report.is_missing = true,
+                    false => report.omissions.add(path, OmissionReason::DiskAbsent),
+                }
+            }
+        }
+        self.mount_points = absent_paths;
     }
 
-    /// Returns whether the absence of `entry` may be that of its disk.
-    fn is_unreachable(&self, entry: &Entry) -> bool {
+    fn is_unreadable(&self, path: &Path) -> bool {
+        self.unreadable_paths.iter().any(|unreadable| path.starts_with(unreadable))
+    }
+
+    /// If the absence of `entry` may be that of its disk, returns where that disk would return.
+    fn find_absent_disk(&self, entry: &Entry) -> Option<PathBuf> {
         let path = entry.path();
-        let share = self.roots.iter().position(|root| rules::is_in_share(root, path));
-        if share.is_none() && entry.download_name.is_none() {
-            return false;
+        if !self.policy.is_shared(path) && entry.download.is_none() {
+            return None;
         }
-        let is_on_other_device = || {
-            let ancestor = path.ancestors().find_map(|ancestor| fs::metadata(ancestor).ok());
-            ancestor.is_none_or(|metadata| Stamp::new(&metadata).device != entry.stamp.device)
-        };
-        share.is_some_and(|share| self.progress[share].total_file_count == 0)
-            || self.unreadable_paths.iter().any(|unreadable| path.starts_with(unreadable))
-            || is_on_other_device()
+        if let Some(share_index) = self.policy.find_share(path)
+            && !self.reports[share_index].has_items
+        {
+            let root = &self.policy.shares()[share_index].path;
+            // A share that is a single file has no mount point of its own.
+            if root != path || !path.parent().is_some_and(rules::is_canonical) {
+                return Some(root.clone());
+            }
+        }
+        let (ancestor, metadata) =
+            path.ancestors().find_map(|ancestor| Some((ancestor, fs::metadata(ancestor).ok()?)))?;
+        (Stamp::new(&metadata).device != entry.stamp.device).then(|| ancestor.to_owned())
     }
 
     /// Returns copies of the selected entries that were not found unchanged.
@@ -239,5 +218,14 @@ impl<'a> Scan<'a> {
             let catalog = self.index.catalog.read();
             Some((id, catalog.get(id).filter(|slot| is_selected(slot))?.entry.clone()))
         })
+    }
+}
+
+impl ShareReport {
+    fn add_unchanged(&mut self, entry: &Entry) {
+        match entry.get_omission_reason() {
+            Some(reason) => self.omissions.add(entry.path(), reason),
+            None => self.unchanged_count += 1,
+        }
     }
 }

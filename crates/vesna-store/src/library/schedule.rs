@@ -1,21 +1,25 @@
 //! When the indexer thread works, and the state that it shares with the other threads.
 
-use std::path::PathBuf;
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use super::omission::Omissions;
+use super::policy::Policy;
 use crate::Progress;
 
-/// The time without notifications after which a copy or a batch of renames is taken to be over.
+/// The time without notifications after which a batch of renames is taken to be over.
 const DEBOUNCE_DELAY: Duration = Duration::from_millis(300);
 
 /// The longest time by which continuous notifications postpone a scan.
 const MAX_DEBOUNCE_DELAY: Duration = Duration::from_secs(10);
 
-/// Open files are closed this often, so that a disk can be unmounted and deleted files free space.
-const CLOSE_INTERVAL: Duration = Duration::from_secs(10);
+/// The time between two [`Task::Poll`]s.
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) struct Schedule {
     control: Mutex<Control>,
@@ -26,15 +30,37 @@ pub(super) struct Schedule {
 
 /// What the indexer does next.
 pub(super) enum Task {
-    Scan { roots: Vec<PathBuf>, is_purge_requested: bool },
-    CloseFiles,
+    Scan {
+        policy: Arc<Policy>,
+        consents: Vec<Consent>,
+    },
+    /// Looks for what no notification reports, such as a mount.
+    Poll,
+}
+
+/// A decision of the user's that changes the entries at and below a path. The indexer applies it
+/// between scans, so that no job that began earlier can undo it.
+pub(super) enum Consent {
+    ShareDownloads(PathBuf),
+    AcceptChanges(PathBuf),
+}
+
+impl Consent {
+    pub(super) fn path(&self) -> &Path {
+        let (Self::ShareDownloads(path) | Self::AcceptChanges(path)) = self;
+        path
+    }
 }
 
 impl Schedule {
-    pub(super) fn new(roots: Vec<PathBuf>) -> Self {
-        let shares = roots.into_iter().map(ShareState::new).collect();
-        let control = Mutex::new(Control { shares, ..Control::default() });
-        Self { control, control_changed: Condvar::new(), is_cancelled: AtomicBool::new(false) }
+    pub(super) fn new(policy: Arc<Policy>) -> Self {
+        let mut control = Control::default();
+        control.set_policy(policy);
+        Self {
+            control: Mutex::new(control),
+            control_changed: Condvar::new(),
+            is_cancelled: AtomicBool::new(false),
+        }
     }
 
     pub(super) fn lock(&self) -> MutexGuard<'_, Control> {
@@ -52,11 +78,9 @@ impl Schedule {
 
     /// Runs `update` unless the scan is cancelled. Any change to the list of shares cancels it
     /// under the same lock, so `update` sees the list that was scanned.
-    pub(super) fn update_shares(&self, update: impl FnOnce(&mut Control)) {
+    pub(super) fn update_shares<T>(&self, update: impl FnOnce(&mut Control) -> T) -> Option<T> {
         let mut control = self.lock();
-        if !self.is_cancelled.load(Ordering::Relaxed) {
-            update(&mut control);
-        }
+        (!self.is_cancelled.load(Ordering::Relaxed)).then(|| update(&mut control))
     }
 
     /// Brings the next scan forward, because a file has changed.
@@ -69,70 +93,77 @@ impl Schedule {
         }
     }
 
-    /// Makes sure that a [`Task::CloseFiles`] will follow.
-    pub(super) fn request_close(&self) {
-        self.lock().close_at.get_or_insert(Instant::now() + CLOSE_INTERVAL);
-        self.control_changed.notify_one();
-    }
-
     /// Returns the next task when it is due, or `None` when the library is stopping.
     ///
     /// A scan starts at `periodic_at`. A change causes an earlier one, but not before `earliest_at`.
     pub(super) fn wait_for_task(&self, earliest_at: Instant, periodic_at: Instant) -> Option<Task> {
+        let poll_at = Instant::now() + POLL_INTERVAL;
         let mut control = self.lock();
         while !control.is_stopping {
             let now = Instant::now();
             let scan_at = control.changed_at.map_or(periodic_at, |(first, latest)| {
                 (latest + DEBOUNCE_DELAY).min(first + MAX_DEBOUNCE_DELAY).max(earliest_at)
             });
-            if control.close_at.take_if(|close_at| *close_at <= now).is_some() {
-                return Some(Task::CloseFiles);
-            }
             if control.is_scan_requested || scan_at <= now {
                 (control.is_scan_requested, control.changed_at) = (false, None);
                 self.is_cancelled.store(false, Ordering::Relaxed);
-                let is_purge_requested = std::mem::take(&mut control.is_purge_requested);
-                return Some(Task::Scan { roots: control.list_roots(), is_purge_requested });
+                let consents = std::mem::take(&mut control.consents);
+                return Some(Task::Scan { policy: control.policy.clone(), consents });
             }
-            let deadline = control.close_at.map_or(scan_at, |close_at| close_at.min(scan_at));
-            self.control_changed.wait_until(&mut control, deadline);
+            if poll_at <= now {
+                return Some(Task::Poll);
+            }
+            self.control_changed.wait_until(&mut control, poll_at.min(scan_at));
         }
         None
     }
 }
 
-/// What the other threads ask of the indexer.
+/// What the other threads ask of the indexer, and what it tells them.
 #[derive(Default)]
 pub(super) struct Control {
+    pub(super) policy: Arc<Policy>,
+    /// One element for each share of `policy`.
     pub(super) shares: Vec<ShareState>,
+    pub(super) consents: Vec<Consent>,
     /// A scan starts at once.
     is_scan_requested: bool,
-    /// A share was removed, and its file names must leave the log.
+    /// A file was withdrawn or forgotten, and its name must leave the log.
     pub(super) is_purge_requested: bool,
     pub(super) is_stopping: bool,
     /// The first and the latest notification since the last scan began.
     changed_at: Option<(Instant, Instant)>,
-    close_at: Option<Instant>,
     /// When the last progress event was sent.
     pub(super) reported_at: Option<Instant>,
 }
 
+#[derive(Default)]
 pub(super) struct ShareState {
     pub(super) root: PathBuf,
     /// Whether the share waits for its last [`crate::Event::ShareProgress`].
     pub(super) is_pending: bool,
-    /// Present while files are being hashed.
+    /// Present while files are being hashed. It includes the shares inside this one.
     pub(super) progress: Option<Progress>,
+    /// As of the last scan, without those of the shares inside this one.
+    pub(super) omissions: Omissions,
+    pub(super) is_missing: bool,
 }
 
 impl ShareState {
-    pub(super) fn new(root: PathBuf) -> Self {
-        Self { root, is_pending: true, progress: None }
+    pub(super) fn is_indexing(&self) -> bool {
+        self.is_pending || self.progress.is_some()
     }
 }
 
 impl Control {
-    pub(super) fn list_roots(&self) -> Vec<PathBuf> {
-        self.shares.iter().map(|share| share.root.clone()).collect()
+    pub(super) fn set_policy(&mut self, policy: Arc<Policy>) {
+        let mut states: HashMap<PathBuf, ShareState> =
+            self.shares.drain(..).map(|state| (state.root.clone(), state)).collect();
+        for root in policy.shares().iter().map(|share| &share.path) {
+            let create_state =
+                || ShareState { root: root.clone(), is_pending: true, ..ShareState::default() };
+            self.shares.push(states.remove(root).unwrap_or_else(create_state));
+        }
+        self.policy = policy;
     }
 }

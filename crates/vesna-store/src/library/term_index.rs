@@ -26,6 +26,10 @@ impl TermIndex {
         }
     }
 
+    pub(crate) fn contains(&self, term: Term, id: FileId) -> bool {
+        self.postings.get(&term).is_some_and(|ids| ids.binary_search(&id).is_ok())
+    }
+
     /// Replaces each identifier by its element of `new_ids`, which preserves their order.
     pub(crate) fn renumber(&mut self, new_ids: &[Option<FileId>]) {
         self.postings.retain(|_, ids| {

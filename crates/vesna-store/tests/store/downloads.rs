@@ -13,7 +13,7 @@ fn list_absent(chunks: &ChunkSet, recording: &Recording) -> Vec<u32> {
 }
 
 #[test]
-fn download_is_saved_and_shared_again() {
+fn download_is_saved_and_served_by_hash() {
     let mut fixture = Fixture::new();
     let recordings = [0, 1, CHUNK_LEN + 1, LARGE_SIZE]
         .map(|size| Recording::new(&format!("Эфир {size}.ogg"), size));
@@ -26,13 +26,12 @@ fn download_is_saved_and_shared_again() {
     let mut fixture =
         fixture.restart(|root| assert!(list_files(&root.join("data/partial")).is_empty()));
     fixture.index_share("share");
-    assert_eq!(fixture.search("эфир").len(), recordings.len());
+    assert!(fixture.search("эфир").is_empty());
     for recording in &recordings {
         assert_eq!(fixture.serve(recording), Ok(()));
     }
 
     fixture.store.set_share_downloads(false);
-    assert!(fixture.search("эфир").is_empty());
     assert_eq!(fixture.serve(&recordings[3]), Err(ReadError::Unavailable));
     assert!(fixture.store.find_file(&recordings[3].info.hash).is_some());
 }
@@ -159,16 +158,17 @@ fn file_saved_over_a_download_is_not_shared() {
     let mut fixture = Fixture::new();
     let replaced = Recording::new("replaced.ogg", LARGE_SIZE);
     fs::write(fixture.download(&replaced), "a private letter").unwrap();
-    let touched = fixture.download(&Recording::new("touched.ogg", LARGE_SIZE));
+    let touched = Recording::new("touched.ogg", LARGE_SIZE);
     fs::File::options()
         .write(true)
-        .open(touched)
+        .open(fixture.download(&touched))
         .unwrap()
         .set_modified(std::time::UNIX_EPOCH)
         .unwrap();
     assert_eq!(fixture.store.find_by_locator(&replaced.info.hash.to_locator()), None);
     fixture.index_share("share");
-    assert_eq!(fixture.search("ogg"), ["touched.ogg"]);
+    let files = fixture.library().list_files("", 0, 10).files;
+    assert!(files.iter().map(|file| file.file.hash).eq([touched.info.hash]));
 }
 
 #[test]
@@ -178,7 +178,7 @@ fn deleted_download_leaves_no_name_in_the_index() {
     fixture.index_share("share");
     fixture.restart(|root| {
         assert!(list_files(&root.join("data/trees")).is_empty());
-        assert_eq!(fs::read(root.join("data/index.vesna")).unwrap(), b"vesna-I\x01");
+        assert_eq!(fs::read(root.join("data/index.vesna")).unwrap(), b"vesna-I\x02");
     });
 }
 

@@ -1,12 +1,14 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use vesna_downloads::{Recovery, SavedFile, Target};
 use vesna_proto::tree::{self, Tree};
 use vesna_proto::{ChunkSet, ContentHash, FileInfo, ReadError, Storage, Tags, terms};
-use vesna_store::{DataDirectory, DownloadEvent, Error, Event, IDENTITY, Progress, Store};
+use vesna_store::{
+    DataDirectory, DownloadEvent, Error, Event, IDENTITY, Library, Progress, ShareOptions, Store,
+};
 
 /// Only a failing test waits this long.
 const EVENT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -91,6 +93,10 @@ impl Fixture {
         Self::open(self.root, directory, self.passphrase)
     }
 
+    pub(crate) fn library(&self) -> &Arc<Library> {
+        self.store.library()
+    }
+
     pub(crate) fn get_path(&self, relative_path: impl AsRef<Path>) -> PathBuf {
         self.root.path().canonicalize().unwrap().join(relative_path)
     }
@@ -133,7 +139,15 @@ impl Fixture {
     }
 
     pub(crate) fn index_share(&mut self, relative_path: &str) -> Progress {
-        let path = self.store.add_share(&self.get_path(relative_path)).unwrap();
+        self.index_share_with(relative_path, ShareOptions::default())
+    }
+
+    pub(crate) fn index_share_with(
+        &mut self,
+        relative_path: &str,
+        options: ShareOptions,
+    ) -> Progress {
+        let path = self.library().add_share(&self.get_path(relative_path), options).unwrap();
         self.wait_for_share(&path)
     }
 

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 
 use vesna_proto::{CHUNK_LEN, MAX_FILE_SIZE, ReadError, Storage, Tags, terms};
-use vesna_store::{ErrorKind, Totals};
+use vesna_store::{ErrorKind, ShareOptions, Totals};
 
 use crate::fixture::{Fixture, LARGE_SIZE, damage_file, flip_middle_byte, list_files};
 
@@ -13,7 +13,7 @@ fn files_of_every_size_are_found_and_served() {
     let mut fixture = Fixture::new();
     let sizes = [0, 1, CHUNK_LEN, CHUNK_LEN + 1, 16 * CHUNK_LEN, 16 * CHUNK_LEN + 1, 20_000_000];
     let recordings =
-        sizes.map(|size| fixture.write_recording(&format!("share/private/Эфир {size}.ogg"), size));
+        sizes.map(|size| fixture.write_recording(&format!("share/Эфир {size}.ogg"), size));
     let progress = fixture.index_share("share");
     let size = sizes.iter().sum::<usize>() as u64;
     assert_eq!(
@@ -22,7 +22,7 @@ fn files_of_every_size_are_found_and_served() {
     );
     assert_eq!(fixture.store.get_totals(), Totals { file_count: 7, size });
     assert_eq!(fixture.search("efir 16385"), ["Эфир 16385.ogg"]);
-    assert_eq!(fixture.search("private"), NO_NAMES);
+    assert_eq!(fixture.search("share"), NO_NAMES);
     for recording in &recordings {
         let hash = recording.info.hash;
         assert_eq!(
@@ -55,13 +55,16 @@ fn broad_query_returns_a_sample_of_distinct_files() {
     let matches = fixture.store.find_by_terms(&query, 40, 5);
     assert!(!matches.is_truncated && matches.files.len() == 40);
 
-    let page = fixture.store.list_files("", 39, 2);
+    let page = fixture.library().list_files("", 39, 2);
     let paths: Vec<_> = page.files.into_iter().map(|file| file.path).collect();
     assert_eq!(
         paths,
         ["share/news 39.ogg", "share/old/news 00.ogg"].map(|path| fixture.get_path(path))
     );
-    assert_eq!((page.total_count, fixture.store.list_files("news 7", 0, 0).total_count), (80, 2));
+    assert_eq!(
+        (page.total_count, fixture.library().list_files("news 07", 0, 0).total_count),
+        (80, 2)
+    );
 }
 
 #[cfg(target_os = "linux")]
@@ -83,15 +86,21 @@ fn private_files_are_never_shared() {
     File::create(fixture.get_path("share/h.ogg")).unwrap().set_len(MAX_FILE_SIZE + 1).unwrap();
 
     let progress = fixture.index_share("");
-    assert_eq!((progress.indexed_file_count, progress.skipped_file_count), (1, 1));
+    assert_eq!((progress.indexed_file_count, progress.skipped_file_count), (1, 9));
     assert_eq!(fixture.search("ogg"), ["a.ogg"]);
     for path in
         ["data", "data/e.ogg", "share/.b.ogg", "share/d.ogg.part", "share/g.ogg", "share/h.ogg"]
     {
-        let error = fixture.store.add_share(&fixture.get_path(path)).unwrap_err();
+        let error = fixture
+            .library()
+            .add_share(&fixture.get_path(path), ShareOptions::default())
+            .unwrap_err();
         assert_eq!(error.kind(), ErrorKind::InvalidInput, "{path}");
     }
-    let error = fixture.store.add_share(&fixture.get_path("absent")).unwrap_err();
+    let error = fixture
+        .library()
+        .add_share(&fixture.get_path("absent"), ShareOptions::default())
+        .unwrap_err();
     assert_eq!(error.kind(), ErrorKind::NotFound);
 }
 
@@ -125,7 +134,7 @@ fn tags_and_duration_are_read() {
     assert_eq!(fixture.search("Галича 1962 cloud"), ["01.mp3"]);
     let (title, artist, date) = ("Cloud".into(), "Галич".into(), "1962".into());
     let expected = Tags { title, artist, date, duration_s: 3, ..Tags::default() };
-    assert_eq!(fixture.store.list_files("", 0, 1).files[0].file.tags, expected);
+    assert_eq!(fixture.library().list_files("", 0, 1).files[0].file.tags, expected);
 }
 
 #[test]
@@ -199,7 +208,7 @@ fn absent_share_is_withdrawn_and_returns_without_hashing() {
     fixture.index_share("share");
     fixture.rename("share", "unplugged");
     assert_eq!(fixture.search("ogg"), NO_NAMES);
-    assert!(fixture.store.list_shares()[0].is_missing);
+    assert!(fixture.library().list_shares()[0].is_missing);
 
     let mut fixture = fixture.restart(|root| fs::create_dir(root.join("share")).unwrap());
     fixture.wait_for_share(&fixture.get_path("share"));
@@ -208,21 +217,6 @@ fn absent_share_is_withdrawn_and_returns_without_hashing() {
     fixture.rename("unplugged", "share");
     assert_eq!(fixture.index_share("share").total_bytes, 0);
     assert_eq!(fixture.serve(&recording), Ok(()));
-}
-
-#[test]
-fn rotten_file_is_no_longer_offered_under_its_hash() {
-    for size in [100, LARGE_SIZE] {
-        let mut fixture = Fixture::new();
-        let recording = fixture.write_recording("share/a.ogg", size);
-        fixture.index_share("share");
-        damage_file(&fixture.get_path("share/a.ogg"), flip_middle_byte);
-        // A scan that sees the new time before it is restored withdraws the file first.
-        assert!(fixture.serve(&recording).is_err());
-        fixture.wait_until(|fixture| fixture.store.get_totals().file_count == 1);
-        assert_eq!(fixture.store.find_by_locator(&recording.info.hash.to_locator()), None);
-        assert_eq!(fixture.restart(|_| {}).serve(&recording), Err(ReadError::Unavailable));
-    }
 }
 
 #[test]
@@ -260,22 +254,26 @@ fn damaged_index_or_tree_is_rebuilt() {
 }
 
 #[test]
-fn removed_share_leaves_no_trace_and_keeps_a_nested_one() {
+fn removed_share_leaves_no_trace_and_takes_a_nested_one_with_it() {
     let mut fixture = Fixture::new();
     let removed = fixture.write_recording("share/samizdat.ogg", LARGE_SIZE);
     fixture.write_recording("share/another.ogg", 5);
     let kept = fixture.write_recording("share/kept.ogg", 10);
-    fixture.store.add_share(&fixture.get_path("share/kept.ogg")).unwrap();
+    fixture
+        .library()
+        .add_share(&fixture.get_path("share/kept.ogg"), ShareOptions::default())
+        .unwrap();
     fixture.index_share("share");
     assert_eq!(fixture.serve(&removed), Ok(()));
     let file_counts: Vec<u64> =
-        fixture.store.list_shares().iter().map(|share| share.file_count).collect();
+        fixture.library().list_shares().iter().map(|share| share.file_count).collect();
     assert_eq!(file_counts, [1, 3]);
 
-    fixture.store.remove_share(&fixture.get_path("data/../share/")).unwrap();
+    fixture.library().remove_share(&fixture.get_path("data/../share/")).unwrap();
     assert_eq!(fixture.serve(&removed), Err(ReadError::Unavailable));
+    assert_eq!(fixture.serve(&kept), Err(ReadError::Unavailable));
     assert_eq!(fixture.store.find_file(&removed.info.hash), None);
-    assert!(fixture.store.remove_share(&fixture.get_path("share")).is_err());
+    assert!(fixture.library().remove_share(&fixture.get_path("share")).is_err());
     fixture.index_share("share/kept.ogg");
     assert_eq!(fixture.search("ogg"), ["kept.ogg"]);
     let mut fixture = fixture.restart(|root| {

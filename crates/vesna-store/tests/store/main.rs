@@ -7,3 +7,4 @@ mod fixture;
 mod library;
 mod mirror;
 mod saving;
+mod sharing;

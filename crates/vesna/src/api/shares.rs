@@ -8,11 +8,10 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use vesna_node::{Cause, ErrorKind, LibraryPage, Share};
+use vesna_node::{LibraryPage, OmissionPage, Share, ShareOptions, ShareRemoval};
 
 use super::error::ApiError;
 use super::routes::{App, AppRouter, Input, JsonResult, resolve_path, stream_lines};
-use crate::paths::is_system_root;
 
 const DEFAULT_PAGE_LEN: usize = 100;
 
@@ -25,29 +24,35 @@ pub struct PathRequest {
 }
 
 #[derive(Serialize, Deserialize)]
+pub struct ShareRequest {
+    pub path: PathBuf,
+    #[serde(flatten)]
+    pub options: ShareOptions,
+}
+
+#[derive(Serialize, Deserialize)]
 pub struct ShareList {
     pub shares: Vec<Share>,
+    pub has_upgrade_notice: bool,
 }
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
-struct LibraryQuery {
+struct PageQuery {
     query: String,
+    path: Option<PathBuf>,
     offset: usize,
     limit: Option<usize>,
 }
 
-/// Why the API refused a share.
-#[derive(Debug, Serialize, thiserror::Error)]
-#[serde(tag = "reason", rename_all = "snake_case")]
-enum ShareRequestError {
-    #[error("{path} is the whole computer; share a directory")]
-    ShareIsSystemRoot { path: String },
-}
-
-impl Cause for ShareRequestError {
-    fn kind(&self) -> ErrorKind {
-        ErrorKind::InvalidInput
+impl PageQuery {
+    fn check_limit(&self) -> Result<usize, ApiError> {
+        match self.limit.unwrap_or(DEFAULT_PAGE_LEN) {
+            limit @ ..=MAX_PAGE_LEN => Ok(limit),
+            limit => Err(ApiError::invalid_input(format!(
+                "limit must be at most {MAX_PAGE_LEN}, but is {limit}"
+            ))),
+        }
     }
 }
 
@@ -55,33 +60,44 @@ pub(super) fn build_router() -> AppRouter {
     Router::new()
         .route("/api/shares", get(list_shares))
         .route("/api/shares/add", post(add_share))
+        .route("/api/shares/accept", post(accept_changes))
         .route("/api/shares/remove", post(remove_share))
+        .route("/api/shares/omissions", get(list_omissions))
+        .route("/api/shares/dismiss-notice", post(dismiss_notice))
         .route("/api/library", get(list_library))
 }
 
 async fn list_shares(app: App) -> JsonResult<ShareList> {
-    Ok(Json(ShareList { shares: app.node.list_shares().await? }))
+    let has_upgrade_notice = app.node.has_upgrade_notice().await?;
+    Ok(Json(ShareList { shares: app.node.list_shares().await?, has_upgrade_notice }))
 }
 
-async fn add_share(app: App, Input(request): Input<PathRequest>) -> Result<Response, ApiError> {
+async fn add_share(app: App, Input(request): Input<ShareRequest>) -> Result<Response, ApiError> {
     let path = resolve_path("path", &request.path)?;
-    if is_system_root(&path) {
-        return Err(
-            ShareRequestError::ShareIsSystemRoot { path: path.display().to_string() }.into()
-        );
-    }
-    Ok(stream_lines(app.node.add_share(path).await?))
+    Ok(stream_lines(app.node.add_share(path, request.options).await?))
 }
 
-async fn remove_share(app: App, Input(request): Input<PathRequest>) -> JsonResult<()> {
+async fn accept_changes(
+    app: App,
+    Input(request): Input<PathRequest>,
+) -> Result<Response, ApiError> {
+    Ok(stream_lines(app.node.accept_changes(resolve_path("path", &request.path)?).await?))
+}
+
+async fn remove_share(app: App, Input(request): Input<PathRequest>) -> JsonResult<ShareRemoval> {
     Ok(Json(app.node.remove_share(resolve_path("path", &request.path)?).await?))
 }
 
-async fn list_library(app: App, Query(page): Query<LibraryQuery>) -> JsonResult<LibraryPage> {
-    let limit = page.limit.unwrap_or(DEFAULT_PAGE_LEN);
-    if limit > MAX_PAGE_LEN {
-        let message = format!("limit must be at most {MAX_PAGE_LEN}, but is {limit}");
-        return Err(ApiError::invalid_input(message));
-    }
+async fn list_omissions(app: App, Query(page): Query<PageQuery>) -> JsonResult<OmissionPage> {
+    let path = page.path.as_deref().map(|path| resolve_path("path", path)).transpose()?;
+    Ok(Json(app.node.list_omissions(path, page.offset, page.check_limit()?).await?))
+}
+
+async fn dismiss_notice(app: App) -> JsonResult<()> {
+    Ok(Json(app.node.dismiss_upgrade_notice().await?))
+}
+
+async fn list_library(app: App, Query(page): Query<PageQuery>) -> JsonResult<LibraryPage> {
+    let limit = page.check_limit()?;
     Ok(Json(app.node.list_library(page.query, page.offset, limit).await?))
 }

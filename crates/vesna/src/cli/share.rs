@@ -1,53 +1,131 @@
-//! `share add`, `list`, `files` and `remove`.
+//! The `share` commands.
 
-use std::path::PathBuf;
+mod omissions;
+
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
-use clap::Subcommand;
+use clap::{Args, Subcommand};
+use serde::Serialize;
 use ureq::http::Method;
-use vesna_node::{LibraryFile, LibraryPage, ShareProgress};
+use vesna_node::{
+    LibraryFile, LibraryPage, Offer, Share, ShareOptions, ShareProgress, ShareRemoval,
+};
 
 use super::make_absolute;
 use super::output::{Format, Progress, format_count, format_size, print_notice};
 use crate::api::Client;
-use crate::api::types::{MAX_PAGE_LEN, PathRequest, ShareList};
+use crate::api::types::{MAX_PAGE_LEN, PathRequest, ShareList, ShareRequest};
 use crate::content_link::format_link;
-use crate::paths::contains_home;
+
+const UPGRADE_NOTICE: &str = "This version offers less than the last one did: only the recordings \
+    in your shares, and none of your earlier downloads. `vesna share omitted` lists what the \
+    shares leave out, and `vesna share add PATH` offers a file or a download again. Directory \
+    names are sent only after `vesna share add PATH --directory-names`.";
 
 #[derive(Subcommand)]
 pub(super) enum ShareCommand {
-    /// Share a directory or a file, and wait until it is indexed
+    /// Share the recordings in a directory, or one file, and wait until they are indexed
     Add {
-        /// The directory or file
-        path: PathBuf,
+        #[command(flatten)]
+        share: ShareArguments,
     },
     /// List the shares
     List,
-    /// List the shared files, with their links
+    /// List the offered files, with their links
     Files,
-    /// Stop sharing a directory or a file; nothing is deleted
+    /// List what the shares leave out, with the reasons
+    Omitted {
+        /// List only what is in this directory
+        path: Option<PathBuf>,
+    },
+    /// Offer files that were withheld because their content changed
+    Accept {
+        /// A changed file, or a directory with changed files
+        path: PathBuf,
+    },
+    /// Stop offering a share, or any directory, file or download; nothing is deleted
     Remove {
-        /// The path in `share list`
+        /// The directory or file
         path: PathBuf,
     },
 }
 
-pub(super) fn run_command(client: &Client, command: ShareCommand, format: Format) -> Result<()> {
-    match command {
-        ShareCommand::Add { path } => {
-            report_share(&add_share(client, make_absolute(&path)?)?, format)
-        }
-        ShareCommand::List => list_shares(client, format),
-        ShareCommand::Files => list_files(client, format),
-        ShareCommand::Remove { path } => {
-            Ok(client.post("shares/remove", &PathRequest { path: make_absolute(&path)? })?)
-        }
+#[derive(Args)]
+pub(super) struct ShareArguments {
+    /// The directory or file
+    path: PathBuf,
+    /// Also share the files that are not recordings
+    #[arg(long)]
+    all_files: bool,
+    /// Undo --all-files for an existing share
+    #[arg(long, conflicts_with = "all_files")]
+    recordings_only: bool,
+    /// Send the names of the directories below the share, as a new share does
+    #[arg(long)]
+    directory_names: bool,
+    /// Send file names only
+    #[arg(long, conflicts_with = "directory_names")]
+    no_directory_names: bool,
+}
+
+impl ShareArguments {
+    fn build_request(&self) -> Result<ShareRequest> {
+        let merge_flags = |is_on: bool, is_off: bool| (is_on || is_off).then_some(is_on);
+        let options = ShareOptions {
+            all_files: merge_flags(self.all_files, self.recordings_only),
+            directory_names: merge_flags(self.directory_names, self.no_directory_names),
+        };
+        Ok(ShareRequest { path: make_absolute(&self.path)?, options })
     }
 }
 
-/// Shares the absolute `path`, and shows a progress bar until it is indexed.
-pub(crate) fn add_share(client: &Client, path: PathBuf) -> Result<ShareProgress> {
-    let updates = client.open_stream(Method::POST, "shares/add", &PathRequest { path })?;
+pub(super) fn run_command(client: &Client, command: ShareCommand, format: Format) -> Result<()> {
+    print_upgrade_notice(client)?;
+    match command {
+        ShareCommand::Add { share } => {
+            report_share(client, &add_share(client, &share.build_request()?)?, format)?;
+            print_notice(
+                "Others see file names, directory names below the share and audio tags, and get \
+                 everything inside the files. `vesna share preview PATH` shows what could \
+                 identify you.",
+            );
+            Ok(())
+        }
+        ShareCommand::List => list_shares(client, format),
+        ShareCommand::Files => list_files(client, format),
+        ShareCommand::Omitted { path } => {
+            let path = path.as_deref().map(make_absolute).transpose()?;
+            omissions::list_omissions(client, path.as_deref(), format)
+        }
+        ShareCommand::Accept { path } => {
+            let request = PathRequest { path: make_absolute(&path)? };
+            report_share(client, &wait_for_indexing(client, "shares/accept", &request)?, format)
+        }
+        ShareCommand::Remove { path } => remove_share(client, &make_absolute(&path)?, format),
+    }
+}
+
+/// Prints the notice of an upgrade, unless the user has seen it.
+pub(super) fn print_upgrade_notice(client: &Client) -> Result<()> {
+    if client.get::<ShareList>("shares")?.has_upgrade_notice {
+        print_notice(UPGRADE_NOTICE);
+        client.post::<()>("shares/dismiss-notice", &())?;
+    }
+    Ok(())
+}
+
+/// Adds a share, and shows a progress bar until it is indexed.
+pub(crate) fn add_share(client: &Client, request: &ShareRequest) -> Result<ShareProgress> {
+    wait_for_indexing(client, "shares/add", request)
+}
+
+fn wait_for_indexing(
+    client: &Client,
+    route: &str,
+    request: &impl Serialize,
+) -> Result<ShareProgress> {
+    let updates = client.open_stream(Method::POST, route, request)?;
     let progress = Progress::new()?;
     for update in updates {
         let update: ShareProgress = update?;
@@ -66,51 +144,58 @@ pub(crate) fn add_share(client: &Client, path: PathBuf) -> Result<ShareProgress>
     bail!("indexing was interrupted: the share was removed, or the node has stopped")
 }
 
-fn report_share(share: &ShareProgress, format: Format) -> Result<()> {
+fn report_share(client: &Client, share: &ShareProgress, format: Format) -> Result<()> {
     let files = format_count(share.indexed_file_count, "file");
     format.print_outcome(share, format_args!("Sharing {files} in {}.", share.path.display()))?;
-    if share.skipped_file_count > 0 {
-        let files = format_count(share.skipped_file_count, "file");
-        print_notice(format_args!("Skipped {files}: unreadable, or larger than 64 GiB."));
+    omissions::summarize_share(client, &share.path)
+}
+
+fn remove_share(client: &Client, path: &Path, format: Format) -> Result<()> {
+    let removal: ShareRemoval = client.post("shares/remove", &PathRequest { path: path.into() })?;
+    let files = format_count(removal.file_count, "file");
+    format.print_outcome(&removal, format_args!("Stopped offering {files}."))?;
+    if removal.copy_count > 0 {
+        let files = format_count(removal.copy_count, "file");
+        print_notice(format_args!("Others can still get the same content from {files}:"));
+        removal
+            .copies
+            .iter()
+            .for_each(|copy| print_notice(format_args!("  {}", copy.path.display())));
     }
-    if contains_home(&share.path) {
-        print_notice("Warning: this shares your home directory. `vesna share remove` undoes it.");
-    }
-    print_notice(
-        "File names and audio tags (title, artist, album, date) travel with the files. \
-         Remove any that could identify you.",
-    );
     Ok(())
 }
 
 fn list_shares(client: &Client, format: Format) -> Result<()> {
-    let ShareList { shares } = client.get("shares")?;
+    let ShareList { shares, .. } = client.get("shares")?;
     if shares.is_empty() && format == Format::Text {
         print_notice("No shares yet. Add one with `vesna share add PATH`.");
     }
-    shares.iter().try_for_each(|share| {
-        let state = match (share.is_missing, share.is_indexing) {
-            (true, _) => ", missing",
-            (false, true) => ", indexing",
-            (false, false) => "",
-        };
-        let text = format_args!(
-            "{}  {}, {}{state}",
-            share.path.display(),
-            format_count(share.file_count, "file"),
-            format_size(share.size),
-        );
-        format.print_result(share, text)
-    })
+    shares.iter().try_for_each(|share| format.print_result(share, describe_share(share)))
+}
+
+fn describe_share(share: &Share) -> String {
+    let mut facts = vec![format_count(share.file_count, "file"), format_size(share.size)];
+    let states = [
+        (share.all_files, "all files"),
+        (!share.directory_names, "no directory names"),
+        (share.is_missing, "missing"),
+        (share.is_indexing && !share.is_missing, "indexing"),
+    ];
+    facts.extend(states.iter().filter(|state| state.0).map(|state| state.1.to_owned()));
+    facts.extend(omissions::describe_counts(&share.omitted));
+    format!("{}  {}", share.path.display(), facts.join(", "))
 }
 
 fn list_files(client: &Client, format: Format) -> Result<()> {
     for offset in (0..).step_by(MAX_PAGE_LEN) {
         let page: LibraryPage =
             client.get(&format!("library?offset={offset}&limit={MAX_PAGE_LEN}"))?;
-        for entry @ LibraryFile { file, path } in &page.files {
+        for entry @ LibraryFile { file, path, offer } in &page.files {
             let (link, size) = (format_link(file.hash), format_size(file.size));
-            format.print_result(entry, format_args!("{link}  {size:>9}  {}", path.display()))?;
+            let note =
+                if *offer == Offer::ByName { "" } else { "  (recent download, by hash only)" };
+            format
+                .print_result(entry, format_args!("{link}  {size:>9}  {}{note}", path.display()))?;
         }
         if (offset + MAX_PAGE_LEN) as u64 >= page.total_count {
             break;

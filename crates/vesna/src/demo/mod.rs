@@ -16,6 +16,7 @@ use vesna_node::{ContentHash, SearchResult};
 
 pub(crate) use self::process::run_node_process;
 use self::process::{DemoNode, Processes};
+use crate::api::types::ShareRequest;
 use crate::api::types::{
     AcceptRequest, InviteResponse, MAX_SEARCH_TIMEOUT_S, NameRequest, SearchRequest,
 };
@@ -59,7 +60,10 @@ fn run_steps(nodes: &[DemoNode]) -> Result<()> {
     let original_path = share_directory.join(FILE_NAME);
     fs::create_dir(&share_directory)?;
     recording::write_recording(&original_path)?;
-    add_share(&source.client, share_directory)?;
+    add_share(
+        &source.client,
+        &ShareRequest { path: share_directory, options: Default::default() },
+    )?;
     print_line(format_args!("{source_name} shares \"{FILE_NAME}\"."))?;
 
     print_line(format_args!("{searcher_name} searches for \"{QUERY}\"."))?;

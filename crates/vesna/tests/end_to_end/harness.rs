@@ -91,7 +91,7 @@ impl TestNode {
     /// Shares one file in the directory `radio`, and returns its hash.
     pub(crate) fn share_file(&self, name: &str, content: &[u8]) -> String {
         self.write_file(&format!("radio/{name}"), content);
-        self.expect_success(&["share", "add", "radio"]);
+        self.expect_success(&["share", "add", "radio", "--all-files"]);
         blake3::hash(content).to_string()
     }
 

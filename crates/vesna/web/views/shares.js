@@ -1,6 +1,6 @@
 // The shared directories, and the dialog that adds one.
 
-import { ApiError, readStream, sendRequest } from "../lib/api.js";
+import { readStream, sendRequest } from "../lib/api.js";
 import { KeyedList, createElement, setText } from "../lib/dom.js";
 import { formatSize, sanitizeText } from "../lib/format.js";
 import { translate } from "../lib/i18n.js";
@@ -28,15 +28,10 @@ export async function openShareDialog() {
   const dialog = new Dialog(translate("shares.add"));
   const picker = new DirectoryPicker();
   await picker.open("");
-  const homeDirectory = picker.path;
   const progress = createElement("progress", { hidden: true, ariaLabel: translate("shares.busy") });
   const progressText = createElement("p", { className: "muted" });
 
   async function addShare() {
-    // The picker opens here, so one stray Enter would otherwise publish every personal file.
-    const prefix = `${picker.path.replace(/\/+$/, "")}/`;
-    if (prefix === "~/" || `${homeDirectory}/`.startsWith(prefix))
-      throw new ApiError("home_directory");
     for await (const event of readStream("/api/shares/add", { path: picker.path })) {
       if (event.is_done) {
         const { indexed_file_count: count, skipped_file_count: skippedCount } = event;

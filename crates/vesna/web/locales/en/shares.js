@@ -24,16 +24,16 @@ export const SHARES = {
   "picker.contents": "Subfolders",
   "picker.empty": "No subfolders",
 
-  "error.home_directory":
+  "error.share_contains_home":
     "This would share your whole home folder, with your personal files. Open the folder that holds the recordings.",
-  "error.share_is_system_root":
-    "“{path}” is the whole computer. Open the folder that holds the recordings.",
+  "error.share_in_recycle_bin": "“{path}” cannot be shared: it is in a recycle bin.",
   "error.share_in_data_directory": "“{path}” cannot be shared: it holds Vesna’s keys and settings.",
   "error.share_not_unicode":
     "“{path}” cannot be shared: its path has characters in an unknown encoding.",
   "error.share_is_special_file": "“{path}” is neither a folder nor an ordinary file.",
   "error.share_is_hidden": "“{path}” cannot be shared: it is a hidden file.",
-  "error.share_is_partial": "“{path}” cannot be shared: it is an unfinished download.",
+  "error.share_is_partial": "“{path}” cannot be shared: it is a temporary file.",
   "error.share_too_large": "“{path}” cannot be shared: it is larger than 64 GiB.",
+  "error.not_withheld": "“{path}” has no changed file that waits to be accepted.",
   "error.not_shared": "“{path}” is not shared.",
 };

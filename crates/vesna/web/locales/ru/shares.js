@@ -28,17 +28,17 @@ export const SHARES = {
   "picker.contents": "Вложенные папки",
   "picker.empty": "Вложенных папок нет",
 
-  "error.home_directory":
+  "error.share_contains_home":
     "Так вы откроете доступ ко всей домашней папке с личными файлами. Откройте папку, в которой лежат записи.",
-  "error.share_is_system_root":
-    "«{path}» — это весь компьютер. Откройте папку, в которой лежат записи.",
+  "error.share_in_recycle_bin": "К «{path}» нельзя открыть доступ: это содержимое корзины.",
   "error.share_in_data_directory":
     "К «{path}» нельзя открыть доступ: там хранятся ключи и настройки Vesna.",
   "error.share_not_unicode":
     "К «{path}» нельзя открыть доступ: в пути есть символы в неизвестной кодировке.",
   "error.share_is_special_file": "«{path}» — не папка и не обычный файл.",
   "error.share_is_hidden": "К «{path}» нельзя открыть доступ: это скрытый файл.",
-  "error.share_is_partial": "К «{path}» нельзя открыть доступ: это незавершённая загрузка.",
+  "error.share_is_partial": "К «{path}» нельзя открыть доступ: это временный файл.",
   "error.share_too_large": "К «{path}» нельзя открыть доступ: файл больше 64 ГиБ.",
+  "error.not_withheld": "В «{path}» нет изменённых файлов, ждущих подтверждения.",
   "error.not_shared": "Доступ к «{path}» не открыт.",
 };

@@ -1,0 +1,85 @@
+//! A file that a scan has found new or changed.
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use vesna_proto::ContentHash;
+
+use super::entry::{DESCRIPTION_VERSION, Entry, Stamp};
+use super::tags;
+
+pub(super) struct Job {
+    pub(super) path: Arc<OsStr>,
+    pub(super) stamp: Stamp,
+    /// The index of its share, or `None` for a download that no share takes.
+    pub(super) share_index: Option<usize>,
+    pub(super) directory_depth: u16,
+    pub(super) work: Work,
+    /// Whether no entry has its size and its modification time.
+    pub(super) is_new_content: bool,
+}
+
+/// How much of a file is read. A sample that fails is followed by hashing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Work {
+    /// Three chunks are verified against the file's entry, and the tags are read.
+    Sample,
+    /// The same, so that the file is offered at once. It is hashed after all other jobs.
+    SampleThenHash,
+    Hash,
+}
+
+impl Job {
+    pub(super) fn new(
+        path: &Path,
+        stamp: Stamp,
+        share_index: Option<usize>,
+        directory_depth: u16,
+    ) -> Self {
+        let path = path.as_os_str().into();
+        Self { path, stamp, share_index, directory_depth, work: Work::Hash, is_new_content: true }
+    }
+
+    pub(super) fn path(&self) -> &Path {
+        Path::new(&*self.path)
+    }
+
+    pub(super) fn count_bytes_to_hash(&self) -> u64 {
+        if self.work == Work::Sample { 0 } else { self.stamp.size }
+    }
+
+    /// Fails if `file` is not in the state in which the scan found it.
+    pub(super) fn check_stamp(&self, file: &File) -> io::Result<()> {
+        match Stamp::new(&file.metadata()?).state() == self.stamp.state() {
+            true => Ok(()),
+            false => Err(io::ErrorKind::ResourceBusy.into()),
+        }
+    }
+
+    /// Returns an entry without tags.
+    pub(super) fn build_entry(&self, hash: ContentHash) -> Entry {
+        let entry = Entry::new(self.path.clone(), hash, self.stamp);
+        Entry { directory_depth: self.directory_depth, ..entry }
+    }
+
+    /// Returns the entry for `file`, whose content has `hash`.
+    pub(super) fn describe_file(
+        &self,
+        file: &File,
+        hash: ContentHash,
+        previous: Option<&Entry>,
+    ) -> Entry {
+        match previous.and_then(|previous| previous.download) {
+            // The tag parser reads a stranger's file only when the user shares it.
+            download @ Some(_) => Entry { download, ..self.build_entry(hash) },
+            None => Entry {
+                tags: tags::read_tags(file, self.path()),
+                description_version: DESCRIPTION_VERSION,
+                ..self.build_entry(hash)
+            },
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! Opens a file of the library without leaving the directory that was shared.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+
+/// Opens the regular file at the canonical `path`, and fails if a name in it has become a link.
+pub(super) fn open_regular_file(path: &Path) -> io::Result<File> {
+    let file = open_without_links(path)?;
+    if file.metadata()?.is_file() { Ok(file) } else { Err(io::ErrorKind::InvalidInput.into()) }
+}
+
+/// Each name is opened relative to the one before it, so no rename in between can redirect it.
+#[cfg(unix)]
+fn open_without_links(path: &Path) -> io::Result<File> {
+    use rustix::fs::{CWD, Mode, OFlags, openat};
+
+    let flags = OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    // With `PATH`, a directory needs only the permission to search it.
+    let access = cfg_select! {
+        target_os = "linux" => OFlags::PATH,
+        _ => OFlags::RDONLY,
+    };
+    let directory_flags = flags | access | OFlags::DIRECTORY;
+    let mut names = path.iter();
+    let file_name = names.next_back().ok_or(io::ErrorKind::InvalidInput)?;
+    let mut directory = openat(CWD, "/", directory_flags, Mode::empty())?;
+    for name in names.skip(1) {
+        directory = openat(&directory, name, directory_flags, Mode::empty())?;
+    }
+    // Without `NONBLOCK`, opening a named pipe would wait for a writer.
+    let file_flags = flags | OFlags::RDONLY | OFlags::NONBLOCK;
+    Ok(openat(&directory, file_name, file_flags, Mode::empty())?.into())
+}
+
+#[cfg(not(unix))]
+fn open_without_links(path: &Path) -> io::Result<File> {
+    let file = File::open(path)?;
+    if super::rules::is_canonical(path) { Ok(file) } else { Err(io::ErrorKind::NotFound.into()) }
+}

@@ -1,0 +1,192 @@
+//! Answers queries and reads chunks, on the event loop.
+
+use std::collections::HashSet;
+use std::ops::Range;
+use std::path::Path;
+
+use vesna_proto::mirror::Region;
+use vesna_proto::{ContentHash, FileInfo, Locator, Matches, ReadError, Tags, Term};
+
+use super::catalog::{Slot, State};
+use super::entry::Entry;
+use super::reader::OpenFile;
+use super::{Library, Offer};
+
+/// The most files that one query may find changed on disk before it gives up. This bounds its time
+/// when a large share has just been unmounted.
+const MAX_CHANGED_FILE_COUNT: usize = 16;
+
+impl Library {
+    /// Returns whether any file may be offered. It can stay `true` for an hour after the last was.
+    pub fn has_files(&self) -> bool {
+        let catalog = self.index.catalog.read();
+        catalog.totals().file_count > 0 || catalog.last_offer_end_unix_s() > self.get_unix_time()
+    }
+
+    pub(crate) fn find_by_locator(&self, locator: &Locator) -> Option<FileInfo> {
+        Some(match self.find_offered_copy(*locator)? {
+            (entry, Offer::ByName) => entry.to_file_info(),
+            (entry, _) => FileInfo {
+                hash: entry.hash(),
+                name: String::new(),
+                directory: String::new(),
+                size: entry.stamp.size,
+                tags: Tags::default(),
+            },
+        })
+    }
+
+    pub(crate) fn find_by_terms(&self, terms: &[Term], limit: usize, seed: u64) -> Matches {
+        let catalog = self.index.catalog.read();
+        let (matches, changed_entries) = select_files(catalog.find_by_terms(terms, seed), limit);
+        drop(catalog);
+        changed_entries.iter().for_each(|entry| self.suspend_entry(entry, State::Missing));
+        matches
+    }
+
+    /// Returns up to `limit` distinct files in `region` that are offered by name.
+    pub(crate) fn find_in_region(&self, region: Region, limit: usize) -> Vec<FileInfo> {
+        let catalog = self.index.catalog.read();
+        let (matches, changed_entries) = select_files(catalog.find_in_region(region), limit);
+        drop(catalog);
+        changed_entries.iter().for_each(|entry| self.suspend_entry(entry, State::Missing));
+        matches.files
+    }
+
+    fn find_offered_copy(&self, locator: Locator) -> Option<(Entry, Offer)> {
+        self.find_copy(locator, |_, offer| offer != Offer::None)
+    }
+
+    /// Returns an unchanged copy that `is_eligible` accepts, and prefers the widest offer.
+    pub(super) fn find_copy(
+        &self,
+        locator: Locator,
+        is_eligible: fn(&Slot, Offer) -> bool,
+    ) -> Option<(Entry, Offer)> {
+        let find_next = || {
+            let catalog = self.index.catalog.read();
+            (catalog.find_by_locator(locator))
+                .filter(|slot| slot.state == State::Present && !slot.entry.is_withheld)
+                .map(|slot| (slot, self.resolve_offer(slot.offer)))
+                .filter(|&(slot, offer)| is_eligible(slot, offer))
+                .min_by_key(|&(_, offer)| (offer != Offer::ByName, offer == Offer::None))
+                .map(|(slot, offer)| (slot.entry.clone(), offer))
+        };
+        std::iter::from_fn(find_next).take(MAX_CHANGED_FILE_COUNT).find(|(entry, _)| {
+            let is_unchanged = entry.is_unchanged_on_disk();
+            if !is_unchanged {
+                self.suspend_entry(entry, State::Missing);
+            }
+            is_unchanged
+        })
+    }
+
+    /// Stops offering `entry` until a scan has examined its file.
+    pub(super) fn suspend_entry(&self, entry: &Entry, state: State) {
+        self.index.set_state(entry, state);
+        self.schedule.report_change();
+    }
+
+    /// Stops offering the file at `path`, which was found not to match its hash.
+    pub(crate) fn report_corruption(&self, path: &Path) {
+        if let Some(entry) = self.index.get_entry(path.as_os_str()) {
+            self.suspend_entry(&entry, State::Unverified);
+        }
+    }
+
+    pub(crate) fn prefetch_chunks(&self, hash: &ContentHash, chunks: Range<u32>) {
+        let _ = self.use_file(hash, |file| {
+            file.prefetch_chunks(chunks.clone());
+            Ok(())
+        });
+    }
+
+    pub(crate) fn read_chunk(
+        &self,
+        hash: &ContentHash,
+        index: u32,
+        output: &mut Vec<u8>,
+    ) -> Result<(), ReadError> {
+        // An index out of range is the peer's error, and must not suspend the file.
+        self.use_file(hash, |file| {
+            file.has_chunk(index).then(|| file.read_chunk(index, output)).transpose()
+        })?
+        .ok_or(ReadError::Unavailable)
+    }
+
+    /// Applies `operation` to each offered copy of `hash` until it succeeds, and suspends the
+    /// copies for which it fails.
+    fn use_file<T>(
+        &self,
+        hash: &ContentHash,
+        mut operation: impl FnMut(&mut OpenFile) -> Result<T, ReadError>,
+    ) -> Result<T, ReadError> {
+        let (files, revision) = &mut *self.open_files.lock();
+        let current_revision = self.index.catalog.read().revision();
+        if std::mem::replace(revision, current_revision) != current_revision {
+            files.clear();
+        }
+        let mut last_error = ReadError::Unavailable;
+        for _ in 0..MAX_CHANGED_FILE_COUNT {
+            let open_copy = || {
+                let (entry, _) = self.find_offered_copy(hash.to_locator()).ok_or(None)?;
+                OpenFile::open(entry.clone(), &self.index)
+                    .map_err(|error| Some((Box::new(entry), error)))
+            };
+            let failure = match files.get_or_open(hash, open_copy) {
+                Ok(file) if self.has_offer_ended(&file.entry) => None,
+                Ok(file) => match operation(file) {
+                    Ok(value) => return Ok(value),
+                    Err(error) => Some((Box::new(file.entry.clone()), error)),
+                },
+                Err(None) => break,
+                Err(failure) => failure,
+            };
+            files.remove(hash);
+            if let Some((entry, error)) = failure {
+                // If the size and the time are the same, only hashing can tell what is wrong.
+                self.suspend_entry(&entry, State::Unverified);
+                last_error = error;
+            }
+        }
+        Err(last_error)
+    }
+
+    /// Returns whether `entry` is a download whose offer ended while it was open.
+    fn has_offer_ended(&self, entry: &Entry) -> bool {
+        entry.download.is_some_and(|download| {
+            let offer = Offer::ByHash { until_unix_s: download.offered_until_unix_s };
+            self.resolve_offer(offer) == Offer::None
+        })
+    }
+
+    pub(super) fn close_files(&self) {
+        self.open_files.lock().0.clear();
+    }
+}
+
+/// Returns up to `limit` distinct files among `entries`, and the entries that changed on disk.
+fn select_files<'a>(
+    entries: impl Iterator<Item = &'a Entry>,
+    limit: usize,
+) -> (Matches, Vec<Entry>) {
+    let mut matches = Matches::default();
+    let (mut hashes, mut changed_entries) = (HashSet::new(), Vec::new());
+    for entry in entries {
+        if hashes.contains(&entry.hash) {
+            continue;
+        }
+        if matches.files.len() == limit || changed_entries.len() == MAX_CHANGED_FILE_COUNT {
+            matches.is_truncated = true;
+            break;
+        }
+        match entry.is_unchanged_on_disk() {
+            true => {
+                hashes.insert(entry.hash);
+                matches.files.push(entry.to_file_info());
+            }
+            false => changed_entries.push(entry.clone()),
+        }
+    }
+    (matches, changed_entries)
+}
