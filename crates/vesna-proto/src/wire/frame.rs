@@ -14,19 +14,25 @@ use std::ops::Range;
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
 use crate::endpoint::transfer::Grant;
-use crate::tree::MAX_PROOF_LEN;
+use crate::tree::{MAX_PROOF_LEN, NODE_LEN};
 use crate::wire::{Body, DecodeError, Kind, Label, Reader};
 use crate::{BreakReason, CHUNK_LEN};
 
 /// The most chunks in one request.
 pub(crate) const MAX_REQUEST_LEN: u32 = 64;
 
-pub(crate) const TAG_LEN: usize = 16;
+const TAG_LEN: usize = 16;
 
-/// The length to which every data body is padded. A shorter proof or last chunk would give each
-/// relay the file's size, which identifies the file.
-pub(crate) const DATA_BODY_LEN: usize =
-    size_of::<CircuitNonce>() + 9 + MAX_PROOF_LEN + CHUNK_LEN + TAG_LEN;
+/// The chunks of one subtree, whose proofs differ only in their first nodes.
+pub(crate) const GROUP_LEN: u32 = 32;
+
+/// The lengths to which a chunk is padded with its whole proof, and with only those first nodes.
+/// Its true length would give each relay the file's size, which identifies the file.
+pub(crate) const LONG_CHUNK_LEN: usize = MAX_PROOF_LEN + CHUNK_LEN;
+pub(crate) const SHORT_CHUNK_LEN: usize = GROUP_LEN.ilog2() as usize * NODE_LEN + CHUNK_LEN;
+
+/// The bytes of a data body besides its chunk.
+pub(crate) const DATA_OVERHEAD: usize = size_of::<CircuitNonce>() + 9 + TAG_LEN;
 
 /// The reasons that an end gives for closing, in the order of their codes. `None` is success.
 const CLOSE_REASONS: [Option<BreakReason>; 9] = [
@@ -71,10 +77,18 @@ impl CircuitId {
     }
 }
 
+/// Consecutive chunks in a request.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Run {
+    pub(crate) chunks: Range<u32>,
+    /// The nodes at the end of each proof that the downloader already has. 0 for the last chunk.
+    pub(crate) omitted_node_count: u8,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Frame<'a> {
     /// Asks for chunks, in this order. An empty request is the downloader's keepalive.
-    Request(Vec<Range<u32>>),
+    Request(Vec<Run>),
     /// The source's keepalive.
     Status,
     /// A chunk, followed by padding. The counter that this frame acknowledges is that of its request.
@@ -94,8 +108,8 @@ impl<'a> Frame<'a> {
             Self::Request(runs) => {
                 output.extend([0, runs.len() as u8]);
                 for run in runs {
-                    output.extend(run.start.to_be_bytes());
-                    output.push(run.len() as u8);
+                    output.extend(run.chunks.start.to_be_bytes());
+                    output.extend([run.chunks.len() as u8, run.omitted_node_count]);
                 }
             }
             Self::Status => output.push(1),
@@ -124,9 +138,11 @@ impl<'a> Frame<'a> {
             0 => {
                 let runs = reader.read_list(|reader| {
                     let start = reader.read_u32()?;
-                    Ok(start..start.saturating_add(reader.read_u8()?.into()))
+                    let chunks = start..start.saturating_add(reader.read_u8()?.into());
+                    Ok(Run { chunks, omitted_node_count: reader.read_u8()? })
                 })?;
-                if runs.iter().map(Range::len).sum::<usize>() > MAX_REQUEST_LEN as usize {
+                if runs.iter().map(|run| run.chunks.len()).sum::<usize>() > MAX_REQUEST_LEN as usize
+                {
                     return Err(DecodeError::InvalidField("chunk_count"));
                 }
                 Self::Request(runs)

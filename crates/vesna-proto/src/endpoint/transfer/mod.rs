@@ -4,7 +4,7 @@
 //! of which also opens the circuit, and verifies each chunk before it is stored. Every cell
 //! delivers a fresh route back to its sender, so a circuit outlives any number of key rotations.
 
-use crate::wire::frame::DATA_BODY_LEN;
+use crate::wire::frame::{DATA_OVERHEAD, SHORT_CHUNK_LEN};
 use crate::wire::{Cell, DecodeError};
 
 mod download;
@@ -23,8 +23,8 @@ pub(crate) use downloads::Downloads;
 pub(crate) use grant::Grant;
 pub(crate) use upload::Uploads;
 
-/// The length of every data cell, in bytes.
-const CELL_LEN: f64 = (Cell::HEADER_LEN + DATA_BODY_LEN) as f64;
+/// The length of most data cells, in bytes.
+const CELL_LEN: f64 = (Cell::HEADER_LEN + DATA_OVERHEAD + SHORT_CHUNK_LEN) as f64;
 
 /// Why an end of a circuit discarded a cell or an error. The sender is never told.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

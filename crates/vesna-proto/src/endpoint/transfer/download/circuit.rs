@@ -1,7 +1,6 @@
 //! The chunks that a downloader has requested on one circuit.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::time::Duration;
 
 use super::channel::Channel;
@@ -10,7 +9,7 @@ use super::progress::Progress;
 use super::source::Source;
 use crate::endpoint::transfer::DropReason;
 use crate::endpoint::{Context, Path};
-use crate::wire::frame::Frame;
+use crate::wire::frame::{Frame, Run};
 use crate::wire::{Cell, Marks};
 use crate::{BreakReason, LinkId, MAX_QUEUE_DELAY, Time};
 
@@ -171,7 +170,7 @@ impl Circuit {
     pub(super) fn send_request(
         &mut self,
         context: &mut Context<'_>,
-        runs: Vec<Range<u32>>,
+        runs: Vec<Run>,
         is_duplicated: bool,
         weight: f64,
     ) {
@@ -188,7 +187,7 @@ impl Circuit {
             is_duplicated,
             overtaken_at: None,
         };
-        self.pending.extend(runs.into_iter().flatten().map(create_pending));
+        self.pending.extend(runs.into_iter().flat_map(|run| run.chunks).map(create_pending));
         if self.pending.len() > previous_count {
             self.controller.record_request(now, self.pending.len() - previous_count);
         }

@@ -22,6 +22,7 @@ mod circuit;
 mod controller;
 mod discovery;
 mod progress;
+mod proofs;
 mod requests;
 mod selection;
 mod source;
@@ -247,8 +248,8 @@ impl Download {
         if progress.is_verified(chunk_index) {
             return;
         }
-        let (size, encoded_chunk) =
-            (progress.size, progress.strip_padding(chunk_index, padded_chunk));
+        let size = progress.size;
+        let encoded_chunk = &progress.proofs.restore_chunk(chunk_index, padded_chunk)[..];
         if verify_chunk(&self.hash, size, chunk_index, encoded_chunk).is_err() {
             progress.release(chunk_index);
             return self.break_circuit(context, table, index, BreakReason::CorruptData);
@@ -264,7 +265,7 @@ impl Download {
         for (chunk_index, bytes) in [(chunk_index, encoded_chunk)].into_iter().chain(early_chunks) {
             if !progress.is_verified(chunk_index) {
                 match context.storage.write_chunk(&self.hash, size, chunk_index, bytes) {
-                    Ok(()) => progress.mark_verified(chunk_index),
+                    Ok(()) => progress.mark_verified(chunk_index, bytes),
                     Err(error) => {
                         progress.release(chunk_index);
                         self.write_error = Some(error);

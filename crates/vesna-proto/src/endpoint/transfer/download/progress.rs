@@ -2,11 +2,16 @@
 
 use std::ops::Range;
 
-use crate::tree::{count_chunks, get_chunk_len, get_proof_len};
+use super::proofs::SharedProofs;
+use crate::tree::{count_chunks, get_chunk_len};
+use crate::wire::frame::GROUP_LEN;
 use crate::{CHUNK_LEN, ChunkSet};
 
 /// The most chunks that wait in memory for the proof of the size: one full request.
 const MAX_EARLY_CHUNK_COUNT: usize = 64;
+
+/// How far ahead the first chunk of a group is requested: 16 MB, and more than one round trip.
+const LOOKAHEAD_CHUNK_COUNT: u32 = 1024;
 
 /// The stored part of an interrupted download.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,11 +26,14 @@ pub(super) struct Progress {
     pub(super) size: u64,
     /// A source can claim any size. Only the last chunk proves it.
     pub(super) is_size_proved: bool,
+    pub(super) proofs: SharedProofs,
     verified: ChunkSet,
     /// The chunks that are verified or requested.
     claimed: ChunkSet,
     /// No earlier chunk is unclaimed.
     cursor: u32,
+    /// The first chunk of the next group whose shared proof is requested early.
+    lookahead_cursor: u32,
     /// The indexes and bytes of the chunks that overtook the last one.
     early_chunks: Vec<(u32, Vec<u8>)>,
 }
@@ -44,18 +52,14 @@ impl Progress {
             claimed: verified.clone(),
             verified,
             cursor: 0,
+            lookahead_cursor: 0,
+            proofs: SharedProofs::new(size),
             early_chunks: Vec::new(),
         }
     }
 
     pub(super) fn get_last_index(&self) -> u32 {
         count_chunks(self.size) - 1
-    }
-
-    /// Returns the encoded chunk `index` at the start of `padded_chunk`.
-    pub(super) fn strip_padding<'a>(&self, index: u32, padded_chunk: &'a [u8]) -> &'a [u8] {
-        let len = get_proof_len(self.size, index) + get_chunk_len(self.size, index);
-        &padded_chunk[..len.min(padded_chunk.len())]
     }
 
     /// Keeps a chunk that cannot be stored before the size is proved, or releases it.
@@ -70,9 +74,18 @@ impl Progress {
         std::mem::take(&mut self.early_chunks)
     }
 
-    /// Claims the first unclaimed run of at most `max_len` chunks.
+    /// Claims the first chunk of a later group, or else the first unclaimed run of at most `max_len`.
     pub(super) fn claim_run(&mut self, max_len: u32) -> Option<Range<u32>> {
         let run = self.claimed.find_absent_run(self.cursor, max_len)?;
+        let end = self.get_last_index().min(run.start + LOOKAHEAD_CHUNK_COUNT.min(8 * run.start));
+        self.lookahead_cursor = self.lookahead_cursor.max(run.end.next_multiple_of(GROUP_LEN));
+        while self.lookahead_cursor < end {
+            let index = self.lookahead_cursor;
+            self.lookahead_cursor += GROUP_LEN;
+            if self.claimed.insert(index) {
+                return Some(index..index + 1);
+            }
+        }
         run.clone().for_each(|index| self.claim(index));
         self.cursor = run.end;
         Some(run)
@@ -90,9 +103,15 @@ impl Progress {
         }
     }
 
-    pub(super) fn mark_verified(&mut self, index: u32) {
+    pub(super) fn mark_verified(&mut self, index: u32, encoded_chunk: &[u8]) {
         self.verified.insert(index);
         self.claim(index);
+        self.proofs.insert(index, encoded_chunk);
+        let group = index / GROUP_LEN;
+        let end = count_chunks(self.size).min((group + 1) * GROUP_LEN);
+        if (group * GROUP_LEN..end).all(|index| self.is_verified(index)) {
+            self.proofs.remove_group(group);
+        }
     }
 
     pub(super) fn is_verified(&self, index: u32) -> bool {

@@ -1,11 +1,11 @@
 //! The assignment of a download's chunks to its circuits.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use super::Download;
 use crate::Time;
 use crate::endpoint::Context;
+use crate::wire::frame::Run;
 
 /// The time that a second request for a chunk must save.
 const DUPLICATION_GAIN: Duration = Duration::from_millis(300);
@@ -25,16 +25,11 @@ impl Download {
     }
 
     /// Chooses up to `allowance` chunks for a circuit, and whether others have requested them too.
-    fn assign_chunks(
-        &mut self,
-        now: Time,
-        index: usize,
-        mut allowance: u32,
-    ) -> (Vec<Range<u32>>, bool) {
+    fn assign_chunks(&mut self, now: Time, index: usize, mut allowance: u32) -> (Vec<Run>, bool) {
         let mut runs = Vec::new();
         let size = self.circuits[index].source.file.size;
         let Some(progress) = self.progress_by_size.get_mut(&size).filter(|_| allowance > 0) else {
-            return (runs, false);
+            return (Vec::new(), false);
         };
         let last_index = progress.get_last_index();
         if !progress.is_size_proved && !self.circuits[index].is_pending(last_index) {
@@ -49,7 +44,7 @@ impl Download {
             runs.push(run);
         }
         if !runs.is_empty() || !self.circuits[index].is_proven {
-            return (runs, false);
+            return (progress.proofs.split_into_runs(runs), false);
         }
 
         // Every chunk is requested. Take over those that a slower circuit would deliver last.
@@ -59,7 +54,7 @@ impl Download {
             let chunks = self.circuits[other].take_late_chunks(now, deadline, max_count, progress);
             runs.extend(chunks.into_iter().map(|chunk| chunk..chunk + 1));
         }
-        (runs, true)
+        (progress.proofs.split_into_runs(runs), true)
     }
 
     /// Returns a circuit's share of the rate. Such weights give a download one fair share in all,

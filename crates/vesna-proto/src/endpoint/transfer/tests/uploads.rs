@@ -91,19 +91,24 @@ fn tickets_expire_at_random_ages_while_their_key_is_live() {
 }
 
 #[test]
-fn data_cells_have_one_length_for_every_file_and_chunk() {
+fn data_cells_have_two_lengths_for_all_files_and_most_have_the_shorter() {
     let mut testbed = Testbed::new(4);
     testbed.is_recording = true;
-    for (id, size) in (0..).zip([0, 1, CHUNK_LEN, 3 * CHUNK_LEN + 461, 70 * CHUNK_LEN - 1]) {
+    for (id, size) in
+        (0..).zip([0, 1, CHUNK_LEN, 3 * CHUNK_LEN + 461, 70 * CHUNK_LEN - 1, 2001 * CHUNK_LEN + 5])
+    {
         let file = testbed.share_file(id, size);
         let source = testbed.create_source(&file, 1e6);
         testbed.downloads.add_source(source);
         testbed.start_download(file.hash);
-        testbed.wait_until(10.0, |testbed| testbed.is_verified(file.hash));
+        testbed.wait_until(60.0, |testbed| testbed.is_verified(file.hash));
     }
     let data_cells = testbed.replies.iter().filter(|cell| cell.kind == Kind::Data);
-    let lens: BTreeSet<usize> = data_cells.map(|cell| cell.get_encoded_len()).collect();
-    assert_eq!(lens.len(), 1, "{lens:?}");
+    let mut lens: Vec<usize> = data_cells.map(|cell| cell.get_encoded_len()).collect();
+    lens.sort();
+    assert_eq!(lens[0], lens[lens.len() * 3 / 4]);
+    lens.dedup();
+    assert_eq!(lens.len(), 2, "{lens:?}");
 }
 
 #[test]

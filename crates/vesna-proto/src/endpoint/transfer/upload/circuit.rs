@@ -1,6 +1,6 @@
 //! One circuit at its source.
 
-use std::ops::Range;
+use std::iter::repeat;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -11,9 +11,12 @@ use crate::endpoint::transfer::{CELL_LEN, DropReason, Grant};
 use crate::endpoint::{Context, Path, Payload};
 use crate::rate::RateMeter;
 use crate::route::Origin;
-use crate::wire::frame::{CircuitNonce, DATA_BODY_LEN, Frame, FrameKey, TAG_LEN, Ticket};
+use crate::tree::NODE_LEN;
+use crate::wire::frame::{
+    CircuitNonce, DATA_OVERHEAD, Frame, FrameKey, LONG_CHUNK_LEN, Run, SHORT_CHUNK_LEN, Ticket,
+};
 use crate::wire::{Body, Cell, Kind, Label, Marks};
-use crate::{BreakReason, ContentHash, Event, LinkId, ReadError, Role, Time};
+use crate::{BreakReason, CHUNK_LEN, ContentHash, Event, LinkId, ReadError, Role, Time};
 
 /// How long a closed circuit is kept after its last cell, so that opens under way do not start it
 /// again.
@@ -30,7 +33,7 @@ pub(super) enum Input {
 }
 
 pub(super) enum Command {
-    Send(Vec<Range<u32>>),
+    Send(Vec<Run>),
     Close(Option<BreakReason>),
 }
 
@@ -136,7 +139,8 @@ impl Upload {
 
     pub(super) fn prefetch_chunks(&self, context: &mut Context<'_>, input: &Input) {
         if let Input::Cell { command: Command::Send(runs), .. } = input {
-            runs.iter().for_each(|run| context.storage.prefetch_chunks(&self.hash, run.clone()));
+            runs.iter()
+                .for_each(|run| context.storage.prefetch_chunks(&self.hash, run.chunks.clone()));
         }
     }
 
@@ -234,15 +238,17 @@ impl Upload {
         matches!(self.state, State::Closed { .. })
     }
 
-    fn send_chunks(&mut self, context: &mut Context<'_>, runs: Vec<Range<u32>>) {
+    fn send_chunks(&mut self, context: &mut Context<'_>, runs: Vec<Run>) {
         if self.state == State::Opening {
             self.state = State::Open { since: context.now };
         }
         // Chunks that the queue would drop are not read. The downloader sees the same loss.
         let room = context.scheduler.get_bulk_room(context.now, self.path.link, self.label);
-        let mut indexes = runs.into_iter().flatten();
-        for index in indexes.by_ref().take(room.div_ceil(CELL_LEN as usize)) {
+        let mut indexes =
+            runs.into_iter().flat_map(|run| run.chunks.zip(repeat(run.omitted_node_count)));
+        for (index, omitted_node_count) in indexes.by_ref().take(room.div_ceil(CELL_LEN as usize)) {
             let mut body = self.start_body(&Frame::Data { index, padded_chunk: &[] });
+            let offset = body.as_output().len();
             if let Err(error) = context.storage.read_chunk(&self.hash, index, body.as_output()) {
                 let reason = Some(match error {
                     ReadError::Unavailable => BreakReason::SourceUnavailable,
@@ -251,7 +257,7 @@ impl Upload {
                 self.send_close(context, reason);
                 return self.close(context, reason);
             }
-            body.as_output().resize(Cell::HEADER_LEN + DATA_BODY_LEN - TAG_LEN, 0);
+            pad_chunk(body.as_output(), offset, omitted_node_count);
             self.send_body(context, Kind::Data, body, self.ticket);
         }
         // A relay's drops leave gaps in the counter, so a friend must see gaps for these too.
@@ -279,7 +285,8 @@ impl Upload {
 
     fn start_body(&self, frame: &Frame<'_>) -> Body {
         let is_data = matches!(frame, Frame::Data { .. });
-        let mut body = Body::with_capacity(if is_data { DATA_BODY_LEN } else { 128 });
+        let mut body =
+            Body::with_capacity(if is_data { DATA_OVERHEAD + LONG_CHUNK_LEN } else { 128 });
         body.as_output().extend(self.nonce);
         frame.encode(self.received_counter, body.as_output());
         body
@@ -308,4 +315,13 @@ impl Upload {
             context.events.push_back(Event::CircuitBroken { hash, role, reason });
         }
     }
+}
+
+/// Removes the last nodes of the proof of the encoded chunk at `offset`, and pads the rest.
+fn pad_chunk(buffer: &mut Vec<u8>, offset: usize, omitted_node_count: u8) {
+    let proof_end = buffer.len().saturating_sub(CHUNK_LEN).max(offset);
+    let omitted_start = proof_end.saturating_sub(usize::from(omitted_node_count) * NODE_LEN);
+    buffer.drain(omitted_start.max(offset)..proof_end);
+    buffer
+        .resize(offset + if omitted_node_count == 0 { LONG_CHUNK_LEN } else { SHORT_CHUNK_LEN }, 0);
 }
