@@ -69,7 +69,7 @@ test("an invite is made by keyboard, and its QR code holds the code", async () =
 test("a truncated code is refused, and a code with line breaks connects", async () => {
   const page = (inviteePage = await openPage(invitee, { locale: "ru-RU", viewport: PHONE }));
   await submitSearch(page, code);
-  await page.getByText("Если это приглашение").waitFor();
+  await page.getByText("Похоже, это приглашение").waitFor();
   await checkLayout(page, "first-run-phone");
   await clickButton(page, "Ввести приглашение");
   await page.getByLabel("Код приглашения").fill(code.slice(0, -5));

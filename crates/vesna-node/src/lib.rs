@@ -8,6 +8,7 @@ mod breaks;
 mod channel;
 mod command;
 mod config;
+mod content_link;
 mod context;
 mod documents;
 mod downloads;
@@ -31,6 +32,7 @@ mod worker;
 
 pub use channel::{Reply, Subscription};
 pub use config::{Config, DEFAULT_PORT};
+pub use content_link::{ContentLink, LinkError};
 pub use downloads::REQUESTS;
 pub use error::{Cause, Error, ErrorKind};
 pub use event::{CircuitBreak, Event, SearchResult, ShareProgress};

@@ -8,7 +8,7 @@ use vesna_proto::{ContentHash, FileInfo, SearchId};
 use crate::channel::{Publisher, Subscription, create_subscription};
 use crate::context::Context;
 use crate::error::search::QueryError;
-use crate::{Error, SearchResult};
+use crate::{ContentLink, Error, LinkError, SearchResult};
 
 /// The protocol accepts hits for this long.
 const MAX_TIMEOUT: Duration = Duration::from_secs(60);
@@ -63,6 +63,10 @@ impl Searches {
     ) -> Result<Subscription<SearchResult>, Error> {
         if self.running.len() == MAX_SEARCH_COUNT {
             return Err(QueryError::TooManySearches { max_count: MAX_SEARCH_COUNT }.into());
+        }
+        // A query is not secret, so a link in one would tell every node what the user fetches.
+        if !ContentLink::find_all(text)?.is_empty() {
+            return Err(LinkError::UnexpectedLink.into());
         }
         let id = (context.protocol.start_search(context.time, text)).map_err(QueryError::from)?;
         let (publisher, subscription) = create_subscription();

@@ -6,7 +6,6 @@
 pub mod api;
 mod cli;
 mod config;
-mod content_link;
 mod daemon;
 mod demo;
 mod paths;

@@ -7,11 +7,10 @@ use axum::extract::{DefaultBodyLimit, Path};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use vesna_node::{Download, Label, NewRequest, Removal};
+use vesna_node::{ContentLink, Download, Label, NewRequest, Removal};
 
 use super::error::ApiError;
 use super::routes::{App, AppRouter, Input, JsonResult, resolve_path};
-use crate::content_link::parse_hash_or_link;
 
 /// The longest body of a route for many downloads, in bytes: 20,000 items of 800 bytes.
 const MAX_BATCH_BODY_LEN: usize = 16 << 20;
@@ -71,9 +70,9 @@ pub(super) fn build_router() -> AppRouter {
 impl DownloadItem {
     /// The item's own `name` takes precedence over that of a link in `hash`.
     fn into_request(self, output_path: Option<PathBuf>) -> Result<NewRequest, ApiError> {
-        let hash = parse_hash_or_link(&self.hash)?;
+        let ContentLink { hash, name: link_name } = self.hash.parse()?;
         let directory = self.directory.unwrap_or_default();
-        let name = self.name.filter(|name| !name.is_empty());
+        let name = self.name.filter(|name| !name.is_empty()).or(link_name);
         if name.iter().chain([&directory]).any(|text| text.len() > MAX_LABEL_LEN) {
             let message = format!("name and directory must have at most {MAX_LABEL_LEN} bytes");
             return Err(ApiError::invalid_input(message));

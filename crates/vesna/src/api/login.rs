@@ -7,10 +7,10 @@ use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
+use vesna_node::{ContentLink, LinkError};
 
 use super::error::ApiError;
 use super::routes::{App, AppRouter, Input, JsonResult};
-use crate::content_link::parse_hash_or_link;
 
 #[derive(Serialize, Deserialize)]
 pub struct LoginCode {
@@ -40,7 +40,11 @@ async fn create_login_code(
     app: App,
     Input(request): Input<LoginCodeRequest>,
 ) -> JsonResult<LoginCode> {
-    request.link.as_deref().map(parse_hash_or_link).transpose()?;
+    if let Some(text) = &request.link
+        && ContentLink::find_all(text)?.is_empty()
+    {
+        return Err(LinkError::NoLink.into());
+    }
     Ok(Json(LoginCode { code: app.guard.create_login_code(request.link, Instant::now()) }))
 }
 

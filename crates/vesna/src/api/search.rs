@@ -3,13 +3,14 @@
 
 use std::time::Duration;
 
-use axum::Router;
 use axum::response::Response;
 use axum::routing::post;
+use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
+use vesna_node::ContentLink;
 
 use super::error::ApiError;
-use super::routes::{App, AppRouter, Input, stream_lines};
+use super::routes::{App, AppRouter, Input, JsonResult, stream_lines};
 
 /// The duration of a search that names none, in seconds.
 pub const DEFAULT_SEARCH_TIMEOUT_S: f64 = 10.0;
@@ -24,8 +25,22 @@ pub struct SearchRequest {
     pub timeout_s: Option<f64>,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct PastedText {
+    pub text: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct LinkList {
+    pub links: Vec<ContentLink>,
+}
+
 pub(super) fn build_router() -> AppRouter {
-    Router::new().route("/api/search", post(start_search))
+    Router::new().route("/api/search", post(start_search)).route("/api/links", post(find_links))
+}
+
+async fn find_links(Input(pasted): Input<PastedText>) -> JsonResult<LinkList> {
+    Ok(Json(LinkList { links: ContentLink::find_all(&pasted.text)? }))
 }
 
 async fn start_search(app: App, Input(search): Input<SearchRequest>) -> Result<Response, ApiError> {

@@ -10,7 +10,7 @@ use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use vesna_node::{ContentHash, Download};
+use vesna_node::{ContentHash, ContentLink, Download, LinkError};
 
 use self::watcher::Watcher;
 use super::download::describe_name;
@@ -18,7 +18,6 @@ use super::make_absolute;
 use super::output::{Format, format_count, prompt_line};
 use crate::api::Client;
 use crate::api::types::{DownloadBatch, DownloadItem};
-use crate::content_link::parse_hash_or_link;
 
 /// The argument that stands for the lines of stdin.
 const STDIN_ARGUMENT: &str = "-";
@@ -73,7 +72,7 @@ pub(crate) fn fetch_file(client: &Client, hash: ContentHash) -> Result<Download>
 
 fn check_argument(text: &str) -> Result<String> {
     if text != STDIN_ARGUMENT {
-        parse_hash_or_link(text)?;
+        find_items(text)?;
     }
     Ok(text.to_owned())
 }
@@ -89,28 +88,39 @@ fn collect_items(mut arguments: Vec<String>) -> Result<Vec<DownloadItem>> {
     for argument in arguments {
         match argument.as_str() {
             STDIN_ARGUMENT => items.extend(parse_lines(&io::read_to_string(io::stdin())?)?),
-            _ => items.push(create_item(argument)),
+            _ => items.extend(find_items(&argument)?),
         }
     }
     Ok(items)
 }
 
-/// Parses lines that each have a hash or a link, as text or as an object of `search --json`.
+/// Parses the output of `search`, as text or as JSON, or else finds the links in a message.
 fn parse_lines(text: &str) -> Result<Vec<DownloadItem>> {
+    let text = text.trim_start_matches('\u{feff}');
+    let lines = text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty());
+    // A line of `search` starts with the hash. What follows is a stranger's text.
+    let read_hash = |line: &str| line.split_whitespace().next()?.parse::<ContentHash>().ok();
+    let first_line = lines.clone().next();
+    if first_line.is_some_and(|(line, _)| !line.starts_with('{') && read_hash(line).is_none()) {
+        return Ok(find_items(text)?);
+    }
     let parse_line = |line: &str| {
         let item = match line.starts_with('{') {
             true => serde_json::from_str(line)?,
-            // A line of `search` starts with the hash. What follows is a stranger's text.
-            false => match line.split_whitespace().next().map(str::parse::<ContentHash>) {
-                Some(Ok(hash)) => create_item(hash.to_string()),
-                _ => create_item(line.to_owned()),
-            },
+            false => create_item(read_hash(line).map_or(line.to_owned(), |hash| hash.to_string())),
         };
-        parse_hash_or_link(&item.hash)?;
+        item.hash.parse::<ContentLink>()?;
         anyhow::Ok(item)
     };
-    let lines = text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty());
     lines.map(|(line, number)| parse_line(line).with_context(|| format!("line {number}"))).collect()
+}
+
+/// Returns an item for each link in `text`, which must have one.
+fn find_items(text: &str) -> Result<Vec<DownloadItem>, LinkError> {
+    let to_item =
+        |link: ContentLink| DownloadItem { name: link.name, ..create_item(link.hash.to_string()) };
+    let items: Vec<_> = ContentLink::find_all(text)?.into_iter().map(to_item).collect();
+    if items.is_empty() { Err(LinkError::NoLink) } else { Ok(items) }
 }
 
 fn create_item(hash: String) -> DownloadItem {

@@ -9,14 +9,13 @@ use clap::{Args, Subcommand};
 use serde::Serialize;
 use ureq::http::Method;
 use vesna_node::{
-    LibraryFile, LibraryPage, Offer, Share, ShareOptions, ShareProgress, ShareRemoval,
+    ContentLink, LibraryFile, LibraryPage, Offer, Share, ShareOptions, ShareProgress, ShareRemoval,
 };
 
 use super::make_absolute;
 use super::output::{Format, Progress, format_count, format_size, print_notice};
 use crate::api::Client;
 use crate::api::types::{MAX_PAGE_LEN, PathRequest, ShareList, ShareRequest};
-use crate::content_link::format_link;
 
 const UPGRADE_NOTICE: &str = "This version offers less than the last one did: only the recordings \
     in your shares, and none of your earlier downloads. `vesna share omitted` lists what the \
@@ -191,7 +190,7 @@ fn list_files(client: &Client, format: Format) -> Result<()> {
         let page: LibraryPage =
             client.get(&format!("library?offset={offset}&limit={MAX_PAGE_LEN}"))?;
         for entry @ LibraryFile { file, path, offer } in &page.files {
-            let (link, size) = (format_link(file.hash), format_size(file.size));
+            let (link, size) = (ContentLink::from(file.hash), format_size(file.size));
             let note =
                 if *offer == Offer::ByName { "" } else { "  (recent download, by hash only)" };
             format

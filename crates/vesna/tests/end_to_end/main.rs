@@ -8,6 +8,7 @@ mod fetch;
 mod harness;
 mod mirror;
 mod relays;
+mod search;
 #[cfg(unix)]
 mod secrets;
 #[cfg(unix)]

@@ -1,27 +1,14 @@
-// `vesna:` links, which name a recording by its hash.
+// `vesna:` links, which name a recording by its hash. Only the node parses them.
 
-/** A link or a bare hash, with the slashes and the punctuation that messengers add. */
-const LINK_PATTERN = /^\p{P}*<?(?:vesna:\/{0,2})?([0-9a-f]{64})\/?(?:\?([^>»"]*))?>?\p{P}*$/iu;
-
-/** The start of a link or of an invite code. */
-const CODE_PREFIX_PATTERN = /vesna(?::\/*[0-9a-f]{6}|-[0-9a-z]{20})/i;
+import { sendRequest } from "./api.js";
 
 /**
- * Whether `text` holds part of a link or of an invite, which must not become search terms.
+ * Resolves to the links in `text`. Rejects if it has a damaged link or an invite.
  * @param {string} text
+ * @returns {Promise<{ hash: string, name: string | null }[]>}
  */
-export function containsCode(text) {
-  return CODE_PREFIX_PATTERN.test(text);
-}
-
-/**
- * Returns `undefined` if `text` is not a link. `name` is an unverified label.
- * @param {string} text
- */
-export function parseLink(text) {
-  const match = LINK_PATTERN.exec(text.replace(/\s/g, ""));
-  if (!match) return undefined;
-  return { hash: match[1].toLowerCase(), name: new URLSearchParams(match[2]).get("name") };
+export async function findLinks(text) {
+  return (await sendRequest("POST", "/api/links", { text })).links;
 }
 
 /**
@@ -29,5 +16,5 @@ export function parseLink(text) {
  * @param {string | null} name
  */
 export function formatLink(hash, name) {
-  return name ? `vesna:${hash}?name=${encodeURIComponent(name)}` : `vesna:${hash}`;
+  return name ? `vesna:${hash}?${new URLSearchParams({ name })}` : `vesna:${hash}`;
 }

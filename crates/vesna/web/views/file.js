@@ -11,16 +11,9 @@ import { createIconButton, showToast } from "../lib/widgets.js";
 /** @import { FileInfo } from "../lib/api.js" */
 /** @typedef {{ hash: string, name: string | null }} FileReference */
 
-/**
- * The names under which downloads were requested. For a link, the node has none at first.
- * @type {Map<string, string>}
- */
-const labels = new Map();
-
 /** @param {FileReference} file */
 export function formatName({ hash, name }) {
-  const label = name || labels.get(hash);
-  return label ? sanitizeText(label) : translate("file.unnamed", { hash: hash.slice(0, 8) });
+  return name ? sanitizeText(name) : translate("file.unnamed", { hash: hash.slice(0, 8) });
 }
 
 /**
@@ -55,9 +48,12 @@ export function createCopyLinkButton(getFile) {
   });
 }
 
-/** @param {FileReference} file */
-export async function startDownload({ hash, name }) {
-  if (name) labels.set(hash, name);
-  await sendRequest("POST", "/api/downloads", { hash });
+/**
+ * Starts the downloads of `files`, each under the name and the directory that the user saw.
+ * @param {(FileReference & { directory?: string, size?: number })[]} files
+ */
+export async function startDownloads(files) {
+  const items = files.map(({ hash, name, directory, size }) => ({ hash, name, directory, size }));
+  await sendRequest("POST", "/api/downloads/batch", { items });
   downloads.refresh();
 }

@@ -1,11 +1,11 @@
 // Search, with hits grouped by hash. The query is never in a URL or in the browser's storage.
 
-import { ApiError, readStream } from "../lib/api.js";
+import { readStream } from "../lib/api.js";
 import { KeyedList, createBox, createElement, setChildren, setText } from "../lib/dom.js";
 import { formatPercent } from "../lib/format.js";
 import { LANGUAGE, translate } from "../lib/i18n.js";
 import { createIcon } from "../lib/icons.js";
-import { containsCode, parseLink } from "../lib/link.js";
+import { findLinks } from "../lib/link.js";
 import { Pager } from "../lib/pager.js";
 import { downloads, status } from "../lib/resources.js";
 import {
@@ -18,7 +18,7 @@ import {
   describeError,
   setButtonLabel,
 } from "../lib/widgets.js";
-import { createCopyLinkButton, createFileLines, startDownload } from "./file.js";
+import { createCopyLinkButton, createFileLines, startDownloads } from "./file.js";
 import { createGuide } from "./guide.js";
 import { isPlayable, playFile } from "./player.js";
 
@@ -136,19 +136,20 @@ export class SearchView {
    */
   async submitText(text) {
     this.#input.value = text;
-    const link = parseLink(text);
-    const signal = this.#reset(link ? "link" : text.trim() ? "searching" : "idle");
-    if (link) {
-      this.#results.set(link.hash, { ...UNKNOWN_FILE, hash: link.hash, name: link.name ?? "" });
-    } else if (this.#phase === "searching") {
-      try {
-        await this.#runSearch(text, signal);
-        if (!signal.aborted) this.#phase = "finished";
-      } catch (error) {
-        if (signal.aborted) return;
-        this.#phase = "idle";
-        setChildren(this.#alert, ...describeError(error));
+    const signal = this.#reset(text.trim() ? "searching" : "idle");
+    if (this.#phase === "idle") return;
+    try {
+      const links = await findLinks(text);
+      if (signal.aborted) return;
+      for (const { hash, name } of links) {
+        this.#results.set(hash, { ...UNKNOWN_FILE, hash, name: name ?? "" });
       }
+      if (links.length === 0) await this.#runSearch(text, signal);
+      if (!signal.aborted) this.#phase = links.length > 0 ? "link" : "finished";
+    } catch (error) {
+      if (signal.aborted) return;
+      this.#phase = "idle";
+      setChildren(this.#alert, ...describeError(error));
     }
     this.#render();
   }
@@ -158,7 +159,6 @@ export class SearchView {
    * @param {AbortSignal} signal
    */
   async #runSearch(query, signal) {
-    if (containsCode(query)) throw new ApiError("invalid_link");
     const body = { query, timeout_s: SEARCH_TIMEOUT_S };
     for await (const file of readStream("/api/search", body, signal)) {
       if (signal.aborted) return;
@@ -248,7 +248,7 @@ function selectAction({ file, download }) {
   if (download) {
     return { label: "search.show", icon: "next", run: () => (location.hash = "downloads") };
   }
-  return { label: "search.download", icon: "download", run: () => startDownload(file) };
+  return { label: "search.download", icon: "download", run: () => startDownloads([file]) };
 }
 
 /** @param {Result} result */

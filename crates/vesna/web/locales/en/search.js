@@ -31,6 +31,10 @@ export const SEARCH = {
   "error.too_many_searches": "Too many searches are running. Try again in a few seconds.",
   "error.query_has_no_word": "There is no word in this search. Type letters or digits.",
   "error.query_too_long": "This search is too long. Leave a few words.",
-  "error.invalid_link":
-    "This is not a complete link to a recording. Copy it again. If it is an invite, enter it under Friends.",
+  "error.no_link": "There is no link to a recording in this text.",
+  "error.damaged_link": "This link is incomplete or mistyped. Copy all of it again.",
+  "error.several_links": "This text has several links ({link_count}). Use one of them.",
+  "error.unexpected_invite":
+    "This looks like an invite, so it was not searched for. Enter it under Friends.",
+  "error.unexpected_link": "A link is not sent as a search.",
 };

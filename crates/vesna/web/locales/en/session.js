@@ -15,5 +15,6 @@ export const SESSION = {
   "error.damaged": "“{path}” is damaged.",
   "error.not_encrypted": "“{path}” has no passphrase.",
   "error.empty_passphrase": "The passphrase is empty.",
-  "error.missing": "“{path}” is missing. Restore it, or delete “{marker_path}” to go on without it.",
+  "error.missing":
+    "“{path}” is missing. Restore it, or delete “{marker_path}” to go on without it.",
 };

@@ -16,5 +16,6 @@ export const SESSION = {
   "error.damaged": "Файл «{path}» повреждён.",
   "error.not_encrypted": "У папки «{path}» нет парольной фразы.",
   "error.empty_passphrase": "Парольная фраза пуста.",
-  "error.missing": "Файл «{path}» пропал. Восстановите его или удалите «{marker_path}», чтобы продолжить без него.",
+  "error.missing":
+    "Файл «{path}» пропал. Восстановите его или удалите «{marker_path}», чтобы продолжить без него.",
 };

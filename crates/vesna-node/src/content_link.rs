@@ -1,0 +1,324 @@
+//! `vesna:` links, and the one parser that finds them in pasted text.
+//!
+//! A link is `vesna:HASH`, with an optional `?name=NAME`. Messengers and mail programs put headers,
+//! signatures, quote marks and punctuation around it, and break it into lines.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use vesna_link::{Invite, InviteError};
+use vesna_proto::ContentHash;
+
+use crate::{Cause, ErrorKind};
+
+const SCHEME: &str = "vesna:";
+const HASH_DIGIT_COUNT: usize = 64;
+
+/// After the scheme, this many digits are a damaged link rather than a word.
+const MIN_DAMAGED_DIGIT_COUNT: usize = 6;
+
+/// Runs of this many letters and digits, with this many in all, are a damaged invite or hash.
+const MIN_FRAGMENT_LEN: usize = 16;
+const MIN_DAMAGED_CODE_LEN: usize = 48;
+
+/// What may end a sentence or close a quotation right after a link.
+const CLOSING_MARKS: &[char] = &['.', ',', ';', ':', '!', '?', '\'', '*', '_', '~', '…', ']', '}'];
+
+/// What is never part of a link.
+const DELIMITERS: &[char] = &['<', '>', '"', '«', '»', '“', '”', '„', '`', '|', '#'];
+
+/// A link to a recording or a collection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContentLink {
+    /// The hash of the content.
+    pub hash: ContentHash,
+    /// The name that the link's author gave it. Untrusted text.
+    pub name: Option<String>,
+}
+
+/// Why a text is not usable as a link, or as the words of a search.
+#[derive(Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[serde(tag = "reason", rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the messages describe the variants")]
+pub enum LinkError {
+    #[error("expected a content hash of 64 hexadecimal digits, or a link of the form vesna:HASH")]
+    NoLink,
+    #[error("the link is incomplete or mistyped: a hash has 64 hexadecimal digits; copy it again")]
+    DamagedLink,
+    #[error("the text has {link_count} links, and one is expected")]
+    SeveralLinks { link_count: usize },
+    #[error("the text has an invite code, or a damaged one; `vesna friend accept` takes invites")]
+    UnexpectedInvite,
+    #[error("the text has a link, which is not sent as a search; `vesna get` takes links")]
+    UnexpectedLink,
+}
+
+impl Cause for LinkError {
+    fn kind(&self) -> ErrorKind {
+        ErrorKind::InvalidInput
+    }
+}
+
+impl ContentLink {
+    /// Returns the distinct links in `text`, or its bare hashes if it has no link.
+    ///
+    /// A text of only words gives none. One with a damaged link or an invite is an error.
+    pub fn find_all(text: &str) -> Result<Vec<Self>, LinkError> {
+        let text = text.replace(is_invisible, "");
+        let mut links = find_prefixed_links(&text)?;
+        if links.is_empty() {
+            links = find_bare_hashes(&text);
+        }
+        if links.is_empty() {
+            check_no_code(&text)?;
+        }
+        let mut seen = std::collections::HashSet::new();
+        links.retain(|link| seen.insert(link.hash));
+        Ok(links)
+    }
+}
+
+impl From<ContentHash> for ContentLink {
+    fn from(hash: ContentHash) -> Self {
+        Self { hash, name: None }
+    }
+}
+
+/// Finds the one link or hash in a text.
+impl FromStr for ContentLink {
+    type Err = LinkError;
+
+    fn from_str(text: &str) -> Result<Self, LinkError> {
+        let mut links = Self::find_all(text)?;
+        match links.len() {
+            0 | 1 => links.pop().ok_or(LinkError::NoLink),
+            link_count => Err(LinkError::SeveralLinks { link_count }),
+        }
+    }
+}
+
+impl fmt::Display for ContentLink {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{SCHEME}{}", self.hash)?;
+        let Some(name) = &self.name else { return Ok(()) };
+        let name: String = form_urlencoded::byte_serialize(name.as_bytes()).collect();
+        write!(formatter, "?name={name}")
+    }
+}
+
+fn find_prefixed_links(text: &str) -> Result<Vec<ContentLink>, LinkError> {
+    let mut links = Vec::new();
+    for (offset, _) in text.to_ascii_lowercase().match_indices(SCHEME) {
+        let rest = text[offset + SCHEME.len()..].trim_start_matches('/');
+        match read_hash(rest.trim_start_matches(is_line_decoration)) {
+            Some((hash, rest)) => links.push(ContentLink { hash, name: read_name(rest) }),
+            None if count_digits(rest) >= MIN_DAMAGED_DIGIT_COUNT => {
+                return Err(LinkError::DamagedLink);
+            }
+            None => {}
+        }
+    }
+    Ok(links)
+}
+
+fn find_bare_hashes(text: &str) -> Vec<ContentLink> {
+    let mut links = Vec::new();
+    let mut offset = 0;
+    while let Some(skipped_len) = text[offset..].find(|first: char| first.is_ascii_hexdigit()) {
+        let (before, rest) = text.split_at(offset + skipped_len);
+        // The end of another word, or a part of another program's address.
+        let is_attached = before.ends_with(|last: char| last.is_alphanumeric() || last == '/')
+            || before.strip_suffix(':').is_some_and(|scheme| scheme.ends_with("http"));
+        let found = read_hash(rest).filter(|_| !is_attached);
+        links.extend(found.map(|(hash, _)| ContentLink::from(hash)));
+        offset =
+            found.map_or(before.len() + count_digits(rest), |(_, rest)| text.len() - rest.len());
+    }
+    links
+}
+
+/// Reads a hash, which may be broken into lines, and returns it with the text after it.
+fn read_hash(mut text: &str) -> Option<(ContentHash, &str)> {
+    let mut digits = String::new();
+    loop {
+        let (piece, rest) = text.split_at(count_digits(text));
+        digits += piece;
+        if piece.is_empty() || rest.starts_with(char::is_alphanumeric) {
+            return None;
+        }
+        if digits.len() >= HASH_DIGIT_COUNT {
+            return Some((digits.parse().ok()?, rest));
+        }
+        text = rest.trim_start_matches(is_line_decoration);
+    }
+}
+
+/// Reads the name from the text after a link's hash. A damaged name is no name.
+fn read_name(text: &str) -> Option<String> {
+    let is_end = |character: char| character.is_whitespace() || DELIMITERS.contains(&character);
+    let text = text.trim_start_matches('/').trim_start_matches(is_line_decoration);
+    let mut rest = text.strip_prefix('?')?;
+    let mut query = String::new();
+    loop {
+        let (piece, after) = rest.split_at(rest.find(is_end).unwrap_or(rest.len()));
+        // The next line continues the link only if it looks like the rest of a name.
+        let is_continuation = piece.is_ascii()
+            && !piece.contains(':')
+            && (piece.contains('%') || has_extension(trim_closing_marks(piece)));
+        if !query.is_empty() && !is_continuation {
+            break;
+        }
+        query += piece;
+        rest = after.trim_start_matches(is_line_decoration);
+        if rest.len() == after.len() || has_extension(trim_closing_marks(&query)) {
+            break;
+        }
+    }
+    let mut parameters = form_urlencoded::parse(trim_closing_marks(&query).as_bytes());
+    let (_, name) = parameters.find(|(key, _)| key.eq_ignore_ascii_case("name"))?;
+    (!name.is_empty() && !name.contains(char::REPLACEMENT_CHARACTER)).then(|| name.into_owned())
+}
+
+fn trim_closing_marks(mut text: &str) -> &str {
+    loop {
+        text = text.trim_end_matches(CLOSING_MARKS);
+        match text.strip_suffix(')') {
+            Some(start) if text.matches(')').count() > text.matches('(').count() => text = start,
+            _ => return text,
+        }
+    }
+}
+
+fn has_extension(name: &str) -> bool {
+    name.rsplit_once('.').is_some_and(|(_, extension)| {
+        (3..=16).contains(&extension.len())
+            && extension.bytes().all(|byte| byte.is_ascii_alphanumeric())
+            && extension.contains(|character: char| character.is_ascii_alphabetic())
+    })
+}
+
+/// Refuses a `text` that has an invite, or what is left of an invite or a hash.
+fn check_no_code(text: &str) -> Result<(), LinkError> {
+    let fragments =
+        text.split(|character: char| !character.is_ascii_alphanumeric()).filter(|run| {
+            run.len() >= MIN_FRAGMENT_LEN
+                && run.contains(|character: char| character.is_ascii_digit())
+        });
+    let code: String = fragments.collect();
+    match text.parse::<Invite>() {
+        Ok(_) | Err(InviteError::Version(_)) => Err(LinkError::UnexpectedInvite),
+        Err(_) if code.len() < MIN_DAMAGED_CODE_LEN => Ok(()),
+        Err(_) if count_digits(&code) == code.len() => Err(LinkError::DamagedLink),
+        Err(_) => Err(LinkError::UnexpectedInvite),
+    }
+}
+
+/// Returns the number of hexadecimal digits that `text` starts with.
+fn count_digits(text: &str) -> usize {
+    text.bytes().take_while(u8::is_ascii_hexdigit).count()
+}
+
+/// Returns whether `character` may be between two lines of a quoted message.
+fn is_line_decoration(character: char) -> bool {
+    character.is_whitespace() || character == '>'
+}
+
+/// Soft hyphens, zero-width characters and marks of direction, which let a long word wrap.
+fn is_invisible(character: char) -> bool {
+    matches!(character, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}'
+        | '\u{2060}'..='\u{2069}' | '\u{feff}')
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DIGITS: &str = "0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef";
+
+    const SURROUNDINGS: &[(&str, &str)] = &[
+        ("", ""),
+        ("[08.01.2027 12:40] Анна: вот запись? ", "\n-- \nАнна, отправлено с телефона"),
+        ("Anna, [8 Jan 2027 at 12:40:05]:\r\n> ", "\r\n\r\nSent from mail.example.org"),
+        ("Слушай: «", "»."),
+        ("(see ", ")."),
+        ("<", ">"),
+        ("\"", "\","),
+        ("[запись](", ")"),
+        ("\u{feff}`", "`\u{200e}"),
+        ("**", "**!"),
+        ("ссылка:", "… 12 30"),
+    ];
+
+    fn create_link(name: Option<&str>) -> ContentLink {
+        ContentLink { hash: DIGITS.parse().unwrap(), name: name.map(str::to_owned) }
+    }
+
+    #[test]
+    fn link_is_found_in_a_message() {
+        for name in [None, Some("Эфир (часть 1) + 100% & ещё.mp3"), Some("a.mp3")] {
+            let link = create_link(name);
+            for (before, after) in SURROUNDINGS {
+                let text = format!("{before}{link}{after}");
+                assert_eq!(text.parse(), Ok(link.clone()), "{text:?}");
+            }
+        }
+        for (before, after) in SURROUNDINGS {
+            let text = format!("{before}{DIGITS}{after}");
+            assert_eq!(text.parse(), Ok(create_link(None)), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn link_may_be_broken_into_lines() {
+        let link = create_link(Some("Вечерний эфир, часть 2.mp3"));
+        for separator in ["\n", "\r\n> > ", " ", "\u{200b}"] {
+            for width in [20, 40, 70, 76] {
+                let characters: Vec<char> = link.to_string().chars().collect();
+                let lines: Vec<String> = characters.chunks(width).map(String::from_iter).collect();
+                let text = format!("{}\nBest wishes", lines.join(separator));
+                assert_eq!(text.parse(), Ok(link.clone()), "{text:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn other_spellings_are_accepted() {
+        for (text, name) in [
+            (format!("VESNA:{}", DIGITS.to_uppercase()), None),
+            (format!("vesna://{DIGITS}/"), None),
+            (format!("Vesna: {DIGITS}"), None),
+            (format!("vesna:{DIGITS}?x=1&name=a%20b:c(1).mp3#top"), Some("a b:c(1).mp3")),
+            (format!("vesna:{DIGITS}?name=Эфир.mp3."), Some("Эфир.mp3")),
+            (format!("vesna:{DIGITS}?name=%D0%AD%D1"), None),
+        ] {
+            assert_eq!(text.parse(), Ok(create_link(name)), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn every_link_of_a_message_is_found_once() {
+        let other = ContentLink::from(ContentHash([0xab; 32]));
+        let link = create_link(Some("a.mp3"));
+        let text = format!("1. {link}\n2. {other},{link}");
+        assert_eq!(ContentLink::find_all(&text), Ok(vec![link, other]));
+        assert_eq!(text.parse::<ContentLink>(), Err(LinkError::SeveralLinks { link_count: 2 }));
+    }
+
+    #[test]
+    fn damaged_codes_are_refused_and_words_are_not() {
+        for (text, expected) in [
+            (format!("vesna:{}", &DIGITS[1..]), LinkError::DamagedLink),
+            (format!("vesna:{DIGITS}0"), LinkError::DamagedLink),
+            (format!("vesna:{DIGITS} vesna:{}", &DIGITS[..20]), LinkError::DamagedLink),
+            (format!("http:{DIGITS}"), LinkError::DamagedLink),
+            (DIGITS[1..].to_owned(), LinkError::DamagedLink),
+            ("x7k2m9qw4tz8r5v3n6jp".repeat(3), LinkError::UnexpectedInvite),
+        ] {
+            assert_eq!(ContentLink::find_all(&text), Err(expected), "{text:?}");
+        }
+        for text in ["", "Vesna: интервью 1975", "RadioSvoboda19680821part1", "face 1234"] {
+            assert_eq!(ContentLink::find_all(text), Ok(Vec::new()), "{text:?}");
+        }
+    }
+}
