@@ -11,6 +11,7 @@ mod interceptor;
 mod line;
 mod link;
 mod message;
+pub mod mirror_model;
 mod network;
 mod node;
 mod packet;

@@ -24,7 +24,7 @@ mod survey;
 mod tests;
 
 pub use memory::MemoryMirror;
-pub use pace::Traffic;
+pub use pace::{Limits, Traffic};
 pub use policy::{Action, Environment, Policy};
 pub use region::{Position, Region};
 pub use report::{CopyCounts, Report};

@@ -9,15 +9,12 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 
-use super::survey::{ANSWER_TIMEOUT, MAX_SURVEY_DEPTH, Purpose};
+use super::survey::{ANSWER_TIMEOUT, Purpose};
 use super::{Position, Region};
 use crate::Time;
 use crate::rate::RateMeter;
 
-/// The surveys and reports per second in the whole network while nobody searches.
-const MAX_FLOOD_RATE: f64 = 200.0;
-
-/// The users' queries per second at which that budget has fallen to zero.
+/// The users' queries per second at which the budget for mirrors has fallen to zero.
 const PEAK_QUERY_RATE: f64 = 300.0;
 
 const RATE_TIME_CONSTANT: Duration = Duration::from_secs(4);
@@ -53,9 +50,26 @@ pub enum Traffic {
     Report,
 }
 
+/// The limits that depend on the size of the network. A model at a smaller scale lowers them.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The surveys and reports per second in the whole network while nobody searches.
+    pub max_flood_rate: f64,
+    /// The depth of the narrowest survey. Invented files cannot make surveys narrower.
+    pub max_depth: u8,
+}
+
+impl Default for Limits {
+    /// The depth suits up to 8 million files.
+    fn default() -> Self {
+        Self { max_flood_rate: 200.0, max_depth: 17 }
+    }
+}
+
 pub(super) struct Pace {
+    limits: Limits,
     /// The depth of the next survey. It starts where no network answers too much.
-    pub(super) depth: u8,
+    depth: u8,
     user_queries: RateMeter,
     mirror_floods: RateMeter,
     /// The recently surveyed regions and when they expire, oldest first.
@@ -68,9 +82,10 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    pub(super) fn new(now: Time, rng: &mut impl Rng) -> Self {
+    pub(super) fn new(now: Time, limits: Limits, rng: &mut impl Rng) -> Self {
         Self {
-            depth: MAX_SURVEY_DEPTH,
+            limits,
+            depth: limits.max_depth,
             user_queries: RateMeter::new(RATE_TIME_CONSTANT),
             mirror_floods: RateMeter::new(RATE_TIME_CONSTANT),
             exclusions: VecDeque::new(),
@@ -94,6 +109,14 @@ impl Pace {
         }
     }
 
+    pub(super) fn depth(&self) -> u8 {
+        self.depth
+    }
+
+    pub(super) fn set_depth(&mut self, depth: u8) {
+        self.depth = depth.min(self.limits.max_depth);
+    }
+
     /// Records that a survey saw a file which this mirror should copy, now or later.
     pub(super) fn record_work(&mut self, now: Time) {
         self.found_work_at = now;
@@ -105,21 +128,22 @@ impl Pace {
         (1.0 - self.user_queries.get_rate(now) / PEAK_QUERY_RATE).max(0.0)
     }
 
-    /// Returns the survey that is due, if any. `is_ready` says whether a copy could start.
+    /// Returns the center of the survey that is due, if any. `is_ready` says whether a copy could start.
     pub(super) fn poll_survey(
         &mut self,
         now: Time,
         is_ready: bool,
         rng: &mut impl Rng,
-    ) -> Option<(Region, Purpose)> {
+    ) -> Option<(Position, Purpose)> {
         if now >= self.audit_at {
             self.audit_at = now + draw_delay(AUDIT_INTERVAL, rng);
-            return is_ready.then(|| (Region::draw(self.depth, rng), Purpose::Audit));
+            return is_ready.then(|| (Position(rng.random()), Purpose::Audit));
         }
         if now < self.survey_at {
             return None;
         }
-        let has_budget = self.mirror_floods.get_rate(now) < MAX_FLOOD_RATE * self.get_headroom(now);
+        let has_budget =
+            self.mirror_floods.get_rate(now) < self.limits.max_flood_rate * self.get_headroom(now);
         self.backoff = if has_budget { self.backoff / 2 } else { self.backoff * 2 };
         self.backoff = self.backoff.clamp(MIN_INTERVAL, AUDIT_INTERVAL / 4);
         let interval = self.backoff.max((now - self.found_work_at) / QUIET_TIME_DIVISOR);
@@ -128,11 +152,12 @@ impl Pace {
             return None;
         }
         self.drop_expired_exclusions(now);
-        let region = (0..MAX_DRAW_COUNT)
-            .map(|_| Region::draw(self.depth, rng))
-            .find(|&region| !self.exclusions.iter().any(|(_, other)| other.overlaps(region)))?;
-        self.exclude(now, region);
-        Some((region, Purpose::Repair))
+        let center = (0..MAX_DRAW_COUNT).map(|_| Position(rng.random())).find(|&center| {
+            let region = Region::new(center, self.depth);
+            !self.exclusions.iter().any(|(_, other)| other.overlaps(region))
+        })?;
+        self.exclude(now, Region::new(center, self.depth));
+        Some((center, Purpose::Repair))
     }
 
     pub(super) fn poll_timeout(&self) -> Time {

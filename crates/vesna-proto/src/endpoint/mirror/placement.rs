@@ -43,8 +43,9 @@ impl Need {
     pub(super) fn get_fill_limit(self) -> f64 {
         match self {
             Self::Urgent => 1.0,
-            Self::High => 0.9,
-            Self::Normal | Self::Demand => 0.8,
+            Self::High => 0.95,
+            Self::Normal => 0.9,
+            Self::Demand => 0.8,
             Self::Audit => 0.66,
         }
     }

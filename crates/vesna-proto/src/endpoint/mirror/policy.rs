@@ -13,8 +13,8 @@ use super::pace::Pace;
 use super::placement::{Candidate, Need, assess_deficit};
 use super::survey::{Purpose, Survey};
 use super::{
-    Answer, CopyCounts, MAX_ANSWERED_FILE_COUNT, Position, Region, Report, StoredCopy, SurveyId,
-    Traffic, compute_footprint,
+    Answer, CopyCounts, Limits, MAX_ANSWERED_FILE_COUNT, Position, Region, Report, StoredCopy,
+    SurveyId, Traffic, compute_footprint,
 };
 use crate::rate::MBIT;
 use crate::{FileInfo, Storage, Time};
@@ -117,9 +117,9 @@ pub struct Policy<S> {
 
 impl<S> Policy<S> {
     /// Creates the policy of a mirror that has just been turned on.
-    pub fn new(now: Time, rng: &mut StdRng) -> Self {
+    pub fn new(now: Time, limits: Limits, rng: &mut StdRng) -> Self {
         Self {
-            pace: Pace::new(now, rng),
+            pace: Pace::new(now, limits, rng),
             demand: Demand::default(),
             surveys: VecDeque::new(),
             survey_count: 0,
@@ -141,7 +141,7 @@ impl<S> Policy<S> {
             && let Some(file_count) = self.network_file_count
             && rng.random::<f64>() * file_count < VOLUNTEERS_PER_COPY * self.copy_count as f64
         {
-            self.start_survey(now, Region::new(position, Region::MAX_DEPTH), Purpose::Demand);
+            self.start_survey(now, position, Region::MAX_DEPTH, Purpose::Demand);
         }
     }
 
@@ -154,7 +154,7 @@ impl<S> Policy<S> {
 
     /// Searches for new sources of the running copy at `position`.
     pub fn request_sources(&mut self, now: Time, position: Position) {
-        self.start_survey(now, Region::new(position, Region::MAX_DEPTH), Purpose::Resume);
+        self.start_survey(now, position, Region::MAX_DEPTH, Purpose::Resume);
     }
 
     /// Ends the running copy at `position`, which succeeded or failed, and returns its description.
@@ -192,8 +192,8 @@ impl<S> Policy<S> {
         let is_ready = environment.is_available
             && self.running.len() <= MAX_RUNNING_COUNT / 2
             && self.count_free_long_slots(environment) > 0;
-        if let Some((region, purpose)) = self.pace.poll_survey(now, is_ready, environment.rng) {
-            self.start_survey(now, region, purpose);
+        if let Some((center, purpose)) = self.pace.poll_survey(now, is_ready, environment.rng) {
+            self.start_survey(now, center, self.pace.depth(), purpose);
         }
     }
 
@@ -211,12 +211,12 @@ impl<S> Policy<S> {
         self.actions.pop_front()
     }
 
-    fn start_survey(&mut self, now: Time, region: Region, purpose: Purpose) {
+    fn start_survey(&mut self, now: Time, center: Position, depth: u8, purpose: Purpose) {
         if self.surveys.len() < MAX_SURVEY_COUNT {
             self.survey_count += 1;
-            let id = SurveyId(self.survey_count);
-            self.surveys.push_back(Survey::new(now, id, region, purpose));
-            self.actions.push_back(Action::Survey(id, region));
+            let survey = Survey::new(now, SurveyId(self.survey_count), center, depth, purpose);
+            self.actions.push_back(Action::Survey(survey.id, survey.region));
+            self.surveys.push_back(survey);
         }
     }
 
@@ -233,8 +233,8 @@ impl<S> Policy<S> {
             return;
         }
 
-        self.pace.depth = survey.estimate_depth();
-        let is_calibrated = self.pace.depth.abs_diff(region.depth()) <= 1;
+        self.pace.set_depth(survey.estimate_depth());
+        let is_calibrated = self.pace.depth().abs_diff(region.depth()) <= 1;
         let file_count = survey.answers.len() as f64 / region.get_share();
         let previous_count =
             self.network_file_count.filter(|_| is_calibrated).unwrap_or(file_count);
@@ -244,7 +244,6 @@ impl<S> Policy<S> {
             survey.answers.iter().map(|(&at, it)| (at, it.len())).collect();
         held.iter().for_each(|&position| *counts.entry(position).or_default() += 1);
         let report = Report::new(region, counts);
-        let is_complete = is_calibrated && !survey.has_overflowed();
 
         let candidates = self.list_candidates(environment, survey, &held);
         let has_work = self.start_copies(environment, candidates);
@@ -254,7 +253,7 @@ impl<S> Policy<S> {
         } else {
             self.idle_progress += region.get_share().max(1.0 / IDLE_SURVEY_COUNT);
         }
-        if is_complete && !report.encode().is_empty() && (!has_work || now >= self.report_at) {
+        if is_calibrated && !report.encode().is_empty() && (!has_work || now >= self.report_at) {
             self.report_at = now + REPORT_INTERVAL;
             environment.counts.apply_report(&report, held);
             self.actions.push_back(Action::Report(report));
@@ -281,8 +280,6 @@ impl<S> Policy<S> {
         held: &[Position],
     ) -> Vec<Candidate<S>> {
         let (purpose, is_fast) = (survey.purpose, environment.is_fast());
-        // Answers that were dropped would show as deficits.
-        let is_reliable = !survey.has_overflowed();
         survey.answers.retain(|at, _| !held.contains(at) && !self.running.contains_key(at));
         let audited = survey.answers.keys().copied().choose(environment.rng);
         let mut candidates: Vec<_> = (survey.answers.into_iter())
@@ -290,7 +287,7 @@ impl<S> Policy<S> {
                 let need = match purpose {
                     Purpose::Demand => is_fast.then_some(Need::Demand),
                     Purpose::Audit if Some(position) == audited => Some(Need::Audit),
-                    _ => assess_deficit(&answers, is_fast).filter(|_| is_reliable),
+                    _ => assess_deficit(&answers, is_fast),
                 };
                 Candidate::new(position, need?, answers, environment.rng)
             })
@@ -355,7 +352,8 @@ fn make_room(environment: &mut Environment<'_>, required_bytes: u64, need: Need)
     let mirror = environment.storage.mirror();
     let copy_count = mirror.get_space().unwrap_or_default().copy_count;
     let depth = (copy_count / EVICTION_SAMPLE_LEN).checked_ilog2().unwrap_or(0);
-    let mut copies = mirror.list_copies(Region::draw(depth as u8, environment.rng));
+    let mut copies =
+        mirror.list_copies(Region::new(Position(environment.rng.random()), depth as u8));
     copies.retain(|copy| is_displaceable(copy, environment.counts, need));
     evict_copies(environment, copies, required_bytes)
 }

@@ -6,8 +6,6 @@
 
 use std::ops::RangeInclusive;
 
-use rand::{Rng, RngExt};
-
 use crate::{ContentHash, Locator};
 
 /// The first 8 bytes of a locator. Positions are uniform, whoever holds the files.
@@ -45,10 +43,6 @@ impl Region {
     pub fn new(position: Position, depth: u8) -> Self {
         let depth = depth.min(Self::MAX_DEPTH);
         Self { prefix: position.0 & !get_suffix_mask(depth), depth }
-    }
-
-    pub(super) fn draw(depth: u8, rng: &mut impl Rng) -> Self {
-        Self::new(Position(rng.random()), depth)
     }
 
     /// Returns the number of leading bits that the positions share.

@@ -16,9 +16,6 @@ const TARGET_FILE_COUNT: usize = 64;
 /// so the next is narrower and its counts are complete.
 pub const MAX_ANSWERED_FILE_COUNT: usize = 3 * TARGET_FILE_COUNT;
 
-/// The depth for 8 million files. Invented files cannot make surveys narrower than this.
-pub(super) const MAX_SURVEY_DEPTH: u8 = 17;
-
 /// The most answers that are kept for one survey, and for one file.
 const MAX_ANSWER_COUNT: usize = 1024;
 pub(super) const MAX_COPY_COUNT: usize = 16;
@@ -57,7 +54,10 @@ pub(super) enum Purpose {
 
 pub(super) struct Survey<S> {
     pub(super) id: SurveyId,
+    /// The part of the flooded region whose answers are kept.
     pub(super) region: Region,
+    /// A secret position in the region, around which it shrinks.
+    center: Position,
     pub(super) purpose: Purpose,
     pub(super) ends_at: Time,
     pub(super) answers: BTreeMap<Position, Vec<Answer<S>>>,
@@ -65,14 +65,22 @@ pub(super) struct Survey<S> {
 }
 
 impl<S> Survey<S> {
-    pub(super) fn new(now: Time, id: SurveyId, region: Region, purpose: Purpose) -> Self {
-        let ends_at = now + ANSWER_TIMEOUT;
-        Self { id, region, purpose, ends_at, answers: BTreeMap::new(), answer_count: 0 }
+    /// Creates a survey of the region of `depth` around `center`.
+    pub(super) fn new(
+        now: Time,
+        id: SurveyId,
+        center: Position,
+        depth: u8,
+        purpose: Purpose,
+    ) -> Self {
+        let (region, ends_at) = (Region::new(center, depth), now + ANSWER_TIMEOUT);
+        Self { id, region, center, purpose, ends_at, answers: BTreeMap::new(), answer_count: 0 }
     }
 
+    /// Adds an answer. Too many halve the region, so that the remaining counts stay complete.
     pub(super) fn add_answer(&mut self, answer: Answer<S>) {
         let position = Position::from(&answer.file.hash);
-        if !self.region.contains(position) || self.answer_count == MAX_ANSWER_COUNT {
+        if !self.region.contains(position) {
             return;
         }
         let answers = self.answers.entry(position).or_default();
@@ -80,17 +88,16 @@ impl<S> Survey<S> {
             answers.push(answer);
             self.answer_count += 1;
         }
-    }
-
-    /// Returns whether answers were dropped for lack of room, so that any count may be too low.
-    pub(super) fn has_overflowed(&self) -> bool {
-        self.answer_count == MAX_ANSWER_COUNT
+        while self.answer_count > MAX_ANSWER_COUNT {
+            self.region = Region::new(self.center, self.region.depth() + 1);
+            self.answers.retain(|&position, _| self.region.contains(position));
+            self.answer_count = self.answers.values().map(Vec::len).sum();
+        }
     }
 
     /// Returns the depth at which a region has about [`TARGET_FILE_COUNT`] files.
     pub(super) fn estimate_depth(&self) -> u8 {
         let ratio = self.answers.len().max(1) as f64 / TARGET_FILE_COUNT as f64;
-        let step = ratio.log2().round() as i8 + i8::from(self.has_overflowed());
-        self.region.depth().saturating_add_signed(step).min(MAX_SURVEY_DEPTH)
+        self.region.depth().saturating_add_signed(ratio.log2().round() as i8)
     }
 }

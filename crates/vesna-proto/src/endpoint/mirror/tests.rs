@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 
 use super::eviction::{FULL_LEASE, SURPLUS_LEASE};
 use super::pace::AUDIT_INTERVAL;
@@ -73,7 +74,7 @@ impl Network {
         storage.mirror.quota_bytes = 1 << 40;
         Self {
             now: Time::ZERO,
-            policy: Policy::new(Time::ZERO, &mut rng),
+            policy: Policy::new(Time::ZERO, Limits::default(), &mut rng),
             storage,
             counts: CopyCounts::default(),
             rng,
@@ -206,15 +207,17 @@ fn surveys_narrow_to_the_archive_and_reach_all_of_it() {
 }
 
 #[test]
-fn invented_files_cannot_narrow_surveys_without_bound() {
-    let mut survey = survey::Survey::new(
-        Time::ZERO,
-        SurveyId(1),
-        Region::new(Position(0), 17),
-        survey::Purpose::Repair,
-    );
-    survey.answers.extend((0..1000).map(|at| (Position(at), Vec::<Answer<Holder>>::new())));
-    assert_eq!(survey.estimate_depth(), 17);
+fn junk_neither_narrows_surveys_without_bound_nor_hides_copies() {
+    let mut network = Network::new();
+    network.policy =
+        Policy::new(Time::ZERO, Limits { max_depth: 1, ..Limits::default() }, &mut network.rng);
+    (100..5000).for_each(|number| _ = network.add_file(number, SMALL_SIZE, &[Saturated]));
+    (0..50).for_each(|number| _ = network.add_file(number, SMALL_SIZE, &[Fast; 4]));
+    let rare = network.add_file(50, SMALL_SIZE, &[Slow]);
+    network.answers.shuffle(&mut network.rng);
+    network.run_for(AUDIT_INTERVAL / 4);
+    assert!(network.surveys.iter().all(|region| region.depth() == 1));
+    assert_eq!(network.copies, [(rare, vec![Slow])]);
 }
 
 #[test]
@@ -293,7 +296,7 @@ fn last_space_goes_to_files_without_a_fast_copy() {
     network.storage.mirror.quota_bytes = 10 * compute_footprint(SMALL_SIZE) + 1;
     (0..20).for_each(|number| _ = network.add_file(number, SMALL_SIZE, &[Slow, Fast, Fast]));
     network.run_for(2 * MINUTE);
-    assert_eq!(network.copies.len(), 8);
+    assert_eq!(network.copies.len(), 9);
     (20..40).for_each(|number| _ = network.add_file(number, SMALL_SIZE, &[Slow]));
     network.run_for(2 * MINUTE);
     assert_eq!(network.copies.len(), 10);
