@@ -41,6 +41,8 @@ pub const IDENTITY: &str = "identity";
 pub const FRIENDS: &str = "friends";
 /// The name of the document with the shared paths.
 pub const SHARES: &str = "shares";
+/// The name of the document with the user's publishing key and the known publishers.
+pub const PUBLISHERS: &str = "publishers";
 
 /// The name of the document with the key of everything in [`MIRROR_DIRECTORY`].
 pub(crate) const MIRROR_KEY: &str = "mirror-key";

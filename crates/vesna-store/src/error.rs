@@ -52,6 +52,24 @@ pub enum Error {
     NotShared { path: PathBuf },
     #[error("{path:?} has no changed file that waits to be accepted")]
     NotWithheld { path: PathBuf },
+    #[error("{path:?} is not a directory in a share; share it first")]
+    CollectionNotInShare { path: PathBuf },
+    #[error("{path:?} is still being indexed; try again when that is done")]
+    ShareIsIndexing { path: PathBuf },
+    #[error(
+        "a collection of {path:?} would name its subdirectories, which its share does not send; allow that with `vesna share add SHARE --directory-names`"
+    )]
+    CollectionNeedsDirectoryNames { path: PathBuf },
+    #[error("{path:?} has no collection")]
+    NoCollection { path: PathBuf },
+    #[error("expected exactly one publisher's key: `vesna-key-` and 64 hexadecimal digits")]
+    InvalidPublisherKey,
+    #[error("a publisher's name must have 1 to {max_len} characters and no control character")]
+    InvalidPublisherName { max_len: usize },
+    #[error("the publisher {name:?} already has this name or this key")]
+    PublisherExists { name: String },
+    #[error("there is no publisher {name:?}")]
+    UnknownPublisher { name: String },
     #[error("{path:?} already exists and has other content")]
     DestinationExists { path: PathBuf },
     #[error("{path:?} holds the node's keys and other state; choose another directory")]
@@ -63,6 +81,9 @@ pub enum Error {
     #[error("cannot {action} {path:?}: {cause}")]
     #[serde(skip)] // The node reports it by the kind of `cause`.
     Io { action: &'static str, path: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    #[serde(untagged)]
+    Collection(#[from] crate::CollectionError),
 }
 
 /// The class of an [`Error`].
@@ -107,6 +128,13 @@ impl Error {
             Self::Missing { .. } => ErrorKind::Io,
             Self::SavingAmongKeys { .. } => ErrorKind::InvalidInput,
             Self::DownloadChanged { .. } => ErrorKind::Conflict,
+            Self::Collection(_)
+            | Self::CollectionNotInShare { .. }
+            | Self::CollectionNeedsDirectoryNames { .. }
+            | Self::InvalidPublisherKey
+            | Self::InvalidPublisherName { .. } => ErrorKind::InvalidInput,
+            Self::NoCollection { .. } | Self::UnknownPublisher { .. } => ErrorKind::NotFound,
+            Self::ShareIsIndexing { .. } | Self::PublisherExists { .. } => ErrorKind::Conflict,
             Self::ContentMismatch => ErrorKind::Corrupt,
             Self::Io { cause, .. } if is_disk_full(cause) => ErrorKind::DiskFull,
             Self::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound => {

@@ -4,6 +4,7 @@
 //! [`Store`] holds what can be computed or fetched again. It flushes little, and instead verifies
 //! whatever it reads against a checksum or a content hash.
 
+mod collection;
 mod directory;
 mod download;
 mod error;
@@ -16,17 +17,22 @@ mod platform;
 mod store;
 mod tree_file;
 
+pub use collection::{
+    COLLECTION_MAGIC, COLLECTION_SUFFIX, Collection, CollectionClaim, CollectionError,
+    CollectionMember, MAX_COLLECTION_SIZE, Publisher, PublisherKey, Publishers, SigningKey,
+};
 pub use directory::{
-    DataDirectory, DetachedDocument, DocumentFormat, FRIENDS, IDENTITY, Migration, SHARES,
-    add_passphrase, change_passphrase, check_passphrase, destroy_keys, discard_volatile_state,
-    has_passphrase, is_initialized, seal_archive, unseal_archive, wipe,
+    DataDirectory, DetachedDocument, DocumentFormat, FRIENDS, IDENTITY, Migration, PUBLISHERS,
+    SHARES, add_passphrase, change_passphrase, check_passphrase, destroy_keys,
+    discard_volatile_state, has_passphrase, is_initialized, seal_archive, unseal_archive, wipe,
 };
 pub use download::{DownloadEvent, OutputKind, delete_saved_file, is_file_present};
 pub use error::{Error, ErrorKind};
 pub use event::{Event, Progress};
 pub use library::{
-    ContentReader, Library, LocalFile, Offer, Omission, OmissionPage, OmissionReason, Page, Share,
-    ShareOptions, ShareRemoval, Totals, provision_shares,
+    CollectionState, ContentReader, Library, LocalFile, Offer, Omission, OmissionPage,
+    OmissionReason, OwnCollection, Page, Share, ShareOptions, ShareRemoval, Totals,
+    provision_shares,
 };
 pub use panic::install_panic_hook;
 pub use store::Store;

@@ -6,10 +6,11 @@
 //! The index is only a hint. A file's stamp is checked before it is offered, and every chunk is
 //! verified before it is served, so a change that no scan has seen yet gives no wrong answer.
 //!
-//! Locks are taken in this order: `policy_lock`, `open_files`, the schedule, the index's writer,
-//! the catalog.
+//! Locks are taken in this order: `collections_lock`, `policy_lock`, `open_files`, the schedule,
+//! the index's writer, `collections`, the catalog.
 
 mod catalog;
+mod collections;
 mod content;
 mod downloads;
 mod entry;
@@ -44,6 +45,8 @@ use std::time::SystemTime;
 use parking_lot::{Mutex, RwLock};
 
 pub use self::catalog::Totals;
+use self::collections::Offering;
+pub use self::collections::{CollectionState, OwnCollection};
 pub use self::content::ContentReader;
 use self::index::Index;
 pub use self::listing::{LocalFile, Page};
@@ -56,7 +59,7 @@ pub use self::shares::{Share, ShareRemoval};
 use crate::error::IoResultExt;
 use crate::event::EventQueue;
 use crate::lru::Lru;
-use crate::{DataDirectory, Error, Event};
+use crate::{DataDirectory, Error, Event, Publishers};
 
 /// A node's shares and completed downloads. Any thread may call any method.
 pub struct Library {
@@ -66,6 +69,10 @@ pub struct Library {
     policy_lock: Mutex<()>,
     /// The files that are being served, and the catalog's revision when they were opened.
     open_files: Mutex<(Lru<OpenFile>, u64)>,
+    /// Held while the collections are read, changed and saved.
+    collections_lock: Mutex<()>,
+    collections: Mutex<Vec<Offering>>,
+    publishers: Publishers,
     schedule: Arc<Schedule>,
     share_downloads: AtomicBool,
     clock: RwLock<fn() -> SystemTime>,
@@ -84,6 +91,9 @@ impl Library {
             events,
             policy_lock: Mutex::new(()),
             open_files: Mutex::new((Lru::new(), 0)),
+            collections_lock: Mutex::new(()),
+            collections: Mutex::new(Offering::load_all(&directory)?),
+            publishers: Publishers::load(directory.clone())?,
             schedule: Arc::new(Schedule::new(policy)),
             share_downloads: AtomicBool::new(share_downloads),
             clock: RwLock::new(SystemTime::now),

@@ -148,7 +148,7 @@ impl Indexer<'_> {
         Some(())
     }
 
-    /// Returns whether the log is in order.
+    /// Returns whether the log and the collections are in order.
     fn collect_garbage(&self) -> bool {
         let index = &self.library.index;
         if std::mem::take(&mut self.library.schedule.lock().is_purge_requested) {
@@ -158,7 +158,8 @@ impl Indexer<'_> {
         if let Err(error) = &result {
             tracing::warn!(cause = %error.kind(), "cannot rewrite the library index");
         }
-        result.is_ok()
+        let is_pruned = self.library.prune_collections().is_ok();
+        result.is_ok() && is_pruned
     }
 
     fn announce_changes(&mut self) {

@@ -24,7 +24,10 @@ impl Library {
     }
 
     pub(crate) fn find_by_locator(&self, locator: &Locator) -> Option<FileInfo> {
-        Some(match self.find_offered_copy(*locator)? {
+        let Some(copy) = self.find_offered_copy(*locator) else {
+            return self.find_collections(|candidate, _| candidate == locator).pop();
+        };
+        Some(match copy {
             (entry, Offer::ByName) => entry.to_file_info(),
             (entry, _) => FileInfo {
                 hash: entry.hash(),
@@ -37,8 +40,12 @@ impl Library {
     }
 
     pub(crate) fn find_by_terms(&self, terms: &[Term], limit: usize, seed: u64) -> Matches {
+        let collections = self.find_collections(|_, own_terms| {
+            !terms.is_empty() && terms.iter().all(|term| own_terms.contains(term))
+        });
         let catalog = self.index.catalog.read();
-        let (matches, changed_entries) = select_files(catalog.find_by_terms(terms, seed), limit);
+        let (matches, changed_entries) =
+            select_files(collections, catalog.find_by_terms(terms, seed), limit);
         drop(catalog);
         changed_entries.iter().for_each(|entry| self.suspend_entry(entry, State::Missing));
         matches
@@ -46,8 +53,11 @@ impl Library {
 
     /// Returns up to `limit` distinct files in `region` that are offered by name.
     pub(crate) fn find_in_region(&self, region: Region, limit: usize) -> Vec<FileInfo> {
+        let collections =
+            self.find_collections(|locator, _| region.to_range().contains(&locator.into()));
         let catalog = self.index.catalog.read();
-        let (matches, changed_entries) = select_files(catalog.find_in_region(region), limit);
+        let (matches, changed_entries) =
+            select_files(collections, catalog.find_in_region(region), limit);
         drop(catalog);
         changed_entries.iter().for_each(|entry| self.suspend_entry(entry, State::Missing));
         matches.files
@@ -107,6 +117,9 @@ impl Library {
         index: u32,
         output: &mut Vec<u8>,
     ) -> Result<(), ReadError> {
+        if let Some(result) = self.read_collection_chunk(hash, index, output) {
+            return result;
+        }
         // An index out of range is the peer's error, and must not suspend the file.
         self.use_file(hash, |file| {
             file.has_chunk(index).then(|| file.read_chunk(index, output)).transpose()
@@ -165,12 +178,16 @@ impl Library {
     }
 }
 
-/// Returns up to `limit` distinct files among `entries`, and the entries that changed on disk.
+/// Returns up to `limit` distinct files, first from `collections` and then from `entries`, and
+/// the entries that changed on disk.
 fn select_files<'a>(
+    mut collections: Vec<FileInfo>,
     entries: impl Iterator<Item = &'a Entry>,
     limit: usize,
 ) -> (Matches, Vec<Entry>) {
-    let mut matches = Matches::default();
+    let is_truncated = collections.len() > limit;
+    collections.truncate(limit);
+    let mut matches = Matches { files: collections, is_truncated };
     let (mut hashes, mut changed_entries) = (HashSet::new(), Vec::new());
     for entry in entries {
         if hashes.contains(&entry.hash) {

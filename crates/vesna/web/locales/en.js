@@ -9,6 +9,7 @@ import { MIRROR } from "./en/mirror.js";
 import { SEARCH } from "./en/search.js";
 import { SESSION } from "./en/session.js";
 import { SETTINGS } from "./en/settings.js";
+import { COLLECTIONS } from "./en/collections.js";
 import { SHARES } from "./en/shares.js";
 
 export const ENGLISH = {
@@ -21,4 +22,5 @@ export const ENGLISH = {
   ...SESSION,
   ...SETTINGS,
   ...SHARES,
+  ...COLLECTIONS,
 };

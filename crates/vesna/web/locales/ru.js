@@ -8,6 +8,7 @@ import { MIRROR } from "./ru/mirror.js";
 import { SEARCH } from "./ru/search.js";
 import { SESSION } from "./ru/session.js";
 import { SETTINGS } from "./ru/settings.js";
+import { COLLECTIONS } from "./ru/collections.js";
 import { SHARES } from "./ru/shares.js";
 
 /** @type {import("../lib/i18n.js").Catalog} */
@@ -21,4 +22,5 @@ export const RUSSIAN = {
   ...SESSION,
   ...SETTINGS,
   ...SHARES,
+  ...COLLECTIONS,
 };

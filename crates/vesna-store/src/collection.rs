@@ -1,0 +1,242 @@
+//! Collections: small files that list a directory's files by path, size and hash.
+//!
+//! A collection comes from a stranger. [`Collection::parse`] accepts only what is safe to save, and
+//! checks each limit before it does any work in proportion to the input.
+//!
+//! | Field | Bytes |
+//! | --- | --- |
+//! | [`COLLECTION_MAGIC`], then the version, 1 | 16 + 1 |
+//! | the number of files | 4 |
+//! | 1 and the publisher's Ed25519 key, or 0 | 1 + 32, or 1 |
+//! | the length of the title, and the title | 2 + length |
+//! | for each file: its hash, its size, the length of its path, and the path | 32 + 8 + 2 + length |
+//! | with a key, the signature of all that comes before | 64 |
+//!
+//! Integers are big-endian, texts are UTF-8, and `/` separates the names in a path.
+
+mod announcement;
+mod keys;
+mod publishers;
+
+use std::collections::{HashMap, HashSet};
+
+use serde::Serialize;
+use vesna_proto::wire::{DecodeError, Reader};
+use vesna_proto::{ContentHash, MAX_FILE_SIZE};
+
+pub use self::announcement::CollectionClaim;
+pub(crate) use self::announcement::build_announcement;
+use self::keys::SIGNATURE_LEN;
+pub use self::keys::{PublisherKey, SigningKey};
+pub use self::publishers::{Publisher, Publishers};
+
+/// The first bytes of every collection, of any version.
+pub const COLLECTION_MAGIC: &[u8; 16] = b"vesna-collection";
+
+/// The end of the name under which a collection is offered.
+pub const COLLECTION_SUFFIX: &str = ".vesna-collection";
+
+/// The size of the largest collection, in bytes.
+pub const MAX_COLLECTION_SIZE: u64 = 8 << 20;
+
+pub(crate) const MAX_MEMBER_COUNT: usize = 10_000;
+
+/// In bytes. A hit has room for this much beside the signature.
+pub(crate) const MAX_TITLE_LEN: usize = 160;
+
+const MAX_PATH_LEN: usize = 2048;
+const MAX_PATH_DEPTH: usize = 16;
+const VERSION: u8 = 1;
+
+/// The content of a valid collection.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Collection {
+    /// The title. It is untrusted text, and may contain `/`.
+    pub title: String,
+    /// The key whose signature is valid, if the collection is signed.
+    pub publisher_key: Option<PublisherKey>,
+    /// The files, in order. There is at least one.
+    pub members: Vec<CollectionMember>,
+}
+
+/// One file of a [`Collection`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CollectionMember {
+    /// A relative path that no other member has or lies below. No name in it is empty, `.` or `..`.
+    pub path: String,
+    /// The claimed size in bytes, which only the download can prove.
+    pub size: u64,
+    /// The hash of the content.
+    pub hash: ContentHash,
+}
+
+/// Why a collection is refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[serde(tag = "reason", rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the messages describe the variants")]
+pub enum CollectionError {
+    #[error("the collection is damaged, or is not a collection")]
+    CollectionMalformed,
+    #[error("the collection has format version {version}, which needs a newer version of Vesna")]
+    CollectionTooNew { version: u8 },
+    #[error("the collection has {size} bytes, and the limit is {max_size}")]
+    CollectionTooLarge { size: u64, max_size: u64 },
+    #[error("the collection has {count} files, and must have 1 to {max_count}")]
+    CollectionFileCount { count: usize, max_count: usize },
+    #[error("a collection's title must have 1 to {max_len} bytes and no control character")]
+    CollectionTitle { max_len: usize },
+    #[error("the collection has the path {path:?}, which leaves its directory or cannot be saved")]
+    CollectionUnsafePath { path: String },
+    #[error("the collection has the path {path:?} twice")]
+    CollectionRepeatedPath { path: String },
+    #[error("the collection gives {path:?} the impossible size {size}")]
+    CollectionFalseSize { path: String, size: u64 },
+    #[error("the collection's signature is invalid, so it was altered or forged")]
+    CollectionForged,
+}
+
+impl From<DecodeError> for CollectionError {
+    fn from(_: DecodeError) -> Self {
+        Self::CollectionMalformed
+    }
+}
+
+impl Collection {
+    /// Refuses a collection of `size` bytes that is too large to read.
+    pub fn check_size(size: u64) -> Result<(), CollectionError> {
+        match size {
+            ..=MAX_COLLECTION_SIZE => Ok(()),
+            _ => Err(CollectionError::CollectionTooLarge { size, max_size: MAX_COLLECTION_SIZE }),
+        }
+    }
+
+    /// Decodes and validates `bytes`, and verifies the signature if there is one.
+    pub fn parse(bytes: &[u8]) -> Result<Self, CollectionError> {
+        Self::check_size(bytes.len() as u64)?;
+        let body =
+            bytes.strip_prefix(COLLECTION_MAGIC).ok_or(CollectionError::CollectionMalformed)?;
+        let mut reader = Reader::new(body);
+        match reader.read_u8()? {
+            VERSION => {}
+            0 => return Err(CollectionError::CollectionMalformed),
+            version => return Err(CollectionError::CollectionTooNew { version }),
+        }
+        let member_count = reader.read_u32()? as usize;
+        check_member_count(member_count)?;
+        let publisher_key = match reader.read_u8()? {
+            0 => None,
+            1 => Some(PublisherKey(reader.read_array()?)),
+            _ => return Err(CollectionError::CollectionMalformed),
+        };
+        let title = read_text(&mut reader)?;
+        let read_member = |_| {
+            let (hash, size) = (ContentHash(reader.read_array()?), reader.read_u64()?);
+            Ok(CollectionMember { path: read_text(&mut reader)?, size, hash })
+        };
+        let members: Vec<_> =
+            (0..member_count).map(read_member).collect::<Result<_, CollectionError>>()?;
+        let signature = publisher_key.map(|_| reader.read_array()).transpose()?;
+        reader.finish()?;
+        if let Some((key, signature)) = publisher_key.zip(signature)
+            && !key.verify(&bytes[..bytes.len() - SIGNATURE_LEN], &signature)
+        {
+            return Err(CollectionError::CollectionForged);
+        }
+        check_content(&title, &members)?;
+        Ok(Self { title, publisher_key, members })
+    }
+
+    /// Returns the collection of `members`, signed with `signing_key` if there is one.
+    ///
+    /// The result has no time or nonce, so the same files always give the same link.
+    pub fn encode(
+        title: &str,
+        members: &[CollectionMember],
+        signing_key: Option<&SigningKey>,
+    ) -> Result<Vec<u8>, CollectionError> {
+        check_member_count(members.len())?;
+        check_content(title, members)?;
+        let mut output = [&COLLECTION_MAGIC[..], &[VERSION]].concat();
+        output.extend((members.len() as u32).to_be_bytes());
+        output.push(signing_key.is_some().into());
+        output.extend(signing_key.iter().flat_map(|key| key.public_key().0));
+        write_text(title, &mut output);
+        for member in members {
+            output.extend(member.hash.0);
+            output.extend(member.size.to_be_bytes());
+            write_text(&member.path, &mut output);
+        }
+        if let Some(key) = signing_key {
+            output.extend(key.sign(&output));
+        }
+        Self::check_size(output.len() as u64).map(|()| output)
+    }
+
+    /// Returns the sum of the members' claimed sizes, in bytes.
+    pub fn total_size(&self) -> u64 {
+        self.members.iter().map(|member| member.size).sum()
+    }
+}
+
+fn read_text(reader: &mut Reader<'_>) -> Result<String, CollectionError> {
+    let len = reader.read_u16()?.into();
+    let text = str::from_utf8(reader.read_slice(len)?);
+    text.map(str::to_owned).map_err(|_| CollectionError::CollectionMalformed)
+}
+
+fn write_text(text: &str, output: &mut Vec<u8>) {
+    output.extend((text.len() as u16).to_be_bytes());
+    output.extend(text.bytes());
+}
+
+fn check_member_count(count: usize) -> Result<(), CollectionError> {
+    match count {
+        1..=MAX_MEMBER_COUNT => Ok(()),
+        _ => Err(CollectionError::CollectionFileCount { count, max_count: MAX_MEMBER_COUNT }),
+    }
+}
+
+fn check_content(title: &str, members: &[CollectionMember]) -> Result<(), CollectionError> {
+    if title.trim().is_empty() || title.len() > MAX_TITLE_LEN || title.contains(char::is_control) {
+        return Err(CollectionError::CollectionTitle { max_len: MAX_TITLE_LEN });
+    }
+    // A message must stay short whatever the input.
+    let shorten_path = |path: &str| path[..path.floor_char_boundary(200)].to_owned();
+    let mut paths = HashSet::new();
+    let mut sizes = HashMap::from([(ContentHash(blake3::hash(b"").into()), 0)]);
+    for &CollectionMember { ref path, size, hash } in members {
+        if !is_safe_path(path) {
+            return Err(CollectionError::CollectionUnsafePath { path: shorten_path(path) });
+        }
+        if !paths.insert(path.as_str()) {
+            return Err(CollectionError::CollectionRepeatedPath { path: shorten_path(path) });
+        }
+        let is_possible = (1..=MAX_FILE_SIZE).contains(&size) || sizes.contains_key(&hash);
+        if !is_possible || *sizes.entry(hash).or_insert(size) != size {
+            return Err(CollectionError::CollectionFalseSize { path: shorten_path(path), size });
+        }
+    }
+    let mut directories = (members.iter())
+        .flat_map(|member| member.path.match_indices('/').map(|(index, _)| &member.path[..index]));
+    match directories.find(|directory| paths.contains(directory)) {
+        Some(path) => Err(CollectionError::CollectionRepeatedPath { path: shorten_path(path) }),
+        None => Ok(()),
+    }
+}
+
+/// Returns whether `path` stays below the directory in which it is saved, on every system.
+fn is_safe_path(path: &str) -> bool {
+    let has_drive = matches!(path.as_bytes(), [b'A'..=b'Z' | b'a'..=b'z', b':', b'/', ..]);
+    path.len() <= MAX_PATH_LEN
+        && !has_drive
+        && !path.contains(is_forbidden_in_path)
+        && path.split('/').count() <= MAX_PATH_DEPTH
+        && path.split('/').all(|name| !matches!(name, "" | "." | ".."))
+}
+
+pub(crate) fn is_forbidden_in_path(character: char) -> bool {
+    character == '\\' || character.is_control()
+}
+
+#[cfg(test)]
+mod tests;

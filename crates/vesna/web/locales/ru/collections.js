@@ -1,0 +1,22 @@
+export const COLLECTIONS = {
+  "error.collection_malformed": "Подборка повреждена.",
+  "error.collection_too_new": "Для этой подборки нужна более новая версия Vesna.",
+  "error.collection_too_large": "Список файлов в подборке слишком длинный.",
+  "error.collection_file_count":
+    "В подборке должно быть от 1 до {max_count} файлов, а в этой их {count}.",
+  "error.collection_title": "Название пустое, слишком длинное или содержит невидимые символы.",
+  "error.collection_unsafe_path":
+    "Подборка отклонена: файл «{path}» оказался бы вне её папки или не может быть сохранён.",
+  "error.collection_repeated_path": "Подборка отклонена: «{path}» указан в ней дважды.",
+  "error.collection_false_size": "Подборка отклонена: у «{path}» указан невозможный размер.",
+  "error.collection_forged": "Подпись подборки неверна: её изменили или подделали.",
+  "error.collection_not_in_share": "К папке «{path}» не открыт доступ. Сначала поделитесь ею.",
+  "error.share_is_indexing": "Файлы в «{path}» ещё читаются. Повторите позже.",
+  "error.collection_needs_directory_names":
+    "Подборка «{path}» покажет имена вложенных папок. Сначала разрешите это в параметрах общей папки.",
+  "error.no_collection": "У «{path}» нет подборки.",
+  "error.invalid_publisher_key": "Вставьте ровно один ключ. Он начинается с «vesna-key-».",
+  "error.invalid_publisher_name": "Введите имя не длиннее {max_len} символов.",
+  "error.publisher_exists": "Это имя или этот ключ уже есть у издателя «{name}».",
+  "error.unknown_publisher": "Издателя «{name}» нет.",
+};
