@@ -18,7 +18,7 @@ use vesna_proto::Time;
 
 use crate::breaks::RecentBreaks;
 use crate::command::Command;
-use crate::context::Context;
+use crate::context::{Context, get_unix_time};
 use crate::downloads::Downloads;
 use crate::error::system::SystemError;
 use crate::friends::Friends;
@@ -125,6 +125,7 @@ impl EventLoop {
 
     fn run_housekeeping(&mut self) {
         self.housekeeping_time = self.context.now + HOUSEKEEPING_INTERVAL;
+        self.context.protocol.set_wall_clock(self.context.time, get_unix_time());
         self.friends.expire_invites(&mut self.context);
         self.recent_breaks.expire_breaks(self.context.now);
         self.reachability.refresh_local_addresses(&mut self.context, &self.friends);

@@ -88,6 +88,12 @@ impl Friends {
         self.entries.iter()
     }
 
+    /// Returns the links of the first two friends.
+    pub(crate) fn list_first_links(&self) -> Vec<LinkId> {
+        let established = self.entries.iter().filter(|entry| entry.is_established());
+        established.take(2).map(FriendEntry::get_link).collect()
+    }
+
     /// Returns the stored document.
     pub(crate) fn list_records(&self) -> Vec<FriendRecord> {
         self.entries.iter().map(|entry| entry.record.clone()).collect()

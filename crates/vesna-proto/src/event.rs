@@ -18,6 +18,13 @@ pub enum Event {
         /// The source's description of the file.
         file: FileInfo,
     },
+    /// A search has judged whether its list is complete. Late hits may still arrive and change that.
+    SearchProgress {
+        /// The search.
+        search: SearchId,
+        /// Its new state.
+        state: SearchState,
+    },
     /// The first chunk since the download was started or resumed is verified and stored.
     DownloadStarted {
         /// The source's description of the file. Its `size` is now proved.
@@ -46,8 +53,22 @@ pub enum Event {
         /// The cause.
         reason: BreakReason,
     },
-    /// A locator query arrived, which may be a friend's beacon.
+    /// A beacon arrived, which may be a friend's.
     Beacon(Beacon),
+    /// The route keys could not be stored. Until they are, a restart may break routes.
+    KeySaveFailed,
+}
+
+/// Whether a search has found all that matches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SearchState {
+    /// Holders have more matches, and the search is asking for them.
+    Paging,
+    /// No holder that answered has more.
+    Complete,
+    /// More files match than a search asks for by itself.
+    Incomplete,
 }
 
 /// An end of a circuit.

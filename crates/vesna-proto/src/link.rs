@@ -16,8 +16,7 @@ pub const BEACON_LEN: usize = 55;
 
 /// Pseudorandom bytes that a node floods to reach a friend whose link is down.
 ///
-/// A beacon travels as a locator query. Others can tell that its key is not a real one, but only
-/// that friend can tell whom it is from or for.
+/// A beacon travels as a query. Only that friend can tell whom it is from or for.
 pub type Beacon = [u8; BEACON_LEN];
 
 /// A link number: 48 random bits, drawn when a friendship is made and stored with it.
@@ -42,6 +41,12 @@ impl LinkId {
         Self(bytes)
     }
 
+    /// Turns a friend's link number into that of its client link, and back.
+    pub(crate) fn toggle_client(mut self) -> Self {
+        self.0[0] ^= 1;
+        self
+    }
+
     /// Returns the bytes to store.
     pub const fn to_bytes(self) -> [u8; Self::LEN] {
         self.0
@@ -60,7 +65,7 @@ impl fmt::Debug for LinkId {
 pub enum Lane {
     /// Hits, requests, keepalives and errors. Highest priority.
     Control,
-    /// Batches of offers, answers and queries.
+    /// The flood, summaries and statuses.
     Search,
     /// Cells that carry a chunk. Lowest priority.
     Bulk,

@@ -22,6 +22,11 @@ pub trait Storage {
     /// number.
     fn find_by_terms(&mut self, terms: &[Term], limit: usize, seed: u64) -> Matches;
 
+    /// Returns whether anything is shared. If not, the entry sends no summaries.
+    fn has_files(&self) -> bool {
+        true
+    }
+
     /// Returns the shared file whose hash has this locator.
     fn find_by_locator(&mut self, locator: &Locator) -> Option<FileInfo>;
 

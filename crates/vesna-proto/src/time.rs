@@ -41,3 +41,21 @@ impl Sub for Time {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }
 }
+
+/// One reading of a wall clock, which the uptime carries forward.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct WallClock {
+    read_at: Time,
+    unix_s: u64,
+}
+
+impl WallClock {
+    pub(crate) fn new(now: Time, unix_s: u64) -> Self {
+        Self { read_at: now, unix_s }
+    }
+
+    /// Returns the seconds since 1970.
+    pub(crate) fn read(&self, now: Time) -> u64 {
+        self.unix_s + (now - self.read_at).as_secs()
+    }
+}

@@ -3,7 +3,6 @@
 //! A [`Network`] executes a [`vesna_scenario::Scenario`]. The same scenario and seed give the same
 //! history on any number of threads. `docs/simulator.md` describes the model of lines and links.
 
-pub mod anonymity;
 mod catalog;
 mod client;
 mod disk;
@@ -22,9 +21,9 @@ mod tuning;
 pub use catalog::Catalog;
 pub use disk::Disk;
 pub use interceptor::{Context, Interceptor, Verdict};
-pub use message::{BatchView, Message, MessageKind, QUERY_LEN};
+pub use message::{Message, MessageKind};
 pub use network::Network;
-pub use node::Node;
+pub use node::{Node, START_UNIX_S};
 pub use summary::Summary;
 pub use traffic::Traffic;
 pub use tuning::parse_tuning;

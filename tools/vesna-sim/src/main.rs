@@ -12,7 +12,7 @@ use indicatif::ProgressBar;
 use rayon::prelude::*;
 use vesna_proto::Tuning;
 use vesna_scenario::{HistoryEvent, Report, Scenario, write_history};
-use vesna_sim::{Network, Summary, anonymity, mirror_model, parse_tuning};
+use vesna_sim::{Network, Summary, mirror_model, parse_tuning};
 
 /// Most messages are freed by another thread than the one that allocated them.
 #[global_allocator]
@@ -24,8 +24,6 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Runs scenarios, and prints their pooled report.
     Run(RunArguments),
-    /// Measures how well one curious friend can tell that its neighbour is an end.
-    Anonymity(anonymity::Arguments),
     /// Runs the mirrors' policy for days, on a model that has flows instead of packets.
     MirrorModel(mirror_model::Arguments),
 }
@@ -58,7 +56,6 @@ struct Run {
 fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Run(arguments) => run_scenarios(&arguments),
-        Command::Anonymity(arguments) => arguments.run(),
         Command::MirrorModel(arguments) => arguments.run(),
     };
     if let Err(error) = &result {

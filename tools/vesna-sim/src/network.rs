@@ -58,10 +58,14 @@ impl Network {
             file.holders.iter().for_each(|&node| shared_files[node as usize].push(file_index));
         }
         let seeds: Vec<[u8; 32]> = scenario.lines.iter().map(|_| rng.random()).collect();
+        let entries = scenario.list_entries();
         let nodes: Vec<Node> = (links.into_par_iter().enumerate())
             .map(|(index, links)| {
                 let (id, share) = (index as NodeId, (&catalog, &shared_files[index][..]));
-                Node::new(id, scenario.lines[index], links, share, get_tuning(id), seeds[index])
+                let (line, tuning) = (scenario.lines[index], get_tuning(id));
+                let mut node = Node::new(id, line, links, share, tuning, seeds[index]);
+                node.set_entries(&entries[index]);
+                node
             })
             .collect();
         let mailboxes = nodes.iter().map(|_| Mailbox::new()).collect();

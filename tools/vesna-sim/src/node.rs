@@ -18,6 +18,7 @@ use rand::{RngExt, SeedableRng};
 use vesna_proto::{Lane, LinkId, Protocol, Time, Tuning};
 use vesna_scenario::{Action, Fault, HistoryEvent, Line, NodeStats};
 
+pub use self::fault::START_UNIX_S;
 use self::send::BulkTransfer;
 use self::trace::Tracer;
 use crate::catalog::{Catalog, FileIndex};
@@ -52,6 +53,7 @@ pub struct Node {
     interceptor: Option<Box<dyn Interceptor>>,
     injected: Vec<(NodeId, Lane, Vec<u8>)>,
     links: Vec<LinkEnd>,
+    entries: Vec<NodeId>,
     uplink: Uplink<BulkTransfer>,
     downlink: Downlink,
     tracer: Tracer,
@@ -131,6 +133,7 @@ impl Node {
             interceptor: None,
             injected: Vec::new(),
             links,
+            entries: Vec::new(),
             uplink: Uplink::new(line.up_kbit),
             downlink: Downlink::new(line.down_kbit),
             tracer: Tracer::default(),
@@ -160,6 +163,26 @@ impl Node {
     /// Returns the node's friends.
     pub fn friends(&self) -> impl Iterator<Item = NodeId> {
         self.links.iter().map(|link| link.friend)
+    }
+
+    /// Returns the friends that may carry the node's own traffic.
+    pub fn entries(&self) -> &[NodeId] {
+        &self.entries
+    }
+
+    /// Replaces those friends. The list survives restarts.
+    pub fn set_entries(&mut self, friends: &[NodeId]) {
+        self.entries = friends.to_vec();
+        let links: Vec<_> = friends.iter().filter_map(|&friend| self.get_link_id(friend)).collect();
+        if let Some((protocol, uptime)) = self.protocol_mut() {
+            protocol.set_entries(uptime, &links);
+        }
+    }
+
+    /// Returns the entry that carries the node's queries now.
+    pub fn get_active_entry(&self) -> Option<NodeId> {
+        let active = self.protocol()?.get_active_entry()?;
+        self.links.iter().find(|link| link.id == active).map(|link| link.friend)
     }
 
     /// Returns the link number under which the protocol knows `friend`.

@@ -80,7 +80,7 @@ impl Summary {
             hit_route_lengths: list_route_lengths(MessageKind::Hit),
             data_route_lengths: list_route_lengths(MessageKind::Data),
             cells_per_s: (MessageKind::ALL.into_iter())
-                .filter(|&kind| kind != MessageKind::Batch)
+                .filter(|&kind| kind < MessageKind::Batch)
                 .map(|kind| (kind, count_at_hop(kind, 1) / duration_s))
                 .collect(),
             stored_chunks_per_s: stored_count as f64 / duration_s,

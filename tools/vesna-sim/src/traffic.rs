@@ -1,5 +1,7 @@
 //! A node's counters.
 
+use vesna_proto::wire::SearchMessage;
+
 use crate::{Message, MessageKind};
 
 /// More hops than a route has slots.
@@ -49,9 +51,10 @@ impl Traffic {
         self.sent_bytes.iter().sum::<u64>() + self.signal_bytes
     }
 
-    /// Returns the IP bytes of batches and hits.
+    /// Returns the IP bytes of the Search lane and of hits.
     pub fn count_search_bytes(&self) -> u64 {
-        self.sent_bytes[MessageKind::Batch as usize] + self.sent_bytes[MessageKind::Hit as usize]
+        let kinds = [MessageKind::Batch, MessageKind::Client, MessageKind::Hit];
+        kinds.into_iter().map(|kind| self.sent_bytes[kind as usize]).sum()
     }
 
     /// Returns the number of messages of `kind` that were sent, own and relayed.
@@ -63,7 +66,7 @@ impl Traffic {
         let kind = message.get_kind() as usize;
         self.sent_bytes[kind] += sent_len as u64;
         self.counts_by_hop[kind][usize::from(message.hop_count).min(HOP_LIMIT - 1)] += 1;
-        if let Some(batch) = message.parse_batch() {
+        if let Some(SearchMessage::Batch(batch)) = message.parse_search() {
             self.offer_count += batch.offers.len() as u64;
             self.query_count += batch.queries.len() as u64;
         }

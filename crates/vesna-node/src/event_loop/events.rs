@@ -31,6 +31,7 @@ impl EventLoop {
                 friends.set_online(context, link, true);
                 let first_links = friends.iter_entries().take(2).map(|entry| entry.get_link());
                 context.links.set_trusted_links(&first_links.collect::<Vec<_>>());
+                context.protocol.set_entries(context.time, &friends.list_first_links());
                 reachability.handle_link_up(context.now, friends, link);
             }
             LinkEvent::Down(link) => {
@@ -44,6 +45,7 @@ impl EventLoop {
             }
             LinkEvent::FriendChanged { friend, is_urgent } => {
                 friends.update_friend(context, *friend);
+                context.protocol.set_entries(context.time, &friends.list_first_links());
                 // New keys must be stored before they are sent, which is once per friendship.
                 if is_urgent {
                     self.save_blocking(Document::Friends);
@@ -63,6 +65,8 @@ impl EventLoop {
         while let Some(event) = context.protocol.poll_event() {
             match event {
                 ProtocolEvent::Beacon(beacon) => self.reachability.handle_beacon(context, &beacon),
+                ProtocolEvent::KeySaveFailed => tracing::warn!("cannot save the route keys"),
+                ProtocolEvent::SearchProgress { .. } => {}
                 ProtocolEvent::SearchResult { search, file } => {
                     self.searches.handle_search_result(context, search, file);
                 }

@@ -7,6 +7,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tempfile::TempDir;
 use vesna_link::{Event as LinkEvent, Friend, Identity, Links, UdpSocket};
+use vesna_proto::wire::Channel;
 use vesna_proto::{Event, FileInfo, KeyRing, Lane, Protocol, Time, Tuning};
 use vesna_store::{DataDirectory, Store};
 
@@ -35,9 +36,14 @@ fn record_hits(source: &TestNode, text: &str) -> (Vec<Vec<u8>>, Vec<FileInfo>) {
         links.receive(now, &mut socket).unwrap();
         while let Some(event) = links.poll_event() {
             match event {
-                LinkEvent::Up { link, .. } => protocol.handle_link_up(time, link),
+                LinkEvent::Up { link, .. } => {
+                    protocol.handle_link_up(time, link);
+                    protocol.set_entries(time, &[link]);
+                }
                 LinkEvent::Message { link, lane, message } => {
-                    messages.extend((lane == Lane::Control).then(|| message.clone()));
+                    let is_hit =
+                        lane == Lane::Control && Channel::read(&message) == Some(Channel::ToClient);
+                    messages.extend(is_hit.then(|| message.clone()));
                     protocol.handle_message(time, link, lane, message).unwrap();
                 }
                 _ => {}

@@ -1,21 +1,60 @@
 //! What a node's own searches, downloads and uploads share.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
 
+use super::entries::{Entries, NetworkLoad};
+use crate::delay_queue::DelayQueue;
 use crate::route::{Purpose, Route, Router, VirtualHops};
 use crate::scheduler::Scheduler;
-use crate::wire::{Body, Cell, Kind, Label, Marks};
-use crate::{Event, LinkId, Storage, Time, Tuning};
+use crate::wire::{Body, Cell, Kind, Label, Marks, Query, QueryBody, QueryId};
+use crate::work::WorkBudget;
+use crate::{Event, LinkId, Role, Storage, Time, Tuning};
 
-/// The parts of the protocol that an endpoint uses, borrowed for one call.
+/// The owner of what a [`Context`] borrows.
+pub(crate) struct Resources<S> {
+    pub(super) tuning: Tuning,
+    pub(crate) router: Router,
+    pub(crate) scheduler: Scheduler,
+    pub(crate) entries: Entries,
+    pub(crate) storage: S,
+    pub(super) rng: StdRng,
+    pub(super) work: WorkBudget,
+    pub(super) outbox: DelayQueue<Transit>,
+    pub(crate) events: VecDeque<Event>,
+}
+
+impl<S: Storage> Resources<S> {
+    pub(crate) fn borrow_context(&mut self, now: Time) -> Context<'_> {
+        let Self { tuning, router, scheduler, entries, storage, rng, work, outbox, events } = self;
+        let network = entries.get_network_load();
+        Context {
+            now,
+            network,
+            tuning,
+            router,
+            scheduler,
+            entries,
+            storage,
+            rng,
+            work,
+            outbox,
+            events,
+        }
+    }
+}
+
+/// What the parts of an endpoint share, borrowed for one call.
 pub(crate) struct Context<'a> {
     pub(crate) now: Time,
+    pub(crate) network: NetworkLoad,
     pub(crate) tuning: &'a Tuning,
     pub(crate) router: &'a Router,
     pub(crate) scheduler: &'a Scheduler,
+    pub(crate) entries: &'a mut Entries,
+    pub(super) work: &'a mut WorkBudget,
     pub(crate) storage: &'a mut dyn Storage,
     pub(crate) rng: &'a mut StdRng,
     pub(crate) outbox: &'a mut DelayQueue<Transit>,
@@ -53,15 +92,29 @@ pub(crate) struct Payload {
     pub(crate) body: Body,
 }
 
-/// A cell on its way through this node. An own cell becomes one when it leaves the virtual hops.
+/// A cell inside the virtual hops.
 pub(crate) struct Transit {
-    /// The link that it arrived on, which is pushed onto the reverse route.
+    /// The innermost or the last virtual link, which is pushed onto the reverse route.
     pub(crate) arrival: LinkId,
     pub(crate) next: LinkId,
     pub(crate) cell: Cell,
 }
 
 impl Context<'_> {
+    /// Adds the proof of work to `body`, and hands it to the active entry, if there is one.
+    ///
+    /// Returns its ID, that entry, and the virtual hops on the paths of its hits.
+    pub(crate) fn flood(&mut self, mut body: QueryBody) -> Option<(QueryId, LinkId, VirtualHops)> {
+        let (link, target) = (self.entries.get_active()?, self.entries.get_work_target(self.now)?);
+        let id = self.work.add_work(self.now, &mut body, target, self.rng);
+        let hops = self.router.derive_hops(Role::Downloader, &body.target.0, self.tuning);
+        let (mut route, arrival) =
+            self.router.start_route(self.now, &id.to_be_bytes(), &hops, Purpose::Hit, self.rng);
+        self.router.push(&mut route, arrival, link, Purpose::Hit);
+        self.entries.push_query(self.now, link, Query { body, route });
+        Some((id, link, hops))
+    }
+
     /// Sends a cell along `path` after `delay`, with a fresh reverse route for `subject`.
     pub(crate) fn send(&mut self, path: &Path, subject: &[u8], delay: Duration, payload: Payload) {
         let Payload { kind, label, counter, marks, body } = payload;
@@ -69,34 +122,5 @@ impl Context<'_> {
             self.router.start_route(self.now, subject, &path.hops, Purpose::Circuit, self.rng);
         let cell = Cell { kind, label, counter, forward: path.route.clone(), reverse, marks, body };
         self.outbox.push(self.now + delay, Transit { arrival, next: path.link, cell });
-    }
-}
-
-/// Items in the order of their release time, and then of their insertion.
-pub(crate) struct DelayQueue<T> {
-    items: BTreeMap<(Time, u64), T>,
-    sequence: u64,
-}
-
-impl<T> DelayQueue<T> {
-    pub(crate) fn new() -> Self {
-        Self { items: BTreeMap::new(), sequence: 0 }
-    }
-
-    pub(crate) fn push(&mut self, release_at: Time, item: T) {
-        self.sequence += 1;
-        self.items.insert((release_at, self.sequence), item);
-    }
-
-    pub(crate) fn pop_due(&mut self, now: Time) -> Option<T> {
-        self.items.first_entry().filter(|entry| entry.key().0 <= now).map(|entry| entry.remove())
-    }
-
-    pub(crate) fn poll_timeout(&self) -> Option<Time> {
-        self.items.first_key_value().map(|((release_at, _), _)| *release_at)
-    }
-
-    pub(crate) fn len(&self) -> usize {
-        self.items.len()
     }
 }

@@ -1,8 +1,267 @@
 //! The part of a node that searches, answers, downloads and uploads.
+//!
+//! It talks to its entries alone, and knows nothing of its own node's relay. So nothing that
+//! another friend sends changes whether, when or how it answers.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+
+use self::context::Resources;
+pub(crate) use self::context::{Context, Path, Payload, Transit};
+use self::entries::Entries;
+pub use self::entries::FriendInfo;
+use self::search::{Responder, Searcher};
+use self::transfer::{Downloads, Uploads};
+pub(crate) use crate::delay_queue::DelayQueue;
+use crate::route::{NextHop, Origin, Purpose, Router};
+use crate::scheduler::Scheduler;
+use crate::wire::{Cell, Channel, DecodeError, Kind, RouteError, Routed, SearchMessage};
+use crate::work::WorkBudget;
+use crate::{Lane, LinkId, Stats, Storage, Time, Tuning};
 
 mod context;
+mod entries;
 pub mod mirror;
 pub(crate) mod search;
 pub(crate) mod transfer;
 
-pub(crate) use context::{Context, DelayQueue, Path, Payload, Transit};
+pub(crate) struct Endpoint<S> {
+    pub(crate) resources: Resources<S>,
+    pub(crate) searcher: Searcher,
+    pub(crate) downloads: Downloads,
+    responder: Responder,
+    uploads: Uploads,
+    /// The entries that are online. The scheduler has queues for exactly these.
+    usable_entries: Vec<LinkId>,
+    /// The rate of each link that is up, for when it becomes usable.
+    link_rates: BTreeMap<LinkId, f64>,
+}
+
+impl<S: Storage> Endpoint<S> {
+    pub(crate) fn new(router: Router, storage: S, tuning: Tuning, rng: StdRng) -> Self {
+        Self {
+            resources: Resources {
+                work: WorkBudget::new(&tuning),
+                tuning,
+                router,
+                scheduler: Scheduler::new(),
+                entries: Entries::default(),
+                storage,
+                rng,
+                outbox: DelayQueue::new(),
+                events: VecDeque::new(),
+            },
+            searcher: Searcher::default(),
+            downloads: Downloads::new(),
+            responder: Responder::new(),
+            uploads: Uploads::new(),
+            usable_entries: Vec::new(),
+            link_rates: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn set_entries(&mut self, now: Time, links: &[LinkId]) {
+        self.resources.entries.set_listed(links);
+        self.update_entries(now);
+    }
+
+    pub(crate) fn get_friend_info(&self, link: LinkId) -> Option<FriendInfo> {
+        self.resources.entries.get_friend_info(link)
+    }
+
+    pub(crate) fn handle_link_down(&mut self, now: Time, link: LinkId) {
+        self.resources.entries.handle_link_down(link);
+        self.link_rates.remove(&link);
+        self.update_entries(now);
+    }
+
+    pub(crate) fn set_link_rate(&mut self, link: LinkId, rate: f64) {
+        self.link_rates.insert(link, rate);
+        self.resources.scheduler.set_link_rate(link, rate);
+    }
+
+    pub(crate) fn set_uplink_rate(&mut self, rate: f64) {
+        self.resources.scheduler.set_uplink_rate(rate, self.resources.tuning.search_share);
+        self.responder.set_uplink_rate(rate);
+    }
+
+    /// Handles a message from a friend's relay.
+    pub(crate) fn handle_message(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        lane: Lane,
+        message: Vec<u8>,
+    ) -> Result<(), DecodeError> {
+        let is_entry = self.usable_entries.contains(&link);
+        if lane != Lane::Search {
+            if let Some(routed) = Routed::decode(lane, message)?.filter(|_| is_entry) {
+                self.deliver(now, link, routed);
+            }
+            return Ok(());
+        }
+        let context = &mut self.resources.borrow_context(now);
+        match SearchMessage::decode(&message)? {
+            Some(SearchMessage::EntryStatus(status)) => {
+                context.entries.handle_status(now, link, status);
+                if context.entries.is_listed(link) {
+                    self.update_entries(now);
+                }
+            }
+            Some(SearchMessage::Summaries(summaries))
+                if context.entries.get_active() == Some(link) =>
+            {
+                for summary in summaries {
+                    if self.responder.handle_summary(context, &summary) {
+                        context.entries.push_request(summary.serial);
+                    }
+                }
+            }
+            Some(SearchMessage::Query(query)) if is_entry => {
+                self.responder.handle_query(context, link, &query);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Returns the next message on `lane` for one of the entries that `is_ready` accepts.
+    pub(crate) fn poll_message(
+        &mut self,
+        now: Time,
+        lane: Lane,
+        is_ready: &dyn Fn(LinkId) -> bool,
+    ) -> Option<(LinkId, Vec<u8>)> {
+        let Resources { entries, scheduler, .. } = &mut self.resources;
+        let (link, mut message) = match lane {
+            Lane::Search => entries.poll_message(is_ready).map(|(link, it)| (link, it.encode())),
+            Lane::Control | Lane::Bulk => scheduler.poll_message(now, lane, is_ready),
+        }?;
+        scheduler.record_sent(now, link, message.len());
+        Channel::ToEntry.write(&mut message);
+        Some((link, message))
+    }
+
+    pub(crate) fn handle_timeout(&mut self, now: Time) {
+        let Resources { entries, scheduler, storage, .. } = &mut self.resources;
+        entries.scopes = Responder::SCOPES.into_iter().filter(|_| storage.has_files()).collect();
+        entries.remove_expired(now);
+        scheduler.handle_timeout(now);
+        self.responder.handle_timeout(now);
+        while self.uploads.apply_next_input(&mut self.resources.borrow_context(now)) {
+            self.release_cells(now);
+        }
+        let context = &mut self.resources.borrow_context(now);
+        for hash in self.downloads.handle_timeout(context) {
+            self.searcher.send_locator(context, hash);
+        }
+        self.searcher.handle_timeout(context);
+        self.release_cells(now);
+    }
+
+    pub(crate) fn poll_timeout(&self, now: Time) -> Option<Time> {
+        let timeouts = [
+            self.resources.scheduler.poll_timeout(now),
+            self.resources.outbox.poll_timeout(),
+            self.searcher.poll_timeout(),
+            self.responder.poll_timeout(),
+            self.downloads.poll_timeout(),
+            self.uploads.poll_timeout(),
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+
+    pub(crate) fn add_stats(&self, stats: &mut Stats) {
+        stats.own_query_count = self.searcher.sent_query_count;
+        stats.own_locator_count = self.searcher.sent_locator_count;
+        stats.dropped_cell_count += self.resources.scheduler.get_dropped_count();
+        stats.queued_bytes += self.resources.scheduler.get_queued_bytes();
+        stats.upload_count = self.uploads.count_open();
+        stats.download_circuit_count = self.downloads.count_circuits();
+    }
+
+    /// Follows a change of the list, of a link or of an entry's status.
+    fn update_entries(&mut self, now: Time) {
+        let Resources { entries, scheduler, rng, .. } = &mut self.resources;
+        let usable = entries.list_usable();
+        for &link in self.usable_entries.iter().filter(|link| !usable.contains(link)) {
+            scheduler.remove_link(link);
+            entries.remove_queries(link);
+            self.searcher.handle_entry_lost(now, link);
+        }
+        for &link in usable.iter().filter(|link| !self.usable_entries.contains(link)) {
+            scheduler.add_link(now, link, rng.random());
+            scheduler
+                .set_link_rate(link, self.link_rates.get(&link).copied().unwrap_or(f64::INFINITY));
+            self.downloads.handle_link_up(now);
+        }
+        entries.select_active(now);
+        if usable != self.usable_entries {
+            self.usable_entries = usable;
+            self.searcher.handle_entry_change(&mut self.resources.borrow_context(now));
+        }
+    }
+
+    fn deliver(&mut self, now: Time, link: LinkId, routed: Routed) {
+        let Resources { router, rng, .. } = &mut self.resources;
+        match routed {
+            Routed::Cell(mut cell) => {
+                let purpose = cell.kind.to_purpose();
+                if let NextHop::Local(origin) =
+                    router.pop(now, &mut cell.forward, link, purpose, rng)
+                {
+                    self.deliver_cell(now, link, &origin, cell);
+                }
+            }
+            Routed::Error(mut error) => {
+                let next = router.pop(now, &mut error.forward, link, Purpose::Circuit, rng);
+                if let NextHop::Local(origin) = next {
+                    self.deliver_error(now, Some(&origin), &error);
+                }
+            }
+        }
+    }
+
+    fn deliver_cell(&mut self, now: Time, link: LinkId, origin: &Origin, cell: Cell) {
+        let context = &mut self.resources.borrow_context(now);
+        match cell.kind {
+            Kind::Hit => {
+                if context.router.is_issued_for(origin, &cell.label.to_be_bytes())
+                    && let Some(source) = self.searcher.handle_hit(context, link, cell)
+                {
+                    self.downloads.add_source(source);
+                }
+            }
+            Kind::Open | Kind::Request => {
+                self.uploads.handle_cell(context, link, origin, cell).ok();
+            }
+            Kind::Status | Kind::Data => {
+                self.downloads.handle_cell(context, link, origin, cell).ok();
+            }
+            Kind::Unknown(_) => {}
+        }
+    }
+
+    fn deliver_error(&mut self, now: Time, origin: Option<&Origin>, error: &RouteError) {
+        let context = &mut self.resources.borrow_context(now);
+        self.downloads.handle_error(context, origin, error).ok();
+        self.uploads.handle_error(context, origin, error).ok();
+    }
+
+    /// Seals and queues the cells that have passed their virtual hops.
+    fn release_cells(&mut self, now: Time) {
+        while let Some(Transit { arrival, next, mut cell }) = self.resources.outbox.pop_due(now) {
+            let Resources { router, scheduler, .. } = &mut self.resources;
+            match scheduler.check_admission(now, arrival, next, &cell) {
+                Ok(()) => {
+                    router.push(&mut cell.reverse, arrival, next, Purpose::Circuit);
+                    scheduler.push_cell(now, arrival, next, cell);
+                }
+                Err(_) if cell.kind.is_hit() => {}
+                Err(reason) => self.deliver_error(now, None, &cell.into_error(reason)),
+            }
+        }
+    }
+}

@@ -1,6 +1,6 @@
 //! A node's rotating keys and their stored format.
 //!
-//! The newest key seals routes and tickets for [`ROTATION_INTERVAL`]. It then opens them for
+//! The newest key seals routes and tickets for up to [`ROTATION_INTERVAL`]. It then opens them for
 //! [`RETENTION`] and is erased. Ages are in uptime, so a restart or a clock step breaks no route.
 
 use std::time::Duration;
@@ -11,7 +11,10 @@ use zeroize::Zeroizing;
 use crate::Time;
 use crate::wire::{DecodeError, Reader};
 
-pub(super) const ROTATION_INTERVAL: Duration = Duration::from_secs(10 * 60);
+const ROTATION_INTERVAL: Duration = Duration::from_secs(10 * 60);
+
+/// The most by which a key shortens that, so that a node has no phase by which to recognize it.
+const MAX_ROTATION_ADVANCE: Duration = Duration::from_secs(2 * 60);
 
 /// Longer than the endpoints accept a route, so that nobody observes a relay's key expire.
 pub(super) const RETENTION: Duration = Duration::from_secs(12 * 60);
@@ -103,7 +106,9 @@ impl KeyRing {
     }
 
     pub(super) fn get_rotation_time(&self) -> Time {
-        self.keys[0].created_at + ROTATION_INTERVAL
+        let RouteKey { secret, created_at } = &self.keys[0];
+        let digest = blake3::derive_key("vesna 2 rotation time", &**secret);
+        *created_at + (ROTATION_INTERVAL - MAX_ROTATION_ADVANCE * u32::from(digest[0]) / 255)
     }
 
     /// Returns when the oldest key is erased. Its last use was the creation of its successor.

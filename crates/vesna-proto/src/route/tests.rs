@@ -15,20 +15,30 @@ struct Line {
 
 struct Node {
     router: Router,
+    keys: KeySchedule,
     storage: MemoryStorage,
     back: LinkId,
     ahead: LinkId,
+}
+
+impl Node {
+    fn save_keys(&mut self, now: Time, is_rotating: bool) -> std::io::Result<()> {
+        let result = self.keys.save(now, is_rotating, &mut self.storage);
+        self.router.set_keys(self.keys.ring());
+        result
+    }
 }
 
 impl Line {
     fn new(node_count: usize, seed: u64) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let create_node = |_| {
-            let mut router = Router::new(KeyRing::generate(&mut rng), &Tuning::default());
+            let keys = KeySchedule::new(KeyRing::generate(&mut rng), StdRng::from_rng(&mut rng));
+            let mut router = Router::new(keys.ring().clone(), Domain::Relay, &Tuning::default());
             let (back, ahead) = (LinkId::generate(&mut rng), LinkId::generate(&mut rng));
             router.add_link(back);
             router.add_link(ahead);
-            Node { router, storage: MemoryStorage::default(), back, ahead }
+            Node { router, keys, storage: MemoryStorage::default(), back, ahead }
         };
         Self { nodes: (0..node_count).map(create_node).collect(), rng }
     }
@@ -64,8 +74,8 @@ impl Line {
     /// Runs every node's key timer from `start` to `end`, in steps of a second.
     fn advance(&mut self, start_s: u64, end_s: u64) {
         for now in (start_s..=end_s).map(at_seconds) {
-            for node in self.nodes.iter_mut().filter(|node| now >= node.router.get_save_time()) {
-                node.router.save(now, false, &mut node.storage, &mut self.rng).unwrap();
+            for node in self.nodes.iter_mut().filter(|node| now >= node.keys.get_save_time()) {
+                assert_eq!(node.save_keys(now, false).is_err(), node.storage.is_full);
             }
         }
     }
@@ -135,9 +145,9 @@ proptest! {
         let route = line.build_route(at_seconds(200), 5, Purpose::Hit);
         for node in &mut line.nodes {
             for _ in 0..rotation_count {
-                node.router.save(at_seconds(201), true, &mut node.storage, &mut line.rng).unwrap();
+                node.save_keys(at_seconds(201), true).unwrap();
             }
-            node.router = Router::new(KeyRing::decode(&node.storage.keys).unwrap(), &Tuning::default());
+            node.router = Router::new(KeyRing::decode(&node.storage.keys).unwrap(), Domain::Relay, &Tuning::default());
             node.router.add_link(node.ahead);
             node.router.add_link(node.back);
         }
@@ -147,24 +157,33 @@ proptest! {
 }
 
 #[test]
-fn keys_are_erased_22_minutes_after_their_first_use() {
+fn keys_are_erased_20_to_22_minutes_after_their_first_use() {
     let mut line = Line::new(1, 1);
     let first_key = *line.nodes[0].router.iter_keys().next().unwrap();
     let is_stored =
         |line: &Line| line.nodes[0].storage.keys.windows(32).any(|key| key == first_key);
-    line.advance(0, 22 * 60 - 1);
+    line.advance(0, 20 * 60 - 1);
     assert!(is_stored(&line));
-    line.advance(22 * 60, 22 * 60);
+    line.advance(20 * 60, 22 * 60 + 1);
     assert!(!is_stored(&line));
 }
 
 #[test]
 fn key_that_cannot_be_stored_is_not_used() {
-    let Line { mut nodes, mut rng } = Line::new(1, 1);
+    let Line { mut nodes, .. } = Line::new(1, 1);
     let node = &mut nodes[0];
     node.storage.is_full = true;
-    assert!(node.router.save(Time::ZERO, true, &mut node.storage, &mut rng).is_err());
+    assert!(node.save_keys(Time::ZERO, true).is_err());
     assert_eq!(node.router.iter_keys().count(), 1);
+}
+
+#[test]
+fn keys_expire_on_a_disk_that_stays_full() {
+    let mut line = Line::new(1, 1);
+    let first_key = *line.nodes[0].router.iter_keys().next().unwrap();
+    line.nodes[0].storage.is_full = true;
+    line.advance(0, 35 * 60);
+    assert!(line.nodes[0].router.iter_keys().all(|key| *key != first_key));
 }
 
 #[test]

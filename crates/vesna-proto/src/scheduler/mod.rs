@@ -1,19 +1,21 @@
 //! The transmit queues for cells.
 //!
 //! Each link has bounded queues of its own, so a slow link never blocks another. A cell waits at
-//! most [`MAX_QUEUE_DELAY`], already sealed for its link. The node's own cells are queued, marked
-//! and dropped exactly like relayed ones.
+//! most [`MAX_QUEUE_DELAY`], already sealed for its link. The relay and the endpoint each have a
+//! scheduler, so that the marks of one show nothing of the other's traffic.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use self::hit_queue::HitQueue;
 use self::queue::FairQueue;
 use self::shedder::Shedder;
 use self::usage::Usage;
-use crate::rate::{MBIT, TokenBucket};
+use crate::rate::TokenBucket;
 use crate::wire::{Cell, Kind, Label, RouteError};
 use crate::{BreakReason, CHUNK_LEN, Lane, LinkId, MAX_MESSAGE_LEN, MAX_QUEUE_DELAY, Time};
 
+mod hit_queue;
 mod queue;
 mod shedder;
 mod usage;
@@ -22,9 +24,6 @@ mod usage;
 const MAX_QUEUED_BYTES: usize = 6 << 20;
 const MAX_QUEUED_ERRORS: usize = 1024;
 
-/// The hits of one query that wait for a link. A broad query loses the rest.
-const MAX_HITS_PER_FLOW: usize = 64;
-
 /// The share of a line's rate that remains after IP, UDP and QUIC headers.
 const PAYLOAD_SHARE: f64 = 0.94;
 
@@ -32,30 +31,26 @@ const PAYLOAD_SHARE: f64 = 0.94;
 const ERROR_SHARE: f64 = 0.15;
 const CONTROL_SHARE: f64 = 0.25;
 
-/// The most bytes of hits a second, on any line.
-const MAX_HIT_RATE: f64 = 4.0 * MBIT;
+/// The bounds of the bytes of hits that wait for one link.
+const HIT_QUEUE_LIMITS: (usize, usize) = (64 << 10, 512 << 10);
 
 /// The bytes of data that may wait for a link that has not sent any yet: one full request.
 const MAX_INITIAL_BURST: usize = 64 * MAX_MESSAGE_LEN;
 
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(100);
 
+/// The cells of circuits. Hits have a queue of their own.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Class {
     Control,
-    Hit,
     Bulk,
 }
 
 impl Class {
-    const ALL: [Self; 3] = [Self::Control, Self::Hit, Self::Bulk];
+    const ALL: [Self; 2] = [Self::Control, Self::Bulk];
 
-    fn from_kind(kind: Kind) -> Self {
-        match kind {
-            Kind::Open | Kind::Request | Kind::Status => Self::Control,
-            Kind::Hit => Self::Hit,
-            Kind::Data => Self::Bulk,
-        }
+    fn from_lane(lane: Lane) -> Self {
+        if lane == Lane::Bulk { Self::Bulk } else { Self::Control }
     }
 }
 
@@ -72,9 +67,10 @@ enum Budget {
 struct LinkQueues {
     id: LinkId,
     /// For each [`Class`].
-    queues: [FairQueue; 3],
+    queues: [FairQueue; 2],
     /// For each [`Class`], the virtual time at which this link is served next.
-    start_tags: [f64; 3],
+    start_tags: [f64; 2],
+    hits: HitQueue,
     errors: VecDeque<(Time, RouteError)>,
     shedder: Shedder,
     rate: f64,
@@ -84,7 +80,7 @@ struct LinkQueues {
 /// Decides which cell the uplink carries next.
 pub(crate) struct Scheduler {
     links: Vec<LinkQueues>,
-    virtual_times: [f64; 3],
+    virtual_times: [f64; 2],
     uplink_rate: f64,
     usage: Usage,
     /// For each [`Budget`].
@@ -97,7 +93,7 @@ impl Scheduler {
     pub(crate) fn new() -> Self {
         Self {
             links: Vec::new(),
-            virtual_times: [0.0; 3],
+            virtual_times: [0.0; 2],
             uplink_rate: 0.0,
             usage: Usage::new(),
             budgets: std::array::from_fn(|_| TokenBucket::new(1.0, 0.0)),
@@ -110,7 +106,8 @@ impl Scheduler {
         self.links.push(LinkQueues {
             id,
             queues: Default::default(),
-            start_tags: [0.0; 3],
+            start_tags: [0.0; 2],
+            hits: HitQueue::default(),
             errors: VecDeque::new(),
             shedder: Shedder::new(now, seed),
             rate: f64::INFINITY,
@@ -136,7 +133,7 @@ impl Scheduler {
         for (budget, budget_rate) in [
             (Budget::Error, rate * ERROR_SHARE),
             (Budget::Control, rate * CONTROL_SHARE),
-            (Budget::Hit, (rate * hit_share).min(MAX_HIT_RATE)),
+            (Budget::Hit, rate * hit_share),
         ] {
             self.budgets[budget as usize].set_rate(budget_rate, budget_rate);
         }
@@ -178,9 +175,9 @@ impl Scheduler {
         }
         // A request is also refused on behalf of the link that its data would take, so that no
         // hop before the slow one carries that data in vain.
-        let is_affected = |link: &&mut LinkQueues| match cell.kind {
-            Kind::Hit => false,
-            kind => link.id == next || (link.id == arrival && kind.is_from_downloader()),
+        let is_affected = |link: &&mut LinkQueues| {
+            !cell.kind.is_hit()
+                && (link.id == next || (link.id == arrival && cell.kind.is_from_downloader()))
         };
         for link in self.links.iter_mut().filter(is_affected) {
             link.shedder.update(now, link.queues.iter().all(FairQueue::is_empty));
@@ -198,10 +195,16 @@ impl Scheduler {
     /// Queues a cell that is sealed for `next`. A full queue drops from its longest flow.
     pub(crate) fn push_cell(&mut self, now: Time, arrival: LinkId, next: LinkId, cell: Cell) {
         let uplink_rate = self.uplink_rate;
-        let class = Class::from_kind(cell.kind);
-        let Some(link) = self.find_link(next) else { return };
-        let max_flow_len = if class == Class::Hit { MAX_HITS_PER_FLOW } else { usize::MAX };
-        link.queues[class as usize].push(now, arrival, cell, max_flow_len);
+        let class = Class::from_lane(cell.kind.to_lane());
+        let Some(link) = self.links.iter_mut().find(|link| link.id == next) else { return };
+        self.expire_at.get_or_insert(now + MAX_QUEUE_DELAY);
+        if cell.kind.is_hit() {
+            let limit = (link.rate.min(uplink_rate) as usize / 2)
+                .clamp(HIT_QUEUE_LIMITS.0, HIT_QUEUE_LIMITS.1);
+            self.dropped_count += link.hits.push(now, arrival, cell, limit);
+            return;
+        }
+        link.queues[class as usize].push(now, arrival, cell);
 
         let mut dropped_count = 0;
         let limit = link.compute_limit(now, class, uplink_rate);
@@ -223,7 +226,6 @@ impl Scheduler {
             dropped_count += 1;
         }
         self.dropped_count += dropped_count;
-        self.expire_at.get_or_insert(now + MAX_QUEUE_DELAY);
     }
 
     /// Queues an error. If the queue is full, the endpoint's timer reports the break instead.
@@ -254,7 +256,7 @@ impl Scheduler {
             let (id, message) = match budget {
                 Budget::Error => self.pop_error(is_ready),
                 Budget::Control => self.pop_cell(now, Class::Control, is_ready),
-                Budget::Hit => self.pop_cell(now, Class::Hit, is_ready),
+                Budget::Hit => self.pop_hit(now, is_ready),
             }?;
             self.budgets[budget as usize].take(message.len() as f64);
             Some((id, message))
@@ -275,6 +277,7 @@ impl Scheduler {
         }
         for link in &mut self.links {
             link.errors.retain(|(queued_at, _)| now - *queued_at < MAX_QUEUE_DELAY);
+            self.dropped_count += link.hits.drop_expired(now);
             for class in Class::ALL {
                 let (dropped_count, starved_count) = link.queues[class as usize].drop_expired(now);
                 self.dropped_count += dropped_count;
@@ -293,7 +296,15 @@ impl Scheduler {
     }
 
     pub(crate) fn get_queued_bytes(&self) -> usize {
-        self.links.iter().flat_map(|link| &link.queues).map(FairQueue::get_queued_bytes).sum()
+        let queues = self.links.iter().flat_map(|link| &link.queues);
+        let hit_bytes = self.links.iter().map(|link| link.hits.get_queued_bytes());
+        queues.map(FairQueue::get_queued_bytes).chain(hit_bytes).sum()
+    }
+
+    /// Returns the weight of the circuits that wait on `lane`, and at least that of one.
+    pub(crate) fn get_weight(&self, lane: Lane) -> f64 {
+        let queues = self.links.iter().map(|link| &link.queues[Class::from_lane(lane) as usize]);
+        queues.map(FairQueue::get_weight).sum::<f64>().max(1.0)
     }
 
     pub(crate) fn get_dropped_count(&self) -> u64 {
@@ -306,6 +317,24 @@ impl Scheduler {
         link.errors.pop_front().map(|(_, error)| (link.id, error.encode()))
     }
 
+    fn pop_hit(
+        &mut self,
+        now: Time,
+        is_ready: &dyn Fn(LinkId) -> bool,
+    ) -> Option<(LinkId, Vec<u8>)> {
+        let (_, link) = (self.links.iter_mut())
+            .filter_map(|link| Some((link.hits.peek()?, link)))
+            .filter(|(_, link)| is_ready(link.id))
+            .min_by_key(|(priority, _)| *priority)?;
+        let mut cell = link.hits.pop()?;
+        // A hit stands for a new circuit.
+        let rate = self.usage.estimate_initial_rate(now, self.uplink_rate);
+        let rate = rate.min(link.usage.estimate_initial_rate(now, link.rate));
+        cell.marks.record_hop(rate, Duration::ZERO);
+        link.shedder.record_sent(Class::Control);
+        Some((link.id, cell.encode()))
+    }
+
     fn pop_cell(
         &mut self,
         now: Time,
@@ -316,7 +345,7 @@ impl Scheduler {
         let (link_index, _) = (self.links.iter().enumerate())
             .filter(|(_, link)| !link.queues[index].is_empty() && is_ready(link.id))
             .min_by(|(_, a), (_, b)| a.start_tags[index].total_cmp(&b.start_tags[index]))?;
-        let spare_rate = self.estimate_available_rate(now, &self.links[link_index], class);
+        let spare_rate = self.estimate_available_rate(now, &self.links[link_index]);
 
         let link = &mut self.links[link_index];
         let weight = link.queues[index].get_weight();
@@ -335,19 +364,15 @@ impl Scheduler {
                 link.usage.record_circuit(cell.label);
                 self.usage.record_circuit(cell.label);
             }
-            Class::Hit => cell.marks.record_hop(spare_rate, Duration::ZERO),
             Class::Control => {}
         }
         Some((link.id, cell.encode()))
     }
 
-    /// Returns the rate that a circuit could add on `link`. A hit stands for a new circuit.
-    fn estimate_available_rate(&self, now: Time, link: &LinkQueues, class: Class) -> f64 {
-        let estimate = match class {
-            Class::Hit => Usage::estimate_initial_rate,
-            Class::Control | Class::Bulk => Usage::estimate_spare_rate,
-        };
-        estimate(&self.usage, now, self.uplink_rate).min(estimate(&link.usage, now, link.rate))
+    /// Returns the rate that a circuit could add on `link`.
+    fn estimate_available_rate(&self, now: Time, link: &LinkQueues) -> f64 {
+        let rate = self.usage.estimate_spare_rate(now, self.uplink_rate);
+        rate.min(link.usage.estimate_spare_rate(now, link.rate))
     }
 
     fn find_link(&mut self, id: LinkId) -> Option<&mut LinkQueues> {
@@ -362,7 +387,6 @@ impl LinkQueues {
         let sendable_bytes = to_bytes(self.rate.min(uplink_rate));
         match class {
             Class::Control => (sendable_bytes / 4).clamp(16 << 10, 256 << 10),
-            Class::Hit => 128 << 10,
             // The friend's line may be far slower than the uplink, which only sending shows.
             Class::Bulk => {
                 let proven_bytes = to_bytes(self.usage.get_rate(now)).max(MAX_INITIAL_BURST);

@@ -37,8 +37,8 @@ pub(super) struct FairQueue {
 }
 
 impl FairQueue {
-    /// Appends a cell, unless its flow already has `max_flow_len`.
-    pub(super) fn push(&mut self, now: Time, arrival: LinkId, cell: Cell, max_flow_len: usize) {
+    /// Appends a cell to its flow.
+    pub(super) fn push(&mut self, now: Time, arrival: LinkId, cell: Cell) {
         let (label, weight, len) = (cell.label, cell.marks.get_weight(), cell.get_encoded_len());
         let index = self.find_flow(label, arrival).unwrap_or_else(|| {
             let finish_tag = self.virtual_time + self.compute_cost(arrival, len, weight);
@@ -48,11 +48,9 @@ impl FairQueue {
             self.flows.len() - 1
         });
         let flow = &mut self.flows[index];
-        if flow.cells.len() < max_flow_len {
-            flow.weight = weight;
-            flow.cells.push_back((now, cell));
-            self.queued_bytes += len;
-        }
+        flow.weight = weight;
+        flow.cells.push_back((now, cell));
+        self.queued_bytes += len;
     }
 
     /// Removes the next cell, and returns it with the time that it waited.

@@ -7,6 +7,7 @@
 //!
 //! A relay rewrites the routes and marks in the received buffer, and never reads the body.
 
+use super::channel::strip_channel;
 use crate::route::{Purpose, Route};
 use crate::wire::{DecodeError, Marks, Reader};
 use crate::{BreakReason, Lane, MAX_MESSAGE_LEN};
@@ -15,17 +16,18 @@ const ERROR_LEN: usize = 13 + Route::LEN + 1;
 const HEADER_LEN: usize = 13 + 2 * Route::LEN + Marks::LEN;
 
 /// The longest cell on the control lane.
-const MAX_CONTROL_LEN: usize = 1100;
+const MAX_CONTROL_LEN: usize = 1300;
 
-/// The errors that a relay reports, in the order of their codes.
+/// The errors that a relay reports, in the order of their codes. Others count as the first.
 const RELAY_ERRORS: [BreakReason; 3] =
     [BreakReason::LinkDown, BreakReason::Congested, BreakReason::InvalidRoute];
 
 /// Groups the cells of one circuit, or the hits of one query, in queues. Random.
-pub(crate) type Label = u64;
+pub type Label = u64;
 
+/// The type of a cell. Codes come in classes of eight, which relays route and queue alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Kind {
+pub enum Kind {
     /// From a source to a searcher.
     Hit,
     /// From a downloader that has had no reply yet, with the ticket.
@@ -36,23 +38,82 @@ pub(crate) enum Kind {
     Status,
     /// From a source, with a chunk.
     Data,
+    /// A code that a later version defines.
+    Unknown(u8),
 }
 
 impl Kind {
-    const ALL: [Self; 5] = [Self::Hit, Self::Open, Self::Request, Self::Status, Self::Data];
-    const ERROR_CODE: u8 = Self::ALL.len() as u8;
+    const KNOWN: [Self; 5] = [Self::Hit, Self::Open, Self::Request, Self::Status, Self::Data];
+    const CLASS_LEN: u8 = 8;
+    const ERROR_CODE: u8 = 4 * Self::CLASS_LEN;
+
+    /// Returns the kind of a message of the control or bulk lane, unless it is not a cell.
+    pub fn read(message: &[u8]) -> Option<Self> {
+        let code =
+            Some(strip_channel(*message.first()?)).filter(|&code| code < Self::ERROR_CODE)?;
+        let known = Self::KNOWN.into_iter().find(|kind| kind.to_code() == code);
+        Some(known.unwrap_or(Self::Unknown(code)))
+    }
+
+    pub(crate) fn to_code(self) -> u8 {
+        match self {
+            Self::Hit => 0,
+            Self::Open => Self::CLASS_LEN,
+            Self::Request => Self::CLASS_LEN + 1,
+            Self::Status => 2 * Self::CLASS_LEN,
+            Self::Data => 3 * Self::CLASS_LEN,
+            Self::Unknown(code) => code,
+        }
+    }
 
     pub(crate) fn to_lane(self) -> Lane {
-        if self == Self::Data { Lane::Bulk } else { Lane::Control }
+        if self.is_in_class_of(Self::Data) { Lane::Bulk } else { Lane::Control }
     }
 
     /// Returns what the layers of the forward route were sealed for.
     pub(crate) fn to_purpose(self) -> Purpose {
-        if self == Self::Hit { Purpose::Hit } else { Purpose::Circuit }
+        if self.is_hit() { Purpose::Hit } else { Purpose::Circuit }
+    }
+
+    pub(crate) fn is_hit(self) -> bool {
+        self.is_in_class_of(Self::Hit)
     }
 
     pub(crate) fn is_from_downloader(self) -> bool {
-        matches!(self, Self::Open | Self::Request)
+        self.is_in_class_of(Self::Request)
+    }
+
+    fn is_in_class_of(self, other: Self) -> bool {
+        self.to_code() / Self::CLASS_LEN == other.to_code() / Self::CLASS_LEN
+    }
+}
+
+/// The fields that a cell and an error have in common, as an observer on a link reads them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CellHeader<'a> {
+    /// `None` for an error.
+    pub kind: Option<Kind>,
+    /// The circuit, or the ID of the query that a hit answers.
+    pub label: Label,
+    /// The number of the cell, or the tag of a hit's file.
+    pub counter: u32,
+    /// The route to the receiver.
+    pub forward: Route,
+    /// The reverse route, the marks and the body of a cell, or the code of an error.
+    pub rest: &'a [u8],
+}
+
+impl<'a> CellHeader<'a> {
+    /// Decodes the start of a message of the control or bulk lane.
+    pub fn decode(message: &'a [u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(message);
+        Ok(Self {
+            kind: Kind::read(&reader.read_array::<1>()?),
+            label: reader.read_u64()?,
+            counter: reader.read_u32()?,
+            forward: Route(reader.read_array()?),
+            rest: reader.into_rest(),
+        })
     }
 }
 
@@ -65,28 +126,29 @@ pub(crate) enum Routed {
 }
 
 impl Routed {
-    pub(crate) fn decode(lane: Lane, buffer: Vec<u8>) -> Result<Self, DecodeError> {
+    /// Returns `None` for a class of message that a later version defines.
+    pub(crate) fn decode(lane: Lane, buffer: Vec<u8>) -> Result<Option<Self>, DecodeError> {
+        if buffer.first().is_some_and(|&byte| strip_channel(byte) > Kind::ERROR_CODE) {
+            return Ok(None);
+        }
         let max_len = if lane == Lane::Bulk { MAX_MESSAGE_LEN } else { MAX_CONTROL_LEN };
         if buffer.len() > max_len {
             return Err(DecodeError::InvalidField("length"));
         }
-        let mut reader = Reader::new(&buffer);
-        let code = reader.read_u8()?;
-        let (label, counter) = (reader.read_u64()?, reader.read_u32()?);
-        let forward = Route(reader.read_array()?);
-
-        if (code, lane) == (Kind::ERROR_CODE, Lane::Control) {
-            let reason = RELAY_ERRORS.get(usize::from(reader.read_u8()?));
-            let reason = *reason.ok_or(DecodeError::InvalidField("error_code"))?;
-            reader.finish()?;
-            return Ok(Self::Error(RouteError { label, counter, forward, reason }));
+        let CellHeader { kind, label, counter, forward, rest } = CellHeader::decode(&buffer)?;
+        if kind.map_or(Lane::Control, Kind::to_lane) != lane {
+            return Err(DecodeError::InvalidField("kind"));
         }
-        let kind = Kind::ALL.get(usize::from(code)).filter(|kind| kind.to_lane() == lane);
-        let kind = *kind.ok_or(DecodeError::InvalidField("kind"))?;
+        let mut reader = Reader::new(rest);
+        let Some(kind) = kind else {
+            let reason =
+                *RELAY_ERRORS.get(usize::from(reader.read_u8()?)).unwrap_or(&RELAY_ERRORS[0]);
+            return Ok(Some(Self::Error(RouteError { label, counter, forward, reason })));
+        };
         let reverse = Route(reader.read_array()?);
         let marks = Marks::decode(&mut reader)?;
         let body = Body(buffer);
-        Ok(Self::Cell(Cell { kind, label, counter, forward, reverse, marks, body }))
+        Ok(Some(Self::Cell(Cell { kind, label, counter, forward, reverse, marks, body })))
     }
 }
 
@@ -94,7 +156,7 @@ impl Routed {
 pub(crate) struct Cell {
     pub(crate) kind: Kind,
     pub(crate) label: Label,
-    /// Counts the cells of one direction of a circuit.
+    /// Counts the cells of one direction of a circuit. In a hit, the tag of its file.
     pub(crate) counter: u32,
     /// The route to the receiver. Each relay pops it.
     pub(crate) forward: Route,
@@ -115,7 +177,7 @@ impl Cell {
         let mut buffer = self.body.0;
         let mut header = &mut buffer[..HEADER_LEN];
         for field in [
-            &[self.kind as u8][..],
+            &[self.kind.to_code()][..],
             &self.label.to_be_bytes(),
             &self.counter.to_be_bytes(),
             &self.forward.0,

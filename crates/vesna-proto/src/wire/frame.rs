@@ -191,7 +191,7 @@ impl FrameKey {
 }
 
 fn to_nonce(kind: Kind, counter: u32) -> Nonce {
-    let mut nonce = [kind as u8; 12];
+    let mut nonce = [kind.to_code(); 12];
     nonce[8..].copy_from_slice(&counter.to_be_bytes());
     Nonce::assume_unique_for_key(nonce)
 }

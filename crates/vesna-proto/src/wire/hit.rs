@@ -1,16 +1,21 @@
 //! Hits: one file's description and ticket, sealed with HPKE to the query's key.
 //!
 //! ```text
-//! body:      encapsulated key (32) | sealed plaintext | tag (16)
-//! plaintext: ticket (60) | secret (32) | more (1) | hash (32) | size (8) | duration (4) | texts (360)
+//! body:      encapsulated key (32) | sealed length (18) | sealed plaintext | random padding
+//! plaintext: grant (80) | flags (1) | hash (32) | size (8) | duration (4) | texts (up to 480)
 //! ```
 //!
-//! The texts are name, title, artist, album and date, each after a length byte, then zeros.
+//! The texts are name, directory, title, artist, album and date, each after a length byte. If they
+//! do not fit, the longest are cut and end in an ellipsis. Bit 0 of the flags is *more*.
+//!
+//! The holder's entry adds the padding, because a weak holder's uplink limits what it can answer.
+//! Beyond that entry, all hits have one length.
 
 use hpke::aead::ChaCha20Poly1305;
 use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256 as Kem;
 use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
+use rand::Rng;
 use rand::rngs::StdRng;
 
 use crate::endpoint::transfer::Grant;
@@ -18,8 +23,14 @@ use crate::wire::Body;
 use crate::wire::{DecodeError, Reader};
 use crate::{ContentHash, FileInfo, MAX_FILE_SIZE, Tags};
 
-const TEXTS_LEN: usize = 360;
-const INFO: &[u8] = b"vesna 1 hit";
+const TEXTS_LEN: usize = 480;
+const MAX_PLAINTEXT_LEN: usize = 125 + TEXTS_LEN;
+const KEY_LEN: usize = 32;
+const TAG_LEN: usize = 16;
+const PADDED_BODY_LEN: usize = KEY_LEN + size_of::<u16>() + MAX_PLAINTEXT_LEN + 2 * TAG_LEN;
+
+const CUT_MARK: &str = "…";
+const INFO: &[u8] = b"vesna 2 hit";
 
 /// The key pair of one query.
 pub(crate) struct QueryKey(<Kem as hpke::Kem>::PrivateKey);
@@ -44,69 +55,75 @@ impl Hit {
     /// Returns `None` if `public_key` is not a usable key.
     pub(crate) fn seal(&self, public_key: &[u8; 32], rng: &mut StdRng) -> Option<Body> {
         let public_key = Deserializable::from_bytes(public_key).ok()?;
-        let (encapsulated_key, sealed) =
-            hpke::single_shot_seal_with_rng::<ChaCha20Poly1305, HkdfSha256, Kem>(
-                &OpModeS::Base,
-                &public_key,
-                INFO,
-                &self.encode(),
-                &[],
-                rng,
-            )
-            .ok()?;
-        let mut body = Body::with_capacity(32 + sealed.len());
+        let (encapsulated_key, mut sender) = hpke::setup_sender_with_rng::<
+            ChaCha20Poly1305,
+            HkdfSha256,
+            Kem,
+        >(&OpModeS::Base, &public_key, INFO, rng)
+        .ok()?;
+        let plaintext = self.encode();
+        let mut body = Body::with_capacity(PADDED_BODY_LEN);
         body.as_output().extend(encapsulated_key.to_bytes());
-        body.as_output().extend(sealed);
+        body.as_output().extend(sender.seal(&(plaintext.len() as u16).to_be_bytes(), &[]).ok()?);
+        body.as_output().extend(sender.seal(&plaintext, &[]).ok()?);
         Some(body)
     }
 
     pub(crate) fn open(body: &[u8], key: &QueryKey) -> Option<Self> {
-        let (encapsulated_key, sealed) = body.split_at_checked(32)?;
-        let encapsulated_key = Deserializable::from_bytes(encapsulated_key).ok()?;
-        let plaintext = hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, Kem>(
+        let mut reader = Reader::new(body);
+        let encapsulated_key = Deserializable::from_bytes(reader.read_slice(KEY_LEN).ok()?).ok()?;
+        let mut receiver = hpke::setup_receiver::<ChaCha20Poly1305, HkdfSha256, Kem>(
             &OpModeR::Base,
             &key.0,
             &encapsulated_key,
             INFO,
-            sealed,
-            &[],
-        );
-        Self::decode(&plaintext.ok()?).ok()
+        )
+        .ok()?;
+        let mut open = |len: usize| receiver.open(reader.read_slice(len + TAG_LEN).ok()?, &[]).ok();
+        let len = u16::from_be_bytes(open(size_of::<u16>())?.try_into().ok()?);
+        Self::decode(&open(len.into())?).ok()
+    }
+
+    /// Extends a body to the length of the longest.
+    pub(crate) fn pad(body: &mut Body, rng: &mut StdRng) {
+        let len = body.as_mut_slice().len();
+        body.as_output().extend(std::iter::repeat_n(0, PADDED_BODY_LEN.saturating_sub(len)));
+        rng.fill_bytes(&mut body.as_mut_slice()[len..]);
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        let FileInfo { hash, name, size, tags, .. } = &self.file;
-        let mut output = Vec::with_capacity(160 + TEXTS_LEN);
+        let FileInfo { hash, size, tags, .. } = &self.file;
+        let mut output = Vec::with_capacity(MAX_PLAINTEXT_LEN);
         self.grant.encode(&mut output);
         output.push(self.has_more.into());
         output.extend(hash.0);
         output.extend(size.to_be_bytes());
         output.extend(tags.duration_s.to_be_bytes());
 
-        let end = output.len() + TEXTS_LEN;
-        let texts = [name, &tags.title, &tags.artist, &tags.album, &tags.date];
-        let mut room = TEXTS_LEN - texts.len();
+        let texts = list_texts(&self.file);
+        let max_len = compute_max_text_len(texts.map(str::len));
         for text in texts {
-            let len = text.floor_char_boundary(room.min(u8::MAX.into()));
-            output.push(len as u8);
-            output.extend(&text.as_bytes()[..len]);
-            room -= len;
+            let (kept, mark) = match text.len() <= max_len {
+                true => (text, ""),
+                false => (&text[..text.floor_char_boundary(max_len - CUT_MARK.len())], CUT_MARK),
+            };
+            output.push((kept.len() + mark.len()) as u8);
+            output.extend(kept.bytes().chain(mark.bytes()));
         }
-        output.resize(end, 0);
         output
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(bytes);
         let grant = Grant::decode(&mut reader)?;
-        let has_more = reader.read_u8()? != 0;
+        let has_more = reader.read_u8()? & 1 != 0;
         let hash = ContentHash(reader.read_array()?);
         let size = reader.read_u64()?;
         if size > MAX_FILE_SIZE {
             return Err(DecodeError::InvalidField("size"));
         }
         let duration_s = reader.read_u32()?;
-        let name = reader.read_text()?;
+        let (name, directory) = (reader.read_text()?, reader.read_text()?);
         let tags = Tags {
             title: reader.read_text()?,
             artist: reader.read_text()?,
@@ -114,19 +131,30 @@ impl Hit {
             date: reader.read_text()?,
             duration_s,
         };
-        Ok(Self {
-            file: FileInfo { hash, name, directory: String::new(), size, tags },
-            grant,
-            has_more,
-        })
+        Ok(Self { file: FileInfo { hash, name, directory, size, tags }, grant, has_more })
     }
 
-    /// Returns whether the texts fill their field, so that some may be cut.
-    pub(crate) fn may_be_cut(&self) -> bool {
-        let FileInfo { name, tags, .. } = &self.file;
-        let lens = [name, &tags.title, &tags.artist, &tags.album, &tags.date].map(String::len);
-        // A cut falls on a character boundary, up to 3 bytes early.
-        lens.iter().sum::<usize>() + lens.len() + 3 >= TEXTS_LEN
-            || lens.iter().any(|len| len + 3 >= u8::MAX.into())
+    /// Returns whether a text was cut, so that the hit may lack a word that its file has.
+    pub(crate) fn is_cut(&self) -> bool {
+        list_texts(&self.file).into_iter().any(|text| text.ends_with(CUT_MARK))
     }
+}
+
+/// Returns the value by which a relay tells the hits of one query for one file from the others.
+///
+/// It differs for each query, and is too short to identify a file among all.
+pub(crate) fn compute_file_tag(public_key: &[u8; 32], hash: &ContentHash) -> u32 {
+    let digest = blake3::derive_key("vesna 2 file tag", &[*public_key, hash.0].concat());
+    digest[0].into()
+}
+
+fn list_texts(FileInfo { name, directory, tags, .. }: &FileInfo) -> [&str; 6] {
+    [name, directory, &tags.title, &tags.artist, &tags.album, &tags.date].map(String::as_str)
+}
+
+/// Returns the greatest length to which texts of `lens` can be cut so that all of them fit.
+fn compute_max_text_len(lens: [usize; 6]) -> usize {
+    let fits =
+        |&max_len: &usize| lens.iter().map(|len| 1 + len.min(&max_len)).sum::<usize>() <= TEXTS_LEN;
+    (0..=u8::MAX.into()).rfind(fits).unwrap_or_default()
 }

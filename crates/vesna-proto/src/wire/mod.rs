@@ -1,19 +1,32 @@
-//! The layout of every message, and the reader behind every decoder.
+//! The layout of every message, and the reader behind every decoder. Fields are big-endian.
+//!
+//! A network upgrades node by node, so what a later version may add is never an error. Relays flood
+//! unknown scopes and forward unknown kinds of cell. Unknown channels, types of message and bytes
+//! after the last known field are skipped.
 
 use std::ops::RangeInclusive;
 
 mod cell;
+mod channel;
 pub(crate) mod frame;
 pub(crate) mod hit;
 mod marks;
+pub(crate) mod page;
 pub(crate) mod query;
 mod reader;
+mod search;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use cell::{Body, Cell, Kind, Label, RouteError, Routed};
+pub use crate::route::Route;
+pub(crate) use cell::{Body, Cell, RouteError, Routed};
+pub use cell::{CellHeader, Kind, Label};
+pub use channel::Channel;
 pub(crate) use marks::Marks;
+pub use query::{EPOCH_S, MAX_ID, Query, QueryBody, QueryId, Scope, ScopeSet, Target, to_epoch};
 pub use reader::{DecodeError, Reader};
+pub(crate) use search::MAX_LIST_LEN;
+pub use search::{Answer, Batch, EntryStatus, RelayStatus, SearchMessage, Summary};
 
 /// The versions of the wire protocol that this release speaks.
 pub const VERSIONS: RangeInclusive<u8> = 2..=2;

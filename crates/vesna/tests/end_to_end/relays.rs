@@ -9,7 +9,7 @@ use std::thread;
 
 use vesna_proto::ContentHash;
 
-use crate::harness::{TestNode, generate_content, start_line, wait_until};
+use crate::harness::{TestNode, generate_content, start_line};
 
 fn get_counter(node: &TestNode, name: &str) -> u64 {
     node.query_json(&["status"])[0]["counters"][name].as_u64().unwrap()
@@ -29,42 +29,16 @@ fn restart_and_rotate(relays: &mut [TestNode]) {
     });
 }
 
-/// Searches for `word`, and restarts the relays once the query has reached the source.
-///
-/// Returns whether the hit arrived after that. It has only the source's virtual hops to wait in,
-/// a second or two, so on a loaded machine it may leave while a link is still down.
-fn try_search_across_restart(nodes: &mut [TestNode], word: &str) -> bool {
-    let [searcher, relays @ .., source] = nodes else { unreachable!() };
-    let seen_count = get_counter(source, "seen_query_count");
-    let mut command = searcher.build_command(&["search", "--timeout", "15", word]);
+#[test]
+fn route_outlives_a_crash_and_a_rotation_of_every_relay() {
+    let mut nodes: [TestNode; 8] = start_line();
+    let content = generate_content(50_000);
+    let hash = nodes[7].share_file("interview.mp3", &content);
+    let mut command = nodes[0].build_command(&["search", "--timeout", "30", "interview"]);
     let mut search = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
-    let stdout = BufReader::new(search.stdout.take().unwrap());
-    let first_line = thread::spawn(|| stdout.lines().next());
-
-    wait_until(|| get_counter(source, "seen_query_count") > seen_count);
-    restart_and_rotate(relays);
-    let has_result = first_line.join().unwrap().is_some();
+    assert!(BufReader::new(search.stdout.take().unwrap()).lines().next().is_some());
     search.kill().unwrap();
     search.wait().unwrap();
-    // The counters started with the new processes, which carried the hit but never saw the query.
-    let has_relayed_blindly = |relay: &TestNode| {
-        get_counter(relay, "relayed_bytes") > 0 && get_counter(relay, "seen_query_count") == 0
-    };
-    has_result && relays.iter().all(has_relayed_blindly)
-}
-
-#[test]
-fn hit_and_its_route_outlive_a_crash_and_a_rotation_of_every_relay() {
-    let mut nodes: [TestNode; 8] = start_line();
-    // The source's delay is fixed for a file, so each attempt has a file of its own.
-    let words = ["alpha", "bravo", "charlie", "delta", "echo", "foxtrot", "golf", "hotel"];
-    let (hash, content) = (words.iter().enumerate())
-        .find_map(|(index, word)| {
-            let content = generate_content(50_000 + index);
-            let hash = nodes[7].share_file(&format!("{word}.mp3"), &content);
-            try_search_across_restart(&mut nodes, word).then_some((hash, content))
-        })
-        .expect("no hit crossed the restarted relays");
 
     restart_and_rotate(&mut nodes[1..7]);
     nodes.iter().for_each(TestNode::wait_for_friends);

@@ -13,6 +13,9 @@ use crate::link::Window;
 /// The end of a fault that has no duration. Far enough to add to without overflow.
 const NEVER: Duration = Duration::from_secs(1 << 32);
 
+/// The wall clock of every node at time 0, in seconds since 1970.
+pub const START_UNIX_S: u64 = 1_800_000_000;
+
 impl Node {
     /// Starts a stopped node from its disk.
     pub fn start(&mut self) {
@@ -26,6 +29,7 @@ impl Node {
             Protocol::new(keys, disk.clone(), self.rng.random(), self.tuning.clone())
                 .expect("a simulated disk saves keys");
         protocol.set_uplink_rate(self.uplink.get_paced_bits_per_s());
+        protocol.set_wall_clock(uptime, START_UNIX_S + self.now.as_secs());
         for link in &self.links {
             protocol.add_link(link.id);
             if link.connection.is_up() {
@@ -34,6 +38,7 @@ impl Node {
             }
         }
         self.process = Process::Running { protocol: Box::new(protocol), uptime, since: self.now };
+        self.set_entries(&self.entries.clone());
         if let Some(mut session) = self.process.open_session(self.now) {
             self.client.handle_restart(&mut session);
         }
@@ -62,10 +67,12 @@ impl Node {
 
     /// Moves the protocol's clock forward by `step`, as after the machine was suspended.
     ///
-    /// The protocol reads no wall clock, and its own goes back only at a restart.
+    /// Its wall clock stays right.
     pub fn step_clock(&mut self, step: Duration) {
-        if let Process::Running { uptime, .. } = &mut self.process {
+        if let Process::Running { protocol, uptime, since } = &mut self.process {
             *uptime = *uptime + step;
+            let unix_s = START_UNIX_S + self.now.as_secs();
+            protocol.set_wall_clock(*uptime + (self.now - *since), unix_s);
         }
     }
 

@@ -10,12 +10,12 @@ use vesna_proto::Tuning;
 use vesna_scenario::{FaultAction, Scenario};
 use vesna_sim::{Network, NodeId};
 
-use crate::recorder::{Recorder, check_routing};
+use crate::recorder::{Part, Recorder, check_routing};
 use crate::support::*;
 
 const NODE_COUNT: NodeId = 40;
 
-/// The longest that a query lives.
+/// Shorter than the duplicate filter remembers.
 const MAX_FLOOD_DURATION: Duration = Duration::from_secs(45);
 
 /// Returns a mesh in which random nodes search during the first 4 s, one in five for a match.
@@ -33,7 +33,7 @@ fn count_search_records(network: &Network, node: NodeId) -> usize {
     network.node(node).protocol().unwrap().count_search_records()
 }
 
-/// Checks that no node offered a query after its lifetime, or kept anything about one.
+/// Checks that no node offered an old query, or kept anything about one.
 fn check_floods_ended(network: &Network) {
     let mut spans: BTreeMap<u64, (Duration, Duration)> = BTreeMap::new();
     for (node, recorder) in Recorder::iter(network) {
@@ -56,12 +56,10 @@ fn every_node_handles_each_query_exactly_once() {
         let mut body_count = 0;
         for (node, recorder) in Recorder::iter(&network) {
             let stats = get_stats(&network, node);
-            assert_eq!(
-                stats.seen_query_count + stats.own_query_count,
-                50,
-                "queries at node {node}"
-            );
-            body_count += recorder.received_queries.values().map(Vec::len).sum::<usize>();
+            assert_eq!(stats.seen_query_count, 50, "queries at node {node}");
+            let hops = recorder.received_queries.values().flatten().map(|(_, hop)| hop);
+            body_count +=
+                hops.filter(|hop| matches!(hop, (Part::Relay(_), Part::Relay(_)))).count();
         }
         let floor = 50 * (NODE_COUNT as usize - 1);
         assert!(body_count <= floor + floor / 100, "{body_count} bodies for a floor of {floor}");
@@ -102,7 +100,6 @@ fn flood_does_not_reignite_after_pause_restart_cut_or_clock_step() {
         let mut scenario = build_searches(rng, 100);
         // Nobody searches on a faulty node, where a paused search would begin late.
         scenario.actions.retain(|action| action.node() >= FAULTY_COUNT);
-        let query_count = scenario.actions.len() as u64;
         for node in 2..FAULTY_COUNT {
             let action = *[Pause, Pause, Pause, Kill, Stop, Wipe, Cut].choose(rng).unwrap();
             let for_s = *[0.3, 3.0, 4.9, 20.0, 58.0, 70.0, 130.0].choose(rng).unwrap();
@@ -114,9 +111,12 @@ fn flood_does_not_reignite_after_pause_restart_cut_or_clock_step() {
             network.node_mut(node).step_clock(to_duration(rng.random_range(1.0..300.0)));
         }
         network.run_until(to_duration(200.0));
+        // A searcher repeats a query whose entry is lost.
+        let query_count: u64 =
+            (0..NODE_COUNT).map(|node| get_stats(&network, node).own_query_count).sum();
         for node in FAULTY_COUNT..NODE_COUNT {
             let stats = get_stats(&network, node);
-            assert!(stats.seen_query_count + stats.own_query_count <= query_count, "node {node}");
+            assert!(stats.seen_query_count <= query_count, "node {node}");
         }
         check_routing(&network);
         check_floods_ended(&network);

@@ -80,7 +80,7 @@ fn relay_that_alters_and_replays_cells_delivers_no_wrong_byte() {
             friend: NodeId,
             message: &mut Message,
         ) -> Verdict {
-            if message.get_kind() != MessageKind::Batch {
+            if message.get_kind() < MessageKind::Batch {
                 context.send(friend, message.lane, message.bytes.clone());
             }
             if message.get_kind() == MessageKind::Data {

@@ -12,6 +12,7 @@ mod flood;
 mod fuzz;
 mod integrity;
 mod overload;
+mod participation;
 mod recorder;
 mod routes;
 mod scale;

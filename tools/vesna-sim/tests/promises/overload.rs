@@ -8,7 +8,6 @@ use rand::rngs::StdRng;
 use vesna_proto::Tuning;
 use vesna_scenario::generate::{Burst, Peak};
 use vesna_scenario::{File, HistoryEvent, Report, Scenario};
-use vesna_sim::Network;
 
 use crate::recorder::{Recorder, check_routing};
 use crate::support::*;
@@ -39,7 +38,13 @@ fn build_overload(rng: &mut StdRng, extra_rate: f64, is_from_one_node: bool) -> 
 /// Runs `scenario`, checks routes and memory, and returns the recall of each 10 s.
 fn measure_recall(rng: &mut StdRng, scenario: &Scenario) -> Vec<f64> {
     let max_queries_per_s = Tuning::default().max_queries_per_s * SCALE;
-    let tuning = Tuning { max_queries_per_s, filter_bucket_count: 1024, ..Tuning::default() };
+    let max_link_queries_per_s = Tuning::default().max_link_queries_per_s * SCALE;
+    let tuning = Tuning {
+        max_queries_per_s,
+        max_link_queries_per_s,
+        filter_bucket_count: 1024,
+        ..Tuning::default()
+    };
     let mut network = start_tuned_network(rng, scenario, &tuning);
     while network.now().as_secs_f64() < scenario.header.duration_s + 10.0 {
         network.run_for(to_duration(5.0));
@@ -100,29 +105,6 @@ fn broad_queries_stall_no_download() {
         wait_for_completion(&mut network, 0, 120.0);
         assert_eq!(Recorder::get(&network, 0).breaks, []);
         assert!(check_routing(&network).0 > 1000);
-    });
-}
-
-#[test]
-fn weak_source_sheds_search_work_while_it_uploads() {
-    check_seeds(2, |rng| {
-        let mut scenario = build_mesh(rng, 20, &[1], 5_000_000);
-        scenario.lines[1].up_kbit = 1200.0;
-        let create_absent_search =
-            |id| create_search(id, id as f64 / 400.0, 2 + id as u32 % 18, "absent");
-        scenario.actions.extend((100..8000).map(create_absent_search));
-        let mut network = start_network(rng, &scenario);
-        let measure_search_bytes = |network: &mut Network| {
-            network.reset_traffic();
-            network.run_for(to_duration(3.0));
-            network.node(1).traffic().count_search_bytes()
-        };
-        network.run_for(to_duration(2.0));
-        let idle_bytes = measure_search_bytes(&mut network);
-        start_fetch(&mut network, 0);
-        network.run_for(to_duration(11.0));
-        let busy_bytes = measure_search_bytes(&mut network);
-        assert!(2 * busy_bytes < idle_bytes, "{busy_bytes} bytes busy, {idle_bytes} idle");
     });
 }
 

@@ -3,26 +3,42 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use vesna_proto::wire::{Channel, SearchMessage};
 use vesna_proto::{BreakReason, DownloadError, Event};
 use vesna_sim::{Context, Interceptor, Message, MessageKind, Network, NodeId, Verdict};
 
+/// The relay of a node, or its endpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Part {
+    Relay(NodeId),
+    Endpoint(NodeId),
+}
+
 /// A sender and a receiver.
-type Hop = (NodeId, NodeId);
+pub(crate) type Hop = (Part, Part);
+
+fn get_hop(sender: NodeId, receiver: NodeId, message: &Message) -> Hop {
+    match message.get_channel() {
+        Some(Channel::ToEntry) => (Part::Endpoint(sender), Part::Relay(receiver)),
+        Some(Channel::ToClient) => (Part::Relay(sender), Part::Endpoint(receiver)),
+        _ => (Part::Relay(sender), Part::Relay(receiver)),
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Recorder {
-    /// For each query, when its body arrived and from which friend.
-    pub(crate) received_queries: BTreeMap<u64, Vec<(Duration, NodeId)>>,
+    /// For each query, when its body arrived and on which hop.
+    pub(crate) received_queries: BTreeMap<u64, Vec<(Duration, Hop)>>,
     /// For each query, when it was first and last offered.
     pub(crate) offer_spans: BTreeMap<u64, (Duration, Duration)>,
     pub(crate) breaks: Vec<(Duration, BreakReason)>,
     pub(crate) first_result_at: Option<Duration>,
     /// How the node's last download ended.
     pub(crate) outcome: Option<Result<(), DownloadError>>,
-    /// The query, the fingerprint and the receiver of each hit that was sent.
-    sent_hits: Vec<(u64, u64, NodeId)>,
-    /// For each circuit and each friend, when the first cell or error was sent.
-    sent_labels: BTreeMap<(u64, NodeId), Duration>,
+    /// The query, the fingerprint and the hop of each hit that was sent.
+    sent_hits: Vec<(u64, u64, Hop)>,
+    /// For each circuit and each hop, when the first cell or error was sent.
+    sent_labels: BTreeMap<(u64, Hop), Duration>,
 }
 
 impl Recorder {
@@ -42,22 +58,25 @@ impl Interceptor for Recorder {
         friend: NodeId,
         message: &mut Message,
     ) -> Verdict {
-        for id in message.parse_batch().iter().flat_map(|batch| batch.iter_query_ids()) {
-            self.received_queries.entry(id).or_default().push((context.now, friend));
+        let hop = get_hop(friend, context.node, message);
+        for id in message.list_queries().iter().map(|query| query.body.compute_id()) {
+            self.received_queries.entry(id).or_default().push((context.now, hop));
         }
         Verdict::Pass
     }
 
     fn on_send(&mut self, context: &mut Context, friend: NodeId, message: &mut Message) -> Verdict {
-        let now = context.now;
-        for id in message.parse_batch().iter().flat_map(|batch| batch.iter_offered_ids()) {
-            self.offer_spans.entry(id).or_insert((now, now)).1 = now;
+        let (now, hop) = (context.now, get_hop(context.node, friend, message));
+        if let Some(SearchMessage::Batch(batch)) = message.parse_search() {
+            for id in batch.offers {
+                self.offer_spans.entry(id).or_insert((now, now)).1 = now;
+            }
         }
         match (message.get_kind(), message.get_label().zip(message.get_fingerprint())) {
             (MessageKind::Hit, Some((id, fingerprint))) => {
-                self.sent_hits.push((id, fingerprint, friend))
+                self.sent_hits.push((id, fingerprint, hop))
             }
-            (_, Some((label, _))) => drop(self.sent_labels.entry((label, friend)).or_insert(now)),
+            (_, Some((label, _))) => drop(self.sent_labels.entry((label, hop)).or_insert(now)),
             (_, None) => {}
         }
         Verdict::Pass
@@ -69,7 +88,10 @@ impl Interceptor for Recorder {
             Event::CircuitBroken { reason, .. } => self.breaks.push((context.now, reason)),
             Event::DownloadVerified { .. } => self.outcome = Some(Ok(())),
             Event::DownloadUnavailable { error, .. } => self.outcome = Some(Err(error)),
-            Event::DownloadStarted { .. } | Event::Beacon(_) => {}
+            Event::DownloadStarted { .. }
+            | Event::SearchProgress { .. }
+            | Event::Beacon(_)
+            | Event::KeySaveFailed => {}
         }
     }
 }
@@ -80,18 +102,18 @@ impl Interceptor for Recorder {
 pub(crate) fn check_routing(network: &Network) -> (usize, usize) {
     let mut hit_paths: BTreeMap<u64, BTreeSet<Hop>> = BTreeMap::new();
     let mut circuits: BTreeMap<u64, BTreeSet<(Duration, Hop)>> = BTreeMap::new();
-    for (node, recorder) in Recorder::iter(network) {
-        for &(id, fingerprint, friend) in &recorder.sent_hits {
+    for (_, recorder) in Recorder::iter(network) {
+        for &(id, fingerprint, (sender, receiver)) in &recorder.sent_hits {
             let mut arrivals = recorder.received_queries.get(&id).into_iter().flatten();
-            let is_retraced = arrivals.any(|&(_, sender)| sender == friend);
+            let is_retraced = arrivals.any(|&(_, hop)| hop == (receiver, sender));
             assert!(
                 is_retraced,
-                "node {node} sent a hit to {friend}, which did not send the query"
+                "{sender:?} sent a hit to {receiver:?}, which did not send the query"
             );
-            hit_paths.entry(fingerprint).or_default().insert((node, friend));
+            hit_paths.entry(fingerprint).or_default().insert((sender, receiver));
         }
-        for (&(label, friend), &sent_at) in &recorder.sent_labels {
-            circuits.entry(label).or_default().insert((sent_at, (node, friend)));
+        for (&(label, hop), &sent_at) in &recorder.sent_labels {
+            circuits.entry(label).or_default().insert((sent_at, hop));
         }
     }
     let mut paths_by_hop: BTreeMap<Hop, Vec<&BTreeSet<Hop>>> = BTreeMap::new();

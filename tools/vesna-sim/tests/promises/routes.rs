@@ -3,10 +3,10 @@
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use vesna_proto::BreakReason;
+use vesna_proto::{BreakReason, SearchId};
 use vesna_scenario::FaultAction;
 use vesna_scenario::generate::Peak;
-use vesna_sim::{Network, NodeId};
+use vesna_sim::{Context, Interceptor, Message, MessageKind, Network, NodeId, Verdict};
 
 use crate::recorder::{Recorder, check_routing};
 use crate::support::*;
@@ -32,6 +32,8 @@ fn route_works_after_10_minutes_of_rotations_and_restarts() {
             Recorder::get(network, 0).first_result_at.is_some()
         });
         let hit_at = Recorder::get(&network, 0).first_result_at.unwrap();
+        // A running search would be repeated when its entry restarts, and bring a newer route.
+        network.node_mut(0).protocol_mut().unwrap().0.stop_search(SearchId(1));
         for _ in 0..rng.random_range(0..40) {
             let node = rng.random_range(0..=7);
             // A searcher keeps its results in memory only.
@@ -49,6 +51,50 @@ fn route_works_after_10_minutes_of_rotations_and_restarts() {
         assert_eq!(Recorder::get(&network, 0).breaks, []);
         assert_eq!(get_stats(&network, 0).own_query_count, 1);
         assert_eq!(check_routing(&network), (1, 1));
+    });
+}
+
+#[test]
+fn hit_crosses_relays_that_have_crashed_and_rotated_since_its_query() {
+    /// Takes the first hit, and sends it when it is released.
+    #[derive(Default)]
+    struct Delayer {
+        hit: Option<(NodeId, Message)>,
+        is_released: bool,
+    }
+
+    impl Interceptor for Delayer {
+        fn on_send(&mut self, _: &mut Context, friend: NodeId, message: &mut Message) -> Verdict {
+            if message.get_kind() != MessageKind::Hit {
+                return Verdict::Pass;
+            }
+            self.hit.get_or_insert((friend, message.clone()));
+            Verdict::Drop
+        }
+
+        fn on_turn(&mut self, context: &mut Context) {
+            if let Some((friend, hit)) = self.hit.take_if(|_| self.is_released) {
+                context.send(friend, hit.lane, hit.bytes);
+            }
+        }
+    }
+
+    check_seeds(8, |rng| {
+        let scenario = build_chain(rng, 7, 100_000);
+        let mut network = start_network(rng, &scenario);
+        network.node_mut(7).set_interceptor(Delayer::default());
+        network.schedule(create_search(0, 0.0, 0, QUERY));
+        // Late enough for the searcher not to repeat its query when its entry is lost.
+        for relay in 1..7 {
+            network.schedule(create_fault(15.0, FaultAction::Kill, relay, 1.0));
+            network.schedule(create_fault(17.0, FaultAction::RotateKey, relay, 0.0));
+        }
+        network.run_until(to_duration(30.0));
+        assert_eq!(Recorder::get(&network, 0).first_result_at, None);
+        network.node_mut(7).get_interceptor_mut::<Delayer>().unwrap().is_released = true;
+        network.run_for(to_duration(3.0));
+        assert!(Recorder::get(&network, 0).first_result_at.is_some());
+        assert!((1..7).all(|relay| get_stats(&network, relay).seen_query_count == 0));
     });
 }
 

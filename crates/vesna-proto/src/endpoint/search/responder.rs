@@ -1,93 +1,210 @@
 //! Answering queries from the node's library.
+//!
+//! A hit names one file and has no field that depends on the library or on the node's load, so
+//! nothing in two hits shows that they have one holder.
+
+use std::collections::VecDeque;
+use std::time::Duration;
 
 use rand::RngExt;
 
 use crate::endpoint::transfer::Grant;
 use crate::endpoint::{Context, Path, Payload};
 use crate::rate::TokenBucket;
-use crate::relay::flood::{Flood, Query, QueryId, Scope};
-use crate::wire::hit::Hit;
-use crate::wire::{Kind, Marks};
-use crate::{Event, LinkId, Locator, Matches, Role};
+use crate::wire::hit::{Hit, compute_file_tag};
+use crate::wire::page::PageRequest;
+use crate::wire::{Kind, Marks, Query, Scope, Summary, Target};
+use crate::{FileInfo, LinkId, Locator, Matches, Role, Time};
 
-/// The most hits that one node sends for a query of each scope.
-const MAX_SAMPLE_LEN: usize = 4;
-const MAX_FULL_LEN: usize = 48;
+/// The most matches that a holder sends for a sample. If it has more, it sends one.
+const MAX_SAMPLE_LEN: usize = 8;
 
-/// The hits that a node seals per second, and in a burst. Each costs two X25519 operations.
-const HIT_RATE: f64 = 250.0;
-const HIT_BURST: f64 = 1000.0;
+/// The hits that a node seals per second for narrow queries, and in a burst.
+const NARROW_HIT_RATE: f64 = 400.0;
+const NARROW_HIT_BURST: f64 = 1000.0;
 
-/// The same for queries that match more than a sample here. Half of the network may answer each.
-const BROAD_HIT_RATE: f64 = 20.0;
-const BROAD_HIT_BURST: f64 = 200.0;
+/// The weight in queues of a page's hits, and of a sample that half of the network may answer.
+const PAGE_WEIGHT: f64 = 0.5;
+const BROAD_WEIGHT: f64 = 0.25;
+
+/// The bytes that a typical hit takes of an uplink.
+const HIT_LEN: f64 = 800.0;
+
+/// The share of the uplink and the most hits per second for broad samples. Pages have the same.
+const BROAD_SHARE: f64 = 0.1;
+const MAX_BROAD_HIT_RATE: f64 = 60.0;
+
+/// The hits for broad samples in a burst, and those for pages.
+const BROAD_HIT_BURST: f64 = 60.0;
+const PAGE_HIT_BURST: f64 = 1400.0;
+
+/// The share of the uplink at which a page is sent, and the least time for a whole quota.
+const PAGE_SHARE: f64 = 0.3;
+const MIN_PAGE_TIME: Duration = Duration::from_secs(3);
+
+/// The files that are examined for the cost of one hit.
+const FILES_PER_HIT: f64 = 32.0;
+
+/// How many broad targets are remembered, and for how long.
+const MAX_RECENT_COUNT: usize = 64;
+const RECENT_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) struct Responder {
-    budget: TokenBucket,
+    narrow_budget: TokenBucket,
     broad_budget: TokenBucket,
+    page_budget: TokenBucket,
+    /// A repeated target gets only half of a budget, so one common word cannot use it up.
+    recent_targets: VecDeque<(Time, Scope, Target)>,
+}
+
+/// How hits are sent.
+pub(crate) struct Delivery {
+    pub(crate) weight: f64,
+    /// Each leaves at a random time within this.
+    pub(crate) spread: Duration,
 }
 
 impl Responder {
+    pub(crate) const SCOPES: [Scope; 3] = [Scope::SAMPLE, Scope::PAGE, Scope::LOCATOR];
+
     pub(crate) fn new() -> Self {
         Self {
-            budget: TokenBucket::new(HIT_RATE, HIT_BURST),
-            broad_budget: TokenBucket::new(BROAD_HIT_RATE, BROAD_HIT_BURST),
+            narrow_budget: TokenBucket::new(NARROW_HIT_RATE, NARROW_HIT_BURST),
+            broad_budget: TokenBucket::new(0.0, BROAD_HIT_BURST),
+            page_budget: TokenBucket::new(0.0, PAGE_HIT_BURST),
+            recent_targets: VecDeque::new(),
         }
     }
 
-    /// Sends the hits for a query that arrived on `link`.
-    pub(crate) fn handle_query(
+    pub(crate) fn set_uplink_rate(&mut self, rate: f64) {
+        let hit_rate = (rate * BROAD_SHARE / HIT_LEN).min(MAX_BROAD_HIT_RATE);
+        self.broad_budget.set_rate(hit_rate, BROAD_HIT_BURST);
+        self.page_budget.set_rate(hit_rate, PAGE_HIT_BURST);
+    }
+
+    /// Returns whether to request the query of `summary`.
+    pub(crate) fn handle_summary(&mut self, context: &mut Context<'_>, summary: &Summary) -> bool {
+        let Summary { scope, target, .. } = *summary;
+        let matches = find_matches(context, scope, target, MAX_SAMPLE_LEN);
+        if scope != Scope::SAMPLE || !matches.is_truncated {
+            return !matches.files.is_empty();
+        }
+        let reserve = self.get_reserve(context.now, scope, target) * BROAD_HIT_BURST;
+        self.broad_budget.refill(context.now) >= reserve
+            && self.broad_budget.try_take_one(context.now)
+    }
+
+    /// Sends the hits for a query that was requested from the entry `link`.
+    pub(crate) fn handle_query(&mut self, context: &mut Context<'_>, link: LinkId, query: &Query) {
+        let (scope, target) = (query.body.scope, query.body.target);
+        let mut delivery = Delivery { weight: 1.0, spread: Duration::ZERO };
+        let Matches { mut files, is_truncated } = match scope {
+            Scope::PAGE => self.select_page(context, query, &mut delivery).unwrap_or_default(),
+            _ => find_matches(context, scope, target, MAX_SAMPLE_LEN),
+        };
+        if scope == Scope::SAMPLE && is_truncated {
+            files.truncate(1);
+            delivery.weight = BROAD_WEIGHT;
+        } else if scope != Scope::PAGE {
+            files.retain(|_| self.narrow_budget.try_take_one(context.now));
+        }
+        for file in files {
+            send_hit(context, (link, query), file, is_truncated, &delivery);
+        }
+    }
+
+    pub(crate) fn handle_timeout(&mut self, now: Time) {
+        while self.recent_targets.pop_front_if(|(at, ..)| now - *at >= RECENT_TIME).is_some() {}
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Time> {
+        self.recent_targets.front().map(|&(at, ..)| at + RECENT_TIME)
+    }
+
+    /// Selects the files that the searcher lacks, as many as its quota and the budget allow.
+    fn select_page(
         &mut self,
         context: &mut Context<'_>,
-        flood: &Flood,
-        link: LinkId,
-        (id, query): (QueryId, &Query),
-    ) {
-        let Matches { mut files, is_truncated } = find_matches(context, query);
-        let is_broad = is_truncated || files.len() > MAX_SAMPLE_LEN;
-        let budget = if is_broad { &mut self.broad_budget } else { &mut self.budget };
-        // One hit tells the searcher that there are more. It asks for them if few holders say so.
-        if is_truncated && query.question.scope == Scope::Sample {
-            files.truncate(1);
+        query: &Query,
+        delivery: &mut Delivery,
+    ) -> Option<Matches> {
+        let (now, body) = (context.now, &query.body);
+        let request = PageRequest::decode(&body.extension, &body.public_key)?;
+        let reserve = self.get_reserve(now, body.scope, body.target) * PAGE_HIT_BURST;
+        let available = self.page_budget.refill(now) - reserve;
+        // Even without a budget, one hit tells the searcher that its list is incomplete.
+        let max_count = request.quota.min(available as usize).max(1);
+        let excluded_count = if available > 0.0 { request.count_excluded() } else { 0 };
+        let limit = max_count + excluded_count;
+        let Matches { mut files, mut is_truncated } =
+            find_matches(context, body.scope, body.target, limit);
+        let examined_count = files.len();
+        let fallback = files.first().filter(|_| is_truncated).cloned();
+        files.retain(|file| !request.excludes(&file.hash));
+        is_truncated |= files.len() > max_count;
+        files.truncate(max_count);
+        files.extend(fallback.filter(|_| files.is_empty()));
+        if available > 0.0 {
+            self.page_budget.take(files.len() as f64 + examined_count as f64 / FILES_PER_HIT);
+        } else if !self.broad_budget.try_take_one(now) {
+            return None;
         }
-        // A relay would hold the query once, for all the hits that come from behind it.
-        let mut own_hold = None;
-        for file in files {
-            let hash = file.hash;
-            let hops = context.router.derive_hops(Role::Source, &hash.0, context.tuning);
-            let own_hold = *own_hold.get_or_insert_with(|| flood.draw_hold(context.rng));
-            let query_delay = hops.draw_query_delay(own_hold, context.rng);
-            // A query that would expire inside the virtual hops must not reach their end.
-            let is_alive = query.lifetime >= query_delay;
-            if !is_alive || !budget.try_take_one(context.now) {
-                continue;
-            }
-            let grant = Grant::issue(context, &hash);
-            let hit = Hit { file, grant, has_more: is_truncated };
-            let Some(body) = hit.seal(&query.question.public_key, context.rng) else { return };
-            let path = Path::from_reverse(link, query.route.clone(), hops, context.rng);
-            let delay = query_delay + hops.draw_round_trip(context.rng);
-            let marks = Marks::new(flood.get_hit_weight(id));
-            let payload = Payload { kind: Kind::Hit, label: id, counter: 0, marks, body };
-            context.send(&path, hit.grant.ticket(), delay, payload);
+
+        let line_interval_s = HIT_LEN / (context.scheduler.get_uplink_rate() * PAGE_SHARE);
+        let interval_s =
+            line_interval_s.max(MIN_PAGE_TIME.as_secs_f64() / request.quota.max(1) as f64);
+        let spread = Duration::from_secs_f64(interval_s * files.len().saturating_sub(1) as f64);
+        *delivery = Delivery { weight: PAGE_WEIGHT, spread };
+        Some(Matches { files, is_truncated })
+    }
+
+    /// Returns the share of a budget that a query must leave to others.
+    fn get_reserve(&mut self, now: Time, scope: Scope, target: Target) -> f64 {
+        if self.recent_targets.iter().any(|recent| (recent.1, recent.2) == (scope, target)) {
+            return 0.5;
         }
+        if self.recent_targets.len() == MAX_RECENT_COUNT {
+            self.recent_targets.pop_front();
+        }
+        self.recent_targets.push_back((now, scope, target));
+        0.0
     }
 }
 
-fn find_matches(context: &mut Context<'_>, query: &Query) -> Matches {
-    let question = &query.question;
-    let limit = match question.scope {
-        Scope::Sample => MAX_SAMPLE_LEN,
-        Scope::Full => MAX_FULL_LEN,
-        Scope::Locator => {
-            context.events.push_back(Event::Beacon(question.to_beacon()));
-            let file = context.storage.find_by_locator(&Locator(question.target));
-            return Matches { files: Vec::from_iter(file), is_truncated: false };
-        }
+/// Sends one hit back along the route of a query from the entry `link`.
+pub(crate) fn send_hit(
+    context: &mut Context<'_>,
+    (link, query): (LinkId, &Query),
+    file: FileInfo,
+    has_more: bool,
+    delivery: &Delivery,
+) -> Option<()> {
+    let (hash, public_key) = (file.hash, &query.body.public_key);
+    let hit = Hit { grant: Grant::issue(context, &hash), file, has_more };
+    let payload = Payload {
+        kind: Kind::Hit,
+        label: query.body.compute_id(),
+        counter: compute_file_tag(public_key, &hash),
+        marks: Marks::new(delivery.weight),
+        body: hit.seal(public_key, context.rng)?,
     };
-    let terms: Vec<_> = question.iter_terms().collect();
-    match terms.is_empty() {
-        true => Matches::default(),
-        false => context.storage.find_by_terms(&terms, limit, context.rng.random()),
+    let hops = context.router.derive_hops(Role::Source, &hash.0, context.tuning);
+    let path = Path::from_reverse(link, query.route.clone(), hops, context.rng);
+    let delay = hops.draw_hit_delay(context.rng) + delivery.spread.mul_f64(context.rng.random());
+    context.send(&path, hit.grant.ticket(), delay, payload);
+    Some(())
+}
+
+fn find_matches(context: &mut Context<'_>, scope: Scope, target: Target, limit: usize) -> Matches {
+    match scope {
+        Scope::LOCATOR => {
+            let file = context.storage.find_by_locator(&Locator(target.0));
+            Matches { files: Vec::from_iter(file), is_truncated: false }
+        }
+        Scope::SAMPLE | Scope::PAGE => match &target.to_terms()[..] {
+            [] => Matches::default(),
+            terms => context.storage.find_by_terms(terms, limit, context.rng.random()),
+        },
+        _ => Matches::default(),
     }
 }

@@ -78,11 +78,6 @@ impl Downloads {
         }
     }
 
-    /// Records another node's locator.
-    pub(crate) fn record_locator(&mut self, now: Time) {
-        self.locator_budget.record_network_locator(now);
-    }
-
     /// Lets the downloads that have no source try again at once.
     pub(crate) fn handle_link_up(&mut self, now: Time) {
         self.downloads.values_mut().for_each(|download| download.handle_link_up(now));
@@ -122,7 +117,8 @@ impl Downloads {
         if self.poll_at.is_none_or(|poll_at| now < poll_at) {
             return Vec::new();
         }
-        let network_load = self.locator_budget.get_network_load(now, context.tuning);
+        let network_load =
+            (context.network.locator_rate / context.tuning.max_locators_per_s).min(1.0);
         let due = self.downloads.values_mut().filter(|download| download.poll_at <= now);
         let (mut complete, mut running): (Vec<_>, Vec<_>) =
             due.partition(|download| download.is_complete());

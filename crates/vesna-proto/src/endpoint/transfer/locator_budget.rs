@@ -1,9 +1,7 @@
 //! How many locators a node may flood. Each costs every node in the network one query.
 
-use std::time::Duration;
-
-use crate::rate::{RateMeter, TokenBucket};
-use crate::{Time, Tuning};
+use crate::Time;
+use crate::rate::TokenBucket;
 
 /// The tokens that a node gains per second, and the most that it holds.
 const TOKEN_RATE: f64 = 40.0;
@@ -12,8 +10,6 @@ const TOKEN_CAPACITY: f64 = 128.0;
 /// The tokens for a locator of [`Priority::Repeat`], and those that it must leave to the others.
 const REPEAT_COST: f64 = 10.0;
 const RESERVED_TOKENS: f64 = 64.0;
-
-const LOAD_TIME_CONSTANT: Duration = Duration::from_secs(5);
 
 /// The order in which downloads get locators, from first to last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,25 +24,11 @@ pub(super) enum Priority {
 
 pub(super) struct LocatorBudget {
     tokens: TokenBucket,
-    /// The locators of all nodes.
-    network_locators: RateMeter,
 }
 
 impl LocatorBudget {
     pub(super) fn new() -> Self {
-        Self {
-            tokens: TokenBucket::new(TOKEN_RATE, TOKEN_CAPACITY),
-            network_locators: RateMeter::new(LOAD_TIME_CONSTANT),
-        }
-    }
-
-    pub(super) fn record_network_locator(&mut self, now: Time) {
-        self.network_locators.record(now, 1);
-    }
-
-    /// Returns the share of the network's budget for locators that is in use, from 0 to 1.
-    pub(super) fn get_network_load(&self, now: Time, tuning: &Tuning) -> f64 {
-        (self.network_locators.get_rate(now) / tuning.max_locators_per_s).min(1.0)
+        Self { tokens: TokenBucket::new(TOKEN_RATE, TOKEN_CAPACITY) }
     }
 
     /// Charges one locator, and returns whether the budget allows it.

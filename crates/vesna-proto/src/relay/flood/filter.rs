@@ -4,13 +4,12 @@
 //! and names no link. Entries are overwritten with zeros within 56 s. A full bucket refuses new
 //! queries and never evicts a seen one, because a forgotten query would flood again.
 
-use std::hash::BuildHasher;
 use std::time::Duration;
 
-use foldhash::quality::FixedState;
+use siphasher::sip::SipHasher13;
 
 use crate::Time;
-use crate::wire::query::QueryId;
+use crate::wire::QueryId;
 
 /// The unit of an entry's time.
 const STEP: Duration = Duration::from_millis(250);
@@ -40,26 +39,35 @@ pub(super) enum Lookup {
 
 pub(super) struct Filter {
     buckets: Vec<[u32; BUCKET_LEN]>,
-    hasher: FixedState,
+    hasher: SipHasher13,
     /// When the last sweep was. `None` while the filter is empty.
     swept_at: Option<Time>,
 }
 
 impl Filter {
-    pub(super) fn new(bucket_count: usize, seed: u64) -> Self {
+    pub(super) fn new(bucket_count: usize, key: [u8; 16]) -> Self {
         let buckets = vec![[0; BUCKET_LEN]; bucket_count];
-        Self { buckets, hasher: FixedState::with_seed(seed), swept_at: None }
+        Self { buckets, hasher: SipHasher13::new_with_key(&key), swept_at: None }
     }
 
-    /// Marks a query as requested if it is absent, and returns its previous state.
-    pub(super) fn mark_requested(&mut self, now: Time, id: QueryId) -> Lookup {
-        let step = to_step(now);
-        let Some((entry, fingerprint)) = self.find_entry(now, id) else { return Lookup::Refused };
-        if *entry != 0 && !is_stale_request(*entry, step) {
-            return Lookup::Requested;
+    pub(super) fn look_up(&mut self, now: Time, id: QueryId) -> Lookup {
+        match self.find_entry(now, id) {
+            None => Lookup::Refused,
+            Some((&mut entry, _)) if entry == 0 || is_stale_request(entry, to_step(now)) => {
+                Lookup::Absent
+            }
+            Some(_) => Lookup::Requested,
         }
-        *entry = fingerprint | step as u32 & STEP_MASK;
-        Lookup::Absent
+    }
+
+    /// Marks a query as requested, unless it has been before: repeating an offer and withholding
+    /// the query must not keep other friends from delivering it.
+    pub(super) fn mark_requested(&mut self, now: Time, id: QueryId) {
+        if let Some((entry, fingerprint)) = self.find_entry(now, id)
+            && *entry & FINGERPRINT_MASK != fingerprint
+        {
+            *entry = fingerprint | to_step(now) as u32 & STEP_MASK;
+        }
     }
 
     /// Marks a query as seen, and returns whether it is new.
@@ -96,13 +104,14 @@ impl Filter {
     fn find_entry(&mut self, now: Time, id: QueryId) -> Option<(&mut u32, u32)> {
         self.handle_timeout(now);
         self.swept_at.get_or_insert(now);
-        let digest = self.hasher.hash_one(id);
+        let digest = self.hasher.hash(&id.to_be_bytes());
         let fingerprint = (digest as u32 & FINGERPRINT_MASK).max(SEEN_FLAG << 1);
         let bucket_index = ((digest >> 32) * self.buckets.len() as u64) >> 32;
         let bucket = &mut self.buckets[bucket_index as usize];
         let is_match = |entry: &u32| entry & FINGERPRINT_MASK == fingerprint;
-        let is_free = |&entry: &u32| entry == 0 || is_stale_request(entry, to_step(now));
-        let index = bucket.iter().position(is_match).or_else(|| bucket.iter().position(is_free))?;
+        let index = (bucket.iter().position(is_match))
+            .or_else(|| bucket.iter().position(|&entry| entry == 0))
+            .or_else(|| bucket.iter().position(|&entry| is_stale_request(entry, to_step(now))))?;
         (bucket[index] & SEEN_FLAG == 0).then_some((&mut bucket[index], fingerprint))
     }
 }
@@ -129,28 +138,29 @@ mod tests {
 
     #[test]
     fn undelivered_request_does_not_suppress_a_query() {
-        let mut filter = Filter::new(16, 1);
-        assert_eq!(filter.mark_requested(at_millis(0), 7), Lookup::Absent);
-        assert_eq!(filter.mark_requested(at_millis(500), 7), Lookup::Requested);
-        assert_eq!(filter.mark_requested(at_millis(1100), 7), Lookup::Absent);
+        let mut filter = Filter::new(16, [1; 16]);
+        filter.mark_requested(at_millis(0), 7);
+        assert_eq!(filter.look_up(at_millis(500), 7), Lookup::Requested);
+        filter.mark_requested(at_millis(1000), 7);
+        assert_eq!(filter.look_up(at_millis(1100), 7), Lookup::Absent);
         assert!(filter.mark_seen(at_millis(1200), 7));
         assert!(!filter.mark_seen(at_millis(1300), 7));
-        assert_eq!(filter.mark_requested(at_millis(5000), 7), Lookup::Refused);
+        assert_eq!(filter.look_up(at_millis(5000), 7), Lookup::Refused);
     }
 
     #[test]
     fn offers_without_queries_do_not_fill_the_filter() {
-        let mut filter = Filter::new(4, 1);
+        let mut filter = Filter::new(4, [1; 16]);
         for id in 0..1000 {
             filter.mark_requested(at_millis(0), id);
         }
-        assert_eq!(filter.mark_requested(at_millis(1000), 1000), Lookup::Absent);
+        assert_eq!(filter.look_up(at_millis(1000), 1000), Lookup::Absent);
     }
 
     #[test]
     fn entry_outlives_the_query_and_is_erased_within_60_s() {
         for pause_ms in [100, 3900, 50_000, 128_000, 3_600_000] {
-            let mut filter = Filter::new(16, 1);
+            let mut filter = Filter::new(16, [1; 16]);
             assert!(filter.mark_seen(at_millis(0), 7));
             for millis in (0..3_700_000).step_by(pause_ms) {
                 filter.handle_timeout(at_millis(millis));
@@ -165,7 +175,7 @@ mod tests {
 
     #[test]
     fn full_filter_refuses_and_never_evicts() {
-        let mut filter = Filter::new(4, 1);
+        let mut filter = Filter::new(4, [1; 16]);
         let accepted: Vec<_> = (0..1000).filter(|&id| filter.mark_seen(Time::ZERO, id)).collect();
         assert_eq!(accepted.len(), 4 * BUCKET_LEN);
         assert!(accepted.iter().all(|&id| !filter.mark_seen(at_millis(45_000), id)));

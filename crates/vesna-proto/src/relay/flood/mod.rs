@@ -1,346 +1,365 @@
-//! The flood that carries every query to every node once.
+//! The flood that carries every query to every relay once.
 //!
 //! A query has no hop limit: the duplicate filter ends its flood. Links exchange IDs before
-//! queries, so a node receives each query about once and not once per friend. Nothing here knows
-//! whether the node has a match, so a source forwards exactly like any other node.
+//! queries, so a relay receives each query about once and not once per friend. A query from a
+//! client is held and offered like any other.
 
 use std::time::Duration;
 
 use rand::{Rng, RngExt};
 
 use self::admission::Admission;
+pub(super) use self::allowance::Allowance;
+use self::allowance::RATE_TIME_CONSTANT;
 use self::filter::{Filter, Lookup};
+use self::hold::{Hold, SpareRate};
+use self::intake::Intake;
 use self::offer_queue::{Offer, OfferQueue};
-use self::pool::Pool;
-use crate::rate::{MBIT, TokenBucket};
-use crate::route::{Router, draw_exponential};
-use crate::wire::DecodeError;
-use crate::wire::query::{Answer, Batch};
+use self::participation::{Load, Participation};
+pub(super) use self::pool::{Pool, Serial};
+use crate::rate::{RateMeter, TokenBucket};
+use crate::route::Router;
+use crate::wire::{Answer, Batch, DecodeError, MAX_LIST_LEN, Query, QueryId, RelayStatus, Scope};
 use crate::{LinkId, Time, Tuning};
 
 mod admission;
+mod allowance;
 mod filter;
+mod hold;
+mod intake;
 mod offer_queue;
+mod participation;
 mod pool;
-
-pub(crate) use crate::wire::query::{MAX_LIFETIME, Query, QueryId, Question, Scope};
-
-/// Leaves time for the offer, its answer and the query within the queue's limit.
-const MAX_HOLD: Duration = Duration::from_millis(1250);
-
-/// A weak uplink is busy while less than this share is spare, and for this time afterwards.
-const BUSY_SPARE_SHARE: f64 = 0.25;
-const BUSY_LINGER_TIME: Duration = Duration::from_secs(3);
-
-/// The holds of a busy weak node: longer than nearly all others, so that friends rarely need it.
-const BUSY_HOLD: Hold = Hold::Uniform(Duration::from_millis(1000), Duration::from_millis(1450));
-
-/// A timer that is later than this shows that the node was paused.
-const MAX_TIMER_LATENESS: Duration = Duration::from_secs(2);
-
-/// The time in which a node reads what arrived during a pause.
-const BACKLOG_TIME: Duration = Duration::from_millis(500);
-
-/// The offers of an own query that are never shed, because nobody else would start its flood. If
-/// all were, a line that sheds relayed offers would show its own to every friend.
-const FORCED_OFFER_COUNT: usize = 2;
 
 /// The bytes of headers in the packet that carries a batch.
 const PACKET_OVERHEAD: f64 = 75.0;
 
 /// The share of the uplink that those headers may take before the tick is lengthened.
 const MAX_OVERHEAD_SHARE: f64 = 0.06;
-const MAX_TICK_MULTIPLE: f64 = 3.0;
+const MAX_TICK_MULTIPLE: u64 = 3;
 
-pub(crate) struct Flood {
+/// The share of an allowance that first offers leave to those that no other friend has repeated.
+const REOFFER_RESERVE: f64 = 0.5;
+
+/// The flood's state for a link that is up.
+struct Peer {
+    link: LinkId,
+    status: RelayStatus,
+    offers: OfferQueue,
+    intake: Intake,
+    /// The network's queries that the friend requests from this relay.
+    requests: RateMeter,
+}
+
+pub(super) struct Flood {
+    pub(super) pool: Pool,
     filter: Filter,
     admission: Admission,
-    pool: Pool,
-    /// One for each link that is up.
-    queues: Vec<OfferQueue>,
+    participation: Participation,
+    peers: Vec<Peer>,
     /// The links that have not sent their batch in this tick. The last one is next.
     pending_links: Vec<LinkId>,
     /// Offers stop while this is empty, so a weak line sheds work before a query is requested.
     budget: TokenBucket,
+    /// The bytes of hits, which lower the budget.
+    hits: RateMeter,
+    /// The queries of the whole network, and the locators among them.
+    queries: RateMeter,
+    locators: RateMeter,
     uplink_rate: f64,
-    mean_hold: Duration,
-    is_weak: bool,
-    /// While the uplink is weak and busy, when that ends.
-    busy_until: Option<Time>,
-    max_own_hold: Option<Duration>,
+    spare_rate: SpareRate,
+    hold: Hold,
     base_tick: Duration,
     tick_at: Option<Time>,
-    /// Queries that are read before this time may be older than every filter remembers.
-    backlog_until: Time,
 }
 
 impl Flood {
-    pub(crate) fn new(tuning: &Tuning, rng: &mut impl Rng) -> Self {
+    pub(super) fn new(tuning: &Tuning, rng: &mut impl Rng) -> Self {
         Self {
+            pool: Pool::new(rng.random()),
             filter: Filter::new(tuning.filter_bucket_count, rng.random()),
             admission: Admission::new(tuning),
-            pool: Pool::new(rng.random()),
-            queues: Vec::new(),
+            participation: Participation::FULL,
+            peers: Vec::new(),
             pending_links: Vec::new(),
             budget: TokenBucket::new(0.0, 0.0),
+            hits: RateMeter::new(RATE_TIME_CONSTANT),
+            queries: RateMeter::new(RATE_TIME_CONSTANT),
+            locators: RateMeter::new(5 * RATE_TIME_CONSTANT),
             uplink_rate: 0.0,
-            mean_hold: Duration::ZERO,
-            is_weak: false,
-            busy_until: None,
-            max_own_hold: tuning.max_own_hold_ms.map(Duration::from_millis),
+            spare_rate: SpareRate::default(),
+            hold: Hold::default(),
             base_tick: Duration::from_millis(tuning.search_tick_ms),
             tick_at: None,
-            backlog_until: Time::ZERO,
         }
     }
 
-    pub(crate) fn add_link(&mut self, link: LinkId) {
-        self.queues.push(OfferQueue::new(link));
+    pub(super) fn add_link(&mut self, link: LinkId, tuning: &Tuning) {
+        self.peers.push(Peer {
+            link,
+            status: RelayStatus::default(),
+            offers: OfferQueue::new(),
+            intake: Intake::new(tuning),
+            requests: RateMeter::new(2 * RATE_TIME_CONSTANT),
+        });
     }
 
-    pub(crate) fn remove_link(&mut self, link: LinkId) {
-        self.queues.retain(|queue| queue.link != link);
+    pub(super) fn remove_link(&mut self, link: LinkId) {
+        self.peers.retain(|peer| peer.link != link);
         self.pending_links.retain(|&pending| pending != link);
     }
 
-    /// Sets the budget and the hold. A longer hold on weak lines steers routes around them.
-    pub(crate) fn set_uplink_rate(&mut self, rate: f64, tuning: &Tuning) {
+    pub(super) fn set_uplink_rate(&mut self, rate: f64) {
         self.uplink_rate = rate;
-        self.is_weak = rate < tuning.weak_uplink_mbit * MBIT;
-        let search_rate = rate * tuning.search_share;
-        self.budget.set_rate(search_rate, (search_rate / 4.0).max(2.0 * Query::LEN as f64));
-        let hold_ms = (1000.0 * tuning.hold_scale_s * MBIT / rate) as u64;
-        self.mean_hold =
-            Duration::from_millis(hold_ms.clamp(tuning.min_hold_ms, tuning.max_hold_ms));
     }
 
-    /// Lets a weak node that is busy with bulk data offer last, which frees most of its search budget.
-    pub(crate) fn set_spare_rate(&mut self, now: Time, spare_rate: f64) {
-        self.busy_until.take_if(|busy_until| *busy_until <= now);
-        if self.is_weak && spare_rate < self.uplink_rate * BUSY_SPARE_SHARE {
-            self.busy_until = Some(now + BUSY_LINGER_TIME);
+    pub(super) fn set_relaying(&mut self, is_relaying: bool) {
+        if is_relaying != self.is_relaying() {
+            self.participation =
+                if is_relaying { Participation::FULL } else { Participation::None };
         }
     }
 
-    /// Handles a batch from a friend, and returns the queries that this node sees first.
-    pub(crate) fn handle_batch(
+    pub(super) fn is_relaying(&self) -> bool {
+        self.participation != Participation::None
+    }
+
+    pub(super) fn handle_status(&mut self, link: LinkId, status: RelayStatus) {
+        if let Some(index) = self.find_peer(link) {
+            self.peers[index].status = status;
+        }
+    }
+
+    /// Handles a batch from a friend, and returns the queries that were requested from it.
+    pub(super) fn handle_batch(
         &mut self,
         now: Time,
         link: LinkId,
-        message: &[u8],
+        batch: Batch,
     ) -> Result<Vec<(QueryId, Query)>, DecodeError> {
-        let mut batch = Batch::decode(message)?;
-        self.detect_pause(now);
-        if now < self.backlog_until {
-            batch.queries.clear();
+        let Some(index) = self.find_peer(link) else { return Ok(Vec::new()) };
+        self.schedule_tick(now);
+        let peer = &mut self.peers[index];
+        // After a pause, this refuses the queries that are older than other filters remember.
+        peer.intake.remove_expired(now);
+        for answer in batch.answers {
+            let serial = peer.offers.handle_answer(now, answer)?;
+            if let Some(entry) = serial.and_then(|serial| self.pool.get(serial)) {
+                peer.requests.record(now, self.participation.get_sample_weight(entry.id));
+            }
+        }
+        let queries = batch.queries.into_iter().map(|query| (query.body.compute_id(), query));
+        let queries: Vec<_> = queries.filter(|&(id, _)| peer.intake.accept(id)).collect();
+        for id in batch.offers {
+            let answer = self.answer_offer(now, index, id);
+            self.peers[index].intake.push_answer(answer)?;
+        }
+        Ok(queries)
+    }
+
+    /// Charges a client's query to its `allowance`, and returns whether it is within that.
+    pub(super) fn try_charge(&self, now: Time, allowance: &mut Allowance) -> bool {
+        let is_allowed = allowance.try_take(now, self.queries.get_rate(now), 0.0);
+        if is_allowed {
+            allowance.record_added(now);
+        }
+        is_allowed
+    }
+
+    /// Queues a query for every friend but the one that it arrived from, if it is new and admitted.
+    pub(super) fn forward(
+        &mut self,
+        now: Time,
+        arrival: LinkId,
+        (id, query): (QueryId, Query),
+        router: &Router,
+        rng: &mut impl Rng,
+    ) -> Option<Serial> {
+        self.admission.update(now);
+        if !self.admission.is_admitted(id) || !self.filter.mark_seen(now, id) {
+            return None;
+        }
+        self.admission.record_admitted(&query);
+        let (scope, weight) = (query.body.scope, self.participation.get_sample_weight(id));
+        self.queries.record(now, weight);
+        if scope == Scope::LOCATOR {
+            self.locators.record(now, weight);
         }
         self.schedule_tick(now);
-        self.admission.update(now);
-        let Some(queue) = self.queues.iter_mut().find(|queue| queue.link == link) else {
-            return Ok(Vec::new());
-        };
-        for answer in batch.answers {
-            queue.handle_answer(now, answer)?;
+
+        let serial = self.pool.push(now, id, query)?;
+        let route = &self.pool.get(serial)?.query.route;
+        let is_probe = self.participation == Participation::Sample && scope != Scope::BEACON;
+        let hold = if is_probe { Hold::LAST } else { self.hold };
+        for peer in &mut self.peers {
+            if peer.link == arrival {
+                peer.intake.allowance.record_added(now);
+            } else if peer.status.accepts(id, scope)
+                && let Some(head) = router.seal_head(route, arrival, peer.link)
+            {
+                peer.offers.push(Offer { serial, due_at: now + hold.draw(rng), head });
+            }
         }
-        for id in batch.offers {
-            // Most offers are of a query that is still queued, and so cost no access to the filter.
-            let lookup = match self.pool.find_serial(id) {
-                Some(serial) => {
-                    queue.cancel(serial);
-                    Lookup::Refused
-                }
-                None if self.admission.is_admitted(id) => self.filter.mark_requested(now, id),
-                None => Lookup::Refused,
-            };
-            queue.push_answer(match lookup {
-                Lookup::Absent => Answer::Send,
-                Lookup::Requested => Answer::Later,
-                Lookup::Refused => Answer::Drop,
-            })?;
-        }
-        let queries = batch.queries.into_iter().map(|query| (query.question.compute_id(), query));
-        Ok(queries.filter(|&(id, _)| self.admit_query(now, id)).collect())
-    }
-
-    /// Adds the proof of work to one of this node's own questions, and records it as seen.
-    pub(crate) fn register_question(&mut self, now: Time, question: &mut Question) -> QueryId {
-        let id = self.admission.add_work(now, question);
-        self.admit_query(now, id);
-        id
-    }
-
-    /// Returns the weight of a query's hits in queues, which rises with its proof of work.
-    pub(crate) fn get_hit_weight(&self, id: QueryId) -> f64 {
-        self.admission.get_weight(id)
-    }
-
-    /// Queues a query for every friend but the one that it arrived from.
-    pub(crate) fn forward(
-        &mut self,
-        now: Time,
-        arrival: LinkId,
-        query: (QueryId, &Query),
-        router: &Router,
-        rng: &mut impl Rng,
-    ) {
-        let hold = self.get_hold();
-        self.push_offers(now, arrival, query, router, || (hold.draw(rng), false));
-    }
-
-    /// Queues an own query for every friend.
-    ///
-    /// A relay's holds would put this node's offers ahead of all others. These are longer and
-    /// even, so the flood spreads from the first few friends and reaches the rest about as soon.
-    pub(crate) fn forward_own(
-        &mut self,
-        now: Time,
-        arrival: LinkId,
-        query: (QueryId, &Query),
-        router: &Router,
-        rng: &mut impl Rng,
-    ) {
-        // An only friend has no other offer to compare with.
-        let max_hold = self.max_own_hold.filter(|_| self.queues.len() > 1);
-        let hold =
-            max_hold.map_or(self.get_hold(), |max_hold| Hold::Uniform(Duration::ZERO, max_hold));
-        let holds: Vec<Duration> = self.queues.iter().map(|_| hold.draw(rng)).collect();
-        let count_shorter = |hold| holds.iter().filter(|&&other| other < hold).count();
-        let mut plans = holds.iter().map(|&hold| (hold, count_shorter(hold) < FORCED_OFFER_COUNT));
-        self.push_offers(now, arrival, query, router, || plans.next().unwrap_or_default());
-    }
-
-    /// Draws the time for which this node would hold a query that it relays.
-    pub(crate) fn draw_hold(&self, rng: &mut impl Rng) -> Duration {
-        self.get_hold().draw(rng)
+        Some(serial)
     }
 
     /// Returns the batch of the next link that is ready and has not sent one in this tick.
-    pub(crate) fn poll_message(
+    pub(super) fn poll_batch(
         &mut self,
         now: Time,
         is_ready: &dyn Fn(LinkId) -> bool,
         router: &Router,
-    ) -> Option<(LinkId, Vec<u8>)> {
+    ) -> Option<(LinkId, Batch)> {
         loop {
-            let index = self.pending_links.iter().rposition(|&link| is_ready(link))?;
-            let link = self.pending_links.remove(index);
-            let queue = self.queues.iter_mut().find(|queue| queue.link == link)?;
+            let position = self.pending_links.iter().rposition(|&link| is_ready(link))?;
+            let link = self.pending_links.remove(position);
+            let index = self.find_peer(link)?;
+            let Peer { offers, intake, .. } = &mut self.peers[index];
             let share = self.budget.refill(now).max(0.0) / (self.pending_links.len() + 1) as f64;
-            let max_offer_count = (share / queue.estimate_offer_cost()).ceil() as usize;
-            let batch = queue.take_batch(now, max_offer_count, &self.pool, router);
-            if batch.is_empty() {
-                continue;
-            }
-            if batch.queries.len() == Batch::MAX_QUERY_COUNT {
+            let batch = Batch {
+                answers: intake.take_answers(),
+                queries: offers.take_queries(link, &self.pool, router),
+                offers: offers.take_offers(now, share, &self.pool),
+            };
+            if offers.has_requested() || batch.offers.len().max(batch.answers.len()) == MAX_LIST_LEN
+            {
                 self.pending_links.insert(0, link);
             }
-            let message = batch.encode();
-            self.budget.take(message.len() as f64 + PACKET_OVERHEAD);
-            return Some((link, message));
+            if batch != Batch::default() {
+                return Some((link, batch));
+            }
         }
     }
 
-    /// Charges a hit to the budget. Shedding offers also sheds the hits that would follow them.
-    pub(crate) fn record_hit(&mut self, len: usize) {
+    /// Charges a message of the search lane to the budget.
+    pub(super) fn record_sent(&mut self, len: usize) {
         self.budget.take(len as f64 + PACKET_OVERHEAD);
     }
 
-    pub(crate) fn handle_timeout(&mut self, now: Time) {
-        self.detect_pause(now);
+    pub(super) fn record_hit(&mut self, now: Time, len: usize) {
+        self.hits.record(now, len + PACKET_OVERHEAD as usize);
+    }
+
+    /// Runs the timers, and returns whether a tick has begun.
+    pub(super) fn handle_timeout(&mut self, now: Time) -> bool {
         self.filter.handle_timeout(now);
         self.pool.remove_expired(now);
+        self.admission.update(now);
         if self.tick_at.take_if(|tick_at| *tick_at <= now).is_none() {
-            return;
+            return false;
         }
-        for queue in &mut self.queues {
-            queue.remove_expired(&self.pool);
-        }
-        if !self.queues.is_empty() {
-            self.queues.rotate_left(1);
+        if !self.peers.is_empty() {
+            self.peers.rotate_left(1);
         }
         self.pending_links.clear();
-        let busy_queues = self.queues.iter().filter(|queue| !queue.is_idle());
-        self.pending_links.extend(busy_queues.map(|queue| queue.link));
+        for Peer { link, offers, intake, .. } in &mut self.peers {
+            offers.remove_expired(&self.pool);
+            intake.remove_expired(now);
+            if !offers.is_idle() || intake.count_records() > 0 {
+                self.pending_links.push(*link);
+            }
+        }
         if !self.pending_links.is_empty() {
             self.schedule_tick(now);
         }
+        true
     }
 
-    pub(crate) fn poll_timeout(&self) -> Option<Time> {
+    /// Adapts the budget, the hold and the participation to the relay's load.
+    pub(super) fn adapt(
+        &mut self,
+        now: Time,
+        spare_rate: f64,
+        has_clients: bool,
+        tuning: &Tuning,
+        rng: &mut impl Rng,
+    ) {
+        // Hits cannot take all of the budget, or whoever sends them could stop the flood here.
+        let hit_rate = self.hits.get_rate(now).min(self.uplink_rate * tuning.hit_share);
+        let rate = self.uplink_rate * tuning.search_share - hit_rate;
+        self.budget.set_rate(rate, (rate / 4.0).max(2.0 * Query::MIN_LEN as f64));
+
+        self.spare_rate.record(now, spare_rate);
+        let flooding_peers = || self.peers.iter().filter(|peer| peer.status.sample_bits == 0);
+        let friend_rates = flooding_peers().map(|peer| f64::from(peer.status.spare_kbit) * 125.0);
+        self.hold = Hold::new(self.spare_rate.mean, friend_rates.collect(), tuning);
+
+        let request_rates = flooding_peers().map(|peer| peer.requests.get_rate(now));
+        let load = Load {
+            uplink_rate: self.uplink_rate,
+            query_rate: self.queries.get_rate(now),
+            request_rate: request_rates.fold(0.0, f64::max),
+            has_clients,
+        };
+        self.participation.update(now, &load, tuning, rng);
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Time> {
         self.tick_at.or(self.pool.poll_timeout()).or(self.filter.poll_timeout())
     }
 
-    /// Returns the number of filter entries, and of queries in transmit queues.
-    pub(crate) fn count_records(&self) -> (usize, usize) {
-        (self.filter.count_entries(), self.pool.len())
+    pub(super) fn get_status(&self, unix_s: u64) -> RelayStatus {
+        let spare_kbit = (self.spare_rate.mean / 125.0) as u32;
+        RelayStatus { unix_s, sample_bits: self.participation.get_sample_bits(), spare_kbit }
     }
 
-    fn get_hold(&self) -> Hold {
-        if self.busy_until.is_some() { BUSY_HOLD } else { Hold::Exponential(self.mean_hold) }
+    pub(super) fn get_work_target(&self) -> QueryId {
+        self.admission.get_work_target()
     }
 
-    /// `plan_offer` returns the hold of the next link's offer, and whether that offer is forced.
-    fn push_offers(
-        &mut self,
-        now: Time,
-        arrival: LinkId,
-        (id, query): (QueryId, &Query),
-        router: &Router,
-        mut plan_offer: impl FnMut() -> (Duration, bool),
-    ) {
-        self.schedule_tick(now);
-        let Some(serial) = self.pool.push(now, id, query) else { return };
-        for queue in self.queues.iter_mut().filter(|queue| queue.link != arrival) {
-            if let Some(head) = router.seal_head(&query.route, arrival, queue.link) {
-                let (hold, is_forced) = plan_offer();
-                queue.push(Offer { serial, due_at: now + hold, head, is_forced });
-            }
+    /// Returns the queries of the whole network per second, and the locators among them.
+    pub(super) fn get_rates(&self, now: Time) -> (f64, f64) {
+        (self.queries.get_rate(now), self.locators.get_rate(now))
+    }
+
+    /// Counts the entries of the filter and of all queues.
+    pub(super) fn count_records(&self) -> usize {
+        let intake_count: usize = self.peers.iter().map(|peer| peer.intake.count_records()).sum();
+        self.filter.count_entries() + self.pool.len() + intake_count
+    }
+
+    fn answer_offer(&mut self, now: Time, index: usize, id: QueryId) -> Answer {
+        // Most offers are of a query that is still queued, and so cost no access to the filter.
+        if let Some(serial) = self.pool.find_serial(id) {
+            self.peers[index].offers.cancel(serial);
+            return Answer::Drop;
         }
+        if !self.is_relaying() || !self.admission.is_admitted(id) {
+            return Answer::Drop;
+        }
+        match self.filter.look_up(now, id) {
+            Lookup::Refused => return Answer::Drop,
+            Lookup::Requested => return Answer::Later,
+            Lookup::Absent => {}
+        }
+        let mut others = self.peers.iter().enumerate().filter(|&(other, _)| other != index);
+        let is_corroborated = others.any(|(_, peer)| peer.intake.is_deferred(id));
+        let intake = &mut self.peers[index].intake;
+        let reserve = if intake.is_deferred(id) { 0.0 } else { REOFFER_RESERVE };
+        if !is_corroborated && !intake.allowance.try_take(now, self.queries.get_rate(now), reserve)
+        {
+            return intake.defer(now, id);
+        }
+        let answer = intake.request(now, id);
+        if answer == Answer::Send && intake.is_reliable() {
+            self.filter.mark_requested(now, id);
+        }
+        answer
     }
 
-    fn admit_query(&mut self, now: Time, id: QueryId) -> bool {
-        let is_new = self.admission.is_admitted(id) && self.filter.mark_seen(now, id);
-        if is_new {
-            self.admission.record_admitted();
-        }
-        is_new
-    }
-
-    /// Relies on a timer running whenever a query is requested: at least the filter's.
-    fn detect_pause(&mut self, now: Time) {
-        if self.poll_timeout().is_some_and(|timeout| now - timeout > MAX_TIMER_LATENESS) {
-            self.backlog_until = now + BACKLOG_TIME;
-        }
+    fn find_peer(&self, link: LinkId) -> Option<usize> {
+        self.peers.iter().position(|peer| peer.link == link)
     }
 
     /// Schedules the next tick. Ticks lie on a fixed grid, so their phase shows no event's time.
     fn schedule_tick(&mut self, now: Time) {
         if self.tick_at.is_none() {
-            let overhead =
-                PACKET_OVERHEAD * self.queues.len() as f64 / self.base_tick.as_secs_f64();
-            let multiple = overhead / (self.uplink_rate * MAX_OVERHEAD_SHARE);
-            let multiple = multiple.ceil().clamp(1.0, MAX_TICK_MULTIPLE) as u64;
-            let tick_micros = self.base_tick.as_micros() as u64 * multiple;
+            let overhead = PACKET_OVERHEAD * self.peers.len() as f64 / self.base_tick.as_secs_f64();
+            let multiple = (overhead / (self.uplink_rate * MAX_OVERHEAD_SHARE)).ceil() as u64;
+            let tick_micros =
+                self.base_tick.as_micros() as u64 * multiple.clamp(1, MAX_TICK_MULTIPLE);
             self.tick_at =
                 Some(Time::from_micros((now.as_micros() + 1).next_multiple_of(tick_micros)));
-        }
-    }
-}
-
-/// The distribution of an offer's hold.
-#[derive(Clone, Copy)]
-enum Hold {
-    /// With this mean.
-    Exponential(Duration),
-    /// Between these bounds.
-    Uniform(Duration, Duration),
-}
-
-impl Hold {
-    fn draw(self, rng: &mut impl Rng) -> Duration {
-        match self {
-            Self::Exponential(mean) => draw_exponential(mean, MAX_HOLD, rng),
-            Self::Uniform(min, max) => min + (max - min).mul_f64(rng.random()),
         }
     }
 }

@@ -8,22 +8,19 @@ use std::time::Duration;
 
 use super::pool::{Pool, Serial};
 use crate::route::{Router, SealedHead};
-use crate::wire::DecodeError;
-use crate::wire::query::{Answer, Batch, OFFER_LEN, Query};
-use crate::{LinkId, MAX_QUEUE_DELAY, Time};
-
-/// The most answers that wait for a friend that sends offers and does not read.
-const MAX_ANSWER_COUNT: usize = 1 << 16;
+use crate::wire::query::{MAX_EXTENSION_LEN, OFFER_LEN};
+use crate::wire::{Answer, DecodeError, MAX_LIST_LEN, Query, QueryId};
+use crate::{LinkId, MAX_MESSAGE_LEN, MAX_QUEUE_DELAY, Time};
 
 /// The wait before a query that the friend expects from another friend is offered again.
-const REOFFER_DELAY: Duration = Duration::from_millis(500);
+const REOFFER_DELAY: Duration = Duration::from_millis(350);
 
 /// The time that an offer's answer takes. A later offer would promise a query that has expired.
 const ANSWER_TIME: Duration = Duration::from_millis(350);
 
-/// Deducted from a query's lifetime for crossing the link, beyond its time in this queue. It is
-/// the typical real time: any excess would let a friend count hops by comparing copies.
-const TRANSIT_TIME: Duration = Duration::from_millis(40);
+/// The bytes of queries after which a batch may have no room for another.
+const MAX_QUERY_BYTES: usize =
+    MAX_MESSAGE_LEN - (OFFER_LEN + 1) * MAX_LIST_LEN - Query::MIN_LEN - MAX_EXTENSION_LEN;
 
 #[derive(Clone, Copy)]
 pub(super) struct Offer {
@@ -31,40 +28,33 @@ pub(super) struct Offer {
     /// The end of the hold.
     pub(super) due_at: Time,
     pub(super) head: SealedHead,
-    /// Whether the offer goes out even if the budget is spent.
-    pub(super) is_forced: bool,
 }
 
 pub(super) struct OfferQueue {
-    pub(super) link: LinkId,
     /// Sorted by serial.
-    held: Vec<Offer>,
+    held: VecDeque<Offer>,
     offered: VecDeque<Offer>,
     /// The offers that expired unanswered. They precede `offered`.
     expired_offer_count: usize,
     requested: VecDeque<Offer>,
-    /// The answers to the friend's offers.
-    answers: VecDeque<Answer>,
     /// The recent share of offers that the friend asked for.
     request_ratio: f64,
 }
 
 impl OfferQueue {
-    pub(super) fn new(link: LinkId) -> Self {
+    pub(super) fn new() -> Self {
         Self {
-            link,
-            held: Vec::new(),
+            held: VecDeque::new(),
             offered: VecDeque::new(),
             expired_offer_count: 0,
             requested: VecDeque::new(),
-            answers: VecDeque::new(),
             request_ratio: 0.5,
         }
     }
 
     /// Queues the offer of the pool's newest query.
     pub(super) fn push(&mut self, offer: Offer) {
-        self.held.push(offer);
+        self.held.push_back(offer);
     }
 
     /// Drops the offer of a query that the friend has.
@@ -74,20 +64,16 @@ impl OfferQueue {
         }
     }
 
-    /// Queues the answer to the friend's next offer.
-    pub(super) fn push_answer(&mut self, answer: Answer) -> Result<(), DecodeError> {
-        if self.answers.len() == MAX_ANSWER_COUNT {
-            return Err(DecodeError::InvalidField("offer_count"));
-        }
-        self.answers.push_back(answer);
-        Ok(())
-    }
-
-    /// Applies the friend's answer to the oldest unanswered offer.
-    pub(super) fn handle_answer(&mut self, now: Time, answer: Answer) -> Result<(), DecodeError> {
+    /// Applies the friend's answer to the oldest unanswered offer. Returns the offer's serial if
+    /// its query is now requested.
+    pub(super) fn handle_answer(
+        &mut self,
+        now: Time,
+        answer: Answer,
+    ) -> Result<Option<Serial>, DecodeError> {
         if self.expired_offer_count > 0 {
             self.expired_offer_count -= 1;
-            return Ok(());
+            return Ok(None);
         }
         let offer = self.offered.pop_front().ok_or(DecodeError::InvalidField("answer_count"))?;
         self.request_ratio += (f64::from(answer == Answer::Send) - self.request_ratio) / 32.0;
@@ -99,12 +85,12 @@ impl OfferQueue {
             }
             Answer::Drop => {}
         }
-        Ok(())
+        Ok((answer == Answer::Send).then_some(offer.serial))
     }
 
     /// Drops the queries that have left the `pool`.
     pub(super) fn remove_expired(&mut self, pool: &Pool) {
-        self.held.drain(..self.held.partition_point(|offer| pool.is_expired(offer.serial)));
+        while self.held.pop_front_if(|offer| pool.is_expired(offer.serial)).is_some() {}
         self.requested.retain(|offer| !pool.is_expired(offer.serial));
         // An offer keeps its position until those before it are answered or have expired too.
         while self.offered.pop_front_if(|offer| pool.is_expired(offer.serial)).is_some() {
@@ -112,61 +98,52 @@ impl OfferQueue {
         }
     }
 
-    /// Returns the bytes that one offer is expected to cost, with the query if it is requested.
-    pub(super) fn estimate_offer_cost(&self) -> f64 {
-        OFFER_LEN as f64 + self.request_ratio * Query::LEN as f64
+    /// Takes the requested queries that fit into one batch.
+    pub(super) fn take_queries(
+        &mut self,
+        link: LinkId,
+        pool: &Pool,
+        router: &Router,
+    ) -> Vec<Query> {
+        let (mut queries, mut bytes) = (Vec::new(), 0);
+        while bytes < MAX_QUERY_BYTES
+            && let Some(Offer { serial, head, .. }) = self.requested.pop_front()
+        {
+            let query = pool.seal(serial, head, link, router);
+            queries.extend(query.inspect(|query| bytes += query.get_encoded_len()));
+        }
+        queries
     }
 
-    /// Takes the answers, the requested queries, and up to `max_offer_count` offers.
+    /// Takes the due offers that are expected to cost `budget` bytes, with the requested queries.
     ///
     /// The oldest offers go first. A friend rarely asks for those, so a line that falls behind
     /// sends fewer queries, and only those that the friend has from nobody else.
-    pub(super) fn take_batch(
-        &mut self,
-        now: Time,
-        max_offer_count: usize,
-        pool: &Pool,
-        router: &Router,
-    ) -> Batch {
-        let answer_count = self.answers.len().min(Batch::MAX_COUNT);
-        let mut batch =
-            Batch { answers: self.answers.drain(..answer_count).collect(), ..Batch::default() };
-        while batch.queries.len() < Batch::MAX_QUERY_COUNT
-            && let Some(offer) = self.requested.pop_front()
-        {
-            batch.queries.extend(self.build_query(now, offer, pool, router));
-        }
-        let mut room = max_offer_count;
+    pub(super) fn take_offers(&mut self, now: Time, budget: f64, pool: &Pool) -> Vec<QueryId> {
+        let cost = OFFER_LEN as f64 + self.request_ratio * Query::MIN_LEN as f64;
+        let max_count = ((budget / cost).ceil() as usize).min(MAX_LIST_LEN);
+        let mut ids = Vec::new();
         self.held.retain(|&offer| {
-            let is_due = offer.due_at <= now && (room > 0 || offer.is_forced);
-            if !is_due || batch.offers.len() == Batch::MAX_COUNT {
+            if now < offer.due_at || ids.len() == max_count {
                 return true;
             }
             if let Some(entry) = pool.get(offer.serial)
                 && now - entry.queued_at + ANSWER_TIME < MAX_QUEUE_DELAY
             {
-                room = room.saturating_sub(1);
-                batch.offers.push(entry.id);
+                ids.push(entry.id);
                 self.offered.push_back(offer);
             }
             false
         });
-        batch
+        ids
+    }
+
+    pub(super) fn has_requested(&self) -> bool {
+        !self.requested.is_empty()
     }
 
     pub(super) fn is_idle(&self) -> bool {
-        self.held.is_empty()
-            && self.answers.is_empty()
-            && self.offered.is_empty()
-            && self.requested.is_empty()
-    }
-
-    fn build_query(&self, now: Time, offer: Offer, pool: &Pool, router: &Router) -> Option<Query> {
-        let entry = pool.get(offer.serial)?;
-        let lifetime = entry.query.lifetime.checked_sub(now - entry.queued_at + TRANSIT_TIME)?;
-        let mut query = Query { lifetime, ..entry.query.clone() };
-        router.push_head(&mut query.route, offer.head, self.link)?;
-        Some(query)
+        self.held.is_empty() && self.offered.is_empty() && self.requested.is_empty()
     }
 
     fn find_held(&self, serial: Serial) -> Result<usize, usize> {

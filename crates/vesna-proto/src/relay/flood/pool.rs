@@ -8,71 +8,88 @@ use std::collections::{HashMap, VecDeque};
 
 use foldhash::fast::FixedState;
 
-use crate::wire::query::{MAX_ID, Query, QueryId};
-use crate::{MAX_QUEUE_DELAY, Time};
+use crate::route::{Router, SealedHead};
+use crate::wire::{Query, QueryId};
+use crate::{LinkId, MAX_QUEUE_DELAY, Time};
 
 /// More than admission lets in during [`MAX_QUEUE_DELAY`].
-const MAX_ENTRY_COUNT: usize = 4096;
+const MAX_BYTES: usize = 12_000 * Query::MIN_LEN;
 
 /// The number of entries that were added before an entry.
-pub(super) type Serial = u64;
+pub(crate) type Serial = u64;
 
-pub(super) struct Entry {
-    pub(super) id: QueryId,
-    pub(super) queued_at: Time,
+pub(crate) struct Entry {
+    pub(crate) id: QueryId,
+    pub(crate) queued_at: Time,
     /// As it arrived, without this node's layer.
-    pub(super) query: Query,
+    pub(crate) query: Query,
 }
 
-pub(super) struct Pool {
+pub(crate) struct Pool {
     /// Oldest first.
     entries: VecDeque<Entry>,
     first_serial: Serial,
+    bytes: usize,
     serial_by_id: HashMap<QueryId, Serial, FixedState>,
 }
 
 impl Pool {
-    pub(super) fn new(seed: u64) -> Self {
+    pub(crate) fn new(seed: u64) -> Self {
         let serial_by_id = HashMap::with_hasher(FixedState::with_seed(seed));
-        Self { entries: VecDeque::new(), first_serial: 0, serial_by_id }
+        Self { entries: VecDeque::new(), first_serial: 0, bytes: 0, serial_by_id }
     }
 
-    /// Adds a query, unless the pool is full or `id` does not fit into an offer.
-    pub(super) fn push(&mut self, now: Time, id: QueryId, query: &Query) -> Option<Serial> {
-        (self.entries.len() < MAX_ENTRY_COUNT && id <= MAX_ID).then(|| {
+    /// Adds a query, unless the pool is full.
+    pub(crate) fn push(&mut self, now: Time, id: QueryId, query: Query) -> Option<Serial> {
+        (self.bytes < MAX_BYTES).then(|| {
+            self.bytes += query.get_encoded_len();
             let serial = self.first_serial + self.entries.len() as Serial;
-            self.entries.push_back(Entry { id, queued_at: now, query: query.clone() });
+            self.entries.push_back(Entry { id, queued_at: now, query });
             self.serial_by_id.insert(id, serial);
             serial
         })
     }
 
     /// Returns an entry, unless it has expired.
-    pub(super) fn get(&self, serial: Serial) -> Option<&Entry> {
+    pub(crate) fn get(&self, serial: Serial) -> Option<&Entry> {
         self.entries.get(serial.checked_sub(self.first_serial)? as usize)
     }
 
-    pub(super) fn is_expired(&self, serial: Serial) -> bool {
+    /// Returns an entry's query as it leaves on `link`, with the layer that `head` starts.
+    pub(crate) fn seal(
+        &self,
+        serial: Serial,
+        head: SealedHead,
+        link: LinkId,
+        router: &Router,
+    ) -> Option<Query> {
+        let mut query = self.get(serial)?.query.clone();
+        router.push_head(&mut query.route, head, link)?;
+        Some(query)
+    }
+
+    pub(crate) fn is_expired(&self, serial: Serial) -> bool {
         serial < self.first_serial
     }
 
-    pub(super) fn find_serial(&self, id: QueryId) -> Option<Serial> {
+    pub(crate) fn find_serial(&self, id: QueryId) -> Option<Serial> {
         self.serial_by_id.get(&id).copied()
     }
 
-    pub(super) fn remove_expired(&mut self, now: Time) {
+    pub(crate) fn remove_expired(&mut self, now: Time) {
         let is_expired = |entry: &mut Entry| now - entry.queued_at >= MAX_QUEUE_DELAY;
         while let Some(entry) = self.entries.pop_front_if(is_expired) {
             self.serial_by_id.remove(&entry.id);
+            self.bytes -= entry.query.get_encoded_len();
             self.first_serial += 1;
         }
     }
 
-    pub(super) fn poll_timeout(&self) -> Option<Time> {
+    pub(crate) fn poll_timeout(&self) -> Option<Time> {
         self.entries.front().map(|entry| entry.queued_at + MAX_QUEUE_DELAY)
     }
 
-    pub(super) fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.entries.len()
     }
 }

@@ -6,13 +6,15 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use crate::endpoint::entries::Entries;
 use crate::endpoint::transfer::{Downloads, DropReason, Grant, Source, Uploads};
 use crate::endpoint::{Context, DelayQueue, Path, Transit};
-use crate::route::{NextHop, Purpose, Router, VirtualHops};
+use crate::route::{Domain, NextHop, Purpose, Router, VirtualHops};
 use crate::scheduler::Scheduler;
 use crate::testing::MemoryStorage;
 use crate::tree::Tree;
 use crate::wire::{Cell, Marks};
+use crate::work::WorkBudget;
 use crate::{ContentHash, Event, FileInfo, KeyRing, LinkId, Tags, Time, Tuning};
 
 pub(super) const LINK: LinkId = LinkId::from_bytes([1; LinkId::LEN]);
@@ -29,23 +31,51 @@ pub(super) struct Node {
     pub(super) rng: StdRng,
     pub(super) events: VecDeque<Event>,
     outbox: DelayQueue<Transit>,
+    entries: Entries,
+    work: WorkBudget,
 }
 
 impl Node {
     fn new(seed: u64) -> Self {
         let (mut rng, tuning) = (StdRng::seed_from_u64(seed), Tuning::default());
-        let mut router = Router::new(KeyRing::generate(&mut rng), &tuning);
+        let mut router = Router::new(KeyRing::generate(&mut rng), Domain::Endpoint, &tuning);
         router.add_link(LINK);
         let mut scheduler = Scheduler::new();
         scheduler.add_link(Time::ZERO, LINK, seed);
         scheduler.set_uplink_rate(2.5e6, tuning.hit_share);
         let (storage, events, outbox) = (Default::default(), VecDeque::new(), DelayQueue::new());
-        Self { now: Time::ZERO, tuning, router, scheduler, storage, rng, events, outbox }
+        let (entries, work) = (Entries::default(), WorkBudget::new(&tuning));
+        Self {
+            now: Time::ZERO,
+            tuning,
+            router,
+            scheduler,
+            storage,
+            rng,
+            events,
+            outbox,
+            entries,
+            work,
+        }
     }
 
     pub(super) fn borrow_context(&mut self) -> Context<'_> {
-        let Self { now, tuning, router, scheduler, storage, rng, outbox, events } = self;
-        Context { now: *now, tuning, router, scheduler, storage, rng, outbox, events }
+        let Self { now, tuning, router, scheduler, storage, rng, outbox, events, entries, work } =
+            self;
+        let (now, network) = (*now, entries.get_network_load());
+        Context {
+            now,
+            network,
+            tuning,
+            router,
+            scheduler,
+            entries,
+            storage,
+            rng,
+            work,
+            outbox,
+            events,
+        }
     }
 
     fn poll_cell(&mut self) -> Option<Cell> {

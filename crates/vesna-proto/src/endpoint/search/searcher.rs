@@ -1,0 +1,293 @@
+//! Sending the endpoint's queries, and opening their hits.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::paging::Paging;
+use crate::endpoint::transfer::Source;
+use crate::endpoint::{Context, Path};
+use crate::route::VirtualHops;
+use crate::terms::{extract_file_terms, extract_terms};
+use crate::wire::hit::{Hit, QueryKey};
+use crate::wire::page::PageRequest;
+use crate::wire::{Cell, QueryBody, QueryId, Scope, Target};
+use crate::{ContentHash, Event, LinkId, SearchId, SearchState, Term, Time};
+
+/// The longest search text, in bytes.
+pub const MAX_SEARCH_LEN: usize = 1024;
+
+/// How long the key of a query is kept for its hits.
+const HIT_TIMEOUT: Duration = Duration::from_secs(55);
+
+/// How long a search waits for an entry, or for the user to ask for more.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10 * 60);
+
+/// The age below which a query is repeated when its entry is lost. It covers the silence after
+/// which a link counts as down, and a search before that.
+const MAX_RESENT_AGE: Duration = Duration::from_secs(12);
+
+/// The most own queries that wait for hits. One more ends the oldest.
+const MAX_QUERY_COUNT: usize = 8192;
+
+/// The most hits that are opened for one query. A popular file's holders count against it, and
+/// must leave room for a rare file that matches too.
+const MAX_HIT_COUNT: usize = 8192;
+
+/// The most of the node's own files that a search reports.
+const MAX_OWN_RESULT_COUNT: usize = 1000;
+
+/// Why a search was not started.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SearchError {
+    /// The text has no letter or digit.
+    #[error("the search text has no word")]
+    NoTerms,
+    /// The text is longer than [`MAX_SEARCH_LEN`].
+    #[error("the search text is longer than {MAX_SEARCH_LEN} bytes")]
+    TooLong,
+}
+
+#[derive(Clone)]
+enum Goal {
+    Terms { search: SearchId, terms: Vec<Term> },
+    File(ContentHash),
+}
+
+/// A query that waits for its hits.
+struct OwnQuery {
+    goal: Goal,
+    key: QueryKey,
+    hops: VirtualHops,
+    entry: LinkId,
+    hit_count: usize,
+}
+
+/// A search whose results are reported.
+struct Search {
+    terms: Vec<Term>,
+    paging: Paging,
+    phase: Phase,
+    /// What was last reported.
+    state: Option<SearchState>,
+    expires_at: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// The round's query waits for an entry.
+    Due,
+    Collecting,
+    /// The search is complete or incomplete.
+    Idle,
+}
+
+#[derive(Default)]
+pub(crate) struct Searcher {
+    queries: BTreeMap<QueryId, OwnQuery>,
+    /// When each query was sent, oldest first.
+    sent: VecDeque<(Time, QueryId)>,
+    searches: BTreeMap<SearchId, Search>,
+    /// The locators that wait for an entry.
+    due_locators: Vec<ContentHash>,
+    /// No search needs attention before this time.
+    poll_at: Option<Time>,
+    search_count: u64,
+    pub(crate) sent_query_count: u64,
+    pub(crate) sent_locator_count: u64,
+}
+
+impl Searcher {
+    pub(crate) fn start_search(
+        &mut self,
+        context: &mut Context<'_>,
+        text: &str,
+    ) -> Result<SearchId, SearchError> {
+        if text.len() > MAX_SEARCH_LEN {
+            return Err(SearchError::TooLong);
+        }
+        let terms = extract_terms(text);
+        if terms.is_empty() {
+            return Err(SearchError::NoTerms);
+        }
+        self.search_count += 1;
+        let id = SearchId(self.search_count);
+        let own_files = context.storage.find_by_terms(&terms, MAX_OWN_RESULT_COUNT, 0).files;
+        let to_event = |file| Event::SearchResult { search: id, file };
+        context.events.extend(own_files.into_iter().map(to_event));
+        let expires_at = context.now + IDLE_TIMEOUT;
+        let search =
+            Search { terms, paging: Paging::new(), phase: Phase::Due, state: None, expires_at };
+        self.searches.insert(id, search);
+        self.advance_search(context, id);
+        Ok(id)
+    }
+
+    /// Resumes an incomplete search, and returns whether it can find more.
+    pub(crate) fn continue_search(&mut self, context: &mut Context<'_>, id: SearchId) -> bool {
+        let Some(search) = self.searches.get_mut(&id) else { return false };
+        if search.state == Some(SearchState::Incomplete) && search.paging.extend() {
+            search.set_state(context, id, SearchState::Paging);
+        }
+        let is_running = search.phase != Phase::Idle;
+        self.advance_search(context, id);
+        is_running
+    }
+
+    pub(crate) fn stop_search(&mut self, search: SearchId) {
+        self.searches.remove(&search);
+    }
+
+    pub(crate) fn send_locator(&mut self, context: &mut Context<'_>, hash: ContentHash) {
+        let (key, public_key) = QueryKey::generate(context.rng);
+        let body = QueryBody::new(Scope::LOCATOR, public_key, Target(hash.to_locator().0));
+        match self.send_query(context, Goal::File(hash), key, body) {
+            Some(()) => self.sent_locator_count += 1,
+            None => self.due_locators.push(hash),
+        }
+    }
+
+    /// Schedules again the recent queries whose hits would have come through `entry`.
+    pub(crate) fn handle_entry_lost(&mut self, now: Time, entry: LinkId) {
+        for (_, id) in self.sent.iter().rev().take_while(|(at, _)| now - *at < MAX_RESENT_AGE) {
+            match self.queries.get(id).filter(|query| query.entry == entry).map(|it| &it.goal) {
+                Some(Goal::File(hash)) if !self.due_locators.contains(hash) => {
+                    self.due_locators.push(*hash);
+                }
+                Some(Goal::Terms { search, .. }) => {
+                    self.searches.entry(*search).and_modify(|search| search.phase = Phase::Due);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Sends what has waited for an entry, if there is one now.
+    pub(crate) fn handle_entry_change(&mut self, context: &mut Context<'_>) {
+        self.poll_at = Some(context.now);
+        for hash in std::mem::take(&mut self.due_locators) {
+            self.send_locator(context, hash);
+        }
+    }
+
+    /// Opens a hit that arrived on `link`, reports it, and returns the way to its source.
+    pub(crate) fn handle_hit(
+        &mut self,
+        context: &mut Context<'_>,
+        link: LinkId,
+        mut cell: Cell,
+    ) -> Option<Source> {
+        let query = self.queries.get_mut(&cell.label).filter(|it| it.hit_count < MAX_HIT_COUNT)?;
+        let hit = Hit::open(cell.body.as_mut_slice(), &query.key)?;
+        query.hit_count += 1;
+        match &query.goal {
+            Goal::File(hash) if *hash != hit.file.hash => return None,
+            Goal::File(_) => {}
+            Goal::Terms { search: id, terms } => {
+                // The query carried only the first terms, and the source may lie.
+                let file_terms = extract_file_terms(&hit.file);
+                let is_match = hit.is_cut() || terms.iter().all(|term| file_terms.contains(term));
+                if let Some(search) = self.searches.get_mut(id) {
+                    search.paging.record_hit(context.now, hit.file.hash, hit.has_more);
+                    if search.phase == Phase::Idle && search.state == Some(SearchState::Complete) {
+                        search.phase = Phase::Collecting;
+                    }
+                    self.poll_at = self.poll_at.into_iter().chain([search.get_timeout()]).min();
+                    let event = Event::SearchResult { search: *id, file: hit.file.clone() };
+                    context.events.extend(is_match.then_some(event));
+                }
+                if !is_match {
+                    return None;
+                }
+            }
+        }
+        let path = Path::from_reverse(link, cell.reverse, query.hops, context.rng);
+        Some(Source::new(context.now, hit.file, hit.grant, path, cell.marks))
+    }
+
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context<'_>) {
+        let now = context.now;
+        while let Some((_, id)) = self.sent.pop_front_if(|(at, _)| now - *at >= HIT_TIMEOUT) {
+            self.queries.remove(&id);
+        }
+        if self.poll_at.take_if(|poll_at| *poll_at <= now).is_some() {
+            self.searches.retain(|_, search| now < search.expires_at);
+            for id in Vec::from_iter(self.searches.keys().copied()) {
+                self.advance_search(context, id);
+            }
+        }
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Time> {
+        self.sent.front().map(|&(at, _)| at + HIT_TIMEOUT).into_iter().chain(self.poll_at).min()
+    }
+
+    pub(crate) fn count_records(&self) -> usize {
+        self.queries.len() + self.searches.len()
+    }
+
+    /// Ends a search's round if it is over, and starts the next if one is due.
+    fn advance_search(&mut self, context: &mut Context<'_>, id: SearchId) -> Option<()> {
+        let now = context.now;
+        let search = self.searches.get_mut(&id)?;
+        if search.phase == Phase::Collecting && now >= search.paging.get_round_end() {
+            let state = search.paging.end_round();
+            search.set_state(context, id, state);
+        }
+        let mut query = None;
+        if search.phase == Phase::Due && context.entries.get_active().is_some() {
+            let (key, public_key) = QueryKey::generate(context.rng);
+            let mut body =
+                QueryBody::new(Scope::SAMPLE, public_key, Target::from_terms(&search.terms));
+            if let Some(quota) = search.paging.get_quota() {
+                body.scope = Scope::PAGE;
+                body.extension =
+                    PageRequest::encode(quota, &public_key, search.paging.found.iter());
+            }
+            search.paging.start_round(now);
+            (search.phase, search.expires_at) = (Phase::Collecting, now + HIT_TIMEOUT);
+            query = Some((Goal::Terms { search: id, terms: search.terms.clone() }, key, body));
+        }
+        self.poll_at = self.poll_at.into_iter().chain([search.get_timeout()]).min();
+        let (goal, key, body) = query?;
+        self.send_query(context, goal, key, body)
+    }
+
+    fn send_query(
+        &mut self,
+        context: &mut Context<'_>,
+        goal: Goal,
+        key: QueryKey,
+        body: QueryBody,
+    ) -> Option<()> {
+        let (id, entry, hops) = context.flood(body)?;
+        self.sent_query_count += 1;
+        if self.sent.len() == MAX_QUERY_COUNT
+            && let Some((_, oldest)) = self.sent.pop_front()
+        {
+            self.queries.remove(&oldest);
+        }
+        self.queries.insert(id, OwnQuery { goal, key, hops, entry, hit_count: 0 });
+        self.sent.push_back((context.now, id));
+        Some(())
+    }
+}
+
+impl Search {
+    fn set_state(&mut self, context: &mut Context<'_>, id: SearchId, state: SearchState) {
+        self.phase = if state == SearchState::Paging { Phase::Due } else { Phase::Idle };
+        if state != SearchState::Complete {
+            self.expires_at = context.now + IDLE_TIMEOUT;
+        }
+        if self.state.replace(state) != Some(state) {
+            context.events.push_back(Event::SearchProgress { search: id, state });
+        }
+    }
+
+    fn get_timeout(&self) -> Time {
+        match self.phase {
+            // Hits that never stop must not keep a round from ending before its search does.
+            Phase::Collecting => self.paging.get_round_end().min(self.expires_at),
+            Phase::Due | Phase::Idle => self.expires_at,
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! The relay as an entry: the summaries for its clients, and the queries that they request.
+//!
+//! These are transmit queues like the flood's. An entry keeps nothing about its clients' files.
+
+use std::collections::VecDeque;
+
+use super::flood::{Allowance, Pool, Serial};
+use crate::route::{Router, SealedHead};
+use crate::wire::{MAX_LIST_LEN, ScopeSet, SearchMessage, Summary};
+use crate::{LinkId, Tuning};
+
+/// The endpoint of a friend whose link is up.
+pub(super) struct Client {
+    /// The number of the client link.
+    pub(super) link: LinkId,
+    /// What it subscribes to, while this relay is its active entry.
+    pub(super) scopes: Option<ScopeSet>,
+    pub(super) allowance: Allowance,
+    /// Sorted by serial. The head is taken when the query is requested.
+    queued: VecDeque<(Serial, Option<SealedHead>)>,
+    /// The first serial that is not summarized, and the first that waits for the next tick.
+    next_serial: Serial,
+    end_serial: Serial,
+    requested: VecDeque<(Serial, SealedHead)>,
+}
+
+impl Client {
+    pub(super) fn new(link: LinkId, tuning: &Tuning) -> Self {
+        Self {
+            link,
+            scopes: None,
+            allowance: Allowance::new(tuning),
+            queued: VecDeque::new(),
+            next_serial: 0,
+            end_serial: 0,
+            requested: VecDeque::new(),
+        }
+    }
+
+    /// Queues the summary of the pool's newest query.
+    pub(super) fn push(&mut self, serial: Serial, head: SealedHead) {
+        self.queued.push_back((serial, Some(head)));
+    }
+
+    /// Handles the request for the query whose serial ends in `short_serial`.
+    pub(super) fn handle_request(&mut self, short_serial: u16) -> Option<()> {
+        let first = self.queued.front()?.0;
+        let serial = first + Serial::from(short_serial.wrapping_sub(first as u16));
+        let index = self.queued.binary_search_by_key(&serial, |&(serial, _)| serial).ok()?;
+        self.requested.push_back((serial, self.queued[index].1.take()?));
+        Some(())
+    }
+
+    /// Releases the summaries that have accumulated since the last tick.
+    pub(super) fn handle_tick(&mut self) {
+        self.end_serial = self.queued.back().map_or(self.end_serial, |(serial, _)| serial + 1);
+    }
+
+    pub(super) fn remove_expired(&mut self, pool: &Pool) {
+        while self.queued.pop_front_if(|(serial, _)| pool.is_expired(*serial)).is_some() {}
+        self.requested.retain(|(serial, _)| !pool.is_expired(*serial));
+    }
+
+    pub(super) fn has_message(&self) -> bool {
+        self.next_serial < self.end_serial || !self.requested.is_empty()
+    }
+
+    pub(super) fn poll_message(&mut self, pool: &Pool, router: &Router) -> Option<SearchMessage> {
+        while let Some((serial, head)) = self.requested.pop_front() {
+            if let Some(query) = pool.seal(serial, head, self.link, router) {
+                return Some(SearchMessage::Query(query));
+            }
+        }
+        let start = self.queued.partition_point(|&(serial, _)| serial < self.next_serial);
+        let mut serials = (self.queued.range(start..).map(|&(serial, _)| serial))
+            .take_while(|&serial| serial < self.end_serial);
+        let summarize = |serial| {
+            let body = &pool.get(serial)?.query.body;
+            Some(Summary { serial: serial as u16, scope: body.scope, target: body.target })
+        };
+        let summaries: Vec<_> = serials.by_ref().filter_map(summarize).take(MAX_LIST_LEN).collect();
+        self.next_serial = serials.next().unwrap_or(self.end_serial);
+        (!summaries.is_empty()).then_some(SearchMessage::Summaries(summaries))
+    }
+}

@@ -1,0 +1,86 @@
+//! The network's time, by which a query's proof of work expires.
+//!
+//! A node whose own clock is wrong follows its friends, and a minority of friends moves nothing.
+
+use std::time::Duration;
+
+use crate::time::WallClock;
+use crate::wire::{EPOCH_S, to_epoch};
+use crate::{LinkId, Time};
+
+#[derive(Default)]
+pub(super) struct NetworkClock {
+    pub(super) own: WallClock,
+    friends: Vec<(LinkId, WallClock)>,
+}
+
+impl NetworkClock {
+    pub(super) fn set_friend(&mut self, link: LinkId, clock: WallClock) {
+        self.remove_friend(link);
+        self.friends.push((link, clock));
+    }
+
+    pub(super) fn remove_friend(&mut self, link: LinkId) {
+        self.friends.retain(|(other, _)| *other != link);
+    }
+
+    /// Returns the median of the friends' clocks, in seconds since 1970. The own one breaks a tie.
+    pub(super) fn get_unix_time(&self, now: Time) -> u64 {
+        let own = self.friends.len().is_multiple_of(2).then_some(&self.own);
+        let clocks = self.friends.iter().map(|(_, clock)| clock).chain(own);
+        let mut times: Vec<u64> = clocks.map(|clock| clock.read(now)).collect();
+        let middle = times.len() / 2;
+        *times.select_nth_unstable(middle).1
+    }
+
+    /// Returns whether `epoch` is within `tolerance` of the own clock, or of half of the friends'.
+    pub(super) fn is_current(&self, now: Time, epoch: u16, tolerance: Duration) -> bool {
+        let agrees = |clock: &WallClock| {
+            let unix_s = clock.read(now);
+            let epoch_count = i64::from(to_epoch(unix_s).wrapping_sub(epoch).cast_signed());
+            let since_middle_s = (unix_s % EPOCH_S) as i64 - EPOCH_S as i64 / 2;
+            (epoch_count * EPOCH_S as i64 + since_middle_s).unsigned_abs() <= tolerance.as_secs()
+        };
+        agrees(&self.own)
+            || 2 * self.friends.iter().filter(|(_, clock)| agrees(clock)).count()
+                >= self.friends.len().max(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const UNIX_S: u64 = 1_800_000_000;
+    const DAY_S: u64 = 86_400;
+
+    fn create_clock(own_s: u64, friend_times_s: &[u64]) -> NetworkClock {
+        let mut clock =
+            NetworkClock { own: WallClock::new(Time::ZERO, own_s), friends: Vec::new() };
+        for (index, &unix_s) in (0..).zip(friend_times_s) {
+            clock.set_friend(LinkId::from_bytes([index; 6]), WallClock::new(Time::ZERO, unix_s));
+        }
+        clock
+    }
+
+    fn accepts(clock: &NetworkClock, unix_s: u64) -> bool {
+        clock.is_current(Time::ZERO, to_epoch(unix_s), Duration::from_secs(3600))
+    }
+
+    #[test]
+    fn node_with_a_wrong_clock_follows_its_friends() {
+        for friend_count in 1..5 {
+            let clock = create_clock(0, &vec![UNIX_S; friend_count]);
+            assert_eq!(clock.get_unix_time(Time::ZERO), UNIX_S);
+            assert!(accepts(&clock, UNIX_S));
+        }
+    }
+
+    #[test]
+    fn one_friend_cannot_revive_expired_work() {
+        let clock = create_clock(UNIX_S, &[UNIX_S, UNIX_S - DAY_S, UNIX_S]);
+        assert_eq!(clock.get_unix_time(Time::ZERO), UNIX_S);
+        assert!(accepts(&clock, UNIX_S - 1800) && accepts(&clock, UNIX_S + 1800));
+        assert!(!accepts(&clock, UNIX_S - DAY_S) && !accepts(&clock, UNIX_S + 7200));
+    }
+}

@@ -1,0 +1,52 @@
+//! The rate at which one link may add queries that no other friend offers.
+//!
+//! A link to the rest of the network looks like a flooder, so the allowance is large while the
+//! other links add little. It shrinks as they add more. What a flooder injects at one friend
+//! reaches its other friends by the flood, so its total is bounded whatever work it does.
+
+use std::time::Duration;
+
+use crate::rate::{RateMeter, TokenBucket};
+use crate::{Time, Tuning};
+
+/// How much one query from elsewhere lowers the allowance.
+const DISPLACEMENT: f64 = 1.5;
+
+/// The least allowance, as a share of the full one and of the queries from elsewhere.
+const MIN_SHARE: f64 = 0.025;
+
+/// The time for which an unused allowance accumulates.
+const BURST_S: f64 = 4.0;
+
+pub(super) const RATE_TIME_CONSTANT: Duration = Duration::from_secs(1);
+
+pub(crate) struct Allowance {
+    full_rate: f64,
+    bucket: TokenBucket,
+    /// The queries that this link has added.
+    added: RateMeter,
+}
+
+impl Allowance {
+    pub(crate) fn new(tuning: &Tuning) -> Self {
+        let full_rate = tuning.max_link_queries_per_s;
+        let bucket = TokenBucket::new(full_rate, full_rate);
+        Self { full_rate, bucket, added: RateMeter::new(RATE_TIME_CONSTANT) }
+    }
+
+    /// Takes one query from the allowance, unless that leaves less than `reserve` of its burst.
+    ///
+    /// `total_rate` is that of the queries from all links.
+    pub(super) fn try_take(&mut self, now: Time, total_rate: f64, reserve: f64) -> bool {
+        let other_rate = (total_rate - self.added.get_rate(now)).max(0.0);
+        let min_rate = MIN_SHARE * self.full_rate.max(other_rate);
+        let rate = (self.full_rate - DISPLACEMENT * other_rate).max(min_rate);
+        let burst = rate.max(min_rate * BURST_S);
+        self.bucket.set_rate(rate, burst);
+        self.bucket.refill(now) >= reserve * burst && self.bucket.try_take_one(now)
+    }
+
+    pub(super) fn record_added(&mut self, now: Time) {
+        self.added.record(now, 1);
+    }
+}

@@ -1,0 +1,63 @@
+//! How long a relay holds a query before it offers it.
+//!
+//! A route follows the copy of the query that arrived first. So a relay with little spare capacity
+//! waits, and routes form around it. The wait is relative to what its friends have to spare,
+//! because where all lines are slow, waiting steers nothing and only delays the search.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+use crate::rate::MBIT;
+use crate::route::draw_exponential;
+use crate::{Time, Tuning};
+
+/// Leaves time for the offer, its answer and the query within the queue's limit.
+const MAX_HOLD: Duration = Duration::from_millis(1250);
+
+/// The distribution of a hold: an offset, plus an exponential time that varies the routes.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Hold {
+    offset: Duration,
+    mean_jitter: Duration,
+}
+
+impl Hold {
+    /// So long that a friend requests the query only if nobody else supplies it.
+    pub(super) const LAST: Self =
+        Self { offset: Duration::from_millis(1100), mean_jitter: Duration::ZERO };
+
+    /// Returns the hold of a relay that has `spare_rate`, and whose friends have `friend_rates`.
+    pub(super) fn new(spare_rate: f64, mut friend_rates: Vec<f64>, tuning: &Tuning) -> Self {
+        friend_rates.sort_unstable_by(|a, b| b.total_cmp(a));
+        // Not the highest, which one friend could set.
+        let reference = friend_rates.get(1).copied().unwrap_or(0.0);
+        let reference = reference.min(tuning.ample_spare_mbit * MBIT);
+        let shortage = (reference / spare_rate.max(1.0) - 1.0).max(0.0);
+        let offset_ms = (tuning.hold_unit_ms * shortage).min(tuning.max_hold_offset_ms);
+        let jitter_ms = tuning.hold_jitter_ms + tuning.hold_jitter_share * offset_ms;
+        let to_duration = |millis: f64| Duration::from_secs_f64(millis / 1000.0);
+        Self { offset: to_duration(offset_ms), mean_jitter: to_duration(jitter_ms) }
+    }
+
+    pub(super) fn draw(self, rng: &mut impl Rng) -> Duration {
+        self.offset + draw_exponential(self.mean_jitter, MAX_HOLD.saturating_sub(self.offset), rng)
+    }
+}
+
+/// The relay's spare capacity, averaged so that one burst does not move the routes.
+#[derive(Default)]
+pub(super) struct SpareRate {
+    pub(super) mean: f64,
+    updated_at: Option<Time>,
+}
+
+impl SpareRate {
+    const TIME_CONSTANT: Duration = Duration::from_millis(700);
+
+    pub(super) fn record(&mut self, now: Time, rate: f64) {
+        let elapsed = self.updated_at.replace(now).map_or(Duration::MAX, |at| now - at);
+        let retained = (-elapsed.div_duration_f64(Self::TIME_CONSTANT)).exp();
+        self.mean = (rate + (self.mean - rate) * retained).max(0.0);
+    }
+}

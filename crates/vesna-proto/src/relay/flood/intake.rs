@@ -1,0 +1,107 @@
+//! One link's offers, from their arrival to that of their queries. Nothing stays for more than 2 s.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use super::Allowance;
+use crate::wire::{Answer, DecodeError, MAX_LIST_LEN, QueryId};
+use crate::{MAX_QUEUE_DELAY, Time, Tuning};
+
+/// The most answers that wait for a friend that sends offers and does not read.
+const MAX_ANSWER_COUNT: usize = 1 << 16;
+
+/// The most offers that are requested and not delivered, and the most that are deferred.
+const MAX_WAITING_COUNT: usize = 4096;
+
+/// The share of undelivered requests above which other friends are asked too.
+const MAX_UNDELIVERED_SHARE: f64 = 0.2;
+
+pub(super) struct Intake {
+    pub(super) allowance: Allowance,
+    answers: VecDeque<Answer>,
+    /// In the order in which the friend sends the queries.
+    requested: VecDeque<(Time, QueryId)>,
+    undelivered_share: f64,
+    /// The offers beyond the allowance, which wait for another friend to offer the same.
+    deferred: VecDeque<(Time, QueryId)>,
+    deferred_ids: BTreeSet<QueryId>,
+}
+
+impl Intake {
+    pub(super) fn new(tuning: &Tuning) -> Self {
+        Self {
+            allowance: Allowance::new(tuning),
+            answers: VecDeque::new(),
+            requested: VecDeque::new(),
+            undelivered_share: 0.0,
+            deferred: VecDeque::new(),
+            deferred_ids: BTreeSet::new(),
+        }
+    }
+
+    /// Queues the answer to the friend's next offer.
+    pub(super) fn push_answer(&mut self, answer: Answer) -> Result<(), DecodeError> {
+        if self.answers.len() == MAX_ANSWER_COUNT {
+            return Err(DecodeError::InvalidField("offer_count"));
+        }
+        self.answers.push_back(answer);
+        Ok(())
+    }
+
+    pub(super) fn take_answers(&mut self) -> Vec<Answer> {
+        self.answers.drain(..self.answers.len().min(MAX_LIST_LEN)).collect()
+    }
+
+    /// Records that `id` is requested, and returns the answer to its offer.
+    pub(super) fn request(&mut self, now: Time, id: QueryId) -> Answer {
+        if self.requested.len() == MAX_WAITING_COUNT {
+            return Answer::Drop;
+        }
+        self.requested.push_back((now, id));
+        Answer::Send
+    }
+
+    /// Records that `id` waits for a second offer, and returns the answer to its offer.
+    pub(super) fn defer(&mut self, now: Time, id: QueryId) -> Answer {
+        if self.deferred.len() < MAX_WAITING_COUNT && self.deferred_ids.insert(id) {
+            self.deferred.push_back((now, id));
+        }
+        Answer::Later
+    }
+
+    pub(super) fn is_deferred(&self, id: QueryId) -> bool {
+        self.deferred_ids.contains(&id)
+    }
+
+    /// Returns whether the query `id`, which has arrived, was requested on this link in time.
+    pub(super) fn accept(&mut self, id: QueryId) -> bool {
+        let Some(index) = self.requested.iter().position(|&(_, other)| other == id) else {
+            return false;
+        };
+        self.requested.drain(..=index);
+        (0..=index).for_each(|position| self.record_outcome(position == index));
+        true
+    }
+
+    /// Returns whether a request on this link is a reason to ask nobody else.
+    pub(super) fn is_reliable(&self) -> bool {
+        self.undelivered_share < MAX_UNDELIVERED_SHARE
+    }
+
+    pub(super) fn remove_expired(&mut self, now: Time) {
+        let is_expired = |(at, _): &mut (Time, QueryId)| now - *at >= MAX_QUEUE_DELAY;
+        while self.requested.pop_front_if(is_expired).is_some() {
+            self.record_outcome(false);
+        }
+        while let Some((_, id)) = self.deferred.pop_front_if(is_expired) {
+            self.deferred_ids.remove(&id);
+        }
+    }
+
+    pub(super) fn count_records(&self) -> usize {
+        self.answers.len() + self.requested.len() + self.deferred.len()
+    }
+
+    fn record_outcome(&mut self, is_delivered: bool) {
+        self.undelivered_share += (f64::from(!is_delivered) - self.undelivered_share) / 32.0;
+    }
+}

@@ -1,0 +1,91 @@
+//! The extension of a page query: how many hits each holder sends, and which files it leaves out.
+//!
+//! ```text
+//! quota (2) | Bloom filter of the files that the searcher has
+//! ```
+//!
+//! The filter is keyed by the query's public key, so a false positive hides a file from one page
+//! only.
+
+use super::query::MAX_EXTENSION_LEN;
+use crate::ContentHash;
+
+/// These give a false positive for one file in 300.
+const BITS_PER_FILE: usize = 12;
+const HASH_COUNT: usize = 8;
+
+/// The most files that a request can leave out.
+pub(crate) const MAX_EXCLUDED_COUNT: usize = (MAX_EXTENSION_LEN - 2) * 8 / BITS_PER_FILE;
+
+/// The unit of a filter's length. A short filter would have more false positives than planned.
+const FILTER_UNIT_LEN: usize = 32;
+
+pub(crate) struct PageRequest<'a> {
+    /// The most hits that one holder sends.
+    pub(crate) quota: usize,
+    public_key: &'a [u8; 32],
+    filter: &'a [u8],
+}
+
+impl<'a> PageRequest<'a> {
+    pub(crate) fn encode<'h>(
+        quota: u16,
+        public_key: &[u8; 32],
+        excluded: impl ExactSizeIterator<Item = &'h ContentHash>,
+    ) -> Box<[u8]> {
+        let len = (excluded.len() * BITS_PER_FILE / 8 + 1).next_multiple_of(FILTER_UNIT_LEN);
+        let mut filter = vec![0; len.min(MAX_EXTENSION_LEN - 2)];
+        for hash in excluded {
+            for (index, mask) in list_bits(public_key, hash, filter.len()) {
+                filter[index] |= mask;
+            }
+        }
+        [&quota.to_be_bytes()[..], &filter].concat().into()
+    }
+
+    pub(crate) fn decode(extension: &'a [u8], public_key: &'a [u8; 32]) -> Option<Self> {
+        let (quota, filter) = extension.split_first_chunk()?;
+        let quota = u16::from_be_bytes(*quota).into();
+        (!filter.is_empty()).then_some(Self { quota, public_key, filter })
+    }
+
+    pub(crate) fn excludes(&self, hash: &ContentHash) -> bool {
+        let bits = list_bits(self.public_key, hash, self.filter.len());
+        bits.into_iter().all(|(index, mask)| self.filter[index] & mask != 0)
+    }
+
+    /// Returns an upper bound of the number of files that an honest searcher has left out.
+    pub(crate) fn count_excluded(&self) -> usize {
+        self.filter.len() * 8 / BITS_PER_FILE
+    }
+}
+
+/// Returns the byte index and the mask of each of a file's bits.
+fn list_bits(key: &[u8; 32], hash: &ContentHash, filter_len: usize) -> [(usize, u8); HASH_COUNT] {
+    let digest = blake3::keyed_hash(key, &hash.0);
+    std::array::from_fn(|index| {
+        let word = u32::from_be_bytes(digest.as_bytes().as_chunks().0[index]) as usize;
+        (word / 8 % filter_len, 1 << (word % 8))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn filter_excludes_the_known_files_and_few_others() {
+        let create_hash = |index: usize| ContentHash(blake3::hash(&index.to_be_bytes()).into());
+        for count in [0, 1, 300, MAX_EXCLUDED_COUNT] {
+            let known: Vec<_> = (0..count).map(create_hash).collect();
+            let extension = PageRequest::encode(7, &[1; 32], known.iter());
+            assert!(extension.len() <= MAX_EXTENSION_LEN);
+            let request = PageRequest::decode(&extension, &[1; 32]).unwrap();
+            assert!(request.quota == 7 && request.count_excluded() >= count);
+            assert!(known.iter().all(|hash| request.excludes(hash)));
+            let others = (count..count + 20_000).map(create_hash);
+            let false_count = others.filter(|hash| request.excludes(hash)).count();
+            assert!(false_count <= 100, "{false_count} false positives beside {count} files");
+        }
+    }
+}
