@@ -5,7 +5,7 @@ Each node has its own network namespace and is set up through the command line a
 runs inside private PID, mount and network namespaces, so nothing outlives this script and no packet
 leaves it. Prints one JSON object for each download, then one summary for each size.
 
-Requires root and the Debian packages iproute2, ethtool, b3sum, vde-switch and vde-wirefilter.
+Requires root and the Debian packages iproute2, nftables, ethtool, b3sum, vde-switch and vde-wirefilter.
 """
 
 import argparse
@@ -173,6 +173,15 @@ class Node:
         return cpu_s, int(fields[24]) * os.sysconf("SC_PAGE_SIZE")
 
 
+def drop_udp(index: int, congestion_control: str) -> None:
+    """Make a host drop all UDP, and select the congestion control of its TCP connections."""
+    chain = "chain input { type filter hook input priority 0; meta l4proto udp drop; }"
+    rules = f"table inet censor {{ {chain}; }}"
+    subprocess.run(["ip", "netns", "exec", f"node{index}", "nft", rules], check=True)
+    device = f"dev home{index} congctl {congestion_control}"
+    run_commands(f"ip -n node{index} route change 192.0.2.0/24 {device}")
+
+
 def connect_line(nodes: list[Node]) -> None:
     for inviter, invitee in pairwise(nodes):
         [invite] = inviter.run_command("friend", "invite", "next")
@@ -238,6 +247,9 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=Path, default=default_binary)
     parser.add_argument("--links", choices=["home", "unshaped"], default="home")
+    parser.add_argument(
+        "--tcp", choices=["cubic", "bbr"], help="drop UDP, and use this congestion control on TCP"
+    )
     parser.add_argument("--sizes-mb", type=int, nargs="+", default=[5, 20, 200])
     parser.add_argument("--run-count", type=int, default=3, help="downloads of each size")
     arguments = parser.parse_args()
@@ -265,6 +277,8 @@ def main() -> None:
         Node(arguments.binary.resolve(), Path(directory), *network.add_host(index))
         for index in range(NODE_COUNT)
     ]
+    for index in range(NODE_COUNT if arguments.tcp else 0):
+        drop_udp(index, arguments.tcp)
     connect_line(nodes)
     measure_sizes(nodes, arguments.sizes_mb, arguments.run_count)
 

@@ -61,7 +61,7 @@ test("an invite is made by keyboard, and its QR code holds the code", async () =
   await activateByKeyboard(page, "Copy the code");
   await page.getByText("Copied").waitFor();
   code = await readClipboard(page);
-  assert.match(code, /^vesna-/);
+  assert.match(code, /^[0-9a-z]{112,}$/);
   assert.equal(await scanQrCode(page), code);
   await checkLayout(page, "invite");
 });

@@ -39,15 +39,30 @@ def start_triangle(network, ip_version=4, is_anna_symmetric=False):
     return anna, boris, vera
 
 
-def fetch_file(source, downloader):
-    content = os.urandom(300_000)
+def wait_for_transport(first, second, expected):
+    wait_until(
+        lambda: (
+            first.get_friend(second)["transport"]
+            == second.get_friend(first)["transport"]
+            == expected
+        ),
+        f"{first.friend_name} and {second.friend_name} are connected over {expected}",
+    )
+
+
+def fetch_file(source, downloader, size=300_000, interrupt=lambda: None):
+    """`interrupt` is called once `vesna get` has started."""
+    content = os.urandom(size)
     share = source.directory.with_name("share")
     share.mkdir()
     (share / "interview.mp3").write_bytes(content)
     source.run_vesna("share", "add", share)
     [file] = source.query_json("share", "files")
     output_path = share.with_name("output")
-    downloader.run_vesna("get", file["hash"], "--output", output_path)
+    with ThreadPoolExecutor() as executor:
+        result = executor.submit(downloader.run_vesna, "get", file["hash"], "--output", output_path)
+        interrupt()
+        result.result()
     assert output_path.read_bytes() == content
 
 
@@ -160,6 +175,90 @@ def test_port_mapping_without_upnp_is_reported(network):
     wait_until(
         lambda: anna.get_status()["port_mapping"]["state"] == "failed", "the failure is reported"
     )
+
+
+def test_udp_dropped_at_either_or_both_ends_falls_back_to_tcp(network):
+    anna, vera = network.add_home_host("anna", is_symmetric=True), network.add_public_host("vera")
+    anna.router.drop_udp()
+    anna.start()
+    vera.start()
+    make_friends(vera, anna)
+    wait_for_transport(anna, vera, "tcp")
+    anna.router.pass_udp()
+    wait_for_transport(anna, vera, "udp")
+    vera.drop_udp()
+    wait_for_transport(anna, vera, "tcp")
+    anna.router.drop_udp()
+    anna.stop()
+    anna.start()
+    wait_for_transport(anna, vera, "tcp")
+    fetch_file(anna, vera)
+
+
+def test_download_survives_the_loss_and_the_return_of_udp(network):
+    anna, vera = network.add_home_host("anna"), network.add_public_host("vera")
+    anna.start()
+    vera.start(upload_limit_kbit=2000)
+    make_friends(vera, anna)
+
+    def wait_for_progress():
+        def count_bytes():
+            return sum(row["verified_bytes"] for row in anna.query_json("download", "list"))
+
+        start_count = count_bytes()
+        wait_until(lambda: count_bytes() > start_count + 200_000, "the download has moved")
+
+    def switch_transports():
+        wait_for_progress()
+        for change, transport in ((anna.router.drop_udp, "tcp"), (anna.router.pass_udp, "udp")):
+            change()
+            wait_for_transport(anna, vera, transport)
+            wait_for_progress()
+
+    fetch_file(vera, anna, 8_000_000, switch_transports)
+
+
+def test_two_nats_without_udp_connect_through_port_mapping(network):
+    anna, boris = network.add_home_host("anna"), network.add_home_host("boris")
+    boris.router.start_upnp_mock()
+    for host in (anna, boris):
+        host.router.drop_udp()
+        host.start(port_mapping=host is boris)
+    wait_until(lambda: boris.get_status()["port_mapping"]["state"] == "mapped", "the port is open")
+    make_friends(boris, anna)
+    wait_for_transport(anna, boris, "tcp")
+    fetch_file(anna, boris)
+
+
+def test_proxy_hides_the_address_of_its_user(network):
+    anna, vera = network.add_home_host("anna"), network.add_public_host("vera")
+    proxy = network.add_public_host("proxy")
+    proxy.set_host_names({"vera.example": vera.public_ip})
+    rule = f"ip saddr {anna.router.public_ip} counter"
+    chain = f"chain input {{ type filter hook input priority filter; {rule}; }}"
+    vera.run("nft", f"table inet observer {{ {chain}; }}")
+    anna.start(proxy=f"socks5://{proxy.public_ip}:1080")
+    vera.start(advertised_addresses=["vera.example"])
+    anna.accept_invite(vera, vera.create_invite(anna))
+    wait_until(
+        lambda: anna.get_friend(vera)["problem"] == "proxy_unreachable", "the proxy is reported"
+    )
+    proxy.spawn("microsocks", "-p", "1080", stderr=subprocess.DEVNULL)
+    wait_for_transport(anna, vera, "tcp")
+    fetch_file(vera, anna)
+    assert "packets 0 " in vera.run("nft", "list", "table", "inet", "observer")
+    assert anna.get_status()["addresses"] == []
+
+
+def test_tcp_port_answers_as_a_web_server_without_content(network):
+    vera, client = network.add_public_host("vera"), network.add_public_host("client")
+    vera.start()
+    url = f"https://{vera.public_ip}:{PORT}/"
+    for options in (["--tlsv1.3"], ["--tls-max", "1.2"]):
+        curl = ["curl", "--noproxy", "*", "--insecure", "--verbose", "--stderr", "-"]
+        output = client.run(*curl, *options, url)
+        assert "HTTP/1.1 404 Not Found" in output
+        assert "vesna" not in output.lower()
 
 
 def test_invite_has_no_address_that_a_vpn_hides(network):

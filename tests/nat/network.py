@@ -23,7 +23,7 @@ ROUTER_RULES = """
 table inet router {{
     chain input {{
         type filter hook input priority filter
-        iifname "wan" meta l4proto udp counter drop
+        iifname "wan" meta l4proto {{ udp, tcp }} counter drop
     }}
     chain forward {{
         type filter hook forward priority filter; policy drop
@@ -39,6 +39,19 @@ table inet router {{
         meta nfproto ipv4 oifname "wan" masquerade {flags}
     }}
 }}
+"""
+
+CENSOR_RULES = """
+table inet censor {
+    chain inbound {
+        type filter hook prerouting priority raw
+        iifname "wan" meta l4proto udp drop
+    }
+    chain outbound {
+        type filter hook postrouting priority filter
+        oifname "wan" meta l4proto udp drop
+    }
+}
 """
 
 
@@ -69,15 +82,22 @@ class Namespace:
     def run(self, *arguments, stdin_text=""):
         return run_command("ip", "netns", "exec", self.name, *arguments, stdin_text=stdin_text)
 
-    def spawn(self, *arguments):
+    def spawn(self, *arguments, stderr=None):
         process = subprocess.Popen(
-            ["ip", "netns", "exec", self.name, *arguments], stdin=subprocess.DEVNULL
+            ["ip", "netns", "exec", self.name, *arguments], stdin=subprocess.DEVNULL, stderr=stderr
         )
         self.network.processes.append(process)
         return process
 
     def configure(self, *commands):
         run_command("ip", "-n", self.name, "-batch", "-", stdin_text="\n".join(commands))
+
+    def drop_udp(self):
+        """Drops UDP in both directions, as a censor on the line does."""
+        self.run("nft", "-f", "-", stdin_text=CENSOR_RULES)
+
+    def pass_udp(self):
+        self.run("nft", "delete", "table", "inet", "censor")
 
     def connect(self, interface, peer, peer_interface):
         self.configure(

@@ -20,6 +20,9 @@ ARGUMENT_NAMES = {
     "DeletePortMapping": "RemoteHost ExternalPort Protocol",
 }
 
+# The nftables rule of each protocol's mapping.
+RULES: dict[str, str] = {}
+
 
 def format_action(action, names):
     arguments = "".join(
@@ -47,12 +50,14 @@ class Handler(BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers["Content-Length"])).decode()
         arguments = dict(re.findall(r"<New(\w+)>([^<]*)<", body))
         if action in ARGUMENT_NAMES:
-            script = "flush chain inet router port_mappings\n"
+            protocol = arguments["Protocol"].lower()
+            RULES.pop(protocol, None)
             if action == "AddPortMapping":
-                script += (
-                    'add rule inet router port_mappings iifname "wan" udp dport {ExternalPort} '
+                RULES[protocol] = (
+                    'add rule inet router port_mappings iifname "wan" {} dport {ExternalPort} '
                     "dnat ip to {InternalClient}:{InternalPort}"
-                ).format(**arguments)
+                ).format(protocol, **arguments)
+            script = "\n".join(["flush chain inet router port_mappings", *RULES.values()])
             subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
         self.send_xml(
             '<s:Envelope xmlns:s="http://schemas.xmlsoap.org/soap/envelope/"><s:Body>'

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use vesna_proto::{Lane, LinkId};
 
 use crate::friend::record::Friend;
@@ -71,6 +72,21 @@ impl Event {
     }
 }
 
+/// What carries a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Transport {
+    /// Datagrams that look random.
+    Udp,
+    /// TLS connections, while UDP does not get through or a proxy is set.
+    Tcp,
+}
+
+impl Transport {
+    /// In the order of preference.
+    pub(crate) const ALL: [Self; 2] = [Self::Udp, Self::Tcp];
+}
+
 /// Why a friend is not connected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OfflineReason {
@@ -83,6 +99,9 @@ pub enum OfflineReason {
     /// Nothing has arrived from the friend.
     #[error("no reply from any known address")]
     NoReply,
+    /// No SOCKS5 proxy without authentication answers at the proxy's address.
+    #[error("the proxy does not answer")]
+    ProxyUnreachable,
     /// The friend's packets arrive, but no handshake completes.
     #[error("the friend's packets arrive, but ours do not reach the friend")]
     OneWay,
@@ -108,7 +127,9 @@ pub enum OfflineReason {
 pub struct LinkStatus {
     /// `None` while the link is up.
     pub offline_reason: Option<OfflineReason>,
-    /// The friend's address, while the link is up.
+    /// `None` while the link is down.
+    pub transport: Option<Transport>,
+    /// The friend's address, while the link is up. The port is 0 if the friend dialed over TCP.
     pub address: Option<SocketAddr>,
     /// A number that the friend's node draws at each start, while the link is up.
     pub instance: Option<u64>,

@@ -1,4 +1,5 @@
-//! The connections between friends: masked, mutually authenticated QUIC on one UDP socket.
+//! The connections between friends: masked, mutually authenticated QUIC, on one UDP socket or
+//! inside TLS on TCP.
 //!
 //! One iteration of a node's loop:
 //!
@@ -23,11 +24,12 @@ mod transport;
 #[cfg(test)]
 mod vectors;
 
-pub use event::{Event, LinkStatus, OfflineReason, RateLimits, Stats};
+pub use event::{Event, LinkStatus, OfflineReason, RateLimits, Stats, Transport};
 pub use friend::address::{Address, ParseAddressError};
 pub use friend::identity::{Fingerprint, Identity};
 pub use friend::invite::{Invite, InviteError};
 pub use friend::record::Friend;
-pub use io::socket::{ReceivedBatch, SendBatch, Socket};
+pub use io::socket::{ByteStream, ReceivedBatch, SendBatch, Socket};
+pub use io::tcp::UdpTcpSocket;
 pub use io::udp::UdpSocket;
 pub use links::{Links, MessageSource};

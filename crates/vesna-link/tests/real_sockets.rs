@@ -1,18 +1,23 @@
-//! Links over UDP on the loopback interface.
+//! Links over UDP and TCP on the loopback interface.
 #![allow(clippy::unwrap_used)]
 
-use std::net::SocketAddr;
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::mpsc;
+use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use vesna_link::{Event, Friend, Identity, Links, SendBatch, Socket, UdpSocket};
+use vesna_link::{
+    Event, Friend, Identity, Links, SendBatch, Socket, Transport, UdpSocket, UdpTcpSocket,
+};
 use vesna_proto::{Lane, MAX_MESSAGE_LEN};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 
 struct Node {
-    socket: UdpSocket,
+    socket: UdpTcpSocket,
     links: Links,
     outbox: Vec<Vec<u8>>,
     inbox: Vec<Vec<u8>>,
@@ -37,12 +42,12 @@ impl Node {
     }
 }
 
-fn bind_socket(address: &str) -> UdpSocket {
-    UdpSocket::bind(address.parse().unwrap()).unwrap()
+fn bind_socket(address: &str) -> UdpTcpSocket {
+    UdpTcpSocket::bind(address.parse().unwrap()).unwrap()
 }
 
 /// Creates two friends. Only the second knows the other's address, which is on `first_ip`.
-fn create_nodes(sockets: [UdpSocket; 2], first_ip: &str) -> [Node; 2] {
+fn create_nodes(sockets: [UdpTcpSocket; 2], first_ip: &str) -> [Node; 2] {
     let mut rng = StdRng::seed_from_u64(1);
     let identities = [Identity::generate(&mut rng), Identity::generate(&mut rng)];
     let address = SocketAddr::new(first_ip.parse().unwrap(), sockets[0].get_local_address().port());
@@ -110,13 +115,67 @@ fn junk_and_plain_quic_get_no_reply() {
     stranger.receive(&mut |batch| panic!("reply of {} bytes", batch.contents.len())).unwrap();
 }
 
+/// Serves SOCKS5 requests for any target by connecting to `destination`, and reports the targets.
+fn start_proxy(destination: SocketAddr) -> (SocketAddr, mpsc::Receiver<Vec<u8>>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, (sender, requests)) = (listener.local_addr().unwrap(), mpsc::channel());
+    let serve = move |mut client: TcpStream| {
+        let mut buffer = [0; 300];
+        client.read_exact(&mut buffer[..3])?;
+        client.write_all(&[5, 0])?;
+        let len = client.read(&mut buffer)?;
+        let _ = sender.send(buffer[..len].to_vec());
+        let server = TcpStream::connect(destination)?;
+        client.write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0])?;
+        for (mut from, mut to) in [(client.try_clone()?, server.try_clone()?), (server, client)] {
+            thread::spawn(move || io::copy(&mut from, &mut to));
+        }
+        io::Result::Ok(())
+    };
+    thread::spawn(move || listener.incoming().flatten().for_each(|client| drop(serve(client))));
+    (address, requests)
+}
+
 #[test]
-fn a_waker_interrupts_a_wait_without_deadline() {
-    let mut socket = bind_socket("127.0.0.1:0");
+fn messages_cross_a_socks5_proxy_that_resolves_the_name() {
+    let sockets = [bind_socket("127.0.0.1:0"), bind_socket("127.0.0.1:0")];
+    let (proxy, requests) = start_proxy(sockets[0].get_local_address());
+    let mut nodes = create_nodes(sockets, "127.0.0.1");
+    let Node { links, friend, .. } = &mut nodes[1];
+    friend.addresses = vec!["friend.invalid:258".parse().unwrap()];
+    links.set_proxy(Instant::now(), Some(proxy));
+    links.add_friend(Instant::now(), friend.clone());
+    transfer_messages(&mut nodes, 500);
+    for node in &nodes {
+        let status = node.links.get_status(node.friend.get_link()).unwrap();
+        assert_eq!(status.transport, Some(Transport::Tcp));
+    }
+    assert_eq!(requests.recv().unwrap(), b"\x05\x01\x00\x03\x0efriend.invalid\x01\x02");
+}
+
+#[test]
+fn a_waker_interrupts_a_wait() {
+    let mut socket = UdpSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
     for wake_on_arrival in [false, true] {
-        let waker = socket.create_waker();
-        let thread = std::thread::spawn(move || waker.wake());
-        socket.wait(None, wake_on_arrival).unwrap();
+        let (waker, deadline) = (socket.create_waker(), Instant::now() + TIMEOUT);
+        let thread = thread::spawn(move || waker.wake());
+        socket.wait(Some(deadline), wake_on_arrival).unwrap();
+        assert!(Instant::now() < deadline, "the wait ended by its deadline");
         thread.join().unwrap();
+    }
+}
+
+#[test]
+fn a_waiting_datagram_ends_only_a_wait_for_arrivals() {
+    let mut socket = UdpSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let destination = socket.get_local_address();
+    for _ in 0..2 {
+        socket.send(&SendBatch { destination, contents: b"a", segment_len: 1 }).unwrap();
+        let deadline = Instant::now() + Duration::from_millis(20);
+        socket.wait(Some(deadline), false).unwrap();
+        assert!(Instant::now() >= deadline);
+        socket.wait(Some(deadline + TIMEOUT), true).unwrap();
+        assert!(Instant::now() < deadline + TIMEOUT, "the wait ended by its deadline");
+        socket.receive(&mut |_| {}).unwrap();
     }
 }

@@ -5,13 +5,13 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 
-/// The UDP port of [`Config::new`].
+/// The port of [`Config::new`].
 pub const DEFAULT_PORT: u16 = 47_474;
 
 /// The settings of a node. The caller stores them; all but `listen` can change while it runs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Config {
-    /// The address of the UDP socket. `[::]` accepts IPv4 too.
+    /// The address of the UDP socket and of the TCP listener. `[::]` accepts IPv4 too.
     pub listen: SocketAddr,
     /// Addresses that invites name before the detected ones: `host`, `host:port` or `[ipv6]:port`.
     /// The default port is the socket's.
@@ -33,6 +33,12 @@ pub struct Config {
     /// the port to the local network and leaves an entry in the router. Turn it on when a friend
     /// does not connect. See `journal/nat-traversal.md`.
     pub port_mapping: bool,
+    /// The SOCKS5 proxy through which all friends are dialed, as `IP:port`, or empty for none.
+    ///
+    /// It reaches friends from a network that blocks their addresses. It is off by default because
+    /// it needs a proxy and rules out UDP. See `journal/tcp-transport.md`.
+    #[serde(default)]
+    pub proxy: String,
 }
 
 impl Config {
@@ -47,6 +53,7 @@ impl Config {
             share_downloads: true,
             mirror_quota_bytes: 0,
             port_mapping: false,
+            proxy: String::new(),
         }
     }
 }

@@ -297,6 +297,7 @@ impl Friends {
         let own_fingerprint = self.identity.get_fingerprint();
         let fingerprint = entry.record.link.get_fingerprint();
         let reason = status.as_ref().and_then(|status| status.offline_reason);
+        let transport = status.as_ref().and_then(|status| status.transport);
         let round_trip_time = status.and_then(|status| status.round_trip_time);
         Ok(Friend {
             name: entry.record.name.clone(),
@@ -304,6 +305,7 @@ impl Friends {
             safety_number: fingerprint.map(|other| own_fingerprint.format_safety_number(other)),
             invite_expires_at_unix_s: entry.record.link.get_invite_expiry_time(),
             problem: (!entry.is_online).then(|| self.diagnose_problem(context, entry, reason)),
+            transport,
             round_trip_ms: round_trip_time.map(|time| time.as_millis() as u64),
         })
     }
@@ -319,6 +321,7 @@ impl Friends {
             Some(OfflineReason::InviteOpen) => ConnectionProblem::InvitePending,
             Some(OfflineReason::Closed) => ConnectionProblem::Stopped,
             Some(OfflineReason::WrongIdentity) => ConnectionProblem::WrongIdentity,
+            Some(OfflineReason::ProxyUnreachable) => ConnectionProblem::ProxyUnreachable,
             Some(OfflineReason::FriendOutdated) => ConnectionProblem::FriendOutdated,
             Some(OfflineReason::NodeOutdated) => ConnectionProblem::NodeOutdated,
             Some(OfflineReason::Malformed) => ConnectionProblem::ProtocolViolation,

@@ -44,6 +44,7 @@ pub use vesna_downloads::{
     CollectionSummary, Download, DownloadFailure, DownloadState, FailureCause, Label, Membership,
     NewRequest, Removal, StoredRequests,
 };
+pub use vesna_link::Transport;
 pub use vesna_proto::{BreakReason, ContentHash, DownloadError, FileInfo, Role, StallReason, Tags};
 pub use vesna_store::{
     ContentReader, LocalFile as LibraryFile, Offer, Omission, OmissionPage, OmissionReason,

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::thread::{self, JoinHandle};
 
-use vesna_link::{Identity, Socket, UdpSocket};
+use vesna_link::{Identity, Socket, UdpTcpSocket};
 use vesna_store::DataDirectory;
 
 use crate::channel::create_reply;
@@ -39,7 +39,7 @@ impl Node {
     ) -> Result<Self, Error> {
         // The directory comes first: "a node is running" explains more than "address in use".
         let directory = DataDirectory::open(data_directory, passphrase)?;
-        let socket = UdpSocket::bind(config.listen).map_err(|error| {
+        let socket = UdpTcpSocket::bind(config.listen).map_err(|error| {
             SystemError::from_failure(format!("listen on {}", config.listen), error)
         })?;
         Self::spawn_loop(directory, config, socket)

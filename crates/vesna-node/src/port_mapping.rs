@@ -1,10 +1,11 @@
-//! Asks the home router, by UPnP, to forward the node's UDP port.
+//! Asks the home router, by UPnP, to forward the node's port for UDP and TCP.
 
 use std::net::SocketAddr;
 use std::thread;
 use std::time::Duration;
 
-use igd_next::{Gateway, PortMappingProtocol, SearchOptions};
+use igd_next::PortMappingProtocol::{TCP, UDP};
+use igd_next::{Gateway, SearchOptions};
 
 use crate::PortMapping;
 use crate::interfaces::find_source_ip;
@@ -14,9 +15,6 @@ const LEASE_DURATION_S: u32 = 20 * 60;
 
 /// The period of renewals and of retries.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5 * 60);
-
-/// Routers show and log the description, so it does not name the program.
-const DESCRIPTION: &str = "UDP";
 
 /// How long a shutdown waits for the router to delete the entry.
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -52,7 +50,9 @@ impl PortMapper {
             }
             if let Some((gateway, address)) = mapping {
                 // If this fails, the lease expires.
-                let _ = gateway.remove_port(PortMappingProtocol::UDP, address.port());
+                for protocol in [UDP, TCP] {
+                    let _ = gateway.remove_port(protocol, address.port());
+                }
             }
         });
         Self { stop_sender, exit_receiver }
@@ -73,13 +73,15 @@ fn add_mapping(
     let gateway = igd_next::search_gateway(SearchOptions::default())
         .map_err(|error| format!("no router answers UPnP: {error}"))?;
     let local_address = SocketAddr::new(find_source_ip(gateway.addr.ip())?, port);
-    let protocol = PortMappingProtocol::UDP;
     let external_ip = gateway.get_external_ip()?;
+    // Routers show and log the descriptions, so these do not name the program.
     let external_port = gateway
-        .add_port(protocol, external_port, local_address, LEASE_DURATION_S, DESCRIPTION)
+        .add_port(UDP, external_port, local_address, LEASE_DURATION_S, "UDP")
         .map(|()| external_port)
-        .or_else(|_| {
-            gateway.add_any_port(protocol, local_address, LEASE_DURATION_S, DESCRIPTION)
-        })?;
+        .or_else(|_| gateway.add_any_port(UDP, local_address, LEASE_DURATION_S, "UDP"))?;
+    if let Err(error) = gateway.add_port(TCP, external_port, local_address, LEASE_DURATION_S, "TCP")
+    {
+        tracing::warn!(%error, "the router forwards the port for UDP, but not for TCP");
+    }
     Ok((gateway, SocketAddr::new(external_ip, external_port)))
 }

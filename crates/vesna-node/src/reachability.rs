@@ -16,12 +16,13 @@ use crate::friends::Friends;
 use crate::inbox::Inbox;
 use crate::interfaces::list_interface_addresses;
 use crate::port_mapping::PortMapper;
-use crate::{Error, PortMapping};
+use crate::{Config, Error, PortMapping};
 
 pub(crate) struct Reachability {
     /// The address that the socket is bound to.
     listen: SocketAddr,
     advertised_addresses: Vec<Address>,
+    has_proxy: bool,
     beacons: BeaconSchedule,
     port_mapping: PortMapping,
     port_mapper: Option<PortMapper>,
@@ -46,6 +47,7 @@ impl Reachability {
         Self {
             listen,
             advertised_addresses: Vec::new(),
+            has_proxy: false,
             beacons: BeaconSchedule::new(),
             port_mapping: PortMapping::Disabled,
             port_mapper: None,
@@ -73,9 +75,18 @@ impl Reachability {
         self.beacons.poll_timeout()
     }
 
-    pub(crate) fn set_advertised_addresses(&mut self, texts: &[String]) -> Result<(), Error> {
-        let addresses = texts.iter().map(|text| parse_advertised_address(text, self.listen.port()));
+    /// Applies the advertised addresses and the proxy, or neither if one is invalid.
+    pub(crate) fn set_addresses(
+        &mut self,
+        context: &mut Context,
+        config: &Config,
+    ) -> Result<(), Error> {
+        let proxy = parse_proxy(&config.proxy)?;
+        let texts = config.advertised_addresses.iter();
+        let addresses = texts.map(|text| parse_advertised_address(text, self.listen.port()));
         self.advertised_addresses = addresses.collect::<Result<_, _>>()?;
+        self.has_proxy = proxy.is_some();
+        context.links.set_proxy(context.now, proxy);
         Ok(())
     }
 
@@ -98,7 +109,9 @@ impl Reachability {
                 Address::Host(..) => None,
             })
             .collect();
-        addresses.extend(list_interface_addresses(self.listen));
+        if !self.has_proxy {
+            addresses.extend(list_interface_addresses(self.listen));
+        }
         context.links.set_local_addresses(addresses);
         context.links.set_mapped_address(match self.port_mapping {
             PortMapping::Mapped { address } => Some(address),
@@ -232,9 +245,35 @@ fn parse_advertised_address(text: &str, default_port: u16) -> Result<Address, Er
         .map_err(|_| SystemError::InvalidAddress { address: text.to_owned() }.into())
 }
 
+/// Parses a SOCKS5 proxy as other programs write it. Empty text is no proxy.
+fn parse_proxy(text: &str) -> Result<Option<SocketAddr>, Error> {
+    let lowercase = text.trim().to_lowercase().replace("localhost:", "127.0.0.1:");
+    let address = match lowercase.split_once("://") {
+        None if lowercase.is_empty() => return Ok(None),
+        Some(("socks" | "socks5" | "socks5h", address)) => address.trim_end_matches('/'),
+        _ => &lowercase,
+    };
+    match address.parse() {
+        Ok(Address::Ip(address)) => Ok(Some(address)),
+        _ => Err(SystemError::InvalidProxy { address: text.into() }.into()),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn proxy_is_an_ip_address_with_a_port_and_an_optional_scheme() {
+        for text in ["127.0.0.1:1080", " socks5://127.0.0.1:1080/ ", "SOCKS5h://localhost:1080"] {
+            assert_eq!(parse_proxy(text).unwrap(), Some(([127, 0, 0, 1], 1080).into()));
+        }
+        assert_eq!(parse_proxy(" ").unwrap(), None);
+        for text in ["127.0.0.1", "http://127.0.0.1:1", "a:b@127.0.0.1:1", "a.example:1", "[::1]:0"]
+        {
+            assert!(parse_proxy(text).is_err(), "{text:?}");
+        }
+    }
 
     #[test]
     fn advertised_address_takes_the_default_port_unless_it_names_one() {

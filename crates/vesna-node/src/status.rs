@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
+use vesna_link::Transport;
 
 use crate::CircuitBreak;
 
 /// The state of a node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
-    /// The address of the UDP socket.
+    /// The address of the UDP socket and of the TCP listener.
     pub listen: SocketAddr,
     /// The addresses that an invite would name.
     pub addresses: Vec<String>,
@@ -101,6 +102,8 @@ pub struct Friend {
     pub problem: Option<ConnectionProblem>,
     /// The link's round-trip time in milliseconds, while it is up.
     pub round_trip_ms: Option<u64>,
+    /// What carries the link, while it is up.
+    pub transport: Option<Transport>,
 }
 
 /// Why a friend is not connected. The message says what to try.
@@ -119,18 +122,20 @@ pub enum ConnectionProblem {
     InviteExpired,
     #[error(
         "the inviter does not answer; check that their node is running and that the code is \
-         unused, or send them an invite of your own"
+         unused; if both of you are behind routers, remove the invite, set `advertised_addresses` to \
+         each router's public IP address, and invite each other, or turn on port mapping"
     )]
     InviterUnreachable,
     #[error("the friend's host name does not resolve; check the name and your DNS settings")]
     HostNotFound,
     #[error(
         "the friend does not answer at any known address; their node may be stopped, or both \
-         routers may block incoming packets: turn on port mapping or forward the UDP port"
+         routers may block incoming packets: turn on port mapping or forward the port"
     )]
     NoResponse,
     #[error(
-        "no friend answers; check that this computer is online and that its network allows UDP"
+        "no friend answers; check that this computer is online; if its network blocks UDP, a friend \
+         must open a port, and if it blocks their addresses, set `proxy`"
     )]
     NetworkUnreachable,
     #[error("the friend's node was shut down; it connects again when it starts")]
@@ -144,6 +149,8 @@ pub enum ConnectionProblem {
          friend and exchange a new invite"
     )]
     WrongIdentity,
+    #[error("the proxy does not answer; start it, or correct `proxy` in the settings")]
+    ProxyUnreachable,
     #[error("the friend has not upgraded Vesna; the two of you connect again once they have")]
     FriendOutdated,
     #[error("the friend runs a newer version of Vesna; upgrade yours to connect again")]

@@ -35,6 +35,7 @@ struct ConfigFile {
     #[serde(with = "vesna_node::gigabytes")]
     mirror_quota_gb: u64,
     port_mapping: bool,
+    proxy: String,
 }
 
 impl Default for ConfigFile {
@@ -55,6 +56,7 @@ impl From<&Config> for ConfigFile {
             share_downloads: config.share_downloads,
             mirror_quota_gb: config.mirror_quota_bytes,
             port_mapping: config.port_mapping,
+            proxy: config.proxy.clone(),
         }
     }
 }
@@ -78,6 +80,7 @@ pub(crate) fn load(data_directory: &Path) -> Result<Config> {
         share_downloads: file.share_downloads,
         mirror_quota_bytes: file.mirror_quota_gb,
         port_mapping: file.port_mapping,
+        proxy: file.proxy,
     })
 }
 

@@ -1,7 +1,8 @@
 //! When the node's loop runs.
 //!
 //! A wake-up costs more than the packets that it handles, so a busy node ignores arrivals and reads
-//! its socket once a tick. Kernel timestamps keep delay samples exact all the same.
+//! its socket once a tick. Kernel timestamps keep delay samples exact all the same. A socket
+//! without them is read on every arrival.
 
 use std::time::{Duration, Instant};
 

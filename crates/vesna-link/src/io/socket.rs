@@ -1,11 +1,11 @@
-//! The datagram interface that [`Links`](crate::Links) drives.
+//! The network interface that [`Links`](crate::Links) drives.
 
-use std::io;
+use std::io::{self, Read, Write};
 use std::net::SocketAddr;
 use std::task::Waker;
 use std::time::Instant;
 
-/// An unreliable datagram socket, with the only blocking call of the node's loop.
+/// A datagram socket and, optionally, TCP, with the only blocking call of the node's loop.
 pub trait Socket {
     /// Sends `batch` without blocking. The caller treats an error as packet loss.
     fn send(&mut self, batch: &SendBatch<'_>) -> io::Result<()>;
@@ -15,8 +15,8 @@ pub trait Socket {
     /// Returns whether more may be waiting: one call does a bounded amount of work.
     fn receive(&mut self, handle: &mut dyn FnMut(ReceivedBatch<'_>)) -> io::Result<bool>;
 
-    /// Blocks until `deadline`, until a waker fires or, if `wake_on_arrival` is set, until a
-    /// datagram is waiting. It may return early. A wake before the call is not lost.
+    /// Blocks until `deadline`, until a waker fires, until a TCP socket becomes ready or, if
+    /// `wake_on_arrival` is set, until a datagram is waiting. It may return early. A wake before the call is not lost.
     fn wait(&mut self, deadline: Option<Instant>, wake_on_arrival: bool) -> io::Result<()>;
 
     /// Returns a handle with which any thread can interrupt [`Socket::wait`].
@@ -30,7 +30,28 @@ pub trait Socket {
     fn get_time(&self) -> Instant {
         Instant::now()
     }
+
+    /// Returns whether [`ReceivedBatch::arrival_time`] is exact however late a batch is read.
+    fn has_arrival_times(&self) -> bool {
+        true
+    }
+
+    /// Starts a TCP connection without blocking. By default there is no TCP, so a socket that
+    /// emulates a line cannot be bypassed.
+    fn connect_tcp(&mut self, _address: SocketAddr) -> io::Result<Box<dyn ByteStream>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Returns an incoming TCP connection and its source, or `WouldBlock`.
+    fn accept_tcp(&mut self) -> io::Result<(Box<dyn ByteStream>, SocketAddr)> {
+        Err(io::ErrorKind::WouldBlock.into())
+    }
 }
+
+/// A TCP connection whose calls fail with `WouldBlock` instead of blocking. Dropping it closes it.
+pub trait ByteStream: Read + Write + Send {}
+
+impl<T: Read + Write + Send> ByteStream for T {}
 
 /// Datagrams for one destination, stored back to back.
 #[derive(Clone, Copy, Debug)]

@@ -1,21 +1,16 @@
 //! The operating system's UDP socket, with segmentation offload and kernel receive timestamps.
 
 use std::io::{self, IoSliceMut};
-#[cfg(not(unix))]
-use std::net::UdpSocket as WakeSocket;
 use std::net::{IpAddr, SocketAddr};
-#[cfg(unix)]
-use std::os::unix::net::UnixDatagram as WakeSocket;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::{Wake, Waker};
-use std::time::{Instant, SystemTime};
+use std::task::Waker;
+use std::time::{Duration, Instant, SystemTime};
 
+use mio::Interest;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::{Domain, Type};
 
-use crate::io::socket::{ReceivedBatch, SendBatch, Socket};
+use super::poller::Poller;
+use super::socket::{ReceivedBatch, SendBatch, Socket};
 
 /// The kernel buffer to request in each direction. It holds what arrives between two reads.
 const KERNEL_BUFFER_LEN: usize = 4 << 20;
@@ -26,13 +21,21 @@ const SLOT_COUNT: usize = 16;
 /// The longest batch that receive offload produces. Untouched pages cost no memory.
 const SLOT_LEN: usize = 1 << 16;
 
-/// One UDP socket. Bound to `[::]`, it serves both IPv6 and IPv4.
+/// How Windows reports that an earlier datagram's TTL expired. It has no [`io::ErrorKind`].
+const WSAENETRESET: i32 = 10052;
+
+/// One UDP socket, without TCP. Bound to `[::]`, it serves both IPv6 and IPv4.
 pub struct UdpSocket {
-    socket: socket2::Socket,
+    socket: mio::net::UdpSocket,
     state: UdpSocketState,
     local_address: SocketAddr,
     slots: Box<[u8]>,
-    signal: Arc<WakeSignal>,
+    pub(super) poller: Poller,
+    /// Whether an arrival ends a wait.
+    is_registered: bool,
+    /// The poller reports only new arrivals, so a wait must know of datagrams that were left
+    /// unread.
+    is_drained: bool,
     /// When the socket was last seen empty. This bounds the error from a step of the wall clock,
     /// which kernel timestamps follow.
     empty_time: Instant,
@@ -41,20 +44,21 @@ pub struct UdpSocket {
 impl UdpSocket {
     /// Binds a socket to `address`.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-        if address.is_ipv6() {
-            socket.set_only_v6(false)?;
-        }
-        socket.set_recv_buffer_size(KERNEL_BUFFER_LEN)?;
-        socket.set_send_buffer_size(KERNEL_BUFFER_LEN)?;
+        let socket = create_socket(address, Type::DGRAM)?;
+        // Linux grants less without an error, and BSD refuses. The read schedule fits any default.
+        let result = (socket.set_send_buffer_size(KERNEL_BUFFER_LEN))
+            .and(socket.set_recv_buffer_size(KERNEL_BUFFER_LEN));
+        tracing::debug!(?result, receive_len = socket.recv_buffer_size()?, "set the UDP buffers");
         socket.bind(&address.into())?;
-        let local_address = socket.local_addr()?.as_socket().unwrap_or(address);
+        let socket = mio::net::UdpSocket::from_std(socket.into());
         Ok(Self {
             state: UdpSocketState::new((&socket).into())?,
+            local_address: socket.local_addr()?,
             socket,
-            local_address,
             slots: vec![0; SLOT_COUNT * SLOT_LEN].into(),
-            signal: Arc::new(WakeSignal::new()?),
+            poller: Poller::new()?,
+            is_registered: false,
+            is_drained: true,
             empty_time: Instant::now(),
         })
     }
@@ -82,11 +86,11 @@ impl Socket for UdpSocket {
             std::array::from_fn(|_| IoSliceMut::new(slots.next().map_or(&mut [], |slot| slot)));
         let mut metas = [RecvMeta::default(); SLOT_COUNT];
         let read_time = Instant::now();
-        let count = match self.state.recv((&self.socket).into(), &mut buffers, &mut metas) {
+        let receive = || self.state.recv((&self.socket).into(), &mut buffers, &mut metas);
+        let count = match self.socket.try_io(receive) {
             Ok(count) => count,
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
-            // Windows reports an ICMP error for an earlier datagram this way.
-            Err(error) if error.kind() == io::ErrorKind::ConnectionReset => return Ok(true),
+            Err(error) if is_icmp_error(&error) => return Ok(true),
             Err(error) => return Err(error),
         };
         let now = Instant::now();
@@ -103,69 +107,53 @@ impl Socket for UdpSocket {
                 arrival_time: now - age,
             });
         }
-        let is_empty = count < SLOT_COUNT.min(quinn_udp::BATCH_SIZE);
-        if is_empty {
+        self.is_drained = count < SLOT_COUNT.min(quinn_udp::BATCH_SIZE);
+        if self.is_drained {
             self.empty_time = read_time;
         }
-        Ok(!is_empty)
+        Ok(!self.is_drained)
     }
 
     fn wait(&mut self, deadline: Option<Instant>, wake_on_arrival: bool) -> io::Result<()> {
-        let timeout = deadline.map(|deadline| deadline.saturating_duration_since(Instant::now()));
-        let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
-        let mut descriptors = [
-            PollFd::new(&self.signal.receiver, PollFlags::IN),
-            PollFd::new(&self.socket, PollFlags::IN),
-        ];
-        match poll(&mut descriptors[..1 + usize::from(wake_on_arrival)], timeout.as_ref()) {
-            Ok(_) | Err(rustix::io::Errno::INTR) => {}
-            Err(error) => return Err(error.into()),
+        let timeout = match deadline {
+            _ if wake_on_arrival && !self.is_drained => Some(Duration::ZERO),
+            _ => deadline.map(|deadline| deadline.saturating_duration_since(Instant::now())),
+        };
+        if wake_on_arrival != self.is_registered && timeout != Some(Duration::ZERO) {
+            match wake_on_arrival {
+                true => drop(self.poller.register(&mut self.socket, Interest::READABLE)?),
+                false => self.poller.deregister(&mut self.socket)?,
+            }
+            self.is_registered = wake_on_arrival;
         }
-        if !descriptors[0].revents().is_empty() {
-            self.signal.receiver.recv(&mut [0])?;
-            self.signal.is_pending.swap(false, Ordering::AcqRel);
-        }
-        Ok(())
+        self.poller.wait(timeout)
     }
 
     fn create_waker(&self) -> Waker {
-        self.signal.clone().into()
+        self.poller.create_waker()
     }
 
     fn get_local_address(&self) -> SocketAddr {
         self.local_address
     }
-}
 
-/// A socket pair that holds at most one byte, so that neither end ever blocks.
-struct WakeSignal {
-    sender: WakeSocket,
-    receiver: WakeSocket,
-    is_pending: AtomicBool,
-}
-
-impl WakeSignal {
-    fn new() -> io::Result<Self> {
-        #[cfg(unix)]
-        let (sender, receiver) = WakeSocket::pair()?;
-        #[cfg(not(unix))]
-        let (sender, receiver) = {
-            let socket = WakeSocket::bind((std::net::Ipv4Addr::LOCALHOST, 0))?;
-            socket.connect(socket.local_addr()?)?;
-            (socket.try_clone()?, socket)
-        };
-        Ok(Self { sender, receiver, is_pending: AtomicBool::new(false) })
+    /// These are the systems on which quinn-udp reports the kernel's timestamps.
+    fn has_arrival_times(&self) -> bool {
+        cfg!(any(target_os = "linux", target_os = "android"))
     }
 }
 
-impl Wake for WakeSignal {
-    fn wake(self: Arc<Self>) {
-        self.wake_by_ref();
+/// Creates a non-blocking socket for `address`. An IPv6 socket serves IPv4 too.
+pub(super) fn create_socket(address: SocketAddr, kind: Type) -> io::Result<socket2::Socket> {
+    let socket = socket2::Socket::new(Domain::for_address(address), kind, None)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
     }
+    socket.set_nonblocking(true)?;
+    Ok(socket)
+}
 
-    fn wake_by_ref(self: &Arc<Self>) {
-        if !self.is_pending.swap(true, Ordering::AcqRel) && self.sender.send(&[0]).is_err() {
-            self.is_pending.store(false, Ordering::Release);
-        }
-    }
+/// Windows reports an ICMP error for an earlier datagram as a failed read.
+fn is_icmp_error(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::ConnectionReset || error.raw_os_error() == Some(WSAENETRESET)
 }

@@ -37,7 +37,10 @@ pub(crate) fn divide_limit(now: Instant, limit: Option<f64>, peers: &mut [Peer])
     let mut demands: Vec<_> = peers
         .iter_mut()
         .filter(|peer| peer.connection.is_some())
-        .map(|peer| (peer.download_share.measure_demand(now, peer.received_bytes), peer))
+        .map(|peer| {
+            let received_bytes = peer.count_received_bytes();
+            (peer.download_share.measure_demand(now, received_bytes), peer)
+        })
         .collect();
     demands.sort_by(|left, right| left.0.total_cmp(&right.0));
     let (mut remainder, count) = (limit.unwrap_or_default(), demands.len());

@@ -24,6 +24,8 @@ use crate::io::read_schedule::{BULK_LINGER, BULK_TICK, ReadSchedule};
 use crate::io::socket::Socket;
 use crate::peer::Peer;
 use crate::transport::quic::tls::TlsIdentity;
+use crate::transport::tcp::listener::Listener;
+use crate::transport::tcp::tls::OuterTls;
 
 /// The shortest sleep for a pacer. It is below the shortest burst, so the line does not run dry.
 const MIN_PACER_SLEEP: Duration = Duration::from_millis(8);
@@ -38,14 +40,13 @@ pub type MessageSource<'a> =
 pub struct Links {
     peers: Vec<Peer>,
     context: Context,
+    listener: Listener,
     local_addresses: Vec<SocketAddr>,
     mapped_address: Option<SocketAddr>,
     trusted_links: Vec<LinkId>,
     /// In IP bytes per second.
     download_limit: Option<f64>,
     read_schedule: ReadSchedule,
-    /// Whether work is waiting, so that the next iteration must not sleep.
-    is_iteration_due: bool,
     /// When a pacer that ran out of budget has drained.
     resume_time: Option<Instant>,
     next_epoch_time: Instant,
@@ -61,6 +62,9 @@ impl Links {
         let context = Context {
             identity: TlsIdentity::new(identity),
             versions: vesna_proto::wire::VERSIONS,
+            outer_tls: OuterTls::new(wall_time, &mut rng),
+            proxy: None,
+            is_iteration_due: true,
             instance: rng.next_u64(),
             rng,
             events: Default::default(),
@@ -75,12 +79,12 @@ impl Links {
         Self {
             peers: Vec::new(),
             context,
+            listener: Listener::default(),
             local_addresses: Vec::new(),
             mapped_address: None,
             trusted_links: Vec::new(),
             download_limit: None,
             read_schedule: ReadSchedule::new(now),
-            is_iteration_due: true,
             resume_time: None,
             next_epoch_time: now,
             next_division_time: now,
@@ -97,7 +101,7 @@ impl Links {
             }
             None => self.peers.push(Peer::new(now, friend)),
         }
-        self.is_iteration_due = true;
+        self.context.is_iteration_due = true;
     }
 
     /// Closes the connection and forgets the friend. No further event names `link`.
@@ -137,7 +141,7 @@ impl Links {
         let convert = |limit: Option<u64>| limit.map(|bits_per_s| bits_per_s as f64 / 8.0);
         self.context.uplink.set_limit(convert(limits.upload_bits_per_s).unwrap_or(f64::INFINITY));
         self.download_limit = convert(limits.download_bits_per_s);
-        (self.context.is_topology_changed, self.is_iteration_due) = (true, true);
+        (self.context.is_topology_changed, self.context.is_iteration_due) = (true, true);
     }
 
     /// Starts from an earlier run's [`Stats::uplink_bits_per_s`], until the first measurement.
@@ -150,6 +154,18 @@ impl Links {
     pub fn set_local_addresses(&mut self, addresses: Vec<SocketAddr>) {
         self.context.is_topology_changed |= addresses != self.local_addresses;
         self.local_addresses = addresses;
+    }
+
+    /// Sets the SOCKS5 proxy through which all friends are dialed, and reconnects if it has
+    /// changed.
+    ///
+    /// With a proxy, the node neither uses UDP nor resolves names, and tells its friends only the
+    /// addresses of [`Self::set_local_addresses`].
+    pub fn set_proxy(&mut self, now: Instant, proxy: Option<SocketAddr>) {
+        if std::mem::replace(&mut self.context.proxy, proxy) != proxy {
+            self.peers.iter_mut().for_each(|peer| peer.reconnect(now, &mut self.context));
+            self.context.is_iteration_due = true;
+        }
     }
 
     /// Sets the external address that a router reports for its port mapping.
@@ -167,12 +183,16 @@ impl Links {
 
     /// Returns this node's addresses: those that friends observe, then the local ones.
     pub fn get_own_addresses(&self) -> Vec<SocketAddr> {
+        if self.context.proxy.is_some() {
+            return select_addresses(&[], None, &self.local_addresses);
+        }
         let connections = self.peers.iter().filter_map(|peer| peer.connection.as_ref());
         let observations: Vec<_> = connections
             .filter_map(|connection| {
-                let observed = connection.observed_address?;
+                let observed =
+                    connection.observed_address.filter(|it| !it.ip().is_unspecified())?;
                 let is_trusted = self.trusted_links.contains(&connection.link);
-                Some(Observation { observer: connection.get_address(), observed, is_trusted })
+                Some(Observation { observer: connection.get_address()?, observed, is_trusted })
             })
             .collect();
         select_addresses(&observations, self.mapped_address, &self.local_addresses)
@@ -208,12 +228,13 @@ impl Links {
         socket: &mut impl Socket,
         deadline: Option<Instant>,
     ) -> io::Result<()> {
-        if self.is_iteration_due || !self.context.events.is_empty() {
+        if self.context.is_iteration_due || !self.context.events.is_empty() {
             return socket.wait(Some(now), false);
         }
         let iteration_time = self.read_schedule.iteration_time;
         let resume_time = self.resume_time.map(|time| time.max(iteration_time + MIN_PACER_SLEEP));
         let tick = self.read_schedule.get_tick(self.has_bulk(now));
+        let tick = tick.filter(|_| socket.has_arrival_times());
         let timer_time = match tick {
             Some(tick) => {
                 let deadline = deadline.map(|time| time.max(iteration_time + BULK_TICK));
@@ -242,7 +263,7 @@ impl Links {
     fn disconnect(&mut self, now: Instant, link: LinkId, reason: OfflineReason) {
         if let Some(peer) = find_peer(&mut self.peers, link) {
             peer.disconnect(now, reason, &mut self.context);
-            self.is_iteration_due = true;
+            self.context.is_iteration_due = true;
         }
     }
 
@@ -253,9 +274,17 @@ impl Links {
     fn get_timeout(&mut self) -> Option<Instant> {
         let get_timeouts = |peer: &mut Peer| {
             let connection = peer.connection.as_mut();
-            [connection.map(|one| one.get_timeout(&self.context)), peer.get_dial_timeout()]
+            [
+                connection.map(|one| one.get_timeout(&self.context)),
+                peer.get_dial_timeout(&self.context),
+            ]
         };
-        self.peers.iter_mut().flat_map(get_timeouts).flatten().min()
+        self.peers
+            .iter_mut()
+            .flat_map(get_timeouts)
+            .flatten()
+            .chain(self.listener.get_timeout())
+            .min()
     }
 }
 

@@ -1,15 +1,17 @@
 //! The first half of an iteration: reading the socket, and the periodic work.
 
 use std::io;
+use std::net::Ipv4Addr;
 use std::time::Instant;
 
 use super::Links;
 use crate::congestion::rate::EPOCH;
-use crate::context::count_ip_bytes;
 use crate::event::Event;
 use crate::io::socket::{ReceivedBatch, Socket};
 use crate::links::download_limit::{DIVISION_INTERVAL, divide_limit};
+use crate::transport::carrier::count_udp_bytes;
 use crate::transport::signal::Signal;
+use crate::transport::tcp::listener::accept_streams;
 
 /// An iteration stops reading after this many bytes or calls, so that a flood of datagrams cannot
 /// keep the node from sending.
@@ -24,18 +26,19 @@ impl Links {
     pub fn receive(&mut self, now: Instant, socket: &mut impl Socket) -> io::Result<()> {
         let (mut batch_count, mut len) = (0, 0);
         for _ in 0..MAX_ITERATION_READ_COUNT {
-            self.is_iteration_due = socket.receive(&mut |batch| {
+            self.context.is_iteration_due = socket.receive(&mut |batch| {
                 batch_count += 1;
                 len += batch.contents.len();
                 self.handle_batch(batch);
             })?;
-            if !self.is_iteration_due || len >= MAX_ITERATION_LEN {
+            if !self.context.is_iteration_due || len >= MAX_ITERATION_LEN {
                 break;
             }
         }
         self.read_schedule.record_iteration(now, batch_count, len);
+        self.advance_listener(now, socket);
         for peer in &mut self.peers {
-            peer.advance(now, &mut self.context);
+            peer.advance(now, socket, &mut self.context);
         }
         let is_topology_changed = std::mem::take(&mut self.context.is_topology_changed);
         if is_topology_changed {
@@ -55,19 +58,35 @@ impl Links {
         Ok(())
     }
 
+    fn advance_listener(&mut self, now: Instant, socket: &mut impl Socket) {
+        let Self { peers, context, listener, .. } = self;
+        let (streams, has_more) = accept_streams(now, &context.outer_tls, socket);
+        context.is_iteration_due |= has_more;
+        listener.advance(now, streams, &mut |datagram, stream| {
+            let mut peers = peers.iter_mut();
+            peers.try_fold(stream, |stream, peer| peer.claim_stream(now, datagram, stream, context))
+        });
+    }
+
     fn handle_batch(&mut self, batch: ReceivedBatch<'_>) {
         let ReceivedBatch { source, contents, segment_len, arrival_time: time } = batch;
         let Self { peers, context, .. } = self;
+        if context.proxy.is_some() {
+            // An answer would bypass the proxy.
+            return;
+        }
         let mut expected_index = peers.iter().position(|peer| {
-            peer.connection.as_ref().is_some_and(|connection| connection.get_address() == source)
+            peer.connection
+                .as_ref()
+                .is_some_and(|connection| connection.get_address() == Some(source))
         });
         for datagram in contents.chunks_mut(segment_len) {
-            expected_index = expected_index.into_iter().chain(0..peers.len()).find(|&index| {
-                peers[index].handle_masked(time, source, datagram, context)
-                    || peers[index].handle_other(time, source, datagram, context)
-            });
+            expected_index = expected_index
+                .into_iter()
+                .chain(0..peers.len())
+                .find(|&index| peers[index].handle_datagram(time, source, datagram, context));
             if let Some(index) = expected_index {
-                let ip_len = count_ip_bytes(source, datagram.len(), segment_len) as u64;
+                let ip_len = count_udp_bytes(source, datagram.len(), segment_len) as u64;
                 peers[index].received_bytes += ip_len;
                 context.stats.received_bytes += ip_len;
             }
@@ -77,7 +96,8 @@ impl Links {
     fn advertise_addresses(&mut self) {
         let own = self.get_own_addresses();
         for connection in self.peers.iter_mut().filter_map(|peer| peer.connection.as_mut()) {
-            let signal = Signal::Addresses { observed: connection.get_address(), own: own.clone() };
+            let observed = connection.get_address().unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into());
+            let signal = Signal::Addresses { observed, own: own.clone() };
             if connection.advertisement.as_ref() != Some(&signal) {
                 connection.session.push_signal(&signal);
                 connection.advertisement = Some(signal);
@@ -89,7 +109,7 @@ impl Links {
         let mut connections: Vec<_> =
             self.peers.iter_mut().filter_map(|peer| peer.connection.as_mut()).collect();
         let uplink = &mut self.context.uplink;
-        if uplink.is_queue_suspected() {
+        if uplink.is_queue_suspected() && connections.iter().any(|one| one.is_active(now)) {
             for connection in connections.iter_mut().take(PINGED_LINK_COUNT + 1) {
                 connection.request_sample(now, EPOCH);
             }

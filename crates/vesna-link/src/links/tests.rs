@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 use vesna_proto::wire::VERSIONS;
 use vesna_proto::{Lane, MAX_MESSAGE_LEN};
 
+use crate::transport::carrier::Class;
 use crate::transport::quic::framing::SIGNAL_STREAM;
 use crate::transport::quic::mask::SealKeys;
 use crate::transport::signal::Signal;
@@ -94,7 +95,7 @@ fn malformed_streams_cost_only_their_link() {
         let Node { socket, links: Links { peers, context, .. }, .. } = &mut nodes[1];
         let session = &mut peers[0].connection.as_mut().unwrap().session;
         violate(session.quic.connection.as_mut().unwrap());
-        session.send_packets(now, usize::MAX, socket, context);
+        session.send_packets(now, usize::MAX, Class::Priority, socket, context);
         wait_for_reasons(now, &mut nodes, &[Some(OfflineReason::Malformed), None]);
     }
 }
@@ -110,7 +111,7 @@ fn a_link_without_stream_credit_takes_no_uplink_budget() {
     connection.start_iteration(now + Duration::from_secs(1));
     connection.grant_bulk(usize::MAX);
     assert!(connection.is_ready(Lane::Bulk));
-    connection.push_message(Lane::Bulk, vec![0; MAX_MESSAGE_LEN]);
+    connection.push_message(now, Lane::Bulk, vec![0; MAX_MESSAGE_LEN]);
     assert_eq!(connection.grant_bulk(usize::MAX), 0);
     assert!(!connection.is_ready(Lane::Bulk));
 }

@@ -11,6 +11,7 @@ use vesna_proto::Lane;
 
 use super::{Links, MessageSource};
 use crate::io::socket::Socket;
+use crate::transport::carrier::Class;
 use crate::transport::connection::{Connection, MAX_SEND_QUOTA};
 
 impl Links {
@@ -35,19 +36,22 @@ impl Links {
         let (priority_budget, mut used) = (pacer.get_priority_budget(), 0);
         for lane in [Lane::Control, Lane::Search] {
             while used < priority_budget
-                && let Some((_, len)) = pull_message(lane, &mut connections, source)
+                && let Some((_, len)) = pull_message(now, lane, &mut connections, source)
             {
                 used += len;
             }
         }
+        connections.iter_mut().for_each(|one| one.flush_priority(now, socket, context));
+        let queued_len = connections.iter().map(|one| one.get_priority_len()).sum();
         if context.uplink.is_probe_allowed(now)
-            && let Some(connection) = connections.iter_mut().find(|one| one.is_probe_pending())
+            && let Some(connection) = connections.iter_mut().find(|one| one.is_probe_pending(now))
         {
             connection.send_probe(now, socket, context);
         }
         // A link that always left last would take all of the loss when a burst overflows the modem.
         connections.shuffle(&mut context.rng);
-        let mut budget = context.uplink.pacer.get_bulk_budget().saturating_sub(used);
+        let mut budget =
+            context.uplink.pacer.get_bulk_budget().saturating_sub(used.min(queued_len));
         for connection in &mut connections {
             budget = budget.saturating_sub(connection.grant_bulk(budget));
             if used < priority_budget {
@@ -55,7 +59,7 @@ impl Links {
             }
         }
         while budget > 0
-            && let Some((connection, _)) = pull_message(Lane::Bulk, &mut connections, source)
+            && let Some((connection, _)) = pull_message(now, Lane::Bulk, &mut connections, source)
         {
             budget = budget.saturating_sub(connection.grant_bulk(budget));
             context.last_bulk_time = Some(now);
@@ -63,7 +67,7 @@ impl Links {
 
         connections.sort_by_key(|connection| connection.get_send_quota() > 0);
         for connection in &mut connections {
-            self.is_iteration_due |= connection.get_send_quota() >= MAX_SEND_QUOTA;
+            context.is_iteration_due |= connection.get_send_quota() >= MAX_SEND_QUOTA;
             connection.flush(now, socket, context);
         }
         let pacer = &context.uplink.pacer;
@@ -75,13 +79,14 @@ impl Links {
 
     pub(super) fn flush_closed_sessions(&mut self, now: Instant, socket: &mut impl Socket) {
         for mut session in std::mem::take(&mut self.context.closed_sessions) {
-            session.send_packets(now, usize::MAX, socket, &mut self.context);
+            session.send_packets(now, usize::MAX, Class::Priority, socket, &mut self.context);
         }
     }
 }
 
 /// Moves one message from `source` to its connection, and returns that and the message's length.
 fn pull_message<'a>(
+    now: Instant,
     lane: Lane,
     connections: &'a mut [&mut Connection],
     source: &mut MessageSource<'_>,
@@ -90,6 +95,6 @@ fn pull_message<'a>(
     let (link, message) = source(lane, &is_ready)?;
     let connection = connections.iter_mut().find(|connection| connection.link == link)?;
     let len = message.len();
-    connection.push_message(lane, message);
+    connection.push_message(now, lane, message);
     Some((connection, len))
 }

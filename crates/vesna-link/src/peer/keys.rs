@@ -13,6 +13,7 @@ use std::net::SocketAddr;
 use rand::Rng;
 use vesna_proto::Beacon;
 
+use crate::event::Transport;
 use crate::friend::beacon::{BeaconKeys, open_pairing_beacon, seal_pairing_beacon};
 use crate::friend::identity::{InviteKey, Secret};
 use crate::friend::record::Friend;
@@ -26,7 +27,7 @@ pub(super) struct Keyring {
     /// The invite's public key, and the inviter's private half of it.
     invite_keys: Option<(InviteKey, Option<InviteKey>)>,
     /// These rotate through the secrets while the friend may know either of two.
-    dial_count: usize,
+    dial_counts: [usize; Transport::ALL.len()],
     beacon_count: usize,
 }
 
@@ -57,7 +58,7 @@ impl Keyring {
                 true => (key.compute_public_key(), Some(key)),
                 false => (key, None),
             }),
-            dial_count: 0,
+            dial_counts: Default::default(),
             beacon_count: 0,
         }
     }
@@ -70,9 +71,12 @@ impl Keyring {
 
     /// Returns the secret for the next dial. An inviter's dial with the invite's secret is never
     /// answered, but opens the inviter's NAT.
-    pub(super) fn select_dial_secret(&mut self) -> Option<Secret> {
+    pub(super) fn select_dial_secret(&mut self, transport: Transport) -> Option<Secret> {
         let temporary = self.pairing.as_ref().filter(|_| self.is_inviter).or(self.invite.as_ref());
-        let keys = select_next([self.permanent.as_ref(), temporary], &mut self.dial_count)?;
+        let keys = select_next(
+            [self.permanent.as_ref(), temporary],
+            &mut self.dial_counts[transport as usize],
+        )?;
         Some(keys.secret.clone())
     }
 

@@ -1,25 +1,29 @@
 //! One friend: its record, its handshakes and its connection.
 
 mod dial;
+mod handshake;
 mod keys;
+mod receive;
+mod schedule;
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use vesna_proto::wire::DecodeError;
 use vesna_proto::{Beacon, LinkId};
 
 use crate::context::Context;
 use crate::event::{Event, LinkStatus, OfflineReason};
 use crate::friend::own_addresses::is_dialable;
 use crate::friend::record::Friend;
+use crate::io::socket::Socket;
 use crate::links::download_limit::DownloadShare;
 use crate::transport::connection::Connection;
-use crate::transport::quic::envelope::{ENVELOPE_VERSION, Envelope};
+use crate::transport::quic::session::Session;
 use crate::transport::signal::Signal;
 
-use dial::Dialer;
+use handshake::Handshake;
 use keys::{Keyring, OpenedBeacon};
+use schedule::DialSchedule;
 
 /// Longer than the longest pause between a friend's dials.
 const EVIDENCE_LIFETIME: Duration = Duration::from_secs(60);
@@ -28,7 +32,11 @@ pub(crate) struct Peer {
     pub(crate) link: LinkId,
     pub(crate) friend: Friend,
     keys: Keyring,
-    dialer: Dialer,
+    schedule: DialSchedule,
+    /// At most one for each transport and direction.
+    handshakes: Vec<Handshake>,
+    /// Addresses that are not stored, newest first.
+    candidates: Vec<SocketAddr>,
     pub(crate) connection: Option<Box<Connection>>,
     /// The friend's process, as of the last connection.
     instance: u64,
@@ -36,7 +44,7 @@ pub(crate) struct Peer {
     offline_reason_time: Instant,
     /// IP bytes, without those of the current connection.
     sent_bytes: u64,
-    /// IP bytes.
+    /// IP bytes, without those of the current TCP connections.
     pub(crate) received_bytes: u64,
     pub(crate) download_share: DownloadShare,
     /// The last [`Event::LinkRate`].
@@ -49,7 +57,9 @@ impl Peer {
             link: friend.get_link(),
             keys: Keyring::new(&friend),
             friend,
-            dialer: Dialer::new(now),
+            schedule: DialSchedule::new(now),
+            handshakes: Vec::new(),
+            candidates: Vec::new(),
             connection: None,
             instance: 0,
             offline_reason: OfflineReason::NoReply,
@@ -66,55 +76,38 @@ impl Peer {
         let quic = connection.and_then(|connection| connection.session.quic.connection.as_ref());
         LinkStatus {
             offline_reason: connection.is_none().then(|| self.get_offline_reason()),
-            address: connection.map(Connection::get_address),
+            transport: connection.map(Connection::get_transport),
+            address: connection.and_then(Connection::get_address),
             instance: connection.map(|_| self.instance),
             round_trip_time: quic.map(|quic| quic.min_rtt()),
             sent_bytes: self.sent_bytes + connection.map_or(0, |up| up.session.sent_bytes),
-            received_bytes: self.received_bytes,
+            received_bytes: self.count_received_bytes(),
         }
     }
 
-    /// Returns whether `datagram` is a masked packet of this friend's connection.
-    pub(crate) fn handle_masked(
-        &mut self,
-        time: Instant,
-        source: SocketAddr,
-        datagram: &mut [u8],
-        context: &mut Context,
-    ) -> bool {
-        let Some(connection) = &mut self.connection else { return false };
-        let Some(trailer) = connection.session.handle_masked(time, datagram) else { return false };
-        if trailer.is_some_and(|trailer| connection.handle_trailer(time, source, trailer, context))
-        {
-            self.learn_addresses(None, context);
-        }
-        true
+    /// Returns the IP bytes received since the start.
+    pub(crate) fn count_received_bytes(&self) -> u64 {
+        self.received_bytes + self.connection.as_ref().map_or(0, |up| up.session.received_tcp_bytes)
     }
 
-    /// Returns whether `datagram` is sealed by this friend or belongs to one of its handshakes.
-    pub(crate) fn handle_other(
-        &mut self,
-        time: Instant,
-        source: SocketAddr,
-        datagram: &mut [u8],
-        context: &mut Context,
-    ) -> bool {
-        if self.dialer.handle_masked(time, datagram) {
-            return true;
-        }
-        let mut buffer = std::mem::take(&mut context.buffers[0]);
-        let is_sealed = self.handle_sealed(time, source, datagram, &mut buffer, context).is_some();
-        context.buffers[0] = buffer;
-        is_sealed
-    }
-
-    /// Acts on what has arrived, and runs the timers.
-    pub(crate) fn advance(&mut self, now: Instant, context: &mut Context) {
+    /// Reads the TCP connections, acts on what has arrived, and runs the timers.
+    pub(crate) fn advance(&mut self, now: Instant, socket: &mut dyn Socket, context: &mut Context) {
+        self.handshakes.iter_mut().for_each(|handshake| handshake.receive_tcp(now, context));
         self.advance_handshakes(now, context);
-        if let Err(reason) = self.advance_connection(now, context) {
+        if let Err(reason) = self.advance_connection(now, socket, context) {
+            if reason == OfflineReason::NoReply {
+                self.schedule.record_timeout();
+            }
             self.disconnect(now, reason, context);
         }
-        self.start_due_dial(now, context);
+        self.start_due_dials(now, socket, context);
+    }
+
+    /// Drops the connection and the handshakes without sending anything, and dials again.
+    pub(crate) fn reconnect(&mut self, now: Instant, context: &mut Context) {
+        self.disconnect(now, OfflineReason::NoReply, context);
+        self.handshakes.clear();
+        self.schedule = DialSchedule::new(now);
     }
 
     /// Ends the connection, if there is one.
@@ -126,10 +119,10 @@ impl Peer {
     ) {
         let Some(connection) = self.connection.take() else { return };
         tracing::debug!(%reason, "link down");
-        self.sent_bytes += connection.session.sent_bytes;
+        self.record_traffic(&connection.session);
         connection.session.close(now, reason, context);
         (self.offline_reason, self.offline_reason_time) = (reason, now);
-        self.dialer.reset_backoff(now, reason);
+        self.schedule.record_down(now, reason);
         context.stats.down_count += 1;
         context.is_topology_changed = true;
         context.events.push_back(Event::Down(self.link));
@@ -163,46 +156,19 @@ impl Peer {
             self.friend.received_beacon_serial = serial;
             self.report_change(false, context);
         }
-        self.dialer.add_candidates(addresses.into_iter().filter(is_dialable));
+        self.store_candidates(addresses.into_iter().filter(is_dialable));
         self.dial_now(now);
         true
-    }
-
-    /// Returns `None` if this friend did not seal `datagram`.
-    fn handle_sealed(
-        &mut self,
-        time: Instant,
-        source: SocketAddr,
-        datagram: &[u8],
-        buffer: &mut Vec<u8>,
-        context: &mut Context,
-    ) -> Option<()> {
-        // A first connection keeps the invite's keys after the record has dropped them.
-        if let Some(connection) = &mut self.connection
-            && let Some(plaintext) = connection.session.sealer.keys.open(datagram, buffer)
-            && connection.handle_envelope(time, Envelope::decode(plaintext).ok()?)
-        {
-            return Some(());
-        }
-        let (secret, is_dial_allowed) = self.keys.open_datagram(datagram, buffer)?;
-        match Envelope::decode(buffer) {
-            Ok(Envelope::Handshake(packet)) if is_dial_allowed || !packet.is_from_dialer => {
-                self.handle_handshake(time, source, &secret, packet, context)
-            }
-            Err(DecodeError::UnsupportedVersion(..ENVELOPE_VERSION)) => {
-                self.set_offline_reason(time, OfflineReason::FriendOutdated)
-            }
-            Ok(_) | Err(_) => {}
-        }
-        Some(())
     }
 
     fn advance_connection(
         &mut self,
         now: Instant,
+        socket: &mut dyn Socket,
         context: &mut Context,
     ) -> Result<(), OfflineReason> {
         let Some(connection) = &mut self.connection else { return Ok(()) };
+        connection.receive_tcp(now, socket, context);
         connection.advance(now, context)?;
         let mut advertised = None;
         while let Some(signal) = connection.session.signals.pop_front() {
@@ -228,12 +194,12 @@ impl Peer {
     /// Stores the connection's address, followed by those that the friend has advertised.
     fn learn_addresses(&mut self, advertised: Option<Vec<SocketAddr>>, context: &mut Context) {
         let Some(connection) = &self.connection else { return };
-        let current = connection.get_address();
         let old = &self.friend.learned_addresses;
+        let current = connection.get_address().filter(is_dialable).or(old.first().copied());
         let others = advertised.unwrap_or_else(|| old.iter().skip(1).copied().collect());
         let others =
-            others.into_iter().filter(|address| *address != current && is_dialable(address));
-        let addresses: Vec<_> = [current].into_iter().chain(others).collect();
+            others.into_iter().filter(|address| Some(*address) != current && is_dialable(address));
+        let addresses: Vec<_> = current.into_iter().chain(others).collect();
         context.is_topology_changed = true;
         if addresses != *old {
             self.friend.learned_addresses = addresses;
@@ -246,6 +212,12 @@ impl Peer {
         if reason != OfflineReason::NoReply || now >= self.offline_reason_time + EVIDENCE_LIFETIME {
             (self.offline_reason, self.offline_reason_time) = (reason, now);
         }
+    }
+
+    /// Keeps the byte counts of a session that is ending.
+    fn record_traffic(&mut self, session: &Session) {
+        self.sent_bytes += session.sent_bytes;
+        self.received_bytes += session.received_tcp_bytes;
     }
 
     fn take_serial(&mut self, now: Instant, context: &Context) -> u64 {

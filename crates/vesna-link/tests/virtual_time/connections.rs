@@ -4,7 +4,7 @@ use rand::RngExt;
 use vesna_link::{Friend, Identity, OfflineReason};
 use vesna_proto::{Lane, MAX_MESSAGE_LEN};
 
-use crate::network::{End, Line, Network};
+use crate::network::{End, Line, Network, Star};
 use crate::{CLEAN_LINE, assert_connected, connect_pair};
 
 #[test]
@@ -90,6 +90,48 @@ fn a_cut_in_either_direction_is_reported_at_both_ends_and_heals() {
         network.cuts.clear();
         network.run_for(5.0);
         assert_connected(&mut network, ends);
+    }
+}
+
+#[test]
+fn a_cut_of_a_dormant_link_is_reported_within_15_s_or_5_s_after_a_message() {
+    for (step, has_message) in (0..10).flat_map(|step| [(step, false), (step, true)]) {
+        let (mut network, ends) = connect_pair(15, CLEAN_LINE);
+        network.run_for(30.0 + f64::from(step));
+        network.cuts = vec![(0, 1), (1, 0)];
+        for end in ends.into_iter().filter(|_| has_message) {
+            network.get_friend(end).outbox.push_back((Lane::Control, Vec::new()));
+        }
+        network.run_for(if has_message { 5.1 } else { 14.1 });
+        assert!(ends.iter().all(|&end| !network.get_friend(end).is_up), "step {step}");
+    }
+}
+
+#[test]
+fn an_idle_node_with_nine_friends_uses_under_1_gb_a_month() {
+    let mut network = Network::new(16, &[Line::FAST_MOBILE; 10]);
+    (1..10).for_each(|friend| _ = network.add_friendship(0, friend));
+    let mut count_bytes = |seconds| {
+        network.run_for(seconds);
+        let stats = network.nodes[0].links.get_stats();
+        assert_eq!(stats.down_count, 0);
+        stats.sent_bytes + stats.received_bytes
+    };
+    let start_count = count_bytes(60.0);
+    let monthly_bytes = (count_bytes(3600.0) - start_count) * 24 * 31;
+    println!("{monthly_bytes} bytes a month, after {start_count} at the start");
+    assert!(monthly_bytes < 1_000_000_000);
+}
+
+#[test]
+fn without_receive_timestamps_a_busy_node_still_fills_its_uplink() {
+    for line in [Line::FAST_FIBER, Line::CABLE] {
+        let mut star = Star::new(17, line, &[Line::FAST_FIBER; 9]);
+        star.network.nodes.iter_mut().for_each(|node| node.socket.has_arrival_times = false);
+        star.set_bulk(0, 9);
+        star.network.run_for(4.0);
+        let goodput: f64 = star.measure_goodput(3.0).iter().sum();
+        assert!(goodput > 0.8 * line.up_mbit, "{goodput} of {} Mbit/s", line.up_mbit);
     }
 }
 

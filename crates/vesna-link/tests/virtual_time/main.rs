@@ -7,6 +7,7 @@ mod nat;
 mod network;
 mod rates;
 mod silence;
+mod tcp;
 
 use network::{End, Line, Network};
 use vesna_proto::Lane;

@@ -20,6 +20,11 @@ pub(crate) enum SystemError {
              optional port"
     )]
     InvalidAddress { address: String },
+    #[error(
+        "the proxy {address:?} is not an IP address with a port, such as 127.0.0.1:1080; only \
+         SOCKS5 without a password is supported"
+    )]
+    InvalidProxy { address: String },
     #[error("cannot {action}: {detail}")]
     SystemFailure { action: String, detail: String },
     #[error("the node has stopped")]
@@ -33,6 +38,7 @@ impl Cause for SystemError {
         match self {
             Self::PathNotAbsolute { .. }
             | Self::PathNotUnicode { .. }
+            | Self::InvalidProxy { .. }
             | Self::InvalidAddress { .. } => ErrorKind::InvalidInput,
             Self::SystemFailure { .. } => ErrorKind::Io,
             Self::Stopped | Self::Panicked => ErrorKind::Stopped,

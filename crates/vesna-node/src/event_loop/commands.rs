@@ -62,7 +62,7 @@ impl EventLoop {
         if config.download_directory != self.config.download_directory {
             context.protocol.storage().check_download_directory(&config.download_directory)?;
         }
-        self.reachability.set_advertised_addresses(&config.advertised_addresses)?;
+        self.reachability.set_addresses(context, &config)?;
         context.protocol.storage_mut().set_mirror_quota(config.mirror_quota_bytes)?;
         let to_bits_per_s = |limit: Option<u64>| {
             limit.filter(|&kbit| kbit > 0).map(|kbit| kbit.saturating_mul(1000))

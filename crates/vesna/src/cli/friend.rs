@@ -134,6 +134,9 @@ fn list_friends(client: &Client, format: Format) -> Result<()> {
 fn describe_link(friend: &Friend) -> String {
     match (friend.problem, friend.round_trip_ms) {
         (Some(problem), _) => problem.to_string(),
+        (None, Some(round_trip_ms)) if friend.transport == Some(vesna_node::Transport::Tcp) => {
+            format!("{round_trip_ms} ms over TCP")
+        }
         (None, Some(round_trip_ms)) => format!("{round_trip_ms} ms"),
         (None, None) => String::new(),
     }

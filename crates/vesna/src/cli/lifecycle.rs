@@ -29,7 +29,7 @@ const STOP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Args)]
 pub(super) struct InitArguments {
-    /// The UDP address for friends, as IP:PORT, IP or PORT [default: all addresses, a random port]
+    /// The address for friends, as IP:PORT, IP or PORT [default: all addresses, a random port]
     #[arg(long, value_name = "ADDRESS", value_parser = parse_listen_address)]
     listen: Option<SocketAddr>,
     /// Agree to store this many gigabytes of other people's recordings [default: 0]
@@ -128,7 +128,7 @@ pub(super) fn run_node(
         let node =
             source.unlock(|passphrase| Node::start(data_directory, passphrase, config.clone()))?;
         let port = node.handle().get_status().wait()?.listen.port();
-        tracing::info!("the node is running on UDP port {port}; `vesna web` opens its page");
+        tracing::info!("the node is running on port {port}; `vesna web` opens its page");
         anyhow::Ok(node)
     })
 }

@@ -25,7 +25,7 @@ pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
     let (sent, received) = (format_size(status.sent_bytes), format_size(status.received_bytes));
     let mut rows = vec![
         ("Version", format!("{version}, running for {uptime}")),
-        ("Listening", format!("{} (UDP)", status.listen)),
+        ("Listening", format!("{} (UDP and TCP)", status.listen)),
         ("Addresses", status.addresses.join(", ")),
         ("Port mapping", describe_port_mapping(&status.port_mapping)),
         ("Friends", format!("{} of {} online", status.online_friend_count, status.friend_count)),

@@ -59,6 +59,7 @@
  * @property {boolean} share_downloads
  * @property {string} download_directory
  * @property {boolean} port_mapping
+ * @property {string} proxy
  * @property {string[]} advertised_addresses
  */
 

@@ -111,6 +111,7 @@ function createSettingsForm(settings, reachability) {
     value: settings.advertised_addresses.join(", "),
     placeholder: translate("settings.automatic"),
   });
+  const proxy = createInput({ value: settings.proxy, placeholder: translate("settings.noProxy") });
   const uploadLimit = createLimitInput(settings.upload_limit_kbit);
   const downloadLimit = createLimitInput(settings.download_limit_kbit);
   return createForm({
@@ -126,6 +127,7 @@ function createSettingsForm(settings, reachability) {
       createField("settings.portMapping", portMapping, { hint: "settings.portMappingHint" }),
       createField("settings.address", addresses, { hint: "settings.addressHint" }),
       reachability,
+      createField("settings.proxy", proxy, { hint: "settings.proxyHint" }),
     ],
     submitLabel: "settings.save",
     async onSubmit() {
@@ -133,6 +135,7 @@ function createSettingsForm(settings, reachability) {
         download_directory: directory.value.trim(),
         share_downloads: shareDownloads.checked,
         port_mapping: portMapping.checked,
+        proxy: proxy.value.trim(),
         advertised_addresses: addresses.value.split(/[\s,;]+/).filter(Boolean),
         upload_limit_kbit: parseLimit(uploadLimit.value),
         download_limit_kbit: parseLimit(downloadLimit.value),

@@ -1,5 +1,6 @@
 //! A session that is up: its liveness, its acknowledgments and its rate.
 
+mod liveness;
 mod send;
 
 use std::net::SocketAddr;
@@ -7,8 +8,10 @@ use std::time::{Duration, Instant};
 
 use vesna_proto::{Lane, LinkId};
 
+use liveness::Liveness;
 pub(crate) use send::MAX_SEND_QUOTA;
 
+use super::carrier::Carrier;
 use super::quic::endpoint::AckCounters;
 use super::quic::envelope::Envelope;
 use super::quic::framing::get_stream_index;
@@ -16,18 +19,11 @@ use super::quic::migration::Migration;
 use super::quic::session::Session;
 use super::signal::Signal;
 use crate::congestion::capacity_probe::ProbeReceiver;
-use crate::congestion::delay::Trailer;
+use crate::congestion::delay::{Stamp, Trailer};
 use crate::congestion::path::{Feedback, Path};
 use crate::context::Context;
-use crate::event::{Event, OfflineReason};
-
-/// A link is down when nothing has been acknowledged for this long. That also covers a path that
-/// is dead in one direction.
-const LINK_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// An idle link is pinged in any iteration after the first interval, and wakes the node after the
-/// second, so that the pings of all links share wake-ups.
-const PING_INTERVALS: [Duration; 2] = [Duration::from_millis(1000), Duration::from_millis(1500)];
+use crate::event::{Event, OfflineReason, Transport};
+use crate::io::socket::Socket;
 
 /// QUIC's timers run this much late, because a busy friend reads its socket only once a tick.
 const TIMER_LAG: Duration = Duration::from_millis(50);
@@ -49,9 +45,13 @@ pub(crate) struct Connection {
     /// The message bytes that we have not acknowledged.
     unacked_len: usize,
     has_input: bool,
-    last_ack_time: Instant,
-    last_ping_time: Instant,
+    liveness: Liveness,
+    /// When bulk last moved on this link, in either direction.
+    last_bulk_time: Option<Instant>,
     last_send_time: Instant,
+    /// When the last packet without bulk left, and whether bulk has left since.
+    last_priority_time: Instant,
+    is_sample_needed: bool,
     probe_receiver: ProbeReceiver,
     /// Our address as the friend sees it.
     pub(crate) observed_address: Option<SocketAddr>,
@@ -73,37 +73,53 @@ impl Connection {
             unacked_time: None,
             unacked_len: 0,
             has_input: true,
-            last_ack_time: now,
-            last_ping_time: now,
+            liveness: Liveness::new(now),
+            last_bulk_time: None,
             last_send_time: now,
+            last_priority_time: now,
+            is_sample_needed: false,
             probe_receiver: ProbeReceiver::default(),
             observed_address: None,
             advertisement: None,
         }
     }
 
-    pub(crate) fn get_address(&self) -> SocketAddr {
-        self.session.addresses[0]
+    pub(crate) fn get_transport(&self) -> Transport {
+        self.session.carrier.get_transport()
     }
 
-    /// Takes the feedback of a packet that QUIC has authenticated. Returns whether the connection
-    /// has moved to `source`.
+    /// See [`Carrier::get_address`].
+    pub(crate) fn get_address(&self) -> Option<SocketAddr> {
+        self.session.carrier.get_address()
+    }
+
+    /// Takes the feedback of a packet that QUIC has authenticated.
     pub(crate) fn handle_trailer(
         &mut self,
         time: Instant,
-        source: SocketAddr,
         trailer: Trailer,
         context: &mut Context,
-    ) -> bool {
+    ) {
         self.has_input = true;
         self.unacked_time.get_or_insert(time);
+        self.liveness.record_arrival(time);
         if let Some((departure, delay)) = self.session.delays.record_arrival(time, trailer) {
             self.path.record_delay(departure, delay, &mut context.uplink);
         }
-        if source == self.get_address() {
-            self.migration.record_current(trailer.send_stamp);
-        } else if self.migration.record_other(time, source, trailer.send_stamp) {
-            self.session.addresses = vec![source];
+    }
+
+    /// Records the `source` of an authentic UDP packet. Returns whether the connection has moved
+    /// there.
+    pub(crate) fn follow_source(
+        &mut self,
+        time: Instant,
+        source: SocketAddr,
+        stamp: Stamp,
+    ) -> bool {
+        if Some(source) == self.get_address() {
+            self.migration.record_current(time, stamp);
+        } else if self.migration.record_other(time, source, stamp) {
+            self.session.carrier = Carrier::Udp(vec![source]);
             self.session.delays.reset_base();
             self.send_ping(time);
             return true;
@@ -111,8 +127,37 @@ impl Connection {
         false
     }
 
-    /// Returns whether `envelope` belongs to this connection.
-    pub(crate) fn handle_envelope(&mut self, time: Instant, envelope: Envelope<'_>) -> bool {
+    /// Reads the TCP connections, if there are any, and opens those that bulk needs.
+    pub(crate) fn receive_tcp(
+        &mut self,
+        now: Instant,
+        socket: &mut dyn Socket,
+        context: &mut Context,
+    ) {
+        for mut datagram in self.session.receive_tcp(now, context).into_iter().flatten() {
+            match self.session.handle_masked(now, &mut datagram) {
+                Some(Some(trailer)) => self.handle_trailer(now, trailer, context),
+                Some(None) => {}
+                None => _ = self.handle_sealed(now, &datagram, &mut context.buffers[0]),
+            }
+        }
+        if let Carrier::Tcp(group) = &mut self.session.carrier {
+            group.adjust_streams(now, self.last_bulk_time, &context.outer_tls, socket);
+            if group.has_new_stream() {
+                self.send_ping(now);
+                context.is_iteration_due = true;
+            }
+        }
+    }
+
+    /// Returns whether `datagram` is a sealed one of this connection. `buffer` is scratch space.
+    pub(crate) fn handle_sealed(
+        &mut self,
+        time: Instant,
+        datagram: &[u8],
+        buffer: &mut Vec<u8>,
+    ) -> bool {
+        let Some(envelope) = self.session.open_envelope(datagram, buffer) else { return false };
         match envelope {
             Envelope::Handshake(packet) if self.session.sealer.is_addressee(&packet) => {
                 self.has_input |= self.session.handle_fragment(time, packet.fragment);
@@ -142,10 +187,10 @@ impl Connection {
         if let Some(report) = self.probe_receiver.poll_report(now, &self.session.delays) {
             self.session.push_signal(&Signal::ProbeReport(report));
         }
-        if now >= self.last_ack_time + LINK_TIMEOUT {
+        if self.liveness.is_expired(now) || self.session.carrier.is_closed() {
             return Err(OfflineReason::NoReply);
         }
-        if now >= self.last_ack_time.max(self.last_ping_time) + PING_INTERVALS[0] {
+        if self.liveness.is_ping_due(now) {
             self.send_ping(now);
         }
         Ok(())
@@ -153,17 +198,23 @@ impl Connection {
 
     /// Returns when a node that wakes on every arrival must run this link again.
     pub(crate) fn get_timeout(&mut self, context: &Context) -> Instant {
-        let ping_time = self.last_ack_time.max(self.last_ping_time) + PING_INTERVALS[1];
         let quic_time = self.session.get_timeout().map(|time| time + TIMER_LAG);
         [quic_time, self.get_ack_time(context), self.probe_receiver.get_report_time()]
             .into_iter()
             .flatten()
-            .fold(ping_time.min(self.last_ack_time + LINK_TIMEOUT), Instant::min)
+            .fold(self.liveness.get_timeout(), Instant::min)
+    }
+
+    /// Returns whether the link has carried a message lately.
+    pub(crate) fn is_active(&self, now: Instant) -> bool {
+        self.liveness.is_active(now)
     }
 
     /// Pings the friend if nothing has been sent for `idle_time`, to get a delay sample.
     pub(crate) fn request_sample(&mut self, now: Instant, idle_time: Duration) {
-        if now >= self.last_send_time + idle_time || now >= self.last_ack_time + 2 * idle_time {
+        if now >= self.last_send_time + idle_time
+            || now >= self.liveness.get_last_ack_time() + 2 * idle_time
+        {
             self.send_ping(now);
         }
     }
@@ -172,20 +223,25 @@ impl Connection {
         if let Some(connection) = &mut self.session.quic.connection {
             connection.ping();
         }
-        self.last_ping_time = now;
+        self.liveness.record_ping(now);
         self.forced_packet_count = self.forced_packet_count.max(1);
     }
 
     fn update_counters(&mut self, context: &mut Context) {
         let old = std::mem::replace(&mut self.counters, self.session.quic.get_ack_counters());
+        let lost_bytes = self.counters.lost_bytes - old.lost_bytes;
         let feedback = Feedback {
             acked_bytes: self.counters.acked_bytes - old.acked_bytes,
-            lost_bytes: self.counters.lost_bytes - old.lost_bytes,
+            // On TCP, a loss is a connection that has stalled or closed, and says nothing of the
+            // line.
+            lost_bytes: if self.get_transport() == Transport::Tcp { 0 } else { lost_bytes },
             in_flight_bytes: self.counters.in_flight_bytes,
         };
         self.path.record_feedback(feedback, &mut context.uplink);
-        self.quic_backlog += feedback.lost_bytes as usize;
-        self.last_ack_time = self.counters.last_ack_time.unwrap_or(self.last_ack_time);
+        self.quic_backlog += lost_bytes as usize;
+        if let Some(time) = self.counters.last_ack_time {
+            self.liveness.record_ack(time);
+        }
     }
 
     fn read_lanes(&mut self, now: Instant, context: &mut Context) -> Result<(), OfflineReason> {
@@ -200,8 +256,11 @@ impl Connection {
                 None => streams.read_bulk(connection, deliver)?,
             };
             self.unacked_len += read_len;
+            if read_len > 0 {
+                self.liveness.record_message(now);
+            }
             if lane == Lane::Bulk && read_len > 0 {
-                context.last_bulk_time = Some(now);
+                (self.last_bulk_time, context.last_bulk_time) = (Some(now), Some(now));
             }
         }
         Ok(())

@@ -6,11 +6,13 @@
 
 use std::time::{Duration, Instant};
 
-use vesna_proto::Lane;
+use vesna_proto::{Lane, MAX_MESSAGE_LEN};
 
 use super::Connection;
-use crate::context::{Context, count_ip_bytes};
+use crate::context::Context;
+use crate::event::Transport;
 use crate::io::socket::Socket;
+use crate::transport::carrier::Class;
 use crate::transport::quic::envelope::MAX_SEALED_LEN;
 use crate::transport::quic::framing::{ORDERED_STREAM_COUNT, get_stream_index};
 use crate::transport::quic::lengths::draw_probe_len;
@@ -37,6 +39,10 @@ const TRANSFER_ACK_DELAY: (Duration, f64) = (Duration::from_millis(15), 4e3);
 const SPARSE_ACK_DELAY: (Duration, f64) = (Duration::from_millis(60), 12e3);
 const MAX_ACK_DELAY: Duration = Duration::from_secs(1);
 
+/// While bulk moves on TCP, the first connection carries a packet this often. Unlike the others it
+/// has no backlog, so that packet's delay is the line's own.
+const TCP_SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
+
 impl Connection {
     pub(crate) fn start_iteration(&mut self, now: Instant) {
         let round_trip = self.session.quic.connection.as_ref().map(|quic| quic.min_rtt());
@@ -52,13 +58,17 @@ impl Connection {
         }
     }
 
-    pub(crate) fn push_message(&mut self, lane: Lane, message: Vec<u8>) {
+    pub(crate) fn push_message(&mut self, now: Instant, lane: Lane, message: Vec<u8>) {
+        self.liveness.record_message(now);
         if lane == Lane::Search {
             self.path.charge_search(message.len());
         }
         match get_stream_index(lane) {
             Some(index) => self.session.streams.push(index, &message),
-            None => self.session.streams.push_bulk(message),
+            None => {
+                self.session.streams.push_bulk(message);
+                self.last_bulk_time = Some(now);
+            }
         }
     }
 
@@ -90,6 +100,28 @@ impl Connection {
         self.send_quota
     }
 
+    /// On TCP, sends the control and search messages before any bulk is granted, so that they share
+    /// no packet with it.
+    pub(crate) fn flush_priority(
+        &mut self,
+        now: Instant,
+        socket: &mut dyn Socket,
+        context: &mut Context,
+    ) {
+        if self.get_transport() == Transport::Tcp {
+            if self.is_sample_needed && now >= self.last_priority_time + TCP_SAMPLE_INTERVAL {
+                self.send_ping(now);
+            }
+            if self.quic_backlog > 0 && self.get_priority_len() > 0 {
+                // quinn first finishes the bulk message that it is retransmitting.
+                let len = MAX_MESSAGE_LEN + self.get_priority_len();
+                self.forced_packet_count =
+                    len.div_ceil(self.session.quic.get_mtu() - PACKET_OVERHEAD);
+            }
+            self.flush(now, socket, context);
+        }
+    }
+
     /// Sends the iteration's messages, and an acknowledgment if one is due.
     pub(crate) fn flush(&mut self, now: Instant, socket: &mut dyn Socket, context: &mut Context) {
         let send_quota = std::mem::take(&mut self.send_quota);
@@ -98,6 +130,8 @@ impl Connection {
         if send_quota + min_count + self.get_priority_len() == 0 {
             return;
         }
+        let is_bulk = send_quota > 0 && self.session.carrier.is_bulk_ready();
+        let class = if is_bulk { Class::Bulk } else { Class::Priority };
         let payload_len = self.session.quic.get_mtu() - PACKET_OVERHEAD;
         let is_backlog_granted = send_quota == self.quic_backlog;
         let mut written_len: usize = (0..ORDERED_STREAM_COUNT)
@@ -112,7 +146,7 @@ impl Connection {
 
         let sent_bytes = self.session.sent_bytes;
         let max_count = packet_count.max(min_count) + usize::from(is_backlog_granted);
-        let is_drained = self.session.send_packets(now, max_count, socket, context);
+        let is_drained = self.session.send_packets(now, max_count, class, socket, context);
         let sent_len = (self.session.sent_bytes - sent_bytes) as usize;
         let data_len = self.quic_backlog + written_len;
         self.path.charge(sent_len, data_len.min(sent_len));
@@ -120,13 +154,17 @@ impl Connection {
         (self.unacked_time, self.unacked_len) = (None, 0);
         if sent_len > 0 {
             self.last_send_time = now;
+            match class {
+                Class::Priority => (self.last_priority_time, self.is_sample_needed) = (now, false),
+                Class::Bulk => self.is_sample_needed = true,
+            }
         }
     }
 
     /// Returns whether this link has a measurement to complete, and may send a probe for it.
-    pub(crate) fn is_probe_pending(&self) -> bool {
+    pub(crate) fn is_probe_pending(&self, now: Instant) -> bool {
         // The first signal shows that the friend is listening, and comes with its limit.
-        self.path.is_probe_pending() && self.observed_address.is_some()
+        self.path.is_probe_pending() && self.observed_address.is_some() && self.is_active(now)
     }
 
     pub(crate) fn send_probe(
@@ -136,7 +174,7 @@ impl Connection {
         context: &mut Context,
     ) {
         let len = draw_probe_len(&mut context.rng);
-        let ip_len = count_ip_bytes(self.get_address(), len, len);
+        let ip_len = self.session.carrier.count_ip_bytes(len);
         let stamp = self.session.delays.get_stamp(socket.get_time());
         let probe = self.path.start_probe(now, stamp, ip_len, &mut context.uplink);
         // Some queues keep a batch together, so a probe needs many batches to be spread out.
@@ -145,7 +183,7 @@ impl Connection {
         for index in 1..=probe.packet_count {
             self.session.sealer.seal_probe(probe, len, &mut context.rng, &mut datagrams);
             if index % batch_count == 0 || index == probe.packet_count {
-                self.session.send_datagrams(&datagrams, len, socket, context);
+                self.session.send_datagrams(&datagrams, len, Class::Bulk, socket, context);
                 datagrams.clear();
             }
         }
@@ -162,7 +200,8 @@ impl Connection {
         Some(time + delay.clamp(min_delay, MAX_ACK_DELAY))
     }
 
-    fn get_priority_len(&self) -> usize {
+    /// Returns the bytes of signals, control and search messages that wait for the next flush.
+    pub(crate) fn get_priority_len(&self) -> usize {
         (0..ORDERED_STREAM_COUNT).map(|index| self.session.streams.get_outbox_len(index)).sum()
     }
 
@@ -171,6 +210,9 @@ impl Connection {
     }
 
     fn get_bulk_budget(&self) -> usize {
+        if !self.session.carrier.is_bulk_ready() {
+            return 0;
+        }
         let budget = self.path.get_bulk_budget().saturating_sub(self.get_priority_len());
         budget.min(MAX_SEND_QUOTA).saturating_sub(self.send_quota)
     }

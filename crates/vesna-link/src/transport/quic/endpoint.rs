@@ -19,8 +19,9 @@ use rand::Rng;
 use rustls::pki_types::CertificateDer;
 
 use super::framing::MAX_STREAM_COUNT;
-use super::lengths::draw_mtus;
+use super::lengths::{TCP_MTUS, draw_mtus};
 use super::tls::TlsIdentity;
+use crate::event::Transport;
 use crate::friend::identity::{Fingerprint, draw_bytes};
 
 /// The most unread data that a friend can make this node hold.
@@ -28,10 +29,14 @@ const RECEIVE_WINDOW: u32 = 4 << 20;
 
 const PLACEHOLDER_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 1);
 
-fn build_transport_config(rng: &mut impl Rng) -> TransportConfig {
+/// On TCP, a packet counts as lost after this many later packets or round trips. Anything less is
+/// one TCP connection that retransmits while the others go on.
+const TCP_LOSS_THRESHOLDS: (u32, f32) = (128, 8.0);
+
+fn build_transport_config(transport: Transport, rng: &mut impl Rng) -> TransportConfig {
     let mut acks = AckFrequencyConfig::default();
     acks.ack_eliciting_threshold(0u32.into()).max_ack_delay(Some(Duration::from_millis(25)));
-    let (base_mtu, target_mtu) = draw_mtus(rng);
+    let [base_mtu, target_mtu] = draw_mtus(transport, rng);
     let mut discovery = MtuDiscoveryConfig::default();
     // With this `minimum_change`, only `target_mtu` is probed. A binary search has a pattern.
     discovery
@@ -52,8 +57,11 @@ fn build_transport_config(rng: &mut impl Rng) -> TransportConfig {
         .ack_frequency_config(Some(acks))
         .initial_mtu(base_mtu)
         .min_mtu(base_mtu)
-        .mtu_discovery_config(Some(discovery))
+        .mtu_discovery_config((target_mtu > base_mtu).then_some(discovery))
         .congestion_controller_factory(Arc::new(AckCounters::default()));
+    if transport == Transport::Tcp {
+        config.packet_threshold(TCP_LOSS_THRESHOLDS.0).time_threshold(TCP_LOSS_THRESHOLDS.1);
+    }
     config
 }
 
@@ -71,11 +79,13 @@ impl Quic {
         identity: &TlsIdentity,
         fingerprint: Option<Fingerprint>,
         is_dialer: bool,
+        transport: Transport,
         rng: &mut impl Rng,
     ) -> Self {
-        let transport = Arc::new(build_transport_config(rng));
+        let transport = Arc::new(build_transport_config(transport, rng));
         let mut config = EndpointConfig::default();
         config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(0)));
+        config.max_udp_payload_size(*TCP_MTUS.end()).expect("the length is in QUIC's range");
         let mut endpoint = Endpoint::new(Arc::new(config), None, true, Some(draw_bytes(rng)));
         let mut connection = None;
         if is_dialer {

@@ -98,7 +98,8 @@ impl Sealer {
     pub(crate) fn seal_handshake(&mut self, datagram: &[u8], rng: &mut impl Rng) -> [Vec<u8>; 2] {
         let index = self.next_datagram_index;
         self.next_datagram_index = index.wrapping_add(1);
-        let max_head_len = datagram.len().min(MAX_FRAGMENT_LEN);
+        // Only TCP has datagrams whose halves exceed `MAX_FRAGMENT_LEN`.
+        let max_head_len = datagram.len().min(MAX_FRAGMENT_LEN).max(datagram.len().div_ceil(2));
         let (head, tail) =
             datagram.split_at(rng.random_range(datagram.len() - max_head_len..=max_head_len));
         [(head, 0), (tail, 1)].map(|(contents, is_tail)| {
@@ -108,7 +109,7 @@ impl Sealer {
             plaintext.extend((contents.len() as u16).to_be_bytes());
             plaintext.extend(contents);
             let min_len = contents.len() + FRAGMENT_OVERHEAD;
-            let len = rng.random_range(min_len..=MAX_SEALED_LEN.min(min_len + 400));
+            let len = rng.random_range(min_len..=MAX_SEALED_LEN.clamp(min_len, min_len + 400));
             let mut sealed = Vec::with_capacity(len);
             self.keys.seal(&plaintext, len, rng, &mut sealed);
             sealed

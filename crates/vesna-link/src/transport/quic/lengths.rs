@@ -14,6 +14,7 @@ use rand::{Rng, RngExt};
 
 use super::envelope::MAX_SEALED_LEN;
 use super::mask::MASK_OVERHEAD;
+use crate::event::Transport;
 use crate::friend::identity::Secret;
 
 /// The QUIC packet length that every path carries: QUIC's minimum, up to that of IPv6.
@@ -21,6 +22,10 @@ const BASE_MTUS: RangeInclusive<u16> = 1200..=(MAX_SEALED_LEN - MASK_OVERHEAD) a
 
 /// The QUIC packet length that is probed for. The highest fits 1,500 bytes with IPv6 headers.
 const TARGET_MTUS: RangeInclusive<u16> = 1350..=(1452 - MASK_OVERHEAD) as u16;
+
+/// The QUIC packet length on TCP. quinn drops a packet that 128 later ones have overtaken, so
+/// longer packets let one TCP connection fall further behind the others.
+pub(crate) const TCP_MTUS: RangeInclusive<u16> = 3600..=4800;
 
 const PROBE_LENS: RangeInclusive<usize> = 1000..=MAX_SEALED_LEN;
 
@@ -31,8 +36,11 @@ const MIN_SHORT_LEN: usize = 32;
 const MAX_JITTER_LEN: usize = 15;
 
 /// Returns a connection's base MTU and target MTU.
-pub(crate) fn draw_mtus(rng: &mut impl Rng) -> (u16, u16) {
-    (rng.random_range(BASE_MTUS), rng.random_range(TARGET_MTUS))
+pub(crate) fn draw_mtus(transport: Transport, rng: &mut impl Rng) -> [u16; 2] {
+    match transport {
+        Transport::Udp => [rng.random_range(BASE_MTUS), rng.random_range(TARGET_MTUS)],
+        Transport::Tcp => [rng.random_range(TCP_MTUS); 2],
+    }
 }
 
 pub(crate) fn draw_probe_len(rng: &mut impl Rng) -> usize {

@@ -12,23 +12,27 @@ use crate::congestion::delay::{Stamp, is_less};
 /// Longer than a copy can be ahead of its original.
 const MIGRATION_DELAY: Duration = Duration::from_millis(300);
 
+/// Half of the range of a [`Stamp`]. An older one cannot be compared.
+const MAX_STAMP_AGE: Duration = Duration::from_secs(4);
+
 #[derive(Default)]
 pub(crate) struct Migration {
-    newest_stamp: Option<Stamp>,
+    /// The newest stamp, and when it arrived.
+    newest_stamp: Option<(Stamp, Instant)>,
     /// The new address, and when its first packet arrived.
     candidate: Option<(SocketAddr, Instant)>,
 }
 
 impl Migration {
     /// Records an authentic packet from the current address.
-    pub(crate) fn record_current(&mut self, stamp: Stamp) {
-        self.record_stamp(stamp);
+    pub(crate) fn record_current(&mut self, time: Instant, stamp: Stamp) {
+        self.record_stamp(time, stamp);
         self.candidate = None;
     }
 
     /// Records an authentic packet from another address. Returns whether to move there.
     pub(crate) fn record_other(&mut self, time: Instant, source: SocketAddr, stamp: Stamp) -> bool {
-        if !self.record_stamp(stamp) {
+        if !self.record_stamp(time, stamp) {
             return false;
         }
         self.candidate.take_if(|(address, _)| *address != source);
@@ -36,10 +40,12 @@ impl Migration {
     }
 
     /// Returns whether `stamp` is the newest so far.
-    fn record_stamp(&mut self, stamp: Stamp) -> bool {
-        let is_newest = self.newest_stamp.is_none_or(|newest| is_less(newest, stamp));
+    fn record_stamp(&mut self, time: Instant, stamp: Stamp) -> bool {
+        let is_newest = self.newest_stamp.is_none_or(|(newest, arrival_time)| {
+            is_less(newest, stamp) || time > arrival_time + MAX_STAMP_AGE
+        });
         if is_newest {
-            self.newest_stamp = Some(stamp);
+            self.newest_stamp = Some((stamp, time));
         }
         is_newest
     }

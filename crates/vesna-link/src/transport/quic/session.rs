@@ -1,7 +1,6 @@
-//! One dial and the QUIC connection that grows out of it, with its keys and its address.
+//! One dial and the QUIC connection that grows out of it, with its keys and its carrier.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 use std::time::Instant;
 
 use bytes::{Bytes, BytesMut};
@@ -9,7 +8,7 @@ use quinn_proto::{Connection, ConnectionError, TransportErrorCode};
 use rustls::AlertDescription;
 
 use super::endpoint::Quic;
-use super::envelope::{Fragment, Sealer};
+use super::envelope::{Envelope, Fragment, Sealer};
 use super::framing::{Malformed, SIGNAL_STREAM, Streams};
 use super::lengths::Padding;
 use super::mask::{MASK_OVERHEAD, MaskKeys, SealKeys};
@@ -17,7 +16,8 @@ use crate::congestion::delay::{DelayMeter, Departure, Trailer};
 use crate::context::Context;
 use crate::event::OfflineReason;
 use crate::friend::identity::{Fingerprint, Secret};
-use crate::io::socket::{SendBatch, Socket};
+use crate::io::socket::Socket;
+use crate::transport::carrier::{Carrier, Class};
 use crate::transport::signal::Signal;
 
 /// The most full packets that fit one send call.
@@ -40,14 +40,14 @@ pub(crate) struct Session {
     pub(crate) sealer: Sealer,
     mask: MaskKeys,
     padding: Padding,
-    /// Every candidate address until the friend replies; from then on exactly one.
-    pub(crate) addresses: Vec<SocketAddr>,
+    pub(crate) carrier: Carrier,
     pub(crate) streams: Streams,
     pub(crate) delays: DelayMeter,
     /// Signals that have arrived and have not been handled.
     pub(crate) signals: VecDeque<Signal>,
     /// IP bytes.
     pub(crate) sent_bytes: u64,
+    pub(crate) received_tcp_bytes: u64,
 }
 
 /// What identifies a session.
@@ -65,22 +65,52 @@ impl Session {
     pub(crate) fn new(
         now: Instant,
         dial: Dial<'_>,
-        addresses: Vec<SocketAddr>,
+        carrier: Carrier,
         context: &mut Context,
     ) -> Self {
         let Dial { secret, fingerprint, serial, is_inviter, is_dialer } = dial;
         let session = serial << 1 | u64::from(is_inviter == is_dialer);
         Self {
-            quic: Quic::new(now, &context.identity, fingerprint, is_dialer, &mut context.rng),
+            quic: Quic::new(
+                now,
+                &context.identity,
+                fingerprint,
+                is_dialer,
+                carrier.get_transport(),
+                &mut context.rng,
+            ),
             sealer: Sealer::new(SealKeys::new(secret, is_inviter), serial, is_dialer),
             mask: MaskKeys::new(secret, is_inviter, session),
             padding: Padding::new(secret, is_inviter),
-            addresses,
+            carrier,
             streams: Streams::default(),
             delays: DelayMeter::new(now),
             signals: VecDeque::new(),
             sent_bytes: 0,
+            received_tcp_bytes: 0,
         }
+    }
+
+    /// Returns the datagrams that have arrived on each of the session's TCP connections.
+    pub(crate) fn receive_tcp(&mut self, now: Instant, context: &mut Context) -> Vec<Vec<Vec<u8>>> {
+        let Carrier::Tcp(group) = &mut self.carrier else { return Vec::new() };
+        let (inputs, has_more) = group.receive(now);
+        context.is_iteration_due |= has_more;
+        for datagram in inputs.iter().flatten() {
+            let ip_len = self.carrier.count_ip_bytes(datagram.len()) as u64;
+            self.received_tcp_bytes += ip_len;
+            context.stats.received_bytes += ip_len;
+        }
+        inputs
+    }
+
+    /// Decrypts `datagram` into `buffer`, if it was sealed with this session's secret.
+    pub(crate) fn open_envelope<'a>(
+        &self,
+        datagram: &[u8],
+        buffer: &'a mut Vec<u8>,
+    ) -> Option<Envelope<'a>> {
+        Envelope::decode(self.sealer.keys.open(datagram, buffer)?).ok()
     }
 
     /// Returns whether `fragment` completed an authentic datagram.
@@ -165,6 +195,7 @@ impl Session {
         &mut self,
         now: Instant,
         mut max_count: usize,
+        class: Class,
         socket: &mut dyn Socket,
         context: &mut Context,
     ) -> bool {
@@ -198,11 +229,11 @@ impl Session {
                     continue;
                 }
                 for fragment in self.sealer.seal_handshake(packet, &mut context.rng) {
-                    self.send_datagrams(&fragment, fragment.len(), socket, context);
+                    self.send_datagrams(&fragment, fragment.len(), class, socket, context);
                 }
             }
             let segment_len = transmit.segment_size.map_or(datagrams.len().max(1), |_| max_len);
-            self.send_datagrams(&datagrams, segment_len, socket, context);
+            self.send_datagrams(&datagrams, segment_len, class, socket, context);
         }
         context.buffers = [packets, datagrams];
         max_count > 0
@@ -212,13 +243,11 @@ impl Session {
         &mut self,
         contents: &[u8],
         segment_len: usize,
+        class: Class,
         socket: &mut dyn Socket,
         context: &mut Context,
     ) {
-        for &destination in &self.addresses {
-            let batch = SendBatch { destination, contents, segment_len };
-            self.sent_bytes += context.send_batch(socket, &batch) as u64;
-        }
+        self.sent_bytes += self.carrier.send(contents, segment_len, class, socket, context) as u64;
     }
 }
 

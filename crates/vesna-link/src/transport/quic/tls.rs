@@ -22,6 +22,7 @@ use rustls::{
 };
 
 use crate::friend::identity::{Fingerprint, Identity};
+use crate::transport::create_crypto_provider;
 
 /// A node's key, from which each session's configuration is built.
 pub(crate) struct TlsIdentity {
@@ -32,13 +33,11 @@ pub(crate) struct TlsIdentity {
 impl TlsIdentity {
     pub(crate) fn new(identity: &Identity) -> Self {
         let cipher_suites = vec![cipher_suite::TLS13_AES_128_GCM_SHA256];
-        #[allow(deprecated, reason = "ring has no post-quantum key exchange; see docs/links.md")]
-        let defaults = rustls::crypto::ring::default_provider();
         let signing_key =
             sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(&identity.encode_pkcs8()[..]))
                 .expect("an identity is an Ed25519 key");
         Self {
-            provider: Arc::new(CryptoProvider { cipher_suites, ..defaults }),
+            provider: Arc::new(CryptoProvider { cipher_suites, ..create_crypto_provider() }),
             key: Arc::new(CertifiedKey::new(vec![identity.encode_spki().into()], signing_key)),
         }
     }

@@ -3,6 +3,7 @@
 
 mod line;
 mod node;
+mod pipe;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -16,9 +17,13 @@ use vesna_proto::LinkId;
 pub use line::Line;
 use line::convert_millis;
 pub use node::{FriendState, Node};
+pub use pipe::TcpConnection;
 
 /// A turn takes this long, so that a loop that never sleeps cannot stop the clock.
 const TURN_DURATION: Duration = Duration::from_micros(100);
+
+/// A node wakes this long after input on a TCP connection.
+const TCP_DELAY: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug)]
 pub struct Datagram {
@@ -48,6 +53,8 @@ pub struct Network {
     pub is_reordering: bool,
     /// Longer datagrams are dropped.
     pub max_datagram_len: usize,
+    /// Every TCP connection that has been dialed.
+    pub tcp_connections: Vec<TcpConnection>,
     start_time: Instant,
     /// By time and sequence number: the receiver, and whether its downlink has been passed.
     in_transit: BTreeMap<(Instant, u64), (usize, bool, Datagram)>,
@@ -71,6 +78,7 @@ impl Network {
             capture: None,
             is_reordering: false,
             max_datagram_len: 1472,
+            tcp_connections: Vec::new(),
             start_time: now,
             in_transit: BTreeMap::new(),
             sequence: 0,
@@ -148,6 +156,33 @@ impl Network {
         for datagram in std::mem::take(&mut self.nodes[sender].socket.sent) {
             self.capture.iter_mut().for_each(|capture| capture.push(datagram.clone()));
             self.route(sender, datagram);
+        }
+        self.route_tcp(sender);
+    }
+
+    /// Delivers a node's new TCP connections, and wakes the nodes that have input on any.
+    fn route_tcp(&mut self, dialer: usize) {
+        for (end, destination) in std::mem::take(&mut self.nodes[dialer].socket.dialed) {
+            let [to_dialer, from_dialer] = end.0.clone();
+            self.tcp_connections.push(TcpConnection {
+                dialer,
+                destination,
+                pipes: [from_dialer, to_dialer],
+            });
+            let source = SocketAddr::new(self.nodes[dialer].socket.address.ip(), 60_000);
+            if let Some(listener) = self.find_node(destination) {
+                self.nodes[listener].socket.incoming.push_back((end, source));
+            }
+        }
+        let wake_time = self.now + TCP_DELAY;
+        for connection in self.tcp_connections.iter().filter(|connection| connection.is_open()) {
+            let readers = [self.find_node(connection.destination), Some(connection.dialer)];
+            for (reader, pipe) in readers.into_iter().zip(&connection.pipes) {
+                if let Some(reader) = reader.filter(|_| pipe.lock().unwrap().has_input()) {
+                    let deadline = &mut self.nodes[reader].socket.deadline;
+                    *deadline = Some(deadline.map_or(wake_time, |time| time.min(wake_time)));
+                }
+            }
         }
     }
 

@@ -6,11 +6,12 @@ use std::net::SocketAddr;
 use std::task::Waker;
 use std::time::{Duration, Instant, SystemTime};
 
-use vesna_link::{Event, Friend, Identity, Links, ReceivedBatch, SendBatch, Socket};
+use vesna_link::{ByteStream, Event, Friend, Identity, Links, ReceivedBatch, SendBatch, Socket};
 use vesna_proto::{Lane, LinkId};
 
 use super::Datagram;
 use super::line::{CompetingFlow, Line, Queue};
+use super::pipe::PipeEnd;
 
 const BULK_LEN: usize = 17_000;
 const SEARCH_TICK: Duration = Duration::from_millis(50);
@@ -78,6 +79,10 @@ impl Node {
                 arrived: VecDeque::new(),
                 deadline: Some(now),
                 wake_on_arrival: false,
+                has_arrival_times: true,
+                has_tcp: false,
+                dialed: Vec::new(),
+                incoming: VecDeque::new(),
                 now,
             },
             is_running: true,
@@ -219,6 +224,12 @@ pub struct VirtualSocket {
     pub sent: Vec<Datagram>,
     pub arrived: VecDeque<(Instant, Datagram)>,
     pub deadline: Option<Instant>,
+    /// Without them, a datagram is stamped when it is read, as on Windows.
+    pub has_arrival_times: bool,
+    pub has_tcp: bool,
+    /// The listener's ends of new TCP connections, with their destinations and with their sources.
+    pub dialed: Vec<(PipeEnd, SocketAddr)>,
+    pub incoming: VecDeque<(PipeEnd, SocketAddr)>,
     wake_on_arrival: bool,
     now: Instant,
 }
@@ -237,6 +248,7 @@ impl Socket for VirtualSocket {
     fn receive(&mut self, handle: &mut dyn FnMut(ReceivedBatch<'_>)) -> io::Result<bool> {
         for (arrival_time, Datagram { source, mut contents, .. }) in self.arrived.drain(..) {
             let segment_len = contents.len().max(1);
+            let arrival_time = if self.has_arrival_times { arrival_time } else { self.now };
             handle(ReceivedBatch { source, contents: &mut contents, segment_len, arrival_time });
         }
         Ok(false)
@@ -253,6 +265,24 @@ impl Socket for VirtualSocket {
 
     fn get_time(&self) -> Instant {
         self.now
+    }
+
+    fn has_arrival_times(&self) -> bool {
+        self.has_arrival_times
+    }
+
+    fn connect_tcp(&mut self, address: SocketAddr) -> io::Result<Box<dyn ByteStream>> {
+        if !self.has_tcp {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
+        let [dialer, listener] = PipeEnd::create_pair();
+        self.dialed.push((listener, address));
+        Ok(Box::new(dialer))
+    }
+
+    fn accept_tcp(&mut self) -> io::Result<(Box<dyn ByteStream>, SocketAddr)> {
+        let (end, source) = self.incoming.pop_front().ok_or(io::ErrorKind::WouldBlock)?;
+        Ok((Box::new(end), source))
     }
 
     fn get_local_address(&self) -> SocketAddr {

@@ -14,18 +14,20 @@ export const FRIENDS = {
     "The invite has not been used yet. If your friend has already entered it, they cannot reach this computer: ask them to invite you instead, or let Vesna open a port in Settings.",
   "friend.invite_expired": "The invite has expired. Remove it and make a new one.",
   "friend.inviter_unreachable":
-    "No answer yet. Check that your friend’s Vesna is running and that nobody else has used the invite. If so, their router blocks the connection: send them an invite of your own.",
+    "No answer yet. Check that your friend’s Vesna is running and that nobody else has used the invite. If so, the routers block the connection. Both of you: remove this invite, copy the public IP address from your router’s status page into “My address for invites” in Settings, invite the other, and enter the other’s code under the same name. If that fails too, one of you lets Vesna open a port in Settings, clears that address, and makes a new invite.",
   "friend.host_not_found":
     "Your friend’s host name cannot be found. Ask them to check it, and check your internet connection.",
   "friend.no_response":
     "Offline. Their computer or Vesna is probably off. If it is on, both routers block the connection: one of you should let Vesna open a port in Settings.",
   "friend.network_unreachable":
-    "No friend answers. Check your internet connection. Some workplace, hotel and mobile networks block Vesna’s traffic (UDP): try another network.",
+    "No friend answers. Check your internet connection. If your network blocks Vesna, ask a friend to let Vesna open a port, or enter a proxy in Settings.",
   "friend.stopped": "Offline: they have shut Vesna down. You will reconnect when they start it.",
   "friend.one_way":
     "Their data reaches you, but yours does not reach them. Check the firewall on both computers.",
   "friend.wrong_identity":
     "Either the invite was already used, or Vesna was set up anew on their computer. Ask them which, then remove this friend and exchange a new invite.",
+  "friend.proxy_unreachable":
+    "The proxy does not answer. Start it, or correct its address in Settings.",
   "friend.friend_outdated":
     "They have not upgraded Vesna yet. You will reconnect once they have, without a new invite.",
   "friend.node_outdated":

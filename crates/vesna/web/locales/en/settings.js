@@ -18,11 +18,15 @@ export const SETTINGS = {
   "settings.address": "My address for invites",
   "settings.automatic": "Automatic",
   "settings.addressHint":
-    "Needed only if you have a permanent host name or have forwarded a port yourself.",
+    "A host name, or the public IP address on your router’s status page. Needed only if your first friend cannot connect, or if you have forwarded a port yourself.",
   "settings.addresses": "New invites contain: {addresses}.",
+  "settings.proxy": "SOCKS5 proxy",
+  "settings.noProxy": "None",
+  "settings.proxyHint":
+    "For a network that blocks your friends’ addresses, such as 127.0.0.1:1080. You then reach only friends with an open port, and the proxy sees their addresses.",
   "settings.save": "Save",
   "settings.saved": "Settings saved.",
-  "settings.about": "Vesna {version} · UDP port {port}",
+  "settings.about": "Vesna {version} · port {port} (UDP and TCP)",
 
   "traffic.title": "Traffic",
   "traffic.graph": "Traffic in the last 2 minutes",
@@ -44,6 +48,8 @@ export const SETTINGS = {
   "privacy.lockHint": "Vesna keeps running.",
 
   "error.invalid_limit": "A limit must be a number, such as 2 or 0.5, or empty.",
+  "error.invalid_proxy":
+    "“{address}” is not an IP address with a port, such as 127.0.0.1:1080. Only SOCKS5 without a password works.",
   "error.invalid_address":
     "“{address}” is not a host name or an IP address, with or without a port.",
 };

@@ -19,11 +19,15 @@ export const SETTINGS = {
   "settings.address": "Мой адрес для приглашений",
   "settings.automatic": "Автоматически",
   "settings.addressHint":
-    "Нужен, только если у вас есть постоянное доменное имя или вы сами пробросили порт.",
+    "Доменное имя или внешний IP-адрес со страницы роутера. Нужен, только если не соединяется ваш первый друг или вы сами пробросили порт.",
   "settings.addresses": "В новых приглашениях будет указано: {addresses}.",
+  "settings.proxy": "Прокси SOCKS5",
+  "settings.noProxy": "Нет",
+  "settings.proxyHint":
+    "Для сети, где заблокированы адреса друзей. Например, 127.0.0.1:1080. Через прокси доступны только друзья с открытым портом, и он видит их адреса.",
   "settings.save": "Сохранить",
   "settings.saved": "Настройки сохранены.",
-  "settings.about": "Vesna {version} · порт UDP {port}",
+  "settings.about": "Vesna {version} · порт {port} (UDP и TCP)",
 
   "traffic.title": "Трафик",
   "traffic.graph": "Трафик за последние 2 минуты",
@@ -45,5 +49,7 @@ export const SETTINGS = {
   "privacy.lockHint": "Vesna продолжит работать.",
 
   "error.invalid_limit": "Укажите лимит числом, например 2 или 0,5, либо оставьте поле пустым.",
+  "error.invalid_proxy":
+    "«{address}» — не IP-адрес с портом, такой как 127.0.0.1:1080. Подходит только SOCKS5 без пароля.",
   "error.invalid_address": "«{address}» — не доменное имя и не IP-адрес (с портом или без).",
 };

@@ -1,0 +1,128 @@
+//! The operating system's TCP sockets, beside its UDP socket.
+
+use std::io::{self, IoSlice, Read, Write};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Instant;
+
+use mio::Interest;
+use mio::net::{TcpListener, TcpStream};
+use socket2::Type;
+
+use super::poller::Readiness;
+use super::socket::{ByteStream, ReceivedBatch, SendBatch, Socket};
+use super::udp::{UdpSocket, create_socket};
+
+const LISTEN_BACKLOG: i32 = 128;
+
+/// The kernel takes no more data while this much is unsent, so a backlog stays in the node's fair
+/// queues.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+const MAX_UNSENT_LEN: u32 = 8 << 10;
+
+/// A UDP socket, a TCP listener with the same port number, and their TCP connections.
+pub struct UdpTcpSocket {
+    udp: UdpSocket,
+    listener: Option<(TcpListener, Arc<Readiness>)>,
+}
+
+struct PolledStream {
+    stream: TcpStream,
+    readiness: Arc<Readiness>,
+}
+
+impl UdpTcpSocket {
+    /// Binds both sockets to `address`. If another program has the TCP port, the node still dials
+    /// over TCP, and logs a warning.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let mut udp = UdpSocket::bind(address)?;
+        let listener = bind_listener(udp.get_local_address()).and_then(|mut listener| {
+            let readiness = udp.poller.register(&mut listener, Interest::READABLE)?;
+            Ok((listener, readiness))
+        });
+        if let Err(error) = &listener {
+            tracing::warn!(%error, "cannot listen on TCP; friends without UDP cannot dial this node");
+        }
+        Ok(Self { udp, listener: listener.ok() })
+    }
+
+    fn register_stream(&mut self, mut stream: TcpStream) -> io::Result<Box<dyn ByteStream>> {
+        stream.set_nodelay(true)?;
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_LEN)?;
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        let readiness = self.udp.poller.register(&mut stream, interest)?;
+        Ok(Box::new(PolledStream { stream, readiness }))
+    }
+}
+
+impl Socket for UdpTcpSocket {
+    fn send(&mut self, batch: &SendBatch<'_>) -> io::Result<()> {
+        self.udp.send(batch)
+    }
+
+    fn receive(&mut self, handle: &mut dyn FnMut(ReceivedBatch<'_>)) -> io::Result<bool> {
+        self.udp.receive(handle)
+    }
+
+    fn wait(&mut self, deadline: Option<Instant>, wake_on_arrival: bool) -> io::Result<()> {
+        self.udp.wait(deadline, wake_on_arrival)
+    }
+
+    fn create_waker(&self) -> Waker {
+        self.udp.create_waker()
+    }
+
+    fn get_local_address(&self) -> SocketAddr {
+        self.udp.get_local_address()
+    }
+
+    fn has_arrival_times(&self) -> bool {
+        self.udp.has_arrival_times()
+    }
+
+    fn connect_tcp(&mut self, address: SocketAddr) -> io::Result<Box<dyn ByteStream>> {
+        // As on UDP, a node that listens on IPv4 does not use IPv6, which a VPN may not carry.
+        if address.is_ipv6() && self.get_local_address().is_ipv4() {
+            return Err(io::ErrorKind::AddrNotAvailable.into());
+        }
+        self.register_stream(TcpStream::connect(address)?)
+    }
+
+    fn accept_tcp(&mut self) -> io::Result<(Box<dyn ByteStream>, SocketAddr)> {
+        let (listener, readiness) = self.listener.as_ref().ok_or(io::ErrorKind::WouldBlock)?;
+        let (stream, mut source) = readiness.readable.try_io(|| listener.accept())?;
+        source.set_ip(source.ip().to_canonical());
+        Ok((self.register_stream(stream)?, source))
+    }
+}
+
+impl Read for PolledStream {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.readiness.readable.try_io(|| self.stream.read(buffer))
+    }
+}
+
+impl Write for PolledStream {
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        self.readiness.writable.try_io(|| self.stream.write(buffer))
+    }
+
+    fn write_vectored(&mut self, buffers: &[IoSlice<'_>]) -> io::Result<usize> {
+        self.readiness.writable.try_io(|| self.stream.write_vectored(buffers))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = create_socket(address, Type::STREAM)?;
+    // On Unix, this allows a restart while old connections linger. On Windows, it shares the port.
+    socket.set_reuse_address(cfg!(unix))?;
+    socket.bind(&address.into())?;
+    socket.listen(LISTEN_BACKLOG)?;
+    Ok(TcpListener::from_std(socket.into()))
+}

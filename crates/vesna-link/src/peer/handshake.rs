@@ -1,0 +1,124 @@
+//! A session that is not up yet.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use super::schedule::DIAL_TIMEOUT;
+use crate::context::Context;
+use crate::event::{OfflineReason, Transport};
+use crate::transport::carrier::Carrier;
+use crate::transport::quic::envelope::{Envelope, HandshakePacket};
+use crate::transport::quic::session::{Dial, Session};
+use crate::transport::tcp::stream::STALL_TIMEOUT;
+
+/// A handshake that has had a reply ends after this long without progress.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(4);
+
+pub(super) struct Handshake {
+    pub(super) session: Box<Session>,
+    pub(super) is_dialer: bool,
+    pub(super) has_reply: bool,
+    /// Whether the friend's key has been checked.
+    pub(super) is_verified: bool,
+    /// Whether QUIC's timers run.
+    is_retransmitting: bool,
+    expiry_time: Instant,
+}
+
+impl Handshake {
+    /// An unanswered dial is retransmitted only if `is_eager` is set, and never on TCP.
+    pub(super) fn new(
+        now: Instant,
+        dial: Dial<'_>,
+        carrier: Carrier,
+        is_eager: bool,
+        context: &mut Context,
+    ) -> Self {
+        let is_udp = carrier.get_transport() == Transport::Udp;
+        Self {
+            session: Box::new(Session::new(now, dial, carrier, context)),
+            is_dialer: dial.is_dialer,
+            has_reply: !dial.is_dialer,
+            is_verified: false,
+            is_retransmitting: is_eager && is_udp,
+            expiry_time: now + if is_udp { DIAL_TIMEOUT } else { STALL_TIMEOUT },
+        }
+    }
+
+    pub(super) fn get_transport(&self) -> Transport {
+        self.session.carrier.get_transport()
+    }
+
+    pub(super) fn get_timeout(&mut self) -> Instant {
+        let quic_time = self.session.get_timeout().filter(|_| self.is_retransmitting);
+        quic_time.map_or(self.expiry_time, |time| time.min(self.expiry_time))
+    }
+
+    /// Returns whether `datagram` is a masked packet of this handshake.
+    pub(super) fn handle_masked(&mut self, time: Instant, datagram: &mut [u8]) -> bool {
+        let Some(trailer) = self.session.handle_masked(time, datagram) else { return false };
+        if let Some(trailer) = trailer {
+            self.session.delays.record_arrival(time, trailer);
+        }
+        true
+    }
+
+    pub(super) fn handle_udp_packet(
+        &mut self,
+        time: Instant,
+        source: SocketAddr,
+        packet: HandshakePacket<'_>,
+    ) {
+        if self.handle_packet(time, packet) {
+            self.session.carrier = Carrier::Udp(vec![source]);
+        }
+    }
+
+    /// Returns whether `packet` completed the first reply to our dial.
+    pub(super) fn handle_packet(&mut self, time: Instant, packet: HandshakePacket<'_>) -> bool {
+        if !self.session.sealer.is_addressee(&packet)
+            || !self.session.handle_fragment(time, packet.fragment)
+        {
+            return false;
+        }
+        (self.expiry_time, self.is_retransmitting) = (time + PROGRESS_TIMEOUT, true);
+        !std::mem::replace(&mut self.has_reply, true)
+    }
+
+    /// Reads the handshake's TCP connections, if it has any.
+    pub(super) fn receive_tcp(&mut self, now: Instant, context: &mut Context) {
+        let inputs = self.session.receive_tcp(now, context);
+        for (index, datagrams) in inputs.into_iter().enumerate() {
+            let (mut is_first_reply, mut buffer) = (false, Vec::new());
+            for mut datagram in datagrams {
+                if !self.handle_masked(now, &mut datagram)
+                    && let Some(Envelope::Handshake(packet)) =
+                        self.session.open_envelope(&datagram, &mut buffer)
+                {
+                    is_first_reply |= self.handle_packet(now, packet);
+                }
+            }
+            if let (true, Carrier::Tcp(group)) = (is_first_reply, &mut self.session.carrier) {
+                return group.select_stream(index);
+            }
+        }
+    }
+
+    /// Runs the timers and reads signals. Fails if the handshake has ended.
+    pub(super) fn advance(&mut self, now: Instant) -> Result<(), OfflineReason> {
+        if now < self.expiry_time {
+            if self.is_retransmitting {
+                self.session.handle_timeout(now);
+            }
+            self.session.poll_signals()?;
+            if !self.session.carrier.is_closed() {
+                return Ok(());
+            }
+        }
+        Err(match &self.session.carrier {
+            Carrier::Udp(_) if self.has_reply => OfflineReason::OneWay,
+            Carrier::Tcp(group) if group.is_proxy_silent() => OfflineReason::ProxyUnreachable,
+            _ => OfflineReason::NoReply,
+        })
+    }
+}

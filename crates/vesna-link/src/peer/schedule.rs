@@ -1,0 +1,125 @@
+//! When a friend is dialed, and on which transport.
+//!
+//! UDP is preferred. TCP is dialed beside it once a UDP dial has gone unanswered, and a link that
+//! runs on TCP keeps dialing UDP, less and less often, until that replaces it.
+
+use std::time::{Duration, Instant};
+
+use crate::event::{OfflineReason, Transport};
+
+/// An unanswered UDP dial ends after this long.
+pub(super) const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// For this long after a link is lost or an address is learned, QUIC retransmits each dial twice.
+/// Later dials are sent once, which takes a fifth of the bytes.
+const EAGER_PERIOD: Duration = Duration::from_secs(8);
+
+/// The pause between dials is this fraction of the time offline, up to a maximum that is below the
+/// 30 s for which most NATs keep a mapping.
+const BACKOFF_DIVISOR: u32 = 10;
+const MAX_BACKOFF: Duration = Duration::from_secs(18);
+
+/// The same for the UDP dials of a link that runs on TCP.
+const RETURN_BACKOFF_DIVISOR: u32 = 2;
+const MAX_RETURN_BACKOFF: Duration = Duration::from_secs(600);
+
+/// The pause after a connection that ended because of an error, which may well repeat.
+const ERROR_BACKOFF: Duration = Duration::from_secs(5);
+
+/// A censor may pass the start of each UDP flow and drop the rest. UDP is suspect after this many
+/// connections in a row have timed out within this lifetime.
+const SUSPECT_FAILURE_COUNT: u32 = 2;
+const SHORT_LIFETIME: Duration = Duration::from_secs(60);
+
+/// Suspect UDP waits this long for TCP. Once TCP is up, it waits for a backoff that doubles with
+/// each further failure.
+const TCP_HEAD_START: Duration = Duration::from_secs(3);
+const SUSPECT_BACKOFFS: [Duration; 2] = [Duration::from_secs(120), Duration::from_hours(2)];
+
+pub(super) struct DialSchedule {
+    /// The transport of the link, while it is up.
+    transport: Option<Transport>,
+    /// When the link last came up or went down.
+    change_time: Instant,
+    next_udp_time: Instant,
+    next_tcp_time: Instant,
+    eager_end_time: Instant,
+    /// The UDP connections in a row that timed out within [`SHORT_LIFETIME`].
+    udp_failure_count: u32,
+}
+
+impl DialSchedule {
+    pub(super) fn new(now: Instant) -> Self {
+        Self {
+            transport: None,
+            change_time: now,
+            next_udp_time: now,
+            next_tcp_time: now + DIAL_TIMEOUT,
+            eager_end_time: now + EAGER_PERIOD,
+            udp_failure_count: 0,
+        }
+    }
+
+    /// Returns when `transport` is to be dialed next, if at all.
+    pub(super) fn get_dial_time(&self, transport: Transport) -> Option<Instant> {
+        match (transport, self.transport) {
+            (Transport::Udp, None | Some(Transport::Tcp)) => Some(self.next_udp_time),
+            (Transport::Tcp, None) => Some(self.next_tcp_time),
+            _ => None,
+        }
+    }
+
+    pub(super) fn is_eager(&self, now: Instant) -> bool {
+        now < self.eager_end_time
+    }
+
+    /// Dials as if the link had just gone down, because there is a new address.
+    pub(super) fn restart(&mut self, now: Instant) {
+        self.next_udp_time = now;
+        self.next_tcp_time = self.next_tcp_time.min(now + DIAL_TIMEOUT);
+        self.eager_end_time = now + EAGER_PERIOD;
+    }
+
+    pub(super) fn record_dial(&mut self, now: Instant, transport: Transport) {
+        let elapsed = now - self.change_time;
+        let backoff = match self.transport {
+            None => (elapsed / BACKOFF_DIVISOR).min(MAX_BACKOFF),
+            Some(_) => (elapsed / RETURN_BACKOFF_DIVISOR).min(MAX_RETURN_BACKOFF),
+        };
+        match transport {
+            Transport::Udp => self.next_udp_time = now + DIAL_TIMEOUT + backoff,
+            Transport::Tcp => self.next_tcp_time = now + DIAL_TIMEOUT + backoff,
+        }
+    }
+
+    pub(super) fn record_up(&mut self, now: Instant, transport: Transport) {
+        (self.transport, self.change_time) = (Some(transport), now);
+        let [min_backoff, max_backoff] = SUSPECT_BACKOFFS;
+        self.next_udp_time = match self.udp_failure_count.checked_sub(SUSPECT_FAILURE_COUNT) {
+            Some(count) => now + (min_backoff * (1 << count.min(8))).min(max_backoff),
+            None => now,
+        };
+    }
+
+    /// Records that either end has timed out, before [`Self::record_down`].
+    pub(super) fn record_timeout(&mut self) {
+        self.udp_failure_count += u32::from(self.transport == Some(Transport::Udp));
+    }
+
+    pub(super) fn record_down(&mut self, now: Instant, reason: OfflineReason) {
+        let transport = self.transport.take();
+        if transport == Some(Transport::Udp) && now >= self.change_time + SHORT_LIFETIME {
+            self.udp_failure_count = 0;
+        }
+        let is_error = !matches!(reason, OfflineReason::NoReply | OfflineReason::Closed);
+        let dial_time = if is_error { now + ERROR_BACKOFF } else { now };
+        (self.next_udp_time, self.next_tcp_time) = match transport {
+            _ if self.udp_failure_count >= SUSPECT_FAILURE_COUNT => {
+                (dial_time + TCP_HEAD_START, dial_time)
+            }
+            Some(Transport::Tcp) => (dial_time, dial_time),
+            _ => (dial_time, dial_time + DIAL_TIMEOUT),
+        };
+        (self.change_time, self.eager_end_time) = (now, now + EAGER_PERIOD);
+    }
+}

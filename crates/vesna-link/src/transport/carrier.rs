@@ -1,0 +1,110 @@
+//! The transport boundary: what carries a session's datagrams.
+
+use std::net::SocketAddr;
+
+use super::tcp::group::StreamGroup;
+use super::tcp::stream::Route;
+use crate::context::Context;
+use crate::event::Transport;
+use crate::friend::address::Address;
+use crate::io::socket::{SendBatch, Socket};
+
+pub(crate) enum Carrier {
+    /// Every candidate address until the friend replies; from then on exactly one.
+    Udp(Vec<SocketAddr>),
+    Tcp(StreamGroup),
+}
+
+/// Whether datagrams may wait behind bulk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Class {
+    Priority,
+    Bulk,
+}
+
+impl Carrier {
+    pub(crate) fn get_transport(&self) -> Transport {
+        match self {
+            Self::Udp(_) => Transport::Udp,
+            Self::Tcp(_) => Transport::Tcp,
+        }
+    }
+
+    pub(crate) fn get_udp_address(&self) -> Option<SocketAddr> {
+        match self {
+            Self::Udp(addresses) => addresses.first().copied(),
+            Self::Tcp(_) => None,
+        }
+    }
+
+    /// Returns the friend's address, unless only a proxy knows it. The port is 0 if the friend does
+    /// not listen on it.
+    pub(crate) fn get_address(&self) -> Option<SocketAddr> {
+        let Self::Tcp(group) = self else { return self.get_udp_address() };
+        match *group.get_route() {
+            Route::Accepted(source) => Some(SocketAddr::new(source.ip(), 0)),
+            Route::Dialed(address) | Route::Proxied { target: Address::Ip(address), .. } => {
+                Some(address)
+            }
+            Route::Proxied { target: Address::Host(..), .. } => None,
+        }
+    }
+
+    /// Returns the IP bytes that a datagram of `len` bytes takes.
+    pub(crate) fn count_ip_bytes(&self, len: usize) -> usize {
+        match self {
+            Self::Udp(addresses) => count_udp_bytes(addresses[0], len, len),
+            Self::Tcp(group) => group.get_route().count_ip_bytes(len),
+        }
+    }
+
+    pub(crate) fn is_bulk_ready(&self) -> bool {
+        match self {
+            Self::Udp(_) => true,
+            Self::Tcp(group) => group.is_bulk_ready(),
+        }
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        matches!(self, Self::Tcp(group) if group.is_closed())
+    }
+
+    /// Sends the datagrams of `segment_len` bytes in `contents`, charges the uplink, and returns
+    /// the IP bytes.
+    pub(crate) fn send(
+        &mut self,
+        contents: &[u8],
+        segment_len: usize,
+        class: Class,
+        socket: &mut dyn Socket,
+        context: &mut Context,
+    ) -> usize {
+        let mut ip_len = 0;
+        match self {
+            _ if contents.is_empty() => {}
+            Self::Udp(addresses) => {
+                for &destination in addresses.iter() {
+                    if let Err(error) =
+                        socket.send(&SendBatch { destination, contents, segment_len })
+                    {
+                        tracing::trace!(kind = %error.kind(), "failed to send a batch");
+                    }
+                    ip_len += count_udp_bytes(destination, contents.len(), segment_len);
+                }
+            }
+            Self::Tcp(group) => {
+                for datagram in contents.chunks(segment_len) {
+                    ip_len += group.send(socket.get_time(), datagram, class);
+                }
+            }
+        }
+        context.uplink.charge(ip_len);
+        context.stats.sent_bytes += ip_len as u64;
+        ip_len
+    }
+}
+
+/// Returns the length of a batch with its IP and UDP headers.
+pub(crate) fn count_udp_bytes(address: SocketAddr, len: usize, segment_len: usize) -> usize {
+    len + len.div_ceil(segment_len) * if address.is_ipv4() { 28 } else { 48 }
+}

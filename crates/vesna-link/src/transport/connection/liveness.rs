@@ -1,0 +1,99 @@
+//! When a link is pinged, and when it is down.
+//!
+//! A link is *dormant* while it has carried no message for a while and its last ping has been
+//! acknowledged. It is then pinged rarely, which keeps a node that only waits cheap on a metered
+//! line. The next message or ping ends that state, and starts the timeout.
+
+use std::time::{Duration, Instant};
+
+/// A link is down when nothing has been acknowledged for this long. That also covers a path that
+/// is dead in one direction.
+const LINK_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A link is pinged in any iteration after the first interval, and wakes the node after the second,
+/// so that the pings of all links share wake-ups.
+const PING_INTERVALS: [Duration; 2] = [Duration::from_millis(1000), Duration::from_millis(1500)];
+
+/// With [`LINK_TIMEOUT`], this stays below the 15 s within which a break must be reported.
+const DORMANT_PING_INTERVALS: [Duration; 2] = [Duration::from_secs(8), Duration::from_secs(9)];
+
+/// How long after its last message a link may become dormant.
+const ACTIVE_PERIOD: Duration = Duration::from_secs(10);
+
+pub(super) struct Liveness {
+    /// When the last acknowledgment arrived, or dormancy ended.
+    last_ack_time: Instant,
+    last_ping_time: Instant,
+    last_message_time: Instant,
+    last_arrival_time: Instant,
+}
+
+impl Liveness {
+    pub(super) fn new(now: Instant) -> Self {
+        Self {
+            last_ack_time: now,
+            last_ping_time: now,
+            last_message_time: now,
+            last_arrival_time: now,
+        }
+    }
+
+    pub(super) fn get_last_ack_time(&self) -> Instant {
+        self.last_ack_time
+    }
+
+    pub(super) fn record_arrival(&mut self, time: Instant) {
+        self.last_arrival_time = time;
+    }
+
+    pub(super) fn record_ack(&mut self, time: Instant) {
+        self.last_ack_time = self.last_ack_time.max(time);
+    }
+
+    pub(super) fn record_ping(&mut self, now: Instant) {
+        self.end_dormancy(now);
+        self.last_ping_time = now;
+    }
+
+    /// Records a message in either direction.
+    pub(super) fn record_message(&mut self, now: Instant) {
+        self.end_dormancy(now);
+        self.last_message_time = now;
+    }
+
+    pub(super) fn is_active(&self, now: Instant) -> bool {
+        now < self.last_message_time + ACTIVE_PERIOD
+    }
+
+    pub(super) fn is_expired(&self, now: Instant) -> bool {
+        !self.is_dormant() && now >= self.last_ack_time + LINK_TIMEOUT
+    }
+
+    pub(super) fn is_ping_due(&self, now: Instant) -> bool {
+        now >= self.get_ping_times()[0]
+    }
+
+    pub(super) fn get_timeout(&self) -> Instant {
+        let ping_time = self.get_ping_times()[1];
+        if self.is_dormant() { ping_time } else { ping_time.min(self.last_ack_time + LINK_TIMEOUT) }
+    }
+
+    fn get_ping_times(&self) -> [Instant; 2] {
+        match self.is_dormant() {
+            // The friend's ping shows that the path works, so one exchange serves both ends.
+            true => DORMANT_PING_INTERVALS.map(|interval| self.last_arrival_time + interval),
+            false => PING_INTERVALS
+                .map(|interval| self.last_ack_time.max(self.last_ping_time) + interval),
+        }
+    }
+
+    fn is_dormant(&self) -> bool {
+        !self.is_active(self.last_ack_time) && self.last_ack_time > self.last_ping_time
+    }
+
+    fn end_dormancy(&mut self, now: Instant) {
+        if self.is_dormant() {
+            self.last_ack_time = now;
+        }
+    }
+}

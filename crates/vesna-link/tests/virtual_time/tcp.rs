@@ -1,0 +1,202 @@
+//! The fallback to TCP and the return to UDP. `Network::cuts` drops only UDP.
+
+use std::time::Duration;
+
+use vesna_link::Transport::{self, Tcp, Udp};
+use vesna_link::{Friend, OfflineReason, RateLimits};
+use vesna_proto::Lane;
+
+use crate::network::{End, Network, TcpConnection};
+use crate::{CLEAN_LINE, assert_connected};
+
+const BOTH_WAYS: [(usize, usize); 2] = [(0, 1), (1, 0)];
+
+fn create_network(seed: u64, cuts: &[(usize, usize)]) -> Network {
+    let mut network = Network::new(seed, &[CLEAN_LINE; 2]);
+    for node in &mut network.nodes {
+        node.socket.has_tcp = true;
+        // The pipes have no rate of their own.
+        node.links.set_rate_limits(RateLimits {
+            upload_bits_per_s: Some(10_000_000),
+            download_bits_per_s: None,
+        });
+    }
+    network.cuts = cuts.to_vec();
+    network
+}
+
+fn connect_pair(seed: u64, cuts: &[(usize, usize)]) -> (Network, [End; 2]) {
+    let mut network = create_network(seed, cuts);
+    let ends = network.add_friendship(0, 1);
+    network.run_for(3.0);
+    (network, ends)
+}
+
+fn get_transport(network: &Network, end: End) -> Option<Transport> {
+    network.nodes[end.node].links.get_status(end.link).unwrap().transport
+}
+
+#[track_caller]
+fn assert_transport(network: &mut Network, ends: [End; 2], expected: Transport, up_count: usize) {
+    assert_connected(network, ends);
+    for end in ends {
+        assert_eq!(get_transport(network, end), Some(expected));
+        assert_eq!(network.get_friend(end).up_count, up_count);
+    }
+}
+
+fn list_open_connections(network: &Network) -> Vec<&TcpConnection> {
+    network.tcp_connections.iter().filter(|connection| connection.is_open()).collect()
+}
+
+#[test]
+fn tcp_is_not_dialed_while_udp_works() {
+    let (mut network, ends) = connect_pair(1, &[]);
+    network.run_for(600.0);
+    assert_transport(&mut network, ends, Udp, 1);
+    assert!(network.tcp_connections.is_empty());
+}
+
+#[test]
+fn a_link_falls_back_and_returns_whichever_direction_is_blocked() {
+    for cuts in [&BOTH_WAYS[..1], &BOTH_WAYS[1..], &BOTH_WAYS] {
+        let (mut network, ends) = connect_pair(2, cuts);
+        network.run_for(60.0);
+        assert_transport(&mut network, ends, Tcp, 1);
+        network.cuts.clear();
+        network.run_for(40.0);
+        assert_transport(&mut network, ends, Udp, 2);
+        assert!(list_open_connections(&network).is_empty());
+
+        network.cuts = cuts.to_vec();
+        network.run_for(8.0);
+        assert_transport(&mut network, ends, Tcp, 3);
+    }
+}
+
+#[test]
+fn an_invite_works_over_tcp_and_stores_no_ephemeral_port() {
+    let mut network = create_network(3, &BOTH_WAYS);
+    let addresses = vec![network.nodes[0].socket.address.into()];
+    let (record, invite) =
+        Friend::create_invite(&network.nodes[0].identity, addresses, 600, &mut network.rng);
+    let accepted = Friend::accept_invite(&network.nodes[1].identity, &invite, 0, &mut network.rng);
+    let ends = [network.add_friend(0, record), network.add_friend(1, accepted.unwrap())];
+    network.run_for(3.0);
+    assert_transport(&mut network, ends, Tcp, 1);
+    let record = serde_json::to_value(&network.get_friend(ends[0]).record).unwrap();
+    assert_eq!(record["learned_addresses"], serde_json::json!([]));
+    network.restart(0, 0);
+    network.run_for(3.0);
+    assert_transport(&mut network, ends, Tcp, 2);
+}
+
+#[test]
+fn udp_that_is_dropped_after_each_handshake_is_tried_less_and_less() {
+    let (mut network, ends) = connect_pair(4, &[]);
+    let mut tcp_second_count = 0;
+    for _ in 0..3600 {
+        let transport = get_transport(&network, ends[0]);
+        network.cuts = if transport == Some(Udp) { BOTH_WAYS.to_vec() } else { Vec::new() };
+        network.run_for(1.0);
+        // The censor forgets a flow when it ends, so every new handshake passes.
+        tcp_second_count += usize::from(transport == Some(Tcp));
+    }
+    let up_count = network.get_friend(ends[0]).up_count;
+    assert!(tcp_second_count > 3500 && up_count <= 12, "{tcp_second_count} s, {up_count} times up");
+}
+
+#[test]
+fn bulk_has_its_own_connections_while_it_moves() {
+    for sender in 0..2 {
+        let (mut network, ends) = connect_pair(5, &BOTH_WAYS);
+        assert_eq!(list_open_connections(&network).len(), 1);
+        network.get_friend(ends[sender]).bulk_count = 300;
+        network.run_for(15.0);
+        assert_eq!(network.get_friend(ends[1 - sender]).received_bulk_len, 300 * 17_000);
+        let count_bytes = |connection: &TcpConnection| -> usize {
+            connection.pipes.iter().map(|pipe| pipe.lock().unwrap().capture.len()).sum()
+        };
+        let byte_counts: Vec<_> =
+            list_open_connections(&network).into_iter().map(count_bytes).collect();
+        assert_eq!(byte_counts.len(), 6);
+        assert!(byte_counts[1..].iter().all(|&count| count > 40 * 17_000), "{byte_counts:?}");
+        network.run_for(25.0);
+        assert_eq!(list_open_connections(&network).len(), 1);
+        assert_transport(&mut network, ends, Tcp, 1);
+    }
+}
+
+#[test]
+fn stalled_bulk_connections_delay_no_search_and_lose_no_message() {
+    for stalled_count in [1, 5] {
+        let (mut network, ends) = connect_pair(6, &BOTH_WAYS);
+        let sender = list_open_connections(&network)[0].dialer;
+        network.nodes[sender].search_len = 450;
+        network.get_friend(ends[sender]).bulk_count = 20;
+        network.run_for(2.0);
+        list_open_connections(&network)[1..=stalled_count]
+            .iter()
+            .for_each(|one| one.set_stalled(true));
+        network.get_friend(ends[sender]).bulk_count = 200;
+        network.run_for(30.0);
+        let receiver = network.get_friend(ends[1 - sender]);
+        assert_eq!(receiver.received_bulk_len, 220 * 17_000);
+        assert!(receiver.search_delays.len() > 600, "{} searches", receiver.search_delays.len());
+        let max_delay = *receiver.search_delays.iter().max().unwrap();
+        assert!(max_delay < Duration::from_millis(50), "{max_delay:?}");
+        assert_transport(&mut network, ends, Tcp, 1);
+    }
+}
+
+#[test]
+fn a_stalled_or_closed_first_connection_ends_the_link() {
+    let (mut network, ends) = connect_pair(7, &BOTH_WAYS);
+    list_open_connections(&network)[0].set_stalled(true);
+    network.run_for(5.5);
+    assert_transport(&mut network, ends, Tcp, 2);
+    let node = &mut network.nodes[0];
+    node.links.close(network.now, &mut node.socket);
+    network.run_for(0.2);
+    assert_eq!(network.get_offline_reason(ends[1]), Some(OfflineReason::Closed));
+}
+
+#[test]
+fn everything_on_tcp_is_a_tls_record() {
+    let (mut network, ends) = connect_pair(8, &BOTH_WAYS);
+    let message = b"a message that must not be visible".to_vec();
+    network.get_friend(ends[0]).outbox.push_back((Lane::Bulk, message.clone()));
+    network.run_for(2.0);
+    assert_eq!(network.get_friend(ends[1]).inbox, [(Lane::Bulk, message)]);
+    for pipe in list_open_connections(&network).iter().flat_map(|connection| &connection.pipes) {
+        let pipe = pipe.lock().unwrap();
+        let (mut rest, mut content_types) = (&pipe.capture[..], Vec::new());
+        while let [content_type, 3, 1 | 3, high, low, tail @ ..] = rest {
+            content_types.push(*content_type);
+            rest = &tail[u16::from_be_bytes([*high, *low]).into()..];
+        }
+        content_types.dedup();
+        // Handshake, change of cipher, application data.
+        assert_eq!((&content_types[..], rest), (&[22, 20, 23][..], &[][..]));
+    }
+}
+
+#[test]
+fn with_a_proxy_nothing_leaves_but_connections_to_the_proxy() {
+    let mut network = create_network(9, &[]);
+    let proxy = "127.0.0.1:1080".parse().unwrap();
+    network.nodes[0].links.set_proxy(network.now, Some(proxy));
+    network.nodes[1].socket.has_tcp = false;
+    network.capture = Some(Vec::new());
+    let ends = network.add_friendship(0, 1);
+    network.run_for(30.0);
+    assert_eq!(network.get_offline_reason(ends[0]), Some(OfflineReason::ProxyUnreachable));
+    let (packets, connections) = (network.capture.as_ref().unwrap(), &network.tcp_connections);
+    assert!(!packets.is_empty() && !connections.is_empty());
+    assert!(packets.iter().all(|packet| packet.source == network.nodes[1].socket.address));
+    assert!(connections.iter().all(|connection| connection.destination == proxy));
+
+    network.nodes[0].links.set_proxy(network.now, None);
+    network.run_for(1.0);
+    assert_transport(&mut network, ends, Udp, 1);
+}
