@@ -16,7 +16,7 @@ use crate::platform;
 
 /// Raise this with every change of how tags are read or terms are derived. The next scan then
 /// derives both again for every file, and hashes none.
-pub(super) const DESCRIPTION_VERSION: u16 = 1;
+pub(super) const DESCRIPTION_VERSION: u16 = 2;
 
 /// The size up to which a tree is computed when the file is opened, instead of being stored.
 const MAX_SIZE_WITHOUT_TREE: u64 = 16 * CHUNK_LEN as u64;
@@ -92,7 +92,7 @@ impl Entry {
 
     /// Returns the description under which the file is offered by name.
     pub(super) fn to_file_info(&self) -> FileInfo {
-        let mut names = self.path().iter().rev().map(tags::decode_file_name);
+        let mut names = tags::decode_names(self.path()).into_iter().rev();
         let name = names.next().unwrap_or_default();
         let mut directories: Vec<String> = names.take(self.directory_depth.into()).collect();
         directories.reverse();

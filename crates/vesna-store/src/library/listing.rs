@@ -108,7 +108,7 @@ fn fold_text(text: &str) -> String {
 pub(super) fn decode_path(path: &Path) -> PathBuf {
     match path.to_str() {
         Some(_) => path.to_owned(),
-        None => path.iter().map(tags::decode_file_name).collect(),
+        None => tags::decode_names(path).into_iter().collect(),
     }
 }
 

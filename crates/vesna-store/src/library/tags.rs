@@ -1,114 +1,162 @@
 //! Audio tags, and text in legacy encodings.
 
-use std::borrow::Cow;
+mod containers;
+mod libraries;
+
 use std::ffi::OsStr;
 use std::fs::File;
-use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::path::Path;
 
-use encoding_rs::{WINDOWS_1251, WINDOWS_1252};
-use lofty::config::ParseOptions;
-use lofty::file::{AudioFile, TaggedFile, TaggedFileExt};
-use lofty::probe::Probe;
-use lofty::tag::ItemKey;
+use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
+use encoding_rs::Encoding;
+use positioned_io::ReadAt;
 use vesna_proto::Tags;
 
 use crate::panic::confine_panic;
 
-/// The longest tag that is kept, in bytes. A hit carries no more, and memory is per file.
-const MAX_TAG_LEN: usize = 255;
+/// The longest tag that is kept, in bytes. A hit carries less, and memory is per file.
+const MAX_TAG_LEN: usize = 1024;
 
-/// The most seeks that parsing one file may make, which take about a millisecond from the page
-/// cache. The parser would otherwise search all of a damaged file for audio frames, at 100 MB/s.
-const MAX_SEEK_COUNT: u64 = 1024;
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Field {
+    Title,
+    Artist,
+    Album,
+    Date,
+}
+
+/// The values of one tag format. 8-bit text has a character for each byte.
+type TagSet = Vec<(Field, String)>;
+
+struct RawTags {
+    /// The most complete format first.
+    sets: Vec<TagSet>,
+    duration_s: f64,
+}
+
+impl Field {
+    /// Recognizes the keys of ID3, Vorbis comments, APE, Matroska, ASF and RIFF.
+    fn from_key(key: &str) -> Option<Self> {
+        match key.to_ascii_uppercase().replace(['_', ' '], "").trim_start_matches("WM/") {
+            "TITLE" | "TIT2" | "TT2" | "INAM" => Some(Self::Title),
+            "ARTIST" | "TPE1" | "TP1" | "IART" | "AUTHOR" => Some(Self::Artist),
+            "ALBUMARTIST" | "TPE2" | "TP2" => Some(Self::Artist),
+            "ALBUM" | "ALBUMTITLE" | "TALB" | "TAL" | "IPRD" => Some(Self::Album),
+            "DATE" | "DATERECORDED" | "YEAR" | "TDRC" | "TYER" | "TYE" | "ICRD" => Some(Self::Date),
+            _ => None,
+        }
+    }
+}
 
 /// Returns the tags of `file`, or `None` if it has none or is not in a known audio format.
 pub(crate) fn read_tags(file: &File, path: &Path) -> Option<Box<Tags>> {
-    // Raw AAC has no header with its duration, so the parser must visit every frame.
-    let is_aac = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("aac"));
-    let max_seek_count = if is_aac { u64::MAX } else { MAX_SEEK_COUNT };
-    let parse = |with_duration| parse_audio(file, with_duration, max_seek_count);
-    // A malformed file must cost its tags only.
-    let audio = confine_panic(|| parse(true).or_else(|| parse(false)))??;
-    let find_text = |keys: &[ItemKey]| {
-        (audio.primary_tag().into_iter().chain(audio.tags()))
-            .flat_map(|tag| keys.iter().filter_map(|&key| tag.get_string(key)))
-            .map(clean_tag)
-            .find(|text| !text.is_empty())
-            .unwrap_or_default()
+    let raw_tags = read_raw_tags(file, path)?;
+    let fields = [Field::Title, Field::Artist, Field::Album, Field::Date];
+    let values = fields.map(|field| raw_tags.list_values(field));
+    // ID3 calls 8-bit text Latin-1, but taggers wrote it in the system's encoding.
+    let to_bytes = |text: &str| text.chars().map(u8::try_from).collect::<Result<Vec<u8>, _>>().ok();
+    let legacy_texts: Vec<_> = values.iter().flatten().filter_map(|text| to_bytes(text)).collect();
+    let encoding = detect_encoding(&legacy_texts.join(&b' '));
+    let decode = |text: &str| match to_bytes(text) {
+        Some(bytes) => encoding.decode_without_bom_handling(&bytes).0.into_owned(),
+        None => text.to_owned(),
     };
-    let tags = Tags {
-        title: find_text(&[ItemKey::TrackTitle]),
-        artist: find_text(&[ItemKey::TrackArtist, ItemKey::AlbumArtist]),
-        album: find_text(&[ItemKey::AlbumTitle]),
-        date: find_text(&[ItemKey::RecordingDate, ItemKey::Year]),
-        duration_s: audio.properties().duration().as_secs_f64().round() as u32,
-    };
+    let [title, artist, album, date] =
+        values.map(|texts| join_values(texts.into_iter().map(decode)));
+    let tags = Tags { title, artist, album, date, duration_s: raw_tags.duration_s.round() as u32 };
     (tags != Tags::default()).then(|| Box::new(tags))
 }
 
-fn parse_audio(file: &File, with_duration: bool, max_seek_count: u64) -> Option<TaggedFile> {
-    let mut file = SeekLimitedFile { file, remaining_seek_count: max_seek_count };
-    file.rewind().ok()?;
-    let options = ParseOptions::new().read_cover_art(false).read_properties(with_duration);
-    let probe = Probe::new(BufReader::new(&mut file)).options(options);
-    let audio = probe.guess_file_type().ok()?.read().ok()?;
-    // The parser ignores some errors, and then returns a wrong duration.
-    (file.remaining_seek_count > 0).then_some(audio)
-}
-
-struct SeekLimitedFile<'a> {
-    file: &'a File,
-    remaining_seek_count: u64,
-}
-
-impl Read for SeekLimitedFile<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.file.read(buffer)
+fn read_raw_tags(file: &File, path: &Path) -> Option<RawTags> {
+    let is_aac = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("aac"));
+    // A malformed file must cost its tags only.
+    let read_with_lofty = || confine_panic(|| libraries::read_with_lofty(file, is_aac))?;
+    let read_with_symphonia = || confine_panic(|| libraries::read_with_symphonia(file))?;
+    let mut signature = [0; 4];
+    file.read_exact_at(0, &mut signature).ok()?;
+    match &signature {
+        containers::ASF_SIGNATURE => containers::read_asf(file),
+        containers::MATROSKA_SIGNATURE => containers::read_matroska(file),
+        b"RIFF" => [read_with_lofty(), containers::read_riff_info(file)]
+            .into_iter()
+            .flatten()
+            .reduce(RawTags::merge),
+        [b'I', b'D', b'3', _] | b"OggS" if !is_aac => {
+            let results = [read_with_symphonia(), read_with_lofty()];
+            results.into_iter().flatten().reduce(RawTags::merge)
+        }
+        _ => read_with_lofty(),
     }
 }
 
-impl Seek for SeekLimitedFile<'_> {
-    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
-        self.remaining_seek_count =
-            self.remaining_seek_count.checked_sub(1).ok_or(io::ErrorKind::QuotaExceeded)?;
-        self.file.seek(position)
+impl RawTags {
+    fn merge(mut self, other: Self) -> Self {
+        self.sets.extend(other.sets);
+        let duration_s = if self.duration_s > 0.0 { self.duration_s } else { other.duration_s };
+        Self { duration_s, ..self }
+    }
+
+    /// Returns the values of `field` in the first set that has any, preferably undamaged ones.
+    fn list_values(&self, field: Field) -> Vec<&str> {
+        let lists = self.sets.iter().map(|set| {
+            let texts = set.iter().filter(|pair| pair.0 == field).map(|pair| pair.1.as_str());
+            Vec::from_iter(texts.filter(|text| !is_blank(text)))
+        });
+        let lists = lists.filter(|texts| !texts.is_empty());
+        let is_damaged = |text: &&str| text.contains(char::REPLACEMENT_CHARACTER);
+        lists.min_by_key(|texts| texts.iter().any(is_damaged)).unwrap_or_default()
     }
 }
 
-fn clean_tag(text: &str) -> String {
-    // ID3 calls 8-bit text Latin-1, but taggers wrote it in the system's encoding.
-    let bytes: Option<Vec<u8>> = text.chars().map(|character| character.try_into().ok()).collect();
-    let text = bytes.as_deref().map_or(Cow::Borrowed(text), decode_text);
-    let text = text.replace(char::is_control, " ");
-    let text = text.trim();
-    text[..text.floor_char_boundary(MAX_TAG_LEN)].to_owned()
+/// Taggers write `????` for text that their encoding lacks.
+fn is_blank(text: &str) -> bool {
+    text.is_ascii() && !text.contains(char::is_alphanumeric)
 }
 
-/// Returns `name` as text, even if it is not valid Unicode.
-pub(crate) fn decode_file_name(name: &OsStr) -> String {
-    if cfg!(unix) { decode_text(name.as_encoded_bytes()) } else { name.to_string_lossy() }.into()
+/// Joins the distinct `values` of one field into a line of at most [`MAX_TAG_LEN`] bytes.
+fn join_values(values: impl Iterator<Item = String>) -> String {
+    let mut line = String::new();
+    for value in values {
+        let value = value.replace(char::is_control, " ");
+        if !line.split("; ").any(|known| known == value.trim()) {
+            line += if line.is_empty() { "" } else { "; " };
+            line += value.trim();
+        }
+        if line.len() > MAX_TAG_LEN {
+            line.truncate(line.floor_char_boundary(MAX_TAG_LEN - '…'.len_utf8()));
+            return line + "…";
+        }
+    }
+    line
 }
 
-/// Decodes UTF-8, or else Windows-1251 or Windows-1252.
-///
-/// Three consecutive non-ASCII letters are in almost every Russian word and almost no Western one.
-fn decode_text(bytes: &[u8]) -> Cow<'_, str> {
-    str::from_utf8(bytes).map(Cow::Borrowed).unwrap_or_else(|_| {
-        let is_cyrillic = bytes.windows(3).any(|run| run.iter().all(|&byte| byte >= 0xc0));
-        if is_cyrillic { WINDOWS_1251 } else { WINDOWS_1252 }.decode_without_bom_handling(bytes).0
-    })
+/// Returns the components of `path` as text, even if it is not valid Unicode.
+pub(crate) fn decode_names(path: &Path) -> Vec<String> {
+    let legacy_names = path.iter().filter(|name| name.to_str().is_none() && cfg!(unix));
+    let legacy_text = Vec::from_iter(legacy_names.map(OsStr::as_encoded_bytes)).join(&b' ');
+    let encoding = (!legacy_text.is_empty()).then(|| detect_encoding(&legacy_text));
+    let decode = |name: &OsStr| {
+        match (name.to_str(), encoding) {
+            (None, Some(encoding)) => {
+                encoding.decode_without_bom_handling(name.as_encoded_bytes()).0
+            }
+            _ => name.to_string_lossy(),
+        }
+        .into_owned()
+    };
+    path.iter().map(decode).collect()
+}
+
+/// The detector takes a country as a hint. `journal/tags.md` has its accuracy with and without one.
+fn detect_encoding(text: &[u8]) -> &'static Encoding {
+    let non_ascii_count = text.iter().filter(|byte| !byte.is_ascii()).count();
+    let latin_count = text.iter().filter(|byte| byte.is_ascii_alphabetic()).count();
+    let country = (non_ascii_count > latin_count).then_some(b"ru".as_slice());
+    let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
+    detector.feed(text, false);
+    detector.feed(b" ", true);
+    detector.guess(country, Utf8Detection::Allow)
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn mislabelled_tags_are_decoded() {
-        assert_eq!(clean_tag("Ãàëè÷ 1974\0"), "Галич 1974");
-        assert_eq!(clean_tag("Ð\u{93}Ð°Ð»Ð¸Ñ\u{87}"), "Галич");
-        assert_eq!(clean_tag("Café Grüße"), "Café Grüße");
-        assert_eq!(clean_tag(&"я".repeat(200)), "я".repeat(127));
-    }
-}
+mod tests;

@@ -1,0 +1,197 @@
+//! The tags that no library reads safely: of WMA, of WebM and Matroska, and 8-bit ones of WAV.
+//!
+//! A downloaded file is a stranger's, so no length in it decides an allocation or a loop's end.
+
+use std::fs::File;
+
+use encoding_rs::UTF_16LE;
+use positioned_io::ReadAt;
+
+use super::{Field, RawTags, TagSet};
+
+/// The first bytes of a file. Those of ASF begin a GUID, as do the IDs of its objects.
+pub(super) const ASF_SIGNATURE: &[u8; 4] = b"\x30\x26\xb2\x75";
+pub(super) const MATROSKA_SIGNATURE: &[u8; 4] = b"\x1a\x45\xdf\xa3";
+
+/// The most bytes that are read of one element, which may include a picture.
+const MAX_ELEMENT_LEN: u64 = 1 << 20;
+
+/// The most elements that are visited in one list. Matroska has one for every few seconds.
+const MAX_ELEMENT_COUNT: usize = 1 << 14;
+
+const ASF_HEADER_LEN: u64 = 30;
+const ASF_FILE_PROPERTIES: u64 = 0x8cab_dca1;
+const ASF_DESCRIPTION: u64 = 0x75b2_2633;
+const ASF_EXTENDED_DESCRIPTION: u64 = 0xd2d0_a440;
+const ASF_DATA: u64 = 0x75b2_2636;
+
+const MATROSKA_SEGMENT: u64 = 0x1853_8067;
+const MATROSKA_INFO: u64 = 0x1549_a966;
+const MATROSKA_TIME_SCALE: u64 = 0x2a_d7b1;
+const MATROSKA_DURATION: u64 = 0x4489;
+const MATROSKA_TITLE: u64 = 0x7ba9;
+const MATROSKA_TAGS: u64 = 0x1254_c367;
+const MATROSKA_TAG: u64 = 0x7373;
+const MATROSKA_SIMPLE_TAG: u64 = 0x67c8;
+const MATROSKA_TAG_NAME: u64 = 0x45a3;
+const MATROSKA_TAG_STRING: u64 = 0x4487;
+
+const RIFF_HEADER_LEN: u64 = 12;
+const RIFF_LIST: u64 = u32::from_le_bytes(*b"LIST") as u64;
+
+/// A record of ID, length and body, which all three containers are lists of.
+#[derive(Clone, Copy)]
+struct Element<'a> {
+    file: &'a File,
+    id: u64,
+    /// The offsets of the body in the file.
+    start: u64,
+    end: u64,
+}
+
+/// Takes a header from the bytes, and returns the element's ID and the length of its body.
+type ParseHeader = fn(&mut &[u8]) -> Option<(u64, u64)>;
+
+impl<'a> Element<'a> {
+    fn from_file(file: &'a File, start: u64) -> Self {
+        Self { file, id: 0, start, end: u64::MAX }
+    }
+
+    fn iter_children(self, parse_header: ParseHeader) -> impl Iterator<Item = Self> {
+        let mut offset = self.start;
+        let read_child = move || {
+            let mut buffer = [0; 24];
+            let read_len = self.file.read_at(offset, &mut buffer).ok()?;
+            let mut rest = &buffer[..read_len];
+            let (id, len) = parse_header(&mut rest)?;
+            let start = offset + (read_len - rest.len()) as u64;
+            offset = start.saturating_add(len).min(self.end);
+            (start <= self.end).then_some(Self { id, start, end: offset, ..self })
+        };
+        std::iter::from_fn(read_child).take(MAX_ELEMENT_COUNT)
+    }
+
+    fn iter_matroska_children(self, id: u64) -> impl Iterator<Item = Self> {
+        self.iter_children(parse_matroska_header).filter(move |child| child.id == id)
+    }
+
+    fn read_body(self) -> Option<Vec<u8>> {
+        let mut body = vec![0; self.end.checked_sub(self.start)?.min(MAX_ELEMENT_LEN) as usize];
+        self.file.read_exact_at(self.start, &mut body).ok().map(|()| body)
+    }
+
+    fn read_matroska_child(self, id: u64) -> Option<Vec<u8>> {
+        self.iter_matroska_children(id).next()?.read_body()
+    }
+}
+
+pub(super) fn read_asf(file: &File) -> Option<RawTags> {
+    let parse_header: ParseHeader = |bytes| {
+        let id = take_integer(&mut bytes.split_off(..16)?, 4)?;
+        Some((id, take_integer(bytes, 8)?.checked_sub(24)?))
+    };
+    let (mut set, mut duration_s) = (TagSet::new(), 0.0);
+    let objects = Element::from_file(file, ASF_HEADER_LEN).iter_children(parse_header);
+    let objects: Vec<_> = objects.take_while(|object| object.id != ASF_DATA).collect();
+    let read_object = |id| objects.iter().find(|object| object.id == id)?.read_body();
+    if let Some(body) = read_object(ASF_FILE_PROPERTIES) {
+        let read_field = |offset| take_integer(&mut body.get(offset..)?, 8);
+        // The playing time is in units of 100 ns, and includes a preroll in ms.
+        duration_s = read_field(40)? as f64 / 1e7 - read_field(56)? as f64 / 1e3;
+    }
+    read_object(ASF_DESCRIPTION).and_then(|body| append_asf_description(&body, &mut set));
+    read_object(ASF_EXTENDED_DESCRIPTION).and_then(|body| append_asf_attributes(&body, &mut set));
+    Some(RawTags { sets: vec![set], duration_s })
+}
+
+/// The object has the lengths of five texts, and then the texts.
+fn append_asf_description(mut body: &[u8], set: &mut TagSet) -> Option<()> {
+    let mut lengths = body.split_off(..10)?;
+    for field in [Field::Title, Field::Artist] {
+        let len = take_integer(&mut lengths, 2)?;
+        set.push((field, decode_utf16(body.split_off(..len as usize)?)));
+    }
+    Some(())
+}
+
+/// The object has a count, and for each attribute a name, a type and a value. Type 0 is text.
+fn append_asf_attributes(mut body: &[u8], set: &mut TagSet) -> Option<()> {
+    fn take_value<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+        let len = take_integer(bytes, 2)?;
+        bytes.split_off(..len as usize)
+    }
+    for _ in 0..take_integer(&mut body, 2)? {
+        let field = Field::from_key(&decode_utf16(take_value(&mut body)?));
+        let (value_type, value) = (take_integer(&mut body, 2)?, take_value(&mut body)?);
+        set.extend(field.filter(|_| value_type == 0).map(|field| (field, decode_utf16(value))));
+    }
+    Some(())
+}
+
+pub(super) fn read_matroska(file: &File) -> Option<RawTags> {
+    let segment = Element::from_file(file, 0).iter_matroska_children(MATROSKA_SEGMENT).next()?;
+    let info = segment.iter_matroska_children(MATROSKA_INFO).next()?;
+    let read_text =
+        |parent: Element<'_>, id| String::from_utf8(parent.read_matroska_child(id)?).ok();
+    let read_value = |tag| {
+        let field = Field::from_key(&read_text(tag, MATROSKA_TAG_NAME)?)?;
+        Some((field, read_text(tag, MATROSKA_TAG_STRING)?))
+    };
+    let values = (segment.iter_matroska_children(MATROSKA_TAGS).take(1))
+        .flat_map(|tags| tags.iter_matroska_children(MATROSKA_TAG))
+        .flat_map(|tag| tag.iter_matroska_children(MATROSKA_SIMPLE_TAG))
+        .take(u8::MAX.into())
+        .filter_map(read_value);
+    let title = read_text(info, MATROSKA_TITLE).map(|title| (Field::Title, title));
+
+    let scale_ns =
+        info.read_matroska_child(MATROSKA_TIME_SCALE).map(|bytes| parse_big_endian(&bytes));
+    let duration = match info.read_matroska_child(MATROSKA_DURATION) {
+        Some(bytes) if bytes.len() == 4 => f32::from_bits(parse_big_endian(&bytes) as u32).into(),
+        bytes => f64::from_bits(parse_big_endian(&bytes.unwrap_or_default())),
+    };
+    let duration_s = duration * scale_ns.unwrap_or(1_000_000) as f64 / 1e9;
+    Some(RawTags { sets: vec![title.into_iter().chain(values).collect()], duration_s })
+}
+
+/// An ID and a length each have one more byte than leading zeros. A length omits the first 1 bit.
+fn parse_matroska_header(bytes: &mut &[u8]) -> Option<(u64, u64)> {
+    let mut take_number = || {
+        let len = bytes.first().filter(|&&first| first != 0)?.leading_zeros() as usize + 1;
+        Some((parse_big_endian(bytes.split_off(..len)?), 1 << (7 * len)))
+    };
+    let ((id, _), (len, marker)) = (take_number()?, take_number()?);
+    Some((id, len ^ marker))
+}
+
+/// Reads the `INFO` list, whose text lofty drops unless it is UTF-8.
+pub(super) fn read_riff_info(file: &File) -> Option<RawTags> {
+    let parse_header: ParseHeader =
+        |bytes| Some((take_integer(bytes, 4)?, take_integer(bytes, 4)?.next_multiple_of(2)));
+    let is_info = |list: &Element<'_>| {
+        let kind = Element { end: list.start + 4, ..*list };
+        list.id == RIFF_LIST && kind.read_body().is_some_and(|kind| kind == b"INFO")
+    };
+    let list =
+        Element::from_file(file, RIFF_HEADER_LEN).iter_children(parse_header).find(is_info)?;
+    let read_value = |chunk: Element<'_>| {
+        let field = Field::from_key(str::from_utf8(&chunk.id.to_le_bytes()[..4]).ok()?)?;
+        Some((field, chunk.read_body()?.into_iter().map(char::from).collect()))
+    };
+    let chunks = Element { start: list.start + 4, ..list }.iter_children(parse_header);
+    let set = chunks.take(u8::MAX.into()).filter_map(read_value).collect();
+    Some(RawTags { sets: vec![set], duration_s: 0.0 })
+}
+
+/// Takes a little-endian integer of `len` bytes.
+fn take_integer(bytes: &mut &[u8], len: usize) -> Option<u64> {
+    Some(bytes.split_off(..len)?.iter().rfold(0, |value, &byte| value << 8 | u64::from(byte)))
+}
+
+fn parse_big_endian(bytes: &[u8]) -> u64 {
+    bytes.iter().fold(0, |value, &byte| value << 8 | u64::from(byte))
+}
+
+fn decode_utf16(bytes: &[u8]) -> String {
+    UTF_16LE.decode_without_bom_handling(bytes).0.trim_end_matches('\0').to_owned()
+}

@@ -1,0 +1,100 @@
+//! The formats that lofty and Symphonia read.
+
+use std::fs::File;
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+
+use lofty::config::ParseOptions;
+use lofty::file::{AudioFile, TaggedFile, TaggedFileExt};
+use lofty::probe::Probe;
+use lofty::tag::{ItemKey, TagItem};
+use symphonia::core::io::MediaSourceStream;
+use symphonia::core::meta::{MetadataRevision, RawValue, Tag};
+
+use super::{Field, RawTags, TagSet};
+
+/// The most seeks that parsing one file may make, which take about a millisecond from the page
+/// cache. The parser would otherwise search all of a damaged file for audio frames, at 100 MB/s.
+const MAX_SEEK_COUNT: u64 = 1024;
+
+/// Reads MP3 or Ogg. Unlike lofty, Symphonia skips a damaged frame and keeps a date as it is typed.
+/// It replaces the bytes 0x80 to 0x9f of 8-bit text, though, which are letters in some encodings.
+pub(super) fn read_with_symphonia(file: &File) -> Option<RawTags> {
+    let mut file = file.try_clone().ok()?;
+    file.rewind().ok()?;
+    let stream = MediaSourceStream::new(Box::new(file), Default::default());
+    let mut reader = symphonia::default::get_probe()
+        .probe(&Default::default(), stream, Default::default(), Default::default())
+        .ok()?;
+    let info = reader.media_info();
+    let duration_s = info.time_base.zip(info.duration).map_or(0.0, |(base, duration)| {
+        duration.get() as f64 * f64::from(base.numer.get()) / f64::from(base.denom.get())
+    });
+    let mut metadata = reader.metadata();
+    let mut revisions: Vec<MetadataRevision> = std::iter::from_fn(|| metadata.pop()).collect();
+    revisions.extend(metadata.current().cloned());
+    let convert_revision = |revision: &MetadataRevision| {
+        let track_tags = revision.per_track.iter().flat_map(|track| &track.metadata.tags);
+        revision.media.tags.iter().chain(track_tags).flat_map(convert_symphonia_tag).collect()
+    };
+    Some(RawTags { sets: revisions.iter().map(convert_revision).collect(), duration_s })
+}
+
+fn convert_symphonia_tag(tag: &Tag) -> TagSet {
+    let Some(field) = Field::from_key(&tag.raw.key) else { return Vec::new() };
+    match &tag.raw.value {
+        RawValue::StringList(texts) => texts.iter().map(|text| (field, text.clone())).collect(),
+        RawValue::Binary(_) => Vec::new(),
+        value => vec![(field, value.to_string())],
+    }
+}
+
+/// Reads any other common format. Raw AAC has no header with its duration, so every frame of it
+/// must be visited.
+pub(super) fn read_with_lofty(file: &File, is_aac: bool) -> Option<RawTags> {
+    let max_seek_count = if is_aac { u64::MAX } else { MAX_SEEK_COUNT };
+    let parse = |with_duration| parse_audio(file, with_duration, max_seek_count);
+    let audio = parse(true).or_else(|| parse(false))?;
+    let sets = (audio.primary_tag().into_iter().chain(audio.tags()))
+        .map(|tag| tag.items().filter_map(convert_lofty_item).collect());
+    Some(RawTags { sets: sets.collect(), duration_s: audio.properties().duration().as_secs_f64() })
+}
+
+fn convert_lofty_item(item: &TagItem) -> Option<(Field, String)> {
+    let field = match item.key() {
+        ItemKey::TrackTitle => Field::Title,
+        ItemKey::TrackArtist | ItemKey::AlbumArtist => Field::Artist,
+        ItemKey::AlbumTitle => Field::Album,
+        ItemKey::RecordingDate | ItemKey::Year => Field::Date,
+        _ => return None,
+    };
+    Some((field, item.value().text()?.to_owned()))
+}
+
+fn parse_audio(file: &File, with_duration: bool, max_seek_count: u64) -> Option<TaggedFile> {
+    let mut file = SeekLimitedFile { file, remaining_seek_count: max_seek_count };
+    file.rewind().ok()?;
+    let options = ParseOptions::new().read_cover_art(false).read_properties(with_duration);
+    let probe = Probe::new(BufReader::new(&mut file)).options(options);
+    let audio = probe.guess_file_type().ok()?.read().ok()?;
+    // The parser ignores some errors, and then returns a wrong duration.
+    (file.remaining_seek_count > 0).then_some(audio)
+}
+
+struct SeekLimitedFile<'a> {
+    file: &'a File,
+    remaining_seek_count: u64,
+}
+
+impl Read for SeekLimitedFile<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.file.read(buffer)
+    }
+}
+
+impl Seek for SeekLimitedFile<'_> {
+    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
+        self.remaining_seek_count =
+            self.remaining_seek_count.checked_sub(1).ok_or(io::ErrorKind::QuotaExceeded)?;
+        self.file.seek(position)
+    }
+}
