@@ -38,6 +38,14 @@ pub struct Download {
     pub collection: Option<CollectionSummary>,
     /// Present if the download is a file of a collection.
     pub member_of: Option<Membership>,
+    /// Until when, in seconds since the Unix epoch, others can fetch the completed file by its hash.
+    ///
+    /// The state machine leaves this field and those below it to its caller.
+    pub offered_until_unix_s: Option<u64>,
+    /// Whether the user has added the completed file to the library, where searches find it.
+    pub is_in_library: bool,
+    /// The user's name for the known publisher who has signed the collection.
+    pub publisher: Option<String>,
 }
 
 /// The stage of a [`Download`].

@@ -103,10 +103,13 @@ impl Downloads {
                 .requests
                 .iter_by_hash(hash)
                 .any(|other| other.removal.is_none() && other.saved_path() == request.saved_path());
+            let is_missing = request.state == DownloadState::Missing;
             let file = request.file.clone().filter(|_| !is_path_listed);
             if let Some(stage) = self.requests.get_mut(id).and_then(|it| it.removal.as_mut()) {
                 stage.is_started = true;
                 let deletes_file = stage.removal == Removal::DeleteFile;
+                // The library keeps its record of a file whose disk may come back.
+                let file = file.filter(|_| deletes_file || !is_missing);
                 self.actions.push_back(Action::Remove { id, hash, file, deletes_file });
             }
         }

@@ -286,6 +286,9 @@ impl RequestList {
             failure: request.failure.clone(),
             collection: self.summarize_collection(request),
             member_of: request.member_of,
+            offered_until_unix_s: None,
+            is_in_library: false,
+            publisher: None,
         }
     }
 }

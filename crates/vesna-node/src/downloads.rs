@@ -11,6 +11,7 @@ use std::time::Instant;
 
 use vesna_downloads::{NewRequest, Removal, StoredRequests, Target};
 use vesna_proto::{ContentHash, DownloadError, FileInfo, Time};
+use vesna_store::Offer;
 
 pub use self::format::REQUESTS;
 use self::queries::Queries;
@@ -18,7 +19,7 @@ use crate::channel::Responder;
 use crate::context::Context;
 use crate::documents::Document;
 use crate::inbox::Inbox;
-use crate::{Download, Error};
+use crate::{Download, DownloadState, Error};
 
 pub(crate) struct Downloads {
     machine: vesna_downloads::Downloads,
@@ -115,12 +116,30 @@ impl Downloads {
     }
 
     pub(crate) fn get_download(&self, context: &Context, id: u64) -> Result<Download, Error> {
-        Ok(actions::annotate_download(context, self.machine.get_download(id)?))
+        Ok(self.annotate_download(context, self.machine.get_download(id)?))
     }
 
     pub(crate) fn list_downloads(&self, context: &Context) -> Vec<Download> {
         let downloads = self.machine.list_downloads().into_iter();
-        downloads.map(|download| actions::annotate_download(context, download)).collect()
+        downloads.map(|download| self.annotate_download(context, download)).collect()
+    }
+
+    /// Adds what the library knows of `download`.
+    fn annotate_download(&self, context: &Context, mut download: Download) -> Download {
+        if download.state == DownloadState::Completed {
+            let library = context.protocol.storage().library();
+            let files = self.machine.list_saved_files(Some(download.id));
+            let offers: Vec<Offer> =
+                files.iter().map(|(_, it)| library.get_offer(&it.path)).collect();
+            let get_end = |offer: &Offer| match *offer {
+                Offer::ByHash { until_unix_s } => Some(until_unix_s),
+                Offer::ByName | Offer::None => None,
+            };
+            download.offered_until_unix_s = offers.iter().filter_map(get_end).max();
+            download.is_in_library =
+                download.offered_until_unix_s.is_none() && offers.contains(&Offer::ByName);
+        }
+        download
     }
 
     fn get_downloads(&self, context: &Context, ids: &[u64]) -> Result<Vec<Download>, Error> {

@@ -53,6 +53,9 @@ const PASSPHRASE: &str = "passphrase";
 /// exists, so that its loss is an error and not an empty list.
 const IRREPLACEABLE: [&str; 4] = [PASSPHRASE, IDENTITY, FRIENDS, SHARES];
 
+/// The default download directory of a node whose data directory the user has named.
+pub const DOWNLOAD_DIRECTORY: &str = "downloads";
+
 pub(crate) const TREE_DIRECTORY: &str = "trees";
 pub(crate) const PARTIAL_DIRECTORY: &str = "partial";
 pub(crate) const MIRROR_DIRECTORY: &str = "mirror";

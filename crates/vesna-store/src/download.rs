@@ -137,7 +137,10 @@ impl Downloads {
         target.output_path.get_or_insert_with(|| self.download_directory.clone());
         let is_new = || {
             !PartialPaths::new(&operations.directory, &hash).content.exists()
-                && Destination::resolve(&target, |_| false).iter_existing_paths().next().is_none()
+                && Destination::resolve(&operations.directory, &target)
+                    .iter_existing_paths()
+                    .next()
+                    .is_none()
         };
         if !self.jobs.has_job(&hash)
             && let Some(recovery) = operations

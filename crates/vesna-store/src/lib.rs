@@ -22,9 +22,10 @@ pub use collection::{
     CollectionMember, MAX_COLLECTION_SIZE, Publisher, PublisherKey, Publishers, SigningKey,
 };
 pub use directory::{
-    DataDirectory, DetachedDocument, DocumentFormat, FRIENDS, IDENTITY, Migration, PUBLISHERS,
-    SHARES, add_passphrase, change_passphrase, check_passphrase, destroy_keys,
-    discard_volatile_state, has_passphrase, is_initialized, seal_archive, unseal_archive, wipe,
+    DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DocumentFormat, FRIENDS, IDENTITY,
+    Migration, PUBLISHERS, SHARES, add_passphrase, change_passphrase, check_passphrase,
+    destroy_keys, discard_volatile_state, has_passphrase, is_initialized, seal_archive,
+    unseal_archive, wipe,
 };
 pub use download::{DownloadEvent, OutputKind, delete_saved_file, is_file_present};
 pub use error::{Error, ErrorKind};

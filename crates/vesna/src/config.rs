@@ -17,7 +17,7 @@ use vesna_node::Config;
 use crate::paths::{expand_home, stage_file};
 
 pub(crate) const FILE_NAME: &str = "config.toml";
-pub(crate) const DEFAULT_DOWNLOAD_DIRECTORY: &str = "downloads";
+pub(crate) const DEFAULT_DOWNLOAD_DIRECTORY: &str = vesna_store::DOWNLOAD_DIRECTORY;
 const FORMAT_VERSION: u32 = 1;
 const TEMPLATE: &str = include_str!("config.toml");
 

@@ -7,7 +7,7 @@ use vesna_store::DownloadEvent;
 use super::Downloads;
 use crate::context::Context;
 use crate::documents::Document;
-use crate::{Download, Error, Event};
+use crate::{Download, DownloadState, Error, Event};
 
 impl Downloads {
     pub(super) fn run_actions(&mut self, context: &mut Context) {
@@ -46,7 +46,12 @@ impl Downloads {
                 if change == Change::Removed {
                     self.removed_hashes.insert(download.hash);
                 }
-                let download = annotate_download(context, *download);
+                if let (Change::State, DownloadState::Missing, Some(path)) =
+                    (change, download.state, &download.path)
+                {
+                    store.library().report_missing_download(path);
+                }
+                let download = self.annotate_download(context, *download);
                 context.events.publish(create_event(change, download));
             }
         }
@@ -72,11 +77,6 @@ impl Downloads {
         }
         self.run_actions(context);
     }
-}
-
-/// Adds what the library knows of `download`.
-pub(super) fn annotate_download(_context: &Context, download: Download) -> Download {
-    download
 }
 
 fn create_event(change: Change, download: Download) -> Event {

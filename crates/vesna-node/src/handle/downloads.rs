@@ -2,13 +2,14 @@
 
 use std::path::PathBuf;
 
-use vesna_proto::ContentHash;
+use vesna_proto::{ContentHash, ReadError};
 
 use crate::command::Command;
 use crate::context::Context;
 use crate::documents::Document;
 use crate::downloads::Downloads;
-use crate::{Download, Error, Handle, NewRequest, Removal, Reply};
+use crate::error::downloads::DownloadCommandError;
+use crate::{ContentReader, Download, Error, Handle, NewRequest, Removal, Reply};
 
 impl Handle {
     /// Requests the file with `hash`: see [`Self::start_downloads`].
@@ -64,6 +65,16 @@ impl Handle {
             Command::Downloads(Box::new(move |downloads, context| {
                 downloads.remove_downloads(context, &ids, removal, responder);
             }))
+        })
+    }
+
+    /// Opens the shared file or the completed download with `hash` for verified reads.
+    pub fn open_content(&self, hash: ContentHash) -> Reply<ContentReader> {
+        self.query_library(move |library| {
+            library.open_content(&hash).map_err(|error| match error {
+                ReadError::Unavailable => DownloadCommandError::FileNotHeld.into(),
+                ReadError::Corrupt => vesna_store::Error::ContentMismatch.into(),
+            })
         })
     }
 

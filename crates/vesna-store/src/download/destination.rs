@@ -1,7 +1,7 @@
 //! Decides where a download is saved.
 //!
 //! The directories in a download's description are a stranger's text. They never lead out of the
-//! chosen directory, through a symbolic link, or into a share or the data directory.
+//! chosen directory, through a symbolic link, or into the data directory.
 
 use std::fs;
 use std::io;
@@ -49,9 +49,8 @@ enum Name {
 }
 
 impl Destination {
-    /// Resolves `target`, whose `output_path` is set. `is_reserved` says whether an existing
-    /// directory must not be entered.
-    pub(super) fn resolve(target: &Target, is_reserved: impl Fn(&Path) -> bool) -> Self {
+    /// Resolves `target`, whose `output_path` is set.
+    pub(super) fn resolve(data_directory: &DataDirectory, target: &Target) -> Self {
         let path = target.output_path.as_deref().unwrap_or(Path::new(""));
         if OutputKind::from_path(path) == OutputKind::File {
             let directory = path.parent().unwrap_or(path).to_owned();
@@ -59,7 +58,7 @@ impl Destination {
         }
         let components = name::sanitize_directory(&target.directory);
         let directory = components.iter().fold(path.to_owned(), |parent, component| {
-            iter_subdirectories(&parent, component, &is_reserved).next().unwrap_or_default()
+            iter_subdirectories(data_directory, &parent, component).next().unwrap_or_default()
         });
         let directory_count = components.len() + usize::from(target.is_member);
         Self {
@@ -87,13 +86,15 @@ impl Destination {
 
 /// Returns the directories in `parent` that may stand for the sanitized `name`, the best first.
 pub(super) fn iter_subdirectories(
+    data_directory: &DataDirectory,
     parent: &Path,
     name: &str,
-    is_reserved: impl Fn(&Path) -> bool,
 ) -> impl Iterator<Item = PathBuf> {
     let is_usable = move |path: &PathBuf| {
+        let is_reserved =
+            || path.canonicalize().is_ok_and(|path| data_directory.is_managed_directory(&path));
         // If the path cannot be examined, creating it reports why.
-        fs::symlink_metadata(path).ok().is_none_or(|data| data.is_dir() && !is_reserved(path))
+        fs::symlink_metadata(path).ok().is_none_or(|data| data.is_dir() && !is_reserved())
     };
     let iter_paths = |parent: PathBuf, name| {
         name::iter_directory_candidates(name).map(move |name| parent.join(name))

@@ -3,7 +3,9 @@
 //! A name from the network is arbitrary text. The result is one visible path component that is
 //! valid on Linux, macOS and Windows, because a download directory may be on any of their disks.
 
+use infer::MatcherType;
 use unicode_normalization::UnicodeNormalization;
+use vesna_proto::ContentHash;
 
 /// The longest name on common file systems, in bytes.
 const MAX_NAME_LEN: usize = 255;
@@ -47,6 +49,19 @@ pub(super) fn sanitize_name(name: &str) -> String {
 pub(super) fn iter_candidates(name: &str) -> impl Iterator<Item = String> {
     let numbered = (2..u32::MAX).map(|number| insert_suffix(name, &format!(" ({number})")));
     [name.to_owned()].into_iter().chain(numbered)
+}
+
+/// Returns a name for the content of `hash`, with an extension if `header` starts a recording.
+pub(super) fn invent_name(hash: &ContentHash, header: &[u8]) -> String {
+    let stem = hex::encode(&hash.0[..8]);
+    match infer::get(header) {
+        Some(format)
+            if matches!(format.matcher_type(), MatcherType::Audio | MatcherType::Video) =>
+        {
+            format!("{stem}.{}", format.extension())
+        }
+        _ => stem,
+    }
 }
 
 /// Returns the safe components of the relative path `directory`.

@@ -1,13 +1,16 @@
 //! The work on a download that runs off the event loop.
 
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use vesna_downloads::{Recovery, SavedFile, Target};
-use vesna_proto::Resume;
+use vesna_proto::{CHUNK_LEN, ContentHash, Resume};
 
+use super::content_file::ContentFile;
 use super::destination::Destination;
+use super::name;
 use super::partial::{self, PartialPaths};
 use super::publish::Publication;
 use super::saved::delete_saved_file;
@@ -25,17 +28,6 @@ pub(super) struct Operations {
 }
 
 impl Operations {
-    /// Returns whether a file saved in the existing `directory` would be shared or be the node's.
-    pub(super) fn is_reserved(&self, directory: &Path) -> bool {
-        let Ok(directory) = directory.canonicalize() else { return true };
-        self.directory.path().canonicalize().is_ok_and(|path| path == directory)
-            || self.library.list_shares().iter().any(|share| share.path == directory)
-    }
-
-    pub(super) fn resolve_destination(&self, target: &Target) -> Destination {
-        Destination::resolve(target, |directory| self.is_reserved(directory))
-    }
-
     /// Returns a complete copy in the library, which publishing verifies.
     pub(super) fn find_held_copy(&self, target: &Target) -> Option<Recovery> {
         let held = self.library.find_file(&target.hash)?;
@@ -45,7 +37,7 @@ impl Operations {
     /// Looks at the destination first: a crash may have followed the rename, and an earlier
     /// version of a collection may have put the file there.
     pub(super) fn recover(&self, target: &Target) -> Recovery {
-        let destination = self.resolve_destination(target);
+        let destination = Destination::resolve(&self.directory, target);
         let saved = self.create_publication(target, None, &destination).find_saved_copy();
         if let Some((path, size)) = saved {
             return describe_copy(&path, size);
@@ -56,7 +48,10 @@ impl Operations {
 
     /// Saves the content of `target`, and returns its file and whether that is new.
     pub(super) fn publish(&self, target: &Target, size: u64) -> Result<(SavedFile, bool), Error> {
-        let destination = self.resolve_destination(target);
+        let name = Some(target.name.clone()).filter(|name| !name.is_empty());
+        let name = name.unwrap_or_else(|| self.invent_name(&target.hash));
+        let target = &Target { name, ..target.clone() };
+        let destination = Destination::resolve(&self.directory, target);
         let publication = self.create_publication(target, Some(size), &destination);
         let partial = PartialPaths::new(&self.directory, &target.hash);
         let adopted_path = publication.adopt_saved_copy()?;
@@ -74,6 +69,16 @@ impl Operations {
         }
         partial.delete_files();
         Ok((SavedFile { path, size, directory_count: destination.directory_count }, is_new))
+    }
+
+    /// Names a partial download that nobody has named: a recent download is offered by hash only.
+    fn invent_name(&self, hash: &ContentHash) -> String {
+        let path = PartialPaths::new(&self.directory, hash).content;
+        let mut header = Vec::new();
+        // Publishing reports a file that cannot be read.
+        let _ = ContentFile::open_for_reading(&path, self.directory.cipher())
+            .and_then(|file| file.into_reader(CHUNK_LEN as u64).read_to_end(&mut header));
+        name::invent_name(hash, &header)
     }
 
     /// Moves the partial download if that is complete, or else copies a file of the library.

@@ -55,6 +55,13 @@ impl Library {
         self.resolve_offer(offer.unwrap_or_default())
     }
 
+    /// Has the download at `path`, which seems to be gone, examined now and not at the next scan.
+    pub fn report_missing_download(&self, path: &Path) {
+        if let Some(entry) = self.index.get_entry(super::shares::resolve_path(path).as_os_str()) {
+            self.suspend_entry(&entry, State::Missing);
+        }
+    }
+
     /// Ends the offer of the download at `path` at once, and has every record of it purged.
     ///
     /// A file that still lies in a share keeps its entry, without which a scan would offer it.

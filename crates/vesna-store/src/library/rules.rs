@@ -5,9 +5,9 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf, is_separator};
 
 use super::OmissionReason;
-use crate::Error;
 use crate::directory::LOCK_FILE;
 use crate::error::IoResultExt;
+use crate::{DOWNLOAD_DIRECTORY, Error};
 
 /// The extensions of audio files, and of the containers in which broadcasts are often saved.
 /// Formats that are nearly always a camera's, such as MOV, are absent on purpose.
@@ -123,6 +123,13 @@ pub(super) fn is_data_directory(path: &Path) -> bool {
     path.join(LOCK_FILE).exists()
 }
 
+/// Returns whether `path` is a data directory or is in one, but not in its download directory.
+fn is_in_data_directory(path: &Path) -> bool {
+    path.ancestors().any(|ancestor| {
+        is_data_directory(ancestor) && !path.starts_with(ancestor.join(DOWNLOAD_DIRECTORY))
+    })
+}
+
 /// Returns whether `root` exists, and no name in it has been replaced by a symbolic link.
 pub(super) fn is_canonical(root: &Path) -> bool {
     root.canonicalize().is_ok_and(|canonical| canonical == root)
@@ -141,7 +148,7 @@ pub(super) fn check_share(path: &Path) -> Result<PathBuf, Error> {
     let path = path.to_owned();
     Err(if contains_home(&root) {
         Error::ShareContainsHome { path }
-    } else if root.ancestors().any(is_data_directory) {
+    } else if is_in_data_directory(&root) {
         Error::ShareInDataDirectory { path }
     } else if root.iter().any(|name| is_recycle_bin(name.as_encoded_bytes())) {
         Error::ShareInRecycleBin { path }

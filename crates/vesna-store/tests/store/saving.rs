@@ -42,9 +42,8 @@ fn file_at_its_destination_is_found_beside_others_of_its_name() {
 
 #[cfg(unix)]
 #[test]
-fn directory_from_a_source_enters_no_link_share_or_data_directory() {
+fn directory_from_a_source_enters_no_link_or_data_directory() {
     let mut fixture = Fixture::new();
-    fixture.index_share("share");
     fs::create_dir(fixture.get_path("private")).unwrap();
     std::os::unix::fs::symlink("private", fixture.get_path("link")).unwrap();
     fixture.write_recording("file", 1);
@@ -52,7 +51,6 @@ fn directory_from_a_source_enters_no_link_share_or_data_directory() {
         ("Автор - Книга/1", "Автор - Книга/1"),
         ("../../etc/", "etc"),
         ("link/a", "link (2)/a"),
-        ("share", "share (2)"),
         ("data", "data (2)"),
         ("file", "file (2)"),
     ] {

@@ -1,56 +1,89 @@
-//! The routes that read the disk: complete files for the player, and directories for the picker.
+//! The route that serves complete files to the player.
 //!
 //! A file's name and bytes come from a stranger. It is served as a media type from a fixed list or
 //! as opaque bytes, as an attachment, and under the guard's sandbox policy. Each of the three
-//! alone keeps it from running in the page's origin.
-#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+//! alone keeps it from running in the page's origin. No byte is sent that does not match the hash.
 
-use std::path::PathBuf;
-use std::{fs, io};
+use std::io::{self, Read, Seek, SeekFrom};
+use std::ops::Range;
 
+use axum::Router;
 use axum::body::Body;
-use axum::extract::{Path, Query, Request};
-use axum::http::{HeaderValue, header};
-use axum::response::Response;
+use axum::extract::Path;
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router};
-use serde::{Deserialize, Serialize};
-use tower_http::services::ServeFile;
-use vesna_node::{ContentHash, ErrorKind};
+use futures_util::stream;
+use tokio::task::spawn_blocking;
+use vesna_node::{ContentHash, ContentReader};
 
 use super::error::ApiError;
-use super::routes::{App, AppRouter, JsonResult, resolve_path};
+use super::routes::{App, AppRouter};
 
-#[derive(Serialize, Deserialize)]
-pub struct DirectoryList {
-    pub path: PathBuf,
-    pub parent: Option<PathBuf>,
-    pub directories: Vec<DirectoryEntry>,
-}
+/// How much of a range is verified before its status is sent. A player asks for the whole rest of
+/// the file at each seek, and must not wait for gigabytes. Damage beyond this aborts the response.
+const MAX_PRECHECK_LEN: u64 = 64 << 20;
 
-#[derive(Serialize, Deserialize)]
-pub struct DirectoryEntry {
-    pub name: String,
-    pub path: PathBuf,
-}
+const BLOCK_LEN: u64 = 256 << 10;
 
 pub(super) fn build_router() -> AppRouter {
-    Router::new()
-        .route("/api/directories", get(list_directories))
-        .route("/api/content/{hash}", get(get_content))
+    Router::new().route("/api/content/{hash}", get(get_content))
 }
 
 async fn get_content(
     app: App,
     Path(hash): Path<ContentHash>,
-    request: Request,
+    headers: HeaderMap,
 ) -> Result<Response, ApiError> {
-    let path = app.node.find_file(hash).await?.path;
-    let mut response = ServeFile::new(&path).try_call(request).await.map_err(ApiError::io)?;
-    let headers = response.headers_mut();
-    headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(get_media_type(&path)));
-    headers.insert(header::CONTENT_DISPOSITION, HeaderValue::from_static("attachment"));
-    Ok(response.map(Body::new))
+    let mut reader = app.node.open_content(hash).await?;
+    let (size, media_type) = (reader.file().file.size, get_media_type(&reader.file().path));
+    let range = match headers.get(header::RANGE).map(|value| parse_range(value, size)) {
+        Some(None) => {
+            let headers = [(header::CONTENT_RANGE, format!("bytes */{size}"))];
+            return Ok((StatusCode::RANGE_NOT_SATISFIABLE, headers).into_response());
+        }
+        range => range.flatten(),
+    };
+    let Range { start, end } = range.clone().unwrap_or(0..size);
+    let precheck_len = if range.is_some() { MAX_PRECHECK_LEN.min(end - start) } else { size };
+    let verify = move || {
+        reader.seek(SeekFrom::Start(start))?;
+        io::copy(&mut reader.by_ref().take(precheck_len), &mut io::sink())?;
+        reader.seek(SeekFrom::Start(start)).map(|_| reader)
+    };
+    let reader = (spawn_blocking(verify).await.map_err(ApiError::io)?)
+        .map_err(|_| vesna_store::Error::ContentMismatch)?;
+
+    let headers = [
+        (header::CONTENT_TYPE, media_type),
+        (header::CONTENT_DISPOSITION, "attachment"),
+        (header::ACCEPT_RANGES, "bytes"),
+        (header::CONTENT_LENGTH, &(end - start).to_string()),
+    ];
+    let status = if range.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
+    let range =
+        range.map(|_| [(header::CONTENT_RANGE, format!("bytes {start}-{}/{size}", end - 1))]);
+    Ok((status, headers, range, stream_blocks(reader.take(end - start))).into_response())
+}
+
+/// Returns the one range of a file of `size` bytes that `value` asks for.
+fn parse_range(value: &HeaderValue, size: u64) -> Option<Range<u64>> {
+    let ranges = http_range_header::parse_range_header(value.to_str().ok()?).ok()?;
+    match ranges.validate(size).ok()?.as_slice() {
+        [range] if *range.end() < size => Some(*range.start()..range.end() + 1),
+        _ => None,
+    }
+}
+
+fn stream_blocks(reader: io::Take<ContentReader>) -> Body {
+    let read_block = |mut reader: io::Take<ContentReader>| {
+        let mut block = Vec::new();
+        reader.by_ref().take(BLOCK_LEN).read_to_end(&mut block)?;
+        io::Result::Ok((!block.is_empty()).then_some((block, reader)))
+    };
+    Body::from_stream(stream::try_unfold(reader, move |reader| async move {
+        spawn_blocking(move || read_block(reader)).await?
+    }))
 }
 
 /// Playlists are absent on purpose: a player would fetch the URLs in them.
@@ -66,42 +99,4 @@ fn get_media_type(path: &std::path::Path) -> &'static str {
         Some("webm") => "video/webm",
         _ => "application/octet-stream",
     }
-}
-
-#[derive(Default, Deserialize)]
-#[serde(default)]
-struct DirectoryQuery {
-    path: String,
-}
-
-async fn list_directories(Query(query): Query<DirectoryQuery>) -> JsonResult<DirectoryList> {
-    let path =
-        resolve_path("path", if query.path.is_empty() { "~" } else { &query.path }.as_ref())?;
-    let list_directory = move || {
-        read_directories(&path).map(Json).map_err(|cause| {
-            let error =
-                vesna_node::Error::from(vesna_store::Error::Io { action: "list", path, cause });
-            let kind = if error.kind == ErrorKind::NotFound {
-                error.kind
-            } else {
-                ErrorKind::InvalidInput
-            };
-            ApiError::from(vesna_node::Error { kind, ..error })
-        })
-    };
-    tokio::task::spawn_blocking(list_directory).await.map_err(ApiError::io)?
-}
-
-/// Lists the subdirectories of `path`, but for hidden ones and those that JSON cannot name.
-fn read_directories(path: &std::path::Path) -> io::Result<DirectoryList> {
-    let mut directories = Vec::new();
-    for entry in fs::read_dir(path)? {
-        let entry = entry?;
-        let Ok(name) = entry.file_name().into_string() else { continue };
-        if !name.starts_with('.') && !entry.file_type()?.is_file() && entry.path().is_dir() {
-            directories.push(DirectoryEntry { name, path: entry.path() });
-        }
-    }
-    directories.sort_by_cached_key(|entry| entry.name.to_lowercase());
-    Ok(DirectoryList { path: path.into(), parent: path.parent().map(PathBuf::from), directories })
 }

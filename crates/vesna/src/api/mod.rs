@@ -6,6 +6,7 @@
 mod client;
 mod connections;
 mod content;
+mod directories;
 mod downloads;
 mod endpoint;
 mod error;

@@ -1,6 +1,6 @@
 //! `download`, and the description of a download.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
@@ -78,7 +78,13 @@ pub(super) fn describe_state(download: &Download) -> String {
         return format!("the download failed: {failure}");
     }
     match (download.state, download.stall) {
-        (DownloadState::Completed, _) => "completed".to_owned(),
+        (DownloadState::Completed, _) => match download.offered_until_unix_s {
+            Some(unix_s) => {
+                format!("completed, offered by hash for {}", describe_offer_time(unix_s))
+            }
+            None if download.is_in_library => "completed, in the library".to_owned(),
+            None => "completed".to_owned(),
+        },
         (DownloadState::Missing, _) => "missing: the file was deleted, moved or changed".to_owned(),
         (DownloadState::Paused, _) => "paused".to_owned(),
         (DownloadState::Failed, _) => "the download failed".to_owned(),
@@ -93,4 +99,10 @@ pub(super) fn describe_rate(bytes_per_s: u64, remaining_s: Option<u64>) -> Strin
         Some(remaining) => format!("{rate}/s, {} left", HumanDuration(remaining)),
         None => format!("{rate}/s"),
     }
+}
+
+/// Describes the time from now until `unix_s`.
+pub(super) fn describe_offer_time(unix_s: u64) -> String {
+    let now_unix_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    format_count(unix_s.saturating_sub(now_unix_s).div_ceil(60), "minute")
 }

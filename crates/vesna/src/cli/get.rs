@@ -13,7 +13,7 @@ use clap::Args;
 use vesna_node::{ContentHash, ContentLink, Download, LinkError};
 
 use self::watcher::Watcher;
-use super::download::describe_name;
+use super::download::{describe_name, describe_offer_time};
 use super::make_absolute;
 use super::output::{Format, format_count, prompt_line};
 use crate::api::Client;
@@ -43,8 +43,9 @@ pub(super) fn run_get(client: &Client, arguments: GetArguments, format: Format) 
     let output = arguments.output.as_deref().map(resolve_output_path).transpose()?;
     let item_count = items.len() as u64;
     let mut watcher = Watcher::start(client, &DownloadBatch { items, output }, arguments.wait)?;
-    let mut failure_count = 0;
+    let (mut failure_count, mut offered_until_unix_s) = (0, None);
     while let Some((download, result)) = watcher.wait_for_next()? {
+        offered_until_unix_s = offered_until_unix_s.max(download.offered_until_unix_s);
         match (result, &download.path) {
             (Ok(()), path) => {
                 let path = path.as_deref().context("the node reported no path")?;
@@ -56,6 +57,13 @@ pub(super) fn run_get(client: &Client, arguments: GetArguments, format: Format) 
                 watcher.print_notice(format_args!("{}: {error}", describe_name(&download)));
             }
         }
+    }
+    if let Some(unix_s) = offered_until_unix_s {
+        watcher.print_notice(format_args!(
+            "For {}, others who know the hash can fetch this from you. `vesna share remove PATH` \
+             ends that, and `vesna share add PATH` adds it to your library.",
+            describe_offer_time(unix_s)
+        ));
     }
     let total = format_count(item_count, "download");
     ensure!(failure_count == 0, "{failure_count} of {total} did not complete");

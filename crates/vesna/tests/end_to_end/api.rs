@@ -232,6 +232,27 @@ fn content_is_seekable_and_cannot_run() {
 }
 
 #[test]
+fn download_that_has_changed_on_disk_is_not_served() {
+    for (len, headers) in [(1000, &[][..]), (3_000_000, &[]), (3_000_000, &["Range: bytes=0-"])] {
+        let [downloader, source] = &crate::harness::start_line();
+        let mut content = vec![b'a'; len];
+        let hash = source.share_file("talk.mp3", &content);
+        downloader.expect_success(&["get", &hash, "--output", "talk.mp3"]);
+        let request = format!("GET /api/content/{hash}");
+        assert!(send_as_owner(downloader, &request, headers, "").body.as_bytes() == content);
+
+        let file = std::fs::File::options().write(true).open(downloader.resolve_path("talk.mp3"));
+        let mut file = file.unwrap();
+        let modification_time = file.metadata().unwrap().modified().unwrap();
+        content[len * 3 / 4] = b'b';
+        file.write_all(&content).unwrap();
+        file.set_modified(modification_time).unwrap();
+        let response = send_as_owner(downloader, &request, headers, "");
+        assert!(matches!(response.status, 404 | 500), "{}", response.head);
+    }
+}
+
+#[test]
 fn settings_survive_a_crash_and_keep_the_comments() {
     let mut node = TestNode::start();
     let original = String::from_utf8(node.read_file("data/config.toml")).unwrap();

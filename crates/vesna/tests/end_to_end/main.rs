@@ -4,6 +4,7 @@
 mod api;
 mod commands;
 mod demo;
+mod downloads;
 mod fetch;
 mod harness;
 mod mirror;

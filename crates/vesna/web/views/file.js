@@ -9,7 +9,7 @@ import { downloads } from "../lib/resources.js";
 import { createIconButton, showToast } from "../lib/widgets.js";
 
 /** @import { FileInfo } from "../lib/api.js" */
-/** @typedef {{ hash: string, name: string | null }} FileReference */
+/** @typedef {{ hash: string, name: string | null, id?: number }} FileReference */
 
 /** @param {FileReference} file */
 export function formatName({ hash, name }) {

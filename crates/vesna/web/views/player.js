@@ -1,12 +1,14 @@
 // The player bar. The node serves verified, complete files only, so nothing partial can be played.
 
-import { getContentUrl } from "../lib/api.js";
+import { getContentUrl, sendRequest } from "../lib/api.js";
 import { createBox, createElement, setText } from "../lib/dom.js";
 import { formatClock } from "../lib/format.js";
 import { LANGUAGE, translate } from "../lib/i18n.js";
 import { createButton, createIconButton, createInput, setButtonLabel } from "../lib/widgets.js";
+import { listLaterEpisodes } from "./downloads/list.js";
 import { formatName } from "./file.js";
 
+/** @import { Download } from "../lib/api.js" */
 /** @import { FileReference } from "./file.js" */
 
 const SKIP_SECONDS = 15;
@@ -25,6 +27,7 @@ const toggle = createButton("player.pause", togglePlayback, {
   icon: "pause",
   variant: "primary icon-only",
 });
+const next = createIconButton("player.next", "skip", playNextEpisode);
 const rate = createElement(
   "select",
   { ariaLabel: translate("player.speed"), onchange: () => (media.playbackRate = +rate.value) },
@@ -43,12 +46,17 @@ export const playerElement = createElement(
     createIconButton("player.rewind", "rewind", () => (media.currentTime -= SKIP_SECONDS)),
     toggle,
     createIconButton("player.forward", "forward", () => (media.currentTime += SKIP_SECONDS)),
+    next,
   ),
   createBox("player-position", elapsed, position, duration),
   rate,
   createIconButton("player.close", "close", closePlayer),
 );
 
+/** @type {FileReference | undefined} */
+let currentFile;
+
+media.onended = playNextEpisode;
 media.ontimeupdate = media.ondurationchange = media.onseeking = renderPosition;
 media.onplay = () => setButtonLabel(toggle, "player.pause", "pause");
 media.onpause = () => setButtonLabel(toggle, "player.play", "play");
@@ -66,6 +74,23 @@ export function isPlayable({ name }) {
 
 /** @param {FileReference} file */
 export function playFile(file) {
+  loadFile(file);
+  toggle.focus({ preventScroll: true });
+}
+
+/**
+ * Closes the player if it has one of `files`, which are about to be deleted.
+ * @param {FileReference[]} files
+ */
+export function closePlayerOf(files) {
+  if (files.some(({ hash }) => hash === currentFile?.hash)) closePlayer();
+}
+
+/** @param {FileReference} file */
+function loadFile(file) {
+  currentFile = file;
+  next.hidden = true;
+  void findNextEpisode().then((episode) => episode && (next.hidden = false));
   setText(title, formatName(file));
   setText(alert, "");
   media.src = getContentUrl(file.hash);
@@ -73,7 +98,23 @@ export function playFile(file) {
   playerElement.hidden = false;
   renderPosition();
   togglePlayback();
-  toggle.focus({ preventScroll: true });
+}
+
+async function playNextEpisode() {
+  const episode = await findNextEpisode();
+  if (episode?.state === "completed") loadFile(episode);
+  else if (episode) setText(alert, translate("player.nextUnfinished"));
+}
+
+/** Asks the node each time, because the list is polled only while it is displayed. */
+async function findNextEpisode() {
+  const file = currentFile;
+  /** @type {Download[]} */
+  const list = (await sendRequest("GET", "/api/downloads").catch(() => ({}))).downloads ?? [];
+  const copies = list.filter(({ hash }) => hash === file?.hash);
+  const current = copies.find(({ id }) => id === file?.id) ?? copies[0];
+  if (!current || file !== currentFile) return undefined;
+  return listLaterEpisodes(list, current).find(isPlayable);
 }
 
 export function pausePlayer() {
@@ -82,6 +123,7 @@ export function pausePlayer() {
 
 function closePlayer() {
   document.querySelector("main")?.focus({ preventScroll: true });
+  currentFile = undefined;
   media.removeAttribute("src");
   media.load();
   media.hidden = playerElement.hidden = true;

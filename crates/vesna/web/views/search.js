@@ -189,7 +189,9 @@ export class SearchView {
     const count = this.#results.size;
     const isSearching = this.#phase === "searching";
     const compare = ORDERS[getOrderKeys()[this.#order.selectedIndex]];
-    const downloadsByHash = new Map(downloads.value?.map((item) => [item.hash, item]));
+    const downloadsByHash = new Map(
+      downloads.value?.filter(({ state }) => state !== "missing").map((item) => [item.hash, item]),
+    );
     const page = this.#pager.selectPage([...this.#results.values()].sort(compare));
     this.#list.setItems(page.map((file) => ({ file, download: downloadsByHash.get(file.hash) })));
 
@@ -253,7 +255,8 @@ function selectAction({ file, download }) {
 
 /** @param {Result} result */
 function describeProgress({ file, download }) {
-  if (!download) return file.is_held ? translate("search.held") : "";
+  if (!download || download.state === "missing")
+    return file.is_held ? translate("search.held") : "";
   const percent = formatPercent(download.size ? download.verified_bytes / download.size : 0);
   return translate(`search.state.${download.state}`, { percent });
 }

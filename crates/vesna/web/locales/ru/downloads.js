@@ -17,6 +17,44 @@ export const DOWNLOADS = {
   "downloads.paused": "Приостановлено",
   "downloads.verified": "проверено",
   "downloads.remaining": "ещё {time}",
+  "downloads.cancelAll": "Отменить все",
+  "downloads.cancelAllTitle": {
+    one: "Отменить {count} загрузку?",
+    few: "Отменить {count} загрузки?",
+    many: "Отменить {count} загрузок?",
+  },
+  "downloads.cancelCollectionText":
+    "Недокачанные файлы будут удалены. Полностью скачанные файлы сборника останутся.",
+  "downloads.delete": "Удалить",
+  "downloads.deleteTitle": "Удалить «{name}»?",
+  "downloads.deleteText":
+    "Файл и все сведения о нём в Vesna будут удалены с этого компьютера. Получить его у вас будет нельзя.",
+  "downloads.deleteCollectionText":
+    "Все файлы сборника и сведения о них в Vesna будут удалены с этого компьютера. Получить их у вас будет нельзя.",
+  "downloads.missing": "Файл удалён, перемещён или изменён. Эта строка скоро исчезнет.",
+  "downloads.filter": "Отбор по названию",
+  "downloads.noMatch": "Загрузок с таким названием нет.",
+  "downloads.order": "Порядок",
+  "downloads.order.time": "По времени",
+  "downloads.order.name": "По названию",
+  "downloads.order.size": "Сначала большие",
+  "downloads.offeredUntil": "До {time} те, у кого есть ссылка, могут получить это у вас.",
+  "downloads.notOffered": "Не раздаётся.",
+  "downloads.inLibrary": "В вашей фонотеке: найти может любой.",
+  "downloads.keep": "Добавить в фонотеку",
+  "downloads.keepTitle": "Добавить «{name}» в фонотеку?",
+  "downloads.keepText":
+    "Любой участник сети сможет найти это по названию и тегам и получить у вас, пока вы не прекратите раздачу.",
+  "downloads.fileCount": {
+    one: "{done} из {count} файла",
+    few: "{done} из {count} файлов",
+    many: "{done} из {count} файлов",
+  },
+  "downloads.showFiles": "Показать файлы",
+  "downloads.hideFiles": "Скрыть файлы",
+  "downloads.knownPublisher": "Издатель подтверждён: {name}",
+  "downloads.unknownPublisher": "Подписан, но издатель вам неизвестен",
+  "downloads.unsigned": "Без подписи: этот сборник мог составить кто угодно",
 
   "stall.queued": "В очереди за другими загрузками.",
   "stall.offline":
@@ -51,6 +89,8 @@ export const DOWNLOADS = {
   "player.pause": "Пауза",
   "player.rewind": "Назад на 15 секунд",
   "player.forward": "Вперёд на 15 секунд",
+  "player.next": "Следующий выпуск",
+  "player.nextUnfinished": "Следующий выпуск ещё не скачан.",
   "player.position": "Позиция",
   "player.speed": "Скорость",
   "player.close": "Закрыть проигрыватель",

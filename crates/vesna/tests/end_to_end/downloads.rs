@@ -1,0 +1,209 @@
+//! A download from its request to its deletion, as a user of the command line sees it.
+
+use std::fs;
+use std::path::Path;
+use std::process::Stdio;
+use std::time::SystemTime;
+
+use serde_json::{Value, json};
+use vesna::api::Client;
+
+use crate::harness::{TestNode, generate_content, start_line, wait_until};
+
+pub(crate) fn list_downloads(node: &TestNode) -> Vec<Value> {
+    node.query_json(&["download", "list"])
+}
+
+/// Returns whether the name or the content of a file below `directory` has `text`.
+pub(crate) fn has_trace(directory: &Path, text: &str) -> bool {
+    fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).any(|path| {
+        path.to_string_lossy().contains(text)
+            || (path.is_dir() && has_trace(&path, text))
+            || String::from_utf8_lossy(&fs::read(&path).unwrap_or_default()).contains(text)
+    })
+}
+
+fn connect_client(node: &TestNode) -> Client {
+    Client::connect(&node.resolve_path("data")).unwrap()
+}
+
+#[test]
+fn completed_download_is_offered_by_hash_for_a_while_and_the_user_is_told() {
+    let [third, downloader, source] = &start_line();
+    let hash = source.share_file("Интервью.mp3", &generate_content(300_000));
+    let output = downloader.build_command(&["get", &hash]).output().unwrap();
+    let notice = String::from_utf8(output.stderr).unwrap();
+    assert!(notice.contains("minutes") && notice.contains("share add"), "{notice}");
+    let download = list_downloads(downloader).remove(0);
+    let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let remaining_s = download["offered_until_unix_s"].as_u64().unwrap() - now_s;
+    assert!((15 * 60..=60 * 60).contains(&remaining_s), "{remaining_s}");
+    assert_eq!(download["is_in_library"], false);
+
+    source.expect_success(&["share", "remove", "radio"]);
+    let path = third.expect_success(&["get", &hash]);
+    assert!(!path.contains("Интервью"), "{path}");
+    assert!(third.read_file(path.trim_end()) == generate_content(300_000));
+
+    downloader.expect_success(&["share", "add", download["path"].as_str().unwrap()]);
+    assert_eq!(list_downloads(downloader)[0]["is_in_library"], true);
+    assert!(third.search_first_line(&["интервью"]).contains(&hash));
+}
+
+#[test]
+fn recording_without_a_name_gets_the_extension_of_its_format() {
+    let [third, downloader, source] = &start_line();
+    let hash = source.share_file("a.flac", &[b"fLaC", &generate_content(1000)[..]].concat());
+    downloader.expect_success(&["get", &hash]);
+    source.expect_success(&["share", "remove", "radio"]);
+    let download = third.query_json(&["get", &hash]).remove(0);
+    assert_eq!(download["name"], format!("{}.flac", &hash[..16]));
+}
+
+#[test]
+fn delete_removes_the_file_its_directory_and_every_record() {
+    let [downloader, source] = &start_line();
+    let hash = source.share_file("forbidden series/samizdat.mp3", &generate_content(3_000_000));
+    downloader.expect_success(&["get", &hash]);
+    let data_directory = downloader.resolve_path("data");
+    assert!(data_directory.join("downloads/forbidden series/samizdat.mp3").exists());
+
+    downloader.expect_success(&["download", "delete", "1"]);
+    assert_eq!(list_downloads(downloader), [] as [Value; 0]);
+    assert_eq!(downloader.expect_success(&["share", "files"]), "");
+    assert_eq!(fs::read_dir(data_directory.join("downloads")).unwrap().count(), 0);
+    for text in ["samizdat", "forbidden", &hash] {
+        wait_until(|| !has_trace(&data_directory, text));
+    }
+}
+
+#[test]
+fn delete_spares_a_file_that_the_user_has_replaced() {
+    let [downloader, source] = &start_line();
+    downloader.expect_success(&["get", &source.share_file("a.mp3", b"recording"), "-o", "a.mp3"]);
+    downloader.write_file("a.mp3", b"the user's own work");
+    downloader.expect_failure(&["download", "delete", "1"], "has changed");
+    assert_eq!(downloader.read_file("a.mp3"), b"the user's own work");
+}
+
+#[test]
+fn file_deleted_by_hand_is_missing_leaves_no_name_on_disk_and_is_fetched_again() {
+    let [downloader, source] = &start_line();
+    let content = generate_content(3_000_000);
+    let hash = source.share_file("samizdat.mp3", &content);
+    let path = downloader.expect_success(&["get", &hash]);
+    fs::remove_file(path.trim_end()).unwrap();
+    assert_eq!(list_downloads(downloader)[0]["state"], "missing");
+    wait_until(|| !has_trace(&downloader.resolve_path("data"), "samizdat"));
+
+    assert_eq!(downloader.expect_success(&["get", &hash]), path);
+    assert!(downloader.read_file(path.trim_end()) == content);
+}
+
+#[test]
+fn get_gives_up_without_a_holder_while_the_download_and_get_wait_go_on() {
+    let [downloader, source] = &start_line();
+    let hash = blake3::hash(b"late").to_string();
+    let mut command = downloader.build_command(&["get", "--wait", &hash]);
+    let waiting = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    downloader.expect_failure(&["get", &hash], "no reachable node shares");
+    let download = list_downloads(downloader).remove(0);
+    assert_eq!([&download["state"], &download["stall"]], ["running", "not_found"]);
+
+    source.share_file("late.mp3", b"late");
+    let path = downloader.expect_success(&["get", &hash]);
+    let output = waiting.wait_with_output().unwrap();
+    assert_eq!(String::from_utf8(output.stdout).unwrap(), path);
+    assert!(String::from_utf8(output.stderr).unwrap().contains("Waiting"));
+}
+
+#[test]
+fn new_download_completes_behind_300_that_have_no_holder() {
+    let [downloader, source] = &start_line();
+    let items: Vec<Value> =
+        (0..300).map(|number| json!({ "hash": format!("{number:064}") })).collect();
+    let batch = json!({ "items": items });
+    let _: Value = connect_client(downloader).post("downloads/batch", &batch).unwrap();
+    downloader.expect_success(&["get", &source.share_file("new.mp3", b"new")]);
+    assert_eq!(downloader.query_json(&["status"])[0]["active_download_count"], 300);
+}
+
+#[test]
+fn crash_after_the_final_rename_leaves_a_completed_download() {
+    let mut node = TestNode::start();
+    let content = generate_content(3_000_000);
+    let item = json!({ "hash": blake3::hash(&content).to_string(), "name": "a.mp3" });
+    let _: Value = connect_client(&node).post("downloads", &item).unwrap();
+    node.kill();
+    node.write_file("data/downloads/a.mp3", &content);
+
+    node.run(&[]);
+    wait_until(|| list_downloads(&node)[0]["state"] == "completed");
+    assert_eq!(list_downloads(&node)[0]["verified_bytes"], content.len());
+    assert_eq!(fs::read_dir(node.resolve_path("data/downloads")).unwrap().count(), 1);
+    wait_until(|| !list_downloads(&node)[0]["offered_until_unix_s"].is_null());
+    let copy_path = node.expect_success(&["get", item["hash"].as_str().unwrap(), "-o", "b.mp3"]);
+    assert!(node.read_file(copy_path.trim_end()) == content);
+}
+
+#[test]
+fn name_in_the_link_is_used_and_made_safe() {
+    let [downloader, source] = &start_line();
+    let hash = source.share_file("lies/false name.mp3", b"content");
+    let long_name = format!("{}.mp3", "я".repeat(200));
+    for (name, expected) in [
+        ("true%20name.mp3", "true name.mp3"),
+        ("..%2F..%2Fidentity.vesna", "_.._identity.vesna"),
+        ("CON.mp3", "_CON.mp3"),
+        (&long_name, &format!("{}.mp3", "я".repeat(125))),
+    ] {
+        let path = downloader.expect_success(&["get", &format!("vesna:{hash}?name={name}")]);
+        assert_eq!(
+            Path::new(path.trim_end()),
+            downloader.resolve_path("data/downloads").join(expected)
+        );
+    }
+}
+
+#[test]
+fn directories_from_a_source_stay_out_of_those_of_the_home_directory() {
+    let [downloader, source] = &start_line();
+    let hash = source.share_file("Library/LaunchAgents/a.mp3", b"content");
+    downloader.expect_success(&["get", &hash, "--output", "~"]);
+    assert_eq!(downloader.read_file("Vesna/Library/LaunchAgents/a.mp3"), b"content");
+}
+
+#[test]
+fn unusable_download_directory_is_refused_with_the_cause() {
+    let mut node = TestNode::new();
+    node.init(&[]);
+    node.write_file("file", b"");
+    let config = node.read_file("data/config.toml");
+    let mut cases = vec![
+        ("", "is empty"),
+        (".", "keys"),
+        ("$HOME/x", "variables are not expanded"),
+        ("~/file", "not a directory"),
+    ];
+    // Root may write anywhere else.
+    cases.extend(cfg!(target_os = "linux").then_some(("/proc", "cannot save in")));
+    for (directory, expected) in cases {
+        node.write_file(
+            "data/config.toml",
+            format!("listen = \"127.0.0.1:0\"\ndownload_directory = {directory:?}").as_bytes(),
+        );
+        node.expect_failure(&["run"], expected);
+    }
+
+    node.write_file("data/config.toml", &config);
+    node.run(&[]);
+    for directory in ["", "$HOME/x", "~/file", "~/file/below", "~/data", "~/data/partial"] {
+        let settings = json!({ "download_directory": directory });
+        let result =
+            connect_client(&node).call::<Value>("PATCH".parse().unwrap(), "settings", &settings);
+        assert!(result.is_err(), "{directory:?}");
+    }
+    node.write_file("data/downloads", b"");
+    node.expect_failure(&["get", &"ab".repeat(32)], "not a directory");
+    assert_eq!(list_downloads(&node), [] as [Value; 0]);
+}

@@ -1,0 +1,91 @@
+// The commands on downloads, and the questions that precede those that delete something.
+
+import { readStream, sendRequest } from "../../lib/api.js";
+import { translate } from "../../lib/i18n.js";
+import { downloads, status } from "../../lib/resources.js";
+import { confirmAction } from "../../lib/widgets.js";
+import { formatName } from "../file.js";
+import { closePlayerOf } from "../player.js";
+import { isFinished } from "./list.js";
+
+/** @import { Download } from "../../lib/api.js" */
+
+/**
+ * @param {"pause" | "resume" | "cancel" | "delete"} command `cancel` keeps completed files.
+ * @param {Download[]} targets
+ */
+export async function sendCommand(command, targets) {
+  if (command === "delete") closePlayerOf([...targets, ...listMembers(targets)]);
+  try {
+    await sendRequest("POST", `/api/downloads/${command}`, { ids: targets.map(({ id }) => id) });
+  } finally {
+    downloads.refresh();
+    status.refresh();
+  }
+}
+
+/**
+ * Asks first if there is more to lose than one request without data.
+ * @param {Download[]} targets
+ */
+export function confirmCancel(targets) {
+  const [first] = targets;
+  if (targets.length === 1 && first.verified_bytes === 0 && !first.collection) {
+    return cancelDownloads(targets);
+  }
+  const members = listMembers(targets).filter((member) => !isFinished(member));
+  confirmAction({
+    title:
+      targets.length === 1
+        ? translate("downloads.cancelTitle", { name: formatName(first) })
+        : translate("downloads.cancelAllTitle", { count: targets.length }),
+    text: members.length > 0 ? "downloads.cancelCollectionText" : "downloads.cancelText",
+    submitLabel: "downloads.cancel",
+    onConfirm: () => cancelDownloads([...targets.filter((it) => !it.collection), ...members]),
+  });
+}
+
+/** @param {Download} download */
+export function confirmDelete(download) {
+  confirmAction({
+    title: translate("downloads.deleteTitle", { name: formatName(download) }),
+    text: download.collection ? "downloads.deleteCollectionText" : "downloads.deleteText",
+    submitLabel: "downloads.delete",
+    onConfirm: () => sendCommand("delete", [download]),
+  });
+}
+
+/** @param {Download} download */
+export function confirmSharing(download) {
+  confirmAction({
+    title: translate("downloads.keepTitle", { name: formatName(download) }),
+    text: "downloads.keepText",
+    submitLabel: "downloads.keep",
+    async onConfirm() {
+      for await (const { is_done } of readStream("/api/shares/add", { path: download.path })) {
+        if (is_done) downloads.refresh();
+      }
+    },
+  });
+}
+
+/**
+ * Deletes, since a download may have completed while the user was deciding. A collection's file
+ * that has all of its bytes may be from an earlier version and only be checked, so it is kept.
+ * @param {Download[]} targets
+ */
+async function cancelDownloads(targets) {
+  const isKept = (/** @type {Download} */ { member_of, size, verified_bytes }) =>
+    Boolean(member_of) && verified_bytes === size;
+  await sendCommand(
+    "delete",
+    targets.filter((download) => !isKept(download)),
+  );
+  if (targets.some(isKept)) await sendCommand("cancel", targets.filter(isKept));
+}
+
+/** @param {Download[]} collections */
+function listMembers(collections) {
+  const ids = new Set(collections.map(({ id }) => id));
+  return (downloads.value ?? []).filter(({ member_of }) => member_of && ids.has(member_of.id));
+}

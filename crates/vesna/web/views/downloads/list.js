@@ -1,0 +1,97 @@
+// Groups, filters and orders downloads, and finds the episode that follows one.
+
+import { LANGUAGE } from "../../lib/i18n.js";
+
+/** @import { Download } from "../../lib/api.js" */
+/** @typedef {typeof ORDERS[number]} Order */
+/**
+ * A download and, for a collection, its files in order.
+ * @typedef {object} Group
+ * @property {Download} download
+ * @property {Download[]} members
+ * @property {boolean} isPartialMatch Whether the filter matches only `members`, not the title.
+ */
+
+export const ORDERS = /** @type {const} */ (["time", "name", "size"]);
+
+/** Puts episode 2 before episode 10. */
+const COLLATOR = new Intl.Collator(LANGUAGE, { numeric: true });
+
+/** @type {Record<Order, (first: Download, second: Download) => number>} */
+const COMPARATORS = {
+  time: (first, second) => first.id - second.id,
+  name: (first, second) => COLLATOR.compare(getFullName(first), getFullName(second)),
+  size: (first, second) => (second.size ?? 0) - (first.size ?? 0),
+};
+
+/** @param {Download} download */
+export function isFinished({ state }) {
+  return state === "completed" || state === "missing";
+}
+
+/**
+ * Returns the groups of `list` in which a name has every word of `filter`, or a part of a word.
+ * @param {Download[]} list
+ * @param {string} filter
+ * @param {Order} order
+ * @returns {Group[]}
+ */
+export function groupDownloads(list, filter, order) {
+  const words = foldText(filter).split(/\s+/).filter(Boolean);
+  const matches = (/** @type {Download[]} */ ...path) => {
+    const text = words.length > 0 ? foldText(path.map(getFullName).join("/")) : "";
+    return words.every((word) => text.includes(word));
+  };
+  /** @type {Map<number | undefined, Download[]>} */
+  const byCollection = new Map();
+  for (const download of list) {
+    const siblings = byCollection.get(download.member_of?.id) ?? [];
+    byCollection.set(download.member_of?.id, siblings);
+    siblings.push(download);
+  }
+  return (byCollection.get(undefined) ?? [])
+    .sort(COMPARATORS[order])
+    .map((download) => ({
+      download,
+      members: (byCollection.get(download.id) ?? [])
+        .filter((member) => matches(download, member))
+        .sort(compareIndexes),
+      isPartialMatch: !matches(download),
+    }))
+    .filter(({ members, isPartialMatch }) => !isPartialMatch || members.length > 0);
+}
+
+/**
+ * Returns the downloads of `list` that follow `current` in its series, in order.
+ *
+ * A series is a collection, a directory, or else the files whose names differ in numbers only.
+ * @param {Download[]} list
+ * @param {Download} current
+ */
+export function listLaterEpisodes(list, current) {
+  const getSeries = (/** @type {Download} */ { member_of, directory, name }) =>
+    member_of?.id ?? (directory ? `${directory}/` : name?.replace(/\d+/g, "0"));
+  const compare = current.member_of ? compareIndexes : COMPARATORS.name;
+  const series = getSeries(current);
+  return list
+    .filter((other) => getSeries(other) === series && compare(current, other) < 0)
+    .sort(compare);
+}
+
+/**
+ * @param {Download} first
+ * @param {Download} second
+ */
+function compareIndexes(first, second) {
+  return (first.member_of?.index ?? 0) - (second.member_of?.index ?? 0);
+}
+
+/** @param {Download} download */
+function getFullName({ directory, name, hash }) {
+  return directory ? `${directory}/${name}` : (name ?? hash);
+}
+
+/** @param {string} text */
+function foldText(text) {
+  return text.normalize("NFKC").toLowerCase().replaceAll("ё", "е");
+}

@@ -1,0 +1,190 @@
+// One download: progress, rate, time left, the reason for a stall or a failure, and its offer.
+
+import { createElement, setText } from "../../lib/dom.js";
+import { formatRate, formatSize, formatTimeSpan, sanitizeText } from "../../lib/format.js";
+import { LANGUAGE, hasMessage, translate, translateCode } from "../../lib/i18n.js";
+import { createIcon } from "../../lib/icons.js";
+import { downloads } from "../../lib/resources.js";
+import {
+  createButton,
+  createIconButton,
+  createRowElement,
+  setButtonLabel,
+} from "../../lib/widgets.js";
+import { createCopyLinkButton, formatName } from "../file.js";
+import { isPlayable, playFile } from "../player.js";
+import { confirmCancel, confirmDelete, confirmSharing, sendCommand } from "./commands.js";
+import { groupDownloads, isFinished } from "./list.js";
+
+/** @import { Download } from "../../lib/api.js" */
+/** @import { Row } from "../../lib/dom.js" */
+/** @typedef {Download & { isExpanded?: boolean }} DownloadItem */
+
+/** The stalls that every download passes through, which are not displayed as warnings. */
+const ROUTINE_STALLS = ["queued", "searching", "connecting"];
+
+/**
+ * @param {DownloadItem} initial
+ * @param {() => void} toggleMembers Shows or hides the files of a collection.
+ * @returns {Row<DownloadItem>}
+ */
+export function createDownloadRow(initial, toggleMembers) {
+  let current = initial;
+  const title = createElement("p", { className: "row-title" });
+  const progress = createElement("progress", {});
+  const facts = createElement("p", { className: "muted" });
+  const detail = createElement("p", {});
+  const publisherText = createElement("span", {});
+  const publisher = createElement("p", {}, createIcon("shield"), publisherText);
+  const offer = createElement("span", {});
+  const keep = createButton("downloads.keep", () => confirmSharing(current), {
+    variant: "inline",
+  });
+  const expand = createButton("downloads.showFiles", toggleMembers, { variant: "inline" });
+  const footer = createElement("p", { className: "muted row-footer" }, offer, keep, expand);
+  const toggle = createIconButton("downloads.pause", "pause", () =>
+    sendCommand(current.state === "running" ? "pause" : "resume", [current]),
+  );
+  const lines = [title, progress, facts, detail, publisher, footer];
+  const element = createRowElement(
+    undefined,
+    lines,
+    createActions(initial, () => current, toggle),
+  );
+  return {
+    element,
+    update(download) {
+      current = download;
+      const { state, stall, size, directory, collection } = download;
+      element.classList.toggle("member", Boolean(download.member_of));
+      setText(title, (directory ? `${sanitizeText(directory)}/` : "") + formatName(download));
+      progress.ariaLabel = title.textContent;
+      progress.hidden = isFinished(download) || size === null;
+      progress.value = size ? download.verified_bytes / size : 0;
+      progress.classList.toggle("inactive", state !== "running" || stall !== null);
+      setText(facts, describeAmounts(download));
+      setText(detail, describeState(download));
+      detail.className = "muted";
+      if (state === "failed" || state === "missing") detail.classList.add("error");
+      else if (stall && !ROUTINE_STALLS.includes(stall)) detail.classList.add("warning");
+
+      setText(publisherText, describePublisher(download));
+      publisher.className = download.publisher ? "publisher known" : "publisher muted";
+      publisher.hidden = !publisherText.textContent;
+      setText(offer, describeOffer(download));
+      keep.hidden = state !== "completed" || download.is_in_library;
+      expand.hidden = !collection;
+      expand.ariaExpanded = String(Boolean(download.isExpanded));
+      setButtonLabel(expand, download.isExpanded ? "downloads.hideFiles" : "downloads.showFiles");
+      footer.hidden = state !== "completed" && !collection;
+
+      if (state === "running") setButtonLabel(toggle, "downloads.pause", "pause");
+      else if (state === "paused") setButtonLabel(toggle, "downloads.resume", "download");
+      else setButtonLabel(toggle, "downloads.retry", "retry");
+    },
+  };
+}
+
+/**
+ * @param {Download} initial
+ * @param {() => Download} getCurrent
+ * @param {HTMLButtonElement} toggle
+ */
+function createActions(initial, getCurrent, toggle) {
+  const copyLink = createCopyLinkButton(getCurrent);
+  if (!isFinished(initial)) {
+    const cancel = () => confirmCancel([getCurrent()]);
+    return [toggle, copyLink, createIconButton("downloads.cancel", "close", cancel)];
+  }
+  const remove = createIconButton("downloads.remove", "close", () =>
+    sendCommand("cancel", [getCurrent()]),
+  );
+  if (initial.state === "missing") return [toggle, copyLink, remove];
+  const play = () => {
+    const file = findFirstPlayable(getCurrent());
+    if (file) playFile(file);
+  };
+  return [
+    findFirstPlayable(initial) && createButton("player.play", play, { icon: "play" }),
+    copyLink,
+    createIconButton("downloads.delete", "trash", () => confirmDelete(getCurrent())),
+    remove,
+  ];
+}
+
+/**
+ * Returns `download` if it is playable, or else the first such file of its collection.
+ * @param {Download} download
+ */
+function findFirstPlayable(download) {
+  if (!download.collection) return isPlayable(download) ? download : undefined;
+  const groups = groupDownloads(downloads.value ?? [], "", "time");
+  const members = groups.find((group) => group.download.id === download.id)?.members;
+  return members?.find((member) => member.state === "completed" && isPlayable(member));
+}
+
+/** @param {Download} download */
+function describeAmounts(download) {
+  const { state, stall, size, verified_bytes, bytes_per_s, remaining_s, collection } = download;
+  if (size === null) return "";
+  const parts = [];
+  if (collection) {
+    const { completed_file_count: done, file_count: count } = collection;
+    parts.push(translate("downloads.fileCount", { done, count }));
+  }
+  if (isFinished(download)) {
+    parts.push(formatSize(size), state === "completed" && translate("downloads.verified"));
+  } else {
+    const [done, total] = [verified_bytes, size].map(formatSize);
+    parts.push(translate("common.progress", { done, total }));
+  }
+  if (state === "running" && stall === null && bytes_per_s > 0) {
+    parts.push(formatRate(bytes_per_s));
+    if (remaining_s !== null) {
+      parts.push(translate("downloads.remaining", { time: formatTimeSpan(remaining_s) }));
+    }
+  }
+  return parts.filter(Boolean).join(" · ");
+}
+
+/** @param {Download} download */
+function describeState({ state, path, stall, failure, member_of }) {
+  switch (state) {
+    case "completed":
+      return member_of ? "" : sanitizeText(path ?? "");
+    case "missing":
+      return translate("downloads.missing");
+    case "paused":
+      return translate("downloads.paused");
+    case "failed":
+      return failure ? describeFailure(failure) : "";
+    case "running":
+      return translateCode("stall", stall);
+  }
+}
+
+/** @param {NonNullable<Download["failure"]>} failure */
+function describeFailure({ reason, cause, parameters, message = "", ...fields }) {
+  const [key, causeKey] = [`failure.${reason}`, `error.${cause}`];
+  const summary = hasMessage(key) ? translate(key, fields) : reason;
+  const detail = hasMessage(causeKey) ? translate(causeKey, parameters) : message;
+  return sanitizeText(`${summary} ${detail}`.trim());
+}
+
+/** @param {Download} download */
+function describePublisher({ publisher, collection }) {
+  if (publisher) return translate("downloads.knownPublisher", { name: sanitizeText(publisher) });
+  if (!collection) return "";
+  return translate(collection.publisher_key ? "downloads.unknownPublisher" : "downloads.unsigned");
+}
+
+/** @param {Download} download */
+function describeOffer({ state, is_in_library, offered_until_unix_s }) {
+  if (state !== "completed") return "";
+  if (is_in_library) return translate("downloads.inLibrary");
+  if (!offered_until_unix_s) return translate("downloads.notOffered");
+  const time = new Date(offered_until_unix_s * 1000).toLocaleTimeString(LANGUAGE, {
+    timeStyle: "short",
+  });
+  return translate("downloads.offeredUntil", { time });
+}

@@ -1,0 +1,142 @@
+// The download list on real nodes: offers, deletion, missing files, order and episodes.
+
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { existsSync } from "node:fs";
+import { rm, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { checkLayout, clickButton, findRow, openView, useBrowser } from "./support/browser.js";
+import { createLine, createWave, waitUntil } from "./support/network.js";
+
+const EPISODES = ["Выпуск 10.wav", "Выпуск 2.wav", "Выпуск 1.wav"];
+const FILES = {
+  ...Object.fromEntries(EPISODES.map((name, index) => [name, createWave(1, 300 + index)])),
+  "Dangerous.wav": createWave(3),
+  "Kept.wav": createWave(4),
+  "Slow.flac": randomBytes(2_000_000),
+};
+
+const openPage = useBrowser();
+let downloader, source, page;
+
+before(async () => {
+  [downloader, source] = await createLine(2);
+  await source.shareFiles(FILES);
+  page = await openPage(downloader);
+  await openView(page, "downloads");
+});
+after(() => Promise.all([downloader, source].map((node) => node.destroy())));
+
+function getPath(name) {
+  return join(downloader.dataDirectory, "downloads", name);
+}
+
+async function requestFiles(...names) {
+  const toItem = async (name) => ({ hash: await source.getHash(name), name });
+  await downloader.sendRequest("POST", "downloads/batch", {
+    items: await Promise.all(names.map(toItem)),
+  });
+  await openView(page, "search");
+  await openView(page, "downloads");
+}
+
+async function assertNotServed(name) {
+  assert.ok(!existsSync(getPath(name)));
+  const { files } = await downloader.sendRequest("GET", "library");
+  assert.ok(files.every((file) => !file.path.endsWith(name)));
+  await assert.rejects(downloader.sendRequest("GET", `content/${await source.getHash(name)}`));
+}
+
+function listTitles() {
+  return page.locator("main .row-title").allInnerTexts();
+}
+
+test("a completed download tells of its offer, and joins the library on request", async () => {
+  await requestFiles("Kept.wav");
+  const row = findRow(page, "Kept.wav");
+  await row.getByText(/Until .+, people who have its link can get it from you/).waitFor();
+  await checkLayout(page, "downloads-offer");
+  await clickButton(row, "Add to library");
+  await clickButton(page.getByRole("dialog"), "Add to library");
+  await row.getByText("In your library").waitFor();
+});
+
+test("Delete removes the file and its offer, and stops the player", async () => {
+  await requestFiles("Dangerous.wav");
+  const row = findRow(page, "Dangerous.wav");
+  await clickButton(row, "Play");
+  await clickButton(row, "Delete");
+  await checkLayout(page, "downloads-delete");
+  await clickButton(page.getByRole("dialog"), "Delete");
+  await row.waitFor({ state: "detached" });
+  await assertNotServed("Dangerous.wav");
+  assert.ok(await page.getByRole("region", { name: "Player" }).isHidden());
+});
+
+test("Cancel, confirmed after the download has completed, leaves no file", async () => {
+  await downloader.sendRequest("PATCH", "settings", { download_limit_kbit: 300 });
+  await requestFiles("Slow.flac");
+  const row = findRow(page, "Slow.flac");
+  await row.getByText(/left/).waitFor();
+  await clickButton(row, "Cancel download");
+  await downloader.sendRequest("PATCH", "settings", { download_limit_kbit: null });
+  await waitUntil("the file is saved", () => existsSync(getPath("Slow.flac")));
+  await clickButton(page.getByRole("dialog"), "Cancel download");
+  await row.waitFor({ state: "detached" });
+  await assertNotServed("Slow.flac");
+});
+
+test("a file deleted by hand is shown as missing, and is fetched again", async () => {
+  await requestFiles("Dangerous.wav");
+  const row = findRow(page, "Dangerous.wav");
+  await row.getByText("verified").waitFor();
+  await rm(getPath("Dangerous.wav"));
+  await openView(page, "search");
+  await openView(page, "downloads");
+  await row.getByText("deleted, moved or changed").waitFor();
+  assert.equal(await row.getByText("verified").count(), 0);
+  await clickButton(row, "Try again");
+  await row.getByText("verified").waitFor();
+  assert.ok(existsSync(getPath("Dangerous.wav")));
+});
+
+test("the list is filtered by part of a word, and sorted", async () => {
+  await requestFiles(...EPISODES);
+  await page.getByText("Completed: 5").waitFor();
+  await page.getByRole("searchbox", { name: "Filter by name" }).fill("ВЫПУ");
+  assert.deepEqual(await listTitles(), EPISODES.toReversed());
+  await page.getByRole("searchbox", { name: "Filter by name" }).fill("");
+  await page.getByRole("combobox", { name: "Order" }).selectOption("size");
+  assert.deepEqual((await listTitles()).slice(0, 2), ["Kept.wav", "Dangerous.wav"]);
+  await page.getByRole("combobox", { name: "Order" }).selectOption("name");
+  assert.deepEqual(await listTitles(), ["Dangerous.wav", "Kept.wav", ...EPISODES.toReversed()]);
+});
+
+test("the player goes on to the next episode, in another view too", async () => {
+  const player = page.getByRole("region", { name: "Player" });
+  await page.evaluate(() => {
+    window.playedTitles = [];
+    document.querySelector("video").addEventListener("playing", () => {
+      window.playedTitles.push(document.querySelector(".player .row-title").textContent);
+    });
+  });
+  await clickButton(findRow(page, "Выпуск 1.wav"), "Play");
+  await openView(page, "friends");
+  await page.waitForFunction(() => window.playedTitles.length === 3);
+  assert.deepEqual(await page.evaluate(() => window.playedTitles), EPISODES.toReversed());
+  await clickButton(player, "Close the player");
+});
+
+test("a download directory that is a file is refused with the cause, in Russian too", async () => {
+  const path = join(downloader.homeDirectory, "file");
+  await writeFile(path, "");
+  const russianPage = await openPage(downloader, { locale: "ru-RU" });
+  const text = await russianPage.evaluate(async (download_directory) => {
+    const { sendRequest } = await import("/assets/lib/api.js");
+    const { describeError } = await import("/assets/lib/widgets.js");
+    const result = sendRequest("PATCH", "/api/settings", { download_directory });
+    return result.catch((error) => describeError(error)[0].textContent);
+  }, path);
+  assert.match(text, /file.*папк/);
+});
