@@ -84,7 +84,7 @@ test("a truncated code is refused, and a code with line breaks connects", async 
   assert.match(safetyNumber, /^\d{40}$/);
   assert.equal(await inviterPage.locator(".safety-number").textContent(), safetyNumber);
   await checkLayout(page, "safety-phone");
-  await clickButton(page, "Готово");
+  await clickButton(page, "Коды совпадают");
   await inviterPage.keyboard.press("Escape");
 });
 
@@ -141,11 +141,12 @@ test("settings accept a decimal comma, refuse text, and are saved", async () => 
 test("a stopped friend is explained, and can be removed", async () => {
   await inviter.stop();
   await inviterPage.getByText("Vesna has stopped").waitFor();
+  await inviterPage.getByText("vesna run", { exact: true }).waitFor();
   await checkLayout(inviterPage, "stopped");
 
   await openView(inviteePage, "friends");
   const row = findRow(inviteePage, "Анна");
-  await row.getByText("they have shut Vesna down").waitFor();
+  await row.getByText("they have shut Vesna down, or they have removed you").waitFor();
   await clickButton(row, "Remove friend");
   await clickButton(inviteePage.getByRole("dialog"), "Remove friend");
   await inviteePage.getByRole("heading", { name: "No friends yet" }).waitFor();

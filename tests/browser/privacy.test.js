@@ -81,7 +81,6 @@ test("the browser's profile holds no query, name, hash, invite or token", async 
 
 test("a login URL works once, a reload stays logged in, and locking logs out", async () => {
   const page = await openPage(nodes[0]);
-  const url = await nodes[0].runCommand("web", "--no-open");
   for (let reloadCount = 0; reloadCount < 2; reloadCount++) {
     await page.reload();
     await page.getByRole("searchbox").waitFor();
@@ -91,6 +90,7 @@ test("a login URL works once, a reload stays logged in, and locking logs out", a
   await page.getByText("This page is locked").waitFor();
   await checkLayout(page, "locked");
 
+  const url = await nodes[0].runCommand("web", "--no-open");
   await page.goto(url);
   await openView(page, "settings");
   await clickButton(page, "Lock this page");

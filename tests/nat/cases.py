@@ -98,9 +98,9 @@ def test_two_nats_without_a_mesh_connect_by_mutual_invites(network):
     for host in (anna, boris):
         host.start(advertised_addresses=[host.router.public_ip])
     anna_code, boris_code = anna.create_invite(boris), boris.create_invite(anna)
-    anna.accept_invite(boris, boris_code)
+    anna.accept_invite(boris, boris_code, "--same-person")
     assert anna.get_friend(boris)["problem"] in ("connecting", "inviter_unreachable")
-    boris.accept_invite(anna, anna_code)
+    boris.accept_invite(anna, anna_code, "--same-person")
     wait_for_link(anna, boris)
     fetch_file(anna, boris)
 

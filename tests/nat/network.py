@@ -184,8 +184,8 @@ class Host(Namespace):
     def create_invite(self, other):
         return self.run_vesna("friend", "invite", other.friend_name).strip()
 
-    def accept_invite(self, other, code):
-        self.run_vesna("friend", "accept", other.friend_name, code)
+    def accept_invite(self, other, code, *options):
+        self.run_vesna("friend", "accept", other.friend_name, code, *options)
 
     def get_friend(self, other):
         [friend] = [

@@ -51,7 +51,13 @@ impl Star {
                 friend_indexes.map(|other| (other, star.addresses[other as usize])).collect();
             let share = star.resolve_path(index, "share");
             fs::create_dir_all(&share).unwrap();
-            let spec = NodeSpec { network_seed: [1; 32], index, friends, shares: vec![share] };
+            let spec = NodeSpec {
+                network_seed: [1; 32],
+                index,
+                friends,
+                entries: Vec::new(),
+                shares: vec![share],
+            };
             provision_node(&star.resolve_path(index, "data"), &spec).unwrap();
         }
         star

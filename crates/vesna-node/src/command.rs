@@ -7,7 +7,7 @@ use crate::friends::Friends;
 use crate::inbox::InboxSender;
 use crate::library::Library;
 use crate::searches::Searches;
-use crate::{Config, Download, Event, Invite, NewRequest, Status, TrafficSample};
+use crate::{Config, Download, Event, FriendName, Invite, NewRequest, Status, TrafficSample};
 
 pub(crate) type CommandSender = InboxSender<Command>;
 
@@ -20,7 +20,7 @@ pub(crate) enum Command {
     Library(Call<Library>),
     Searches(Call<Searches>),
     Downloads(Call<Downloads>),
-    CreateInvite(String, Responder<Invite>),
+    CreateInvite(FriendName, Responder<Invite>),
     StartDownloads(Vec<NewRequest>, Responder<Vec<Download>>),
     GetStatus(Responder<Status>),
     GetTraffic(Responder<Vec<TrafficSample>>),

@@ -22,6 +22,12 @@ pub struct Config {
     pub upload_limit_kbit: Option<u64>,
     /// The limit on all received traffic, in kbit/s.
     pub download_limit_kbit: Option<u64>,
+    /// The limit on all traffic of a calendar month, in both directions together. Zero is none.
+    #[serde(default, rename = "monthly_quota_gb", with = "crate::gigabytes")]
+    pub monthly_quota_bytes: u64,
+    /// Whether the node passes on the searches and downloads of others. If not, it cannot be a
+    /// friend's entry. Turn it off on a metered line. See `journal/metered-lines.md`.
+    pub relay: bool,
     /// Whether completed downloads are shared again.
     pub share_downloads: bool,
     /// The disk space for copies of other users' files. Zero, the default, is no mirror.
@@ -50,6 +56,8 @@ impl Config {
             download_directory: download_directory.into(),
             upload_limit_kbit: None,
             download_limit_kbit: None,
+            monthly_quota_bytes: 0,
+            relay: true,
             share_downloads: true,
             mirror_quota_bytes: 0,
             port_mapping: false,

@@ -26,16 +26,18 @@ pub(crate) enum Document {
     Friends,
     Downloads,
     UplinkRate,
+    Usage,
 }
 
 impl Document {
-    const ALL: [Self; 3] = [Self::Friends, Self::Downloads, Self::UplinkRate];
+    const ALL: [Self; 4] = [Self::Friends, Self::Downloads, Self::UplinkRate, Self::Usage];
 
     pub(crate) fn get_format(self) -> DocumentFormat {
         match self {
-            Self::Friends => vesna_store::FRIENDS.into(),
+            Self::Friends => crate::friends::format::FORMAT,
             Self::Downloads => crate::REQUESTS,
             Self::UplinkRate => "uplink".into(),
+            Self::Usage => "usage".into(),
         }
     }
 }

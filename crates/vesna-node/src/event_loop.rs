@@ -17,13 +17,16 @@ use vesna_link::Socket;
 use vesna_proto::Time;
 
 use crate::breaks::RecentBreaks;
+use crate::clock::{ProtocolClock, convert_deadline};
 use crate::command::Command;
 use crate::context::{Context, get_unix_time};
+use crate::documents::Document;
 use crate::downloads::Downloads;
 use crate::error::system::SystemError;
 use crate::friends::Friends;
 use crate::inbox::Inbox;
 use crate::library::Library;
+use crate::quota::{Quota, QuotaState};
 use crate::reachability::Reachability;
 use crate::searches::Searches;
 use crate::traffic::TrafficHistory;
@@ -46,13 +49,15 @@ pub(crate) struct EventLoop {
     searches: Searches,
     downloads: Downloads,
     traffic: TrafficHistory,
+    quota: Quota,
     recent_breaks: RecentBreaks,
 
-    /// The monotonic clock and the protocol's when the node started.
-    start: (Instant, Time),
+    started_at: Instant,
+    clock: ProtocolClock,
     housekeeping_time: Instant,
     /// The stored uplink rate, and when it was stored.
     saved_uplink: (u64, Instant),
+    key_save_failed_at: Option<Instant>,
     iteration_count: u64,
     is_stopping: bool,
 }
@@ -109,13 +114,14 @@ impl EventLoop {
 
         self.searches.handle_timeout(&mut self.context);
         self.recent_breaks.forget_hashes(&self.downloads.take_removed_hashes());
+        self.count_traffic();
         self.save_due_documents();
         Ok(())
     }
 
     fn advance_clock(&mut self, now: Instant) {
-        let uptime = now - self.start.0;
-        (self.context.now, self.context.time) = (now, self.start.1 + uptime);
+        let uptime = now - self.started_at;
+        (self.context.now, self.context.time) = (now, self.clock.get_time());
         self.iteration_count += 1;
         self.traffic.advance(uptime.as_secs(), || {
             let stats = self.context.links.get_stats();
@@ -126,11 +132,33 @@ impl EventLoop {
     fn run_housekeeping(&mut self) {
         self.housekeeping_time = self.context.now + HOUSEKEEPING_INTERVAL;
         self.context.protocol.set_wall_clock(self.context.time, get_unix_time());
-        self.friends.expire_invites(&mut self.context);
+        self.quota.set_wall_clock(get_unix_time());
+        self.apply_quota();
+        self.friends.sync_links(&mut self.context);
         self.recent_breaks.expire_breaks(self.context.now);
         self.reachability.refresh_local_addresses(&mut self.context, &self.friends);
         self.downloads.check_all_files();
         self.save_changed_uplink_rate();
+    }
+
+    fn count_traffic(&mut self) {
+        let (stats, previous_state) = (self.context.links.get_stats(), self.quota.get_state());
+        if self.quota.count_traffic(self.context.now, stats.sent_bytes + stats.received_bytes) {
+            self.context.save_later(Document::Usage);
+        }
+        if self.quota.get_state() != previous_state {
+            tracing::warn!(state = ?self.quota.get_state(), "the traffic has reached a limit of the monthly quota");
+            self.apply_quota();
+            self.commands.wake_loop();
+        }
+    }
+
+    fn apply_quota(&mut self) {
+        let (context, state) = (&mut self.context, self.quota.get_state());
+        context
+            .protocol
+            .set_relaying(context.time, self.config.relay && state == QuotaState::Available);
+        self.friends.set_over_quota(context, state == QuotaState::Exhausted);
     }
 
     fn run_commands(&mut self) {
@@ -142,10 +170,12 @@ impl EventLoop {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        let to_instant = |time: Time| self.start.0 + (time - self.start.1);
+        let to_instant = |time: Time| convert_deadline(self.context.now, self.context.time, time);
         let (query_deadline, download_time) = self.downloads.poll_timeouts();
         let deadlines = [
             self.context.protocol.poll_timeout().map(to_instant),
+            // With no link, nothing else ends the wait when a new month begins or a save may work.
+            self.friends.has_suspended_link().then_some(self.housekeeping_time),
             self.context.documents.poll_timeout(),
             self.reachability.poll_timeout(),
             self.searches.poll_timeout(),

@@ -3,9 +3,11 @@
 //! [`init`] creates a data directory, [`Node::start`] runs the loop on a thread of its own, and a
 //! [`Handle`] sends it commands from any thread or task.
 
+mod backup;
 mod beacons;
 mod breaks;
 mod channel;
+mod clock;
 mod command;
 mod config;
 mod content_link;
@@ -24,22 +26,26 @@ mod mirror;
 mod node;
 mod port_mapping;
 pub mod provision;
+mod quota;
 mod reachability;
 mod searches;
 mod status;
 mod traffic;
 mod worker;
 
+pub use backup::{export_backup, import_backup};
 pub use channel::{Reply, Subscription};
 pub use config::{Config, DEFAULT_PORT};
 pub use content_link::{ContentLink, LinkError};
 pub use downloads::REQUESTS;
 pub use error::{Cause, Error, ErrorKind};
 pub use event::{CircuitBreak, Event, SearchResult, ShareProgress};
+pub use friends::{ConnectionProblem, EntryList, Friend, FriendName, FriendSummary, Invite};
 pub use handle::Handle;
 pub use mirror::{MirrorStatus, gigabytes};
 pub use node::{Node, init, wipe};
-pub use status::{ConnectionProblem, Friend, Invite, PortMapping, Status, TrafficSample};
+pub use quota::QuotaState;
+pub use status::{PortMapping, Status, TrafficSample};
 pub use vesna_downloads::{
     CollectionSummary, Download, DownloadFailure, DownloadState, FailureCause, Label, Membership,
     NewRequest, Removal, StoredRequests,

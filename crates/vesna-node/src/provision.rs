@@ -12,8 +12,9 @@ use vesna_link::Identity;
 use vesna_store::DataDirectory;
 
 use crate::Error;
+use crate::error::friends::FriendError;
 use crate::error::system::SystemError;
-use crate::friends::FriendRecord;
+use crate::friends::format::{self, FriendRecord, StoredFriends, Trust};
 
 /// The contents of one node's data directory.
 #[derive(Clone, Debug, Default)]
@@ -24,11 +25,31 @@ pub struct NodeSpec {
     pub index: u32,
     /// The index and the address of each friend, whose name will be its index in decimal.
     pub friends: Vec<(u32, SocketAddr)>,
+    /// The indexes of the entries, all among `friends`. If empty, the first two friends.
+    pub entries: Vec<u32>,
     /// The directories to share. The node indexes them when it starts: see `Status::is_indexing`.
     pub shares: Vec<PathBuf>,
 }
 
 impl NodeSpec {
+    fn build_trust(&self) -> Result<Trust, FriendError> {
+        let friend_indexes = || self.friends.iter().map(|&(index, _)| index);
+        let get_fingerprint = |index| self.derive_identity(index).get_fingerprint();
+        if self.entries.is_empty() {
+            let mut trust = Trust::default();
+            friend_indexes()
+                .take(format::DEFAULT_ENTRY_COUNT)
+                .for_each(|index| trust.add_friend(get_fingerprint(index)));
+            return Ok(trust);
+        }
+        match self.entries.iter().find(|&&entry| friend_indexes().all(|index| index != entry)) {
+            Some(entry) => Err(FriendError::UnknownFriend { name: entry.to_string() }),
+            None => {
+                Ok(Trust::with_entries(self.entries.iter().copied().map(get_fingerprint).collect()))
+            }
+        }
+    }
+
     fn derive_identity(&self, index: u32) -> Identity {
         Identity::generate(&mut self.derive_rng(&[index]))
     }
@@ -52,9 +73,10 @@ pub fn provision_node(data_directory: &Path, spec: &NodeSpec) -> Result<(), Erro
             true => vesna_link::Friend::create_pair(own, other, &mut rng).0,
             false => vesna_link::Friend::create_pair(other, own, &mut rng).1,
         };
-        FriendRecord { name: index.to_string(), is_inviter, link }
+        FriendRecord { name: index.to_string(), is_inviter, link, is_held: false }
     };
-    let friends: Vec<FriendRecord> = spec.friends.iter().map(create_record).collect();
+    let records = spec.friends.iter().map(create_record).collect();
+    let friends = StoredFriends { records, trust: spec.build_trust()? };
     let canonicalize = |path: &PathBuf| {
         (path.canonicalize())
             .map_err(|error| SystemError::from_failure(format!("share {path:?}"), error))
@@ -62,7 +84,7 @@ pub fn provision_node(data_directory: &Path, spec: &NodeSpec) -> Result<(), Erro
     let shares = spec.shares.iter().map(canonicalize).collect::<Result<Vec<_>, _>>()?;
 
     let directory = DataDirectory::create(data_directory, None)?;
-    directory.save_unsynced(vesna_store::FRIENDS, &friends)?;
+    directory.save_unsynced(format::FORMAT, &friends)?;
     vesna_store::provision_shares(&directory, shares)?;
     Ok(directory.save_unsynced(vesna_store::IDENTITY, &identity)?)
 }

@@ -168,8 +168,8 @@ impl Reachability {
                 }
                 Report::Lookup { link, host, addresses } => {
                     self.lookups.remove(&(link, host));
-                    if let Some(entry) = friends.find_friend_mut(link) {
-                        entry.is_host_unresolved = addresses.is_empty();
+                    if let Some(state) = friends.find_friend_mut(link) {
+                        state.is_host_unresolved = addresses.is_empty();
                         context.links.add_candidates(context.now, link, &addresses);
                     }
                 }
@@ -227,8 +227,8 @@ impl Reachability {
 
     fn look_for_offline_friends(&mut self, now: Instant, friends: &Friends) {
         if friends.count_online_friends() > 0 {
-            for entry in friends.iter_entries().filter(|entry| entry.needs_beacon()) {
-                self.beacons.schedule(now, entry.get_link(), Trigger::OwnChange);
+            for state in friends.iter_states().filter(|state| state.needs_beacon()) {
+                self.beacons.schedule(now, state.get_link(), Trigger::OwnChange);
             }
         }
     }

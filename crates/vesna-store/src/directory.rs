@@ -51,7 +51,7 @@ const PASSPHRASE: &str = "passphrase";
 
 /// The files that cannot be computed or fetched again. Each gets an empty marker file once it
 /// exists, so that its loss is an error and not an empty list.
-const IRREPLACEABLE: [&str; 4] = [PASSPHRASE, IDENTITY, FRIENDS, SHARES];
+const IRREPLACEABLE: [&str; 5] = [PASSPHRASE, IDENTITY, FRIENDS, SHARES, PUBLISHERS];
 
 /// The default download directory of a node whose data directory the user has named.
 pub const DOWNLOAD_DIRECTORY: &str = "downloads";

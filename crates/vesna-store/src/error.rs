@@ -16,7 +16,7 @@ pub enum Error {
     Exists { path: PathBuf },
     #[error("{path:?} is in use by a running node")]
     Locked { path: PathBuf },
-    #[error("the data directory is encrypted and needs its passphrase")]
+    #[error("the data is encrypted and needs its passphrase")]
     PassphraseRequired,
     #[error("the passphrase is wrong")]
     WrongPassphrase,

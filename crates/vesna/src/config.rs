@@ -31,6 +31,9 @@ struct ConfigFile {
     download_directory: PathBuf,
     upload_limit_kbit: u64,
     download_limit_kbit: u64,
+    #[serde(with = "vesna_node::gigabytes")]
+    monthly_quota_gb: u64,
+    relay: bool,
     share_downloads: bool,
     #[serde(with = "vesna_node::gigabytes")]
     mirror_quota_gb: u64,
@@ -53,6 +56,8 @@ impl From<&Config> for ConfigFile {
             download_directory: config.download_directory.clone(),
             upload_limit_kbit: config.upload_limit_kbit.unwrap_or(0),
             download_limit_kbit: config.download_limit_kbit.unwrap_or(0),
+            monthly_quota_gb: config.monthly_quota_bytes,
+            relay: config.relay,
             share_downloads: config.share_downloads,
             mirror_quota_gb: config.mirror_quota_bytes,
             port_mapping: config.port_mapping,
@@ -77,6 +82,8 @@ pub(crate) fn load(data_directory: &Path) -> Result<Config> {
         download_directory: data_directory.join(expand_home(&file.download_directory)),
         upload_limit_kbit: convert_limit(file.upload_limit_kbit),
         download_limit_kbit: convert_limit(file.download_limit_kbit),
+        monthly_quota_bytes: file.monthly_quota_gb,
+        relay: file.relay,
         share_downloads: file.share_downloads,
         mirror_quota_bytes: file.mirror_quota_gb,
         port_mapping: file.port_mapping,

@@ -3,7 +3,8 @@
 import { logIn } from "./lib/api.js";
 import { setChildren } from "./lib/dom.js";
 import { LANGUAGE } from "./lib/i18n.js";
-import { createGate, showApplication } from "./views/shell.js";
+import { createGate } from "./views/gate.js";
+import { showApplication } from "./views/shell.js";
 
 function getLoginCode() {
   return new URLSearchParams(location.hash.slice(1)).get("login");
@@ -18,4 +19,4 @@ const code = getLoginCode();
 if (code) history.replaceState(null, "", "/");
 const session = await logIn(code);
 if (session) showApplication(session.link);
-else setChildren(document.body, createGate("gate.locked", "gate.lockedText"));
+else setChildren(document.body, createGate("gate.locked", ["gate.lockedText", "vesna web"]));

@@ -39,9 +39,15 @@ const FRIENDS = [
   ["Галя", null],
   ["Misha from the archive", "no_response"],
   ["Оля", "invite_pending"],
-].map(([name, problem]) => {
+].map(([name, problem], index) => {
   const safety_number = problem === "invite_pending" ? null : "01234 ".repeat(8).trim();
-  return { name, online: problem === null, problem, safety_number };
+  const online = problem === null;
+  return {
+    ...{ name, online, problem, safety_number, is_verified: index === 0, is_duplicated: false },
+    ...{ is_entry: index % 2 === 0, is_active_entry: index === 0, can_be_entry: online || null },
+    uplink_kbit: online ? 2400 + 38_000 * index : null,
+    invite_expires_at_unix_s: safety_number ? null : 1_800_000_000,
+  };
 });
 
 const SAMPLES = Array.from({ length: 120 }, (_, second) => ({
@@ -54,6 +60,7 @@ export async function mockApi(page, hits) {
   const responses = {
     downloads: { downloads: DOWNLOADS },
     friends: { friends: FRIENDS },
+    entries: { suggestion: FRIENDS[1] },
     traffic: { samples: SAMPLES },
     shares: {
       shares: [{ path: "/home/anna/Radio", file_count: 6, size: 26e7, is_missing: false }],
@@ -68,6 +75,9 @@ export async function mockApi(page, hits) {
       ...{ version: "0.1.0", listen: "[::]:21480", addresses: ["192.0.2.7:21480"] },
       ...{ friend_count: 3, online_friend_count: 2, active_download_count: 2 },
       ...{ shared_file_count: 6, sent_bytes: 81e7, received_bytes: 124e7 },
+      ...{ entry_count: 2, entry_vacancy_count: 0, active_entry: "Boris", held_friend_count: 0 },
+      ...{ unverified_entries: [], duplicated_friends: [] },
+      ...{ month_bytes: 41e9, quota_state: "available" },
       port_mapping: { state: "disabled" },
     };
     return route.fulfill({ json });

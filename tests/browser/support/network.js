@@ -47,11 +47,11 @@ export class TestNode {
     return this.#endpoint.token;
   }
 
-  async start() {
+  async start(...args) {
     const endpointPath = join(this.dataDirectory, "api.json");
     await rm(endpointPath, { force: true });
     const options = { env: this.#environment, stdio: ["ignore", "ignore", "inherit"] };
-    const child = spawn(process.env.VESNA, ["run", "--log-level", "error"], options);
+    const child = spawn(process.env.VESNA, ["run", "--log-level", "error", ...args], options);
     process.once("exit", () => child.kill("SIGKILL"));
     this.#process = child;
     await waitUntil("api.json exists", () => existsSync(endpointPath));
@@ -68,8 +68,13 @@ export class TestNode {
   }
 
   /** Resolves to the command's stdout. */
-  async runCommand(...args) {
-    const options = { env: this.#environment };
+  runCommand(...args) {
+    return this.runCommandWithPath(undefined, ...args);
+  }
+
+  /** Like `runCommand`, with the environment variable `PATH` set to `searchPath`. */
+  async runCommandWithPath(searchPath, ...args) {
+    const options = { env: { ...this.#environment, PATH: searchPath } };
     return (await promisify(execFile)(process.env.VESNA, args, options)).stdout.trim();
   }
 

@@ -109,6 +109,7 @@ pub(crate) fn provision_nodes(nodes: &HashMap<NodeId, LocalNode>) -> Result<()> 
             network_seed: NETWORK_SEED,
             index,
             friends: settings.friends.clone(),
+            entries: settings.entries.clone(),
             shares: share.exists().then(|| share.clone()).into_iter().collect(),
         };
         provision_node(&paths.data, &spec).with_context(|| format!("cannot create node {index}"))

@@ -13,6 +13,27 @@ pub(crate) enum FriendError {
     InvalidFriendName { max_length: usize },
     #[error("there is already a friend named {name:?}")]
     FriendNameTaken { name: String },
+    #[error(
+        "an invite under the name {name:?} is still open; use another name, or \
+         revoke it with `vesna friend remove`"
+    )]
+    InviteOpen { name: String },
+    #[error(
+        "an invite under the name {name:?} is open in the other direction; use another name, or \
+         give --same-person if you are inviting each other"
+    )]
+    OppositeInviteOpen { name: String },
+    #[error("{name:?} has never connected")]
+    FriendNeverConnected { name: String },
+    #[error("{name:?} is not an entry")]
+    NotAnEntry { name: String },
+    #[error("a safety number has {digit_count} digits")]
+    SafetyNumberLength { digit_count: usize },
+    #[error(
+        "this is not the safety number of {name:?}; if it is not mistyped, somebody took \
+         the invite: remove this friend"
+    )]
+    SafetyNumberMismatch { name: String },
     #[error("there is no friend named {name:?}")]
     UnknownFriend { name: String },
     #[error("a node can have {max_count} friends and invites at most")]
@@ -42,7 +63,13 @@ impl Cause for FriendError {
             | Self::InviteExpired
             | Self::OwnInvite => ErrorKind::InvalidInput,
             Self::FriendNameTaken { .. } | Self::InviteFromFriend { .. } => ErrorKind::Conflict,
-            Self::UnknownFriend { .. } => ErrorKind::NotFound,
+            Self::SafetyNumberLength { .. } | Self::SafetyNumberMismatch { .. } => {
+                ErrorKind::InvalidInput
+            }
+            Self::InviteOpen { .. }
+            | Self::OppositeInviteOpen { .. }
+            | Self::FriendNeverConnected { .. } => ErrorKind::Conflict,
+            Self::UnknownFriend { .. } | Self::NotAnEntry { .. } => ErrorKind::NotFound,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Dispatches commands, and runs those that concern several components.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use vesna_link::RateLimits;
 
@@ -10,6 +11,9 @@ use crate::command::Command;
 use crate::documents::Document;
 use crate::error::check_path;
 use crate::{Config, Error, Label, Status};
+
+/// Longer than the interval at which the protocol tries to save its keys again.
+const KEY_SAVE_WARNING_DURATION: Duration = Duration::from_secs(30);
 
 impl EventLoop {
     pub(super) fn run_command(&mut self, command: Command) {
@@ -75,7 +79,9 @@ impl EventLoop {
         context.protocol.storage_mut().set_download_directory(&config.download_directory);
         self.reachability.set_port_mapping_enabled(config.port_mapping);
         self.reachability.refresh_local_addresses(context, &self.friends);
+        self.quota.set_quota(config.monthly_quota_bytes);
         self.config = config;
+        self.apply_quota();
         Ok(())
     }
 
@@ -94,9 +100,10 @@ impl EventLoop {
             listen: reachability.listen(),
             addresses: addresses.iter().map(ToString::to_string).collect(),
             port_mapping: reachability.port_mapping().clone(),
-            uptime_s: (context.now - self.start.0).as_secs(),
+            uptime_s: (context.now - self.started_at).as_secs(),
             friend_count: friends.count_friends(),
             online_friend_count: friends.count_online_friends(),
+            friends: friends.get_summary(context),
             shared_file_count: totals.file_count,
             shared_bytes: totals.size,
             is_indexing: store.is_indexing(),
@@ -105,6 +112,11 @@ impl EventLoop {
             uplink_kbit: link_stats.uplink_bits_per_s / 1000,
             sent_bytes: link_stats.sent_bytes,
             received_bytes: link_stats.received_bytes,
+            month_bytes: self.quota.used_bytes(),
+            quota_state: self.quota.get_state(),
+            is_key_save_failing: self
+                .key_save_failed_at
+                .is_some_and(|time| context.now < time + KEY_SAVE_WARNING_DURATION),
             recent_breaks: self.recent_breaks.list_breaks(),
             counters,
         }

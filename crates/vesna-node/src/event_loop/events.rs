@@ -29,9 +29,6 @@ impl EventLoop {
             LinkEvent::Up { link, .. } => {
                 context.protocol.handle_link_up(context.time, link);
                 friends.set_online(context, link, true);
-                let first_links = friends.iter_entries().take(2).map(|entry| entry.get_link());
-                context.links.set_trusted_links(&first_links.collect::<Vec<_>>());
-                context.protocol.set_entries(context.time, &friends.list_first_links());
                 reachability.handle_link_up(context.now, friends, link);
             }
             LinkEvent::Down(link) => {
@@ -44,11 +41,11 @@ impl EventLoop {
                 context.protocol.set_link_rate(link, bits_per_s);
             }
             LinkEvent::FriendChanged { friend, is_urgent } => {
-                friends.update_friend(context, *friend);
-                context.protocol.set_entries(context.time, &friends.list_first_links());
+                let Some(update) = friends.update_link(*friend) else { return };
                 // New keys must be stored before they are sent, which is once per friendship.
                 if is_urgent {
-                    self.save_blocking(Document::Friends);
+                    let is_saved = self.save_blocking(Document::Friends).is_ok();
+                    self.friends.finish_update(&mut self.context, update, is_saved);
                 } else {
                     context.save_later(Document::Friends);
                 }
@@ -65,7 +62,10 @@ impl EventLoop {
         while let Some(event) = context.protocol.poll_event() {
             match event {
                 ProtocolEvent::Beacon(beacon) => self.reachability.handle_beacon(context, &beacon),
-                ProtocolEvent::KeySaveFailed => tracing::warn!("cannot save the route keys"),
+                ProtocolEvent::KeySaveFailed => {
+                    tracing::warn!("cannot save the route keys");
+                    self.key_save_failed_at = Some(context.now);
+                }
                 ProtocolEvent::SearchProgress { .. } => {}
                 ProtocolEvent::SearchResult { search, file } => {
                     self.searches.handle_search_result(context, search, file);

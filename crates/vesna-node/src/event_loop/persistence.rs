@@ -12,15 +12,17 @@ use vesna_store::{DataDirectory, Store};
 
 use super::EventLoop;
 use crate::breaks::RecentBreaks;
-use crate::channel::Publishers;
+use crate::channel::{Publishers, create_reply};
+use crate::clock::ProtocolClock;
 use crate::command::Command;
-use crate::context::{Context, create_rng};
+use crate::context::{Context, create_rng, get_unix_time};
 use crate::documents::{Document, Documents};
 use crate::downloads::Downloads;
 use crate::error::system::SystemError;
-use crate::friends::{FriendRecord, Friends};
+use crate::friends::Friends;
 use crate::inbox::Inbox;
 use crate::library::Library;
+use crate::quota::Quota;
 use crate::reachability::Reachability;
 use crate::searches::Searches;
 use crate::traffic::TrafficHistory;
@@ -45,12 +47,12 @@ impl EventLoop {
         let identity: Identity = directory.load(vesna_store::IDENTITY)?.ok_or_else(|| {
             vesna_store::Error::NotInitialized { path: directory.path().to_owned() }
         })?;
-        let friends: Vec<FriendRecord> =
-            directory.load(Document::Friends.get_format())?.unwrap_or_default();
+        let friends = directory.load(Document::Friends.get_format())?.unwrap_or_default();
         let requests = directory.load(Document::Downloads.get_format())?.unwrap_or_default();
         // The rate is a hint, and lost route keys cost routes only, so neither stops the node.
         let uplink_rate: Option<u64> =
             directory.load(Document::UplinkRate.get_format()).ok().flatten();
+        let usage = directory.load(Document::Usage.get_format())?.unwrap_or_default();
         let stored_keys = directory.load_keys()?.and_then(|bytes| KeyRing::decode(&bytes).ok());
         let keys = stored_keys.unwrap_or_else(|| KeyRing::generate(&mut rng));
 
@@ -77,30 +79,36 @@ impl EventLoop {
             context,
             config: config.clone(),
             commands,
-            friends: Friends::new(identity),
+            friends: Friends::new(now, identity, friends),
             reachability: Reachability::new(listen, waker),
             library: Library::default(),
             searches: Searches::default(),
             downloads,
             traffic: TrafficHistory::new(),
             recent_breaks: RecentBreaks::default(),
-            start: (now, time),
+            quota: Quota::new(now, usage),
+            started_at: now,
+            clock: ProtocolClock::new(time),
             housekeeping_time: now,
             saved_uplink: (0, now),
+            key_save_failed_at: None,
             iteration_count: 0,
             is_stopping: false,
         };
+        node.quota.set_wall_clock(get_unix_time());
         node.set_config(config)?;
         let context = &mut node.context;
         node.saved_uplink.0 = context.links.get_stats().uplink_bits_per_s;
         context.protocol.set_uplink_rate(node.saved_uplink.0);
-        friends.into_iter().for_each(|record| node.friends.insert_friend(context, record));
+        node.friends.sync_links(context);
         Ok(node)
     }
 
     /// Saves every unsaved change, for a shutdown.
     pub(super) fn save_state(&mut self) -> Result<(), Error> {
         self.save_uplink_rate();
+        self.count_traffic();
+        self.context.save_later(Document::Usage);
         if self.downloads.count_running() > 0 {
             self.context.save_later(Document::Downloads);
         }
@@ -112,9 +120,11 @@ impl EventLoop {
     }
 
     /// Saves `document`, and blocks the loop until that has ended.
-    pub(super) fn save_blocking(&mut self, document: Document) {
+    pub(super) fn save_blocking(&mut self, document: Document) -> Result<(), Error> {
+        let (responder, reply) = create_reply();
+        self.context.documents.reply_after_save(self.context.now, document, responder, Ok(()));
         self.start_save(document);
-        self.context.documents.wait_for_writes();
+        reply.wait()
     }
 
     pub(super) fn save_due_documents(&mut self) {
@@ -144,8 +154,9 @@ impl EventLoop {
     fn start_save(&mut self, document: Document) {
         let Context { documents, links, .. } = &mut self.context;
         match document {
-            Document::Friends => documents.write_snapshot(document, self.friends.list_records()),
+            Document::Friends => documents.write_snapshot(document, self.friends.to_document()),
             Document::Downloads => documents.write_snapshot(document, self.downloads.to_stored()),
+            Document::Usage => documents.write_snapshot(document, self.quota.to_document()),
             Document::UplinkRate => {
                 documents.write_snapshot(document, links.get_stats().uplink_bits_per_s);
             }

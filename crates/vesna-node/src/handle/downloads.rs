@@ -12,6 +12,11 @@ use crate::error::downloads::DownloadCommandError;
 use crate::{ContentReader, Download, Error, Handle, NewRequest, Removal, Reply};
 
 impl Handle {
+    /// Returns the list of downloads as it is stored, which names every saved file.
+    pub fn get_stored_requests(&self) -> Reply<crate::StoredRequests> {
+        self.call(Command::Downloads, |downloads, _| Ok(downloads.to_stored()))
+    }
+
     /// Requests the file with `hash`: see [`Self::start_downloads`].
     pub fn start_download(
         &self,

@@ -1,20 +1,20 @@
-//! The commands on friends and invites.
+//! The commands on friends, invites and entries.
 
 use crate::command::Command;
+use crate::context::Context;
 use crate::documents::Document;
-use crate::{Friend, Handle, Invite, Reply};
+use crate::friends::Friends;
+use crate::{EntryList, Error, Friend, FriendName, Handle, Invite, Reply};
 
 impl Handle {
-    /// Creates an invite for a friend to be listed as `name`, replacing an unredeemed one.
-    pub fn create_invite(&self, name: String) -> Reply<Invite> {
+    /// Creates an invite for a friend to be listed as `name`.
+    pub fn create_invite(&self, name: FriendName) -> Reply<Invite> {
         self.request(|responder| Command::CreateInvite(name, responder))
     }
 
     /// Stores the inviter as the friend `name` and starts dialling, without waiting for the link.
-    pub fn accept_invite(&self, name: String, code: String) -> Reply<Friend> {
-        self.call_and_save(Command::Friends, Document::Friends, move |friends, context| {
-            friends.accept_invite(context, &name, &code)
-        })
+    pub fn accept_invite(&self, name: FriendName, code: String) -> Reply<Friend> {
+        self.change_friends(move |friends, context| friends.accept_invite(context, &name, &code))
     }
 
     /// Returns the friends and the open invites, sorted by name.
@@ -22,10 +22,42 @@ impl Handle {
         self.call(Command::Friends, |friends, context| Ok(friends.list_friends(context)))
     }
 
-    /// Ends a friendship, or revokes an invite.
+    /// Ends a friendship, or revokes an invite. No other friend becomes an entry in its place.
     pub fn remove_friend(&self, name: String) -> Reply<()> {
-        self.call_and_save(Command::Friends, Document::Friends, move |friends, context| {
-            friends.remove_friend(context, &name)
+        self.change_friends(move |friends, context| friends.remove_friend(context, &name))
+    }
+
+    /// Marks a friend as verified, if `safety_number` has the digits of its safety number.
+    pub fn verify_friend(&self, name: String, safety_number: String) -> Reply<Friend> {
+        self.change_friends(move |friends, context| {
+            friends.verify_friend(context, &name, &safety_number)
         })
+    }
+
+    /// Starts dialling a friend that was imported from a backup.
+    pub fn restore_friend(&self, name: String) -> Reply<Friend> {
+        self.change_friends(move |friends, context| friends.restore_friend(context, &name))
+    }
+
+    /// Returns the entries, and perhaps a faster friend.
+    pub fn list_entries(&self) -> Reply<EntryList> {
+        self.call(Command::Friends, |friends, context| Ok(friends.list_entries(context)))
+    }
+
+    /// Lets a friend carry this node's own searches, hits and circuits.
+    pub fn add_entry(&self, name: String) -> Reply<Friend> {
+        self.change_friends(move |friends, context| friends.add_entry(context, &name))
+    }
+
+    /// Makes an entry an ordinary friend.
+    pub fn remove_entry(&self, name: String) -> Reply<Friend> {
+        self.change_friends(move |friends, context| friends.remove_entry(context, &name))
+    }
+
+    fn change_friends<T: Send>(
+        &self,
+        method: impl FnOnce(&mut Friends, &mut Context) -> Result<T, Error> + Send + 'static,
+    ) -> Reply<T> {
+        self.call_and_save(Command::Friends, Document::Friends, method)
     }
 }

@@ -1,9 +1,11 @@
 //! Invites, the friend list, and finding a friend again.
 
+use std::fs;
+
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde_json::json;
-use vesna_node::{ConnectionProblem, ErrorKind};
+use vesna_node::{ConnectionProblem, ErrorKind, FriendName};
 use vesna_store::{DataDirectory, FRIENDS, IDENTITY};
 
 use crate::harness::{TestNode, connect, start_pair, wait_until};
@@ -36,13 +38,73 @@ fn accepting_a_code_twice_keeps_the_friendship() {
 }
 
 #[test]
-fn new_invite_revokes_the_unused_one_of_that_name() {
-    let [anna, boris, thief] = [(); 3].map(|()| TestNode::start());
+fn name_of_an_open_invite_is_refused_until_that_is_revoked() {
+    let [anna, boris, other] = [(); 3].map(|()| TestNode::start());
     let revoked = anna.create_invite("Boris".into()).wait().unwrap();
+    let other_code = other.create_invite("Anna".into()).wait().unwrap().code;
+    assert_eq!(anna.create_invite("boris".into()).wait().unwrap_err().reason, "invite_open");
+    let error = anna.accept_invite("Boris".into(), other_code).wait().unwrap_err();
+    assert_eq!(error.reason, "opposite_invite_open");
+    assert_eq!(anna.get_friend("Boris").problem, Some(ConnectionProblem::InvitePending));
+
+    anna.remove_friend("Boris".into()).wait().unwrap();
     connect((&anna, "Anna"), (&boris, "Boris"));
-    thief.accept_invite("Anna".into(), revoked.code).wait().unwrap();
-    wait_until(|| thief.get_friend("Anna").problem == Some(ConnectionProblem::InviterUnreachable));
+    other.accept_invite("Anya".into(), revoked.code).wait().unwrap();
+    wait_until(|| other.get_friend("Anya").problem == Some(ConnectionProblem::InviterUnreachable));
     assert_eq!(anna.get_friend("Boris").safety_number, boris.get_friend("Anna").safety_number);
+
+    // The name of an accepted code is taken too.
+    assert_eq!(
+        other.create_invite("Anya".into()).wait().unwrap_err().reason,
+        "opposite_invite_open"
+    );
+    let boris_code = boris.create_invite("Other".into()).wait().unwrap().code;
+    assert_eq!(
+        other.accept_invite("Anya".into(), boris_code).wait().unwrap_err().reason,
+        "invite_open"
+    );
+}
+
+#[test]
+fn friendship_that_cannot_be_saved_is_not_confirmed() {
+    for failing_index in 0..2 {
+        let mut nodes = [TestNode::start(), TestNode::start()];
+        let code = nodes[0].create_invite("Friend".into()).wait().unwrap().code;
+        nodes[0].stop();
+        nodes[1].accept_invite("Friend".into(), code).wait().unwrap();
+        // A directory at the path of the temporary file fails every save, as a full disk does.
+        let obstacle_path = nodes[failing_index].resolve_path("data/friends.new.vesna");
+        wait_until(|| fs::create_dir(&obstacle_path).is_ok());
+        nodes[0].run();
+        wait_until(|| {
+            nodes[failing_index].get_friend("Friend").problem == Some(ConnectionProblem::NotSaved)
+        });
+        for node in &nodes {
+            let friend = node.get_friend("Friend");
+            assert!(
+                !friend.online && !friend.is_entry && friend.invite_expires_at_unix_s.is_some()
+            );
+        }
+
+        nodes[failing_index].stop();
+        fs::remove_dir(obstacle_path).unwrap();
+        nodes[failing_index].run();
+        nodes.iter().for_each(TestNode::wait_for_friends);
+    }
+}
+
+#[test]
+fn friend_is_verified_by_the_right_safety_number_only() {
+    let (mut anna, boris) = start_pair();
+    let number = boris.get_friend("Anna").safety_number.unwrap();
+    let verify = |text: &str| anna.verify_friend("boris".into(), text.into()).wait();
+    assert_eq!(verify(&number[6..]).unwrap_err().reason, "safety_number_length");
+    assert_eq!(verify(&"0".repeat(40)).unwrap_err().reason, "safety_number_mismatch");
+    assert!(!anna.get_friend("Boris").is_verified);
+    verify(&number.replace(' ', "-\n")).unwrap();
+    anna.stop();
+    anna.run();
+    assert!(anna.get_friend("Boris").is_verified && !boris.get_friend("Anna").is_verified);
 }
 
 #[test]
@@ -70,12 +132,13 @@ fn mutual_invites_become_one_friendship() {
     let (mut anna, mut boris) = (TestNode::start(), TestNode::start());
     let anna_code = anna.create_invite("Boris".into()).wait().unwrap().code;
     let boris_code = boris.create_invite("Anna".into()).wait().unwrap().code;
+    let name_same_person = |name: &str| FriendName { name: name.into(), is_same_person: true };
     // Each accepts while the other is stopped, as if NATs had held both dials back.
     boris.stop();
-    anna.accept_invite("Boris".into(), boris_code).wait().unwrap();
+    anna.accept_invite(name_same_person("Boris"), boris_code).wait().unwrap();
     anna.stop();
     boris.run();
-    boris.accept_invite("Anna".into(), anna_code).wait().unwrap();
+    boris.accept_invite(name_same_person("Anna"), anna_code).wait().unwrap();
     anna.run();
 
     let (hash, _) = anna.share_file("interview.mp3", 1000);
@@ -84,6 +147,7 @@ fn mutual_invites_become_one_friendship() {
     for node in [&anna, &boris] {
         let status = node.get_status().wait().unwrap();
         assert_eq!((status.friend_count, status.online_friend_count), (1, 1));
+        assert_eq!((status.friends.entry_count, status.friends.entry_vacancy_count), (1, 1));
     }
 }
 

@@ -57,7 +57,13 @@ fn provisioned_nodes_connect_and_keep_friends_and_shares_without_their_volatile_
     };
     for index in 0..2 {
         let friends = vec![(1 - index, addresses[1 - index as usize])];
-        let spec = NodeSpec { network_seed: [7; 32], index, friends, shares: vec![share.clone()] };
+        let spec = NodeSpec {
+            network_seed: [7; 32],
+            index,
+            friends,
+            entries: Vec::new(),
+            shares: vec![share.clone()],
+        };
         provision_node(&get_directory(index), &spec).unwrap();
     }
 

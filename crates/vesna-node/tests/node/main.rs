@@ -2,7 +2,9 @@
 #![expect(clippy::unwrap_used, reason = "a panic in a helper fails the test that called it")]
 
 mod downloads;
+mod entries;
 mod friends;
 mod harness;
 mod hits;
 mod lifecycle;
+mod quota;

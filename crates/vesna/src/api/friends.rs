@@ -5,7 +5,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use qrcode::{EcLevel, QrCode};
 use serde::{Deserialize, Serialize};
-use vesna_node::{Friend, Invite};
+use vesna_node::{Friend, FriendName, Invite};
 
 use super::error::ApiError;
 use super::routes::{App, AppRouter, Input, JsonResult};
@@ -17,8 +17,15 @@ pub struct NameRequest {
 
 #[derive(Serialize, Deserialize)]
 pub struct AcceptRequest {
-    pub name: String,
+    #[serde(flatten)]
+    pub name: FriendName,
     pub code: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct VerifyRequest {
+    pub name: String,
+    pub safety_number: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,14 +46,16 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/friends/invite", post(create_invite))
         .route("/api/friends/accept", post(accept_invite))
         .route("/api/friends/remove", post(remove_friend))
+        .route("/api/friends/verify", post(verify_friend))
+        .route("/api/friends/restore", post(restore_friend))
 }
 
 async fn list_friends(app: App) -> JsonResult<FriendList> {
     Ok(Json(FriendList { friends: app.node.list_friends().await? }))
 }
 
-async fn create_invite(app: App, Input(request): Input<NameRequest>) -> JsonResult<InviteResponse> {
-    let invite = app.node.create_invite(request.name).await?;
+async fn create_invite(app: App, Input(name): Input<FriendName>) -> JsonResult<InviteResponse> {
+    let invite = app.node.create_invite(name).await?;
     // A code on a screen is not damaged, and the lowest level gives the largest modules.
     let qr_code = QrCode::with_error_correction_level(&invite.code, EcLevel::L)
         .map_err(|error| ApiError::io(format!("cannot encode the invite's QR code: {error}")))?;
@@ -60,4 +69,12 @@ async fn accept_invite(app: App, Input(request): Input<AcceptRequest>) -> JsonRe
 
 async fn remove_friend(app: App, Input(request): Input<NameRequest>) -> JsonResult<()> {
     Ok(Json(app.node.remove_friend(request.name).await?))
+}
+
+async fn verify_friend(app: App, Input(request): Input<VerifyRequest>) -> JsonResult<Friend> {
+    Ok(Json(app.node.verify_friend(request.name, request.safety_number).await?))
+}
+
+async fn restore_friend(app: App, Input(request): Input<NameRequest>) -> JsonResult<Friend> {
+    Ok(Json(app.node.restore_friend(request.name).await?))
 }

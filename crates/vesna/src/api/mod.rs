@@ -9,6 +9,7 @@ mod content;
 mod directories;
 mod downloads;
 mod endpoint;
+mod entries;
 mod error;
 mod friends;
 mod guard;

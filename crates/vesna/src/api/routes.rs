@@ -39,6 +39,7 @@ pub(super) fn build_router(state: Arc<AppState>) -> Router {
         .merge(super::content::build_router())
         .merge(super::directories::build_router())
         .merge(super::downloads::build_router())
+        .merge(super::entries::build_router())
         .merge(super::friends::build_router())
         .merge(super::login::build_router())
         .merge(super::mirror::build_router())

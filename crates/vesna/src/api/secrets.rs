@@ -1,15 +1,15 @@
-//! The routes that protect or destroy the data directory.
+//! The routes that protect, copy or destroy the data directory.
 #![expect(missing_docs, reason = "docs/api.md describes the fields")]
 
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use vesna_node::{DownloadState, Node};
+use vesna_node::Node;
 use zeroize::Zeroizing;
 
 use super::error::ApiError;
 use super::routes::{App, AppRouter, Input, JsonResult};
-use crate::wipe::{self, SavedFile};
+use crate::wipe;
 
 #[derive(Serialize, Deserialize)]
 pub struct PassphraseState {
@@ -23,6 +23,13 @@ pub struct PassphraseRequest {
     pub new: Zeroizing<String>,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct Backup {
+    /// The file, in hexadecimal.
+    #[serde(with = "hex")]
+    pub content: Vec<u8>,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct WipeRequest {
@@ -32,6 +39,7 @@ pub struct WipeRequest {
 pub(super) fn build_router() -> AppRouter {
     Router::new()
         .route("/api/passphrase", get(get_passphrase_state).post(set_passphrase))
+        .route("/api/backup", post(export_backup))
         .route("/api/wipe", post(wipe_node))
 }
 
@@ -62,19 +70,29 @@ async fn set_passphrase(app: App, Input(request): Input<PassphraseRequest>) -> J
     .await
 }
 
+/// `request.new` is the passphrase of the backup.
+async fn export_backup(app: App, Input(request): Input<PassphraseRequest>) -> JsonResult<Backup> {
+    run_to_completion(move || {
+        let (directory, current) = (app.data_directory.blocking_lock(), request.current.as_deref());
+        let content =
+            vesna_node::export_backup(&directory, current.map(String::as_str), &request.new)?;
+        Ok(Backup { content })
+    })
+    .await
+}
+
 async fn wipe_node(app: App, Input(request): Input<WipeRequest>) -> JsonResult<()> {
     run_to_completion(move || {
         let directory = app.data_directory.blocking_lock();
         // The rest of the wipe tries again, and reports a failure.
         let _ = vesna_store::destroy_keys(&directory);
-        let downloads = app.node.list_downloads().wait().unwrap_or_default();
+        let requests = app.node.get_stored_requests().wait();
         app.node.shut_down().wait()?;
-        let saved_files = (downloads.into_iter())
-            .filter(|download| {
-                request.delete_downloads && download.state == DownloadState::Completed
-            })
-            .filter_map(|download| Some(SavedFile { path: download.path?, size: download.size? }));
-        (wipe::delete_saved_files(saved_files).map(drop))
+        let delete_downloads = || wipe::delete_downloads(&requests?).map(drop);
+        request
+            .delete_downloads
+            .then(delete_downloads)
+            .unwrap_or(Ok(()))
             .and(wipe::delete_directory(&directory))
             .map_err(|error| ApiError::io(format!("{error:#}")))
     })
@@ -82,8 +100,8 @@ async fn wipe_node(app: App, Input(request): Input<WipeRequest>) -> JsonResult<(
 }
 
 /// Runs `job` on another thread, where a client that disconnects does not interrupt it.
-async fn run_to_completion(
-    job: impl FnOnce() -> Result<(), ApiError> + Send + 'static,
-) -> JsonResult<()> {
+async fn run_to_completion<T: Send + 'static>(
+    job: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
+) -> JsonResult<T> {
     tokio::task::spawn_blocking(job).await.map_err(ApiError::io)?.map(Json)
 }

@@ -4,7 +4,9 @@ use std::path::PathBuf;
 
 use clap::{Parser, Subcommand, ValueHint};
 
-use super::{download, friend, get, lifecycle, mirror, passphrase, search, share, web, wipe};
+use super::{
+    backup, download, entry, friend, get, lifecycle, mirror, passphrase, search, share, web, wipe,
+};
 
 /// Search and share recordings anonymously, connected only to friends
 #[derive(Parser)]
@@ -34,6 +36,9 @@ pub(super) enum Command {
     /// Invite, accept, list and remove friends
     #[command(subcommand)]
     Friend(friend::FriendCommand),
+    /// Choose the friends that carry your searches and downloads
+    #[command(subcommand)]
+    Entry(entry::EntryCommand),
     /// Choose what this node shares
     #[command(subcommand)]
     Share(share::ShareCommand),
@@ -51,6 +56,9 @@ pub(super) enum Command {
     Status,
     /// Start sealing routes with a new key now; no download breaks
     RotateKey,
+    /// Export or import the identity and the friends as one encrypted file
+    #[command(subcommand)]
+    Backup(backup::BackupCommand),
     /// Add or change the passphrase that encrypts the data directory
     Passphrase(passphrase::PassphraseArguments),
     /// Stop the node, and destroy its identity, friends, keys and index

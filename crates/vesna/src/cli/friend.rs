@@ -1,20 +1,24 @@
-//! `friend invite`, `accept`, `list` and `remove`.
+//! `friend invite`, `accept`, `list`, `verify`, `restore` and `remove`.
 
 use std::io::{self, IsTerminal, Read};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
-use clap::Subcommand;
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
 use indicatif::HumanDuration;
 use qrcode::Color;
 use qrcode::render::Renderer;
 use qrcode::render::unicode::Dense1x2;
-use vesna_node::Friend;
+use vesna_node::{Friend, FriendName, Transport};
 
-use super::output::{Format, print_notice};
+use super::entry::{ENTRY_NOTICE, report_missing_entry};
+use super::output::{Format, confirm_action, format_rate, print_notice, prompt_paragraph};
+use super::passphrase::can_prompt;
 use crate::api::Client;
-use crate::api::types::{AcceptRequest, FriendList, InviteResponse, NameRequest};
+use crate::api::types::{
+    AcceptRequest, FriendList, InviteResponse, NameRequest, StatusResponse, VerifyRequest,
+};
 
 /// How long `accept` waits for the link. The node goes on dialling afterwards.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(12);
@@ -29,20 +33,31 @@ const QUIET_ZONE_WIDTH: u32 = 4;
 #[derive(Subcommand)]
 pub(super) enum FriendCommand {
     /// Print a single-use code to send to a friend
-    Invite {
-        /// Your name for the friend; it stays on this computer
-        name: String,
-    },
+    Invite(NameArguments),
     /// Redeem a friend's code
     Accept {
-        /// Your name for the friend; it stays on this computer
-        name: String,
+        #[command(flatten)]
+        name: NameArguments,
         /// The code, which may contain spaces and line breaks; - reads it from stdin
-        #[arg(required = true)]
+        /// [default: ask, so that the shell's history has none]
+        #[arg(required = !can_prompt())]
         code: Vec<String>,
     },
     /// List friends, with their safety numbers and why they are offline
     List,
+    /// Confirm that a friend sees the same safety number
+    Verify {
+        /// The name in `friend list`
+        name: String,
+        /// The number that the friend reads to you [default: show it, and ask]
+        #[arg(value_name = "DIGITS", required = !can_prompt())]
+        safety_number: Vec<String>,
+    },
+    /// Connect again to a friend from a backup
+    Restore {
+        /// The name in `friend list`
+        name: String,
+    },
     /// End a friendship, or revoke an invite
     Remove {
         /// The name in `friend list`
@@ -50,18 +65,44 @@ pub(super) enum FriendCommand {
     },
 }
 
-pub(super) fn run_command(client: &Client, command: FriendCommand, format: Format) -> Result<()> {
-    match command {
-        FriendCommand::Invite { name } => create_invite(client, name, format),
-        FriendCommand::Accept { name, code } => accept_invite(client, name, code.join(" "), format),
-        FriendCommand::List => list_friends(client, format),
-        FriendCommand::Remove { name } => Ok(client.post("friends/remove", &NameRequest { name })?),
+#[derive(Args)]
+pub(super) struct NameArguments {
+    /// Your name for the friend; it stays on this computer
+    name: String,
+    /// The two of you are inviting each other, and the open invite of this name is theirs
+    #[arg(long = "same-person")]
+    is_same_person: bool,
+}
+
+impl From<NameArguments> for FriendName {
+    fn from(NameArguments { name, is_same_person }: NameArguments) -> Self {
+        Self { name, is_same_person }
     }
 }
 
-fn create_invite(client: &Client, name: String, format: Format) -> Result<()> {
-    let InviteResponse { invite, qr_rows } =
-        client.post("friends/invite", &NameRequest { name })?;
+pub(super) fn run_command(client: &Client, command: FriendCommand, format: Format) -> Result<()> {
+    match command {
+        FriendCommand::Invite(name) => create_invite(client, name.into(), format),
+        FriendCommand::Accept { name, code } => {
+            accept_invite(client, name.into(), code.join(" "), format)
+        }
+        FriendCommand::List => list_friends(client, format),
+        FriendCommand::Verify { name, safety_number } => {
+            verify_friend(client, name, safety_number.join(" "), format)
+        }
+        FriendCommand::Restore { name } => {
+            let friend: Friend = client.post("friends/restore", &NameRequest { name })?;
+            format.print_outcome(&friend, format_args!("Connecting to {}.", friend.name))
+        }
+        FriendCommand::Remove { name } => {
+            client.post::<()>("friends/remove", &NameRequest { name })?;
+            report_missing_entry(client)
+        }
+    }
+}
+
+fn create_invite(client: &Client, name: FriendName, format: Format) -> Result<()> {
+    let InviteResponse { invite, qr_rows } = client.post("friends/invite", &name)?;
     if io::stderr().is_terminal() {
         print_qr_code(&qr_rows);
     }
@@ -73,6 +114,10 @@ fn create_invite(client: &Client, name: String, format: Format) -> Result<()> {
         HumanDuration(expiry.duration_since(SystemTime::now()).unwrap_or_default()),
         invite.addresses.join(", ")
     ));
+    let StatusResponse { status, .. } = client.get("status")?;
+    if status.friends.entry_vacancy_count > 0 {
+        print_notice(format_args!("Your first two friends become your entries. {ENTRY_NOTICE}"));
+    }
     Ok(())
 }
 
@@ -86,22 +131,61 @@ fn print_qr_code(rows: &[String]) {
     }
 }
 
-fn accept_invite(client: &Client, name: String, mut code: String, format: Format) -> Result<()> {
+fn accept_invite(
+    client: &Client,
+    name: FriendName,
+    mut code: String,
+    format: Format,
+) -> Result<()> {
     if code == "-" {
         code = io::read_to_string(io::stdin().take(MAX_CODE_LEN))
             .context("cannot read the code from stdin")?;
+    } else if code.is_empty() && can_prompt() {
+        code = prompt_paragraph("Paste the code, and end it with an empty line: ")?;
     }
     let friend = client.post("friends/accept", &AcceptRequest { name, code })?;
     let friend = wait_until_online(client, friend)?;
     let Friend { name, safety_number, problem, .. } = &friend;
     let text = match (problem, safety_number) {
         (None, Some(number)) => format!(
-            "Connected to {name}. Check by phone or in person that `vesna friend list` shows them \
-             the same safety number: {number}"
+            "Connected to {name}. Check by phone or in person that they see the same safety number, \
+             {number}, and then run `vesna friend verify {name:?}`."
         ),
         _ => format!("Added {name}, and still dialling: {}", describe_link(&friend)),
     };
-    format.print_outcome(&friend, text)
+    format.print_outcome(&friend, text)?;
+    if friend.is_entry {
+        print_notice(format_args!(
+            "{name} is one of your entries. {ENTRY_NOTICE} See `vesna entry`."
+        ));
+    }
+    Ok(())
+}
+
+fn verify_friend(
+    client: &Client,
+    name: String,
+    mut safety_number: String,
+    format: Format,
+) -> Result<()> {
+    if safety_number.is_empty() && can_prompt() {
+        let FriendList { friends } = client.get("friends")?;
+        let friend = friends
+            .into_iter()
+            .find(|friend| friend.name.to_lowercase() == name.trim().to_lowercase());
+        // Without a number, the node's refusal names the cause.
+        if let Some(number) = friend.and_then(|friend| friend.safety_number) {
+            print_notice(format_args!("Safety number: {number}"));
+            let question = format!("Has {name} read you the same number, by phone or in person?");
+            ensure!(
+                confirm_action(&question)?,
+                "{name} stays unverified; if the numbers differ, remove this friend"
+            );
+            safety_number = number;
+        }
+    }
+    let friend: Friend = client.post("friends/verify", &VerifyRequest { name, safety_number })?;
+    format.print_outcome(&friend, format_args!("{} is verified.", friend.name))
 }
 
 /// Returns `friend` when its link is up, or as it is after [`CONNECT_TIMEOUT`].
@@ -124,9 +208,20 @@ fn list_friends(client: &Client, format: Format) -> Result<()> {
     let width = friends.iter().map(|friend| friend.name.chars().count()).max().unwrap_or(0);
     friends.iter().try_for_each(|friend| {
         let state = if friend.online { "online " } else { "offline" };
+        let role = if friend.is_entry { "entry" } else { "" };
+        let verification = if friend.is_verified { "verified" } else { "unverified" };
         let number = friend.safety_number.as_ref();
-        let number = number.map(|number| format!("safety number {number}  ")).unwrap_or_default();
-        let text = format!("{:width$}  {state}  {number}{}", friend.name, describe_link(friend));
+        let number = number.map(|number| format!("{verification:10}  safety number {number}  "));
+        let (number, link) = (number.unwrap_or_default(), describe_link(friend));
+        let text = format!("{:width$}  {state}  {role:5}  {number}{link}", friend.name);
+        if friend.is_duplicated {
+            print_notice(format_args!(
+                "warning: the identity of {} has run in two places at once, so somebody may have a \
+                 copy of it. Ask them in person. If that was not their doing, remove this friend; \
+                 otherwise verify them again.",
+                friend.name
+            ));
+        }
         format.print_result(friend, text.trim_end())
     })
 }
@@ -134,10 +229,11 @@ fn list_friends(client: &Client, format: Format) -> Result<()> {
 fn describe_link(friend: &Friend) -> String {
     match (friend.problem, friend.round_trip_ms) {
         (Some(problem), _) => problem.to_string(),
-        (None, Some(round_trip_ms)) if friend.transport == Some(vesna_node::Transport::Tcp) => {
-            format!("{round_trip_ms} ms over TCP")
+        (None, Some(round_trip_ms)) => {
+            let transport = if friend.transport == Some(Transport::Tcp) { " over TCP" } else { "" };
+            let rate = friend.uplink_kbit.map(|kbit| format!(", uplink {}", format_rate(kbit)));
+            format!("{round_trip_ms} ms{transport}{}", rate.unwrap_or_default())
         }
-        (None, Some(round_trip_ms)) => format!("{round_trip_ms} ms"),
         (None, None) => String::new(),
     }
 }

@@ -11,7 +11,7 @@ use clap::Args;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
-use vesna_node::Node;
+use vesna_node::{Config, Node};
 
 use super::mirror;
 use super::output::print_notice;
@@ -49,7 +49,7 @@ pub(super) struct RunArguments {
 }
 
 /// Parses `IP:PORT`, `HOST:PORT`, `IP`, `PORT` or `:PORT`. An absent port is 0.
-fn parse_listen_address(text: &str) -> Result<SocketAddr, &'static str> {
+pub(super) fn parse_listen_address(text: &str) -> Result<SocketAddr, &'static str> {
     if let Ok(port) = text.strip_prefix(':').unwrap_or(text).parse() {
         return Ok((Ipv6Addr::UNSPECIFIED, port).into());
     }
@@ -65,6 +65,29 @@ pub(super) fn init_node(
     is_default_directory: bool,
     InitArguments { listen, mirror_quota_bytes, passphrase: source }: InitArguments,
 ) -> Result<()> {
+    let (old, mut new) = choose_config(data_directory, is_default_directory, listen)?;
+    let passphrase = source.choose_new()?;
+    // A script that gives a passphrase file may run in a terminal, and expects no question.
+    let may_ask = can_prompt() && source.path.is_none() && old.mirror_quota_bytes == 0;
+    new.mirror_quota_bytes = match mirror_quota_bytes {
+        Some(quota_bytes) => quota_bytes,
+        None if may_ask => mirror::prompt_quota()?,
+        None => old.mirror_quota_bytes,
+    };
+    vesna_node::init(data_directory, passphrase.as_deref().map(String::as_str))?;
+    config::save_changes(data_directory, &old, &new)?;
+    let protection = if passphrase.is_some() { "an encrypted" } else { "an unencrypted" };
+    print_notice(format_args!("Created {protection} identity in {}.", data_directory.display()));
+    print_notice("Start the node with `vesna run`.");
+    Ok(())
+}
+
+/// Returns the configuration that is stored, and the one for a new identity in `data_directory`.
+pub(super) fn choose_config(
+    data_directory: &Path,
+    is_default_directory: bool,
+    listen: Option<SocketAddr>,
+) -> Result<(Config, Config)> {
     ensure!(
         !vesna_store::is_initialized(data_directory),
         "{} already has an identity",
@@ -81,21 +104,7 @@ pub(super) fn init_node(
         let downloads = dirs::download_dir().unwrap_or_else(|| "~/Downloads".into());
         new.download_directory = downloads.join("Vesna");
     }
-
-    let passphrase = source.choose_new()?;
-    // A script that gives a passphrase file may run in a terminal, and expects no question.
-    let may_ask = can_prompt() && source.path.is_none() && old.mirror_quota_bytes == 0;
-    new.mirror_quota_bytes = match mirror_quota_bytes {
-        Some(quota_bytes) => quota_bytes,
-        None if may_ask => mirror::prompt_quota()?,
-        None => old.mirror_quota_bytes,
-    };
-    vesna_node::init(data_directory, passphrase.as_deref().map(String::as_str))?;
-    config::save_changes(data_directory, &old, &new)?;
-    let protection = if passphrase.is_some() { "an encrypted" } else { "an unencrypted" };
-    print_notice(format_args!("Created {protection} identity in {}.", data_directory.display()));
-    print_notice("Start the node with `vesna run`.");
-    Ok(())
+    Ok((old, new))
 }
 
 /// Completes `requested` with a free port. The default is all addresses, of IPv6 too if it works.

@@ -4,7 +4,9 @@
 //! non-zero status: 2 for wrong usage, and 1 otherwise.
 
 mod args;
+mod backup;
 mod download;
+mod entry;
 pub(crate) mod friend;
 pub(crate) mod get;
 mod lifecycle;
@@ -25,6 +27,7 @@ use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser};
 
 use self::args::{Arguments, Command};
+use self::backup::BackupCommand;
 use self::output::{Format, StdoutClosed, print_notice, write_stdout};
 use crate::api::Client;
 use crate::paths::expand_home;
@@ -63,6 +66,8 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
         Ok(directory)
     };
     let connect = || anyhow::Ok(Client::connect(&find_existing_directory()?)?);
+    let connect_to_network =
+        || connect().and_then(|client| entry::report_missing_entry(&client).map(|()| client));
 
     match command {
         Command::Init(arguments) => {
@@ -77,9 +82,16 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
         Command::Wipe(arguments) => wipe::wipe_node(&find_directory()?, arguments),
         Command::Web(arguments) => web::show_page(&find_existing_directory()?, arguments, format),
         Command::Friend(command) => friend::run_command(&connect()?, command, format),
+        Command::Entry(command) => entry::run_command(&connect()?, command, format),
+        Command::Backup(BackupCommand::Export(arguments)) => {
+            backup::export_backup(&find_existing_directory()?, arguments)
+        }
+        Command::Backup(BackupCommand::Import(arguments)) => {
+            backup::import_backup(&find_directory()?, data_directory.is_none(), arguments)
+        }
         Command::Share(command) => share::run_command(&connect()?, command, format),
-        Command::Search(arguments) => search::run_search(&connect()?, arguments, format),
-        Command::Get(arguments) => get::run_get(&connect()?, arguments, format),
+        Command::Search(arguments) => search::run_search(&connect_to_network()?, arguments, format),
+        Command::Get(arguments) => get::run_get(&connect_to_network()?, arguments, format),
         Command::Download(command) => download::run_command(&connect()?, command, format),
         Command::Mirror(command) => mirror::run_command(&connect()?, command, format),
         Command::Status => status::show_status(&connect()?, format),

@@ -75,6 +75,17 @@ pub(crate) fn prompt_line(question: &str) -> io::Result<String> {
     Ok(answer.trim().to_owned())
 }
 
+/// Asks a question on stderr, and returns the lines that are typed before an empty one.
+///
+/// Pasted lines that are left unread would reach the shell, and its history.
+pub(crate) fn prompt_paragraph(question: &str) -> io::Result<String> {
+    let mut lines = vec![prompt_line(question)?];
+    while lines.last().is_some_and(|line| !line.is_empty()) {
+        lines.push(prompt_line("")?);
+    }
+    Ok(lines.join("\n"))
+}
+
 /// Asks a question whose default answer is no.
 pub(crate) fn confirm_action(question: &str) -> io::Result<bool> {
     let answer = prompt_line(&format!("{question} [y/N] "))?.to_lowercase();
@@ -84,6 +95,11 @@ pub(crate) fn confirm_action(question: &str) -> io::Result<bool> {
 /// Formats a number of bytes for people.
 pub(crate) fn format_size(size: u64) -> String {
     DecimalBytes(size).to_string()
+}
+
+/// Formats a rate for people.
+pub(crate) fn format_rate(kbit: u64) -> String {
+    format!("{:.1} Mbit/s", kbit as f64 / 1000.0)
 }
 
 /// Formats a count with its regular noun: "1 file", "2 files".

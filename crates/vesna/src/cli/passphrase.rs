@@ -26,6 +26,7 @@ pub(super) type Passphrase = Zeroizing<String>;
 #[derive(Args)]
 pub(super) struct PassphraseSource {
     /// Read the passphrase from the first line of this file instead of asking
+    #[arg(id = "passphrase_path")]
     #[arg(long = "passphrase-file", env = "VESNA_PASSPHRASE_FILE", value_name = "PATH")]
     pub(super) path: Option<PathBuf>,
 }
@@ -64,6 +65,14 @@ impl PassphraseSource {
         }
     }
 
+    /// Returns the checked passphrase of `data_directory`, or `None` if it has none.
+    pub(super) fn obtain_current(&self, data_directory: &Path) -> Result<Option<Passphrase>> {
+        self.unlock(|passphrase| {
+            vesna_store::check_passphrase(data_directory, passphrase)
+                .map(|()| passphrase.map(|text| Zeroizing::new(text.to_owned())))
+        })
+    }
+
     /// Returns the passphrase for a new identity, or `None` for an unencrypted one.
     pub(super) fn choose_new(&self) -> Result<Option<Passphrase>> {
         if self.path.is_some() || !can_prompt() {
@@ -76,10 +85,7 @@ impl PassphraseSource {
 
 /// Adds or changes the passphrase, whether or not the node is running.
 pub(super) fn set_passphrase(data_directory: &Path, arguments: PassphraseArguments) -> Result<()> {
-    let current = arguments.current.unlock(|passphrase| {
-        vesna_store::check_passphrase(data_directory, passphrase)
-            .map(|()| passphrase.map(|text| Zeroizing::new(text.to_owned())))
-    })?;
+    let current = arguments.current.obtain_current(data_directory)?;
     let new =
         require_new(arguments.new_path.as_deref(), "--new-passphrase-file", "New passphrase: ")?;
     match current {

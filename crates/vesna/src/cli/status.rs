@@ -4,9 +4,10 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use indicatif::HumanDuration;
-use vesna_node::{CircuitBreak, PortMapping, Role};
+use vesna_node::{CircuitBreak, PortMapping, QuotaState, Role};
 
-use super::output::{Format, format_count, format_size, print_json, print_line};
+use super::entry::describe_entries;
+use super::output::{Format, format_count, format_rate, format_size, print_json, print_line};
 use crate::api::Client;
 use crate::api::types::StatusResponse;
 
@@ -29,15 +30,34 @@ pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
         ("Addresses", status.addresses.join(", ")),
         ("Port mapping", describe_port_mapping(&status.port_mapping)),
         ("Friends", format!("{} of {} online", status.online_friend_count, status.friend_count)),
+        ("Entry", describe_entries(&status)),
         ("Library", format!("{files}, {}{indexing}", format_size(status.shared_bytes))),
         ("Downloads", format!("{} active", status.active_download_count)),
         ("Uploads", format!("{} active", status.upload_count)),
         ("Traffic", format!("{sent} sent, {received} received")),
-        ("Uplink", format!("{:.1} Mbit/s", status.uplink_kbit as f64 / 1000.0)),
+        ("This month", format_size(status.month_bytes) + describe_quota(status.quota_state)),
+        ("Uplink", format_rate(status.uplink_kbit)),
     ];
+    rows.extend(status.friends.duplicated_friends.iter().map(|name| {
+        ("Warning", format!("the identity of {name} runs in two places; see `vesna friend list`"))
+    }));
+    if status.is_key_save_failing {
+        rows.push((
+            "Warning",
+            "the route keys cannot be saved; check the data directory's disk".to_owned(),
+        ));
+    }
     let breaks = status.recent_breaks.iter().rev().take(MAX_BREAK_COUNT);
     rows.extend(breaks.map(|circuit_break| ("Circuit broken", describe_break(circuit_break))));
     rows.iter().try_for_each(|(label, value)| print_line(format_args!("{label:15} {value}")))
+}
+
+fn describe_quota(state: QuotaState) -> &'static str {
+    match state {
+        QuotaState::Available => "",
+        QuotaState::RelayingStopped => "; half of the quota is used, so relaying has stopped",
+        QuotaState::Exhausted => "; the quota is used up, so the node is disconnected",
+    }
 }
 
 fn describe_port_mapping(mapping: &PortMapping) -> String {

@@ -4,12 +4,13 @@ use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use vesna_store::DetachedDocument;
 
 use super::lifecycle::{STOP_TIMEOUT, wait_until_released};
-use super::output::{confirm_action, print_notice};
-use super::passphrase::can_prompt;
+use super::output::{confirm_action, format_count, print_notice};
+use super::passphrase::{PassphraseSource, can_prompt};
 use crate::api::{Client, Endpoint};
 use crate::process::{NodeSignal, signal_node};
 use crate::wipe;
@@ -22,6 +23,11 @@ pub(super) struct WipeArguments {
     /// Do not ask for confirmation
     #[arg(long)]
     yes: bool,
+    /// Also delete the completed downloads; their list needs the passphrase, if there is one
+    #[arg(long)]
+    downloads: bool,
+    #[command(flatten)]
+    passphrase: PassphraseSource,
 }
 
 pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Result<()> {
@@ -31,15 +37,32 @@ pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Resu
         let question = format!("Destroy the identity and the friend list in {path} for good?");
         ensure!(confirm_action(&question)?, "nothing was wiped");
     }
+    let requests = DetachedDocument::read(data_directory, vesna_node::REQUESTS);
     // The rest of the wipe tries again, and reports any other failure.
     if let Err(error @ vesna_store::Error::NotInitialized { .. }) =
         vesna_store::destroy_keys(data_directory)
     {
         return Err(error.into());
     }
-    end_node(data_directory)?;
-    wipe::delete_directory(data_directory)?;
-    print_notice("Wiped. Shared files and completed downloads are still on disk.");
+    let wipe_result =
+        end_node(data_directory).and_then(|()| wipe::delete_directory(data_directory));
+    let has_requests = matches!(requests, Ok(Some(_)));
+    let question = "The keys are destroyed. Delete the completed downloads too?";
+    if !(arguments.downloads || (has_requests && !arguments.yes && confirm_action(question)?)) {
+        wipe_result?;
+        print_notice("Wiped. Shared files and completed downloads are still on disk.");
+        return Ok(());
+    }
+    let delete_downloads = || match requests? {
+        Some(document) => wipe::delete_downloads(
+            &arguments.passphrase.unlock(|passphrase| document.decode(passphrase))?,
+        ),
+        None => Ok(0),
+    };
+    let deletion_result = delete_downloads().context("wiped, but not every download is deleted");
+    wipe::remove_empty_directories(data_directory);
+    let downloads = format_count(wipe_result.and(deletion_result)?, "download");
+    print_notice(format_args!("Wiped, and deleted {downloads}. Shared files are still on disk."));
     Ok(())
 }
 
@@ -56,5 +79,5 @@ fn end_node(data_directory: &Path) -> Result<()> {
             return Ok(());
         }
     }
-    anyhow::bail!("the keys are destroyed, but the node still runs; end it, and wipe again")
+    bail!("the keys are destroyed, but the node still runs; end it, and wipe again")
 }

@@ -96,7 +96,7 @@ fn connect_line(nodes: &[DemoNode]) -> Result<()> {
     for (pair, names) in nodes.windows(2).zip(NAMES.windows(2)) {
         let InviteResponse { invite, .. } =
             pair[0].client.post("friends/invite", &NameRequest { name: names[1].to_owned() })?;
-        let request = AcceptRequest { name: names[0].to_owned(), code: invite.code };
+        let request = AcceptRequest { name: names[0].into(), code: invite.code };
         let friend = pair[1].client.post("friends/accept", &request)?;
         let friend = wait_until_online(&pair[1].client, friend)?;
         ensure!(friend.online, "{} cannot connect to {}", names[1], names[0]);

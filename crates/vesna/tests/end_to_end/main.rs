@@ -2,9 +2,11 @@
 #![expect(clippy::unwrap_used, reason = "a panic in a helper fails the test that called it")]
 
 mod api;
+mod backup;
 mod commands;
 mod demo;
 mod downloads;
+mod entries;
 mod fetch;
 mod harness;
 mod mirror;

@@ -45,6 +45,18 @@ fn wipe_kills_a_node_that_does_not_respond() {
 }
 
 #[test]
+fn wipe_deletes_the_downloads_only_if_asked() {
+    let mut fixture = Fixture::extract();
+    fixture.run();
+    let options = ["wipe", "--yes", "--downloads", "--passphrase-file", "../passphrase.txt"];
+    fixture.encrypted.expect_success(&options);
+    assert!(!fixture.encrypted.resolve_path("data").exists());
+    assert!(fixture.encrypted.resolve_path("radio/notes.txt").exists());
+    fixture.plain.expect_success(&options[..2]);
+    assert_eq!(fs::read_dir(fixture.plain.resolve_path("data/downloads")).unwrap().count(), 1);
+}
+
+#[test]
 fn passphrase_is_added_to_a_running_node_and_then_changed() {
     let [mut node, friend] = start_line();
     node.write_file("first.txt", b"five random words");

@@ -41,6 +41,13 @@
  * @property {string} name
  * @property {boolean} online
  * @property {string | null} safety_number
+ * @property {boolean} is_verified
+ * @property {boolean} is_duplicated
+ * @property {boolean} is_entry
+ * @property {boolean} is_active_entry
+ * @property {boolean | null} can_be_entry
+ * @property {number | null} uplink_kbit
+ * @property {number | null} invite_expires_at_unix_s
  * @property {string | null} problem
  */
 
@@ -52,6 +59,15 @@
  * @property {{ state: "disabled" | "pending" | "mapped" | "failed" }} port_mapping
  * @property {number} friend_count
  * @property {number} online_friend_count
+ * @property {number} entry_count
+ * @property {number} entry_vacancy_count
+ * @property {string | null} active_entry
+ * @property {string[]} unverified_entries
+ * @property {string[]} duplicated_friends
+ * @property {number} held_friend_count
+ * @property {boolean} is_key_save_failing
+ * @property {number} month_bytes
+ * @property {"available" | "relaying_stopped" | "exhausted"} quota_state
  * @property {number} shared_file_count
  * @property {number} active_download_count
  * @property {number} sent_bytes
@@ -62,6 +78,8 @@
  * @typedef {object} Settings
  * @property {number | null} upload_limit_kbit
  * @property {number | null} download_limit_kbit
+ * @property {number} monthly_quota_gb
+ * @property {boolean} relay
  * @property {boolean} share_downloads
  * @property {string} download_directory
  * @property {boolean} port_mapping
@@ -94,6 +112,9 @@ const LOGIN_CODE_RENEWAL_MS = 5 * 60_000;
 let session;
 let loginCodeIssuedAt = 0;
 
+const logoutChannel = new BroadcastChannel("logout");
+logoutChannel.onmessage = () => session && logOut();
+
 /** A failed request. `reason` is the API's, or `stopped` if there was no response. */
 export class ApiError extends Error {
   /**
@@ -122,8 +143,23 @@ export async function logIn(code) {
   return session;
 }
 
+/** Has the node revoke the access of every tab and address, and clears every tab. */
+export async function lockPages() {
+  try {
+    await sendRequest("POST", "/api/lock");
+  } finally {
+    logOutOtherTabs();
+    logOut();
+  }
+}
+
+/** A hidden tab sends no request, so it would go on displaying and playing what it has. */
+export function logOutOtherTabs() {
+  logoutChannel.postMessage(null);
+}
+
 /** Discards the token, and with it everything that the page displays. */
-export function logOut() {
+function logOut() {
   sessionStorage.removeItem(LOGIN_CODE_KEY);
   session = undefined;
   location.reload();

@@ -11,6 +11,9 @@ const STATUS_INTERVAL_MS = 3000;
 /** Catches the changes that no counter shows, such as the reason why a friend is offline. */
 const IDLE_INTERVAL_MS = 15_000;
 
+/** @type {(keyof Status)[]} */
+const FRIEND_STATUS_KEYS = ["friend_count", "online_friend_count", "entry_count", "active_entry"];
+
 /**
  * A value that is polled while it has a subscriber and the page is visible. Requests never overlap.
  * @template Value
@@ -116,7 +119,7 @@ async function fetchStatus() {
   const current = await sendRequest("GET", "/api/status");
   /** @param {keyof Status} key */
   const hasChanged = (key) => status.value && status.value[key] !== current[key];
-  if (hasChanged("friend_count") || hasChanged("online_friend_count")) friends.refresh();
+  if (FRIEND_STATUS_KEYS.some(hasChanged)) friends.refresh();
   if (hasChanged("active_download_count")) downloads.refresh();
   if (hasChanged("shared_file_count")) shares.refresh();
   return current;

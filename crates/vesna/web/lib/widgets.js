@@ -182,6 +182,11 @@ export class Dialog {
     )?.focus();
   }
 
+  /** Exempts the dialog from being closed when the node stops responding. */
+  keepOpenWhenStopped() {
+    this.#element.classList.add("persistent");
+  }
+
   close() {
     this.#element.close();
   }

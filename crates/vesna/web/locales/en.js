@@ -3,6 +3,7 @@
 
 import { COMMON } from "./en/common.js";
 import { DOWNLOADS } from "./en/downloads.js";
+import { ENTRIES } from "./en/entries.js";
 import { FRIENDS } from "./en/friends.js";
 import { GUIDE } from "./en/guide.js";
 import { MIRROR } from "./en/mirror.js";
@@ -15,6 +16,7 @@ import { SHARES } from "./en/shares.js";
 export const ENGLISH = {
   ...COMMON,
   ...DOWNLOADS,
+  ...ENTRIES,
   ...FRIENDS,
   ...GUIDE,
   ...MIRROR,

@@ -2,6 +2,7 @@
 
 import { COMMON } from "./ru/common.js";
 import { DOWNLOADS } from "./ru/downloads.js";
+import { ENTRIES } from "./ru/entries.js";
 import { FRIENDS } from "./ru/friends.js";
 import { GUIDE } from "./ru/guide.js";
 import { MIRROR } from "./ru/mirror.js";
@@ -15,6 +16,7 @@ import { SHARES } from "./ru/shares.js";
 export const RUSSIAN = {
   ...COMMON,
   ...DOWNLOADS,
+  ...ENTRIES,
   ...FRIENDS,
   ...GUIDE,
   ...MIRROR,

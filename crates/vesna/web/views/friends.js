@@ -1,18 +1,22 @@
 // The friend list, which says why a friend is not connected and what to try.
 
 import { sendRequest } from "../lib/api.js";
-import { KeyedList, createBox, createElement, setText } from "../lib/dom.js";
+import { KeyedList, createBox, createElement, setChildren, setText } from "../lib/dom.js";
 import { sanitizeText } from "../lib/format.js";
 import { translate, translateCode } from "../lib/i18n.js";
 import { friends, status } from "../lib/resources.js";
 import {
   confirmAction,
+  createButton,
   createEmptyState,
   createIconButton,
   createRowElement,
   createViewHeader,
+  setButtonLabel,
 } from "../lib/widgets.js";
-import { createInviteButtons, openSafetyDialog } from "./invite.js";
+import { EntryCard, confirmRemoveEntry, formatUplink, openAddEntryDialog } from "./entries.js";
+import { createInviteButtons } from "./invite.js";
+import { openSafetyDialog } from "./safety.js";
 
 /** @import { Friend } from "../lib/api.js" */
 /** @import { Row } from "../lib/dom.js" */
@@ -23,17 +27,20 @@ const RECOMMENDED_FRIEND_COUNT = 6;
 export class FriendsView {
   #list = new KeyedList(({ name }) => name, createFriendRow);
   #empty = createEmptyState("friends", "friends.none", "guide.friendText");
+  #entries = new EntryCard();
   #advice = createElement("p", { className: "muted" }, translate("friends.advice"));
   element = createBox(
     "stack",
     createViewHeader("nav.friends", ...createInviteButtons()),
     this.#list.element,
+    this.#entries.element,
     this.#advice,
     this.#empty,
   );
 
   /** @param {AbortSignal} signal */
   activate(signal) {
+    this.#entries.activate(signal);
     this.#empty.hidden = this.#advice.hidden = true;
     friends.subscribe((list) => {
       this.#list.setItems(list);
@@ -54,29 +61,76 @@ function createFriendRow(initial) {
   setText(avatar, [...name][0].toUpperCase());
   const state = createElement("p", { className: "muted" });
   const safetyButton = createIconButton("safety.title", "shield", () => openSafetyDialog(current));
+  const entryButton = createButton("entries.add", () =>
+    current.is_entry ? confirmRemoveEntry(current) : openAddEntryDialog(current),
+  );
+  const verifyButton = createButton("safety.compare", () => openSafetyDialog(current));
+  const restoreButton = createButton("friends.restore", () => changeFriend("restore", current));
   const removeButton = createIconButton("friends.remove", "close", () =>
     confirmAction({
       title: translate("friends.removeTitle", { name }),
-      text: current.safety_number ? "friends.removeText" : "friends.revokeText",
+      text: selectRemovalText(current),
       submitLabel: "friends.remove",
-      async onConfirm() {
-        await sendRequest("POST", "/api/friends/remove", { name: current.name });
-        friends.refresh();
-        status.refresh();
-      },
+      onConfirm: () => changeFriend("remove", current),
     }),
   );
-  const lines = [createElement("p", { className: "row-title" }, name), state];
+  const tags = createElement("p", { className: "tags muted" });
+  const buttons = createBox("cluster friend-buttons", restoreButton, verifyButton, entryButton);
+  const lines = [createElement("p", { className: "row-title" }, name), state, tags, buttons];
   return {
     element: createRowElement(avatar, lines, [safetyButton, removeButton]),
     update(friend) {
       current = friend;
+      const hasConnected = friend.invite_expires_at_unix_s === null;
       avatar.classList.toggle("online", friend.online);
-      setText(
-        state,
-        friend.online ? translate("friends.online") : translateCode("friend", friend.problem),
-      );
-      safetyButton.hidden = !friend.safety_number;
+      setText(state, describeLink(friend));
+      setChildren(tags, ...(hasConnected ? createTags(friend) : []));
+      buttons.hidden = tags.hidden = !hasConnected;
+      safetyButton.hidden = !friend.is_verified;
+      verifyButton.hidden = friend.is_verified;
+      restoreButton.hidden = friend.problem !== "held";
+      setButtonLabel(entryButton, friend.is_entry ? "entries.remove" : "entries.add");
+      entryButton.hidden = !friend.is_entry && friend.can_be_entry === false;
     },
   };
+}
+
+/** @param {Friend} friend */
+function describeLink(friend) {
+  if (!friend.online) return translateCode("friend", friend.problem);
+  if (friend.can_be_entry === false) return translate("friends.notRelaying");
+  if (!friend.uplink_kbit) return translate("friends.online");
+  return translate("friends.onlineRate", { rate: formatUplink(friend) });
+}
+
+/** @param {Friend} friend */
+function createTags({ is_entry, is_active_entry, is_verified, is_duplicated }) {
+  const verification = is_duplicated ? "friends.duplicated" : "friends.unverified";
+  return [
+    is_entry &&
+      createElement(
+        "strong",
+        {},
+        translate(is_active_entry ? "entries.active" : "entries.standby"),
+      ),
+    is_verified
+      ? createElement("span", {}, translate("friends.verified"))
+      : createElement("span", { className: "warning" }, translate(verification)),
+  ];
+}
+
+/** @param {Friend} friend */
+function selectRemovalText({ is_entry, safety_number }) {
+  if (is_entry) return "friends.removeEntryText";
+  return safety_number ? "friends.removeText" : "friends.revokeText";
+}
+
+/**
+ * @param {"remove" | "restore"} action
+ * @param {Friend} friend
+ */
+async function changeFriend(action, { name }) {
+  await sendRequest("POST", `/api/friends/${action}`, { name });
+  friends.refresh();
+  status.refresh();
 }

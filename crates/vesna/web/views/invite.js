@@ -1,8 +1,8 @@
-// The dialogs that make and accept an invite, and the safety number.
+// The dialogs that make and accept an invite.
 
-import { sendRequest } from "../lib/api.js";
+import { ApiError, sendRequest } from "../lib/api.js";
 import { createBox, createElement, createSvgElement, setText } from "../lib/dom.js";
-import { formatDate, sanitizeText } from "../lib/format.js";
+import { formatDate } from "../lib/format.js";
 import { translate, translateCode } from "../lib/i18n.js";
 import { friends, status } from "../lib/resources.js";
 import {
@@ -15,8 +15,9 @@ import {
   createNotice,
   setButtonLabel,
 } from "../lib/widgets.js";
+import { showSafetyNumber } from "./safety.js";
 
-/** @import { Friend, Invite } from "../lib/api.js" */
+/** @import { Invite } from "../lib/api.js" */
 
 /** The light border that a scanner needs, in modules. */
 const QR_QUIET_ZONE = 4;
@@ -28,22 +29,15 @@ export function createInviteButtons() {
   ];
 }
 
-/** @param {Friend} friend */
-export function openSafetyDialog(friend) {
-  const dialog = new Dialog(translate("safety.title"));
-  showSafetyNumber(dialog, friend);
-}
-
 function openInviteDialog() {
   const dialog = new Dialog(translate("invite.make"));
-  const nameInput = createInput({ required: true });
+  const nameFields = new NameFields();
   dialog.show(
     createForm({
-      fields: [createNameField(nameInput), createNotice(translate("invite.trust"))],
+      fields: [...nameFields.elements, createTrustNotice()],
       submitLabel: "invite.create",
       async onSubmit() {
-        const body = { name: nameInput.value };
-        showInvite(dialog, await sendRequest("POST", "/api/friends/invite", body));
+        showInvite(dialog, await nameFields.post("/api/friends/invite", {}));
       },
     }),
   );
@@ -51,7 +45,7 @@ function openInviteDialog() {
 
 function openAcceptDialog() {
   const dialog = new Dialog(translate("invite.accept"));
-  const nameInput = createInput({ required: true });
+  const nameFields = new NameFields();
   const codeInput = createElement("textarea", {
     ...PRIVATE_INPUT,
     className: "monospace",
@@ -62,13 +56,12 @@ function openAcceptDialog() {
     createForm({
       fields: [
         createField("invite.code", codeInput, { hint: "invite.codeHint" }),
-        createNameField(nameInput),
-        createNotice(translate("invite.trust")),
+        ...nameFields.elements,
+        createTrustNotice(),
       ],
       submitLabel: "invite.connect",
       async onSubmit() {
-        const body = { name: nameInput.value, code: codeInput.value };
-        const { name } = await sendRequest("POST", "/api/friends/accept", body);
+        const { name } = await nameFields.post("/api/friends/accept", { code: codeInput.value });
         dialog.show(
           createConnectionWatcher(dialog, name),
           createElement("p", { className: "muted" }, translate("invite.background")),
@@ -79,9 +72,41 @@ function openAcceptDialog() {
   );
 }
 
-/** @param {HTMLInputElement} input */
-function createNameField(input) {
-  return createField("invite.name", input, { hint: "invite.nameHint" });
+/** The friend's name and, once the node has asked, whether an open invite of that name is theirs. */
+class NameFields {
+  #name = createInput({ required: true });
+  #isSamePerson = createInput({ type: "checkbox" });
+  #question = createField("invite.samePerson", this.#isSamePerson);
+  elements = [createField("invite.name", this.#name, { hint: "invite.nameHint" }), this.#question];
+
+  constructor() {
+    this.#question.hidden = true;
+    this.#name.oninput = () => {
+      this.#question.hidden = true;
+      this.#isSamePerson.checked = false;
+    };
+  }
+
+  /**
+   * Posts the fields together with `body`.
+   * @param {string} path
+   * @param {object} body
+   */
+  async post(path, body) {
+    const fields = { name: this.#name.value, is_same_person: this.#isSamePerson.checked };
+    try {
+      return await sendRequest("POST", path, { ...fields, ...body });
+    } catch (error) {
+      if (error instanceof ApiError && error.reason === "opposite_invite_open")
+        this.#question.hidden = false;
+      throw error;
+    }
+  }
+}
+
+function createTrustNotice() {
+  const becomesEntry = (status.value?.entry_vacancy_count ?? 1) > 0;
+  return createNotice(translate(becomesEntry ? "invite.trustEntry" : "invite.trust"));
 }
 
 /**
@@ -132,27 +157,6 @@ function createConnectionWatcher(dialog, name) {
   friends.refresh();
   status.refresh();
   return createBox("watcher", createBox("spinner"), text);
-}
-
-/**
- * @param {Dialog} dialog
- * @param {Friend} friend
- */
-function showSafetyNumber(dialog, { name, online, safety_number }) {
-  const groups = (safety_number ?? "").split(/\s+/);
-  const heading = translate(online ? "safety.online" : "safety.offline", {
-    name: sanitizeText(name),
-  });
-  dialog.show(
-    createElement("h3", {}, heading),
-    createElement("p", {}, translate("safety.instructions")),
-    createBox(
-      "safety-number monospace",
-      ...groups.map((group) => createElement("span", {}, group)),
-    ),
-    createElement("p", { className: "muted" }, translate("safety.mismatch")),
-    createCloseAction(dialog),
-  );
 }
 
 /** @param {Dialog} dialog */

@@ -1,9 +1,9 @@
 // Settings, traffic totals, and what the network does and does not protect.
 
-import { ApiError, logOut, sendRequest } from "../lib/api.js";
+import { ApiError, sendRequest } from "../lib/api.js";
 import { createBox, createElement, setChildren, setText } from "../lib/dom.js";
 import { formatSize } from "../lib/format.js";
-import { LANGUAGE, setLanguage, translate } from "../lib/i18n.js";
+import { LANGUAGE, translate } from "../lib/i18n.js";
 import { status } from "../lib/resources.js";
 import {
   Dialog,
@@ -16,7 +16,9 @@ import {
   showToast,
 } from "../lib/widgets.js";
 import { DirectoryPicker } from "./directory-picker.js";
+import { createLanguageSelect } from "./gate.js";
 import { MirrorCard } from "./mirror.js";
+import { SecretsCard } from "./secrets.js";
 import { createTrafficGraph } from "./traffic.js";
 
 /** @import { Settings } from "../lib/api.js" */
@@ -29,6 +31,8 @@ const PRIVACY_NOTES = ["privacy.ends", "privacy.friends", "privacy.seizure", "pr
 export class SettingsView {
   #form = createBox("card");
   #mirror = new MirrorCard();
+  #secrets = new SecretsCard();
+  #monthTotal = createElement("p", { className: "muted" });
   #totals = createElement("p", { className: "muted" });
   #reachability = createElement("p", { className: "muted" });
   #about = createElement("p", { className: "muted" });
@@ -36,8 +40,9 @@ export class SettingsView {
     "stack",
     createViewHeader("nav.settings", createLanguageSelect()),
     this.#form,
+    this.#secrets.element,
     this.#mirror.element,
-    createCard("traffic.title", createTrafficGraph(), this.#totals),
+    createCard("traffic.title", createTrafficGraph(), this.#totals, this.#monthTotal),
     createCard(
       "privacy.title",
       createElement(
@@ -45,18 +50,19 @@ export class SettingsView {
         { className: "notes" },
         ...PRIVACY_NOTES.map((key) => createElement("li", {}, translate(key))),
       ),
-      createBox(
-        "cluster",
-        createButton("privacy.lock", logOut, { icon: "shield" }),
-        createElement("p", { className: "muted" }, translate("privacy.lockHint")),
-      ),
     ),
     this.#about,
   );
 
   /** @param {AbortSignal} signal */
   activate(signal) {
+    this.#secrets.activate();
     this.#mirror.activate(signal);
+    status.subscribe(({ month_bytes, quota_state }) => {
+      const total = translate("quota.used", { size: formatSize(month_bytes) });
+      const state = quota_state === "available" ? "" : translate(`quota.${quota_state}`);
+      setText(this.#monthTotal, `${total} ${state}`);
+    }, signal);
     sendRequest("GET", "/api/settings").then(
       (settings) => setChildren(this.#form, createSettingsForm(settings, this.#reachability)),
       (error) => setChildren(this.#form, ...describeError(error)),
@@ -76,17 +82,6 @@ export class SettingsView {
       );
     }, signal);
   }
-}
-
-export function createLanguageSelect() {
-  const select = createElement(
-    "select",
-    { ariaLabel: "Language / Язык", onchange: () => setLanguage(select.value) },
-    new Option("English", "en"),
-    new Option("Русский", "ru"),
-  );
-  select.value = LANGUAGE;
-  return select;
 }
 
 /**
@@ -114,6 +109,20 @@ function createSettingsForm(settings, reachability) {
   const proxy = createInput({ value: settings.proxy, placeholder: translate("settings.noProxy") });
   const uploadLimit = createLimitInput(settings.upload_limit_kbit);
   const downloadLimit = createLimitInput(settings.download_limit_kbit);
+  const quota = createLimitInput(settings.monthly_quota_gb * 1000);
+  const relay = createInput({ type: "checkbox", checked: settings.relay });
+  const readValues = () => ({
+    download_directory: directory.value.trim(),
+    share_downloads: shareDownloads.checked,
+    port_mapping: portMapping.checked,
+    advertised_addresses: addresses.value.split(/[\s,;]+/).filter(Boolean),
+    upload_limit_kbit: parseLimit(uploadLimit.value),
+    download_limit_kbit: parseLimit(downloadLimit.value),
+    monthly_quota_gb: (parseLimit(quota.value) ?? 0) / 1000,
+    relay: relay.checked,
+    proxy: proxy.value.trim(),
+  });
+  let savedValues = readValues();
   return createForm({
     fields: [
       createField("settings.directory", directory, { suffix: browseButton }),
@@ -124,6 +133,8 @@ function createSettingsForm(settings, reachability) {
         createField("settings.downloadLimit", downloadLimit),
         createElement("p", { className: "muted" }, translate("settings.limitHint")),
       ),
+      createField("settings.quota", quota, { hint: "settings.quotaHint" }),
+      createField("settings.relay", relay, { hint: "settings.relayHint" }),
       createField("settings.portMapping", portMapping, { hint: "settings.portMappingHint" }),
       createField("settings.address", addresses, { hint: "settings.addressHint" }),
       reachability,
@@ -131,32 +142,38 @@ function createSettingsForm(settings, reachability) {
     ],
     submitLabel: "settings.save",
     async onSubmit() {
-      await sendRequest("PATCH", "/api/settings", {
-        download_directory: directory.value.trim(),
-        share_downloads: shareDownloads.checked,
-        port_mapping: portMapping.checked,
-        proxy: proxy.value.trim(),
-        advertised_addresses: addresses.value.split(/[\s,;]+/).filter(Boolean),
-        upload_limit_kbit: parseLimit(uploadLimit.value),
-        download_limit_kbit: parseLimit(downloadLimit.value),
-      });
+      const values = readValues();
+      await sendRequest("PATCH", "/api/settings", selectChanges(savedValues, values));
+      savedValues = values;
       status.refresh();
       showToast(translate("settings.saved"));
     },
   });
 }
 
-/** @param {number | null} limitKbit */
-function createLimitInput(limitKbit) {
+/**
+ * Returns the fields that the user has changed. Another tab may have changed the others.
+ * @param {Record<string, unknown>} oldValues
+ * @param {Record<string, unknown>} newValues
+ */
+function selectChanges(oldValues, newValues) {
+  const changes = Object.entries(newValues).filter(
+    ([name, value]) => JSON.stringify(value) !== JSON.stringify(oldValues[name]),
+  );
+  return Object.fromEntries(changes);
+}
+
+/** @param {number | null} limit In thousandths of the displayed unit. */
+function createLimitInput(limit) {
   return createInput({
     inputMode: "decimal",
     placeholder: translate("settings.noLimit"),
-    value: limitKbit ? (limitKbit / 1000).toLocaleString(LANGUAGE, { useGrouping: false }) : "",
+    value: limit ? (limit / 1000).toLocaleString(LANGUAGE, { useGrouping: false }) : "",
   });
 }
 
 /**
- * Converts Mbit/s, with a decimal point or comma, to kbit/s. Empty text and 0 are no limit.
+ * Converts a number with a decimal point or comma to thousandths. Empty text and 0 are no limit.
  * @param {string} text
  */
 function parseLimit(text) {

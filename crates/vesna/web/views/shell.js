@@ -8,14 +8,14 @@ import { createIcon } from "../lib/icons.js";
 import { status } from "../lib/resources.js";
 import { toastRegion } from "../lib/widgets.js";
 import { DownloadsView } from "./downloads.js";
+import { createAlerts } from "./entries.js";
 import { FriendsView } from "./friends.js";
+import { createBrand, createGate } from "./gate.js";
 import { LibraryView } from "./library.js";
 import { pausePlayer, playerElement } from "./player.js";
 import { SearchView } from "./search.js";
-import { SettingsView, createLanguageSelect } from "./settings.js";
+import { SettingsView } from "./settings.js";
 import { createTrafficGraph } from "./traffic.js";
-
-/** @import { MessageKey } from "../lib/i18n.js" */
 
 /** @param {string | null | undefined} link A `vesna:` link to show in the search view. */
 export function showApplication(link) {
@@ -30,6 +30,7 @@ export function showApplication(link) {
   ];
   routes[1].anchor.append(downloadCount);
   const connection = createElement("a", { className: "connection", href: "#friends" });
+  const alerts = createAlerts();
   const main = createElement("main", { tabIndex: -1 });
   const shell = createBox(
     "shell",
@@ -44,7 +45,11 @@ export function showApplication(link) {
     main,
     createElement("footer", {}, toastRegion, playerElement),
   );
-  const stoppedScreen = createGate("gate.stopped", "gate.stoppedText");
+  const stoppedScreen = createGate(
+    "gate.stopped",
+    ["gate.stoppedText", "vesna run"],
+    ["gate.reopenText", "vesna web"],
+  );
   stoppedScreen.hidden = true;
   setChildren(document.body, shell, stoppedScreen);
 
@@ -52,7 +57,8 @@ export function showApplication(link) {
     shell.hidden = status.isStale;
     stoppedScreen.hidden = !status.isStale;
     if (status.isStale) {
-      document.querySelector("dialog")?.close();
+      const dialog = document.querySelector("dialog");
+      if (!dialog?.classList.contains("persistent")) dialog?.close();
       pausePlayer();
     }
     const summary = translate("connection.online", { count, total: friend_count });
@@ -68,7 +74,7 @@ export function showApplication(link) {
     for (const route of routes) route.anchor.ariaCurrent = route === current ? "page" : null;
     activation.abort();
     activation = new AbortController();
-    setChildren(main, current.view.element);
+    setChildren(main, alerts, current.view.element);
     current.view.activate(activation.signal);
     scrollTo(0, 0);
     if (current.view === search) search.focusInput();
@@ -86,28 +92,6 @@ export function showApplication(link) {
     search.focusInput();
   });
   if (link) void search.submitText(link);
-}
-
-/**
- * A screen that replaces the application and says how to open it again.
- * @param {MessageKey} title
- * @param {MessageKey} text
- */
-export function createGate(title, text) {
-  return createElement(
-    "main",
-    { className: "gate stack" },
-    createBrand(),
-    createElement("h1", {}, translate(title)),
-    createElement("p", {}, translate(text)),
-    createElement("code", {}, "vesna web"),
-    createLanguageSelect(),
-  );
-}
-
-function createBrand() {
-  const logo = createElement("img", { src: "/assets/icon.svg", alt: "" });
-  return createBox("brand", logo, "Vesna");
 }
 
 /**

@@ -11,17 +11,17 @@ export const FRIENDS = {
 
   "friend.connecting": "Connecting…",
   "friend.invite_pending":
-    "The invite has not been used yet. If your friend has already entered it, they cannot reach this computer: ask them to invite you instead, or let Vesna open a port in Settings.",
+    "The invite has not been used yet. If your friend has already entered it, they cannot reach this computer: ask them to invite you too, or let Vesna open a port in Settings.",
   "friend.invite_expired": "The invite has expired. Remove it and make a new one.",
   "friend.inviter_unreachable":
     "No answer yet. Check that your friend’s Vesna is running and that nobody else has used the invite. If so, the routers block the connection. Both of you: remove this invite, copy the public IP address from your router’s status page into “My address for invites” in Settings, invite the other, and enter the other’s code under the same name. If that fails too, one of you lets Vesna open a port in Settings, clears that address, and makes a new invite.",
   "friend.host_not_found":
     "Your friend’s host name cannot be found. Ask them to check it, and check your internet connection.",
   "friend.no_response":
-    "Offline. Their computer or Vesna is probably off. If it is on, both routers block the connection: one of you should let Vesna open a port in Settings.",
+    "Offline. Their computer or Vesna is probably off, or they have removed you. If not, both routers block the connection: one of you should let Vesna open a port in Settings.",
   "friend.network_unreachable":
-    "No friend answers. Check your internet connection. If your network blocks Vesna, ask a friend to let Vesna open a port, or enter a proxy in Settings.",
-  "friend.stopped": "Offline: they have shut Vesna down. You will reconnect when they start it.",
+    "No friend answers. They may all be offline, or this computer may have no internet connection. If your network blocks Vesna, ask a friend to let Vesna open a port, or enter a proxy in Settings.",
+  "friend.stopped": "Offline: they have shut Vesna down, or they have removed you.",
   "friend.one_way":
     "Their data reaches you, but yours does not reach them. Check the firewall on both computers.",
   "friend.wrong_identity":
@@ -40,7 +40,7 @@ export const FRIENDS = {
   "invite.name": "Friend’s name",
   "invite.nameHint": "It stays on this computer. A nickname is safer than a real name.",
   "invite.trust":
-    "A friend sees your IP address, and could watch your traffic for hints of what you do. Add only people you trust.",
+    "A friend sees your IP address, and when you are online. Add only people you trust.",
   "invite.create": "Make the invite",
   "invite.instructions":
     "Give this code to your friend, who enters it under Friends. It works once, until {date}, and is shown only now.",
@@ -77,4 +77,34 @@ export const FRIENDS = {
   "error.invite_expired":
     "The invite has expired. Ask for a new one, or check this computer’s clock.",
   "error.own_invite": "This is your own invite. Give it to your friend.",
+  "friends.onlineRate": "Online, sends up to {rate}",
+  "friends.notRelaying": "Online. They pass nothing on, so they cannot be your entry.",
+  "friends.verified": "Verified",
+  "friends.unverified": "Unverified",
+  "friends.duplicated": "Ran on two computers at once",
+  "friends.restore": "Connect again",
+  "friends.removeEntryText":
+    "The connection ends at once. This friend is an entry, and nobody takes their place until you choose somebody.",
+  "friend.not_saved":
+    "The new friend cannot be saved. Free some disk space, and Vesna will connect.",
+  "friend.held":
+    "From your backup, and not contacted yet. If you have removed this friend since, or no longer trust them, remove them now.",
+  "friend.over_quota": "Disconnected, because this month’s traffic quota is used up.",
+  "invite.trustEntry":
+    "Your first two friends become your entries: with a modified program, they could see what you search for, download and share. Begin with the people you trust most. Every friend sees your IP address.",
+  "invite.samePerson": "It is the same person: we are inviting each other",
+  "safety.compare": "Compare the safety number",
+  "safety.confirm": "The numbers match",
+  "safety.later": "Later",
+  "safety.entry":
+    "{name} is your entry, and carries everything you search for and download. Make sure now that it is really them.",
+  "safety.duplicated":
+    "This identity has run on two computers at once, and a copy has the same safety number. Ask your friend in person. If it was not their doing, remove them.",
+  "error.invite_open":
+    "An invite named “{name}” is still open. Use another name, or remove that invite first.",
+  "error.opposite_invite_open":
+    "An invite named “{name}” is already open. Use another name, or confirm above that it is the same person.",
+  "error.friend_never_connected": "“{name}” has never connected.",
+  "error.safety_number_length": "A safety number has {digit_count} digits.",
+  "error.safety_number_mismatch": "This is not the safety number of “{name}”.",
 };

@@ -4,7 +4,7 @@ export const SESSION = {
     "Its address works only once, so that nobody can open it from the browser’s history. To open it again, run this in a terminal:",
   "gate.stopped": "Vesna has stopped",
   "gate.stoppedText":
-    "Unfinished downloads will continue when you start it again. Then open this page with:",
+    "Unfinished downloads will continue when it runs again. To start it, run this in a terminal and leave it open:",
 
   "error.not_initialized": "“{path}” has no Vesna identity. Create one with “vesna init”.",
   "error.exists": "“{path}” already has a Vesna identity.",
@@ -17,4 +17,34 @@ export const SESSION = {
   "error.empty_passphrase": "The passphrase is empty.",
   "error.missing":
     "“{path}” is missing. Restore it, or delete “{marker_path}” to go on without it.",
+  "gate.reopenText": "Then open this page from another terminal:",
+  "gate.wiped": "Vesna’s data is destroyed",
+  "gate.wipedText":
+    "Your shared folders and the program itself are still on this computer. Close this tab, and clear the browser’s history.",
+  "secrets.title": "If this computer is taken or lost",
+  "passphrase.add": "Set a passphrase",
+  "passphrase.change": "Change the passphrase",
+  "passphrase.off": "Without one, whoever takes this computer can read your list of friends.",
+  "passphrase.on":
+    "Your friends and unfinished downloads are encrypted. That protects them while Vesna is stopped.",
+  "passphrase.notice":
+    "“vesna run” will ask for it at every start, so Vesna cannot start by itself. A forgotten passphrase cannot be recovered.",
+  "passphrase.current": "Current passphrase",
+  "passphrase.new": "New passphrase",
+  "passphrase.repeat": "Repeat it",
+  "passphrase.hint": "Use five or more random words.",
+  "passphrase.saved": "The passphrase is set.",
+  "backup.make": "Save a backup",
+  "backup.hint": "One encrypted file that brings back your friends on another computer.",
+  "backup.text":
+    "The file holds your identity and your friends, but no recordings. Move it off this computer. To restore it, run “vesna backup import FILE”.",
+  "backup.passphrase": "Passphrase for the backup",
+  "wipe.open": "Destroy my data",
+  "wipe.hint": "Destroys your identity, friends and keys at once, and stops Vesna.",
+  "wipe.title": "Destroy your identity and friends?",
+  "wipe.text":
+    "This cannot be undone. Unfinished downloads, the mirror and the settings go too. Files in your shared folders stay.",
+  "wipe.downloads": "Also delete the recordings that I downloaded",
+  "wipe.confirm": "Destroy",
+  "error.passphrases_differ": "The two passphrases differ.",
 };

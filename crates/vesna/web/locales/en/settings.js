@@ -39,17 +39,26 @@ export const SETTINGS = {
   "privacy.ends":
     "Nobody is told who searches, who downloads or who has a file, and only your friends see your address. The words of a search are not secret.",
   "privacy.friends":
-    "Your friends know your IP address. A friend who studies your traffic can often tell what you download or share, and almost always if your upload speed is low. Add only people whom you trust with that.",
+    "Your friends know your IP address and when you are online. An entry friend who runs a modified program can also see what you search for, download and share. Choose entries whom you trust with that.",
   "privacy.seizure":
-    "Whoever takes this computer finds your recordings, but no search history and no record of what you passed on. A passphrase, if you set one, protects your list of friends while Vesna is stopped; the command “vesna wipe” destroys it.",
+    "Whoever takes this computer finds your recordings, but no search history and no record of what you passed on. A passphrase protects your friends and unfinished downloads while Vesna is stopped.",
   "privacy.limits":
     "Vesna does not protect you from someone who watches many connections at once, or from several friends who work together. It has had no outside audit.",
   "privacy.lock": "Lock this page",
-  "privacy.lockHint": "Vesna keeps running.",
+  "privacy.lockHint": "Locks every tab and every unused address. Vesna keeps running.",
 
   "error.invalid_limit": "A limit must be a number, such as 2 or 0.5, or empty.",
   "error.invalid_proxy":
     "“{address}” is not an IP address with a port, such as 127.0.0.1:1080. Only SOCKS5 without a password works.",
   "error.invalid_address":
     "“{address}” is not a host name or an IP address, with or without a port.",
+  "settings.quota": "Monthly traffic quota, GB",
+  "settings.quotaHint":
+    "For a metered line. At half of it, Vesna stops passing on other people’s traffic. At all of it, Vesna disconnects until the 1st of the month.",
+  "settings.relay": "Pass on other people’s searches and downloads",
+  "settings.relayHint":
+    "The network consists of this. Turn it off only on a metered line: friends then cannot use you as their entry.",
+  "quota.used": "This month: {size}.",
+  "quota.relaying_stopped": "Half of the quota is used, so nothing is passed on for others.",
+  "quota.exhausted": "This month’s traffic quota is used up, so Vesna is disconnected.",
 };

@@ -1,0 +1,95 @@
+//! The stored list of friends.
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use vesna_link::Fingerprint;
+use vesna_store::DocumentFormat;
+
+/// Version 1 was only the array of records.
+pub(crate) const FORMAT: DocumentFormat =
+    DocumentFormat::new(vesna_store::FRIENDS, &[migrate_version_1]);
+
+/// The number of a node's first friends that become its entries.
+pub(crate) const DEFAULT_ENTRY_COUNT: usize = 2;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct StoredFriends {
+    pub(crate) records: Vec<FriendRecord>,
+    pub(crate) trust: Trust,
+}
+
+/// What is stored about one link.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct FriendRecord {
+    pub(crate) name: String,
+    pub(crate) is_inviter: bool,
+    pub(crate) link: vesna_link::Friend,
+    /// Whether the record came from a backup, and the user has not yet agreed to connect again.
+    #[serde(default)]
+    pub(crate) is_held: bool,
+}
+
+/// What is stored about identities. It outlives the choice between the two links of mutual invites.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Trust {
+    pub(crate) entries: Vec<Fingerprint>,
+    /// How many of the next new friends become entries. It only falls, and is 0 once the user has
+    /// edited `entries`.
+    pub(crate) entry_vacancy_count: usize,
+    /// The friends whose safety number the user has confirmed.
+    #[serde(default)]
+    pub(crate) verified: Vec<Fingerprint>,
+    /// The friends that have run in two places at once since they were last verified.
+    #[serde(default)]
+    pub(crate) duplicated: Vec<Fingerprint>,
+}
+
+impl Trust {
+    /// Returns a list of `entries` that no new friend joins.
+    pub(crate) fn with_entries(entries: Vec<Fingerprint>) -> Self {
+        Self { entries, entry_vacancy_count: 0, ..Self::default() }
+    }
+
+    /// Records the first connection with the identity `fingerprint`.
+    pub(crate) fn add_friend(&mut self, fingerprint: Fingerprint) {
+        if self.entry_vacancy_count > 0 && insert_once(&mut self.entries, fingerprint) {
+            self.entry_vacancy_count -= 1;
+        }
+    }
+
+    pub(super) fn retain(&mut self, is_friend: impl Fn(&Fingerprint) -> bool) {
+        for list in [&mut self.entries, &mut self.verified, &mut self.duplicated] {
+            list.retain(&is_friend);
+        }
+    }
+}
+
+impl Default for Trust {
+    fn default() -> Self {
+        Self {
+            entries: Vec::new(),
+            entry_vacancy_count: DEFAULT_ENTRY_COUNT,
+            verified: Vec::new(),
+            duplicated: Vec::new(),
+        }
+    }
+}
+
+/// Returns whether `fingerprint` was absent.
+pub(super) fn insert_once(list: &mut Vec<Fingerprint>, fingerprint: Fingerprint) -> bool {
+    let is_absent = !list.contains(&fingerprint);
+    list.extend(is_absent.then_some(fingerprint));
+    is_absent
+}
+
+/// Makes the first two friends that have connected the entries.
+fn migrate_version_1(records: Value) -> Option<Value> {
+    let links = records.as_array()?.iter().map(|record| &record["link"]);
+    let entries: Vec<&Value> = links
+        .filter(|link| link["invite_expiry_time"].is_null())
+        .map(|link| &link["fingerprint"])
+        .take(2)
+        .collect();
+    let trust = json!({ "entries": entries, "entry_vacancy_count": 2 - entries.len() });
+    Some(json!({ "records": records, "trust": trust }))
+}

@@ -1,0 +1,165 @@
+//! Makes and accepts invites, and keeps two people from sharing a name.
+
+use serde::{Deserialize, Serialize};
+use vesna_link::Address;
+use vesna_proto::LinkId;
+
+use super::format::FriendRecord;
+use super::{Friend, FriendAction, FriendState, Friends};
+use crate::Error;
+use crate::context::{Context, get_unix_time};
+use crate::error::friends::FriendError;
+
+/// Short, because a code stays in a messenger, where whoever reads it first can redeem it.
+const INVITE_LIFETIME_S: u64 = 24 * 60 * 60;
+
+const MAX_NAME_CHAR_COUNT: usize = 64;
+
+/// Every link costs search traffic, and a trial decryption for each packet from a stranger.
+const MAX_FRIEND_COUNT: usize = 200;
+
+/// The name under which a new friend will be listed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FriendName {
+    /// The local name. It never leaves the node.
+    pub name: String,
+    /// Whether an open invite in the other direction under `name` is for this same person.
+    #[serde(default)]
+    pub is_same_person: bool,
+}
+
+impl From<&str> for FriendName {
+    fn from(name: &str) -> Self {
+        Self { name: name.to_owned(), is_same_person: false }
+    }
+}
+
+/// A single-use invitation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invite {
+    /// The name under which the friend will be listed.
+    pub name: String,
+    /// The text to send to the friend.
+    pub code: String,
+    /// When the code stops working, in seconds since the Unix epoch.
+    pub expires_at_unix_s: u64,
+    /// The addresses that the code names.
+    pub addresses: Vec<String>,
+}
+
+impl Friends {
+    pub(crate) fn create_invite(
+        &mut self,
+        context: &mut Context,
+        name: &FriendName,
+        addresses: Vec<Address>,
+    ) -> Result<Invite, Error> {
+        let address_texts = addresses.iter().map(ToString::to_string).collect();
+        let expiry_time = get_unix_time() + INVITE_LIFETIME_S;
+        let (link, invite) = vesna_link::Friend::create_invite(
+            &self.identity,
+            addresses,
+            expiry_time,
+            &mut context.rng,
+        );
+        let Friend { name, .. } = self.add_record(context, name, true, link)?;
+        let code = invite.to_string();
+        Ok(Invite { name, code, expires_at_unix_s: expiry_time, addresses: address_texts })
+    }
+
+    pub(crate) fn accept_invite(
+        &mut self,
+        context: &mut Context,
+        name: &FriendName,
+        code: &str,
+    ) -> Result<Friend, Error> {
+        let invite: vesna_link::Invite = code.parse().map_err(FriendError::from)?;
+        let time = get_unix_time();
+        let link =
+            vesna_link::Friend::accept_invite(&self.identity, &invite, time, &mut context.rng)
+                .map_err(FriendError::from)?;
+        let same_node = self.states.iter().find(|state| {
+            state.record.link.get_fingerprint() == Some(invite.get_fingerprint())
+                && (state.is_established() || !state.has_name(&name.name))
+        });
+        if let Some(state) = same_node {
+            return Err(FriendError::InviteFromFriend { name: state.record.name.clone() }.into());
+        }
+        let link_id = link.get_link();
+        let friend = self.add_record(context, name, false, link)?;
+        self.actions.push_back(FriendAction::SendBeacon(link_id));
+        Ok(friend)
+    }
+
+    /// Removes the second record of each name whose mutual invites are settled, and returns whether
+    /// there was one.
+    pub(super) fn drop_redundant_records(&mut self, context: &mut Context) -> bool {
+        let own_invites = self.states.iter().filter(|state| state.record.is_inviter);
+        let find_redundant = |own: &FriendState| {
+            let is_accepted = |state: &&FriendState| {
+                !state.record.is_inviter && state.record.name == own.record.name
+            };
+            let accepted = self.states.iter().find(is_accepted)?;
+            let (acceptor, inviter) =
+                (own.get_proved_fingerprint()?, accepted.record.link.get_fingerprint()?);
+            if acceptor != inviter {
+                // A third party has taken our invite.
+                return Some(own.get_link());
+            }
+            let keeps_own_invite = self.identity.get_fingerprint() < inviter;
+            accepted
+                .is_established()
+                .then(|| if keeps_own_invite { accepted } else { own }.get_link())
+        };
+        let links: Vec<LinkId> = own_invites.filter_map(find_redundant).collect();
+        if !links.is_empty() {
+            self.remove_records(context, |state| links.contains(&state.get_link()));
+        }
+        !links.is_empty()
+    }
+
+    /// Adds the record of an invite and dials it. It replaces an expired invite of that name, and an
+    /// earlier code from the same inviter.
+    fn add_record(
+        &mut self,
+        context: &mut Context,
+        FriendName { name, is_same_person }: &FriendName,
+        is_inviter: bool,
+        link: vesna_link::Friend,
+    ) -> Result<Friend, Error> {
+        let mut name = name.trim().to_owned();
+        if !(1..=MAX_NAME_CHAR_COUNT).contains(&name.chars().count())
+            || name.contains(char::is_control)
+        {
+            return Err(FriendError::InvalidFriendName { max_length: MAX_NAME_CHAR_COUNT }.into());
+        }
+        let mut replaced_links = Vec::new();
+        let namesakes: Vec<_> = self.states.iter().filter(|state| state.has_name(&name)).collect();
+        let is_known_inviter = !is_inviter
+            && namesakes
+                .iter()
+                .any(|state| state.record.link.get_fingerprint() == link.get_fingerprint());
+        for state in namesakes {
+            let is_same_direction = state.record.is_inviter == is_inviter;
+            if state.is_established() {
+                return Err(FriendError::FriendNameTaken { name }.into());
+            } else if state.is_expired() || (is_same_direction && is_known_inviter) {
+                replaced_links.push(state.get_link());
+            } else if is_same_direction {
+                return Err(FriendError::InviteOpen { name }.into());
+            } else if *is_same_person || is_known_inviter {
+                name.clone_from(&state.record.name);
+            } else {
+                return Err(FriendError::OppositeInviteOpen { name }.into());
+            }
+        }
+        if self.states.len() - replaced_links.len() >= MAX_FRIEND_COUNT {
+            return Err(FriendError::TooManyFriends { max_count: MAX_FRIEND_COUNT }.into());
+        }
+        self.remove_records(context, |state| replaced_links.contains(&state.get_link()));
+        let record = FriendRecord { name: name.clone(), is_inviter, link, is_held: false };
+        self.states.push(FriendState::new(context.now, record));
+        self.sync_links(context);
+        self.publish_change(context, &name)
+    }
+}

@@ -1,0 +1,134 @@
+//! The traffic of the calendar month, and what a quota still allows.
+
+use std::time::{Duration, Instant};
+
+use jiff::Timestamp;
+use jiff::tz::Offset;
+use serde::{Deserialize, Serialize};
+
+/// The longest time between two saves of a changed count.
+const SAVE_INTERVAL: Duration = Duration::from_secs(10 * 60);
+
+/// A crash forgets at most one part in this many of the quota, plus a second's traffic.
+const SAVE_DIVISOR: u64 = 100;
+
+/// Relaying stops at one part in this many of the quota. A relay's traffic would otherwise use the
+/// whole of a small quota within days, and leave the user offline.
+const RELAY_DIVISOR: u64 = 2;
+
+/// The stored count.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StoredUsage {
+    /// The year and the month in UTC.
+    month: (i16, i8),
+    /// The IP bytes sent and received in `month`.
+    used_bytes: u64,
+}
+
+/// What the monthly quota still allows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum QuotaState {
+    /// Everything: there is no quota, or less than half of it is used.
+    #[default]
+    Available,
+    /// Only the node's own traffic.
+    RelayingStopped,
+    /// Nothing: every link is closed.
+    Exhausted,
+}
+
+pub(crate) struct Quota {
+    usage: StoredUsage,
+    /// Zero is no quota.
+    quota_bytes: u64,
+    /// The links' total when it was last added to `usage`.
+    counted_bytes: u64,
+    /// What was last saved, and when.
+    saved: (StoredUsage, Instant),
+}
+
+impl Quota {
+    pub(crate) fn new(now: Instant, usage: StoredUsage) -> Self {
+        Self { usage, quota_bytes: 0, counted_bytes: 0, saved: (usage, now) }
+    }
+
+    pub(crate) fn set_quota(&mut self, quota_bytes: u64) {
+        self.quota_bytes = quota_bytes;
+    }
+
+    pub(crate) fn to_document(&self) -> StoredUsage {
+        self.usage
+    }
+
+    pub(crate) fn used_bytes(&self) -> u64 {
+        self.usage.used_bytes
+    }
+
+    pub(crate) fn get_state(&self) -> QuotaState {
+        match (self.quota_bytes, self.usage.used_bytes) {
+            (0, _) => QuotaState::Available,
+            (quota, used) if used >= quota => QuotaState::Exhausted,
+            (quota, used) if used >= quota / RELAY_DIVISOR => QuotaState::RelayingStopped,
+            _ => QuotaState::Available,
+        }
+    }
+
+    /// Starts a new count if `unix_s` is in another month.
+    pub(crate) fn set_wall_clock(&mut self, unix_s: u64) {
+        let date =
+            Offset::UTC.to_datetime(Timestamp::from_second(unix_s as i64).unwrap_or_default());
+        let month = (date.year(), date.month());
+        if month != self.usage.month {
+            self.usage = StoredUsage { month, used_bytes: 0 };
+        }
+    }
+
+    /// Counts the links' `total_bytes` since the start, and returns whether a save is due.
+    pub(crate) fn count_traffic(&mut self, now: Instant, total_bytes: u64) -> bool {
+        self.usage.used_bytes += total_bytes.saturating_sub(self.counted_bytes);
+        self.counted_bytes = total_bytes;
+        let (saved, save_time) = self.saved;
+        let unsaved_bytes = self.usage.used_bytes.abs_diff(saved.used_bytes);
+        let is_save_due = (unsaved_bytes > 0 && save_time + SAVE_INTERVAL <= now)
+            || (self.quota_bytes > 0 && unsaved_bytes > self.quota_bytes / SAVE_DIVISOR);
+        if is_save_due {
+            self.saved = (self.usage, now);
+        }
+        is_save_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The last second of January 2027.
+    const MONTH_END_UNIX_S: u64 = 1_801_439_999;
+
+    #[test]
+    fn quota_stops_relaying_then_everything_until_the_next_month() {
+        let now = Instant::now();
+        let mut quota = Quota::new(now, StoredUsage::default());
+        quota.set_wall_clock(MONTH_END_UNIX_S - 30 * 24 * 3600);
+        quota.set_quota(1000);
+        for (total_bytes, expected_save, expected_state) in [
+            (10, false, QuotaState::Available),
+            (499, true, QuotaState::Available),
+            (500, false, QuotaState::RelayingStopped),
+            (1000, true, QuotaState::Exhausted),
+        ] {
+            assert_eq!(quota.count_traffic(now, total_bytes), expected_save, "{total_bytes}");
+            assert_eq!(quota.get_state(), expected_state, "{total_bytes}");
+        }
+
+        let mut restarted = Quota::new(now, quota.to_document());
+        restarted.set_quota(1000);
+        restarted.set_wall_clock(MONTH_END_UNIX_S);
+        restarted.count_traffic(now, 7);
+        assert_eq!((restarted.used_bytes(), restarted.get_state()), (1007, QuotaState::Exhausted));
+        restarted.set_wall_clock(MONTH_END_UNIX_S + 1);
+        restarted.count_traffic(now, 9);
+        assert_eq!((restarted.used_bytes(), restarted.get_state()), (2, QuotaState::Available));
+    }
+}

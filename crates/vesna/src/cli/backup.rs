@@ -1,0 +1,100 @@
+//! `backup export` and `backup import`.
+
+use std::fs::File;
+use std::io::Read;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+
+use super::lifecycle::{choose_config, parse_listen_address};
+use super::make_absolute;
+use super::output::{format_count, print_notice};
+use super::passphrase::{PassphraseSource, require_new};
+use crate::config;
+use crate::paths::stage_file;
+
+/// Far above the size of a backup with the most friends that a node can have.
+const MAX_BACKUP_LEN: u64 = 16 * 1024 * 1024;
+
+#[derive(clap::Subcommand)]
+pub(super) enum BackupCommand {
+    /// Save the identity and the friends as one encrypted file
+    Export(ExportArguments),
+    /// Create the data directory from such a file, instead of `init`
+    Import(ImportArguments),
+}
+
+#[derive(Args)]
+pub(super) struct ExportArguments {
+    /// The file to create
+    path: PathBuf,
+    #[command(flatten)]
+    passphrase: PassphraseSource,
+    /// Read the backup's own passphrase from the first line of this file instead of asking
+    #[arg(long = "backup-passphrase-file", value_name = "PATH")]
+    backup_passphrase_path: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub(super) struct ImportArguments {
+    /// The file from `backup export`
+    path: PathBuf,
+    /// The address for friends, as in `init`
+    #[arg(long, value_name = "ADDRESS", value_parser = parse_listen_address)]
+    listen: Option<SocketAddr>,
+    #[command(flatten)]
+    passphrase: PassphraseSource,
+}
+
+pub(super) fn export_backup(data_directory: &Path, arguments: ExportArguments) -> Result<()> {
+    let path = make_absolute(&arguments.path)?;
+    ensure!(!path.exists(), "{} already exists; name a new file", path.display());
+    let passphrase = arguments.passphrase.obtain_current(data_directory)?;
+    let backup_passphrase = require_new(
+        arguments.backup_passphrase_path.as_deref(),
+        "--backup-passphrase-file",
+        "Passphrase for the backup: ",
+    )?;
+    let passphrase = passphrase.as_deref().map(String::as_str);
+    let content = vesna_node::export_backup(data_directory, passphrase, &backup_passphrase)?;
+    stage_file(path.parent().unwrap_or(&path), &content)
+        .and_then(|file| {
+            file.as_file().sync_all().and_then(|()| Ok(file.persist_noclobber(&path)?))
+        })
+        .with_context(|| format!("cannot write {}", path.display()))?;
+    print_notice(format_args!(
+        "Saved {}. Keep it away from this computer, and export again when your friends change.",
+        path.display()
+    ));
+    Ok(())
+}
+
+pub(super) fn import_backup(
+    data_directory: &Path,
+    is_default_directory: bool,
+    arguments: ImportArguments,
+) -> Result<()> {
+    let path = make_absolute(&arguments.path)?;
+    let mut content = Vec::new();
+    File::open(&path)
+        .and_then(|file| file.take(MAX_BACKUP_LEN).read_to_end(&mut content))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    let (old, new) = choose_config(data_directory, is_default_directory, arguments.listen)?;
+    let names = arguments.passphrase.unlock(|passphrase| {
+        let passphrase = passphrase.ok_or(vesna_store::Error::PassphraseRequired)?;
+        vesna_node::import_backup(data_directory, &content, &path, passphrase)
+    })?;
+    config::save_changes(data_directory, &old, &new)?;
+    print_notice(format_args!(
+        "Restored the identity and {} in {}, encrypted with the backup's passphrase.",
+        format_count(names.len() as u64, "friend"),
+        data_directory.display()
+    ));
+    print_notice(
+        "No friend is contacted yet, because you may have removed some since the backup. Start the \
+         node with `vesna run`, and confirm each one in the page or with `vesna friend restore NAME`.",
+    );
+    Ok(())
+}

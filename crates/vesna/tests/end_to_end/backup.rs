@@ -1,0 +1,80 @@
+//! Exporting and importing an identity.
+
+use serde_json::Value;
+
+use crate::harness::{TestNode, start_line, wait_until};
+
+const PASSPHRASE: [&str; 2] = ["--passphrase-file", "passphrase.txt"];
+
+/// Exports `node`, and returns a stopped node that has the backup and its passphrase in files.
+fn export_to_new_home(node: &TestNode) -> TestNode {
+    let copy = TestNode::new();
+    for home in [node, &copy] {
+        home.write_file("passphrase.txt", "пять слов для копии".as_bytes());
+    }
+    let export = ["backup", "export", "backup", "--backup-passphrase-file", "passphrase.txt"];
+    node.expect_success(&export);
+    node.expect_failure(&export, "already exists");
+    copy.write_file("backup", &node.read_file("backup"));
+    copy
+}
+
+fn import_and_run(node: &mut TestNode) {
+    node.expect_success(
+        &[&["backup", "import", "backup", "--listen", "127.0.0.1"][..], &PASSPHRASE].concat(),
+    );
+    node.run(&PASSPHRASE);
+}
+
+fn find_friend(node: &TestNode, name: &str) -> Value {
+    node.query_json(&["friend", "list"]).into_iter().find(|friend| friend["name"] == name).unwrap()
+}
+
+#[test]
+fn imported_identity_contacts_only_the_friends_that_the_user_confirms() {
+    let [trusted, mut node, removed] = start_line();
+    node.expect_success(&["friend", "invite", "Unused"]);
+    let safety_number = find_friend(&node, "previous")["safety_number"].clone();
+    let mut copy = export_to_new_home(&node);
+    assert!(!copy.read_file("backup").windows(8).any(|window| window == b"previous"));
+    node.expect_success(&["friend", "remove", "next"]);
+    node.kill();
+
+    copy.write_file("wrong.txt", b"other words");
+    copy.expect_failure(&["backup", "import", "backup", "--passphrase-file", "wrong.txt"], "wrong");
+    copy.expect_failure(&[&["backup", "import", "wrong.txt"][..], &PASSPHRASE].concat(), "damaged");
+    import_and_run(&mut copy);
+    copy.expect_failure(
+        &[&["backup", "import", "backup"][..], &PASSPHRASE].concat(),
+        "already has",
+    );
+    let problems: Vec<_> =
+        copy.query_json(&["friend", "list"]).iter().map(|row| row["problem"].clone()).collect();
+    assert_eq!(problems, ["held", "held"]);
+    assert_eq!(copy.query_json(&["status"])[0]["sent_bytes"], 0);
+
+    copy.expect_success(&["friend", "restore", "previous"]);
+    wait_until(|| find_friend(&copy, "previous")["is_active_entry"] == true);
+    assert_eq!(find_friend(&copy, "previous")["safety_number"], safety_number);
+    assert_eq!(find_friend(&trusted, "next")["is_duplicated"], false);
+    assert_eq!(find_friend(&copy, "next")["problem"], "held");
+    assert_eq!(find_friend(&removed, "previous")["online"], false);
+}
+
+#[test]
+fn identity_that_runs_in_two_places_is_reported_to_its_friend() {
+    let [mut friend, node] = start_line();
+    let mut copy = export_to_new_home(&node);
+    import_and_run(&mut copy);
+    copy.expect_success(&["friend", "restore", "previous"]);
+    wait_until(|| find_friend(&friend, "next")["is_duplicated"] == true);
+    assert!(friend.expect_success(&["status"]).contains("next runs in two places"));
+
+    drop(copy);
+    friend.expect_success(&["stop"]);
+    friend.run(&[]);
+    let row = find_friend(&friend, "next");
+    assert_eq!(row["is_duplicated"], true);
+    friend.expect_success(&["friend", "verify", "next", row["safety_number"].as_str().unwrap()]);
+    assert_eq!(find_friend(&friend, "next")["is_duplicated"], false);
+}

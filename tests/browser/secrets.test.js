@@ -1,0 +1,142 @@
+// Locking, settings in two tabs, the passphrase, a backup and the wipe, on real nodes.
+
+import assert from "node:assert/strict";
+import { existsSync } from "node:fs";
+import { readFile, rm, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { pathToFileURL } from "node:url";
+import {
+  checkLayout,
+  clickButton,
+  findRow,
+  openView,
+  setHidden,
+  useBrowser,
+} from "./support/browser.js";
+import { createLine, createWave } from "./support/network.js";
+
+const PASSPHRASE = "пять случайных слов для теста";
+
+const openPage = useBrowser();
+let node, friend;
+
+before(async () => ([node, friend] = await createLine(2)));
+after(() => Promise.all([node.destroy(), friend.destroy()]));
+
+async function openSettings() {
+  const page = await openPage(node);
+  await openView(page, "settings");
+  await page.getByLabel("Upload limit").waitFor();
+  return page;
+}
+
+async function saveSettings(page) {
+  const response = page.waitForResponse((response) => response.request().method() === "PATCH");
+  await clickButton(page, "Save");
+  assert.ok((await response).ok());
+}
+
+test("saving in an older tab keeps the settings that a newer one has changed", async () => {
+  const [older, newer] = [await openSettings(), await openSettings()];
+  await newer.getByLabel("Pass on other people").uncheck();
+  await newer.getByLabel("Monthly traffic quota").fill("7,5");
+  await saveSettings(newer);
+  await older.getByLabel("Upload limit").fill("50");
+  await saveSettings(older);
+  const { relay, monthly_quota_gb, upload_limit_kbit } = await node.sendRequest("GET", "settings");
+  assert.deepEqual([relay, monthly_quota_gb, upload_limit_kbit], [false, 7.5, 50_000]);
+
+  await newer.getByLabel("Pass on other people").check();
+  await saveSettings(newer);
+  assert.equal((await node.sendRequest("GET", "settings")).relay, true);
+  await Promise.all([older.close(), newer.close()]);
+});
+
+test("locking one tab locks another browser, a hidden tab and an unused address", async () => {
+  const [page, otherBrowser] = [await openSettings(), await openSettings()];
+  const unusedUrl = await node.runCommand("web", "--no-open");
+  const hiddenUrl = await node.runCommand("web", "--no-open");
+  const [hiddenTab] = await Promise.all([
+    page.waitForEvent("popup"),
+    page.evaluate((url) => void open(url), hiddenUrl),
+  ]);
+  await hiddenTab.getByRole("searchbox").waitFor();
+  await setHidden(hiddenTab, true);
+
+  await clickButton(page, "Lock this page");
+  for (const tab of [page, otherBrowser, hiddenTab]) {
+    await tab.getByText("This page is locked").waitFor();
+  }
+  const response = page.waitForResponse("**/login");
+  await page.goto(unusedUrl);
+  assert.equal((await response).status(), 401);
+});
+
+test("the file that `vesna web` opens logs the browser in", async () => {
+  const page = await (await openPage(node)).context().browser().newPage();
+  // With this search path, the command finds no opener.
+  await node.runCommandWithPath(node.homeDirectory, "web", "--open");
+  await page.goto(pathToFileURL(join(node.dataDirectory, "login.html")).href);
+  await page.getByRole("searchbox").waitFor();
+  await page.close();
+});
+
+test("a passphrase is set, and a backup restores the friends only when confirmed", async () => {
+  let page = await openSettings();
+  await clickButton(page, "Set a passphrase");
+  await page.getByLabel("New passphrase").fill(PASSPHRASE);
+  await page.getByLabel("Repeat it").fill("другая");
+  await page.keyboard.press("Enter");
+  await page.getByText("The two passphrases differ").waitFor();
+  await checkLayout(page, "passphrase");
+  await page.getByLabel("Repeat it").fill(PASSPHRASE);
+  await page.keyboard.press("Enter");
+  await page.getByText("Your friends and unfinished downloads are encrypted").waitFor();
+  assert.ok(!(await readFile(join(node.dataDirectory, "friends.vesna"))).includes("Boris"));
+
+  await clickButton(page, "Save a backup");
+  await page.getByLabel("Passphrase for the backup").fill(PASSPHRASE);
+  await page.getByLabel("Repeat it").fill(PASSPHRASE);
+  await page.getByLabel("Current passphrase").fill("wrong");
+  await page.keyboard.press("Enter");
+  await page.getByText("The passphrase is wrong").waitFor();
+  await page.getByLabel("Current passphrase").fill(PASSPHRASE);
+  const download = page.waitForEvent("download");
+  await page.keyboard.press("Enter");
+  const [backupPath, passphrasePath] = ["backup", "passphrase"].map((name) =>
+    join(node.homeDirectory, name),
+  );
+  await (await download).saveAs(backupPath);
+  await page.close();
+
+  await node.stop();
+  await rm(node.dataDirectory, { recursive: true });
+  await writeFile(passphrasePath, PASSPHRASE);
+  const options = ["--passphrase-file", passphrasePath];
+  await node.runCommand("backup", "import", backupPath, "--listen", "127.0.0.1", ...options);
+  await node.start(...options);
+  page = await openPage(node);
+  await page.getByRole("link", { name: "See your friends" }).click();
+  await findRow(page, "Boris").getByText("From your backup").waitFor();
+  await checkLayout(page, "restored");
+  await clickButton(findRow(page, "Boris"), "Connect again");
+  await findRow(page, "Boris").getByText("Entry, in use").waitFor();
+  await page.close();
+});
+
+test("the page destroys the node's data and its downloads", async () => {
+  await friend.shareFiles({ "news.wav": createWave(5) });
+  const path = await node.runCommand("get", await friend.getHash("news.wav"));
+  assert.ok(existsSync(path));
+  const page = await openSettings();
+  await page.getByRole("button", { name: "Destroy my data" }).scrollIntoViewIfNeeded();
+  await checkLayout(page, "secrets");
+  await clickButton(page, "Destroy my data");
+  await page.getByLabel("Also delete the recordings").check();
+  await checkLayout(page, "wipe");
+  await clickButton(page, "Destroy");
+  await page.getByText("Vesna’s data is destroyed").waitFor();
+  await checkLayout(page, "wiped");
+  assert.deepEqual([existsSync(path), existsSync(node.dataDirectory)], [false, false]);
+});
