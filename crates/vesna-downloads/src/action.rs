@@ -63,8 +63,19 @@ pub struct Target {
     pub directory: String,
     /// The name to use in a directory, or empty if nobody has given one. Untrusted text.
     pub name: String,
-    /// Whether the request is a member of a collection, and so is never one itself.
-    pub is_member: bool,
+    /// What is known of the content.
+    pub kind: TargetKind,
+}
+
+/// Whether the content of a [`Target`] is a collection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TargetKind {
+    /// Its name and its content decide.
+    Unknown,
+    /// It was read as a collection before.
+    Collection,
+    /// It is a file of a collection, and is saved whatever it is.
+    Member,
 }
 
 /// The file of a completed request.

@@ -9,7 +9,7 @@ use crate::machine::to_output_directory;
 use crate::request::{Activity, Collection, Request, RequestList};
 use crate::{
     Change, CollectionSummary, DownloadFailure, DownloadState, Downloads, FailureCause, Label,
-    MAX_UNFINISHED_COUNT, Membership,
+    MAX_UNFINISHED_COUNT, Membership, Target,
 };
 
 /// A collection's members start in order, while fewer than this many are running or the running
@@ -86,6 +86,18 @@ impl Downloads {
         }
         self.end_publication(now, hash);
         self.refresh_collections(now);
+    }
+
+    /// Returns the key that has signed the collection that `id` is or belongs to.
+    pub fn find_publisher_key(&self, id: u64) -> Option<&str> {
+        let collection_id = self.requests.get(id)?.member_of.map_or(id, |member| member.id);
+        self.requests.get(collection_id)?.collection.as_ref()?.publisher_key.as_deref()
+    }
+
+    /// Returns the targets of the requests that the transfer of `hash` serves.
+    pub fn list_targets(&self, hash: ContentHash) -> Vec<Target> {
+        let requests = self.requests.iter_by_hash(hash).filter(|request| request.is_active());
+        requests.map(Request::to_target).collect()
     }
 
     /// Fails the request `id`, whose content is not an acceptable collection.

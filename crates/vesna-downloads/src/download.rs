@@ -45,7 +45,7 @@ pub struct Download {
     /// Whether the user has added the completed file to the library, where searches find it.
     pub is_in_library: bool,
     /// The user's name for the known publisher who has signed the collection.
-    pub publisher: Option<String>,
+    pub publisher_name: Option<String>,
 }
 
 /// The stage of a [`Download`].

@@ -17,7 +17,7 @@ mod removal;
 mod request;
 mod transfer;
 
-pub use action::{Action, Change, Recovery, SaveError, SavedFile, Target};
+pub use action::{Action, Change, Recovery, SaveError, SavedFile, Target, TargetKind};
 pub use collection::{CollectionListing, Member};
 pub use download::{
     CollectionSummary, Download, DownloadFailure, DownloadState, FailureCause, Membership,

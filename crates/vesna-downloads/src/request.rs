@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, StallReason, Time};
 
 use crate::removal::RemovalStage;
-use crate::{Download, DownloadFailure, DownloadState, Membership, SavedFile, Target};
+use crate::{Download, DownloadFailure, DownloadState, Membership, SavedFile, Target, TargetKind};
 
 /// An argument of [`crate::Downloads::start_requests`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -152,7 +152,11 @@ impl Request {
             output_path: self.output_path.clone(),
             directory: self.label.directory.clone(),
             name: self.label.name.clone(),
-            is_member: self.member_of.is_some(),
+            kind: match (&self.collection, self.member_of) {
+                (Some(_), _) => TargetKind::Collection,
+                (_, Some(_)) => TargetKind::Member,
+                _ => TargetKind::Unknown,
+            },
         }
     }
 }
@@ -288,7 +292,7 @@ impl RequestList {
             member_of: request.member_of,
             offered_until_unix_s: None,
             is_in_library: false,
-            publisher: None,
+            publisher_name: None,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Connects the download state machine to the protocol, the store and the node's callers.
 
 mod actions;
+mod collections;
 mod destination;
 mod format;
 mod queries;
@@ -126,6 +127,7 @@ impl Downloads {
 
     /// Adds what the library knows of `download`.
     fn annotate_download(&self, context: &Context, mut download: Download) -> Download {
+        download.publisher_name = self.find_publisher_name(context, download.id);
         if download.state == DownloadState::Completed {
             let library = context.protocol.storage().library();
             let files = self.machine.list_saved_files(Some(download.id));
@@ -149,6 +151,7 @@ impl Downloads {
     pub(crate) fn handle_started(&mut self, context: &mut Context, file: &FileInfo) {
         let status = context.protocol.get_download_status(&file.hash);
         self.machine.handle_started(context.time, file, status);
+        self.check_collection_size(context, file);
         self.run_actions(context);
     }
 

@@ -15,7 +15,7 @@ use positioned_io::WriteAt;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, RngExt, SeedableRng};
-use vesna_downloads::Target;
+use vesna_downloads::{Target, TargetKind};
 use vesna_proto::{Storage, terms, tree};
 use vesna_store::{DataDirectory, DownloadEvent, Event, IDENTITY, Store};
 
@@ -208,7 +208,7 @@ fn measure_large_files(root: &Path) -> Result {
         output_path: Some(root.join("downloads/")),
         directory: String::new(),
         name: file.name,
-        is_member: false,
+        kind: TargetKind::Unknown,
     };
     let mut indexes: Vec<u32> = (0..tree::count_chunks(file.size)).collect();
     for order in ["in order", "in random order"] {

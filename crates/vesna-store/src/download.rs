@@ -1,5 +1,6 @@
 //! Downloads on disk, from the first chunk to the final name.
 
+mod collection;
 pub(crate) mod content_file;
 pub(crate) mod destination;
 mod jobs;
@@ -18,6 +19,7 @@ use std::time::{Duration, Instant};
 use vesna_downloads::{Recovery, SavedFile, Target};
 use vesna_proto::{ContentHash, WriteError};
 
+pub use self::collection::expects_collection;
 use self::destination::Destination;
 pub use self::destination::OutputKind;
 use self::jobs::JobQueue;
@@ -29,7 +31,7 @@ use crate::error::is_disk_full;
 use crate::event::EventQueue;
 use crate::library::Library;
 use crate::lru::Lru;
-use crate::{DataDirectory, Error, Event};
+use crate::{Collection, DataDirectory, Error, Event};
 
 /// Bounds what a power loss costs a running download. One flush of each file in this time is
 /// negligible even on a hard disk.
@@ -62,6 +64,15 @@ pub enum DownloadEvent {
         id: u64,
         /// The file, which now survives a power loss, and whether it did not exist before.
         result: Result<(SavedFile, bool), Error>,
+    },
+    /// The answer to [`crate::Store::publish_download`] for a valid collection.
+    CollectionRead {
+        /// The request.
+        id: u64,
+        /// The content.
+        collection: Collection,
+        /// The directory in which the collection's own belongs.
+        parent: PathBuf,
     },
     /// The answer to [`crate::Store::remove_download`].
     Removed {
@@ -158,15 +169,38 @@ impl Downloads {
     }
 
     pub(crate) fn publish(&mut self, mut target: Target, size: u64) {
-        target.output_path.get_or_insert_with(|| self.download_directory.clone());
+        let parent =
+            target.output_path.get_or_insert_with(|| self.download_directory.clone()).clone();
         self.submit_job(target.hash, move |operations| {
-            let result = operations.publish(&target, size);
+            let id = target.id;
+            let result = match operations.read_collection(&target, size) {
+                Ok(Some(collection)) => {
+                    return operations.report(DownloadEvent::CollectionRead {
+                        id,
+                        collection,
+                        parent,
+                    });
+                }
+                result => result.and_then(|_| operations.publish(&target, size)),
+            };
             let is_published = result.is_ok();
-            operations.report(DownloadEvent::Published { id: target.id, result });
+            operations.report(DownloadEvent::Published { id, result });
             if is_published && let Err(error) = operations.library.flush() {
                 tracing::warn!(cause = %error.kind(), "cannot flush the library index");
             }
         });
+    }
+
+    pub(crate) fn iter_collection_directories<'a>(
+        &'a self,
+        parent: &Path,
+        title: &str,
+    ) -> impl Iterator<Item = PathBuf> + use<'a> {
+        destination::iter_subdirectories(
+            &self.operations.directory,
+            parent,
+            name::sanitize_name(title),
+        )
     }
 
     pub(crate) fn remove(

@@ -27,7 +27,9 @@ pub use directory::{
     destroy_keys, discard_volatile_state, has_passphrase, is_initialized, seal_archive,
     unseal_archive, wipe,
 };
-pub use download::{DownloadEvent, OutputKind, delete_saved_file, is_file_present};
+pub use download::{
+    DownloadEvent, OutputKind, delete_saved_file, expects_collection, is_file_present,
+};
 pub use error::{Error, ErrorKind};
 pub use event::{Event, Progress};
 pub use library::{

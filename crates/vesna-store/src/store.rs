@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
@@ -113,9 +113,18 @@ impl Store {
     }
 
     /// Saves a complete download of `size` bytes, or a copy of a file in the library, and answers
-    /// with [`crate::DownloadEvent::Published`].
+    /// with [`crate::DownloadEvent::Published`]. A collection is read instead.
     pub fn publish_download(&mut self, target: Target, size: u64) {
         self.downloads.publish(target, size);
+    }
+
+    /// Returns the directories in `parent` that the collection `title` may have, the best first.
+    pub fn iter_collection_directories<'a>(
+        &'a self,
+        parent: &Path,
+        title: &str,
+    ) -> impl Iterator<Item = PathBuf> + use<'a> {
+        self.downloads.iter_collection_directories(parent, title)
     }
 
     /// Ends the offer of `file` and erases its records, after all earlier operations on `hash`.

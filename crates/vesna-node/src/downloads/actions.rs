@@ -71,6 +71,9 @@ impl Downloads {
             DownloadEvent::Published { id, result } => {
                 self.machine.handle_published(context.time, id, result.map_err(to_save_error));
             }
+            DownloadEvent::CollectionRead { id, collection, parent } => {
+                self.open_collection(context, id, collection, &parent);
+            }
             DownloadEvent::Removed { id, result } => {
                 self.handle_removed(context, id, result.map_err(Error::from));
             }
@@ -94,11 +97,14 @@ fn to_save_error(error: vesna_store::Error) -> SaveError {
     match error.kind() {
         vesna_store::ErrorKind::Corrupt => SaveError::Corrupt,
         vesna_store::ErrorKind::DiskFull => SaveError::DiskFull,
+        _ if matches!(error, vesna_store::Error::Collection(_)) => {
+            SaveError::Failed(DownloadFailure::InvalidCollection(to_failure_cause(error)))
+        }
         _ => SaveError::Failed(DownloadFailure::SaveFailed(to_failure_cause(error))),
     }
 }
 
-fn to_failure_cause(error: impl Into<Error>) -> FailureCause {
+pub(super) fn to_failure_cause(error: impl Into<Error>) -> FailureCause {
     let Error { reason, parameters, message, .. } = error.into();
     FailureCause { message, cause: reason, parameters }
 }

@@ -7,7 +7,7 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use vesna_downloads::Target;
+use vesna_downloads::{Target, TargetKind};
 
 use super::name;
 use crate::error::{IoResultExt, is_disk_full};
@@ -57,10 +57,10 @@ impl Destination {
             return Self { directory, directory_count: 0, name: Name::Exact(path.to_owned()) };
         }
         let components = name::sanitize_directory(&target.directory);
-        let directory = components.iter().fold(path.to_owned(), |parent, component| {
+        let directory = components.iter().cloned().fold(path.to_owned(), |parent, component| {
             iter_subdirectories(data_directory, &parent, component).next().unwrap_or_default()
         });
-        let directory_count = components.len() + usize::from(target.is_member);
+        let directory_count = components.len() + usize::from(target.kind == TargetKind::Member);
         Self {
             directory,
             directory_count,
@@ -85,11 +85,11 @@ impl Destination {
 }
 
 /// Returns the directories in `parent` that may stand for the sanitized `name`, the best first.
-pub(super) fn iter_subdirectories(
-    data_directory: &DataDirectory,
+pub(super) fn iter_subdirectories<'a>(
+    data_directory: &'a DataDirectory,
     parent: &Path,
-    name: &str,
-) -> impl Iterator<Item = PathBuf> {
+    name: String,
+) -> impl Iterator<Item = PathBuf> + use<'a> {
     let is_usable = move |path: &PathBuf| {
         let is_reserved =
             || path.canonicalize().is_ok_and(|path| data_directory.is_managed_directory(&path));
@@ -102,7 +102,7 @@ pub(super) fn iter_subdirectories(
     let is_home_or_above = (std::env::home_dir().and_then(|home| home.canonicalize().ok()))
         .is_some_and(|home| parent.canonicalize().is_ok_and(|parent| home.starts_with(parent)));
     let own_directory = is_home_or_above
-        .then(|| iter_paths(parent.to_owned(), HOME_SUBDIRECTORY).find(&is_usable))
+        .then(|| iter_paths(parent.to_owned(), HOME_SUBDIRECTORY.to_owned()).find(&is_usable))
         .flatten();
     iter_paths(own_directory.unwrap_or_else(|| parent.to_owned()), name).filter(is_usable)
 }

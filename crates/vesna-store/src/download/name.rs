@@ -76,12 +76,11 @@ pub(super) fn sanitize_directory(directory: &str) -> Vec<String> {
 }
 
 /// Like [`iter_candidates`], but a directory's name has no extension.
-pub(super) fn iter_directory_candidates(name: &str) -> impl Iterator<Item = String> {
-    let numbered = (2..u32::MAX).map(|number| {
-        let suffix = format!(" ({number})");
+pub(super) fn iter_directory_candidates(name: String) -> impl Iterator<Item = String> {
+    (1..u32::MAX).map(move |number| {
+        let suffix = if number == 1 { String::new() } else { format!(" ({number})") };
         format!("{}{suffix}", &name[..name.floor_char_boundary(MAX_NAME_LEN - suffix.len())])
-    });
-    [name.to_owned()].into_iter().chain(numbered)
+    })
 }
 
 /// Inserts `suffix` before the extension, and shortens the stem until the name fits.

@@ -1,14 +1,12 @@
 //! The work on a download that runs off the event loop.
 
-use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use vesna_downloads::{Recovery, SavedFile, Target};
-use vesna_proto::{CHUNK_LEN, ContentHash, Resume};
+use vesna_proto::Resume;
 
-use super::content_file::ContentFile;
 use super::destination::Destination;
 use super::name;
 use super::partial::{self, PartialPaths};
@@ -30,6 +28,9 @@ pub(super) struct Operations {
 impl Operations {
     /// Returns a complete copy in the library, which publishing verifies.
     pub(super) fn find_held_copy(&self, target: &Target) -> Option<Recovery> {
+        if let Some(bytes) = self.library.read_collection(&target.hash) {
+            return Some(Recovery::Complete { name: String::new(), size: bytes.len() as u64 });
+        }
         let held = self.library.find_file(&target.hash)?;
         Some(describe_copy(&held.path, held.file.size))
     }
@@ -49,7 +50,9 @@ impl Operations {
     /// Saves the content of `target`, and returns its file and whether that is new.
     pub(super) fn publish(&self, target: &Target, size: u64) -> Result<(SavedFile, bool), Error> {
         let name = Some(target.name.clone()).filter(|name| !name.is_empty());
-        let name = name.unwrap_or_else(|| self.invent_name(&target.hash));
+        // A source that has itself downloaded the file gives no name.
+        let name = name
+            .unwrap_or_else(|| name::invent_name(&target.hash, &self.read_header(&target.hash)));
         let target = &Target { name, ..target.clone() };
         let destination = Destination::resolve(&self.directory, target);
         let publication = self.create_publication(target, Some(size), &destination);
@@ -71,16 +74,6 @@ impl Operations {
         Ok((SavedFile { path, size, directory_count: destination.directory_count }, is_new))
     }
 
-    /// Names a partial download that nobody has named: a recent download is offered by hash only.
-    fn invent_name(&self, hash: &ContentHash) -> String {
-        let path = PartialPaths::new(&self.directory, hash).content;
-        let mut header = Vec::new();
-        // Publishing reports a file that cannot be read.
-        let _ = ContentFile::open_for_reading(&path, self.directory.cipher())
-            .and_then(|file| file.into_reader(CHUNK_LEN as u64).read_to_end(&mut header));
-        name::invent_name(hash, &header)
-    }
-
     /// Moves the partial download if that is complete, or else copies a file of the library.
     /// Returns the file's path and, in the first case, that of its tree.
     fn write_file<'a>(
@@ -92,6 +85,9 @@ impl Operations {
         match partial.content.exists().then(|| publication.move_from(&partial.content)) {
             None | Some(Err(Error::ContentMismatch)) => {}
             Some(result) => return Ok((result?, Some(&partial.tree))),
+        }
+        if let Some(bytes) = self.library.read_collection(&target.hash) {
+            return Ok((publication.copy_content(&*bytes)?, None));
         }
         while let Some(held) = self.library.find_file(&target.hash) {
             match publication.copy_from(&held.path) {

@@ -78,7 +78,7 @@ impl Publication<'_> {
         self.copy_content(File::open(source).add_context("read", source)?)
     }
 
-    fn copy_content(&self, content: impl Read) -> Result<PathBuf, Error> {
+    pub(super) fn copy_content(&self, content: impl Read) -> Result<PathBuf, Error> {
         self.create_directory()?;
         let directory = &self.destination.directory;
         let (copy, temporary) =

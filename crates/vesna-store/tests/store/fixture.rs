@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use vesna_downloads::{Recovery, SavedFile, Target};
+use vesna_downloads::{Recovery, SavedFile, Target, TargetKind};
 use vesna_proto::tree::{self, Tree};
 use vesna_proto::{ChunkSet, ContentHash, FileInfo, ReadError, Storage, Tags, terms};
 use vesna_store::{
@@ -39,7 +39,14 @@ impl Recording {
 
     pub(crate) fn to_target(&self, output_path: PathBuf) -> Target {
         let FileInfo { hash, name, directory, .. } = self.info.clone();
-        Target { id: 1, hash, output_path: Some(output_path), directory, name, is_member: false }
+        Target {
+            id: 1,
+            hash,
+            output_path: Some(output_path),
+            directory,
+            name,
+            kind: TargetKind::Unknown,
+        }
     }
 
     pub(crate) fn count_chunks(&self) -> u32 {

@@ -47,7 +47,17 @@ pub(super) fn run_command(client: &Client, command: DownloadCommand, format: For
 fn print_download(download: &Download, format: Format) -> Result<()> {
     let (id, label) = (download.id, describe_name(download));
     let (amount, state) = (describe_amount(download), describe_state(download));
-    format.print_result(download, format_args!("{id:>4}  {label}  {amount}, {state}"))
+    let signature = describe_signature(download).map_or(String::new(), |text| format!(", {text}"));
+    format.print_result(download, format_args!("{id:>4}  {label}  {amount}, {state}{signature}"))
+}
+
+/// Says who has signed `download`, if it is a collection.
+pub(super) fn describe_signature(download: &Download) -> Option<String> {
+    Some(match (&download.collection.as_ref()?.publisher_key, &download.publisher_name) {
+        (_, Some(name)) => format!("verified: signed by {name:?}"),
+        (Some(key), None) => format!("signed by the unknown publisher {key}"),
+        (None, None) => "not signed".to_owned(),
+    })
 }
 
 pub(super) fn describe_name(download: &Download) -> String {

@@ -14,5 +14,6 @@ mod relays;
 mod search;
 #[cfg(unix)]
 mod secrets;
+mod series;
 #[cfg(unix)]
 mod upgrade;

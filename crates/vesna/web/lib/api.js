@@ -33,7 +33,7 @@
  * @property {boolean} is_in_library
  * @property {{ file_count: number, completed_file_count: number, publisher_key: string | null } | null} collection
  * @property {{ id: number, index: number } | null} member_of
- * @property {string | null} publisher
+ * @property {string | null} publisher_name
  */
 
 /**

@@ -11,7 +11,9 @@ use vesna_node::{Download, DownloadError, DownloadState, Event, StallReason};
 
 use crate::api::types::{DownloadBatch, DownloadList, FriendList};
 use crate::api::{Client, Lines};
-use crate::cli::download::{describe_amount, describe_bytes, describe_rate, describe_state};
+use crate::cli::download::{
+    describe_amount, describe_bytes, describe_rate, describe_signature, describe_state,
+};
 use crate::cli::output::{Progress, format_count, print_notice};
 
 /// The least time between two sums over the downloads, of which there may be thousands.
@@ -137,6 +139,12 @@ impl<'a> Watcher<'a> {
 
     fn update_download(&mut self, download: Download, is_removed: bool) {
         if let Some(watched) = self.downloads.get_mut(&download.id) {
+            if let (None, Some(collection)) = (&watched.download.collection, &download.collection) {
+                let files = format_count(collection.file_count as u64, "file");
+                let signature = describe_signature(&download).unwrap_or_default();
+                self.progress
+                    .suspend(|| print_notice(format_args!("Collection of {files}, {signature}.")));
+            }
             *watched = Watched { download, is_removed };
         }
     }

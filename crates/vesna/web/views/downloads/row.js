@@ -23,6 +23,9 @@ import { groupDownloads, isFinished } from "./list.js";
 /** The stalls that every download passes through, which are not displayed as warnings. */
 const ROUTINE_STALLS = ["queued", "searching", "connecting"];
 
+/** In a link, it tells a collection from a file. */
+const COLLECTION_SUFFIX = ".vesna-collection";
+
 /**
  * @param {DownloadItem} initial
  * @param {() => void} toggleMembers Shows or hides the files of a collection.
@@ -69,7 +72,7 @@ export function createDownloadRow(initial, toggleMembers) {
       else if (stall && !ROUTINE_STALLS.includes(stall)) detail.classList.add("warning");
 
       setText(publisherText, describePublisher(download));
-      publisher.className = download.publisher ? "publisher known" : "publisher muted";
+      publisher.className = download.publisher_name ? "publisher known" : "publisher muted";
       publisher.hidden = !publisherText.textContent;
       setText(offer, describeOffer(download));
       keep.hidden = state !== "completed" || download.is_in_library;
@@ -91,7 +94,12 @@ export function createDownloadRow(initial, toggleMembers) {
  * @param {HTMLButtonElement} toggle
  */
 function createActions(initial, getCurrent, toggle) {
-  const copyLink = createCopyLinkButton(getCurrent);
+  const copyLink = createCopyLinkButton(() => {
+    const download = getCurrent();
+    return download.collection
+      ? { ...download, name: download.name + COLLECTION_SUFFIX }
+      : download;
+  });
   if (!isFinished(initial)) {
     const cancel = () => confirmCancel([getCurrent()]);
     return [toggle, copyLink, createIconButton("downloads.cancel", "close", cancel)];
@@ -172,9 +180,9 @@ function describeFailure({ reason, cause, parameters, message = "", ...fields })
 }
 
 /** @param {Download} download */
-function describePublisher({ publisher, collection }) {
-  if (publisher) return translate("downloads.knownPublisher", { name: sanitizeText(publisher) });
+function describePublisher({ publisher_name: name, collection }) {
   if (!collection) return "";
+  if (name) return translate("downloads.knownPublisher", { name: sanitizeText(name) });
   return translate(collection.publisher_key ? "downloads.unknownPublisher" : "downloads.unsigned");
 }
 

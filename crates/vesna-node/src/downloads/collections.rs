@@ -1,0 +1,58 @@
+//! Passes collections from the store to the state machine.
+
+use std::path::Path;
+
+use vesna_downloads::{CollectionListing, Label, Member};
+use vesna_proto::FileInfo;
+use vesna_store::{Collection, CollectionMember};
+
+use super::Downloads;
+use super::actions::to_failure_cause;
+use crate::context::Context;
+
+impl Downloads {
+    /// Requests the members of `collection`, the content of `id`, in a directory of `parent`.
+    pub(super) fn open_collection(
+        &mut self,
+        context: &Context,
+        id: u64,
+        collection: Collection,
+        parent: &Path,
+    ) {
+        let listing = CollectionListing {
+            title: collection.title,
+            publisher_key: collection.publisher_key.map(|key| key.to_string()),
+            members: collection.members.into_iter().map(to_member).collect(),
+        };
+        let directory = (context.protocol.storage())
+            .iter_collection_directories(parent, &listing.title)
+            .find(|directory| self.machine.is_directory_available(id, &listing, directory))
+            .expect("billions of candidates outnumber the requests");
+        self.machine.handle_collection(context.time, id, listing, directory);
+    }
+
+    /// Refuses an oversized collection at its first chunk, which has proved `file.size`.
+    pub(super) fn check_collection_size(&mut self, context: &Context, file: &FileInfo) {
+        let Err(error) = Collection::check_size(file.size) else { return };
+        for target in self.machine.list_targets(file.hash) {
+            if vesna_store::expects_collection(&target) == Some(true) {
+                let cause = to_failure_cause(vesna_store::Error::from(error.clone()));
+                self.machine.refuse_collection(context.time, target.id, cause);
+            }
+        }
+    }
+
+    /// Returns the user's name for the publisher of the collection that `id` is or belongs to.
+    pub(super) fn find_publisher_name(&self, context: &Context, id: u64) -> Option<String> {
+        let key = self.machine.find_publisher_key(id)?.parse().ok()?;
+        context.protocol.storage().library().publishers().find_name(&key)
+    }
+}
+
+fn to_member(CollectionMember { path, size, hash }: CollectionMember) -> Member {
+    let (directory, name) = path.rsplit_once('/').unwrap_or(("", &path));
+    Member {
+        hash,
+        label: Label { name: name.into(), directory: directory.into(), size: Some(size) },
+    }
+}

@@ -1,0 +1,87 @@
+//! Recognizes and reads a complete download that is a collection.
+//!
+//! A collection is never saved. Its members are, in a directory named after its title.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::Path;
+
+use vesna_downloads::{Target, TargetKind};
+use vesna_proto::ContentHash;
+
+use super::content_file::ContentFile;
+use super::operations::Operations;
+use super::partial::{self, PartialPaths};
+use crate::error::IoResultExt;
+use crate::{COLLECTION_MAGIC, COLLECTION_SUFFIX, Collection, Error};
+
+/// The longest ending, without its dot, that makes a name that of a file and not a title.
+const MAX_EXTENSION_LEN: usize = 5;
+
+/// Returns whether the user expects `target` to be a collection, or `None` if its content decides.
+///
+/// What is requested as `song.mp3` never starts thousands of downloads, whatever its content.
+pub fn expects_collection(target: &Target) -> Option<bool> {
+    let has_suffix = |name: &str| name.ends_with(COLLECTION_SUFFIX);
+    let is_extension = |text: &str| {
+        text.len() <= MAX_EXTENSION_LEN
+            && text.bytes().all(|byte| byte.is_ascii_alphanumeric())
+            && text.bytes().any(|byte| byte.is_ascii_alphabetic())
+    };
+    match target.kind {
+        TargetKind::Collection => Some(true),
+        TargetKind::Member => Some(false),
+        // The user asks for the collection's own file.
+        _ if target.output_path.as_deref().and_then(Path::to_str).is_some_and(has_suffix) => {
+            Some(false)
+        }
+        _ if has_suffix(&target.name) => Some(true),
+        _ if target.name.rsplit_once('.').is_some_and(|(_, end)| is_extension(end)) => Some(false),
+        _ => None,
+    }
+}
+
+impl Operations {
+    /// Returns the collection that the complete content of `target` is, if it is one.
+    pub(super) fn read_collection(
+        &self,
+        target: &Target,
+        size: u64,
+    ) -> Result<Option<Collection>, Error> {
+        let has_magic = || self.read_header(&target.hash).starts_with(COLLECTION_MAGIC);
+        if !expects_collection(target).unwrap_or_else(has_magic) {
+            return Ok(None);
+        }
+        Collection::check_size(size)?;
+        let bytes =
+            self.read_content(&target.hash, size).add_context("read", self.directory.path())?;
+        if blake3::hash(&bytes) != target.hash.0 {
+            let held = self.library.find_file(&target.hash);
+            held.into_iter().for_each(|held| self.library.report_corruption(&held.path));
+            return Err(Error::ContentMismatch);
+        }
+        Ok(Some(Collection::parse(&bytes)?))
+    }
+
+    /// Returns the first bytes of the complete content of `hash`, unverified, or none on an error.
+    pub(super) fn read_header(&self, hash: &ContentHash) -> Vec<u8> {
+        self.read_content(hash, vesna_proto::CHUNK_LEN as u64).unwrap_or_default()
+    }
+
+    /// Reads up to `max_len` bytes from the copy that `recover` has found complete.
+    fn read_content(&self, hash: &ContentHash, max_len: u64) -> io::Result<Vec<u8>> {
+        if let Some(bytes) = self.library.read_collection(hash) {
+            return Ok(bytes);
+        }
+        let mut bytes = Vec::new();
+        let partial_path = PartialPaths::new(&self.directory, hash).content;
+        if let Some(held) = self.library.find_file(hash) {
+            File::open(held.path)?.take(max_len).read_to_end(&mut bytes)?;
+        } else if partial_path.exists() {
+            partial::merge_last_chunk(&self.directory, hash)?;
+            let content = ContentFile::open_for_reading(&partial_path, self.directory.cipher())?;
+            content.into_reader(max_len).read_to_end(&mut bytes)?;
+        }
+        Ok(bytes)
+    }
+}
