@@ -5,9 +5,12 @@ use std::hash::BuildHasher;
 use foldhash::quality::FixedState;
 use serde::Serialize;
 use vesna_proto::Lane;
-use vesna_proto::wire::{CellHeader, Channel, Kind, Query, SearchMessage};
+use vesna_proto::wire::{CellHeader, Channel, Kind, Query, Route, SearchMessage};
 
 use crate::NodeId;
+
+/// The bytes of the reverse route and the marks, which change at every hop.
+const BODY_OFFSET: usize = Route::LEN + 3;
 
 /// A message on a link, with ground truth that no real node has.
 #[derive(Clone, Debug)]
@@ -86,9 +89,9 @@ impl Message {
     /// Returns a value that identifies a cell or an error at every hop.
     pub fn get_fingerprint(&self) -> Option<u64> {
         let CellHeader { kind, label, counter, rest, .. } = self.parse_header()?;
-        // The hits of a query differ only in their bodies, which end in an authentication tag.
-        let tag = kind.and(rest.last_chunk::<8>());
-        Some(FixedState::default().hash_one((self.get_kind(), label, counter, tag)))
+        // The hits of a query differ only in their bodies, which start with a key.
+        let body_start = kind.and(rest.get(BODY_OFFSET..BODY_OFFSET + 8));
+        Some(FixedState::default().hash_one((self.get_kind(), label, counter, body_start)))
     }
 
     /// Decodes a message of the Search lane.
