@@ -89,8 +89,43 @@ A TCP upload keeps a deep buffer full whatever we do, and a delay-based sender t
 | Also decay by 2% an epoch, to 60% of the last cut | 10, 2, 1 | |
 | Also decay, to 60% of the peak | 20, 7, 4 | Chosen. |
 
-The rows span other changes, so only their large differences mean anything. The household gets about 70% of its line. A fair half for
-the node would need a mode that competes by loss and fills the modem's buffer, which was not built.
+The rows span other changes, so only their large differences mean anything. With the last one the controller yielded twice: the
+capacity decayed to 60%, and draining halved that.
+
+It now counts the epochs in which the uplink's queue does not shrink although the rate is reduced. After 15 it keeps 60% of the peak.
+A queue of its own shrinks in those epochs, so a line that falls to half is not taken for competition: its queue stayed at 16 to
+34 ms (p95), as before. The one loss is ADSL 0.8 throttled to a fifth, where searches alone nearly fill the line: 194 to 302 ms.
+
+| Goodput / TCP's share | Cable 12 | Mobile 12 | Mobile 3 | ADSL 2.6 | ADSL 0.8 |
+| --- | --- | --- | --- | --- | --- |
+| Yielding, searches up to 40% of the line | 22 / 73 | 26 / 67 | 8 / 68 | 4 / 73 | 1 / 78 |
+| Competing, the same searches | 43 / 49 | 39 / 52 | 29 / 45 | 25 / 46 | 13 / 46 |
+| Competing, searches about 10% of a weak line, without the decay | 43 / 51 | 42 / 53 | 45 / 45 | 45 / 44 | 34 / 45 |
+
+On fiber with a 20 ms buffer TCP gets 19 to 24%, as before. Its losses there look like random loss to us, and that is not solved.
+
+## Which special cases are needed
+
+Ten special cases could be disabled without a test failing. We disabled each in turn over the whole benchmark. Four showed nothing
+until we wrote the case that they exist for. Each that remains has a test in `tests/virtual_time/rates/mechanisms.rs`.
+
+| Without | Case | With | Without |
+| --- | --- | --- | --- |
+| Learning the jitter | Line use under 15 ms spikes, mobile 12 | 87 | 46 |
+| Learning the random loss | Goodput at 6% loss, fiber 40 | 87 | 37 |
+| Overflow without delay | Estimate after a throttle to half, fiber 40 | 111 | 148 |
+| The pause | Queue after four minutes, ADSL 2.6 | 14 ms | 40 ms |
+| Taking back 2% | Queue p95 under bursts, cable | 9 ms | 20 ms |
+| Slow growth near the peak | Queue p95 under 15 ms spikes, mobile 3 | 57 ms | 205 ms |
+| A second link's confirmation | Least uplink estimate while one friend's downlink dips, cable | 101 | 1 |
+| Returning a link's share | The link's estimate 10 s after that, cable | 102 | 20 |
+| The decay under a static queue | No case differed by more than the seeds do | | Deleted |
+| Sending links in random order | The same; the other fixes for short buffers had made it redundant | | Deleted |
+
+## Probes under a limit
+
+A probe was sized by the line and not by the owner's limit. On fiber limited to 1 Mbit/s, the first second carried 3.0 Mbit. A probe
+now has at most 100 ms of the limit, and its result counts as final: a rate above the limit need not be exact.
 
 ## On real processes
 

@@ -49,11 +49,6 @@ const MAX_FOREIGN_EXCESS: f64 = 0.25;
 /// The steep steps in a row that show a lower capacity while we send far below the estimate.
 const MIN_STEEP_STEP_COUNT: u8 = 3;
 
-/// A long queue that does not shrink means that the capacity is too high, or that the queue is not
-/// ours. So the capacity decays by this factor per epoch, but only to a share of the peak.
-const STATIC_DECAY: f64 = 0.98;
-const MIN_STATIC_SHARE: f64 = 0.6;
-
 /// The growth per epoch is slow for the first epochs after a queue, and then accelerates. It stays
 /// slow near the peak, where the limit probably is, because feedback is several epochs late.
 const MIN_GROWTH: f64 = 0.005;
@@ -295,13 +290,10 @@ impl RateController {
 
     fn handle_queue(&mut self, sample: Sample, overflow: Option<Overflow>, min_len: f64) {
         let is_draining = self.get_rate() < 0.9 * self.capacity;
-        let last_delay = std::mem::replace(&mut self.queue_delay, sample.delay);
-        let had_queue = last_delay > 0.0;
-        if is_draining && sample.delay > 0.95 * last_delay {
-            self.lower_capacity((STATIC_DECAY * self.capacity).max(MIN_STATIC_SHARE * self.peak));
-        }
+        let had_queue = std::mem::replace(&mut self.queue_delay, sample.delay) > 0.0;
         if !had_queue && self.quiet_epoch_count < SETTLED_EPOCH_COUNT {
-            // A short burst ends before its queue can be measured, so it takes back the growth.
+            // A short burst ends before its queue can be measured, so the capacity loses the
+            // growth of four epochs.
             self.lower_capacity(self.capacity * (1.0 - 4.0 * MIN_GROWTH));
         }
         if let Some(overflow) = overflow.filter(|it| !is_draining || it.loss > MAX_FOREIGN_EXCESS) {

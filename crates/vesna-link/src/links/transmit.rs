@@ -6,7 +6,6 @@
 
 use std::time::Instant;
 
-use rand::seq::SliceRandom;
 use vesna_proto::Lane;
 
 use super::{Links, MessageSource};
@@ -48,8 +47,6 @@ impl Links {
         {
             connection.send_probe(now, socket, context);
         }
-        // A link that always left last would take all of the loss when a burst overflows the modem.
-        connections.shuffle(&mut context.rng);
         let mut budget =
             context.uplink.pacer.get_bulk_budget().saturating_sub(used.min(queued_len));
         for connection in &mut connections {

@@ -6,6 +6,9 @@ use vesna_link::RateLimits;
 
 use crate::network::{Line, Star};
 
+mod experiments;
+mod mechanisms;
+
 const FRIENDS: [Line; 4] = [Line::FIBER, Line::ADSL, Line::CABLE, Line::MOBILE];
 
 fn start_star(line: Line) -> Star {
