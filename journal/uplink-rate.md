@@ -92,7 +92,7 @@ A TCP upload keeps a deep buffer full whatever we do, and a delay-based sender t
 The rows span other changes, so only their large differences mean anything. With the last one the controller yielded twice: the
 capacity decayed to 60%, and draining halved that.
 
-It now counts the epochs in which the uplink's queue does not shrink although the rate is reduced. After 15 it keeps 60% of the peak.
+It now counts the epochs in which the uplink's queue does not shrink although the rate is reduced. After 15 it keeps a share of the peak.
 A queue of its own shrinks in those epochs, so a line that falls to half is not taken for competition: its queue stayed at 16 to
 34 ms (p95), as before. The one loss is ADSL 0.8 throttled to a fifth, where searches alone nearly fill the line: 194 to 302 ms.
 
@@ -101,7 +101,9 @@ A queue of its own shrinks in those epochs, so a line that falls to half is not 
 | Yielding, searches up to 40% of the line | 22 / 73 | 26 / 67 | 8 / 68 | 4 / 73 | 1 / 78 |
 | Competing, the same searches | 43 / 49 | 39 / 52 | 29 / 45 | 25 / 46 | 13 / 46 |
 | Competing, searches about 10% of a weak line, without the decay | 43 / 51 | 42 / 53 | 45 / 45 | 45 / 44 | 34 / 45 |
+| **The same with 56% of the peak** | 41 / 51 | 40 / 55 | 44 / 46 | 45 / 46 | 32 / 48 |
 
+The middle rows keep 60%, at which TCP fell below 40% on mobile 3 for three of five seeds after the link layer changed.
 On fiber with a 20 ms buffer TCP gets 19 to 24%, as before. Its losses there look like random loss to us, and that is not solved.
 
 ## Which special cases are needed

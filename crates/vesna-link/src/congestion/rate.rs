@@ -37,7 +37,7 @@ const MIN_DRAIN_FACTOR: f64 = 0.5;
 const FOREIGN_QUEUE_EPOCH_COUNT: u8 = 15;
 
 /// The share of the peak that is the lowest rate while such a queue stands.
-const COMPETING_SHARE: f64 = 0.6;
+const COMPETING_SHARE: f64 = 0.56;
 
 /// After this many epochs the rate is reduced again, in case the queue has become our own.
 const MAX_COMPETING_EPOCH_COUNT: u8 = 250;
