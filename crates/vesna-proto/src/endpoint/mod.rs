@@ -192,7 +192,7 @@ impl<S: Storage> Endpoint<S> {
             self.searcher.handle_entry_lost(now, link);
         }
         for &link in usable.iter().filter(|link| !self.usable_entries.contains(link)) {
-            scheduler.add_link(now, link, rng.random());
+            scheduler.add_link(link, rng.random());
             scheduler
                 .set_link_rate(link, self.link_rates.get(&link).copied().unwrap_or(f64::INFINITY));
             self.downloads.handle_link_up(now);

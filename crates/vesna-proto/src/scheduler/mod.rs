@@ -18,6 +18,8 @@ use crate::{BreakReason, CHUNK_LEN, Lane, LinkId, MAX_MESSAGE_LEN, MAX_QUEUE_DEL
 mod hit_queue;
 mod queue;
 mod shedder;
+#[cfg(test)]
+mod tests;
 mod usage;
 
 /// The bytes of all queues together.
@@ -102,14 +104,14 @@ impl Scheduler {
         }
     }
 
-    pub(crate) fn add_link(&mut self, now: Time, id: LinkId, seed: u64) {
+    pub(crate) fn add_link(&mut self, id: LinkId, key: u128) {
         self.links.push(LinkQueues {
             id,
             queues: Default::default(),
             start_tags: [0.0; 2],
             hits: HitQueue::default(),
             errors: VecDeque::new(),
-            shedder: Shedder::new(now, seed),
+            shedder: Shedder::new(key),
             rate: f64::INFINITY,
             usage: Usage::new(),
         });
@@ -181,11 +183,12 @@ impl Scheduler {
         };
         for link in self.links.iter_mut().filter(is_affected) {
             link.shedder.update(now, link.queues.iter().all(FairQueue::is_empty));
+            let other_link = if link.id == next { arrival } else { next };
             // An open that waited and was dropped would leave its sender without a reason.
             let is_backlogged = cell.kind == Kind::Open
                 && link.queues[Class::Control as usize].get_queued_bytes()
                     > link.compute_limit(now, Class::Control, self.uplink_rate) / 2;
-            if is_backlogged || !link.shedder.is_admitted(cell) {
+            if is_backlogged || !link.shedder.is_admitted(other_link, cell) {
                 return Err(BreakReason::Congested);
             }
         }
@@ -209,7 +212,7 @@ impl Scheduler {
         let mut dropped_count = 0;
         let limit = link.compute_limit(now, class, uplink_rate);
         while link.queues[class as usize].get_queued_bytes() > limit {
-            link.drop_cell(class);
+            link.drop_cell(now, class);
             dropped_count += 1;
         }
         // The small queues have limits of their own, so only data gives way to the total.
@@ -222,7 +225,7 @@ impl Scheduler {
                 .filter(|link| get_bulk_bytes(link) > 0)
                 .max_by_key(get_bulk_bytes)
         {
-            link.drop_cell(Class::Bulk);
+            link.drop_cell(now, Class::Bulk);
             dropped_count += 1;
         }
         self.dropped_count += dropped_count;
@@ -279,14 +282,17 @@ impl Scheduler {
             link.errors.retain(|(queued_at, _)| now - *queued_at < MAX_QUEUE_DELAY);
             self.dropped_count += link.hits.drop_expired(now);
             for class in Class::ALL {
-                let (dropped_count, starved_count) = link.queues[class as usize].drop_expired(now);
-                self.dropped_count += dropped_count;
-                link.shedder.record_starved(class, starved_count);
+                let on_starved = |arrival| link.shedder.record_starved(now, class, arrival);
+                self.dropped_count += link.queues[class as usize].drop_expired(now, on_starved);
             }
+            link.shedder.update(now, link.queues.iter().all(FairQueue::is_empty));
+            link.usage.update_count(now);
         }
+        self.usage.update_count(now);
         let has_errors = self.links.iter().any(|link| !link.errors.is_empty());
         let is_busy = has_errors || self.get_queued_bytes() > 0;
-        self.expire_at = is_busy.then_some(now + EXPIRY_INTERVAL);
+        let interval = if is_busy { EXPIRY_INTERVAL } else { MAX_QUEUE_DELAY };
+        self.expire_at = (is_busy || self.has_load_state()).then_some(now + interval);
     }
 
     pub(crate) fn poll_timeout(&self, now: Time) -> Option<Time> {
@@ -311,6 +317,12 @@ impl Scheduler {
         self.dropped_count
     }
 
+    /// Returns whether anything still derives from the labels or arrival links of past cells.
+    fn has_load_state(&self) -> bool {
+        !self.usage.is_empty()
+            || self.links.iter().any(|link| !link.usage.is_empty() || !link.shedder.is_empty())
+    }
+
     fn pop_error(&mut self, is_ready: &dyn Fn(LinkId) -> bool) -> Option<(LinkId, Vec<u8>)> {
         let link =
             self.links.iter_mut().find(|link| !link.errors.is_empty() && is_ready(link.id))?;
@@ -331,7 +343,7 @@ impl Scheduler {
         let rate = self.usage.estimate_initial_rate(now, self.uplink_rate);
         let rate = rate.min(link.usage.estimate_initial_rate(now, link.rate));
         cell.marks.record_hop(rate, Duration::ZERO);
-        link.shedder.record_sent(Class::Control);
+        link.shedder.record_sent(now, Class::Control, link.id);
         Some((link.id, cell.encode()))
     }
 
@@ -349,11 +361,11 @@ impl Scheduler {
 
         let link = &mut self.links[link_index];
         let weight = link.queues[index].get_weight();
-        let (queue_delay, mut cell) = link.queues[index].pop(now)?;
+        let (queue_delay, arrival, mut cell) = link.queues[index].pop(now)?;
         // A link that was idle or blocked gains no credit for that time.
         self.virtual_times[index] = self.virtual_times[index].max(link.start_tags[index]);
         link.start_tags[index] = self.virtual_times[index] + cell.get_encoded_len() as f64 / weight;
-        link.shedder.record_sent(class);
+        link.shedder.record_sent(now, class, arrival);
         match class {
             Class::Bulk => {
                 // On a fast link, memory runs out long before cells are late. So above half of
@@ -395,8 +407,9 @@ impl LinkQueues {
         }
     }
 
-    fn drop_cell(&mut self, class: Class) {
-        let is_starved = self.queues[class as usize].drop_from_longest();
-        self.shedder.record_starved(class, is_starved.into());
+    fn drop_cell(&mut self, now: Time, class: Class) {
+        if let Some(arrival) = self.queues[class as usize].drop_from_longest() {
+            self.shedder.record_starved(now, class, arrival);
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! One link's queue of cells: weighted fair queueing that remembers nothing once it is empty.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use crate::wire::{Cell, Label};
@@ -53,45 +53,53 @@ impl FairQueue {
         self.queued_bytes += len;
     }
 
-    /// Removes the next cell, and returns it with the time that it waited.
-    pub(super) fn pop(&mut self, now: Time) -> Option<(Duration, Cell)> {
+    /// Removes the next cell, and returns it with the time that it waited and its arrival link.
+    pub(super) fn pop(&mut self, now: Time) -> Option<(Duration, LinkId, Cell)> {
         let flows = self.flows.iter().enumerate();
         let (index, _) = flows.min_by(|(_, a), (_, b)| a.finish_tag.total_cmp(&b.finish_tag))?;
         let flow = &mut self.flows[index];
         let (queued_at, cell) = flow.cells.pop_front()?;
         let len = cell.get_encoded_len();
+        let (arrival, weight) = (flow.arrival, flow.weight);
         flow.has_sent = true;
         self.queued_bytes -= len;
         self.virtual_time = flow.finish_tag;
         if flow.cells.is_empty() {
             self.flows.swap_remove(index);
         } else {
-            let (arrival, weight) = (flow.arrival, flow.weight);
             self.flows[index].finish_tag += self.compute_cost(arrival, len, weight);
         }
-        Some((now - queued_at, cell))
+        Some((now - queued_at, arrival, cell))
     }
 
-    /// Drops the newest cell of the longest flow, and returns whether that starved the flow.
+    /// Drops the newest cell of the longest flow from the arrival link that has the most cells, so
+    /// that a friend's many short flows displace only each other. Among equals, the flow that is
+    /// due last loses.
     ///
-    /// Among equals, the flow that is due last loses.
-    pub(super) fn drop_from_longest(&mut self) -> bool {
-        let longest = self.flows.iter_mut().enumerate().max_by(|(_, a), (_, b)| {
+    /// Returns that link if the drop starved the flow.
+    pub(super) fn drop_from_longest(&mut self) -> Option<LinkId> {
+        let mut cell_counts: BTreeMap<LinkId, usize> = BTreeMap::new();
+        for flow in &self.flows {
+            *cell_counts.entry(flow.arrival).or_default() += flow.cells.len();
+        }
+        let (arrival, _) = cell_counts.into_iter().max_by_key(|&(_, count)| count)?;
+        let flows = self.flows.iter_mut().enumerate().filter(|(_, flow)| flow.arrival == arrival);
+        let (index, flow) = flows.max_by(|(_, a), (_, b)| {
             a.cells.len().cmp(&b.cells.len()).then(a.finish_tag.total_cmp(&b.finish_tag))
-        });
-        let Some((index, flow)) = longest else { return false };
-        let len = flow.cells.pop_back().map_or(0, |(_, cell)| cell.get_encoded_len());
-        self.queued_bytes -= len;
+        })?;
+        self.queued_bytes -= flow.cells.pop_back()?.1.get_encoded_len();
         let is_starved = flow.is_starved();
         if flow.cells.is_empty() {
             self.flows.swap_remove(index);
         }
-        is_starved
+        is_starved.then_some(arrival)
     }
 
-    /// Drops the cells that have waited too long. Returns their number and that of starved flows.
-    pub(super) fn drop_expired(&mut self, now: Time) -> (u64, u32) {
-        let (mut dropped_count, mut starved_count) = (0, 0);
+    /// Drops the cells that have waited too long, and returns their number.
+    ///
+    /// Calls `on_starved` with the arrival link of each flow that is starved by that.
+    pub(super) fn drop_expired(&mut self, now: Time, mut on_starved: impl FnMut(LinkId)) -> u64 {
+        let mut dropped_count = 0;
         self.flows.retain_mut(|flow| {
             while let Some((_, cell)) =
                 flow.cells.pop_front_if(|(queued_at, _)| now - *queued_at >= MAX_QUEUE_DELAY)
@@ -99,10 +107,13 @@ impl FairQueue {
                 self.queued_bytes -= cell.get_encoded_len();
                 dropped_count += 1;
             }
-            starved_count += u32::from(flow.is_starved());
+            if flow.is_starved() {
+                on_starved(flow.arrival);
+            }
             !flow.cells.is_empty()
         });
-        (dropped_count, starved_count)
+        debug_assert_eq!(self.flows.is_empty(), self.queued_bytes == 0);
+        dropped_count
     }
 
     pub(super) fn is_empty(&self) -> bool {

@@ -1,13 +1,13 @@
 //! Shedding whole circuits from an overloaded link, without a list of them.
 
-use std::hash::BuildHasher;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use foldhash::quality::FixedState;
+use siphasher::sip::SipHasher13;
 
 use super::Class;
-use crate::Time;
 use crate::wire::Cell;
+use crate::{LinkId, Time};
 
 /// About one round trip, the time that circuits need to slow down by themselves.
 const UPDATE_INTERVAL: Duration = Duration::from_secs(2);
@@ -31,52 +31,84 @@ const MIN_THRESHOLD: f64 = 1e-4;
 /// Admits the circuits whose rank is below a threshold that follows the load.
 ///
 /// The rank is a keyed hash of the label, so all cells of a circuit get the same answer. A circuit
-/// with a low weight has other routes beside it, and meets a lower threshold.
+/// with a low weight has other routes beside it, and meets a lower threshold. Each link on which
+/// data arrives has its own threshold, so one friend's cells shed no circuit of another friend.
 pub(super) struct Shedder {
-    hasher: FixedState,
-    threshold: f64,
-    tally: Tally,
+    hasher: SipHasher13,
+    /// For the arrival links that have lately sent data, or that are being shed.
+    thresholds: BTreeMap<LinkId, Threshold>,
+    /// When a cell of any class was last sent.
+    sent_at: Option<Time>,
+}
+
+struct Threshold {
+    value: f64,
+    /// The data cells that were sent since the last update, and in the interval before it.
+    sent_count: u32,
     previous_sent_count: u32,
+    /// The flows of data that have since left the queue without sending a cell.
+    starved_count: u32,
     updated_at: Time,
 }
 
-/// What has happened since the last update.
-#[derive(Default)]
-struct Tally {
-    /// The data cells that were sent.
-    sent_count: u32,
-    /// The flows of data that left the queue without sending a cell.
-    starved_count: u32,
-    /// Whether a cell of any class was sent.
-    is_alive: bool,
-}
-
 impl Shedder {
-    pub(super) fn new(now: Time, seed: u64) -> Self {
-        let (hasher, tally) = (FixedState::with_seed(seed), Tally::default());
-        Self { hasher, threshold: 1.0, tally, previous_sent_count: 0, updated_at: now }
+    pub(super) fn new(key: u128) -> Self {
+        let hasher = SipHasher13::new_with_key(&key.to_be_bytes());
+        Self { hasher, thresholds: BTreeMap::new(), sent_at: None }
     }
 
-    pub(super) fn is_admitted(&self, cell: &Cell) -> bool {
-        let rank = (self.hasher.hash_one(cell.label) >> 11) as f64 / (1u64 << 53) as f64;
-        rank < self.threshold.powi(1 + i32::from(cell.marks.get_weight_class()))
+    /// Returns whether the circuit of `cell`, whose data arrives on `arrival`, may use this link.
+    pub(super) fn is_admitted(&self, arrival: LinkId, cell: &Cell) -> bool {
+        self.thresholds.get(&arrival).filter(|it| it.value < 1.0).is_none_or(|threshold| {
+            let rank = self.hasher.hash(&cell.label.to_be_bytes()) as f64 / u64::MAX as f64;
+            rank < threshold.value.powi(1 + i32::from(cell.marks.get_weight_class()))
+        })
     }
 
-    pub(super) fn record_sent(&mut self, class: Class) {
-        self.tally.is_alive = true;
-        self.tally.sent_count = self.tally.sent_count.saturating_add((class == Class::Bulk).into());
-    }
-
-    pub(super) fn record_starved(&mut self, class: Class, flow_count: u32) {
+    pub(super) fn record_sent(&mut self, now: Time, class: Class, arrival: LinkId) {
+        self.sent_at = Some(now);
         if class == Class::Bulk {
-            self.tally.starved_count += flow_count;
+            self.get_threshold(now, arrival).sent_count += 1;
         }
     }
 
-    /// Lowers the threshold to the share of circuits that the link has served, or raises it.
+    pub(super) fn record_starved(&mut self, now: Time, class: Class, arrival: LinkId) {
+        if class == Class::Bulk {
+            self.get_threshold(now, arrival).starved_count += 1;
+        }
+    }
+
+    /// Moves the thresholds, and forgets the arrival links that need none.
     pub(super) fn update(&mut self, now: Time, is_idle: bool) {
+        self.thresholds.retain(|_, threshold| {
+            let is_alive = self.sent_at >= Some(threshold.updated_at);
+            threshold.update(now, is_idle, is_alive);
+            threshold.value < 1.0
+                || threshold.sent_count + threshold.previous_sent_count + threshold.starved_count
+                    > 0
+        });
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.thresholds.is_empty()
+    }
+
+    fn get_threshold(&mut self, now: Time, arrival: LinkId) -> &mut Threshold {
+        self.thresholds.entry(arrival).or_insert(Threshold {
+            value: 1.0,
+            sent_count: 0,
+            previous_sent_count: 0,
+            starved_count: 0,
+            updated_at: now,
+        })
+    }
+}
+
+impl Threshold {
+    /// Lowers the value to the share of circuits that the link has served, or raises it.
+    fn update(&mut self, now: Time, is_idle: bool, is_alive: bool) {
         let interval_count = (now - self.updated_at).div_duration_f64(UPDATE_INTERVAL);
-        let Tally { sent_count, starved_count, is_alive } = self.tally;
+        let Self { sent_count, starved_count, .. } = *self;
         // A link that gets a small share of a slow uplink needs longer to show its overload.
         let is_undecided = (1..MIN_STARVED_COUNT).contains(&starved_count);
         if interval_count < if is_undecided { MAX_INTERVAL_COUNT } else { 1.0 } {
@@ -90,8 +122,8 @@ impl Shedder {
         } else {
             (if is_idle { IDLE_GROWTH } else { BUSY_GROWTH }).powf(interval_count)
         };
-        self.threshold = (self.threshold * factor).clamp(MIN_THRESHOLD, 1.0);
+        self.value = (self.value * factor).clamp(MIN_THRESHOLD, 1.0);
         self.previous_sent_count = if interval_count < 2.0 { sent_count } else { 0 };
-        (self.tally, self.updated_at) = (Tally::default(), now);
+        (self.sent_count, self.starved_count, self.updated_at) = (0, 0, now);
     }
 }

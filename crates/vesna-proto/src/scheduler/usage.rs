@@ -33,6 +33,11 @@ impl Usage {
 
     pub(super) fn record_bytes(&mut self, now: Time, len: usize) {
         self.sent.record(now, len);
+        self.update_count(now);
+    }
+
+    /// Ends the counting interval if it is over. An idle line so forgets its labels.
+    pub(super) fn update_count(&mut self, now: Time) {
         if now - self.counted_at >= COUNT_INTERVAL {
             let empty_share = f64::from(self.label_bits.count_zeros()).max(0.1) / BIT_COUNT;
             let is_recent = now - self.counted_at < 2 * COUNT_INTERVAL;
@@ -43,6 +48,10 @@ impl Usage {
 
     pub(super) fn record_circuit(&mut self, label: Label) {
         self.label_bits |= 1 << (label % Label::from(u128::BITS));
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.label_bits == 0 && self.circuit_count == 0.0
     }
 
     pub(super) fn get_rate(&self, now: Time) -> f64 {

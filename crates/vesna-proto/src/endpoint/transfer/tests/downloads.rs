@@ -5,7 +5,7 @@ use crate::tree::count_chunks;
 use crate::wire::{Kind, RouteError};
 use crate::{
     BreakReason, CHUNK_LEN, ChunkSet, ContentHash, DownloadError, Event, FileInfo, Resume,
-    StallReason, Time,
+    StallReason,
 };
 
 fn create_hash(index: u16) -> ContentHash {
@@ -108,7 +108,7 @@ fn own_link_that_goes_down_breaks_the_circuit_and_starts_a_locator_at_once() {
     start_slow_download(&mut testbed);
     testbed.locators.clear();
     let other_link = crate::LinkId::from_bytes([2; 6]);
-    testbed.downloader.scheduler.add_link(Time::ZERO, other_link, 0);
+    testbed.downloader.scheduler.add_link(other_link, 0);
     testbed.downloader.scheduler.remove_link(LINK);
     testbed.run_for(0.3);
     assert_eq!(list_breaks(&testbed.downloader.events), [BreakReason::LinkDown]);

@@ -41,7 +41,7 @@ impl Node {
         let mut router = Router::new(KeyRing::generate(&mut rng), Domain::Endpoint, &tuning);
         router.add_link(LINK);
         let mut scheduler = Scheduler::new();
-        scheduler.add_link(Time::ZERO, LINK, seed);
+        scheduler.add_link(LINK, seed.into());
         scheduler.set_uplink_rate(2.5e6, tuning.hit_share);
         let (storage, events, outbox) = (Default::default(), VecDeque::new(), DelayQueue::new());
         let (entries, work) = (Entries::default(), WorkBudget::new(&tuning));

@@ -1,0 +1,126 @@
+//! One link of 8 Mbit/s, and the circuits of two friends.
+
+use std::time::Duration;
+
+use super::Scheduler;
+use crate::route::Route;
+use crate::wire::{Body, Cell, Kind, Label, Marks, Routed};
+use crate::{CHUNK_LEN, Lane, LinkId, Time};
+
+const NEXT: LinkId = LinkId::from_bytes([2; LinkId::LEN]);
+const HONEST: LinkId = LinkId::from_bytes([4; LinkId::LEN]);
+const FLOODER: LinkId = LinkId::from_bytes([6; LinkId::LEN]);
+
+/// The link sends one cell in each tick.
+const TICK: Duration = Duration::from_millis(16);
+const TICKS_PER_S: u64 = 62;
+
+struct Testbed {
+    now: Time,
+    scheduler: Scheduler,
+}
+
+fn create_cell(kind: Kind, label: Label) -> Cell {
+    let mut body = Body::with_capacity(CHUNK_LEN);
+    body.as_output().resize(if kind == Kind::Data { CHUNK_LEN } else { 500 }, 0);
+    let (forward, reverse) = (Route([0; Route::LEN]), Route([0; Route::LEN]));
+    Cell { kind, label, counter: 1, forward, reverse, marks: Marks::new(1.0), body }
+}
+
+impl Testbed {
+    fn new() -> Self {
+        let mut scheduler = Scheduler::new();
+        for link in [NEXT, HONEST, FLOODER] {
+            scheduler.add_link(link, 1);
+        }
+        scheduler.set_uplink_rate(1e6, 0.3);
+        Self { now: Time::ZERO, scheduler }
+    }
+
+    /// Returns whether the data cell is admitted.
+    fn push_data(&mut self, arrival: LinkId, label: Label) -> bool {
+        let cell = create_cell(Kind::Data, label);
+        let is_admitted = self.scheduler.check_admission(self.now, arrival, NEXT, &cell).is_ok();
+        if is_admitted {
+            self.scheduler.push_cell(self.now, arrival, NEXT, cell);
+        }
+        is_admitted
+    }
+
+    /// Lets one tick pass, and returns the cell that is sent if the link `is_ready`.
+    fn run_tick(&mut self, is_ready: bool) -> Option<Cell> {
+        self.now = self.now + TICK;
+        self.scheduler.handle_timeout(self.now);
+        let (link, message) = self.scheduler.poll_message(self.now, Lane::Bulk, &|_| is_ready)?;
+        self.scheduler.record_sent(self.now, link, message.len());
+        let Ok(Some(Routed::Cell(cell))) = Routed::decode(Lane::Bulk, message) else {
+            panic!("not a cell")
+        };
+        Some(cell)
+    }
+
+    /// Sends ten times the link's rate in cells with new labels.
+    fn flood_link(&mut self, duration_s: u64, is_ready: bool) {
+        for tick in 0..duration_s * TICKS_PER_S {
+            (0..10).for_each(|index| _ = self.push_data(FLOODER, 1000 + 10 * tick + index));
+            self.run_tick(is_ready);
+        }
+    }
+
+    /// Returns the percentage of labels whose requests are admitted, if `data_link` has the source.
+    fn count_admitted_percent(&mut self, data_link: LinkId) -> usize {
+        let is_admitted = |&label: &Label| {
+            let request = create_cell(Kind::Request, label);
+            self.scheduler.check_admission(self.now, NEXT, data_link, &request).is_ok()
+        };
+        (0..100).filter(is_admitted).count()
+    }
+}
+
+#[test]
+fn cells_with_random_labels_shed_and_displace_no_circuit_of_another_friend() {
+    let mut testbed = Testbed::new();
+    let (mut pushed_count, mut sent_count) = (0, 0);
+    for tick in 0..30 * TICKS_PER_S {
+        (0..10).for_each(|index| _ = testbed.push_data(FLOODER, 1000 + 10 * tick + index));
+        // Four circuits that send bursts, at a quarter of the link's rate together.
+        if tick % 64 == 0 && tick < 28 * TICKS_PER_S {
+            assert!((0..16).all(|index| testbed.push_data(HONEST, index % 4)));
+            pushed_count += 16;
+        }
+        sent_count += usize::from(testbed.run_tick(true).is_some_and(|cell| cell.label < 4));
+    }
+    assert_eq!(sent_count, pushed_count);
+    assert_eq!(testbed.count_admitted_percent(HONEST), 100);
+    assert!(testbed.count_admitted_percent(FLOODER) < 40);
+}
+
+#[test]
+fn stalled_link_sheds_nothing() {
+    let mut testbed = Testbed::new();
+    testbed.flood_link(5, false);
+    assert_eq!(testbed.count_admitted_percent(FLOODER), 100);
+}
+
+#[test]
+fn idle_scheduler_forgets_its_circuits_and_admits_all() {
+    let mut testbed = Testbed::new();
+    testbed.flood_link(10, true);
+    assert!(testbed.scheduler.has_load_state());
+    for _ in 0..20 * TICKS_PER_S {
+        testbed.run_tick(true);
+    }
+    assert!(!testbed.scheduler.has_load_state());
+    assert_eq!(testbed.scheduler.poll_timeout(testbed.now), None);
+    assert_eq!(testbed.count_admitted_percent(FLOODER), 100);
+}
+
+#[test]
+fn full_queue_is_marked_as_a_long_delay_before_its_cells_are_late() {
+    let mut testbed = Testbed::new();
+    testbed.scheduler.set_uplink_rate(1e9, 0.3);
+    testbed.scheduler.record_sent(Time::ZERO, NEXT, 100 << 20);
+    (0..1000).for_each(|label| _ = testbed.push_data(HONEST, label % 10));
+    let delay = testbed.run_tick(true).unwrap().marks.get_queue_delay();
+    assert!(delay > Duration::from_secs(1), "{delay:?}");
+}
