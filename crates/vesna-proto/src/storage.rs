@@ -22,7 +22,7 @@ pub trait Storage {
     /// number.
     fn find_by_terms(&mut self, terms: &[Term], limit: usize, seed: u64) -> Matches;
 
-    /// Returns whether anything is shared. If not, the entry sends no summaries.
+    /// Returns whether the user shares anything. If not, only a mirror gets summaries.
     fn has_files(&self) -> bool {
         true
     }

@@ -157,6 +157,10 @@ impl Storage for Store {
         merge_matches(shared, self.mirror.find_by_terms(terms, limit, seed), limit, seed)
     }
 
+    fn has_files(&self) -> bool {
+        self.library.has_files()
+    }
+
     fn find_by_locator(&mut self, locator: &Locator) -> Option<FileInfo> {
         self.library.find_by_locator(locator).or_else(|| self.mirror.find_by_locator(locator))
     }

@@ -69,6 +69,23 @@ impl HistoryEvent {
             | Self::NodeStats(NodeStats { t_s, .. }) => *t_s,
         }
     }
+
+    /// Returns the time of the event for changing it.
+    pub fn t_s_mut(&mut self) -> &mut f64 {
+        match self {
+            Self::Issued { t_s, .. }
+            | Self::Result { t_s, .. }
+            | Self::Progress { t_s, .. }
+            | Self::CircuitBroken { t_s, .. }
+            | Self::Completed { t_s, .. }
+            | Self::Failed { t_s, .. }
+            | Self::Unfinished { t_s, .. }
+            | Self::Fault { t_s, .. }
+            | Self::Crashed { t_s, .. }
+            | Self::StrayFile { t_s, .. }
+            | Self::NodeStats(NodeStats { t_s, .. }) => t_s,
+        }
+    }
 }
 
 /// One end of a fault's duration.

@@ -169,6 +169,15 @@ impl Action {
         }
     }
 
+    /// Returns the time of the action for changing it.
+    pub fn at_s_mut(&mut self) -> &mut f64 {
+        match self {
+            Self::Search(Search { at_s, .. })
+            | Self::Fetch(Fetch { at_s, .. })
+            | Self::Fault(Fault { at_s, .. }) => at_s,
+        }
+    }
+
     /// Returns the node that acts or fails.
     pub fn node(&self) -> NodeId {
         match self {

@@ -88,6 +88,12 @@ impl Disk {
         self.unshare_files(|copy| copy.is_downloaded);
     }
 
+    /// Stops sharing every file, and turns the mirror off.
+    pub fn remove_files(&mut self) {
+        *self.mirror = MemoryMirror::default();
+        self.unshare_files(|_| true);
+    }
+
     pub(crate) fn get_encoded_keys(&self) -> Option<&[u8]> {
         self.encoded_keys.as_deref()
     }

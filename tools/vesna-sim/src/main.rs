@@ -12,11 +12,13 @@ use indicatif::ProgressBar;
 use rayon::prelude::*;
 use vesna_proto::Tuning;
 use vesna_scenario::{HistoryEvent, Report, Scenario, write_history};
-use vesna_sim::{Network, Summary, mirror_model, parse_tuning};
+use vesna_sim::{Network, Replication, Summary, mirror_model, parse_tuning};
 
 /// Most messages are freed by another thread than the one that allocated them.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const SETTLING_STEP: Duration = Duration::from_secs(30);
 
 /// Runs the Vesna protocol on simulated networks, in seeded virtual time.
 #[derive(Parser)]
@@ -97,10 +99,21 @@ fn read_scenario(path: &Path) -> anyhow::Result<Scenario> {
     Scenario::read(BufReader::new(file)).with_context(|| path.display().to_string())
 }
 
-fn run_scenario(scenario: Scenario, tuning: &Tuning, seed: u64, progress: &ProgressBar) -> Run {
+fn run_scenario(mut scenario: Scenario, tuning: &Tuning, seed: u64, progress: &ProgressBar) -> Run {
+    let actions = std::mem::take(&mut scenario.actions);
     let mut network = Network::new(&scenario, tuning, seed);
+    if let Some(settle_s) = scenario.header.settle_s {
+        settle_mirrors(&mut network, &scenario, Duration::from_secs_f64(settle_s));
+    }
+    // The scenario's time 0 on the network's clock.
+    let origin_s = network.now().as_secs_f64();
+    for mut action in actions.iter().cloned() {
+        *action.at_s_mut() += origin_s;
+        network.schedule(action);
+    }
+    scenario.actions = actions;
     let advance = |network: &mut Network, end_s: f64| {
-        let end = Duration::from_secs_f64(end_s);
+        let end = Duration::from_secs_f64(origin_s + end_s);
         while network.now() < end {
             network.run_until(end.min(network.now() + Duration::from_secs(1)));
             progress.inc(1);
@@ -109,7 +122,22 @@ fn run_scenario(scenario: Scenario, tuning: &Tuning, seed: u64, progress: &Progr
     advance(&mut network, scenario.header.measure_from_s);
     network.reset_traffic();
     advance(&mut network, scenario.header.duration_s);
-    Run { history: network.collect_history(), summary: Summary::build(&network), scenario }
+    let mut history = network.collect_history();
+    history.iter_mut().for_each(|event| *event.t_s_mut() -= origin_s);
+    Run { history, summary: Summary::build(&network), scenario }
+}
+
+/// Lets the mirrors replicate until they are idle or `timeout` has passed, and prints their state.
+fn settle_mirrors(network: &mut Network, scenario: &Scenario, timeout: Duration) {
+    while network.now() < timeout {
+        network.run_until(timeout.min(network.now() + SETTLING_STEP));
+        let replication = Replication::measure(network, scenario);
+        eprintln!("replication {replication}");
+        if replication.is_settled() {
+            break;
+        }
+    }
+    network.reset_totals();
 }
 
 fn write_output(directory: &Path, runs: &[Run], report: &Report) -> anyhow::Result<()> {

@@ -65,6 +65,8 @@ impl Network {
                 let (line, tuning) = (scenario.lines[index], get_tuning(id));
                 let mut node = Node::new(id, line, links, share, tuning, seeds[index]);
                 node.set_entries(&entries[index]);
+                node.disk_mut().mirror.quota_bytes =
+                    scenario.mirror_bytes.get(&id).map_or(0, |&it| it);
                 node
             })
             .collect();
@@ -130,6 +132,12 @@ impl Network {
     pub fn reset_traffic(&mut self) {
         self.nodes.iter_mut().for_each(Node::reset_traffic);
         self.traffic_since = self.now;
+    }
+
+    /// Does the same, and also resets the totals of the history, to exclude settling.
+    pub fn reset_totals(&mut self) {
+        self.reset_traffic();
+        self.nodes.iter_mut().for_each(Node::reset_totals);
     }
 
     /// Returns the time that the nodes' [`Traffic`](crate::Traffic) covers.

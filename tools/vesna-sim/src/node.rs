@@ -250,6 +250,10 @@ impl Node {
         self.disk_mut().written_count = 0;
     }
 
+    pub(crate) fn reset_totals(&mut self) {
+        (self.earlier_sent_bytes, self.received_bytes) = (0, 0);
+    }
+
     pub(crate) fn schedule_action(&mut self, action: Action) {
         self.schedule(Duration::from_secs_f64(action.at_s()), Input::Action(Box::new(action)));
     }

@@ -12,6 +12,7 @@ use self::context::Resources;
 pub(crate) use self::context::{Context, Path, Payload, Transit};
 use self::entries::Entries;
 pub use self::entries::FriendInfo;
+use self::mirror::Agent;
 use self::search::{Responder, Searcher};
 use self::transfer::{Downloads, Uploads};
 pub(crate) use crate::delay_queue::DelayQueue;
@@ -31,6 +32,7 @@ pub(crate) struct Endpoint<S> {
     pub(crate) resources: Resources<S>,
     pub(crate) searcher: Searcher,
     pub(crate) downloads: Downloads,
+    pub(crate) mirror: Agent,
     responder: Responder,
     uploads: Uploads,
     /// The entries that are online. The scheduler has queues for exactly these.
@@ -55,6 +57,7 @@ impl<S: Storage> Endpoint<S> {
             },
             searcher: Searcher::default(),
             downloads: Downloads::new(),
+            mirror: Agent::new(),
             responder: Responder::new(),
             uploads: Uploads::new(),
             usable_entries: Vec::new(),
@@ -114,10 +117,17 @@ impl<S: Storage> Endpoint<S> {
                 if context.entries.get_active() == Some(link) =>
             {
                 for summary in summaries {
-                    if self.responder.handle_summary(context, &summary) {
+                    if self.mirror.handle_summary(context, &summary)
+                        || self.responder.handle_summary(context, &summary)
+                    {
                         context.entries.push_request(summary.serial);
                     }
                 }
+            }
+            Some(SearchMessage::Query(query))
+                if is_entry && Agent::SCOPES.contains(&query.body.scope) =>
+            {
+                self.mirror.handle_query(context, link, &query);
             }
             Some(SearchMessage::Query(query)) if is_entry => {
                 self.responder.handle_query(context, link, &query);
@@ -146,7 +156,9 @@ impl<S: Storage> Endpoint<S> {
 
     pub(crate) fn handle_timeout(&mut self, now: Time) {
         let Resources { entries, scheduler, storage, .. } = &mut self.resources;
-        entries.scopes = Responder::SCOPES.into_iter().filter(|_| storage.has_files()).collect();
+        let is_subscribed = self.mirror.is_mirror() || storage.has_files();
+        let scopes = Responder::SCOPES.into_iter().chain(Agent::SCOPES);
+        entries.scopes = scopes.filter(|_| is_subscribed).collect();
         entries.remove_expired(now);
         scheduler.handle_timeout(now);
         self.responder.handle_timeout(now);
@@ -158,6 +170,7 @@ impl<S: Storage> Endpoint<S> {
             self.searcher.send_locator(context, hash);
         }
         self.searcher.handle_timeout(context);
+        self.mirror.handle_timeout(context, self.downloads.count_circuits() > 0);
         self.release_cells(now);
     }
 
@@ -169,6 +182,7 @@ impl<S: Storage> Endpoint<S> {
             self.responder.poll_timeout(),
             self.downloads.poll_timeout(),
             self.uploads.poll_timeout(),
+            self.mirror.poll_timeout(),
         ];
         timeouts.into_iter().flatten().min()
     }
@@ -180,6 +194,7 @@ impl<S: Storage> Endpoint<S> {
         stats.queued_bytes += self.resources.scheduler.get_queued_bytes();
         stats.upload_count = self.uploads.count_open();
         stats.download_circuit_count = self.downloads.count_circuits();
+        self.mirror.add_stats(stats);
     }
 
     /// Follows a change of the list, of a link or of an entry's status.
@@ -227,6 +242,11 @@ impl<S: Storage> Endpoint<S> {
     fn deliver_cell(&mut self, now: Time, link: LinkId, origin: &Origin, cell: Cell) {
         let context = &mut self.resources.borrow_context(now);
         match cell.kind {
+            Kind::Hit if self.mirror.has_query(cell.label) => {
+                if context.router.is_issued_for(origin, &cell.label.to_be_bytes()) {
+                    self.mirror.handle_hit(context, link, cell);
+                }
+            }
             Kind::Hit => {
                 if context.router.is_issued_for(origin, &cell.label.to_be_bytes())
                     && let Some(source) = self.searcher.handle_hit(context, link, cell)
@@ -236,6 +256,9 @@ impl<S: Storage> Endpoint<S> {
             }
             Kind::Open | Kind::Request => {
                 self.uploads.handle_cell(context, link, origin, cell).ok();
+            }
+            Kind::Status | Kind::Data if self.mirror.transfers.has_circuit(cell.label) => {
+                self.mirror.transfers.handle_cell(context, link, origin, cell);
             }
             Kind::Status | Kind::Data => {
                 self.downloads.handle_cell(context, link, origin, cell).ok();
@@ -247,6 +270,7 @@ impl<S: Storage> Endpoint<S> {
     fn deliver_error(&mut self, now: Time, origin: Option<&Origin>, error: &RouteError) {
         let context = &mut self.resources.borrow_context(now);
         self.downloads.handle_error(context, origin, error).ok();
+        self.mirror.transfers.handle_error(context, origin, error);
         self.uploads.handle_error(context, origin, error).ok();
     }
 

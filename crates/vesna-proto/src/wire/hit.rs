@@ -6,7 +6,8 @@
 //! ```
 //!
 //! The texts are name, directory, title, artist, album and date, each after a length byte. If they
-//! do not fit, the longest are cut and end in an ellipsis. Bit 0 of the flags is *more*.
+//! do not fit, the longest are cut and end in an ellipsis. The flags are, from bit 0
+//! up, *more*, *fast* and *pending*.
 //!
 //! The holder's entry adds the padding, because a weak holder's uplink limits what it can answer.
 //! Beyond that entry, all hits have one length.
@@ -47,8 +48,27 @@ impl QueryKey {
 pub(crate) struct Hit {
     pub(crate) file: FileInfo,
     pub(crate) grant: Grant,
+    pub(crate) flags: HitFlags,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct HitFlags {
     /// Whether the source has matches that it did not send.
     pub(crate) has_more: bool,
+    /// For a survey: whether the source has a fast line.
+    pub(crate) is_fast: bool,
+    /// For a survey: whether the source is a mirror that is still downloading the file.
+    pub(crate) is_pending: bool,
+}
+
+impl HitFlags {
+    fn encode(self) -> u8 {
+        u8::from(self.has_more) | u8::from(self.is_fast) << 1 | u8::from(self.is_pending) << 2
+    }
+
+    pub(super) fn decode(bits: u8) -> Self {
+        Self { has_more: bits & 1 != 0, is_fast: bits & 2 != 0, is_pending: bits & 4 != 0 }
+    }
 }
 
 impl Hit {
@@ -95,7 +115,7 @@ impl Hit {
         let FileInfo { hash, size, tags, .. } = &self.file;
         let mut output = Vec::with_capacity(MAX_PLAINTEXT_LEN);
         self.grant.encode(&mut output);
-        output.push(self.has_more.into());
+        output.push(self.flags.encode());
         output.extend(hash.0);
         output.extend(size.to_be_bytes());
         output.extend(tags.duration_s.to_be_bytes());
@@ -116,7 +136,7 @@ impl Hit {
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(bytes);
         let grant = Grant::decode(&mut reader)?;
-        let has_more = reader.read_u8()? & 1 != 0;
+        let flags = HitFlags::decode(reader.read_u8()?);
         let hash = ContentHash(reader.read_array()?);
         let size = reader.read_u64()?;
         if size > MAX_FILE_SIZE {
@@ -131,7 +151,7 @@ impl Hit {
             date: reader.read_text()?,
             duration_s,
         };
-        Ok(Self { file: FileInfo { hash, name, directory, size, tags }, grant, has_more })
+        Ok(Self { file: FileInfo { hash, name, directory, size, tags }, grant, flags })
     }
 
     /// Returns whether a text was cut, so that the hit may lack a word that its file has.

@@ -47,6 +47,7 @@ impl Node {
 
     /// Ends the process without warning. Only its disk remains.
     pub fn kill(&mut self) {
+        self.disk_mut().mirror.discard_partials();
         self.process = Process::Stopped(self.disk_mut().clone());
         self.paused_until = Duration::ZERO;
         self.inbox.clear();

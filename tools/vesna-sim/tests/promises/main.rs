@@ -11,6 +11,7 @@ mod engine;
 mod flood;
 mod fuzz;
 mod integrity;
+mod mirrors;
 mod overload;
 mod participation;
 mod recorder;

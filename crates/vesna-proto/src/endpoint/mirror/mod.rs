@@ -10,6 +10,7 @@
 //!
 //! [`Policy`] makes the decisions. It is public so that a model can run it for millions of files.
 
+mod agent;
 mod demand;
 mod eviction;
 mod memory;
@@ -18,11 +19,14 @@ mod placement;
 mod policy;
 mod region;
 mod report;
+mod responder;
 mod storage;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod transfers;
 
+pub(crate) use agent::Agent;
 pub use memory::MemoryMirror;
 pub use pace::{Limits, Traffic};
 pub use policy::{Action, Environment, Policy};

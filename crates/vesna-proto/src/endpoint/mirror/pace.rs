@@ -31,11 +31,16 @@ pub(super) const AUDIT_INTERVAL: Duration = Duration::from_secs(600);
 /// How long others avoid a surveyed region: until the copies that it starts answer as pending.
 const EXCLUSION_TIME: Duration = ANSWER_TIMEOUT.saturating_add(Duration::from_secs(1));
 
-/// The most surveyed regions that are remembered.
-const MAX_EXCLUSION_COUNT: usize = 2048;
+/// A survey that is seen this soon after an own one was sent before the own one arrived there.
+const COLLISION_TIME: Duration = Duration::from_secs(3);
 
-/// The regions that are drawn in search of one that is not excluded.
-const MAX_DRAW_COUNT: usize = 4;
+/// How long and how many surveyed regions are remembered.
+const HISTORY_TIME: Duration = EXCLUSION_TIME.saturating_add(ANSWER_TIMEOUT);
+const MAX_HISTORY_LEN: usize = 4096;
+
+/// The extra depths of the regions that are drawn in search of one that is not excluded. The last
+/// keeps a mirror whose surveys are wider than the others' from starving.
+const DRAWS: [u8; 4] = [0, 0, 0, 1];
 
 /// A query of another node, as its summary describes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,8 +77,8 @@ pub(super) struct Pace {
     depth: u8,
     user_queries: RateMeter,
     mirror_floods: RateMeter,
-    /// The recently surveyed regions and when they expire, oldest first.
-    exclusions: VecDeque<(Time, Region)>,
+    /// The regions of other mirrors' recent surveys, and when each was seen, oldest first.
+    history: VecDeque<(Time, Region)>,
     found_work_at: Time,
     /// The least interval. It doubles when the budget is in use, and halves when it is not.
     backoff: Duration,
@@ -88,10 +93,10 @@ impl Pace {
             depth: limits.max_depth,
             user_queries: RateMeter::new(RATE_TIME_CONSTANT),
             mirror_floods: RateMeter::new(RATE_TIME_CONSTANT),
-            exclusions: VecDeque::new(),
+            history: VecDeque::new(),
             found_work_at: now,
             backoff: MIN_INTERVAL,
-            survey_at: now + draw_delay(2 * RATE_TIME_CONSTANT, rng),
+            survey_at: now + draw_delay(RATE_TIME_CONSTANT, rng),
             audit_at: now + draw_delay(AUDIT_INTERVAL, rng),
         }
     }
@@ -101,11 +106,12 @@ impl Pace {
             Traffic::Search | Traffic::Locator(_) => self.user_queries.record(now, 1),
             Traffic::Survey(_) | Traffic::Report => self.mirror_floods.record(now, 1),
         }
-        // One much wider survey must not exclude everything.
-        if let Traffic::Survey(region) = traffic
-            && region.depth() + 1 >= self.depth
-        {
-            self.exclude(now, region);
+        if let Traffic::Survey(region) = traffic {
+            self.remove_expired(now);
+            if self.history.len() == MAX_HISTORY_LEN {
+                self.history.pop_front();
+            }
+            self.history.push_back((now, region));
         }
     }
 
@@ -128,16 +134,20 @@ impl Pace {
         (1.0 - self.user_queries.get_rate(now) / PEAK_QUERY_RATE).max(0.0)
     }
 
-    /// Returns the center of the survey that is due, if any. `is_ready` says whether a copy could start.
+    /// Returns the center, depth and purpose of the survey that is due, if any.
+    ///
+    /// `is_ready` says whether a copy could start, and `own_regions` are being surveyed.
     pub(super) fn poll_survey(
         &mut self,
         now: Time,
         is_ready: bool,
+        own_regions: impl Iterator<Item = Region> + Clone,
         rng: &mut impl Rng,
-    ) -> Option<(Position, Purpose)> {
+    ) -> Option<(Position, u8, Purpose)> {
+        self.remove_expired(now);
         if now >= self.audit_at {
             self.audit_at = now + draw_delay(AUDIT_INTERVAL, rng);
-            return is_ready.then(|| (Position(rng.random()), Purpose::Audit));
+            return is_ready.then(|| (Position(rng.random()), self.depth, Purpose::Audit));
         }
         if now < self.survey_at {
             return None;
@@ -151,30 +161,39 @@ impl Pace {
         if !has_budget || !is_ready {
             return None;
         }
-        self.drop_expired_exclusions(now);
-        let center = (0..MAX_DRAW_COUNT).map(|_| Position(rng.random())).find(|&center| {
-            let region = Region::new(center, self.depth);
-            !self.exclusions.iter().any(|(_, other)| other.overlaps(region))
+        let recent = self.history.iter().rev().take_while(|(at, _)| now - *at < EXCLUSION_TIME);
+        let excluded = recent.map(|&(_, region)| region).chain(own_regions);
+        let mut draws = DRAWS.into_iter().map(|extra| (Position(rng.random()), self.depth + extra));
+        let (center, depth) = draws.find(|&(center, depth)| {
+            let region = Region::new(center, depth);
+            !excluded.clone().any(|other| other.overlaps(region) && is_similar(other, self.depth))
         })?;
-        self.exclude(now, Region::new(center, self.depth));
-        Some((center, Purpose::Repair))
+        Some((center, depth, Purpose::Repair))
+    }
+
+    /// Returns the regions in which other mirrors may have started copies that the own survey of
+    /// `region`, which ends at `now`, did not see as pending.
+    pub(super) fn list_collisions(&self, now: Time, region: Region) -> Vec<Region> {
+        let times = ANSWER_TIMEOUT - COLLISION_TIME..HISTORY_TIME;
+        (self.history.iter())
+            .filter(|(at, other)| times.contains(&(now - *at)) && other.overlaps(region))
+            .map(|&(_, other)| other)
+            .filter(|other| other.depth() + 1 >= region.depth())
+            .collect()
     }
 
     pub(super) fn poll_timeout(&self) -> Time {
         self.survey_at.min(self.audit_at)
     }
 
-    fn exclude(&mut self, now: Time, region: Region) {
-        self.drop_expired_exclusions(now);
-        if self.exclusions.len() == MAX_EXCLUSION_COUNT {
-            self.exclusions.pop_front();
-        }
-        self.exclusions.push_back((now + EXCLUSION_TIME, region));
+    fn remove_expired(&mut self, now: Time) {
+        while self.history.pop_front_if(|(at, _)| now - *at >= HISTORY_TIME).is_some() {}
     }
+}
 
-    fn drop_expired_exclusions(&mut self, now: Time) {
-        while self.exclusions.pop_front_if(|(expires_at, _)| *expires_at <= now).is_some() {}
-    }
+/// A much wider survey would exclude everything, and a much narrower one covers little.
+fn is_similar(region: Region, depth: u8) -> bool {
+    region.depth().abs_diff(depth) <= 1
 }
 
 /// Returns a delay around `mean`, so that no period links a mirror's floods.

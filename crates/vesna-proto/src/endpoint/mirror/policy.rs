@@ -192,8 +192,11 @@ impl<S> Policy<S> {
         let is_ready = environment.is_available
             && self.running.len() <= MAX_RUNNING_COUNT / 2
             && self.count_free_long_slots(environment) > 0;
-        if let Some((center, purpose)) = self.pace.poll_survey(now, is_ready, environment.rng) {
-            self.start_survey(now, center, self.pace.depth(), purpose);
+        let own_regions = self.surveys.iter().map(|survey| survey.region);
+        if let Some((center, depth, purpose)) =
+            self.pace.poll_survey(now, is_ready, own_regions, environment.rng)
+        {
+            self.start_survey(now, center, depth, purpose);
         }
     }
 
@@ -292,6 +295,15 @@ impl<S> Policy<S> {
                 Candidate::new(position, need?, answers, environment.rng)
             })
             .collect();
+        // Both sides of a collision leave a slow holder's upload and a last copy to a later survey,
+        // so that neither happens twice.
+        let collisions = self.pace.list_collisions(environment.now, survey.region);
+        for candidate in candidates.iter_mut().filter(|it| it.need.is_deficit()) {
+            if collisions.iter().any(|region| region.contains(candidate.position)) {
+                let is_last_copy = candidate.need == Need::Normal;
+                candidate.sources.retain(|answer| answer.is_fast && !is_last_copy);
+            }
+        }
         candidates.shuffle(environment.rng);
         // False deficits must not take the slot of the audit.
         candidates.sort_by_key(|candidate| (candidate.need != Need::Audit, candidate.need));

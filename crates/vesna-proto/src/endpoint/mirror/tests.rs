@@ -216,7 +216,7 @@ fn junk_neither_narrows_surveys_without_bound_nor_hides_copies() {
     let rare = network.add_file(50, SMALL_SIZE, &[Slow]);
     network.answers.shuffle(&mut network.rng);
     network.run_for(AUDIT_INTERVAL / 4);
-    assert!(network.surveys.iter().all(|region| region.depth() == 1));
+    assert!(network.surveys.iter().all(|region| region.depth() <= 2));
     assert_eq!(network.copies, [(rare, vec![Slow])]);
 }
 

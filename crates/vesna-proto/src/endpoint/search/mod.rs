@@ -4,6 +4,6 @@ mod paging;
 mod responder;
 mod searcher;
 
-pub(crate) use responder::Responder;
+pub(crate) use responder::{Delivery, HIT_LEN, Responder, send_hit};
 pub(crate) use searcher::Searcher;
 pub use searcher::{MAX_SEARCH_LEN, SearchError};

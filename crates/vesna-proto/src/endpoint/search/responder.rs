@@ -11,7 +11,7 @@ use rand::RngExt;
 use crate::endpoint::transfer::Grant;
 use crate::endpoint::{Context, Path, Payload};
 use crate::rate::TokenBucket;
-use crate::wire::hit::{Hit, compute_file_tag};
+use crate::wire::hit::{Hit, HitFlags, compute_file_tag};
 use crate::wire::page::PageRequest;
 use crate::wire::{Kind, Marks, Query, Scope, Summary, Target};
 use crate::{FileInfo, LinkId, Locator, Matches, Role, Time};
@@ -28,7 +28,7 @@ const PAGE_WEIGHT: f64 = 0.5;
 const BROAD_WEIGHT: f64 = 0.25;
 
 /// The bytes that a typical hit takes of an uplink.
-const HIT_LEN: f64 = 800.0;
+pub(crate) const HIT_LEN: f64 = 800.0;
 
 /// The share of the uplink and the most hits per second for broad samples. Pages have the same.
 const BROAD_SHARE: f64 = 0.1;
@@ -108,8 +108,9 @@ impl Responder {
         } else if scope != Scope::PAGE {
             files.retain(|_| self.narrow_budget.try_take_one(context.now));
         }
+        let flags = HitFlags { has_more: is_truncated, ..HitFlags::default() };
         for file in files {
-            send_hit(context, (link, query), file, is_truncated, &delivery);
+            send_hit(context, (link, query), file, flags, &delivery);
         }
     }
 
@@ -176,11 +177,11 @@ pub(crate) fn send_hit(
     context: &mut Context<'_>,
     (link, query): (LinkId, &Query),
     file: FileInfo,
-    has_more: bool,
+    flags: HitFlags,
     delivery: &Delivery,
 ) -> Option<()> {
     let (hash, public_key) = (file.hash, &query.body.public_key);
-    let hit = Hit { grant: Grant::issue(context, &hash), file, has_more };
+    let hit = Hit { grant: Grant::issue(context, &hash), file, flags };
     let payload = Payload {
         kind: Kind::Hit,
         label: query.body.compute_id(),

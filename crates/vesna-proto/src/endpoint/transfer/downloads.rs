@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::DropReason;
-use super::download::{CircuitTable, Download, Resume, Source};
+use super::download::{CircuitTable, Download, Owner, Resume, Source};
 use super::hit_cache::HitCache;
 use super::locator_budget::LocatorBudget;
 use crate::endpoint::Context;
@@ -15,8 +15,7 @@ pub(crate) struct Downloads {
     downloads: BTreeMap<ContentHash, Download>,
     /// Numbers the downloads. Older ones get circuits first.
     started_count: u64,
-    /// The weight of each download in queues.
-    weight: f64,
+    owner: Owner,
     table: CircuitTable,
     locator_budget: LocatorBudget,
     hit_cache: HitCache,
@@ -28,7 +27,7 @@ impl Downloads {
         Self {
             downloads: BTreeMap::new(),
             started_count: 0,
-            weight: 1.0,
+            owner: Owner::User,
             table: CircuitTable::default(),
             locator_budget: LocatorBudget::new(),
             hit_cache: HitCache::default(),
@@ -36,10 +35,9 @@ impl Downloads {
         }
     }
 
-    /// Creates downloads whose circuits have the lowest weight, and so yield to all others.
-    #[allow(dead_code)]
+    /// Creates downloads into the mirror, which yield to all others.
     pub(crate) fn new_background() -> Self {
-        Self { weight: 0.0, ..Self::new() }
+        Self { owner: Owner::Mirror, ..Self::new() }
     }
 
     pub(crate) fn start(
@@ -52,7 +50,7 @@ impl Downloads {
             return;
         }
         self.started_count += 1;
-        let mut download = Download::new(context, hash, self.started_count, self.weight, resume);
+        let mut download = Download::new(context, hash, self.started_count, self.owner, resume);
         self.hit_cache
             .take_sources(hash)
             .into_iter()
@@ -158,6 +156,11 @@ impl Downloads {
         self.downloads.get(hash).map(Download::get_status)
     }
 
+    /// Returns whether `label` is that of an open or a recently closed circuit.
+    pub(crate) fn has_circuit(&self, label: Label) -> bool {
+        self.table.contains(label)
+    }
+
     pub(crate) fn count_circuits(&self) -> usize {
         self.table.count_open()
     }
@@ -176,7 +179,8 @@ impl Downloads {
         result
     }
 
-    fn remove(&mut self, context: &mut Context<'_>, hash: &ContentHash) -> Vec<Source> {
+    /// Ends a download, and returns its sources.
+    pub(crate) fn remove(&mut self, context: &mut Context<'_>, hash: &ContentHash) -> Vec<Source> {
         let download = self.downloads.remove(hash);
         download.map_or_else(Vec::new, |mut download| download.close(context, &mut self.table))
     }

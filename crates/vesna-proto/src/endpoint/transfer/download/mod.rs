@@ -45,12 +45,28 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// it, one member's locators would stop every download from searching for further routes.
 const MIN_SLOW_SHARE: f64 = 0.1;
 
+/// For whom a file is downloaded.
+#[derive(Clone, Copy)]
+pub(super) enum Owner {
+    User,
+    Mirror,
+}
+
+impl Owner {
+    /// Returns the weight in queues that a download's circuits share. Zero is the lowest class.
+    fn get_weight(self) -> f64 {
+        match self {
+            Self::User => 1.0,
+            Self::Mirror => 0.0,
+        }
+    }
+}
+
 pub(super) struct Download {
     pub(super) hash: ContentHash,
     pub(super) serial: u64,
     pub(super) poll_at: Time,
-    /// The weight in queues that the circuits share.
-    weight: f64,
+    owner: Owner,
     /// For each size that a circuit's hit claims. Only the true one remains once it is proved.
     progress_by_size: BTreeMap<u64, Progress>,
     circuits: Vec<Circuit>,
@@ -73,7 +89,7 @@ impl Download {
         context: &mut Context<'_>,
         hash: ContentHash,
         serial: u64,
-        weight: f64,
+        owner: Owner,
         resume: Option<Resume>,
     ) -> Self {
         let discovery = Discovery::new(context.now, resume.is_some(), context.rng);
@@ -81,7 +97,7 @@ impl Download {
         Self {
             hash,
             serial,
-            weight,
+            owner,
             poll_at: context.now,
             discovery,
             progress_by_size: progress.into_iter().collect(),
@@ -264,7 +280,14 @@ impl Download {
         self.write_error = None;
         for (chunk_index, bytes) in [(chunk_index, encoded_chunk)].into_iter().chain(early_chunks) {
             if !progress.is_verified(chunk_index) {
-                match context.storage.write_chunk(&self.hash, size, chunk_index, bytes) {
+                let (storage, hash) = (&mut *context.storage, &self.hash);
+                let result = match self.owner {
+                    Owner::User => storage.write_chunk(hash, size, chunk_index, bytes),
+                    Owner::Mirror => {
+                        storage.mirror().write_copy_chunk(hash, size, chunk_index, bytes)
+                    }
+                };
+                match result {
                     Ok(()) => progress.mark_verified(chunk_index, bytes),
                     Err(error) => {
                         progress.release(chunk_index);

@@ -16,7 +16,7 @@ impl Download {
             let allowance = self.circuits[index].get_allowance(context);
             let (runs, is_duplicated) = self.assign_chunks(context.now, index, allowance);
             let is_done = runs.is_empty();
-            let weight = self.weight * self.compute_weight(index);
+            let weight = self.owner.get_weight() * self.compute_weight(index);
             self.circuits[index].send_request(context, runs, is_duplicated, weight);
             if is_done {
                 return;

@@ -38,12 +38,6 @@ impl Source {
         Self { file, grant, path, issued_at: now, rate, retry_at: now, failure_count: 0 }
     }
 
-    /// Returns the rate that the route had to spare, in bytes per second.
-    #[allow(dead_code)]
-    pub(crate) fn get_spare_rate(&self) -> f64 {
-        self.rate * CELL_LEN
-    }
-
     pub(crate) fn get_expiry_time(&self) -> Time {
         self.issued_at + ROUTE_LIFETIME
     }

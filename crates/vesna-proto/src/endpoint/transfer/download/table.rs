@@ -88,6 +88,10 @@ impl CircuitTable {
         self.open.get(&label).copied()
     }
 
+    pub(crate) fn contains(&self, label: Label) -> bool {
+        self.open.contains_key(&label) || self.closed.contains_key(&label)
+    }
+
     pub(crate) fn count_open(&self) -> usize {
         self.open.len()
     }
