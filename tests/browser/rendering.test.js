@@ -53,16 +53,25 @@ test("forged names and tags stay text, and stay inside their rows", async () => 
     "مقابلة 1989.mp3",
   ];
   const hits = [...texts, "a\u202e3pm.exe\n\u0000\u001b[2J", ""].map((name, index) =>
-    createHit(100 + index, name, { title: name, artist: name, size: 2 ** 36, duration_s: 2 ** 32 }),
+    createHit(100 + index, name, {
+      title: name,
+      artist: name,
+      directory: name,
+      other_names: [name],
+      size: 2 ** 36,
+      duration_s: 2 ** 32,
+    }),
   );
   const page = await openPage(node, { viewport: PHONE, prepare: (page) => mockApi(page, hits) });
   await submitSearch(page, "forged");
   await page.getByText("7 recordings found").waitFor();
-  assert.deepEqual(await page.locator(".row-title:visible").allTextContents(), [
+  const expected = [
     ...texts,
     "a\ufffd3pm.exe\ufffd\ufffd\ufffd[2J",
     `Recording ${hits[6].hash.slice(0, 8)}`,
-  ]);
+  ];
+  const titles = await page.locator(".row-title:visible").allTextContents();
+  assert.deepEqual(titles.sort(), expected.sort());
   assert.equal(await page.locator(".shell main :is(img, script, a:not([href^='#']))").count(), 0);
   await checkLayout(page, "forged");
 });

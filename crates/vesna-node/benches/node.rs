@@ -11,7 +11,7 @@ use std::{fs, thread};
 
 use tempfile::TempDir;
 use vesna_node::provision::{NodeSpec, provision_node};
-use vesna_node::{Config, ContentHash, DownloadState, Handle, Node, Status};
+use vesna_node::{Config, ContentHash, DownloadState, Handle, Node, SearchOptions, Status};
 
 const MEASURE_DURATION: Duration = Duration::from_secs(20);
 const SEARCHES_PER_S: u32 = 400;
@@ -152,7 +152,10 @@ fn issue_searches(nodes: &[Node], format_query: impl Fn(u32) -> String) {
         let due_time = start + Duration::from_secs(index.into()) / SEARCHES_PER_S;
         thread::sleep(due_time.saturating_duration_since(Instant::now()));
         let handle = nodes[index as usize % nodes.len()].handle();
-        drop(handle.start_search(format_query(index), Duration::ZERO));
+        drop(handle.start_search(
+            format_query(index),
+            SearchOptions { timeout: Some(Duration::ZERO), ..SearchOptions::default() },
+        ));
     }
 }
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
-use vesna_proto::{BreakReason, ContentHash, FileInfo, Role};
+use vesna_proto::{BreakReason, ContentHash, Role};
 
 use crate::{Download, Friend};
 
@@ -42,20 +42,6 @@ pub struct CircuitBreak {
     pub reason: BreakReason,
     /// When the break was detected, in seconds since the Unix epoch.
     pub at_unix_s: u64,
-}
-
-/// An item of [`crate::Handle::start_search`].
-///
-/// A hash is reported when it is first seen, and again whenever its `source_count` grows.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SearchResult {
-    /// The first hit's description. Every field is an unauthenticated claim.
-    #[serde(flatten)]
-    pub file: FileInfo,
-    /// The number of hits with this hash so far. It is 1 in the first report.
-    pub source_count: u32,
-    /// Whether this node already has the file.
-    pub is_held: bool,
 }
 
 /// An item of [`crate::Handle::add_share`]. The last one has `is_done`.

@@ -39,18 +39,22 @@ pub use config::{Config, DEFAULT_PORT};
 pub use content_link::{ContentLink, LinkError};
 pub use downloads::REQUESTS;
 pub use error::{Cause, Error, ErrorKind};
-pub use event::{CircuitBreak, Event, SearchResult, ShareProgress};
+pub use event::{CircuitBreak, Event, ShareProgress};
 pub use friends::{ConnectionProblem, EntryList, Friend, FriendName, FriendSummary, Invite};
 pub use handle::Handle;
 pub use mirror::{MirrorStatus, gigabytes};
 pub use node::{Node, init, wipe};
 pub use quota::QuotaState;
+pub use searches::{
+    SearchOptions, SearchProgress, SearchResult, SearchState, SearchUpdate, Suggestion,
+};
 pub use status::{PortMapping, Status, TrafficSample};
 pub use vesna_downloads::{
     CollectionSummary, Download, DownloadFailure, DownloadState, FailureCause, Label, Membership,
     NewRequest, Removal, StoredRequests,
 };
 pub use vesna_link::Transport;
+pub use vesna_proto::terms::Rank;
 pub use vesna_proto::{BreakReason, ContentHash, DownloadError, FileInfo, Role, StallReason, Tags};
 pub use vesna_store::{
     ContentReader, LocalFile as LibraryFile, Offer, Omission, OmissionPage, OmissionReason,

@@ -1,113 +1,271 @@
-//! The owner's running searches. Nothing here is written to disk, and no search text is kept.
+//! The owner's searches. Nothing here is written to disk.
+//!
+//! A search that ends incomplete is *suspended*: it is kept for a few minutes, so that the user can
+//! ask for more. Any other is forgotten with its text when its stream ends.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+mod results;
+mod suggestions;
+mod updates;
+
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use vesna_proto::{ContentHash, FileInfo, SearchId};
+use vesna_proto::terms::Query;
+use vesna_proto::{ContentHash, FileInfo, SearchId, SearchState as PagingState};
+use vesna_store::CollectionClaim;
 
+use self::results::{Hit, Results};
+pub use self::updates::{
+    SearchOptions, SearchProgress, SearchResult, SearchState, SearchUpdate, Suggestion,
+};
 use crate::channel::{Publisher, Subscription, create_subscription};
 use crate::context::Context;
 use crate::error::search::QueryError;
-use crate::{ContentLink, Error, LinkError, SearchResult};
+use crate::{ContentLink, Error, Label, LinkError};
+
+/// How long a search without a timeout waits for slow routes, even if its list seems complete.
+const MIN_DURATION: Duration = Duration::from_secs(10);
 
 /// The protocol accepts hits for this long.
-const MAX_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_DURATION: Duration = Duration::from_secs(60);
 
 /// The searches that run at once. One node of a small test network issues 50 a second.
 const MAX_SEARCH_COUNT: usize = 4096;
 
-/// The distinct files that one search reports. Any relay can forge hits, so this must be bounded.
-const MAX_RESULT_COUNT: usize = 2000;
+/// The suspended searches, and how long each is kept. The protocol keeps one a little longer.
+const MAX_SUSPENDED_COUNT: usize = 8;
+const SUSPENSION_LIFETIME: Duration = Duration::from_secs(9 * 60);
 
 /// How long a result can give its name to a download: as long as its route is valid.
 const CLAIM_LIFETIME: Duration = Duration::from_secs(10 * 60);
 
 /// The results whose names are remembered. The oldest is forgotten first.
-const MAX_CLAIM_COUNT: usize = 2 * MAX_RESULT_COUNT;
+const MAX_CLAIM_COUNT: usize = 4000;
 
 #[derive(Default)]
 pub(crate) struct Searches {
-    running: BTreeMap<SearchId, Search>,
+    running: BTreeMap<SearchId, (Search, Subscriber)>,
+    /// With their expiry times, oldest first.
+    suspended: VecDeque<(Instant, Search)>,
     claims: VecDeque<Claim>,
+    is_online: bool,
 }
 
 struct Search {
-    publisher: Publisher<SearchResult>,
-    results: HashMap<ContentHash, SearchResult>,
-    deadline: Instant,
+    id: SearchId,
+    text: String,
+    results: Results,
+    /// `None` until the first round has ended.
+    paging_state: Option<PagingState>,
 }
 
-/// The name and size under which the user last saw a file.
-pub(crate) struct Claim {
-    hash: ContentHash,
-    pub(crate) name: String,
-    pub(crate) size: u64,
+struct Subscriber {
+    publisher: Publisher<SearchUpdate>,
+    reports_progress: bool,
+    reported_state: Option<SearchState>,
+    /// The stream ends between these times, as soon as no page is awaited.
+    earliest_end: Option<Instant>,
+    latest_end: Instant,
+}
+
+/// The description under which the user last saw a file.
+struct Claim {
+    file: FileInfo,
     expiry_time: Instant,
 }
 
 impl Searches {
-    pub(crate) fn find_claim(&self, hash: &ContentHash) -> Option<&Claim> {
-        self.claims.iter().rfind(|claim| claim.hash == *hash)
+    /// Returns the name under which a recent search showed `hash`.
+    pub(crate) fn find_label(&self, hash: &ContentHash) -> Option<Label> {
+        let Claim { file, .. } = self.claims.iter().rfind(|claim| claim.file.hash == *hash)?;
+        let FileInfo { name, directory, size, .. } = file.clone();
+        Some(Label { name, directory, size: Some(size) })
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Instant> {
-        let deadlines = self.running.values().map(|search| search.deadline);
-        deadlines.chain(self.claims.front().map(|claim| claim.expiry_time)).min()
+        (self.running.values())
+            .map(|(_, subscriber)| subscriber.earliest_end.unwrap_or(subscriber.latest_end))
+            .chain(self.suspended.front().map(|&(expiry_time, _)| expiry_time))
+            .chain(self.claims.front().map(|claim| claim.expiry_time))
+            .min()
     }
 
     pub(crate) fn start_search(
         &mut self,
         context: &mut Context,
-        text: &str,
-        timeout: Duration,
-    ) -> Result<Subscription<SearchResult>, Error> {
+        text: String,
+        options: SearchOptions,
+    ) -> Result<Subscription<SearchUpdate>, Error> {
         if self.running.len() == MAX_SEARCH_COUNT {
             return Err(QueryError::TooManySearches { max_count: MAX_SEARCH_COUNT }.into());
         }
-        // A query is not secret, so a link in one would tell every node what the user fetches.
-        if !ContentLink::find_all(text)?.is_empty() {
-            return Err(LinkError::UnexpectedLink.into());
-        }
-        let id = (context.protocol.start_search(context.time, text)).map_err(QueryError::from)?;
+        let (search, min_duration) = match options.is_continuation {
+            true => (self.resume_search(context, &text)?, Duration::ZERO),
+            false => (Search::start(context, text)?, MIN_DURATION),
+        };
         let (publisher, subscription) = create_subscription();
-        let deadline = context.now + timeout.min(MAX_TIMEOUT);
-        self.running.insert(id, Search { publisher, results: HashMap::new(), deadline });
+        let end_after =
+            |duration| context.now + options.timeout.unwrap_or(duration).min(MAX_DURATION);
+        let subscriber = Subscriber {
+            publisher,
+            reports_progress: options.reports_progress,
+            reported_state: None,
+            earliest_end: Some(end_after(min_duration)),
+            latest_end: end_after(MAX_DURATION),
+        };
+        let id = search.id;
+        self.running.insert(id, (search, subscriber));
+        self.publish_updates(context, id);
         Ok(subscription)
     }
 
+    /// `source_count` is 0 for a file of this node.
     pub(crate) fn handle_search_result(
         &mut self,
         context: &mut Context,
         id: SearchId,
-        file: FileInfo,
+        mut file: FileInfo,
+        source_count: u32,
     ) {
-        let is_held = context.protocol.storage().find_file(&file.hash).is_some();
-        let Searches { running, claims } = self;
-        let Some(search) = running.get_mut(&id) else { return };
-        let hash = file.hash;
-        if search.results.len() == MAX_RESULT_COUNT && !search.results.contains_key(&hash) {
-            return;
-        }
-        let result = search.results.entry(hash).or_insert_with(|| {
-            if claims.len() == MAX_CLAIM_COUNT {
-                claims.pop_front();
-            }
-            let expiry_time = context.now + CLAIM_LIFETIME;
-            claims.push_back(Claim { hash, name: file.name.clone(), size: file.size, expiry_time });
-            SearchResult { file, source_count: 0, is_held }
-        });
-        result.source_count += 1;
-        if !search.publisher.send(result.clone()) {
-            running.remove(&id);
-            context.protocol.stop_search(id);
-        }
+        let Some(search) = self.find_search(id) else { return };
+        let store = context.protocol.storage();
+        let collection = CollectionClaim::extract(&mut file);
+        let publisher_key = collection.as_ref().and_then(|claim| claim.publisher_key);
+        let publisher = publisher_key.and_then(|key| store.library().publishers().find_name(&key));
+        let is_held = store.find_file(&file.hash).is_some();
+        search.results.add_hit(Hit { file, collection, publisher, is_held, source_count });
+        self.publish_updates(context, id);
+    }
+
+    pub(crate) fn handle_search_progress(
+        &mut self,
+        context: &mut Context,
+        id: SearchId,
+        state: PagingState,
+    ) {
+        let Some(search) = self.find_search(id) else { return };
+        search.paging_state = Some(state);
+        self.publish_updates(context, id);
     }
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
-        let Searches { running, claims } = self;
-        for (id, _) in running.extract_if(.., |_, search| search.deadline <= context.now) {
-            context.protocol.stop_search(id);
+        let now = context.now;
+        let is_online = context.protocol.get_active_entry().is_some();
+        let has_changed = std::mem::replace(&mut self.is_online, is_online) != is_online;
+        let is_due = |subscriber: &Subscriber| {
+            has_changed || subscriber.earliest_end.unwrap_or(subscriber.latest_end) <= now
+        };
+        let due_searches = self.running.iter().filter(|(_, (_, subscriber))| is_due(subscriber));
+        for id in Vec::from_iter(due_searches.map(|(&id, _)| id)) {
+            self.publish_updates(context, id);
         }
-        while claims.pop_front_if(|claim| claim.expiry_time <= context.now).is_some() {}
+        while let Some((_, search)) = self.suspended.pop_front_if(|(expiry, _)| *expiry <= now) {
+            context.protocol.stop_search(search.id);
+        }
+        while self.claims.pop_front_if(|claim| claim.expiry_time <= now).is_some() {}
+    }
+
+    fn find_search(&mut self, id: SearchId) -> Option<&mut Search> {
+        let running = self.running.get_mut(&id).map(|(search, _)| search);
+        running.or_else(|| self.suspended.iter_mut().map(|(_, it)| it).find(|it| it.id == id))
+    }
+
+    /// Takes the latest incomplete search for `text`, and asks for its next page.
+    fn resume_search(&mut self, context: &mut Context, text: &str) -> Result<Search, QueryError> {
+        let is_requested = |search: &Search| search.text == text && search.can_continue();
+        let running_id = self.running.values().map(|(it, _)| it).rfind(|it| is_requested(it));
+        let mut search = match running_id.map(|search| search.id) {
+            Some(id) => self.running.remove(&id).map(|(search, _)| search),
+            None => (self.suspended.iter().rposition(|(_, search)| is_requested(search)))
+                .and_then(|index| self.suspended.remove(index))
+                .map(|(_, search)| search),
+        }
+        .ok_or(QueryError::NoSearchToContinue)?;
+        if context.protocol.continue_search(context.time, search.id) {
+            search.paging_state = Some(PagingState::Paging);
+        } else if search.paging_state == Some(PagingState::Incomplete) {
+            search.results.mark_exhausted();
+        }
+        Ok(search)
+    }
+
+    /// Sends what has changed in a running search, and ends its stream if the time has come.
+    fn publish_updates(&mut self, context: &mut Context, id: SearchId) {
+        let Some((search, subscriber)) = self.running.get_mut(&id) else { return };
+        let now = context.now;
+        let mut is_connected = true;
+        while let Some(result) = search.results.poll_change() {
+            if self.claims.back().is_none_or(|claim| claim.file != result.file) {
+                self.claims.drain(..(self.claims.len() + 1).saturating_sub(MAX_CLAIM_COUNT));
+                let expiry_time = now + CLAIM_LIFETIME;
+                self.claims.push_back(Claim { file: result.file.clone(), expiry_time });
+            }
+            is_connected &= subscriber.publisher.send(SearchUpdate::Result(Box::new(result)));
+        }
+
+        let mut state = search.get_state(context.protocol.get_active_entry().is_some());
+        let is_waiting = matches!(state, SearchState::Searching | SearchState::Paging);
+        subscriber.earliest_end.take_if(|end| *end <= now);
+        let is_final =
+            subscriber.latest_end <= now || (subscriber.earliest_end.is_none() && !is_waiting);
+        if is_final && is_waiting {
+            state = SearchState::Incomplete;
+        }
+        let has_changed = subscriber.reported_state.replace(state) != Some(state);
+        if subscriber.reports_progress && (has_changed || is_final) {
+            let is_fruitless = search.results.is_empty() && (is_final || !is_waiting);
+            let recent_files = self.claims.iter().rev().map(|claim| &claim.file);
+            let suggestions = match is_fruitless {
+                true => suggestions::list_suggestions(context, search, recent_files),
+                false => Vec::new(),
+            };
+            let can_continue = state == SearchState::Incomplete && search.can_continue();
+            let progress = SearchProgress { state, is_final, can_continue, suggestions };
+            is_connected &= subscriber.publisher.send(SearchUpdate::Progress(progress));
+        }
+        if is_final || !is_connected {
+            self.end_search(context, id, state);
+        }
+    }
+
+    fn end_search(&mut self, context: &mut Context, id: SearchId, state: SearchState) {
+        let Some((search, _)) = self.running.remove(&id) else { return };
+        if state != SearchState::Incomplete || !search.can_continue() {
+            return context.protocol.stop_search(id);
+        }
+        self.suspended.push_back((context.now + SUSPENSION_LIFETIME, search));
+        if self.suspended.len() > MAX_SUSPENDED_COUNT
+            && let Some((_, oldest)) = self.suspended.pop_front()
+        {
+            context.protocol.stop_search(oldest.id);
+        }
+    }
+}
+
+impl Search {
+    fn start(context: &mut Context, text: String) -> Result<Self, Error> {
+        // A query is not secret, so a link in one would tell every node what the user fetches.
+        if !ContentLink::find_all(&text)?.is_empty() {
+            return Err(LinkError::UnexpectedLink.into());
+        }
+        let id = context.protocol.start_search(context.time, &text).map_err(QueryError::from)?;
+        Ok(Self { id, results: Results::new(Query::parse(&text)), text, paging_state: None })
+    }
+
+    fn get_state(&self, is_online: bool) -> SearchState {
+        match self.paging_state {
+            Some(PagingState::Complete) if !self.results.has_omissions() => SearchState::Complete,
+            Some(PagingState::Complete | PagingState::Incomplete) => SearchState::Incomplete,
+            None | Some(PagingState::Paging) if !is_online => SearchState::Offline,
+            Some(PagingState::Paging) => SearchState::Paging,
+            None => SearchState::Searching,
+        }
+    }
+
+    /// A suspended search may have become complete, and still has results to deliver.
+    fn can_continue(&self) -> bool {
+        let has_pages =
+            matches!(self.paging_state, Some(PagingState::Paging | PagingState::Incomplete));
+        (has_pages && !self.results.is_exhausted()) || self.results.has_changes()
     }
 }

@@ -17,6 +17,8 @@ pub enum Event {
         search: SearchId,
         /// The source's description of the file.
         file: FileInfo,
+        /// The distinct hits for the file that this hit's query has had, or 0 for an own file.
+        source_count: u32,
     },
     /// A search has judged whether its list is complete. Late hits may still arrive and change that.
     SearchProgress {

@@ -11,6 +11,7 @@
 //! freely.
 
 mod date;
+mod fields;
 mod file_text;
 mod inflection;
 mod items;
@@ -23,6 +24,7 @@ mod word;
 
 use std::num::NonZeroU32;
 
+pub(crate) use self::fields::{cut_text, is_cut, list_fields};
 use self::file_text::FileText;
 pub use self::query::{Mismatch, Query, Rank};
 use crate::{FileInfo, Term};

@@ -4,10 +4,11 @@ import { createHash } from "node:crypto";
 import { createWave } from "./network.js";
 
 const NO_TAGS = { title: "", artist: "", album: "", date: "", duration_s: 0 };
+const CLAIMS = { directory: "", rank: "exact", other_names: [], source_count: 1, is_held: false };
 
 export function createHit(number, name, fields) {
   const hash = createHash("sha256").update(String(number)).digest("hex");
-  return { hash, name, size: 1, ...NO_TAGS, source_count: 1, is_held: false, ...fields };
+  return { hash, name, size: 1, ...NO_TAGS, ...CLAIMS, ...fields };
 }
 
 export const HITS = [
@@ -82,7 +83,8 @@ export async function mockApi(page, hits) {
     };
     return route.fulfill({ json });
   });
-  const lines = hits.map((hit) => `${JSON.stringify(hit)}\n`).join("");
+  const progress = { state: "complete", is_final: true, can_continue: false, suggestions: [] };
+  const lines = [...hits, progress].map((update) => `${JSON.stringify(update)}\n`).join("");
   await page.route("**/api/search", (route) => route.fulfill({ body: lines }));
   await page.route("**/api/content/*", (route) => route.fulfill({ body: createWave(600) }));
 }

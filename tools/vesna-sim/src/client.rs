@@ -175,7 +175,7 @@ impl Client {
     pub(crate) fn handle_event(&mut self, session: &mut Session, event: &Event) {
         let (t_s, uptime) = (session.now.as_secs_f64(), session.uptime);
         match event {
-            Event::SearchResult { search, file } => self.handle_result(session, *search, file),
+            Event::SearchResult { search, file, .. } => self.handle_result(session, *search, file),
             Event::DownloadStarted { file } => {
                 let status = session.protocol.get_download_status(&file.hash);
                 self.downloads.handle_started(uptime, file, status);

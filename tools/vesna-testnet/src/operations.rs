@@ -49,7 +49,11 @@ impl Searcher<'_> {
         mut handle_hash: impl FnMut(ContentHash),
     ) -> Result<(), String> {
         let deadline = Instant::now() + Duration::from_secs_f64(timeout_s);
-        let request = &SearchRequest { query: query.to_owned(), timeout_s: Some(timeout_s) };
+        let request = &SearchRequest {
+            query: query.to_owned(),
+            timeout_s: Some(timeout_s),
+            ..SearchRequest::default()
+        };
         let response =
             self.session.retry_request(async |client| client.post("/api/search", request).await);
         let mut stream = match timeout_at(deadline, response).await {

@@ -15,12 +15,15 @@ pub(crate) enum QueryError {
     QueryHasNoWord,
     #[error("the search text is longer than {MAX_SEARCH_LEN} bytes")]
     QueryTooLong,
+    #[error("no recent search for these words is incomplete; search again")]
+    NoSearchToContinue,
 }
 
 impl Cause for QueryError {
     fn kind(&self) -> ErrorKind {
         match self {
             Self::TooManySearches { .. } => ErrorKind::Busy,
+            Self::NoSearchToContinue => ErrorKind::NotFound,
             Self::QueryHasNoWord | Self::QueryTooLong => ErrorKind::InvalidInput,
         }
     }

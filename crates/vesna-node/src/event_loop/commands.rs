@@ -10,7 +10,7 @@ use super::persistence::create_key_error;
 use crate::command::Command;
 use crate::documents::Document;
 use crate::error::check_path;
-use crate::{Config, Error, Label, Status};
+use crate::{Config, Error, Status};
 
 /// Longer than the interval at which the protocol tries to save its keys again.
 const KEY_SAVE_WARNING_DURATION: Duration = Duration::from_secs(30);
@@ -36,12 +36,7 @@ impl EventLoop {
             }
             Command::StartDownloads(mut requests, responder) => {
                 for request in requests.iter_mut().filter(|request| request.label.is_none()) {
-                    request.default_label =
-                        self.searches.find_claim(&request.hash).map(|claim| Label {
-                            name: claim.name.clone(),
-                            directory: String::new(),
-                            size: Some(claim.size),
-                        });
+                    request.default_label = self.searches.find_label(&request.hash);
                 }
                 let result = self.downloads.start_downloads(context, requests);
                 let document = Document::Downloads;

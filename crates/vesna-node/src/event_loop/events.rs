@@ -66,9 +66,11 @@ impl EventLoop {
                     tracing::warn!("cannot save the route keys");
                     self.key_save_failed_at = Some(context.now);
                 }
-                ProtocolEvent::SearchProgress { .. } => {}
-                ProtocolEvent::SearchResult { search, file } => {
-                    self.searches.handle_search_result(context, search, file);
+                ProtocolEvent::SearchProgress { search, state } => {
+                    self.searches.handle_search_progress(context, search, state);
+                }
+                ProtocolEvent::SearchResult { search, file, source_count } => {
+                    self.searches.handle_search_result(context, search, file, source_count);
                 }
                 ProtocolEvent::DownloadStarted { file } => {
                     self.downloads.handle_started(context, &file);

@@ -1,19 +1,17 @@
 //! The commands on searches.
 
-use std::time::Duration;
-
 use crate::command::Command;
-use crate::{Handle, Reply, SearchResult, Subscription};
+use crate::{Handle, Reply, SearchOptions, SearchUpdate, Subscription};
 
 impl Handle {
-    /// Floods a search for `text`. The stream ends after `timeout`, or after 60 s at most.
+    /// Floods a search for `text`, and streams its results.
     pub fn start_search(
         &self,
         text: String,
-        timeout: Duration,
-    ) -> Reply<Subscription<SearchResult>> {
+        options: SearchOptions,
+    ) -> Reply<Subscription<SearchUpdate>> {
         self.call(Command::Searches, move |searches, context| {
-            searches.start_search(context, &text, timeout)
+            searches.start_search(context, text, options)
         })
     }
 }

@@ -1,11 +1,10 @@
 //! Searches, and download requests from start to end.
 
 use std::fs;
-use std::time::Duration;
 
 use vesna_node::{
     ContentHash, Download, DownloadFailure, DownloadState, ErrorKind, Event, Removal, Role,
-    StallReason,
+    SearchOptions, SearchUpdate, StallReason,
 };
 
 use crate::harness::{TestNode, WAIT_TIMEOUT, connect, start_pair, wait_until};
@@ -41,15 +40,18 @@ fn search_counts_the_sources_of_a_hash_and_names_its_download() {
     connect((&vera, "Vera"), (&anna, "Anna"));
     let [(hash, _), _] = [&boris, &vera].map(|node| node.share_file("Интервью.mp3", 5000));
 
-    let mut results = anna.start_search("intervyu".into(), WAIT_TIMEOUT).wait().unwrap();
+    let options = SearchOptions { timeout: Some(WAIT_TIMEOUT), ..SearchOptions::default() };
+    let mut results = anna.start_search("intervyu".into(), options).wait().unwrap();
     for expected_count in [1, 2] {
-        let result = results.recv_timeout(WAIT_TIMEOUT).unwrap();
+        let Some(SearchUpdate::Result(result)) = results.recv_timeout(WAIT_TIMEOUT) else {
+            panic!("expected a result with source_count {expected_count}")
+        };
         assert_eq!((result.file.hash, result.source_count), (hash, expected_count));
     }
     let download = anna.start_download(hash, None).wait().unwrap();
     assert_eq!((download.name.as_deref(), download.size), (Some("Интервью.mp3"), Some(5000)));
 
-    let error = anna.start_search("?!".into(), Duration::ZERO).wait().map(drop).unwrap_err();
+    let error = anna.start_search("?!".into(), options).wait().map(drop).unwrap_err();
     assert_eq!(error.kind, ErrorKind::InvalidInput);
 }
 

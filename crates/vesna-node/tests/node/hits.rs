@@ -44,7 +44,10 @@ fn record_hits(source: &TestNode, text: &str) -> (Vec<Vec<u8>>, Vec<FileInfo>) {
                     let is_hit =
                         lane == Lane::Control && Channel::read(&message) == Some(Channel::ToClient);
                     messages.extend(is_hit.then(|| message.clone()));
-                    protocol.handle_message(time, link, lane, message).unwrap();
+                    // Any relay can repeat a hit.
+                    for _ in 0..if is_hit { 2 } else { 1 } {
+                        protocol.handle_message(time, link, lane, message.clone()).unwrap();
+                    }
                 }
                 _ => {}
             }
@@ -55,7 +58,8 @@ fn record_hits(source: &TestNode, text: &str) -> (Vec<Vec<u8>>, Vec<FileInfo>) {
         }
         protocol.handle_timeout(time);
         while let Some(event) = protocol.poll_event() {
-            if let Event::SearchResult { file, .. } = event {
+            if let Event::SearchResult { file, source_count, .. } = event {
+                assert_eq!((source_count, files.len() < messages.len()), (1, true));
                 files.push(file);
             }
         }

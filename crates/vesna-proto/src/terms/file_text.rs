@@ -1,6 +1,7 @@
 //! Everything by which a file can be found, from its name, its directory and its tags.
 
 use super::date::Date;
+use super::fields::list_fields;
 use super::items::{
     Item, ItemKind, MAX_INITIAL_COUNT, Part, group_tokens, remove_ordinal_suffixes,
 };
@@ -24,11 +25,6 @@ pub(super) struct FileText {
     /// The runs of unspaced scripts. A run spans separators, since a query may omit them.
     pub(super) unspaced_runs: Vec<String>,
     is_ukrainian: bool,
-}
-
-pub(super) fn list_fields(file: &FileInfo) -> [&str; 6] {
-    let tags = &file.tags;
-    [&file.name, &file.directory, &tags.title, &tags.artist, &tags.album, &tags.date]
 }
 
 /// Returns the key of a number in a query.

@@ -5,7 +5,8 @@ use std::cmp::Reverse;
 use serde::{Deserialize, Serialize};
 
 use super::date::{Date, DateMatch, is_space};
-use super::file_text::{FileText, derive_number_key, list_fields};
+use super::fields::{is_cut, list_fields, remove_cut_word};
+use super::file_text::{FileText, derive_number_key};
 use super::hash_key;
 use super::inflection::is_vowel;
 use super::items::{
@@ -17,12 +18,6 @@ use super::tokens::{
 use super::vocabulary::{find_label, is_stop_word, is_year_word};
 use super::word::Word;
 use crate::{FileInfo, Term};
-
-/// Ends a field that a hit had no room for.
-const ELLIPSIS: char = '…';
-
-/// A hit with less text, in bytes, had room for all of it, whatever its fields end in.
-const MIN_CUT_TEXT_LEN: usize = 400;
 
 /// How well a file matches a query. A better rank is a lesser one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -115,15 +110,13 @@ impl Query {
     /// A field that ends in `…` may have been cut to fit into a hit. If so, a missing word gives
     /// one of the last two ranks.
     pub fn judge(&self, file: &FileInfo) -> Result<Rank, Mismatch<'_>> {
-        let fields = list_fields(file);
-        let is_cut = fields.iter().any(|field| field.ends_with(ELLIPSIS))
-            && fields.iter().map(|field| field.len()).sum::<usize>() >= MIN_CUT_TEXT_LEN;
-        // `часть 1…` may have been `часть 12`.
-        let text =
-            FileText::parse_fields(&fields.map(|field| match field.strip_suffix(ELLIPSIS) {
-                Some(start) if is_cut => start.trim_end_matches(char::is_alphanumeric),
-                _ => field,
-            }));
+        let is_cut = is_cut(file);
+        let text = match is_cut {
+            true => FileText::parse_fields(
+                &list_fields(file).map(remove_cut_word).each_ref().map(AsRef::as_ref),
+            ),
+            false => FileText::parse(file),
+        };
         let mut rank = Rank::Exact;
         let mut missing_words = Vec::new();
         for condition in &self.conditions {

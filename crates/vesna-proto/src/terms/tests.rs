@@ -293,6 +293,13 @@ fn cut_text_may_have_held_a_missing_word() {
 }
 
 #[test]
+fn cut_name_keeps_its_extension() {
+    let name = cut_text(&format!("{}Сахаров.flac", "слово ".repeat(30)), 255).into_owned();
+    assert!(name.len() <= 255 && name.ends_with("….flac"), "{name}");
+    assert_eq!(Query::parse("flac Сахаров").judge(&describe_file(&name)), Ok(Rank::Partial));
+}
+
+#[test]
 fn directory_is_searchable() {
     let file = FileInfo {
         directory: "Автор - Книга/Часть 1".into(), ..describe_file("02.mp3")

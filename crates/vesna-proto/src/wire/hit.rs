@@ -6,8 +6,8 @@
 //! ```
 //!
 //! The texts are name, directory, title, artist, album and date, each after a length byte. If they
-//! do not fit, the longest are cut and end in an ellipsis. The flags are, from bit 0
-//! up, *more*, *fast* and *pending*.
+//! do not fit, the longest are cut and end in an ellipsis, or in one and their extension. The flags
+//! are, from bit 0 up, *more*, *fast* and *pending*.
 //!
 //! The holder's entry adds the padding, because a weak holder's uplink limits what it can answer.
 //! Beyond that entry, all hits have one length.
@@ -20,6 +20,7 @@ use rand::Rng;
 use rand::rngs::StdRng;
 
 use crate::endpoint::transfer::Grant;
+use crate::terms::{cut_text, is_cut, list_fields};
 use crate::wire::Body;
 use crate::wire::{DecodeError, Reader};
 use crate::{ContentHash, FileInfo, MAX_FILE_SIZE, Tags};
@@ -30,7 +31,6 @@ const KEY_LEN: usize = 32;
 const TAG_LEN: usize = 16;
 const PADDED_BODY_LEN: usize = KEY_LEN + size_of::<u16>() + MAX_PLAINTEXT_LEN + 2 * TAG_LEN;
 
-const CUT_MARK: &str = "…";
 const INFO: &[u8] = b"vesna 2 hit";
 
 /// The key pair of one query.
@@ -120,15 +120,12 @@ impl Hit {
         output.extend(size.to_be_bytes());
         output.extend(tags.duration_s.to_be_bytes());
 
-        let texts = list_texts(&self.file);
+        let texts = list_fields(&self.file);
         let max_len = compute_max_text_len(texts.map(str::len));
         for text in texts {
-            let (kept, mark) = match text.len() <= max_len {
-                true => (text, ""),
-                false => (&text[..text.floor_char_boundary(max_len - CUT_MARK.len())], CUT_MARK),
-            };
-            output.push((kept.len() + mark.len()) as u8);
-            output.extend(kept.bytes().chain(mark.bytes()));
+            let text = cut_text(text, max_len);
+            output.push(text.len() as u8);
+            output.extend(text.bytes());
         }
         output
     }
@@ -156,7 +153,7 @@ impl Hit {
 
     /// Returns whether a text was cut, so that the hit may lack a word that its file has.
     pub(crate) fn is_cut(&self) -> bool {
-        list_texts(&self.file).into_iter().any(|text| text.ends_with(CUT_MARK))
+        is_cut(&self.file)
     }
 }
 
@@ -166,10 +163,6 @@ impl Hit {
 pub(crate) fn compute_file_tag(public_key: &[u8; 32], hash: &ContentHash) -> u32 {
     let digest = blake3::derive_key("vesna 2 file tag", &[*public_key, hash.0].concat());
     digest[0].into()
-}
-
-fn list_texts(FileInfo { name, directory, tags, .. }: &FileInfo) -> [&str; 6] {
-    [name, directory, &tags.title, &tags.artist, &tags.album, &tags.date].map(String::as_str)
 }
 
 /// Returns the greatest length to which texts of `lens` can be cut so that all of them fit.

@@ -1,28 +1,30 @@
 //! The routes of searches.
 #![expect(missing_docs, reason = "docs/api.md describes the fields")]
 
+use std::ops::Not;
 use std::time::Duration;
 
 use axum::response::Response;
 use axum::routing::post;
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use vesna_node::ContentLink;
+use vesna_node::{ContentLink, SearchOptions};
 
 use super::error::ApiError;
 use super::routes::{App, AppRouter, Input, JsonResult, stream_lines};
 
-/// The duration of a search that names none, in seconds.
-pub const DEFAULT_SEARCH_TIMEOUT_S: f64 = 10.0;
-
 /// The longest search, in seconds. Hits are not accepted for longer.
 pub const MAX_SEARCH_TIMEOUT_S: f64 = 60.0;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SearchRequest {
     pub query: String,
     pub timeout_s: Option<f64>,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub progress: bool,
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub more: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,11 +46,17 @@ async fn find_links(Input(pasted): Input<PastedText>) -> JsonResult<LinkList> {
 }
 
 async fn start_search(app: App, Input(search): Input<SearchRequest>) -> Result<Response, ApiError> {
-    let timeout_s = search.timeout_s.unwrap_or(DEFAULT_SEARCH_TIMEOUT_S);
-    if !(timeout_s > 0.0 && timeout_s <= MAX_SEARCH_TIMEOUT_S) {
+    if let Some(timeout_s) = search.timeout_s
+        && !(timeout_s > 0.0 && timeout_s <= MAX_SEARCH_TIMEOUT_S)
+    {
         return Err(ApiError::invalid_input(format!(
             "the timeout must be above 0 and at most {MAX_SEARCH_TIMEOUT_S} s, but is {timeout_s}"
         )));
     }
-    Ok(stream_lines(app.node.start_search(search.query, Duration::from_secs_f64(timeout_s)).await?))
+    let options = SearchOptions {
+        timeout: search.timeout_s.map(Duration::from_secs_f64),
+        is_continuation: search.more,
+        reports_progress: search.progress,
+    };
+    Ok(stream_lines(app.node.start_search(search.query, options).await?))
 }

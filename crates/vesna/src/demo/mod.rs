@@ -68,7 +68,11 @@ fn run_steps(nodes: &[DemoNode]) -> Result<()> {
 
     print_line(format_args!("{searcher_name} searches for \"{QUERY}\"."))?;
     let start = Instant::now();
-    let request = SearchRequest { query: QUERY.to_owned(), timeout_s: Some(MAX_SEARCH_TIMEOUT_S) };
+    let request = SearchRequest {
+        query: QUERY.to_owned(),
+        timeout_s: Some(MAX_SEARCH_TIMEOUT_S),
+        ..SearchRequest::default()
+    };
     let mut results = searcher.client.open_stream(Method::POST, "search", &request)?;
     let SearchResult { file, .. } = results.next().context("the search found nothing")??;
     print_line(format_args!(

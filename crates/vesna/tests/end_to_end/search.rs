@@ -1,9 +1,12 @@
 //! Searches and links on the command line.
 
+use std::collections::HashSet;
 use std::io::Write;
 use std::process::Stdio;
 
-use crate::harness::{generate_content, start_line};
+use serde_json::{Value, json};
+
+use crate::harness::{TestNode, generate_content, start_line};
 
 #[test]
 fn link_in_a_message_is_fetched_under_its_name_and_never_searched_for() {
@@ -26,4 +29,80 @@ fn link_in_a_message_is_fetched_under_its_name_and_never_searched_for() {
     anna.expect_failure(&["search", &hash[2..]], "incomplete");
     let invite = boris.expect_success(&["friend", "invite", "Vera"]);
     anna.expect_failure(&["search", &invite], "invite");
+}
+
+/// Shares a small file with its own content for each of `names`, below the directory `radio`.
+fn share_files(node: &TestNode, names: impl IntoIterator<Item = String>) {
+    for name in names {
+        node.write_file(&format!("radio/{name}"), name.as_bytes());
+    }
+    node.expect_success(&["share", "add", "radio"]);
+}
+
+fn list_names(results: &[Value]) -> Vec<&str> {
+    results.iter().map(|result| result["name"].as_str().unwrap()).collect()
+}
+
+#[test]
+fn series_is_listed_whole_and_in_order() {
+    let [anna, boris, vera] = start_line();
+    let names: Vec<String> = (1..=300).map(|number| format!("{number}.mp3")).collect();
+    for holder in [&boris, &vera] {
+        share_files(holder, names.iter().map(|name| format!("Автор - Хроника/{name}")));
+    }
+    let results = anna.query_json(&["search", "хроника"]);
+    assert_eq!(list_names(&results), names);
+    assert!(results.iter().all(|result| result["is_complete"] == true));
+
+    anna.expect_success(&["get", results[0]["hash"].as_str().unwrap(), "--output", "saved/"]);
+    assert_eq!(anna.read_file("saved/Автор - Хроника/1.mp3"), "Автор - Хроника/1.mp3".as_bytes());
+    anna.expect_failure(&["search", "хроника", "--more"], "no recent search");
+}
+
+#[test]
+fn incomplete_list_says_so_and_continues_without_repeats() {
+    const FILE_COUNT: usize = 1500;
+    let [anna, boris] = start_line();
+    share_files(&boris, (1..=FILE_COUNT).map(|number| format!("новости {number}.mp3")));
+    let mut results = anna.query_json(&["search", "новости"]);
+    assert!(results.len() < FILE_COUNT);
+    assert!(results.iter().all(|result| result["is_complete"] == false));
+    while results.len() < FILE_COUNT {
+        results.extend(anna.query_json(&["search", "новости", "--more"]));
+    }
+    assert_eq!(HashSet::<&str>::from_iter(list_names(&results)).len(), results.len());
+    assert_eq!(results.len(), FILE_COUNT);
+}
+
+#[test]
+fn results_are_judged_ranked_and_counted() {
+    let [anna, boris, vera] = start_line();
+    let content = generate_content(1000);
+    anna.share_file("Россия 1991.mp3", &content);
+    boris.share_file("Россия 1991.mp3", &content);
+    vera.share_file("Россия, подделка.mp3", &content);
+    share_files(&boris, ["Голоса России.mp3", "роса.mp3"].map(String::from));
+
+    let results = anna.query_json(&["search", "Россия"]);
+    assert_eq!(list_names(&results), ["Россия 1991.mp3", "Голоса России.mp3"]);
+    let fields = ["rank", "source_count", "is_held", "other_names"].map(|key| &results[0][key]);
+    assert_eq!(json!(fields), json!(["exact", 2, true, ["Россия, подделка.mp3"]]));
+
+    let output =
+        anna.build_command(&["search", "Россия", "1992", "--timeout", "1"]).output().unwrap();
+    let notices = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() && notices.contains("Try without \"1992\""), "{notices}");
+}
+
+#[test]
+fn search_without_an_entry_fails_unless_the_library_has_a_match() {
+    let node = TestNode::start();
+    node.share_file("interview.mp3", b"content");
+    let output =
+        node.build_command(&["search", "concert", "--timeout", "0.2", "--json"]).output().unwrap();
+    let notices = String::from_utf8(output.stderr).unwrap();
+    assert_eq!((output.status.code(), output.stdout.len()), (Some(1), 0));
+    assert!(notices.contains("error: the network was not searched"), "{notices}");
+    let results = node.query_json(&["search", "interview", "--timeout", "0.2"]);
+    assert_eq!(json!([results[0]["source_count"], results[0]["is_complete"]]), json!([0, false]));
 }

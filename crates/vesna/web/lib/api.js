@@ -96,7 +96,6 @@
  * @property {boolean} is_missing
  */
 
-/** @typedef {FileInfo & { source_count: number, is_held: boolean }} Hit */
 /** @typedef {{ sent_bytes: number, received_bytes: number }} TrafficSample */
 /** @typedef {{ name: string, code: string, qr_rows: string[], expires_at_unix_s: number }} Invite */
 /** @typedef {{ name: string, path: string }} Directory */

@@ -1,97 +1,60 @@
-// Search, with hits grouped by hash. The query is never in a URL or in the browser's storage.
+// Search, and what is known about its completeness. The query is never in a URL or in storage.
 
 import { readStream } from "../lib/api.js";
-import { KeyedList, createBox, createElement, setChildren, setText } from "../lib/dom.js";
-import { formatPercent } from "../lib/format.js";
-import { LANGUAGE, translate } from "../lib/i18n.js";
+import { createBox, createElement, setChildren, setText } from "../lib/dom.js";
+import { sanitizeText } from "../lib/format.js";
+import { translate } from "../lib/i18n.js";
 import { createIcon } from "../lib/icons.js";
 import { findLinks } from "../lib/link.js";
-import { Pager } from "../lib/pager.js";
-import { downloads, status } from "../lib/resources.js";
+import { downloads } from "../lib/resources.js";
 import {
   createButton,
   createEmptyState,
   createInput,
   createNotice,
-  createRowElement,
   createViewHeader,
   describeError,
-  setButtonLabel,
 } from "../lib/widgets.js";
-import { createCopyLinkButton, createFileLines, startDownloads } from "./file.js";
 import { createGuide } from "./guide.js";
-import { isPlayable, playFile } from "./player.js";
+import { SearchList } from "./search-list.js";
+import { convertLink } from "./search-result.js";
 
-/** @import { Download, Hit } from "../lib/api.js" */
-/** @import { Row } from "../lib/dom.js" */
-/** @import { MessageKey } from "../lib/i18n.js" */
-/** @import { IconName } from "../lib/icons.js" */
+/** @typedef {{ word: string, replacement: string | null }} Suggestion */
+/** @typedef {"idle" | "link" | "searching" | "paging" | "complete" | "incomplete" | "offline"} State */
 
-/**
- * `source_count` is 0 for a link, of which only the hash and a label are known.
- * @typedef {{ file: Hit, download?: Download }} Result
- */
-
-/** Most hits arrive within 10 s; the rest of the time is for slow routes. */
-const SEARCH_TIMEOUT_S = 20;
+/** The stream stays open for slow routes, and for an entry to come online. */
+const SEARCH_TIMEOUT_S = 60;
 const RENDER_INTERVAL_MS = 100;
-/** Bounds what strangers can make the page store. */
-const MAX_RESULT_COUNT = 5000;
-
-const COLLATOR = new Intl.Collator(LANGUAGE, { numeric: true });
-const UNKNOWN_FILE = {
-  size: NaN,
-  title: "",
-  artist: "",
-  album: "",
-  date: "",
-  duration_s: 0,
-  source_count: 0,
-  is_held: false,
-};
-
-/**
- * The first is the default, because it never moves a row from under the pointer.
- * @satisfies {Record<string, (left: Hit, right: Hit) => number>}
- */
-const ORDERS = {
-  "search.order.arrival": () => 0,
-  "search.order.sources": (left, right) => right.source_count - left.source_count,
-  "search.order.name": (left, right) => COLLATOR.compare(left.name, right.name),
-  "search.order.size": (left, right) => right.size - left.size,
-};
 
 export class SearchView {
-  /** @type {Map<string, Hit>} */
-  #results = new Map();
-  /** @type {"idle" | "searching" | "finished" | "link"} */
-  #phase = "idle";
+  #query = "";
+  /** @type {State} */
+  #state = "idle";
+  #canContinue = false;
   #controller = new AbortController();
   #renderTimer = 0;
   #input = createInput({
     type: "search",
     ariaLabel: translate("search.label"),
     placeholder: translate("search.placeholder"),
-    oninput: () => this.#input.value === "" && this.#reset("idle"),
+    oninput: () => this.#input.value === "" && this.submitText(""),
   });
-  #order = createElement(
-    "select",
-    { ariaLabel: translate("search.order"), onchange: () => this.#render() },
-    ...getOrderKeys().map((key) => new Option(translate(key))),
-  );
   #alert = createElement("div", { className: "error", role: "alert" });
   #offline = createNotice(
     translate("search.offline"),
     " ",
     createElement("a", { href: "#friends" }, translate("search.offlineLink")),
   );
+  #more = createButton("search.continue", () => void this.#runSearch(true));
+  #incomplete = createNotice(translate("search.incomplete"));
   #spinner = createBox("spinner");
   #summary = createElement("p", { role: "status" });
-  #toolbar = createBox("cluster toolbar", this.#spinner, this.#summary, this.#order);
-  #guide = createGuide();
+  #toolbar = createBox("cluster toolbar", this.#spinner, this.#summary);
+  #list = new SearchList();
+  #claims = createElement("p", { className: "muted" }, translate("search.claims"));
+  #suggestions = createBox("cluster suggestions");
   #noResults = createEmptyState("search", "search.none", "search.noneHint");
-  #list = new KeyedList(({ file }) => file.hash, createResultRow);
-  #pager = new Pager(() => this.#render());
+  #guide = createGuide();
   element = createBox(
     "stack",
     createViewHeader("nav.search"),
@@ -112,16 +75,22 @@ export class SearchView {
     this.#alert,
     this.#offline,
     this.#toolbar,
-    this.#list.element,
-    this.#pager.element,
+    this.#incomplete,
+    ...this.#list.elements,
+    this.#claims,
     this.#noResults,
     this.#guide,
   );
 
+  constructor() {
+    this.#incomplete.classList.add("incomplete");
+    this.#incomplete.append(this.#more);
+    this.#noResults.append(this.#suggestions);
+  }
+
   /** @param {AbortSignal} signal */
   activate(signal) {
     downloads.subscribe(() => this.#render(), signal);
-    status.subscribe(() => this.#render(), signal);
     this.#render();
   }
 
@@ -131,132 +100,119 @@ export class SearchView {
   }
 
   /**
-   * Searches for `text`, or shows the recording that it links to. A link starts no download.
+   * Searches for `text`, or shows the recordings that it links to. A link starts no download.
    * @param {string} text
    */
   async submitText(text) {
-    this.#input.value = text;
-    const signal = this.#reset(text.trim() ? "searching" : "idle");
-    if (this.#phase === "idle") return;
+    this.#input.value = this.#query = text;
+    this.#list.clear();
+    if (text.trim()) await this.#runSearch(false);
+    else this.#restart("idle");
+  }
+
+  /** @param {boolean} isContinuation */
+  async #runSearch(isContinuation) {
+    const signal = this.#restart(isContinuation ? "paging" : "searching");
     try {
-      const links = await findLinks(text);
+      const links = await findLinks(this.#query);
       if (signal.aborted) return;
-      for (const { hash, name } of links) {
-        this.#results.set(hash, { ...UNKNOWN_FILE, hash, name: name ?? "" });
-      }
-      if (links.length === 0) await this.#runSearch(text, signal);
-      if (!signal.aborted) this.#phase = links.length > 0 ? "link" : "finished";
+      for (const link of links) this.#list.add(convertLink(link));
+      if (links.length > 0) this.#state = "link";
+      else await this.#readUpdates(isContinuation, signal);
     } catch (error) {
       if (signal.aborted) return;
-      this.#phase = "idle";
+      this.#state = this.#list.count > 0 ? "incomplete" : "idle";
       setChildren(this.#alert, ...describeError(error));
     }
     this.#render();
   }
 
   /**
-   * @param {string} query
+   * @param {boolean} more
    * @param {AbortSignal} signal
    */
-  async #runSearch(query, signal) {
-    const body = { query, timeout_s: SEARCH_TIMEOUT_S };
-    for await (const file of readStream("/api/search", body, signal)) {
+  async #readUpdates(more, signal) {
+    const body = { query: this.#query, timeout_s: SEARCH_TIMEOUT_S, progress: true, more };
+    for await (const update of readStream("/api/search", body, signal)) {
       if (signal.aborted) return;
-      if (this.#results.size < MAX_RESULT_COUNT || this.#results.has(file.hash)) {
-        this.#results.set(file.hash, file);
+      if ("hash" in update) {
+        this.#list.add(update);
+      } else {
+        this.#state = update.state;
+        this.#canContinue = update.can_continue;
+        setChildren(this.#suggestions, ...update.suggestions.map(this.#createSuggestion, this));
       }
       this.#renderTimer ||= setTimeout(() => this.#render(), RENDER_INTERVAL_MS);
     }
+    if (!signal.aborted && this.#isWaiting()) this.#state = "incomplete";
+  }
+
+  /** @param {Suggestion} suggestion */
+  #createSuggestion({ word, replacement }) {
+    const label = replacement
+      ? translate("search.replace", { word, replacement: sanitizeText(replacement) })
+      : translate("search.drop", { word });
+    const onclick = () => this.submitText(replaceWord(this.#query, word, replacement ?? ""));
+    return createElement("button", { type: "button", className: "button", onclick }, label);
   }
 
   /**
-   * Stops the running search, discards its results, and returns the signal of the next one.
-   * @param {"idle" | "searching" | "link"} phase
+   * Stops reading the running search, and returns the signal of the next one.
+   * @param {State} state
    */
-  #reset(phase) {
+  #restart(state) {
     this.#controller.abort();
     this.#controller = new AbortController();
-    this.#results.clear();
-    this.#phase = phase;
+    this.#state = state;
+    this.#canContinue = false;
     setChildren(this.#alert);
+    setChildren(this.#suggestions);
     this.#render();
     return this.#controller.signal;
+  }
+
+  #isWaiting() {
+    return this.#state === "searching" || this.#state === "paging";
   }
 
   #render() {
     clearTimeout(this.#renderTimer);
     this.#renderTimer = 0;
-    const count = this.#results.size;
-    const isSearching = this.#phase === "searching";
-    const compare = ORDERS[getOrderKeys()[this.#order.selectedIndex]];
-    const downloadsByHash = new Map(
-      downloads.value?.filter(({ state }) => state !== "missing").map((item) => [item.hash, item]),
-    );
-    const page = this.#pager.selectPage([...this.#results.values()].sort(compare));
-    this.#list.setItems(page.map((file) => ({ file, download: downloadsByHash.get(file.hash) })));
+    const { count, isFull } = this.#list;
+    const [state, isWaiting] = [this.#state, this.#isWaiting()];
+    this.#list.render(isWaiting);
 
     const found = translate("search.found", { count });
     const progress =
       count > 0 ? `${found} · ${translate("search.more")}` : translate("search.wait");
-    setText(this.#summary, isSearching ? progress : found);
-    this.#spinner.hidden = !isSearching;
-    this.#order.hidden = count < 2;
-    this.#toolbar.hidden = !isSearching && (this.#phase === "link" || count === 0);
-    this.#noResults.hidden = this.#phase !== "finished" || count > 0;
-    this.#guide.hidden = this.#phase !== "idle";
-    const isGuideShown = this.#phase === "idle" && status.value?.friend_count === 0;
-    this.#offline.hidden = status.value?.online_friend_count !== 0 || isGuideShown;
+    setText(this.#summary, isWaiting ? progress : found);
+    this.#spinner.hidden = !isWaiting;
+    this.#toolbar.hidden = !isWaiting && (state === "link" || count === 0);
+    this.#offline.hidden = state !== "offline";
+    this.#incomplete.hidden = state !== "incomplete" && !isFull;
+    this.#more.hidden = !this.#canContinue || isFull;
+    this.#claims.hidden = count === 0 || state === "link";
+    this.#noResults.hidden = state !== "complete" || count > 0;
+    this.#guide.hidden = state !== "idle";
   }
-}
-
-function getOrderKeys() {
-  return /** @type {(keyof typeof ORDERS)[]} */ (Object.keys(ORDERS));
 }
 
 /**
- * One button leads from download through progress to playback, so it keeps the keyboard focus.
- * @param {Result} initial
- * @returns {Row<Result>}
+ * Replaces the first whole `word` in `query`. The node reports words without their diacritics.
+ * @param {string} query
+ * @param {string} word
+ * @param {string} replacement
  */
-function createResultRow(initial) {
-  let current = initial;
-  const lines = createBox("row-lines");
-  const button = createButton("search.download", () => selectAction(current).run(), {
-    icon: "download",
-  });
-  const actions = [button, createCopyLinkButton(() => current.file)];
-  return {
-    element: createRowElement(undefined, [lines], actions),
-    update(result) {
-      current = result;
-      const count = result.file.source_count;
-      const origin = translate(count > 0 ? "search.sources" : "search.link", { count });
-      setChildren(lines, ...createFileLines(result.file, origin, describeProgress(result)));
-      const { label, icon } = selectAction(result);
-      setButtonLabel(button, label, icon);
-      button.classList.toggle("primary", icon === "play");
-    },
-  };
-}
-
-/**
- * @param {Result} result
- * @returns {{ label: MessageKey, icon: IconName, run: () => unknown }}
- */
-function selectAction({ file, download }) {
-  if ((file.is_held || download?.state === "completed") && isPlayable(file)) {
-    return { label: "player.play", icon: "play", run: () => playFile(file) };
-  }
-  if (download) {
-    return { label: "search.show", icon: "next", run: () => (location.hash = "downloads") };
-  }
-  return { label: "search.download", icon: "download", run: () => startDownloads([file]) };
-}
-
-/** @param {Result} result */
-function describeProgress({ file, download }) {
-  if (!download || download.state === "missing")
-    return file.is_held ? translate("search.held") : "";
-  const percent = formatPercent(download.size ? download.verified_bytes / download.size : 0);
-  return translate(`search.state.${download.state}`, { percent });
+function replaceWord(query, word, replacement) {
+  /** @param {string} text */
+  const fold = (text) =>
+    text
+      .normalize("NFKD")
+      .replace(/(?<![иИ])\p{M}/gu, "")
+      .normalize();
+  const escaped = fold(word).replace(/[\\^$.*+?()[\]{}|]/g, "\\$&");
+  const pattern = new RegExp(`(?<![\\p{L}\\p{N}])${escaped}(?![\\p{L}\\p{N}])`, "u");
+  const text = pattern.test(query) ? query : fold(query);
+  const changed = text.replace(pattern.test(text) ? pattern : fold(word), () => replacement);
+  return changed.replace(/\s+/g, " ").trim();
 }

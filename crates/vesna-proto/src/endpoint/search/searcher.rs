@@ -1,6 +1,6 @@
 //! Sending the endpoint's queries, and opening their hits.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::paging::Paging;
@@ -33,6 +33,9 @@ const MAX_QUERY_COUNT: usize = 8192;
 /// must leave room for a rare file that matches too.
 const MAX_HIT_COUNT: usize = 8192;
 
+/// Bounds the work of counting one file's hits.
+const MAX_COUNTED_SOURCES: usize = 99;
+
 /// The most of the node's own files that a search reports.
 const MAX_OWN_RESULT_COUNT: usize = 1000;
 
@@ -59,7 +62,8 @@ struct OwnQuery {
     key: QueryKey,
     hops: VirtualHops,
     entry: LinkId,
-    hit_count: usize,
+    /// The first bytes of the hash and of the ticket of each hit that was opened.
+    hits: BTreeSet<([u8; 8], [u8; 8])>,
 }
 
 /// A search whose results are reported.
@@ -112,7 +116,7 @@ impl Searcher {
         self.search_count += 1;
         let id = SearchId(self.search_count);
         let own_files = context.storage.find_by_terms(&terms, MAX_OWN_RESULT_COUNT, 0).files;
-        let to_event = |file| Event::SearchResult { search: id, file };
+        let to_event = |file| Event::SearchResult { search: id, file, source_count: 0 };
         context.events.extend(own_files.into_iter().map(to_event));
         let expires_at = context.now + IDLE_TIMEOUT;
         let search =
@@ -176,9 +180,13 @@ impl Searcher {
         link: LinkId,
         mut cell: Cell,
     ) -> Option<Source> {
-        let query = self.queries.get_mut(&cell.label).filter(|it| it.hit_count < MAX_HIT_COUNT)?;
+        let query = self.queries.get_mut(&cell.label).filter(|it| it.hits.len() < MAX_HIT_COUNT)?;
         let hit = Hit::open(cell.body.as_mut_slice(), &query.key)?;
-        query.hit_count += 1;
+        let file_key = *hit.file.hash.0.first_chunk()?;
+        // Any relay can repeat a hit.
+        if !query.hits.insert((file_key, *hit.grant.ticket.first_chunk()?)) {
+            return None;
+        }
         match &query.goal {
             Goal::File(hash) if *hash != hit.file.hash => return None,
             Goal::File(_) => {}
@@ -192,7 +200,10 @@ impl Searcher {
                         search.phase = Phase::Collecting;
                     }
                     self.poll_at = self.poll_at.into_iter().chain([search.get_timeout()]).min();
-                    let event = Event::SearchResult { search: *id, file: hit.file.clone() };
+                    let file_hits = query.hits.range((file_key, [0; 8])..=(file_key, [u8::MAX; 8]));
+                    let source_count = file_hits.take(MAX_COUNTED_SOURCES).count() as u32;
+                    let event =
+                        Event::SearchResult { search: *id, file: hit.file.clone(), source_count };
                     context.events.extend(is_match.then_some(event));
                 }
                 if !is_match {
@@ -266,7 +277,7 @@ impl Searcher {
         {
             self.queries.remove(&oldest);
         }
-        self.queries.insert(id, OwnQuery { goal, key, hops, entry, hit_count: 0 });
+        self.queries.insert(id, OwnQuery { goal, key, hops, entry, hits: BTreeSet::new() });
         self.sent.push_back((context.now, id));
         Some(())
     }

@@ -1,0 +1,204 @@
+//! The list of one search: hits, judged against the query and grouped by hash.
+//!
+//! Anyone who sees a query can forge hits for it, so everything that a hit adds is bounded.
+
+use std::collections::{HashMap, VecDeque};
+
+use vesna_proto::terms::{Query, Rank};
+use vesna_proto::{ContentHash, FileInfo};
+use vesna_store::CollectionClaim;
+
+use super::SearchResult;
+
+/// More than the protocol opens for one query, so one query's forged hits cannot fill the list.
+const MAX_RESULT_COUNT: usize = 10_000;
+
+/// The results that show no word of the query. Forging one does not even need the words.
+const MAX_UNCONFIRMED_COUNT: usize = 20;
+
+const MAX_OTHER_NAME_COUNT: usize = 8;
+const MAX_SOURCE_COUNT: u32 = 99;
+const MAX_NEAR_MISS_COUNT: usize = 32;
+
+pub(super) struct Hit {
+    pub(super) file: FileInfo,
+    pub(super) collection: Option<CollectionClaim>,
+    pub(super) publisher: Option<String>,
+    pub(super) is_held: bool,
+    /// The distinct hits for the file that the same query has had, or 0 for this node's own file.
+    pub(super) source_count: u32,
+}
+
+pub(super) struct Results {
+    pub(super) query: Query,
+    /// Files that lack one word of the query.
+    pub(super) near_misses: Vec<FileInfo>,
+    /// Each result, and whether it is in `changes`.
+    results: HashMap<ContentHash, (SearchResult, bool)>,
+    changes: VecDeque<ContentHash>,
+    unconfirmed_count: usize,
+    has_omissions: bool,
+    is_exhausted: bool,
+}
+
+impl Results {
+    pub(super) fn new(query: Query) -> Self {
+        Self {
+            query,
+            near_misses: Vec::new(),
+            results: HashMap::new(),
+            changes: VecDeque::new(),
+            unconfirmed_count: 0,
+            has_omissions: false,
+            is_exhausted: false,
+        }
+    }
+
+    pub(super) fn add_hit(&mut self, hit: Hit) {
+        let rank = match self.query.judge(&hit.file) {
+            Ok(rank) => rank,
+            Err(mismatch) => {
+                if mismatch.missing_words.len() == 1 && self.near_misses.len() < MAX_NEAR_MISS_COUNT
+                {
+                    self.near_misses.push(hit.file);
+                }
+                return;
+            }
+        };
+        let Hit { file, collection, publisher, is_held, source_count } = hit;
+        // A copy in this node's mirror must look like any other node's.
+        let source_count = source_count.clamp((!is_held).into(), MAX_SOURCE_COUNT);
+        let (hash, other_names) = (file.hash, Vec::new());
+        let result =
+            SearchResult { file, rank, other_names, source_count, is_held, collection, publisher };
+        if let Some((known, is_pending)) = self.results.get_mut(&hash) {
+            if merge_result(known, result) && !std::mem::replace(is_pending, true) {
+                self.changes.push_back(hash);
+            }
+        } else if self.try_reserve(rank) {
+            self.results.insert(hash, (result, true));
+            self.changes.push_back(hash);
+        }
+    }
+
+    /// Returns the next result that is new or has changed.
+    pub(super) fn poll_change(&mut self) -> Option<SearchResult> {
+        let (result, is_pending) = self.results.get_mut(&self.changes.pop_front()?)?;
+        *is_pending = false;
+        Some(result.clone())
+    }
+
+    pub(super) fn has_changes(&self) -> bool {
+        !self.changes.is_empty()
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.results.is_empty()
+    }
+
+    /// Returns whether a hit that may match was left out.
+    pub(super) fn has_omissions(&self) -> bool {
+        self.has_omissions
+    }
+
+    /// Returns whether the list cannot grow by further pages.
+    pub(super) fn is_exhausted(&self) -> bool {
+        self.is_exhausted || self.results.len() == MAX_RESULT_COUNT
+    }
+
+    pub(super) fn mark_exhausted(&mut self) {
+        self.is_exhausted = true;
+    }
+
+    fn try_reserve(&mut self, rank: Rank) -> bool {
+        let is_unconfirmed = rank == Rank::Unconfirmed;
+        self.unconfirmed_count += usize::from(is_unconfirmed);
+        let is_full = self.results.len() == MAX_RESULT_COUNT
+            || (is_unconfirmed && self.unconfirmed_count > MAX_UNCONFIRMED_COUNT);
+        self.has_omissions |= is_full;
+        !is_full
+    }
+}
+
+/// Adds `other`, a result with the same hash, to `known`. Returns whether `known` has changed.
+fn merge_result(known: &mut SearchResult, mut other: SearchResult) -> bool {
+    let before = known.clone();
+    let get_order = |result: &SearchResult| (result.publisher.is_none(), result.rank);
+    if get_order(&other) < get_order(known) {
+        std::mem::swap(known, &mut other);
+        known.other_names = std::mem::take(&mut other.other_names);
+    }
+    known.source_count = known.source_count.max(other.source_count);
+    let (path, other_path) = (format_path(&known.file), format_path(&other.file));
+    if !known.other_names.contains(&other_path) {
+        known.other_names.push(other_path);
+    }
+    known.other_names.retain(|name| *name != path);
+    known.other_names.truncate(MAX_OTHER_NAME_COUNT);
+    *known != before
+}
+
+fn format_path(FileInfo { name, directory, .. }: &FileInfo) -> String {
+    if directory.is_empty() { name.clone() } else { format!("{directory}/{name}") }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter;
+
+    use vesna_proto::Tags;
+
+    use super::*;
+
+    fn create_hit(number: usize, name: &str, source_count: u32) -> Hit {
+        let hash = ContentHash(blake3::hash(&number.to_le_bytes()).into());
+        let (name, directory, tags) = (name.to_owned(), String::new(), Tags::default());
+        let file = FileInfo { hash, name, directory, size: 1, tags };
+        Hit { file, collection: None, publisher: None, is_held: false, source_count }
+    }
+
+    fn list_changes(results: &mut Results) -> Vec<SearchResult> {
+        iter::from_fn(|| results.poll_change()).collect()
+    }
+
+    #[test]
+    fn every_name_of_a_hash_is_kept_and_the_best_is_first() {
+        let mut results = Results::new(Query::parse("Сахаров"));
+        for (name, count) in
+            [("о Сахарове", 1), ("Сахаров", 2), ("Сахаров ложь", 3), ("Сахаров", 1)]
+        {
+            results.add_hit(create_hit(0, name, count));
+        }
+        let [result] = &list_changes(&mut results)[..] else { panic!("expected one result") };
+        assert_eq!((result.file.name.as_str(), result.rank), ("Сахаров", Rank::Exact));
+        assert_eq!(result.other_names, ["о Сахарове", "Сахаров ложь"]);
+        assert_eq!(result.source_count, 3);
+
+        results.add_hit(create_hit(0, "Сахаров ложь", 2));
+        assert!(!results.has_changes());
+        results.add_hit(Hit {
+            publisher: Some("Архив".into()), ..create_hit(0, "о Сахарове", 1)
+        });
+        let result = results.poll_change().unwrap();
+        assert_eq!((result.file.name.as_str(), result.source_count), ("о Сахарове", 3));
+        assert_eq!(result.other_names, ["Сахаров ложь", "Сахаров"]);
+    }
+
+    #[test]
+    fn forged_hits_neither_fill_the_list_nor_grow_a_result() {
+        let mut results = Results::new(Query::parse("Сахаров"));
+        let cut_name = "слово ".repeat(40) + "…";
+        for number in 1..1000 {
+            results.add_hit(create_hit(number, &cut_name, 1));
+            results.add_hit(create_hit(1000 + number, "unrelated", 1));
+            results.add_hit(create_hit(0, &format!("Сахаров {number}"), number as u32));
+        }
+        results.add_hit(create_hit(5000, "Сахаров", 1));
+        let listed = list_changes(&mut results);
+        assert_eq!(listed.len(), MAX_UNCONFIRMED_COUNT + 2);
+        assert_eq!(listed[1].other_names.len(), MAX_OTHER_NAME_COUNT);
+        assert_eq!(listed[1].source_count, MAX_SOURCE_COUNT);
+        assert_eq!(listed.last().unwrap().file.name, "Сахаров");
+        assert!(results.has_omissions() && !results.is_exhausted());
+    }
+}

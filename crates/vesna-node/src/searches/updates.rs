@@ -1,0 +1,87 @@
+//! What a search is started with, and what it reports.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::FileInfo;
+use vesna_proto::terms::Rank;
+use vesna_store::CollectionClaim;
+
+/// The options of [`crate::Handle::start_search`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SearchOptions {
+    /// When the stream ends, at most 60 s. Without it, that is after 10 s or the last page.
+    pub timeout: Option<Duration>,
+    /// Whether to ask for more results of the latest incomplete search with the same text.
+    pub is_continuation: bool,
+    /// Whether the stream has [`SearchUpdate::Progress`] items.
+    pub reports_progress: bool,
+}
+
+/// An item of [`crate::Handle::start_search`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum SearchUpdate {
+    /// A file was found, or a result with its hash has changed.
+    Result(Box<SearchResult>),
+    /// The state has changed, or the stream ends.
+    Progress(SearchProgress),
+}
+
+/// A file that matches. Everything but `rank`, `publisher` and `is_held` is a stranger's claim.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SearchResult {
+    /// The description that a known publisher has signed, or else the first of the best rank.
+    #[serde(flatten)]
+    pub file: FileInfo,
+    /// How well `file` matches the query.
+    pub rank: Rank,
+    /// The other names that hits gave this hash, each with its directory.
+    pub other_names: Vec<String>,
+    /// The distinct answers of other nodes to one query, up to 99. A node can answer many times.
+    pub source_count: u32,
+    /// Whether this node already has the file.
+    pub is_held: bool,
+    /// What the file lists, if it is a collection.
+    pub collection: Option<CollectionClaim>,
+    /// The user's name for the publisher that has signed the collection.
+    pub publisher: Option<String>,
+}
+
+/// How far a search has come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SearchProgress {
+    /// The state now. Late hits may change it until `is_final`.
+    pub state: SearchState,
+    /// Whether this is the last item of the stream.
+    pub is_final: bool,
+    /// Whether a continuation may find more.
+    pub can_continue: bool,
+    /// If nothing was found: the changes to the query after which something would be.
+    pub suggestions: Vec<Suggestion>,
+}
+
+/// Whether a search's list is complete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SearchState {
+    /// The first answers are awaited. Never final.
+    Searching,
+    /// Holders have more, and are being asked for it. Never final.
+    Paging,
+    /// No holder that answered has more.
+    Complete,
+    /// More files match than were listed, or the timeout came first.
+    Incomplete,
+    /// No entry friend is online, so the query cannot be sent.
+    Offline,
+}
+
+/// A change to a query.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suggestion {
+    /// The part of the query to change.
+    pub word: String,
+    /// What to write instead, or `None` to drop it. It may be a stranger's text.
+    pub replacement: Option<String>,
+}

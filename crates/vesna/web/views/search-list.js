@@ -1,0 +1,162 @@
+// The list of results: its order, its pages, and downloading several of them.
+
+import { KeyedList, createBox, createElement, setText } from "../lib/dom.js";
+import { formatSize } from "../lib/format.js";
+import { translate } from "../lib/i18n.js";
+import { Pager } from "../lib/pager.js";
+import { downloads } from "../lib/resources.js";
+import { createButton, setButtonLabel, showToast } from "../lib/widgets.js";
+import { startDownloads } from "./file.js";
+import { ORDERS, createResultRow, getTotalSize } from "./search-result.js";
+
+/** @import { Download } from "../lib/api.js" */
+/** @import { Hit, Result } from "./search-result.js" */
+
+/** Bounds what strangers can make the page store. */
+const MAX_RESULT_COUNT = 5000;
+
+const ORDER_KEYS = /** @type {(keyof typeof ORDERS)[]} */ (Object.keys(ORDERS));
+
+export class SearchList {
+  /** Whether a result was left out. */
+  isFull = false;
+  /** @type {Map<string, Hit>} In the order in which they are displayed. */
+  #results = new Map();
+  /** @type {Set<string>} */
+  #selection = new Set();
+  #lastClickedHash = "";
+  /** @type {Map<string, Download>} */
+  #downloads = new Map();
+  #selectAll = createElement("input", {
+    type: "checkbox",
+    ariaLabel: translate("search.selectAll"),
+    onchange: () => this.#setSelected([...this.#results.keys()], this.#selectAll.checked),
+  });
+  #download = createButton("search.downloadAll", () => this.#downloadTargets(), {
+    icon: "download",
+  });
+  #amount = createElement("span", { className: "muted" });
+  #order = createElement(
+    "select",
+    { ariaLabel: translate("search.order"), onchange: () => this.render() },
+    ...ORDER_KEYS.map((key) => new Option(translate(key))),
+  );
+  #toolbar = createBox(
+    "cluster result-toolbar",
+    createElement("label", { className: "row-select" }, this.#selectAll),
+    this.#download,
+    this.#amount,
+    this.#order,
+  );
+  /** @type {KeyedList<Result>} */
+  #list = new KeyedList(
+    ({ file }) => file.hash,
+    (result) => createResultRow(result, this.#handleSelect.bind(this)),
+  );
+  #pager = new Pager(() => this.render());
+  elements = [this.#toolbar, this.#list.element, this.#pager.element];
+
+  get count() {
+    return this.#results.size;
+  }
+
+  clear() {
+    this.#results.clear();
+    this.#selection.clear();
+    this.#pager.offset = 0;
+    this.isFull = false;
+  }
+
+  /** @param {Hit} file A new result, or a newer version of one. */
+  add(file) {
+    if (this.count < MAX_RESULT_COUNT || this.#results.has(file.hash)) {
+      this.#results.set(file.hash, file);
+    } else {
+      this.isFull = true;
+    }
+  }
+
+  /** @param {boolean} isGrowing While results arrive, no row moves from under the pointer. */
+  render(isGrowing = false) {
+    const files = [...this.#results.values()];
+    if (!isGrowing || !this.#list.element.matches(":hover")) {
+      files.sort(ORDERS[ORDER_KEYS[this.#order.selectedIndex]]);
+      this.#results = new Map(files.map((file) => [file.hash, file]));
+    }
+    const present = downloads.value?.filter(({ state }) => state !== "missing");
+    this.#downloads = new Map(present?.map((download) => [download.hash, download]));
+    this.#list.setItems(
+      this.#pager.selectPage(files).map((file) => ({
+        file,
+        download: this.#downloads.get(file.hash),
+        isSelected: this.#selection.has(file.hash),
+      })),
+    );
+
+    const targets = this.#listTargets();
+    const hasSelection = this.#selection.size > 0;
+    this.#toolbar.hidden = this.count < 2;
+    this.#selectAll.checked = hasSelection && this.#selection.size === this.count;
+    this.#selectAll.indeterminate = hasSelection && !this.#selectAll.checked;
+    setButtonLabel(
+      this.#download,
+      hasSelection ? "search.downloadSelected" : "search.downloadAll",
+      "download",
+    );
+    this.#download.disabled = targets.length === 0;
+    const size = targets.reduce((sum, file) => sum + getTotalSize(file), 0);
+    const amounts = [
+      translate("search.targets", { count: targets.length }),
+      size > 0 && formatSize(size),
+    ];
+    setText(this.#amount, targets.length > 0 ? amounts.filter(Boolean).join(" · ") : "");
+  }
+
+  /**
+   * Returns what the toolbar's button downloads. Unless they are selected, it leaves out results
+   * that may not match at all, and collections, which would repeat the files beside them.
+   */
+  #listTargets() {
+    /** @param {Hit} file */
+    const isTarget = (file) =>
+      this.#selection.size > 0
+        ? this.#selection.has(file.hash)
+        : file.rank !== "unconfirmed" && !file.collection;
+    return [...this.#results.values()].filter(
+      (file) => isTarget(file) && !file.is_held && !this.#downloads.has(file.hash),
+    );
+  }
+
+  async #downloadTargets() {
+    const targets = this.#listTargets();
+    await startDownloads(targets);
+    showToast(translate("search.started", { count: targets.length }));
+    this.#setSelected([...this.#selection], false);
+  }
+
+  /**
+   * @param {string} hash
+   * @param {boolean} isSelected
+   * @param {boolean} isRange Whether the rows since the previous click change too.
+   */
+  #handleSelect(hash, isSelected, isRange) {
+    const hashes = [...this.#results.keys()];
+    const anchor =
+      isRange && this.#results.has(this.#lastClickedHash) ? this.#lastClickedHash : hash;
+    const indexes = [hashes.indexOf(anchor), hashes.indexOf(hash)];
+    this.#lastClickedHash = hash;
+    this.#setSelected(hashes.slice(Math.min(...indexes), Math.max(...indexes) + 1), isSelected);
+  }
+
+  /**
+   * @param {string[]} hashes
+   * @param {boolean} isSelected
+   */
+  #setSelected(hashes, isSelected) {
+    for (const hash of hashes) {
+      if (isSelected) this.#selection.add(hash);
+      else this.#selection.delete(hash);
+    }
+    this.render(true);
+  }
+}

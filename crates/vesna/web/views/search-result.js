@@ -1,0 +1,165 @@
+// A search result's row, and the orders of the list.
+
+import { createBox, createElement, setChildren } from "../lib/dom.js";
+import { formatPercent, sanitizeText } from "../lib/format.js";
+import { LANGUAGE, translate } from "../lib/i18n.js";
+import { createIcon } from "../lib/icons.js";
+import { createButton, createRowElement, setButtonLabel } from "../lib/widgets.js";
+import { createCopyLinkButton, createFileLines, formatName, startDownloads } from "./file.js";
+import { isPlayable, playFile } from "./player.js";
+
+/** @import { Download, FileInfo } from "../lib/api.js" */
+/** @import { Child, Row } from "../lib/dom.js" */
+/** @import { MessageKey } from "../lib/i18n.js" */
+/** @import { IconName } from "../lib/icons.js" */
+
+/**
+ * @typedef {object} Claims
+ * @property {string} directory
+ * @property {"exact" | "similar" | "partial" | "unconfirmed" | "link"} rank Only the hash and a
+ *   name are known of a link.
+ * @property {string[]} other_names
+ * @property {number} source_count
+ * @property {boolean} is_held
+ * @property {{ file_count: number, total_size: number, publisher_key: string | null } | null} collection
+ * @property {string | null} publisher
+ */
+/** @typedef {FileInfo & Claims} Hit */
+/** @typedef {{ file: Hit, download?: Download, isSelected: boolean }} Result */
+
+const RANKS = ["link", "exact", "similar", "partial", "unconfirmed"];
+const COLLATOR = new Intl.Collator(LANGUAGE, { numeric: true });
+
+/** @satisfies {Record<string, (left: Hit, right: Hit) => number>} */
+export const ORDERS = {
+  "search.order.match": (left, right) =>
+    Number(!left.publisher) - Number(!right.publisher) ||
+    RANKS.indexOf(left.rank) - RANKS.indexOf(right.rank) ||
+    Number(!left.collection) - Number(!right.collection) ||
+    comparePaths(left, right),
+  "search.order.name": comparePaths,
+  "search.order.sources": (left, right) => right.source_count - left.source_count,
+  "search.order.size": (left, right) => getTotalSize(right) - getTotalSize(left),
+};
+
+/**
+ * @param {{ hash: string, name: string | null }} link
+ * @returns {Hit}
+ */
+export function convertLink({ hash, name }) {
+  return {
+    ...{ hash, name: name ?? "", directory: "", size: NaN, rank: "link", other_names: [] },
+    ...{ title: "", artist: "", album: "", date: "", duration_s: 0 },
+    ...{ source_count: 0, is_held: false, collection: null, publisher: null },
+  };
+}
+
+/** @param {Hit} file */
+export function getTotalSize(file) {
+  return file.collection?.total_size ?? file.size;
+}
+
+/**
+ * @param {Hit} left
+ * @param {Hit} right
+ */
+function comparePaths(left, right) {
+  return (
+    COLLATOR.compare(left.directory, right.directory) || COLLATOR.compare(left.name, right.name)
+  );
+}
+
+/**
+ * One button leads from download through progress to playback, so it keeps the keyboard focus.
+ * @param {Result} initial
+ * @param {(hash: string, isSelected: boolean, isRange: boolean) => void} onSelect
+ * @returns {Row<Result>}
+ */
+export function createResultRow(initial, onSelect) {
+  let current = initial;
+  const checkbox = createElement("input", {
+    type: "checkbox",
+    onclick: (event) => onSelect(current.file.hash, checkbox.checked, event.shiftKey),
+  });
+  const lines = createBox("row-lines");
+  const button = createButton("search.download", () => selectAction(current).run(), {
+    icon: "download",
+  });
+  const actions = [button, createCopyLinkButton(() => current.file)];
+  return {
+    element: createRowElement(
+      createElement("label", { className: "row-select" }, checkbox),
+      [lines],
+      actions,
+    ),
+    update(result) {
+      current = result;
+      checkbox.checked = result.isSelected;
+      checkbox.ariaLabel = translate("search.select", { name: formatName(result.file) });
+      setChildren(lines, ...createLines(result));
+      const { label, icon } = selectAction(result);
+      setButtonLabel(button, label, icon);
+      button.classList.toggle("primary", icon === "play");
+    },
+  };
+}
+
+/**
+ * @param {Result} result
+ * @returns {Child[]}
+ */
+function createLines(result) {
+  const { file } = result;
+  const { collection, directory, other_names, publisher, rank, source_count } = file;
+  const facts = [
+    collection && translate("search.collection", { count: collection.file_count }),
+    collection &&
+      !publisher &&
+      translate(collection.publisher_key ? "search.unknownKey" : "search.unsigned"),
+    rank === "link" && translate("search.link"),
+    source_count > 0 && translate("search.sources", { count: source_count }),
+    describeProgress(result),
+  ];
+  /** @param {string} text */
+  const isolate = (text) => createElement("bdi", {}, sanitizeText(text));
+  /** @param {string} className @param {...Child} children */
+  const createLine = (className, ...children) => createElement("p", { className }, ...children);
+  return [
+    // No stranger's text has an icon, so a name cannot imitate this line.
+    publisher &&
+      createLine(
+        "result-note verified",
+        createIcon("shield"),
+        translate("search.verified", { name: sanitizeText(publisher) }),
+      ),
+    directory && createLine("muted result-directory", isolate(directory)),
+    ...createFileLines({ ...file, size: getTotalSize(file) }, ...facts.map((fact) => fact || "")),
+    ...other_names.map((name) =>
+      createLine("muted", translate("search.otherName"), " ", isolate(name)),
+    ),
+    (rank === "partial" || rank === "unconfirmed") &&
+      createLine("result-note muted", createIcon("warning"), translate("search.cut")),
+  ];
+}
+
+/**
+ * @param {Result} result
+ * @returns {{ label: MessageKey, icon: IconName, run: () => unknown }}
+ */
+function selectAction({ file, download }) {
+  if ((file.is_held || download?.state === "completed") && isPlayable(file)) {
+    return { label: "player.play", icon: "play", run: () => playFile(file) };
+  }
+  if (download) {
+    return { label: "search.show", icon: "next", run: () => (location.hash = "downloads") };
+  }
+  return { label: "search.download", icon: "download", run: () => startDownloads([file]) };
+}
+
+/** @param {Result} result */
+function describeProgress({ file, download }) {
+  if (!download || download.state === "missing")
+    return file.is_held ? translate("search.held") : "";
+  const percent = formatPercent(download.size ? download.verified_bytes / download.size : 0);
+  return translate(`search.state.${download.state}`, { percent });
+}

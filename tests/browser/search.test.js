@@ -1,0 +1,98 @@
+// Finding a series and downloading it, and what the page says about an empty or incomplete list.
+
+import assert from "node:assert/strict";
+import { mkdir, readdir } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import {
+  PHONE,
+  checkLayout,
+  clickButton,
+  findRow,
+  submitSearch,
+  useBrowser,
+} from "./support/browser.js";
+import { TestNode, createLine, waitUntil } from "./support/network.js";
+
+const SERIES = "Автор - Хроника";
+const EPISODE_COUNT = 120;
+const NEWS_COUNT = 1500;
+
+const openPage = useBrowser();
+let anna, boris, vera, loner;
+
+/** Returns the contents of `count` small files, by name. */
+function createFiles(count, formatName) {
+  const names = Array.from({ length: count }, (_, index) => formatName(index + 1));
+  return Object.fromEntries(names.map((name) => [name, name]));
+}
+
+before(async () => {
+  [[anna, boris, vera], loner] = await Promise.all([createLine(3), TestNode.create()]);
+  await mkdir(join(await boris.writeFiles({}), SERIES));
+  await boris.shareFiles({
+    ...createFiles(EPISODE_COUNT, (number) => `${SERIES}/${number}.mp3`),
+    "Интервью с Сахаровым.mp3": "interview",
+  });
+  await anna.shareFiles({ "Интервью с Сахаровым.mp3": "interview" });
+  await vera.shareFiles({
+    ...createFiles(NEWS_COUNT, (number) => `Новости ${number}.mp3`),
+    "Интервью, подделка.mp3": "interview",
+  });
+});
+after(() => Promise.all([anna, boris, vera, loner].map((node) => node.destroy())));
+
+async function waitForEpisodes(count) {
+  const directory = join(anna.dataDirectory, "downloads", SERIES);
+  return waitUntil(`${count} episodes are on disk`, async () => {
+    const names = await readdir(directory).catch(() => []);
+    return names.filter((name) => name.endsWith(".mp3")).length === count && names;
+  });
+}
+
+test("a series is listed in order, and some or all of it is downloaded at once", async () => {
+  const page = await openPage(anna);
+  await submitSearch(page, "хроника");
+  await page.getByText(`${EPISODE_COUNT} recordings found`, { exact: true }).waitFor();
+  const titles = await page.locator(".row-title:visible").allTextContents();
+  assert.deepEqual(titles, Object.keys(createFiles(50, (number) => `${number}.mp3`)));
+
+  await page.getByLabel("Select 2.mp3").click();
+  await page.getByLabel("Select 4.mp3").click({ modifiers: ["Shift"] });
+  await checkLayout(page, "search-selection");
+  await clickButton(page, "Download selected");
+  assert.deepEqual((await waitForEpisodes(3)).sort(), ["2.mp3", "3.mp3", "4.mp3"]);
+  await clickButton(page, "Download all");
+  await waitForEpisodes(EPISODE_COUNT);
+});
+
+test("a result shows every claimed name, and does not count the own copy", async () => {
+  const page = await openPage(anna);
+  await submitSearch(page, "интервью");
+  await page.getByText("1 recording found", { exact: true }).waitFor();
+  const row = findRow(page, "Интервью с Сахаровым");
+  await row.getByText("Also named: Интервью, подделка.mp3").waitFor();
+  await row.getByText("2 sources · you have it").waitFor();
+  await checkLayout(page, "search-names");
+});
+
+test("an incomplete list says so, and grows on request", async () => {
+  const page = await openPage(anna, { locale: "ru-RU", viewport: PHONE });
+  await submitSearch(page, "новости");
+  await page.getByText("Список неполный").waitFor();
+  await checkLayout(page, "search-incomplete-phone");
+  await clickButton(page, "Найти ещё");
+  await page.getByText(/^Найдено 1\s500 записей/).waitFor();
+});
+
+test("an empty list names the word to correct, and differs from being offline", async () => {
+  const [page, offlinePage] = [await openPage(anna), await openPage(loner)];
+  await submitSearch(page, "Сахаров интрвью");
+  await submitSearch(offlinePage, "Сахаров");
+  await offlinePage.getByText("the search has not left this computer").waitFor();
+  await page.getByText("Nothing found").waitFor();
+  assert.ok(await offlinePage.getByText("Nothing found").isHidden());
+  await checkLayout(page, "search-suggestion");
+  await clickButton(page, "Try “Интервью” instead of “интрвью”");
+  await findRow(page, "Интервью с Сахаровым").waitFor();
+});
