@@ -66,3 +66,14 @@ test("a damaged link and an invite are not searched for, and Russian names the c
   await clickButton(page, "Соединиться");
   await page.getByText("Анна в сети").waitFor();
 });
+
+test("the chosen language is remembered after a restart", async () => {
+  const page = await openPage(vera);
+  await openView(page, "settings");
+  await page.getByRole("combobox", { name: "Language" }).selectOption("ru");
+  await page.getByRole("heading", { name: "Настройки", exact: true }).waitFor();
+  await page.close();
+  await vera.stop();
+  await vera.start();
+  assert.equal(await (await openPage(vera)).locator(".shell h1").innerText(), "Поиск");
+});

@@ -45,6 +45,9 @@ pub struct Config {
     /// it needs a proxy and rules out UDP. See `journal/tcp-transport.md`.
     #[serde(default)]
     pub proxy: String,
+    /// The language of the web page, such as `ru`, or empty for the browser's.
+    #[serde(default)]
+    pub language: String,
 }
 
 impl Config {
@@ -62,6 +65,7 @@ impl Config {
             mirror_quota_bytes: 0,
             port_mapping: false,
             proxy: String::new(),
+            language: String::new(),
         }
     }
 }

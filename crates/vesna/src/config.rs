@@ -39,6 +39,7 @@ struct ConfigFile {
     mirror_quota_gb: u64,
     port_mapping: bool,
     proxy: String,
+    language: String,
 }
 
 impl Default for ConfigFile {
@@ -62,6 +63,7 @@ impl From<&Config> for ConfigFile {
             mirror_quota_gb: config.mirror_quota_bytes,
             port_mapping: config.port_mapping,
             proxy: config.proxy.clone(),
+            language: config.language.clone(),
         }
     }
 }
@@ -88,6 +90,7 @@ pub(crate) fn load(data_directory: &Path) -> Result<Config> {
         mirror_quota_bytes: file.mirror_quota_gb,
         port_mapping: file.port_mapping,
         proxy: file.proxy,
+        language: file.language,
     })
 }
 

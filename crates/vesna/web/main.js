@@ -1,16 +1,11 @@
 // The entry point: redeems the login code in the URL's fragment, then shows the application.
 
-import { logIn } from "./lib/api.js";
+import { logIn, sendRequest } from "./lib/api.js";
 import { setChildren } from "./lib/dom.js";
-import { LANGUAGE } from "./lib/i18n.js";
-import { createGate } from "./views/gate.js";
-import { showApplication } from "./views/shell.js";
 
 function getLoginCode() {
   return new URLSearchParams(location.hash.slice(1)).get("login");
 }
-
-document.documentElement.lang = LANGUAGE;
 
 // Pasting a login URL into an open tab changes only the fragment, which does not load the page.
 addEventListener("hashchange", () => getLoginCode() && location.reload());
@@ -18,5 +13,17 @@ addEventListener("hashchange", () => getLoginCode() && location.reload());
 const code = getLoginCode();
 if (code) history.replaceState(null, "", "/");
 const session = await logIn(code);
+
+// The port, and with it `localStorage`, is new at every start, so the node stores the language.
+// Modules translate their text when they load, so they are imported only now.
+const language = session && (await sendRequest("GET", "/api/settings")).language;
+if (language) localStorage.setItem("language", language);
+const [{ LANGUAGE }, { createGate }, { showApplication }] = await Promise.all([
+  import("./lib/i18n.js"),
+  import("./views/gate.js"),
+  import("./views/shell.js"),
+]);
+document.documentElement.lang = LANGUAGE;
+
 if (session) showApplication(session.link);
 else setChildren(document.body, createGate("gate.locked", ["gate.lockedText", "vesna web"]));

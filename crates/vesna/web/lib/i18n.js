@@ -1,5 +1,6 @@
 // Message lookup. The type checker requires every locale to define every key of the English one.
 
+import { sendRequest } from "./api.js";
 import { ENGLISH } from "../locales/en.js";
 import { RUSSIAN } from "../locales/ru.js";
 
@@ -55,10 +56,11 @@ export function hasMessage(key) {
 }
 
 /**
- * Stores `language` and reloads the page.
+ * Stores `language` and reloads the page. A locked or stopped page can store it only locally.
  * @param {string} language
  */
-export function setLanguage(language) {
+export async function setLanguage(language) {
+  await sendRequest("PATCH", "/api/settings", { language }).catch(() => undefined);
   localStorage.setItem(STORAGE_KEY, language);
   location.reload();
 }
