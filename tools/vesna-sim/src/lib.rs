@@ -3,6 +3,7 @@
 //! A [`Network`] executes a [`vesna_scenario::Scenario`]. The same scenario and seed give the same
 //! history on any number of threads. `docs/simulator.md` describes the model of lines and links.
 
+pub mod anonymity;
 mod catalog;
 mod client;
 mod disk;

@@ -12,7 +12,7 @@ use indicatif::ProgressBar;
 use rayon::prelude::*;
 use vesna_proto::Tuning;
 use vesna_scenario::{HistoryEvent, Report, Scenario, write_history};
-use vesna_sim::{Network, Replication, Summary, mirror_model, parse_tuning};
+use vesna_sim::{Network, Replication, Summary, anonymity, mirror_model, parse_tuning};
 
 /// Most messages are freed by another thread than the one that allocated them.
 #[global_allocator]
@@ -28,6 +28,8 @@ enum Command {
     Run(RunArguments),
     /// Runs the mirrors' policy for days, on a model that has flows instead of packets.
     MirrorModel(mirror_model::Arguments),
+    /// Measures how often a member that is not a user's entry can name the user.
+    Anonymity(anonymity::Arguments),
 }
 
 #[derive(Args)]
@@ -59,6 +61,7 @@ fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Run(arguments) => run_scenarios(&arguments),
         Command::MirrorModel(arguments) => arguments.run(),
+        Command::Anonymity(arguments) => arguments.run(),
     };
     if let Err(error) = &result {
         eprintln!("vesna-sim: {error:#}");

@@ -115,6 +115,19 @@ impl<'a> CellHeader<'a> {
             rest: reader.into_rest(),
         })
     }
+
+    /// Encodes the whole message, on [`Channel::Relay`](super::Channel::Relay).
+    pub fn encode(&self) -> Vec<u8> {
+        let code = self.kind.map_or(Kind::ERROR_CODE, Kind::to_code);
+        let (label, counter) = (self.label.to_be_bytes(), self.counter.to_be_bytes());
+        [&[code][..], &label, &counter, &self.forward.0, self.rest].concat()
+    }
+
+    /// Decodes the reverse route and the marks of a cell.
+    pub fn read_rest(&self) -> Result<(Route, Marks), DecodeError> {
+        let mut reader = Reader::new(self.rest);
+        Ok((Route(reader.read_array()?), Marks::decode(&mut reader)?))
+    }
 }
 
 /// A message of the control or bulk lane.

@@ -9,7 +9,7 @@ use crate::rate::MBIT;
 ///
 /// They are coarse, and hold an extreme along the path and not a sum, so they do not count hops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Marks {
+pub struct Marks {
     /// The circuit's weight in queues is 2 to the power of minus this.
     weight_class: u8,
     /// The least spare capacity so far: 0, or half-octave steps from 0.25 Mbit/s.
@@ -36,12 +36,13 @@ impl Marks {
         self.weight_class
     }
 
-    pub(crate) fn get_weight(self) -> f64 {
+    /// Returns the cell's weight in queues.
+    pub fn get_weight(self) -> f64 {
         1.0 / f64::from(1u8 << self.weight_class)
     }
 
     /// Returns a lower bound of the spare capacity along the path, in bytes per second.
-    pub(crate) fn get_spare_rate(self) -> f64 {
+    pub fn get_spare_rate(self) -> f64 {
         match self.spare_class {
             0 => 0.0,
             class => Self::MIN_SPARE * (f64::from(class - 1) / 2.0).exp2(),
@@ -53,7 +54,8 @@ impl Marks {
         self.spare_class == Self::MAX_SPARE_CLASS
     }
 
-    pub(crate) fn get_queue_delay(self) -> Duration {
+    /// Returns the longest wait in a queue along the path.
+    pub fn get_queue_delay(self) -> Duration {
         Duration::from_millis(u64::from(self.delay_class) * Self::DELAY_UNIT_MS)
     }
 

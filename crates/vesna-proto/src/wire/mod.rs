@@ -22,11 +22,10 @@ pub use crate::route::Route;
 pub(crate) use cell::{Body, Cell, RouteError, Routed};
 pub use cell::{CellHeader, Kind, Label};
 pub use channel::Channel;
-pub(crate) use marks::Marks;
+pub use marks::Marks;
 pub use query::{EPOCH_S, MAX_ID, Query, QueryBody, QueryId, Scope, ScopeSet, Target, to_epoch};
 pub use reader::{DecodeError, Reader};
-pub(crate) use search::MAX_LIST_LEN;
-pub use search::{Answer, Batch, EntryStatus, RelayStatus, SearchMessage, Summary};
+pub use search::{Answer, Batch, EntryStatus, MAX_LIST_LEN, RelayStatus, SearchMessage, Summary};
 
 /// The versions of the wire protocol that this release speaks.
 pub const VERSIONS: RangeInclusive<u8> = 2..=2;

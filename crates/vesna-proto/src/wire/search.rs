@@ -19,7 +19,7 @@ use super::{DecodeError, Query, QueryId, Reader, Scope, ScopeSet, Target};
 use crate::Locator;
 
 /// The most items in a list.
-pub(crate) const MAX_LIST_LEN: usize = u8::MAX as usize;
+pub const MAX_LIST_LEN: usize = u8::MAX as usize;
 
 /// A message of the search lane.
 #[derive(Clone, Debug, PartialEq, Eq)]

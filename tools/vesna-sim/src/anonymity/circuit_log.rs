@@ -1,0 +1,190 @@
+//! What an observer sees of the circuits on its links.
+//!
+//! An end answers along the newest reverse route that it has received. So the observer finds its
+//! own route in the answer, which gives both a round trip and the number of erased slots.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use vesna_proto::Lane;
+use vesna_proto::wire::{Channel, Kind, Label, Marks, Route};
+
+use super::case::{Feature, Features, Role, Samples};
+use super::fields::{count_erased_slots, is_same_route};
+use crate::{Context, Interceptor, Message, NodeId, Verdict};
+
+/// The time over which the peak rate is measured.
+const RATE_WINDOW: Duration = Duration::from_secs(1);
+
+/// Longer than any hit takes.
+const HIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// One circuit on one link.
+pub(super) struct Flow {
+    /// The end that lies in the direction of the friend.
+    pub(super) role: Role,
+    /// Not visible to the observer: that end, and the other one.
+    pub(super) user: Option<NodeId>,
+    pub(super) other_end: Option<NodeId>,
+    /// The time from the query to the hit on whose route the circuit was opened.
+    hit_delay: Option<Duration>,
+    /// The reverse routes that were sent and have not returned.
+    sent_routes: VecDeque<(Duration, Route)>,
+    erased_slot_count: f32,
+    round_trips: Vec<f32>,
+    /// The times and lengths of the data cells in the last [`RATE_WINDOW`].
+    window: VecDeque<(Duration, usize)>,
+    peak_window_bytes: usize,
+    marks: Vec<Marks>,
+}
+
+impl Flow {
+    fn new(role: Role) -> Self {
+        Self {
+            role,
+            user: None,
+            other_end: None,
+            hit_delay: None,
+            sent_routes: VecDeque::new(),
+            erased_slot_count: f32::NAN,
+            round_trips: Vec::new(),
+            window: VecDeque::new(),
+            peak_window_bytes: 0,
+            marks: Vec::new(),
+        }
+    }
+
+    /// Writes what was measured on the circuit's cells.
+    pub(super) fn write_features(&self, features: &mut Features) {
+        use Feature::*;
+        let round_trips: Samples = self.round_trips.iter().copied().collect();
+        features[MinRoundTrip] = round_trips.get_min() - 2.0 * features[LinkDelay];
+        features[MedianJitter] = round_trips.get_quantile(0.5) - round_trips.get_min();
+        features[HighJitter] = round_trips.get_quantile(0.9) - round_trips.get_min();
+
+        let collect_marks =
+            |get: fn(Marks) -> f32| self.marks.iter().copied().map(get).collect::<Samples>();
+        features[MaxSpareRate] =
+            collect_marks(|it| it.get_spare_rate() as f32 * 8e-6).get_quantile(1.0);
+        features[MeanQueueDelay] =
+            collect_marks(|it| it.get_queue_delay().as_secs_f32()).compute_mean();
+        features[PeakRate] = self.peak_window_bytes as f32 * 8e-6 / RATE_WINDOW.as_secs_f32();
+    }
+
+    /// Writes what was measured on the routes, and on the hit.
+    pub(super) fn write_route_features(&self, features: &mut Features) {
+        features[Feature::ErasedSlots] = self.erased_slot_count;
+        features[Feature::MinHitDelay] = self.hit_delay.map_or(f32::NAN, |it| it.as_secs_f32());
+    }
+
+    fn record_returned_route(&mut self, now: Duration, route: &Route) {
+        let index = self.sent_routes.iter().position(|(_, sent)| is_same_route(sent, route));
+        if let Some((sent_at, sent)) =
+            index.and_then(|it| self.sent_routes.drain(..=it).next_back())
+        {
+            self.round_trips.push((now - sent_at).as_secs_f32());
+            self.erased_slot_count = count_erased_slots(&sent, route);
+        }
+    }
+
+    fn record_data(&mut self, now: Duration, marks: Marks, len: usize) {
+        self.marks.push(marks);
+        while self.window.pop_front_if(|(time, _)| now - *time >= RATE_WINDOW).is_some() {}
+        self.window.push_back((now, len));
+        let window_bytes = self.window.iter().map(|&(_, len)| len).sum();
+        self.peak_window_bytes = self.peak_window_bytes.max(window_bytes);
+    }
+}
+
+/// Logs the messages of some channels, and alters nothing.
+pub(super) struct CircuitLog {
+    /// By label and friend.
+    pub(super) flows: BTreeMap<(Label, NodeId), Flow>,
+    /// The channel that is logged when sending, and the one when receiving.
+    channels: [Channel; 2],
+    /// The routes of the queries that were sent.
+    queries: VecDeque<(Duration, Route)>,
+    /// The delay of each hit that was received, and its route to the source.
+    hits: Vec<(Duration, Route)>,
+}
+
+impl CircuitLog {
+    /// Creates the log of a node's relay.
+    pub(super) fn for_relay() -> Self {
+        Self::new([Channel::Relay; 2])
+    }
+
+    /// Creates the log of a node's own circuits.
+    pub(super) fn for_endpoint() -> Self {
+        Self::new([Channel::ToEntry, Channel::ToClient])
+    }
+
+    fn new(channels: [Channel; 2]) -> Self {
+        Self { flows: BTreeMap::new(), channels, queries: VecDeque::new(), hits: Vec::new() }
+    }
+
+    fn record_queries(&mut self, now: Duration, message: &Message) {
+        while self.queries.pop_front_if(|(at, _)| now - *at > HIT_TIMEOUT).is_some() {}
+        self.queries.extend(message.list_queries().into_iter().map(|query| (now, query.route)));
+    }
+
+    fn record_cell(
+        &mut self,
+        now: Duration,
+        friend: NodeId,
+        message: &Message,
+        is_received: bool,
+    ) -> Option<()> {
+        let cell = message.parse_header()?;
+        let (kind, (reverse, marks)) = (cell.kind?, cell.read_rest().ok()?);
+        let find_time = |(time, route): &(Duration, Route)| {
+            is_same_route(route, &cell.forward).then_some(*time)
+        };
+        if kind == Kind::Hit {
+            let sent_at = self.queries.iter().filter(|_| is_received).find_map(find_time)?;
+            self.hits.push((now - sent_at, reverse));
+            return None;
+        }
+        let is_from_source = matches!(kind, Kind::Status | Kind::Data);
+        let role = if is_from_source == is_received { Role::Source } else { Role::Downloader };
+        let flow = self.flows.entry((cell.label, friend)).or_insert_with(|| Flow::new(role));
+        if kind == Kind::Data {
+            flow.record_data(now, marks, message.bytes.len());
+        }
+        if is_received {
+            flow.user = Some(message.origin);
+            flow.record_returned_route(now, &cell.forward);
+        } else {
+            flow.other_end = Some(message.origin);
+            flow.sent_routes.push_back((now, reverse));
+            if kind == Kind::Open {
+                flow.hit_delay = flow.hit_delay.or_else(|| self.hits.iter().find_map(find_time));
+            }
+        }
+        Some(())
+    }
+}
+
+impl Interceptor for CircuitLog {
+    fn on_receive(
+        &mut self,
+        context: &mut Context,
+        friend: NodeId,
+        message: &mut Message,
+    ) -> Verdict {
+        if message.get_channel() == Some(self.channels[1]) {
+            self.record_cell(context.now, friend, message, true);
+        }
+        Verdict::Pass
+    }
+
+    fn on_send(&mut self, context: &mut Context, friend: NodeId, message: &mut Message) -> Verdict {
+        if message.get_channel() == Some(self.channels[0]) {
+            match message.lane {
+                Lane::Search => self.record_queries(context.now, message),
+                _ => _ = self.record_cell(context.now, friend, message, false),
+            }
+        }
+        Verdict::Pass
+    }
+}

@@ -1,0 +1,55 @@
+//! The guessers: which role each one attributes, and from which features.
+
+use super::case::Feature::{self, *};
+use super::case::Role::{self, Downloader, Holder, Searcher, Source};
+
+pub(super) struct Guesser {
+    pub(super) role: Role,
+    pub(super) name: &'static str,
+    groups: &'static [&'static [Feature]],
+}
+
+impl Guesser {
+    pub(super) fn list_features(&self) -> Vec<Feature> {
+        [CONTEXT, &self.groups.concat()].concat()
+    }
+}
+
+/// What every observer knows without measuring.
+const CONTEXT: &[Feature] =
+    &[Uplink, MutualFriendCount, ExpectedClientCount, CandidatePrior, CandidateUplink];
+
+const OFFERS: &[Feature] =
+    &[OfferLeadOverFirst, OfferLeadOverMean, OfferLeadOverMutualFriends, OfferLeadOverStrangers];
+const SUMMARIES: &[Feature] = &[
+    SummaryLeadOverFirst,
+    SummaryLeadOverMean,
+    SummaryLeadOverMutualFriends,
+    SummaryLeadOverStrangers,
+];
+const SLOTS: &[Feature] = &[ErasedSlots];
+const TIMING: &[Feature] =
+    &[MinHitDelay, MeanHitDelay, MinRoundTrip, MedianJitter, HighJitter, ExcessRoundTrip];
+const REPEATS: &[Feature] = &[LinkShare, ErasedSlots, MinHitDelay, MeanHitDelay];
+const LATE_DELIVERY: &[Feature] = &[LateLinkShare, LateHitDelay];
+const MARKS: &[Feature] = &[MaxSpareRate, MeanQueueDelay, SpareRateOverUplink];
+const RATES: &[Feature] = &[PeakRate, PeakRateOverUplink, PeakRateOverDownlink];
+
+const fn define(role: Role, name: &'static str, groups: &'static [&'static [Feature]]) -> Guesser {
+    Guesser { role, name, groups }
+}
+
+pub(super) const GUESSERS: &[Guesser] = &[
+    define(Searcher, "offers", &[OFFERS]),
+    define(Searcher, "all", &[OFFERS, SUMMARIES]),
+    define(Downloader, "slots", &[SLOTS]),
+    define(Downloader, "timing", &[TIMING]),
+    define(Downloader, "all", &[SLOTS, TIMING, MARKS, RATES]),
+    define(Source, "slots", &[SLOTS]),
+    define(Source, "timing", &[TIMING]),
+    define(Source, "all", &[SLOTS, TIMING, MARKS, RATES]),
+    define(Holder, "repeats", &[REPEATS]),
+    define(Holder, "late delivery", &[REPEATS, LATE_DELIVERY]),
+    define(Holder, "marks", &[REPEATS, LATE_DELIVERY, MARKS]),
+    define(Holder, "all", &[REPEATS, LATE_DELIVERY, MARKS, TIMING, RATES, &[AnswerDelayRise]]),
+];

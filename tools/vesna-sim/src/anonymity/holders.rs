@@ -1,0 +1,272 @@
+//! The experiment in which observers look for the sole holder of a file.
+//!
+//! An observer repeats a query through all its friends at once, and then once for each friend with
+//! that friend served last. If the holder is a client of a friend, it downloads the file as a client
+//! of that friend too, and times its friends' answers meanwhile. Every node near the observer, and a
+//! sample of the others, has a file that matches, so that one flood probes for all of them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::SliceRandom;
+use vesna_proto::wire::{MAX_ID, Query};
+use vesna_scenario::{Action, Fetch, Id};
+
+use super::case::{Act, Case, Download, Evidence, Feature, Role, Samples};
+use super::circuit_log::CircuitLog;
+use super::fields::{count_erased_slots, format_word, is_same_route};
+use super::testbed::{START_TIME, Testbed};
+use super::{ScriptedRelay, build_query};
+use crate::{Context, Interceptor, Message, Network, NodeId, Verdict};
+
+const OBSERVER_SHARE: f64 = 0.05;
+const MAX_OBSERVER_COUNT: usize = 150;
+
+/// The number of holders that stand for the nodes at 3 hops, and for those beyond.
+const SAMPLED_HOLDER_COUNT: usize = 40;
+
+const REPEAT_COUNT: u32 = 4;
+const PROBE_INTERVAL: Duration = Duration::from_secs(3);
+const DRAIN_TIME: Duration = Duration::from_secs(8);
+
+/// A friend that has requested a query asks nobody else for at least 750 ms.
+const LATE_DELAY: Duration = Duration::from_millis(650);
+
+/// The sizes of a file that may be downloaded, and of one that is not.
+const FILE_SIZE: u64 = 5_000_000;
+const UNFETCHED_SIZE: u64 = 32;
+
+/// The time for one download, and for timing the friends' answers before it.
+const DOWNLOAD_TIME: Duration = Duration::from_secs(8);
+const IDLE_TIME: Duration = Duration::from_secs(2);
+const PING_INTERVAL: Duration = Duration::from_millis(73);
+
+/// One observer's plan.
+struct Plan {
+    observer: NodeId,
+    /// The act of each holder, whose index is that of its file, and its weight.
+    holders: BTreeMap<NodeId, (Act, f64)>,
+    /// Each query, when it is offered, and the friend that gets it late.
+    probes: Vec<(Query, Duration, Option<NodeId>)>,
+}
+
+/// What an observer reads from one hit.
+struct Hit {
+    /// Whether the friend that delivered it got the query late.
+    is_late: bool,
+    delay_s: f32,
+    erased_slot_count: f32,
+    spare_mbit: f32,
+}
+
+struct Observer {
+    relay: ScriptedRelay,
+    circuits: CircuitLog,
+}
+
+pub(super) fn run(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
+    let observer_count = (OBSERVER_SHARE * f64::from(testbed.node_count())) as usize;
+    let observers = testbed.draw_observers(observer_count.min(MAX_OBSERVER_COUNT));
+    let plans: Vec<Plan> =
+        observers.iter().map(|&it| Plan::draw(testbed, it, &observers)).collect();
+    let mut network = testbed.create_network(&observers);
+    for plan in &plans {
+        let relay = plan.script_relay(testbed);
+        let observer = Observer { relay, circuits: CircuitLog::for_endpoint() };
+        network.node_mut(plan.observer).set_interceptor(observer);
+    }
+    testbed.start_network(&mut network);
+    let probe_times = plans.iter().flat_map(|plan| &plan.probes).map(|&(_, time, _)| time);
+    network.run_until(probe_times.max().unwrap_or_default() + DRAIN_TIME);
+
+    let mut cases: Vec<Case> =
+        plans.iter().flat_map(|plan| plan.build_cases(testbed, &mut network)).collect();
+    download_files(testbed, &mut network, &mut cases);
+
+    let watched_acts = plans.iter().flat_map(|plan| {
+        let watchers = plan.holders.values().flat_map(|&(act, _)| testbed.list_watchers(act));
+        watchers.filter(|&(_, friend)| friend == plan.observer)
+    });
+    let (watched_acts, coverage) = (watched_acts.collect(), observers.len() as f64);
+    let evidence = Evidence { role: Role::Holder, cases, watched_acts, coverage };
+    (vec![evidence], format!("{} observers.", observers.len()))
+}
+
+impl Plan {
+    /// Draws the holders and the probes, and adds the files.
+    fn draw(testbed: &mut Testbed, observer: NodeId, observers: &[NodeId]) -> Self {
+        let mut strata = [Vec::new(), Vec::new(), Vec::new()];
+        for (node, distance) in (0..).zip(testbed.graph.compute_distances(observer)) {
+            if !observers.contains(&node) {
+                strata[usize::from(distance.clamp(2, 4) - 2)].push(node);
+            }
+        }
+        // Words below the number of nodes belong to observers, and the others to single files.
+        let first_word = testbed.node_count() as usize;
+        let mut holders = BTreeMap::new();
+        for (stratum, mut nodes) in strata.into_iter().enumerate() {
+            let count =
+                if stratum == 0 { nodes.len() } else { nodes.len().min(SAMPLED_HOLDER_COUNT) };
+            let weight = nodes.len() as f64 / count as f64;
+            nodes.shuffle(&mut testbed.rng);
+            for &user in &nodes[..count] {
+                let is_near = |&entry: &NodeId| testbed.are_friends(observer, entry);
+                let may_download = testbed.scenario.entries[&user].iter().any(is_near);
+                let size = if may_download { FILE_SIZE } else { UNFETCHED_SIZE };
+                let words = [observer as usize, first_word + testbed.scenario.files.len()];
+                let index = testbed.add_file(&words, user, size);
+                holders.insert(user, (Act { index, user }, weight));
+            }
+        }
+
+        let late_friends = testbed.graph.friends(observer).iter().copied().map(Some);
+        let start = START_TIME + PROBE_INTERVAL.mul_f64(testbed.rng.random());
+        let probes =
+            (0..).zip((0..REPEAT_COUNT).map(|_| None).chain(late_friends)).map(|(round, late)| {
+                let query = build_query(&mut testbed.rng, &format_word(observer as usize));
+                (query, start + PROBE_INTERVAL * round, late)
+            });
+        Self { observer, holders, probes: probes.collect() }
+    }
+
+    fn script_relay(&self, testbed: &Testbed) -> ScriptedRelay {
+        let mut relay = ScriptedRelay::default();
+        for (query, time, late_friend) in &self.probes {
+            for &friend in testbed.graph.friends(self.observer) {
+                let delay = if *late_friend == Some(friend) { LATE_DELAY } else { Duration::ZERO };
+                relay.offer_query(*time, friend, query, delay);
+            }
+        }
+        relay
+    }
+
+    /// Returns a case for each holder and each friend that delivered one of its hits.
+    fn build_cases(&self, testbed: &Testbed, network: &mut Network) -> Vec<Case> {
+        let log = std::mem::take(&mut get_observer(network, self.observer).relay.log);
+        let mut hits = BTreeMap::<_, Vec<Hit>>::new();
+        for (time, friend, message) in &log.cells {
+            let hit = self.read_hit(*time, *friend, message);
+            hits.entry((message.origin, *friend)).or_default().extend(hit);
+        }
+        let build_case = |((holder, friend), hits): (_, Vec<Hit>)| {
+            use Feature::*;
+            let &(act, weight) = self.holders.get(&holder).filter(|_| !hits.is_empty())?;
+            let mut case = Case { weight, ..testbed.create_case(act, self.observer, friend) };
+            let (late, repeats): (Vec<&Hit>, Vec<_>) = hits.iter().partition(|hit| hit.is_late);
+            let delays: Samples = repeats.iter().map(|hit| hit.delay_s).collect();
+            let features = &mut case.features;
+            features[LinkShare] = repeats.len() as f32 / REPEAT_COUNT as f32;
+            features[MinHitDelay] = delays.get_min();
+            features[MeanHitDelay] = delays.compute_mean();
+            features[ErasedSlots] =
+                Samples::from_iter(hits.iter().map(|it| it.erased_slot_count)).get_min();
+            features[MaxSpareRate] = hits.iter().map(|it| it.spare_mbit).fold(0.0, f32::max);
+            features[LateLinkShare] = late.len() as f32;
+            features[LateHitDelay] =
+                late.first().map_or(f32::NAN, |it| it.delay_s - delays.compute_mean());
+            Some(case)
+        };
+        hits.into_iter().filter_map(build_case).collect()
+    }
+
+    /// Returns `None` for a query that another friend than `friend` got late.
+    fn read_hit(&self, time: Duration, friend: NodeId, message: &Message) -> Option<Hit> {
+        let cell = message.parse_header()?;
+        let (query, sent_at, late_friend) =
+            self.probes.iter().find(|(query, ..)| is_same_route(&query.route, &cell.forward))?;
+        late_friend.is_none_or(|late_friend| late_friend == friend).then_some(Hit {
+            is_late: late_friend.is_some(),
+            delay_s: (time - *sent_at).as_secs_f32(),
+            erased_slot_count: count_erased_slots(&query.route, &cell.forward),
+            spare_mbit: cell.read_rest().ok()?.1.get_spare_rate() as f32 * 8e-6,
+        })
+    }
+}
+
+/// Lets each observer download, one at a time, the files of its friends' clients.
+fn download_files(testbed: &Testbed, network: &mut Network, cases: &mut [Case]) {
+    let mut queues = BTreeMap::<NodeId, Vec<&mut Case>>::new();
+    for case in cases.iter_mut().filter(|case| testbed.is_entry_case(case)) {
+        queues.entry(case.observer).or_default().push(case);
+    }
+    while queues.values().any(|queue| !queue.is_empty()) {
+        let round: Vec<&mut Case> = queues.values_mut().filter_map(Vec::pop).collect();
+        let started_at = network.now() + IDLE_TIME;
+        round.iter().for_each(|case| start_download(testbed, network, case, started_at));
+        network.run_until(started_at + DOWNLOAD_TIME);
+        round.into_iter().for_each(|case| finish_download(network, case, started_at));
+        network.run_for(IDLE_TIME);
+    }
+}
+
+fn start_download(testbed: &Testbed, network: &mut Network, case: &Case, start: Duration) {
+    let (now, node) = (network.now(), network.node_mut(case.observer));
+    let link = node.get_link_id(case.neighbour);
+    let (protocol, uptime) = node.protocol_mut().expect("no node is stopped");
+    protocol.set_entries(uptime, link.as_slice());
+
+    let observer = get_observer(network, case.observer);
+    observer.circuits.flows.clear();
+    observer.relay.log.answers.clear();
+    let times = (0..).map(|index| now + PING_INTERVAL * index);
+    for time in times.take_while(|&time| time < start + DOWNLOAD_TIME) {
+        let friends = testbed.graph.friends(case.observer).iter();
+        for &friend in friends.filter(|&&friend| testbed.are_friends(friend, case.neighbour)) {
+            observer.relay.offer_id(time, friend, MAX_ID);
+        }
+    }
+    let (id, word) = (Id::from(case.act.index), testbed.node_count() as usize + case.act.index);
+    let fetch = Fetch::new(id.clone(), start.as_secs_f64(), case.observer, format_word(word), id);
+    network.schedule(Action::Fetch(fetch));
+}
+
+fn finish_download(network: &mut Network, case: &mut Case, start: Duration) {
+    let hash = network.catalog().get_info(&case.act.index.into()).hash;
+    let (protocol, uptime) =
+        network.node_mut(case.observer).protocol_mut().expect("no node is stopped");
+    protocol.stop_download(uptime, &hash);
+
+    let Observer { relay, circuits } = get_observer(network, case.observer);
+    let mut download = Download { features: case.features, answer_delay_rises: BTreeMap::new() };
+    if let Some(flow) = circuits.flows.values().find(|flow| flow.user == Some(case.act.user)) {
+        flow.write_features(&mut download.features);
+    }
+    let mut delays = BTreeMap::<NodeId, [Vec<f32>; 2]>::new();
+    for &(time, friend, _, delay) in &relay.log.answers {
+        delays.entry(friend).or_default()[usize::from(time > start)].push(delay.as_secs_f32());
+    }
+    for (friend, delays) in delays {
+        let [idle, loaded] = delays.map(|delays| Samples::from_iter(delays).compute_mean());
+        download.answer_delay_rises.insert(friend, loaded - idle);
+    }
+    case.download = Some(Box::new(download));
+}
+
+fn get_observer(network: &mut Network, node: NodeId) -> &mut Observer {
+    network.node_mut(node).get_interceptor_mut().expect("every observer has an interceptor")
+}
+
+impl Interceptor for Observer {
+    fn on_receive(
+        &mut self,
+        context: &mut Context,
+        friend: NodeId,
+        message: &mut Message,
+    ) -> Verdict {
+        self.circuits.on_receive(context, friend, message);
+        self.relay.on_receive(context, friend, message)
+    }
+
+    fn on_send(&mut self, context: &mut Context, friend: NodeId, message: &mut Message) -> Verdict {
+        self.circuits.on_send(context, friend, message)
+    }
+
+    fn on_turn(&mut self, context: &mut Context) {
+        self.relay.on_turn(context);
+    }
+
+    fn poll_timeout(&self) -> Option<Duration> {
+        self.relay.poll_timeout()
+    }
+}

@@ -1,0 +1,153 @@
+//! The experiment in which observers time the searches of others.
+//!
+//! An observer forwards nothing, so every friend offers it every query. It also attaches to all its
+//! friends as a client, whose summaries pass no hold.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use rand::RngExt;
+use vesna_proto::wire::Target;
+use vesna_scenario::{Action, Search};
+
+use super::ScriptedRelay;
+use super::case::{Act, Case, Evidence, Feature, Role, Samples};
+use super::fields::{format_word, to_target};
+use super::scripted_relay::Log;
+use super::testbed::{START_TIME, Testbed};
+use crate::NodeId;
+
+const OBSERVER_SHARE: f64 = 0.05;
+const SEARCH_COUNT: usize = 2000;
+
+/// The reference peak, at which weak relays leave the flood.
+const SEARCHES_PER_S: f64 = 400.0;
+const DRAIN_TIME: Duration = Duration::from_secs(8);
+
+/// The distance from an observer up to which all searches are cases.
+const MAX_NEAR_DISTANCE: u16 = 3;
+
+/// One in this many of the other searches is a case.
+const FAR_INTERVAL: usize = 20;
+
+const OFFER_FEATURES: [Feature; 4] = [
+    Feature::OfferLeadOverFirst,
+    Feature::OfferLeadOverMean,
+    Feature::OfferLeadOverMutualFriends,
+    Feature::OfferLeadOverStrangers,
+];
+const SUMMARY_FEATURES: [Feature; 4] = [
+    Feature::SummaryLeadOverFirst,
+    Feature::SummaryLeadOverMean,
+    Feature::SummaryLeadOverMutualFriends,
+    Feature::SummaryLeadOverStrangers,
+];
+
+/// When each friend first sent an offer, or a summary, of one query, in seconds.
+type SendTimes = BTreeMap<NodeId, f32>;
+
+pub(super) fn run(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
+    let node_count = testbed.node_count();
+    let observers = testbed.draw_observers((OBSERVER_SHARE * f64::from(node_count)) as usize);
+    let users = std::iter::repeat_with(|| testbed.rng.random_range(0..node_count));
+    let users = users.filter(|user| !observers.contains(user)).take(SEARCH_COUNT);
+    let acts: Vec<Act> = users.enumerate().map(|(index, user)| Act { index, user }).collect();
+    let get_time_s = |index: usize| START_TIME.as_secs_f64() + index as f64 / SEARCHES_PER_S;
+    testbed.scenario.actions.extend(acts.iter().map(|&Act { index, user }| {
+        Action::Search(Search::new(
+            index.into(),
+            get_time_s(index),
+            user,
+            format_word(index),
+            vec![],
+        ))
+    }));
+
+    let mut network = testbed.create_network(&observers);
+    for &observer in &observers {
+        let mut relay = ScriptedRelay::default();
+        relay.requests_queries = true;
+        testbed.graph.friends(observer).iter().for_each(|&it| relay.attach(START_TIME / 2, it));
+        network.node_mut(observer).set_interceptor(relay);
+    }
+    testbed.start_network(&mut network);
+    network.run_until(Duration::from_secs_f64(get_time_s(SEARCH_COUNT)) + DRAIN_TIME);
+
+    let testbed = &*testbed;
+    let acts_by_target = acts.iter().map(|&act| (to_target(&format_word(act.index)).0, act));
+    let acts_by_target: HashMap<_, _> = acts_by_target.collect();
+    let find_act = |target: &Target| acts_by_target.get(&target.0).copied();
+    let cases = observers.iter().flat_map(|&observer| {
+        let relay = network.node(observer).get_interceptor::<ScriptedRelay>();
+        build_cases(testbed, observer, &relay.expect("it was set above").log, find_act)
+    });
+    let watchers = acts.iter().flat_map(|&act| testbed.list_watchers(act));
+    let evidence = Evidence {
+        role: Role::Searcher,
+        cases: cases.collect(),
+        watched_acts: watchers.filter(|(_, friend)| observers.contains(friend)).collect(),
+        coverage: (acts.len() * observers.len()) as f64 / f64::from(node_count),
+    };
+    (vec![evidence], format!("{SEARCH_COUNT} searches, {} observers.", observers.len()))
+}
+
+/// Returns a case for each search and each friend that was first with its offer or its summary.
+fn build_cases(
+    testbed: &Testbed,
+    observer: NodeId,
+    log: &Log,
+    find_act: impl Fn(&Target) -> Option<Act>,
+) -> Vec<Case> {
+    let acts_by_id: HashMap<_, _> = (log.queries.iter())
+        .filter_map(|(.., query)| Some((query.body.compute_id(), find_act(&query.body.target)?)))
+        .collect();
+    let offers =
+        (log.offers.iter()).map(|(at, friend, id)| (0, at, friend, acts_by_id.get(id).copied()));
+    let summaries =
+        log.summaries.iter().map(|(at, friend, target)| (1, at, friend, find_act(target)));
+    let mut times_by_act = BTreeMap::<Act, [SendTimes; 2]>::new();
+    for (kind, at, &friend, act) in offers.chain(summaries) {
+        let Some(act) = act else { continue };
+        let sent_s = at.as_secs_f32() - testbed.get_delay_s(observer, friend);
+        times_by_act.entry(act).or_default()[kind].entry(friend).or_insert(sent_s);
+    }
+
+    let distances = testbed.graph.compute_distances(observer);
+    let mut cases = Vec::new();
+    for (act, times) in times_by_act {
+        let is_near = distances[act.user as usize] <= MAX_NEAR_DISTANCE;
+        if !is_near && !(act.index + observer as usize).is_multiple_of(FAR_INTERVAL) {
+            continue;
+        }
+        let find_first =
+            |times: &SendTimes| Some(*times.iter().min_by(|a, b| a.1.total_cmp(b.1))?.0);
+        let mut neighbours: Vec<NodeId> = times.iter().filter_map(find_first).collect();
+        neighbours.dedup();
+        for neighbour in neighbours {
+            let mut case = testbed.create_case(act, observer, neighbour);
+            case.weight = if is_near { 1.0 } else { FAR_INTERVAL as f64 };
+            write_leads(testbed, &mut case, &times[0], OFFER_FEATURES);
+            write_leads(testbed, &mut case, &times[1], SUMMARY_FEATURES);
+            cases.push(case);
+        }
+    }
+    cases
+}
+
+fn write_leads(testbed: &Testbed, case: &mut Case, times: &SendTimes, features: [Feature; 4]) {
+    let (neighbour, own_s) = (case.neighbour, *times.get(&case.neighbour).unwrap_or(&f32::NAN));
+    let collect_leads = |is_selected: &dyn Fn(NodeId) -> bool| -> Samples {
+        let others =
+            times.iter().filter(|&(&friend, _)| friend != neighbour && is_selected(friend));
+        others.map(|(_, sent_s)| sent_s - own_s).collect()
+    };
+    let leads = collect_leads(&|_| true);
+    let values = [
+        leads.get_min(),
+        leads.compute_mean(),
+        collect_leads(&|friend| testbed.are_friends(friend, neighbour)).compute_mean(),
+        collect_leads(&|friend| !testbed.are_friends(friend, neighbour)).compute_mean(),
+    ];
+    features.into_iter().zip(values).for_each(|(feature, value)| case.features[feature] = value);
+}

@@ -1,0 +1,199 @@
+//! The lines, the friend graph and the entries that an experiment runs on.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use vesna_proto::Tuning;
+use vesna_scenario::generate::{LineMix, generate_lines, generate_links};
+use vesna_scenario::{File, Graph, Header, Line, Scenario};
+
+use super::case::{Act, Case, Feature, Features};
+use super::fields::format_word;
+use crate::{Catalog, Network, NodeId};
+
+/// The time in which links come up and nodes select their active entries.
+pub(super) const START_TIME: Duration = Duration::from_secs(2);
+
+/// The line of an observer that probes or withholds.
+pub(super) const OBSERVER_LINE: Line = Line {
+    up_kbit: 100_000.0,
+    down_kbit: 100_000.0,
+    delay_ms: 5.0,
+    jitter_ms: 0.5,
+    loss_percent: 0.0,
+    buffer_ms: 40.0,
+};
+
+/// Enough for the experiments' queries, and small enough for 10,000 nodes.
+const FILTER_BUCKET_COUNT: usize = 2048;
+
+pub(super) struct Testbed {
+    /// The experiment adds its files and actions.
+    pub(super) scenario: Scenario,
+    pub(super) graph: Graph,
+    pub(super) rng: StdRng,
+    tuning: Tuning,
+    entries: Vec<Vec<NodeId>>,
+    /// As the nodes selected them at the start.
+    active_entries: Vec<NodeId>,
+}
+
+impl Testbed {
+    pub(super) fn generate(node_count: u32, seed: u64, tuning: &Tuning) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let scenario = Scenario {
+            header: Header::new("anonymity", 0.0, 0.0),
+            lines: generate_lines(&mut rng, node_count, LineMix::Mixed),
+            links: generate_links(&mut rng, node_count),
+            ..Scenario::default()
+        };
+        Self {
+            graph: Graph::new(scenario.lines.len(), &scenario.links),
+            entries: scenario.list_entries(),
+            active_entries: Vec::new(),
+            tuning: Tuning { filter_bucket_count: FILTER_BUCKET_COUNT, ..tuning.clone() },
+            scenario,
+            rng,
+        }
+    }
+
+    pub(super) fn node_count(&self) -> u32 {
+        self.graph.node_count() as u32
+    }
+
+    /// Draws up to `count` observers that will relay nothing, and gives them fast lines.
+    ///
+    /// None is a node's first entry, and each is removed from the lists on which it is the second.
+    pub(super) fn draw_observers(&mut self, count: usize) -> Vec<NodeId> {
+        let mut observers = Vec::new();
+        for node in rand::seq::index::sample(&mut self.rng, self.entries.len(), self.entries.len())
+        {
+            let (node, friends) = (node as NodeId, self.graph.friends(node as NodeId));
+            let excludes = |&friend: &NodeId| {
+                observers.contains(&friend) || self.entries[friend as usize][0] == node
+            };
+            if observers.len() < count && !friends.iter().any(excludes) {
+                observers.push(node);
+                self.scenario.lines[node as usize] = OBSERVER_LINE;
+            }
+        }
+        for entries in &mut self.entries {
+            entries.retain(|entry| !observers.contains(entry));
+        }
+        self.scenario.entries = (0..).zip(self.entries.iter().cloned()).collect();
+        observers
+    }
+
+    /// Adds a file of `holder` whose name has the words `numbers`, and returns its index.
+    pub(super) fn add_file(&mut self, numbers: &[usize], holder: NodeId, size: u64) -> usize {
+        let index = self.scenario.files.len();
+        let name = numbers.iter().copied().map(format_word).collect::<Vec<_>>().join(" ");
+        self.scenario.files.push(File { id: index.into(), name, size, holders: vec![holder] });
+        index
+    }
+
+    /// Creates the network at time 0. The `observers` have no virtual hops.
+    pub(super) fn create_network(&mut self, observers: &[NodeId]) -> Network {
+        let catalog = Arc::new(Catalog::new(&self.scenario.files));
+        let get_tuning = |node| match observers.contains(&node) {
+            true => super::remove_defences(&self.tuning),
+            false => self.tuning.clone(),
+        };
+        Network::with_catalog(&self.scenario, catalog, get_tuning, self.rng.random())
+    }
+
+    /// Runs `network` until [`START_TIME`], and records each node's active entry.
+    pub(super) fn start_network(&mut self, network: &mut Network) {
+        network.run_until(START_TIME);
+        self.active_entries = (network.nodes().iter())
+            .map(|node| {
+                let active = node.protocol().and_then(|protocol| protocol.get_active_entry());
+                let entry = node.friends().find(|&friend| node.get_link_id(friend) == active);
+                entry.expect("every entry is online")
+            })
+            .collect();
+    }
+
+    pub(super) fn get_active_entry(&self, node: NodeId) -> NodeId {
+        self.active_entries[node as usize]
+    }
+
+    pub(super) fn is_entry_case(&self, case: &Case) -> bool {
+        self.get_active_entry(case.act.user) == case.neighbour
+    }
+
+    /// Returns whether `observer` is another node than `user`, and none of its entries.
+    pub(super) fn is_untrusted(&self, observer: NodeId, user: NodeId) -> bool {
+        observer != user && !self.entries[user as usize].contains(&observer)
+    }
+
+    pub(super) fn are_friends(&self, a: NodeId, b: NodeId) -> bool {
+        self.graph.friends(a).contains(&b)
+    }
+
+    /// Returns `act` with each friend of its user that is not an entry.
+    pub(super) fn list_watchers(&self, act: Act) -> impl Iterator<Item = (Act, NodeId)> {
+        let friends = self.graph.friends(act.user).iter();
+        friends.filter(move |&&it| self.is_untrusted(it, act.user)).map(move |&it| (act, it))
+    }
+
+    /// Returns the one-way delay between two friends, in seconds.
+    pub(super) fn get_delay_s(&self, a: NodeId, b: NodeId) -> f32 {
+        (self.get_line(a).delay_ms + self.get_line(b).delay_ms) as f32 / 1000.0
+    }
+
+    /// Creates a case of weight 1, with the features that need no measurement.
+    pub(super) fn create_case(&self, act: Act, observer: NodeId, neighbour: NodeId) -> Case {
+        let candidates = || self.iter_candidates(observer, neighbour);
+        let mut features = Features::default();
+        features[Feature::Uplink] = self.get_line(neighbour).up_kbit as f32 / 1000.0;
+        features[Feature::LinkDelay] = self.get_delay_s(observer, neighbour);
+        features[Feature::MutualFriendCount] =
+            candidates().filter(|&(node, _)| self.are_friends(observer, node)).count() as f32;
+        features[Feature::ExpectedClientCount] = candidates().map(|(_, prior)| prior).sum();
+        Case { act, observer, neighbour, weight: 1.0, features, download: None }
+    }
+
+    /// Returns each friend of the neighbour, with the features of `case` and its own.
+    pub(super) fn describe_candidates(
+        &self,
+        case: &Case,
+    ) -> impl Iterator<Item = (NodeId, Features)> {
+        self.iter_candidates(case.observer, case.neighbour).map(|(node, prior)| {
+            use Feature::*;
+            let download = case.download.as_deref();
+            let mut features = download.map_or(case.features, |it| it.features);
+            features[CandidatePrior] = prior / features[ExpectedClientCount];
+            if self.are_friends(case.observer, node) {
+                let line = self.get_line(node);
+                let [uplink, downlink] =
+                    [line.up_kbit, line.down_kbit].map(|it| it as f32 / 1000.0);
+                features[CandidateUplink] = uplink;
+                features[PeakRateOverUplink] = features[PeakRate] / uplink;
+                features[PeakRateOverDownlink] = features[PeakRate] / downlink;
+                features[SpareRateOverUplink] = features[MaxSpareRate] / uplink;
+                features[ExcessRoundTrip] =
+                    features[MinRoundTrip] - 2.0 * self.get_delay_s(case.neighbour, node);
+                let rise = download.and_then(|it| it.answer_delay_rises.get(&node));
+                features[AnswerDelayRise] = rise.copied().unwrap_or(f32::NAN);
+            }
+            (node, features)
+        })
+    }
+
+    /// Returns the other friends of `neighbour`, and the chance that each chose it at random.
+    fn iter_candidates(
+        &self,
+        observer: NodeId,
+        neighbour: NodeId,
+    ) -> impl Iterator<Item = (NodeId, f32)> {
+        let others = self.graph.friends(neighbour).iter().filter(move |&&node| node != observer);
+        others.map(|&node| (node, 1.0 / self.graph.friends(node).len() as f32))
+    }
+
+    fn get_line(&self, node: NodeId) -> &Line {
+        &self.scenario.lines[node as usize]
+    }
+}
