@@ -14,6 +14,7 @@ mod integrity;
 mod mirrors;
 mod overload;
 mod participation;
+mod probes;
 mod recorder;
 mod routes;
 mod scale;

@@ -1,0 +1,91 @@
+//! Whether a route ends at a friend, or at its client.
+//!
+//! The observer sends a burst of invalid cells along the route of a hit. In version 1, a relay
+//! answered with errors whose route was intact, and an end with nothing.
+
+use std::collections::BTreeSet;
+use std::sync::Mutex;
+
+use rand::SeedableRng;
+use vesna_proto::Lane;
+use vesna_proto::wire::Channel;
+use vesna_scenario::Link;
+use vesna_sim::{Message, MessageKind};
+
+use super::*;
+use crate::support::{QUERY, build_scenario};
+
+const OBSERVER: NodeId = 0;
+const USER: NodeId = 1;
+const ENTRY: NodeId = 2;
+/// A relay behind the entry, and a client of that relay.
+const FAR_RELAY: NodeId = 3;
+const FAR_USER: NodeId = 4;
+
+/// Returns what `target` itself sent back after a burst on each of `channels`.
+fn probe_route(seed: u64, holder: NodeId, target: NodeId, channels: &[Channel]) -> Vec<Message> {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let links = [
+        (OBSERVER, USER),
+        (OBSERVER, ENTRY),
+        (USER, ENTRY),
+        (ENTRY, FAR_RELAY),
+        (FAR_RELAY, FAR_USER),
+    ];
+    let mut scenario =
+        build_scenario(rng, links.map(|(a, b)| Link { a, b }).into(), &[holder], 1000);
+    scenario.entries.insert(USER, vec![ENTRY]);
+    for (node, line) in (0..).zip(&mut scenario.lines) {
+        line.up_kbit = if node == OBSERVER { 100_000.0 } else { 10_000.0 };
+        (line.down_kbit, line.loss_percent, line.jitter_ms) = (100_000.0, 0.0, 0.0);
+    }
+    let mut network = Network::new(&scenario, &build_tuning(), rng.random());
+    let mut relay = ScriptedRelay::default();
+    relay.offer_query(to_duration(START_S), ENTRY, &build_query(rng, QUERY), Duration::ZERO);
+    network.node_mut(OBSERVER).set_interceptor(relay);
+    network.run_until(to_duration(8.0));
+
+    let relay: &mut ScriptedRelay = network.node_mut(OBSERVER).get_interceptor_mut().unwrap();
+    let (.., hit) = relay.log.cells.pop().unwrap();
+    let (route, _) = hit.parse_header().unwrap().read_rest().unwrap();
+    for (label, channel) in (0..1000).flat_map(|label| channels.iter().map(move |it| (label, it))) {
+        let mut cell = encode_empty_cell(Kind::Open, label, &route, 880);
+        channel.write(&mut cell);
+        relay.send_bytes(to_duration(8.0), target, Lane::Control, cell);
+    }
+    network.run_until(to_duration(14.0));
+    let relay: &ScriptedRelay = network.node(OBSERVER).get_interceptor().unwrap();
+    let own_cells = relay.log.cells.iter().map(|(.., cell)| cell).filter(|it| it.origin == target);
+    own_cells.inspect(|it| assert_eq!(it.get_kind(), MessageKind::Error)).cloned().collect()
+}
+
+#[test]
+fn user_answers_a_burst_on_its_own_route_as_on_any_other() {
+    check_seeds(4, |rng| {
+        let (seed, channels) =
+            (rng.random(), [Channel::Relay, Channel::ToEntry, Channel::ToClient]);
+        let [as_source, as_bystander] =
+            [USER, FAR_USER].map(|holder| probe_route(seed, holder, USER, &channels).len());
+        assert_eq!(as_source, as_bystander);
+    });
+}
+
+#[test]
+fn entry_reports_congestion_like_any_relay_and_hides_its_distance() {
+    let intact_lens = Mutex::new(BTreeSet::new());
+    check_seeds(8, |rng| {
+        let seed = rng.random();
+        let [as_entry, as_relay] = [USER, FAR_USER].map(|holder| {
+            let errors = probe_route(seed, holder, ENTRY, &[Channel::Relay]);
+            assert!(errors.len() >= 100, "{} errors", errors.len());
+            // An erased byte may happen to keep its value.
+            let count_intact = |error: &Message| {
+                error.parse_header().unwrap().forward.0.iter().take_while(|&&it| it == 0).count()
+            };
+            errors.iter().map(count_intact).min().unwrap()
+        });
+        assert_eq!(as_entry, as_relay);
+        intact_lens.lock().unwrap().insert(as_entry);
+    });
+    assert!(intact_lens.into_inner().unwrap().len() >= 3);
+}

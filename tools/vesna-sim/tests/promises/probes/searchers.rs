@@ -1,0 +1,95 @@
+//! Whether a query is that of a friend, or of its client.
+
+use rand::rngs::StdRng;
+use vesna_proto::Lane;
+use vesna_proto::terms::extract_terms;
+use vesna_proto::wire::{QueryBody, Target};
+use vesna_sim::anonymity::Log;
+
+use super::*;
+use crate::support::create_search;
+
+/// Makes the observer a friend of the target alone, and adds the searches of the user and others.
+fn add_searches(rng: &mut StdRng, setup: &mut Setup, [own_rate, other_rate]: [f64; 2], end_s: f64) {
+    let Setup { scenario, observer, target, .. } = setup;
+    scenario.links.retain(|it| ![it.a, it.b].contains(observer) || [it.a, it.b].contains(target));
+    scenario.entries.remove(observer);
+    for (text, rate_per_s) in [("own", own_rate), ("other", other_rate)] {
+        for _ in 0..(rate_per_s * (end_s - START_S)) as u32 {
+            let node =
+                if text == "own" { setup.user } else { *setup.bystanders.choose(rng).unwrap() };
+            let (id, at_s) = (scenario.actions.len(), rng.random_range(START_S..end_s));
+            scenario.actions.push(create_search(id, at_s, node, text));
+        }
+    }
+    setup.relay.requests_queries = true;
+}
+
+/// Returns the user's queries and the others' that the observer got from `start_s` on.
+fn list_queries(log: &Log, start_s: f64) -> [Vec<&QueryBody>; 2] {
+    ["own", "other"].map(|text| {
+        let target = Target::from_terms(&extract_terms(text));
+        let recent = log.queries.iter().filter(|(time, ..)| *time >= to_duration(start_s));
+        recent.map(|(.., query)| &query.body).filter(|body| body.target == target).collect()
+    })
+}
+
+#[test]
+fn empty_hits_do_not_leave_a_relay_offering_only_the_users_queries() {
+    const UP_KBIT: f64 = 2600.0;
+    const CELL_REST_LEN: usize = 205;
+    check_positions(3, |rng, position| {
+        let mut setup = Setup::new(rng, position, 30);
+        setup.scenario.lines[setup.target as usize].up_kbit = UP_KBIT;
+        add_searches(rng, &mut setup, [20.0, 80.0], 14.0);
+        let mut network = setup.start_network(rng, &build_tuning());
+        network.run_until(to_duration(4.0));
+
+        let relay = setup.get_relay(&mut network);
+        let mut routes: Vec<_> = relay.log.queries.iter().map(|it| it.2.route.clone()).collect();
+        // Only the outer layer stays valid, so the next hop drops the cell.
+        routes.iter_mut().for_each(|route| route.0[16] ^= 1);
+        let cells_per_s = 0.5 * UP_KBIT * 125.0 / 420.0;
+        for (label, route) in (0..(10.0 * cells_per_s) as u64).zip(routes.iter().cycle()) {
+            let cell = encode_empty_cell(Kind::Hit, label, route, CELL_REST_LEN);
+            let time = to_duration(4.0 + label as f64 / cells_per_s);
+            relay.send_bytes(time, setup.target, Lane::Control, cell);
+        }
+        network.run_until(to_duration(14.0));
+        let [own, other] = list_queries(&setup.get_relay(&mut network).log, 7.0).map(|it| it.len());
+        // The user sends a fifth of all queries. A starved entry offers so few that their mix varies.
+        let max_share = if position == Position::FriendOfUser { 0.3 } else { 0.5 };
+        let share = own as f64 / (own + other) as f64;
+        assert!(other >= 20 && share < max_share, "{own} own and {other} other queries");
+    });
+}
+
+#[test]
+fn overload_marks_neither_the_nonce_nor_the_work_of_the_users_queries() {
+    check_positions(2, |rng, position| {
+        let mut setup = Setup::new(rng, position, 30);
+        add_searches(rng, &mut setup, [5.0, 20.0], 17.0);
+        setup.overload_target(rng, 400.0, 17.0);
+        let mut network = setup.start_network(rng, &build_scaled_tuning());
+        network.run_until(to_duration(20.0));
+        let [own, other] = list_queries(&setup.get_relay(&mut network).log, 0.0);
+        assert!(own.len() >= 76 && other.len() >= 304, "{} and {}", own.len(), other.len());
+        let fields: [fn(&QueryBody) -> u64; 2] = [|body| body.nonce.into(), QueryBody::compute_id];
+        for read_field in fields {
+            let share = compute_greater_share(&own, &other, read_field);
+            assert!((0.37..0.63).contains(&share), "{share}");
+        }
+    });
+}
+
+/// Returns the share of all pairs in which the first query has the greater field: 0.5 by chance.
+fn compute_greater_share(
+    first: &[&QueryBody],
+    second: &[&QueryBody],
+    read_field: fn(&QueryBody) -> u64,
+) -> f64 {
+    let values: Vec<u64> = second.iter().map(|body| read_field(body)).collect();
+    let count_lower = |value: u64| values.iter().filter(|&&other| other < value).count();
+    let count: usize = first.iter().map(|body| count_lower(read_field(body))).sum();
+    count as f64 / (first.len() * second.len()) as f64
+}
