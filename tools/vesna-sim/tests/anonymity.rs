@@ -62,4 +62,6 @@ fn repeated_queries_find_the_entry_of_a_holder_only_without_virtual_hops() {
     assert!(compute_advantage(&undefended, "Holder: repeats") >= 0.98);
     assert!(compute_advantage(&shipped, "Holder: repeats") <= 0.25);
     assert_eq!(find_row(&shipped, "Holder: late delivery").graph_known.by_friends.right, 0.0);
+    // No defence hides a weak line from a friend that downloads from it. The guesser must see that.
+    assert!(find_row(&shipped, "Holder: entry granted").graph_known.by_friends.right > 0.0);
 }

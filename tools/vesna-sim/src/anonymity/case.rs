@@ -14,6 +14,8 @@ pub(super) enum Role {
     Source,
     /// It shares a file that the observer asks for.
     Holder,
+    /// It downloads a file from the observer.
+    Baited,
 }
 
 /// A number that an observer can measure. Times are in seconds, and rates in Mbit/s.
@@ -65,7 +67,7 @@ pub(super) enum Feature {
     SpareRateOverUplink,
     /// The least round trip, less that of the lines up to the candidate.
     ExcessRoundTrip,
-    /// How much later the candidate answered offers during the observer's download.
+    /// How much later the candidate answered offers during a transfer.
     AnswerDelayRise,
 }
 
@@ -110,12 +112,12 @@ pub(super) struct Case {
     pub(super) weight: f64,
     pub(super) features: Features,
     /// Only true cases have this, so only the choice among the candidates may read it.
-    pub(super) download: Option<Box<Download>>,
+    pub(super) transfer: Option<Box<Transfer>>,
 }
 
-/// What an observer measured while it downloaded the file of a case.
+/// What an observer measured during a transfer between itself and the user.
 #[derive(Clone, Debug)]
-pub(super) struct Download {
+pub(super) struct Transfer {
     /// Those of the case, and those of the circuit.
     pub(super) features: Features,
     /// [`Feature::AnswerDelayRise`] for each of the observer's friends.

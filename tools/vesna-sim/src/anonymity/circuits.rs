@@ -53,7 +53,7 @@ fn add_fetches(testbed: &mut Testbed) -> Fetches {
     while fetches.len() < (FETCHES_PER_NODE * node_count).min(MAX_FETCH_COUNT) as usize {
         let [downloader, source] = [(); 2].map(|()| testbed.rng.random_range(0..node_count));
         if downloader != source && !fetches.contains_key(&(downloader, source)) {
-            let index = testbed.add_file(&[fetches.len()], source, FILE_SIZE);
+            let index = testbed.add_file(None, source, FILE_SIZE);
             fetches.insert((downloader, source), index);
             let (at_s, query) = (get_time_s(index), format_word(index));
             let fetch = Fetch::new(index.into(), at_s, downloader, query, index.into());

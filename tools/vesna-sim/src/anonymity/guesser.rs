@@ -1,11 +1,13 @@
 //! The guessers: which role each one attributes, and from which features.
 
 use super::case::Feature::{self, *};
-use super::case::Role::{self, Downloader, Holder, Searcher, Source};
+use super::case::Role::{self, Baited, Downloader, Holder, Searcher, Source};
 
 pub(super) struct Guesser {
     pub(super) role: Role,
     pub(super) name: &'static str,
+    /// Whether it is told the entry. That bounds what any further probe for the entry could add.
+    pub(super) knows_entry: bool,
     groups: &'static [&'static [Feature]],
 }
 
@@ -34,14 +36,20 @@ const REPEATS: &[Feature] = &[LinkShare, ErasedSlots, MinHitDelay, MeanHitDelay]
 const LATE_DELIVERY: &[Feature] = &[LateLinkShare, LateHitDelay];
 const MARKS: &[Feature] = &[MaxSpareRate, MeanQueueDelay, SpareRateOverUplink];
 const RATES: &[Feature] = &[PeakRate, PeakRateOverUplink, PeakRateOverDownlink];
+const ANSWERS: &[Feature] = &[AnswerDelayRise];
 
 const fn define(role: Role, name: &'static str, groups: &'static [&'static [Feature]]) -> Guesser {
-    Guesser { role, name, groups }
+    Guesser { role, name, knows_entry: false, groups }
+}
+
+const fn grant_entry(role: Role, groups: &'static [&'static [Feature]]) -> Guesser {
+    Guesser { role, name: "entry granted", knows_entry: true, groups }
 }
 
 pub(super) const GUESSERS: &[Guesser] = &[
     define(Searcher, "offers", &[OFFERS]),
     define(Searcher, "all", &[OFFERS, SUMMARIES]),
+    grant_entry(Searcher, &[]),
     define(Downloader, "slots", &[SLOTS]),
     define(Downloader, "timing", &[TIMING]),
     define(Downloader, "all", &[SLOTS, TIMING, MARKS, RATES]),
@@ -50,6 +58,7 @@ pub(super) const GUESSERS: &[Guesser] = &[
     define(Source, "all", &[SLOTS, TIMING, MARKS, RATES]),
     define(Holder, "repeats", &[REPEATS]),
     define(Holder, "late delivery", &[REPEATS, LATE_DELIVERY]),
-    define(Holder, "marks", &[REPEATS, LATE_DELIVERY, MARKS]),
-    define(Holder, "all", &[REPEATS, LATE_DELIVERY, MARKS, TIMING, RATES, &[AnswerDelayRise]]),
+    define(Holder, "all", &[REPEATS, LATE_DELIVERY, ANSWERS, TIMING, MARKS, RATES]),
+    grant_entry(Holder, &[ANSWERS, TIMING, MARKS, RATES]),
+    grant_entry(Baited, &[ANSWERS, TIMING, RATES]),
 ];

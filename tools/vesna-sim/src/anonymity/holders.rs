@@ -1,24 +1,24 @@
 //! The experiment in which observers look for the sole holder of a file.
 //!
 //! An observer repeats a query through all its friends at once, and then once for each friend with
-//! that friend served last. If the holder is a client of a friend, it downloads the file as a client
-//! of that friend too, and times its friends' answers meanwhile. Every node near the observer, and a
-//! sample of the others, has a file that matches, so that one flood probes for all of them.
+//! that friend served last. Every node near the observer, and a sample of the others, has a file
+//! that matches, so that one flood probes for all of them. Then the observer exchanges a file with
+//! each client of its friends, in both directions.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::SliceRandom;
-use vesna_proto::wire::{MAX_ID, Query};
-use vesna_scenario::{Action, Fetch, Id};
+use vesna_proto::wire::Query;
 
-use super::case::{Act, Case, Download, Evidence, Feature, Role, Samples};
+use super::case::{Act, Case, Evidence, Feature, Role, Samples};
 use super::circuit_log::CircuitLog;
 use super::fields::{count_erased_slots, format_word, is_same_route};
 use super::testbed::{START_TIME, Testbed};
+use super::transfers::{Observer, get_observer, measure_transfers};
 use super::{ScriptedRelay, build_query};
-use crate::{Context, Interceptor, Message, Network, NodeId, Verdict};
+use crate::{Message, Network, NodeId};
 
 const OBSERVER_SHARE: f64 = 0.05;
 const MAX_OBSERVER_COUNT: usize = 150;
@@ -36,11 +36,6 @@ const LATE_DELAY: Duration = Duration::from_millis(650);
 /// The sizes of a file that may be downloaded, and of one that is not.
 const FILE_SIZE: u64 = 5_000_000;
 const UNFETCHED_SIZE: u64 = 32;
-
-/// The time for one download, and for timing the friends' answers before it.
-const DOWNLOAD_TIME: Duration = Duration::from_secs(8);
-const IDLE_TIME: Duration = Duration::from_secs(2);
-const PING_INTERVAL: Duration = Duration::from_millis(73);
 
 /// One observer's plan.
 struct Plan {
@@ -60,16 +55,13 @@ struct Hit {
     spare_mbit: f32,
 }
 
-struct Observer {
-    relay: ScriptedRelay,
-    circuits: CircuitLog,
-}
-
 pub(super) fn run(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
     let observer_count = (OBSERVER_SHARE * f64::from(testbed.node_count())) as usize;
     let observers = testbed.draw_observers(observer_count.min(MAX_OBSERVER_COUNT));
     let plans: Vec<Plan> =
         observers.iter().map(|&it| Plan::draw(testbed, it, &observers)).collect();
+    let add_bait = |&observer: &NodeId| (observer, testbed.add_file(None, observer, FILE_SIZE));
+    let bait_files: BTreeMap<_, _> = observers.iter().map(add_bait).collect();
     let mut network = testbed.create_network(&observers);
     for plan in &plans {
         let relay = plan.script_relay(testbed);
@@ -82,15 +74,22 @@ pub(super) fn run(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
 
     let mut cases: Vec<Case> =
         plans.iter().flat_map(|plan| plan.build_cases(testbed, &mut network)).collect();
-    download_files(testbed, &mut network, &mut cases);
+    let true_cases = cases.iter().filter(|case| testbed.is_entry_case(case));
+    let mut baited_cases: Vec<Case> =
+        true_cases.map(|it| testbed.create_case(it.act, it.observer, it.neighbour)).collect();
+    measure_transfers(testbed, &mut network, &mut cases, |case| (case.observer, case.act.index));
+    let find_bait = |case: &Case| (case.act.user, bait_files[&case.observer]);
+    measure_transfers(testbed, &mut network, &mut baited_cases, find_bait);
 
-    let watched_acts = plans.iter().flat_map(|plan| {
+    let watchers = plans.iter().flat_map(|plan| {
         let watchers = plan.holders.values().flat_map(|&(act, _)| testbed.list_watchers(act));
         watchers.filter(|&(_, friend)| friend == plan.observer)
     });
-    let (watched_acts, coverage) = (watched_acts.collect(), observers.len() as f64);
-    let evidence = Evidence { role: Role::Holder, cases, watched_acts, coverage };
-    (vec![evidence], format!("{} observers.", observers.len()))
+    let evidence = [(Role::Holder, cases), (Role::Baited, baited_cases)].map(|(role, cases)| {
+        let (watched_acts, coverage) = (watchers.clone().collect(), observers.len() as f64);
+        Evidence { role, cases, watched_acts, coverage }
+    });
+    (evidence.into(), format!("{} observers.", observers.len()))
 }
 
 impl Plan {
@@ -102,8 +101,6 @@ impl Plan {
                 strata[usize::from(distance.clamp(2, 4) - 2)].push(node);
             }
         }
-        // Words below the number of nodes belong to observers, and the others to single files.
-        let first_word = testbed.node_count() as usize;
         let mut holders = BTreeMap::new();
         for (stratum, mut nodes) in strata.into_iter().enumerate() {
             let count =
@@ -114,8 +111,7 @@ impl Plan {
                 let is_near = |&entry: &NodeId| testbed.are_friends(observer, entry);
                 let may_download = testbed.scenario.entries[&user].iter().any(is_near);
                 let size = if may_download { FILE_SIZE } else { UNFETCHED_SIZE };
-                let words = [observer as usize, first_word + testbed.scenario.files.len()];
-                let index = testbed.add_file(&words, user, size);
+                let index = testbed.add_file(Some(&format_common_word(observer)), user, size);
                 holders.insert(user, (Act { index, user }, weight));
             }
         }
@@ -124,7 +120,7 @@ impl Plan {
         let start = START_TIME + PROBE_INTERVAL.mul_f64(testbed.rng.random());
         let probes =
             (0..).zip((0..REPEAT_COUNT).map(|_| None).chain(late_friends)).map(|(round, late)| {
-                let query = build_query(&mut testbed.rng, &format_word(observer as usize));
+                let query = build_query(&mut testbed.rng, &format_common_word(observer));
                 (query, start + PROBE_INTERVAL * round, late)
             });
         Self { observer, holders, probes: probes.collect() }
@@ -184,89 +180,7 @@ impl Plan {
     }
 }
 
-/// Lets each observer download, one at a time, the files of its friends' clients.
-fn download_files(testbed: &Testbed, network: &mut Network, cases: &mut [Case]) {
-    let mut queues = BTreeMap::<NodeId, Vec<&mut Case>>::new();
-    for case in cases.iter_mut().filter(|case| testbed.is_entry_case(case)) {
-        queues.entry(case.observer).or_default().push(case);
-    }
-    while queues.values().any(|queue| !queue.is_empty()) {
-        let round: Vec<&mut Case> = queues.values_mut().filter_map(Vec::pop).collect();
-        let started_at = network.now() + IDLE_TIME;
-        round.iter().for_each(|case| start_download(testbed, network, case, started_at));
-        network.run_until(started_at + DOWNLOAD_TIME);
-        round.into_iter().for_each(|case| finish_download(network, case, started_at));
-        network.run_for(IDLE_TIME);
-    }
-}
-
-fn start_download(testbed: &Testbed, network: &mut Network, case: &Case, start: Duration) {
-    let (now, node) = (network.now(), network.node_mut(case.observer));
-    let link = node.get_link_id(case.neighbour);
-    let (protocol, uptime) = node.protocol_mut().expect("no node is stopped");
-    protocol.set_entries(uptime, link.as_slice());
-
-    let observer = get_observer(network, case.observer);
-    observer.circuits.flows.clear();
-    observer.relay.log.answers.clear();
-    let times = (0..).map(|index| now + PING_INTERVAL * index);
-    for time in times.take_while(|&time| time < start + DOWNLOAD_TIME) {
-        let friends = testbed.graph.friends(case.observer).iter();
-        for &friend in friends.filter(|&&friend| testbed.are_friends(friend, case.neighbour)) {
-            observer.relay.offer_id(time, friend, MAX_ID);
-        }
-    }
-    let (id, word) = (Id::from(case.act.index), testbed.node_count() as usize + case.act.index);
-    let fetch = Fetch::new(id.clone(), start.as_secs_f64(), case.observer, format_word(word), id);
-    network.schedule(Action::Fetch(fetch));
-}
-
-fn finish_download(network: &mut Network, case: &mut Case, start: Duration) {
-    let hash = network.catalog().get_info(&case.act.index.into()).hash;
-    let (protocol, uptime) =
-        network.node_mut(case.observer).protocol_mut().expect("no node is stopped");
-    protocol.stop_download(uptime, &hash);
-
-    let Observer { relay, circuits } = get_observer(network, case.observer);
-    let mut download = Download { features: case.features, answer_delay_rises: BTreeMap::new() };
-    if let Some(flow) = circuits.flows.values().find(|flow| flow.user == Some(case.act.user)) {
-        flow.write_features(&mut download.features);
-    }
-    let mut delays = BTreeMap::<NodeId, [Vec<f32>; 2]>::new();
-    for &(time, friend, _, delay) in &relay.log.answers {
-        delays.entry(friend).or_default()[usize::from(time > start)].push(delay.as_secs_f32());
-    }
-    for (friend, delays) in delays {
-        let [idle, loaded] = delays.map(|delays| Samples::from_iter(delays).compute_mean());
-        download.answer_delay_rises.insert(friend, loaded - idle);
-    }
-    case.download = Some(Box::new(download));
-}
-
-fn get_observer(network: &mut Network, node: NodeId) -> &mut Observer {
-    network.node_mut(node).get_interceptor_mut().expect("every observer has an interceptor")
-}
-
-impl Interceptor for Observer {
-    fn on_receive(
-        &mut self,
-        context: &mut Context,
-        friend: NodeId,
-        message: &mut Message,
-    ) -> Verdict {
-        self.circuits.on_receive(context, friend, message);
-        self.relay.on_receive(context, friend, message)
-    }
-
-    fn on_send(&mut self, context: &mut Context, friend: NodeId, message: &mut Message) -> Verdict {
-        self.circuits.on_send(context, friend, message)
-    }
-
-    fn on_turn(&mut self, context: &mut Context) {
-        self.relay.on_turn(context);
-    }
-
-    fn poll_timeout(&self) -> Option<Duration> {
-        self.relay.poll_timeout()
-    }
+/// Returns the word that all files for `observer` have. No file has such an index.
+fn format_common_word(observer: NodeId) -> String {
+    format_word(5_000_000 + observer as usize)
 }

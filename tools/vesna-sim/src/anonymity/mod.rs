@@ -21,6 +21,7 @@ mod scripted_relay;
 mod searches;
 mod shared_line;
 mod testbed;
+mod transfers;
 
 use rayon::prelude::*;
 use vesna_proto::Tuning;
@@ -39,7 +40,7 @@ pub enum Experiment {
     Searches,
     /// Every node logs the circuits that it carries.
     Circuits,
-    /// Observers search for a file repeatedly, deliver the query late, and download the file.
+    /// Observers search for a file repeatedly, deliver the query late, and exchange files with users.
     Holders,
     /// Observers watch a friend's uplink while an accomplice downloads a file.
     SharedLine,

@@ -19,6 +19,8 @@ const MIN_POSTERIOR: f64 = 0.5;
 /// Below these odds for the entry, no knowledge of choices lifts a candidate to a guess.
 const MIN_ENTRY_ODDS: f64 = 0.05;
 
+const CERTAIN_ODDS: f64 = 1e9;
+
 /// What the models say about one case.
 struct Estimate<'a> {
     case: &'a Case,
@@ -35,7 +37,7 @@ struct Candidate {
 }
 
 pub(super) fn evaluate_guesser(testbed: &Testbed, evidence: &Evidence, guesser: &Guesser) -> Row {
-    let estimates = estimate_cases(testbed, &evidence.cases, &guesser.list_features());
+    let estimates = estimate_cases(testbed, &evidence.cases, guesser);
     let mut entry = Guesses::default();
     for Estimate { case, entry_odds, .. } in &estimates {
         let is_true = testbed.is_entry_case(case);
@@ -59,8 +61,9 @@ pub(super) fn evaluate_guesser(testbed: &Testbed, evidence: &Evidence, guesser: 
 fn estimate_cases<'a>(
     testbed: &Testbed,
     cases: &'a [Case],
-    features: &[Feature],
+    guesser: &Guesser,
 ) -> Vec<Estimate<'a>> {
+    let features = &guesser.list_features();
     let estimate_label = |is_true: &dyn Fn(&Case) -> bool| {
         let to_sample = |case: &Case| Sample {
             observer: case.observer,
@@ -70,7 +73,11 @@ fn estimate_cases<'a>(
         };
         estimate_odds(&cases.iter().map(to_sample).collect::<Vec<_>>(), features)
     };
-    let entry_odds = estimate_label(&|case| testbed.is_entry_case(case));
+    let grant_odds = |case| if testbed.is_entry_case(case) { CERTAIN_ODDS } else { 0.0 };
+    let entry_odds = match guesser.knows_entry {
+        true => cases.iter().map(grant_odds).collect(),
+        false => estimate_label(&|case| testbed.is_entry_case(case)),
+    };
     let neighbour_odds = estimate_label(&|case| case.neighbour == case.act.user);
 
     let (mut estimates, mut samples) = (Vec::new(), Vec::new());
@@ -158,7 +165,7 @@ mod tests {
 
     fn create_case(index: usize, user: NodeId, weight: f64) -> Case {
         let (act, features) = (Act { index, user }, Features::default());
-        Case { act, observer: 0, neighbour: 9, weight, features, download: None }
+        Case { act, observer: 0, neighbour: 9, weight, features, transfer: None }
     }
 
     #[test]

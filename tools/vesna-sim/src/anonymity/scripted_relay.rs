@@ -29,7 +29,7 @@ pub struct Log {
 /// An offer, and the query that follows after `delay` if the friend requests it.
 struct Offer {
     sent_at: Duration,
-    query: Option<Query>,
+    query: Option<Box<Query>>,
     delay: Duration,
 }
 
@@ -55,7 +55,7 @@ pub struct ScriptedRelay {
 impl ScriptedRelay {
     /// Offers `query` to `friend` at `time`, and delivers it `delay` after a request.
     pub fn offer_query(&mut self, time: Duration, friend: NodeId, query: &Query, delay: Duration) {
-        let offer = Offer { sent_at: time, query: Some(query.clone()), delay };
+        let offer = Offer { sent_at: time, query: Some(Box::new(query.clone())), delay };
         self.add_step(time, friend, Step::Offer(query.body.compute_id(), offer));
     }
 
@@ -105,7 +105,7 @@ impl ScriptedRelay {
             let Some(offer) = self.unanswered.entry(friend).or_default().pop_front() else { break };
             self.log.answers.push((now, friend, answer, now - offer.sent_at));
             if let Some(query) = offer.query.filter(|_| answer == Answer::Send) {
-                let batch = Batch { queries: vec![query], ..Batch::default() };
+                let batch = Batch { queries: vec![*query], ..Batch::default() };
                 self.send_batch(now + offer.delay, friend, batch);
             }
         }

@@ -90,7 +90,7 @@ impl Trial {
         let mut add_fetch = |at_s, node, holder| {
             // Large enough to last through the experiment on the friend's line.
             let size = (bytes_per_s * (END_S - at_s)) as u64;
-            let index = testbed.add_file(&[testbed.scenario.files.len()], holder, size);
+            let index = testbed.add_file(None, holder, size);
             let fetch = Fetch::new(index.into(), at_s, node, format_word(index), index.into());
             testbed.scenario.actions.push(Action::Fetch(fetch));
             Id::from(index)

@@ -11,7 +11,7 @@ use vesna_scenario::{File, Graph, Header, Line, Scenario};
 
 use super::case::{Act, Case, Feature, Features};
 use super::fields::format_word;
-use crate::{Catalog, Network, NodeId};
+use crate::{Catalog, Network, Node, NodeId};
 
 /// The time in which links come up and nodes select their active entries.
 pub(super) const START_TIME: Duration = Duration::from_secs(2);
@@ -86,10 +86,10 @@ impl Testbed {
         observers
     }
 
-    /// Adds a file of `holder` whose name has the words `numbers`, and returns its index.
-    pub(super) fn add_file(&mut self, numbers: &[usize], holder: NodeId, size: u64) -> usize {
+    /// Adds a file of `holder`, and returns its index. Its name has the word for that, and `word`.
+    pub(super) fn add_file(&mut self, word: Option<&str>, holder: NodeId, size: u64) -> usize {
         let index = self.scenario.files.len();
-        let name = numbers.iter().copied().map(format_word).collect::<Vec<_>>().join(" ");
+        let name = format!("{} {}", format_word(index), word.unwrap_or_default());
         self.scenario.files.push(File { id: index.into(), name, size, holders: vec![holder] });
         index
     }
@@ -107,13 +107,8 @@ impl Testbed {
     /// Runs `network` until [`START_TIME`], and records each node's active entry.
     pub(super) fn start_network(&mut self, network: &mut Network) {
         network.run_until(START_TIME);
-        self.active_entries = (network.nodes().iter())
-            .map(|node| {
-                let active = node.protocol().and_then(|protocol| protocol.get_active_entry());
-                let entry = node.friends().find(|&friend| node.get_link_id(friend) == active);
-                entry.expect("every entry is online")
-            })
-            .collect();
+        let get_entry = |node: &Node| node.get_active_entry().expect("every entry is online");
+        self.active_entries = network.nodes().iter().map(get_entry).collect();
     }
 
     pub(super) fn get_active_entry(&self, node: NodeId) -> NodeId {
@@ -134,7 +129,7 @@ impl Testbed {
     }
 
     /// Returns `act` with each friend of its user that is not an entry.
-    pub(super) fn list_watchers(&self, act: Act) -> impl Iterator<Item = (Act, NodeId)> {
+    pub(super) fn list_watchers(&self, act: Act) -> impl Iterator<Item = (Act, NodeId)> + Clone {
         let friends = self.graph.friends(act.user).iter();
         friends.filter(move |&&it| self.is_untrusted(it, act.user)).map(move |&it| (act, it))
     }
@@ -153,7 +148,7 @@ impl Testbed {
         features[Feature::MutualFriendCount] =
             candidates().filter(|&(node, _)| self.are_friends(observer, node)).count() as f32;
         features[Feature::ExpectedClientCount] = candidates().map(|(_, prior)| prior).sum();
-        Case { act, observer, neighbour, weight: 1.0, features, download: None }
+        Case { act, observer, neighbour, weight: 1.0, features, transfer: None }
     }
 
     /// Returns each friend of the neighbour, with the features of `case` and its own.
@@ -163,8 +158,8 @@ impl Testbed {
     ) -> impl Iterator<Item = (NodeId, Features)> {
         self.iter_candidates(case.observer, case.neighbour).map(|(node, prior)| {
             use Feature::*;
-            let download = case.download.as_deref();
-            let mut features = download.map_or(case.features, |it| it.features);
+            let transfer = case.transfer.as_deref();
+            let mut features = transfer.map_or(case.features, |it| it.features);
             features[CandidatePrior] = prior / features[ExpectedClientCount];
             if self.are_friends(case.observer, node) {
                 let line = self.get_line(node);
@@ -176,7 +171,7 @@ impl Testbed {
                 features[SpareRateOverUplink] = features[MaxSpareRate] / uplink;
                 features[ExcessRoundTrip] =
                     features[MinRoundTrip] - 2.0 * self.get_delay_s(case.neighbour, node);
-                let rise = download.and_then(|it| it.answer_delay_rises.get(&node));
+                let rise = transfer.and_then(|it| it.answer_delay_rises.get(&node));
                 features[AnswerDelayRise] = rise.copied().unwrap_or(f32::NAN);
             }
             (node, features)
