@@ -15,7 +15,11 @@ pub struct MirrorStatus {
     pub used_bytes: u64,
     /// The number of complete copies.
     pub copy_count: u64,
-    /// Whether the stored copies are still being loaded. The three fields above are then zero.
+    /// The number of copies that are being downloaded.
+    pub running_count: usize,
+    /// Whether nothing is being copied, and the mirror's recent surveys found nothing to copy.
+    pub is_idle: bool,
+    /// Whether the stored copies are still being loaded. The space and the counts are then zero.
     pub is_loading: bool,
 }
 
@@ -24,11 +28,14 @@ impl MirrorStatus {
         let store = context.protocol.storage();
         let (quota_bytes, loaded_space) = (store.mirror_quota(), store.get_mirror_space());
         let space = loaded_space.unwrap_or_default();
+        let stats = context.protocol.get_stats();
         Self {
             quota_bytes,
             capacity_bytes: space.capacity_bytes,
             used_bytes: space.used_bytes,
             copy_count: space.copy_count,
+            running_count: stats.mirror_running_count,
+            is_idle: stats.mirror_is_idle == 1,
             is_loading: quota_bytes > 0 && loaded_space.is_none(),
         }
     }

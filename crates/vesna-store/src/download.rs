@@ -31,6 +31,7 @@ use crate::error::is_disk_full;
 use crate::event::EventQueue;
 use crate::library::Library;
 use crate::lru::Lru;
+use crate::mirror::CopyFile;
 use crate::{Collection, DataDirectory, Error, Event};
 
 /// Bounds what a power loss costs a running download. One flush of each file in this time is
@@ -140,6 +141,14 @@ impl Downloads {
     pub(crate) fn check_output_path(&self, path: Option<&Path>) -> Result<OutputKind, Error> {
         let path = path.unwrap_or(&self.download_directory);
         destination::check_output_path(&self.operations.directory, path)
+    }
+
+    /// Stores the chunks of the mirror's `copy` as downloaded. The network provides any that fail.
+    pub(crate) fn import_copy(&mut self, hash: ContentHash, copy: CopyFile) {
+        self.submit_job(hash, move |operations| {
+            let _ =
+                partial::import_copy(&operations.directory, &hash, &copy, &operations.is_stopping);
+        });
     }
 
     /// Answers at once if nothing needs hashing, so that a new download waits for no other.

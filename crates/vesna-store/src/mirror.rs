@@ -21,7 +21,8 @@ use vesna_proto::{ContentHash, FileInfo, Locator, Matches, ReadError, Term, Writ
 use zeroize::Zeroizing;
 
 use self::catalog::{Catalog, Slot};
-use self::copy_file::{CopyDirectory, CopyFile, CopyId};
+pub(crate) use self::copy_file::CopyFile;
+use self::copy_file::{CopyDirectory, CopyId};
 use self::worker::Worker;
 use crate::directory::{Cipher, MIRROR_DIRECTORY, MIRROR_KEY, generate_bytes};
 use crate::error::{IoResultExt, is_disk_full};
@@ -142,6 +143,13 @@ impl Mirror {
         result.map_err(|error| self.handle_read_error(position, &error))
     }
 
+    /// Opens the complete copy of `hash`, if there is one, for another thread.
+    pub(crate) fn open_copy(&self, hash: &ContentHash) -> Option<CopyFile> {
+        let copies = self.copies.as_ref()?;
+        let slot = copies.catalog.lock().get(hash.into())?;
+        CopyFile::open_complete(&copies.directory, slot, hash).ok()
+    }
+
     fn select(&self, select: impl FnOnce(&Catalog) -> Vec<Slot>) -> Vec<Slot> {
         self.copies.as_ref().map_or_else(Vec::new, |copies| select(&copies.catalog.lock()))
     }
@@ -168,13 +176,10 @@ impl Copies {
     /// Returns the complete copy of `hash`, if there is one.
     fn open(&mut self, hash: &ContentHash) -> Option<io::Result<&mut CopyFile>> {
         let slot = self.catalog.lock().get(hash.into())?;
-        Some(self.open_files.get_or_open(hash, || {
-            // Another hash may have the same position.
-            match self.directory.read_description(slot.id)?.hash == *hash {
-                true => CopyFile::open(&self.directory, slot.id, slot.size),
-                false => Err(io::ErrorKind::InvalidInput.into()),
-            }
-        }))
+        Some(
+            self.open_files
+                .get_or_open(hash, || CopyFile::open_complete(&self.directory, slot, hash)),
+        )
     }
 
     fn write_chunk(

@@ -109,6 +109,10 @@ impl Store {
     ///
     /// Call it, and wait for the answer, each time before chunks of the hash start to be written.
     pub fn recover_download(&mut self, target: Target) {
+        // A node's own queries never reach its mirror, which may have the only copy.
+        if let Some(copy) = self.mirror.open_copy(&target.hash) {
+            self.downloads.import_copy(target.hash, copy);
+        }
         self.downloads.recover(target);
     }
 

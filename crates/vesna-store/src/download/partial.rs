@@ -18,6 +18,7 @@ use vesna_proto::{ChunkSet, ContentHash, tree};
 
 use super::content_file::{self, ContentFile};
 use crate::directory::PARTIAL_DIRECTORY;
+use crate::mirror::CopyFile;
 use crate::tree_file::TreeFile;
 use crate::{DataDirectory, platform};
 
@@ -108,6 +109,22 @@ impl Partial {
         }
         Ok(())
     }
+}
+
+/// Writes the chunks of the mirror's `copy` to the download of `hash`, until one fails.
+pub(super) fn import_copy(
+    directory: &DataDirectory,
+    hash: &ContentHash,
+    copy: &CopyFile,
+    is_cancelled: &AtomicBool,
+) -> io::Result<()> {
+    let mut partial = Partial::open(directory, hash, copy.size())?;
+    let indexes = 0..tree::count_chunks(copy.size());
+    indexes.take_while(|_| !is_cancelled.load(Ordering::Relaxed)).try_for_each(|index| {
+        let mut encoded_chunk = Vec::new();
+        copy.read_chunk(index, &mut encoded_chunk)?;
+        partial.write_chunk(index, &encoded_chunk)
+    })
 }
 
 /// Returns the size and the stored chunks of the download of `hash`, if it has any.

@@ -16,8 +16,9 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use positioned_io::{ReadAt, WriteAt};
-use vesna_proto::{FileInfo, tree};
+use vesna_proto::{ContentHash, FileInfo, tree};
 
+use super::catalog::Slot;
 use crate::directory::{Cipher, Format, HEADER_LEN, generate_bytes};
 use crate::{Error, platform};
 
@@ -97,7 +98,7 @@ pub(super) fn is_damage(error: &io::Error) -> bool {
 }
 
 /// The chunks of an open copy.
-pub(super) struct CopyFile {
+pub(crate) struct CopyFile {
     directory: Arc<CopyDirectory>,
     id: CopyId,
     file: File,
@@ -118,13 +119,30 @@ impl CopyFile {
         Ok(Self { directory: directory.clone(), id, file, size })
     }
 
+    /// Opens the copy in `slot`, unless it is of another hash with the same position as `hash`.
+    pub(super) fn open_complete(
+        directory: &Arc<CopyDirectory>,
+        slot: Slot,
+        hash: &ContentHash,
+    ) -> io::Result<Self> {
+        match directory.read_description(slot.id)?.hash == *hash {
+            true => Self::open(directory, slot.id, slot.size),
+            false => Err(io::ErrorKind::InvalidInput.into()),
+        }
+    }
+
+    /// Returns the length of the content, in bytes.
+    pub(crate) fn size(&self) -> u64 {
+        self.size
+    }
+
     pub(super) fn write_chunk(&mut self, index: u32, encoded_chunk: &[u8]) -> io::Result<()> {
         let sealed = self.directory.cipher.seal(&self.id.build_label(index), encoded_chunk)?;
         self.file.write_all_at(self.get_offset(index), &sealed)
     }
 
     /// Appends the encoded chunk `index` to `output`, and returns the length of its data.
-    pub(super) fn read_chunk(&self, index: u32, output: &mut Vec<u8>) -> io::Result<u64> {
+    pub(crate) fn read_chunk(&self, index: u32, output: &mut Vec<u8>) -> io::Result<u64> {
         if index >= tree::count_chunks(self.size) {
             return Err(io::ErrorKind::InvalidInput.into());
         }

@@ -63,6 +63,9 @@ fn describe_status(status: &MirrorStatus) -> String {
     }
     let (files, used) = (format_count(status.copy_count, "file"), format_size(status.used_bytes));
     let mut text = format!("The mirror stores {files} in {used} of {quota}.");
+    if status.running_count > 0 {
+        text += &format!(" It is copying {} more.", status.running_count);
+    }
     if status.capacity_bytes < status.quota_bytes {
         text += &format!(" The disk can spare only {}.", format_size(status.capacity_bytes));
     }

@@ -21,7 +21,7 @@ fn mirror_is_off_until_it_has_a_quota_and_keeps_that_across_a_restart() {
 
 #[test]
 fn mirror_serves_a_recording_after_its_holder_is_gone() {
-    let [mut holder, mut mirror, downloader] = start_line();
+    let [mut holder, mut mirror, mut downloader] = start_line();
     let content = generate_content(1_000_000);
     let hash = holder.share_file("Evening edition.mp3", &content);
     mirror.expect_success(&["mirror", "quota", "0.1"]);
@@ -35,6 +35,10 @@ fn mirror_serves_a_recording_after_its_holder_is_gone() {
     assert!(downloader.search_first_line(&["evening"]).contains("Evening edition.mp3"));
     downloader.expect_success(&["get", &hash, "--output", "fetched.mp3"]);
     assert!(downloader.read_file("fetched.mp3") == content);
+
+    downloader.kill();
+    mirror.expect_success(&["get", &hash, "--output", "own.mp3"]);
+    assert!(mirror.read_file("own.mp3") == content);
 
     mirror.expect_success(&["wipe", "--yes"]);
     mirror.expect_clean_exit();

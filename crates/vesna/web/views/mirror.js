@@ -27,7 +27,8 @@ import {
 
 const GIGABYTE = 1e9;
 const LOADING_INTERVAL_MS = 1000;
-const INTERVAL_MS = 10_000;
+/** The first-run steps poll too, for as long as the page is open. */
+const INTERVAL_MS = 60_000;
 
 export const mirror = new Resource(
   /** @returns {Promise<MirrorStatus>} */
@@ -57,6 +58,7 @@ export class MirrorCard {
       this.#offButton.hidden = status.quota_bytes === 0;
       setButtonLabel(this.#quotaButton, status.quota_bytes ? "mirror.change" : "mirror.setUp");
     }, signal);
+    mirror.refresh();
   }
 }
 
