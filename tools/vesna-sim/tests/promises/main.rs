@@ -16,6 +16,7 @@ mod overload;
 mod participation;
 mod probes;
 mod recorder;
+mod recovery;
 mod routes;
 mod scale;
 mod support;

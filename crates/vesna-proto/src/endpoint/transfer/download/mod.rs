@@ -218,7 +218,10 @@ impl Download {
                 Some(StallReason::NotFound)
             }
             (_, _, Some(reason)) => Some(StallReason::Broken(reason)),
-            _ if self.circuits.is_empty() => Some(StallReason::Searching),
+            _ if self.circuits.is_empty() && self.sources.is_empty() => {
+                Some(StallReason::Searching)
+            }
+            _ if self.circuits.is_empty() => Some(StallReason::Queued),
             _ => Some(StallReason::Connecting),
         };
         DownloadStatus {

@@ -14,6 +14,7 @@ use super::{CircuitTable, Download, POLL_INTERVAL, get_progress};
 use crate::endpoint::Context;
 use crate::endpoint::transfer::CELL_LEN;
 use crate::rate::MBIT;
+use crate::tree::count_chunks;
 use crate::{BreakReason, Time};
 
 /// The most unused sources that are kept while a circuit delivers, and while none does.
@@ -78,6 +79,10 @@ impl Download {
         while let Some((index, rate)) = self.choose_source(context, table) {
             let circuit = Circuit::new(context, self.sources.remove(index), rate);
             get_progress(&mut self.progress_by_size, &circuit);
+            if self.is_new() {
+                let chunk_count = count_chunks(circuit.source.file.size);
+                table.record_start(context.now, circuit.channel.label(), chunk_count);
+            }
             table.insert(circuit.channel.label(), self.hash);
             self.circuits.push(circuit);
         }
@@ -96,7 +101,7 @@ impl Download {
         let best = self.sources.iter().position(is_ready)?;
         let Source { rate, failure_count, .. } = self.sources[best];
         if self.circuits.is_empty() {
-            return Some((best, rate));
+            return (!self.is_new() || table.has_room_to_start()).then_some((best, rate));
         }
         if !table.has_room_for_extra(context) {
             return None;
@@ -129,6 +134,11 @@ impl Download {
             self.close_circuit(context, table, slowest, None);
         }
         Some((best, rate))
+    }
+
+    /// Returns whether the download has had no circuit yet.
+    fn is_new(&self) -> bool {
+        self.circuits.is_empty() && !self.has_started && self.last_break.is_none()
     }
 
     /// Closes a circuit that adds little here, and whose weak hop may be all that others have.

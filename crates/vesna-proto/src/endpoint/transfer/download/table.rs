@@ -1,6 +1,7 @@
 //! The circuits of all of a node's downloads, by label.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use super::channel::Channel;
 use crate::endpoint::Context;
@@ -15,12 +16,23 @@ use crate::{BreakReason, ContentHash, LinkId, StallReason, Time};
 const MIN_CIRCUIT_LIMIT: usize = 32;
 const RATE_PER_CIRCUIT: f64 = 0.02 * MBIT;
 
+/// The chunks that new downloads may have requested together before any of them has a measured
+/// rate: about 3 MB. Each starts at the whole spare rate of its route, which they often share.
+const MAX_STARTING_CHUNK_COUNT: u32 = 192;
+
+/// What one download counts at most toward that, and for how long.
+const MAX_CHUNKS_PER_START: u32 = 8;
+const START_TIME: Duration = Duration::from_secs(4);
+
 /// The most closed circuits that are remembered. One more evicts the oldest.
 const MAX_CLOSED_COUNT: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct CircuitTable {
     open: BTreeMap<Label, ContentHash>,
+    /// The first circuits of new downloads, oldest first: when each opened, and its chunks.
+    starts: VecDeque<(Time, Label, u32)>,
+    starting_chunk_count: u32,
     /// Each repeats its `Close` while the source sends keepalives, so that a source which missed
     /// the first reports the true reason, and not a timeout.
     closed: BTreeMap<Label, (Channel, Option<BreakReason>)>,
@@ -33,6 +45,16 @@ impl CircuitTable {
         self.open.insert(label, hash);
     }
 
+    pub(super) fn record_start(&mut self, now: Time, label: Label, chunk_count: u32) {
+        let chunk_count = chunk_count.min(MAX_CHUNKS_PER_START);
+        self.starts.push_back((now, label, chunk_count));
+        self.starting_chunk_count += chunk_count;
+    }
+
+    pub(super) fn has_room_to_start(&self) -> bool {
+        self.starting_chunk_count < MAX_STARTING_CHUNK_COUNT
+    }
+
     /// Ends a circuit, and tells its source unless that has closed it.
     pub(super) fn close(
         &mut self,
@@ -42,6 +64,10 @@ impl CircuitTable {
     ) {
         let label = channel.label();
         self.open.remove(&label);
+        let index = self.starts.iter().position(|&(_, other, _)| other == label);
+        if let Some((.., chunk_count)) = index.and_then(|index| self.starts.remove(index)) {
+            self.starting_chunk_count -= chunk_count;
+        }
         if channel.is_closed_by_source {
             return;
         }
@@ -75,6 +101,9 @@ impl CircuitTable {
     }
 
     pub(crate) fn remove_expired(&mut self, now: Time) {
+        while let Some((.., count)) = self.starts.pop_front_if(|(at, ..)| now - *at >= START_TIME) {
+            self.starting_chunk_count -= count;
+        }
         while let Some((_, label)) = self.expiries.pop_front_if(|(at, _)| *at <= now) {
             self.closed.remove(&label);
         }

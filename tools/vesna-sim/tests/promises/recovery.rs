@@ -1,0 +1,97 @@
+//! How soon a download moves again, and how many small files share a line.
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use vesna_scenario::{File, Id, Link};
+use vesna_sim::{Network, NodeId};
+
+use crate::support::*;
+
+const FILE_SIZE: u64 = 60_000_000;
+
+fn get_verified_bytes(network: &Network, node: NodeId) -> u64 {
+    let status = network.node(node).protocol().unwrap().get_download_status(&get_hash(network));
+    status.map_or(0, |status| status.verified_bytes)
+}
+
+/// Kills the active entry of `client`, in a network where node 0 downloads from node 100.
+fn check_entry_death(rng: &mut StdRng, client: NodeId) {
+    let mut scenario = build_mesh(rng, 200, &[100], FILE_SIZE);
+    scenario.lines[100].up_kbit = 2000.0;
+    let mut network = start_network(rng, &scenario);
+    start_fetch(&mut network, 0);
+    wait_for_progress(&mut network, 0, rng.random_range(1..2_000_000));
+    let entry = network.node(client).get_active_entry().unwrap();
+    network.node_mut(entry).kill();
+    // By then, every chunk that had passed the entry has arrived.
+    network.run_for(to_duration(4.0));
+    let stalled_bytes = get_verified_bytes(&network, 0);
+    wait_until(&mut network, 11.0, "the download moves within 15 s", |network| {
+        get_verified_bytes(network, 0) > stalled_bytes
+    });
+}
+
+#[test]
+fn download_moves_within_15_s_of_the_death_of_its_entry() {
+    check_seeds(12, |rng| check_entry_death(rng, 0));
+}
+
+#[test]
+fn download_moves_within_15_s_of_the_death_of_its_holders_entry() {
+    check_seeds(12, |rng| check_entry_death(rng, 100));
+}
+
+#[test]
+fn download_moves_within_15_s_of_a_new_path_after_a_long_outage() {
+    check_seeds(12, |rng| {
+        // Two paths from 1 to 4. The second comes up 250 s after the first went down.
+        let links = [(0, 1), (1, 2), (2, 4), (1, 3), (3, 4), (4, 5)].map(|(a, b)| Link { a, b });
+        let scenario = build_scenario(rng, links.to_vec(), &[5], FILE_SIZE);
+        let mut network = start_network(rng, &scenario);
+        network.node_mut(3).kill();
+        start_fetch(&mut network, 0);
+        wait_for_progress(&mut network, 0, 1);
+        network.node_mut(2).kill();
+        network.run_for(to_duration(rng.random_range(250.0..260.0)));
+        let stalled_bytes = get_verified_bytes(&network, 0);
+        network.node_mut(3).start();
+        wait_until(&mut network, 15.0, "the download moves", |network| {
+            get_verified_bytes(network, 0) > stalled_bytes
+        });
+    });
+}
+
+#[test]
+fn small_files_from_links_are_bounded_by_the_line() {
+    const FILE_COUNT: usize = 500;
+    const SMALL_SIZE: u64 = 100_000;
+    const LINE_KBIT: f64 = 10_000.0;
+    check_seeds(4, |rng| {
+        let mut scenario = build_chain(rng, 4, 0);
+        for line in &mut scenario.lines {
+            (line.up_kbit, line.down_kbit) = (LINE_KBIT, 4.0 * LINE_KBIT);
+        }
+        let create_file = |index: usize| File {
+            id: index.into(),
+            name: format!("{index}.mp3"),
+            size: SMALL_SIZE,
+            holders: vec![4],
+        };
+        scenario.files = (0..FILE_COUNT).map(create_file).collect();
+        let mut network = start_network(rng, &scenario);
+        network.run_for(to_duration(2.0));
+        for index in 0..FILE_COUNT {
+            let hash = network.catalog().get_info(&Id::from(index)).hash;
+            let (protocol, now) = network.node_mut(0).protocol_mut().unwrap();
+            protocol.start_download(now, hash, None);
+        }
+        let line_s = (FILE_COUNT as u64 * SMALL_SIZE) as f64 / 125.0 / LINE_KBIT;
+        // Headers and the padding of each last chunk take 1.4 times as long, and the search 3 s.
+        wait_until(&mut network, 1.75 * line_s, "all files are verified", |network| {
+            let protocol = network.node(0).protocol().unwrap();
+            let mut hashes =
+                (0..FILE_COUNT).map(|index| network.catalog().get_info(&index.into()).hash);
+            hashes.all(|hash| protocol.get_download_status(&hash).is_none())
+        });
+    });
+}
