@@ -132,7 +132,7 @@ test("a download pauses, explains a break, and completes", async () => {
   await row.getByText(/left/).waitFor();
 
   await nodes[1].stop();
-  await row.getByText("No friend is online").waitFor();
+  await row.getByText("No entry friend is online").waitFor();
   assert.equal(await row.getByRole("button", { name: "Play" }).count(), 0);
   await nodes[0].sendRequest("PATCH", "settings", { download_limit_kbit: null });
   await nodes[1].start();

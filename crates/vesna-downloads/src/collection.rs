@@ -18,6 +18,10 @@ use crate::{
 const MIN_WINDOW_FILE_COUNT: usize = 4;
 const WINDOW_BYTES: u64 = 64 << 20;
 
+/// How often a collection may list one file, as it may a cover in each episode's directory. The
+/// work on a hash grows with the square of its requests.
+const MAX_COPY_COUNT: usize = 500;
+
 /// The content of a valid collection.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CollectionListing {
@@ -74,15 +78,10 @@ impl Downloads {
     ) {
         let Some(request) = self.requests.get(id) else { return };
         let (hash, is_removed) = (request.hash, request.removal.is_some());
-        let output_path = to_output_directory(&directory);
-        let is_new = |member: &&Member| self.find_member(member, &output_path).is_none();
-        match self.check_capacity(listing.members.iter().filter(is_new).count()) {
+        match self.check_listing(&listing, &directory) {
             _ if is_removed => {}
             Ok(()) => self.expand_request(now, id, listing, directory),
-            Err(_) => {
-                let max_count = MAX_UNFINISHED_COUNT;
-                self.fail_request(id, DownloadFailure::TooManyDownloads { max_count });
-            }
+            Err(failure) => self.fail_request(id, failure),
         }
         self.end_publication(now, hash);
         self.refresh_collections(now);
@@ -105,6 +104,22 @@ impl Downloads {
         let Some(hash) = self.requests.get(id).map(|request| request.hash) else { return };
         self.fail_request(id, DownloadFailure::InvalidCollection(cause));
         self.advance_transfer(now, hash);
+    }
+
+    fn check_listing(
+        &self,
+        listing: &CollectionListing,
+        directory: &Path,
+    ) -> Result<(), DownloadFailure> {
+        let mut hashes: Vec<ContentHash> = listing.members.iter().map(|it| it.hash).collect();
+        hashes.sort_unstable();
+        if hashes.chunk_by(PartialEq::eq).any(|copies| copies.len() > MAX_COPY_COUNT) {
+            return Err(DownloadFailure::RepeatedFile { max_count: MAX_COPY_COUNT });
+        }
+        let output_path = to_output_directory(directory);
+        let is_new = |member: &&Member| self.find_member(member, &output_path).is_none();
+        self.check_capacity(listing.members.iter().filter(is_new).count())
+            .map_err(|_| DownloadFailure::TooManyDownloads { max_count: MAX_UNFINISHED_COUNT })
     }
 
     fn expand_request(

@@ -86,6 +86,8 @@ pub enum DownloadFailure {
     InvalidCollection(FailureCause),
     #[error("at most {max_count} downloads can be unfinished; remove some")]
     TooManyDownloads { max_count: usize },
+    #[error("the collection lists one file more than {max_count} times")]
+    RepeatedFile { max_count: usize },
     #[error("the collection lists {listed_size} bytes for a file that has {size} bytes")]
     FalseSize { listed_size: u64, size: u64 },
 }

@@ -177,7 +177,10 @@ impl Downloads {
         let Some(request) = self.requests.get_mut(id) else { return };
         let hash = request.hash;
         match request.member_of {
-            Some(_) => request.activity = Activity::DEFERRED,
+            Some(membership) => {
+                request.activity = Activity::DEFERRED;
+                self.stale_collections.insert(membership.id);
+            }
             None => self.advance_transfer(now, hash),
         }
     }

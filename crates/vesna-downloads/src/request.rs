@@ -126,7 +126,11 @@ impl Request {
             && self.removal.is_none()
             && !matches!(
                 self.failure,
-                Some(DownloadFailure::FalseSize { .. } | DownloadFailure::InvalidCollection(_))
+                Some(
+                    DownloadFailure::FalseSize { .. }
+                        | DownloadFailure::RepeatedFile { .. }
+                        | DownloadFailure::InvalidCollection(_)
+                )
             )
     }
 

@@ -124,7 +124,7 @@ pub enum DownloadError {
 pub enum StallReason {
     #[error("waiting for other downloads to finish")]
     Queued,
-    #[error("no friend is online")]
+    #[error("no entry friend is online")]
     Offline,
     #[error("searching for a source")]
     Searching,

@@ -156,7 +156,9 @@ impl Downloads {
         let (hash, operations) = (target.hash, &self.operations);
         target.output_path.get_or_insert_with(|| self.download_directory.clone());
         let is_new = || {
-            !PartialPaths::new(&operations.directory, &hash).content.exists()
+            let PartialPaths { content, tree } = PartialPaths::new(&operations.directory, &hash);
+            !content.exists()
+                && !tree.exists()
                 && Destination::resolve(&operations.directory, &target)
                     .iter_existing_paths()
                     .next()

@@ -143,3 +143,24 @@ fn deleting_a_collection_deletes_its_files_and_starts_no_other_member() {
     assert_eq!(harness.confirm_removals().len(), 2);
     assert_eq!(harness.downloads.list_downloads(), []);
 }
+
+#[test]
+fn collection_that_repeats_one_file_is_refused() {
+    let mut harness = Harness::new();
+    let mut listing = create_listing(0..10_000, None);
+    listing.members.iter_mut().for_each(|member| member.hash = create_hash(0));
+    let id = open_collection(&mut harness, 1000, listing);
+    assert_eq!(harness.get(id).failure, Some(DownloadFailure::RepeatedFile { max_count: 500 }));
+    assert_eq!(harness.downloads.list_downloads().len(), 1);
+}
+
+#[test]
+fn members_go_on_after_a_restart_while_their_collection_is_fetched_again() {
+    let mut harness = Harness::new();
+    let id = open_collection(&mut harness, 3, create_listing(0..3, None));
+    harness.downloads.remove_requests(harness.now, &[id + 1], Removal::DeleteFile).unwrap();
+    harness.confirm_removals();
+    harness.start(create_hash(3).into());
+    harness.restart();
+    assert_transfers(&harness, 1..4);
+}

@@ -53,7 +53,7 @@ pub(super) fn iter_candidates(name: &str) -> impl Iterator<Item = String> {
 
 /// Returns a name for the content of `hash`, with an extension if `header` starts a recording.
 pub(super) fn invent_name(hash: &ContentHash, header: &[u8]) -> String {
-    let stem = hex::encode(&hash.0[..8]);
+    let stem = invent_stem(hash);
     match infer::get(header) {
         Some(format)
             if matches!(format.matcher_type(), MatcherType::Audio | MatcherType::Video) =>
@@ -62,6 +62,11 @@ pub(super) fn invent_name(hash: &ContentHash, header: &[u8]) -> String {
         }
         _ => stem,
     }
+}
+
+/// Returns the start of the result of [`invent_name`].
+pub(super) fn invent_stem(hash: &ContentHash) -> String {
+    hex::encode(&hash.0[..8])
 }
 
 /// Returns the safe components of the relative path `directory`.

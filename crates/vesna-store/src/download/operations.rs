@@ -38,6 +38,8 @@ impl Operations {
     /// Looks at the destination first: a crash may have followed the rename, and an earlier
     /// version of a collection may have put the file there.
     pub(super) fn recover(&self, target: &Target) -> Recovery {
+        let name = find_invented_name(target).unwrap_or_else(|| target.name.clone());
+        let target = &Target { name, ..target.clone() };
         let destination = Destination::resolve(&self.directory, target);
         let saved = self.create_publication(target, None, &destination).find_saved_copy();
         if let Some((path, size)) = saved {
@@ -116,6 +118,14 @@ impl Operations {
         let (directory, is_cancelled) = (&self.directory, &self.is_stopping);
         Publication { directory, hash: target.hash, size, destination, is_cancelled }
     }
+}
+
+/// Returns the name that an earlier attempt has given the file of `target`, if that has none.
+fn find_invented_name(target: &Target) -> Option<String> {
+    let directory = target.output_path.as_ref().filter(|_| target.name.is_empty())?;
+    let mut names = std::fs::read_dir(directory).ok()?.flatten().map(|entry| entry.file_name());
+    let stem = name::invent_stem(&target.hash);
+    names.find_map(|name| name.into_string().ok().filter(|name| name.starts_with(&stem)))
 }
 
 fn describe_copy(path: &Path, size: u64) -> Recovery {

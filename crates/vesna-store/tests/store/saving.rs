@@ -66,3 +66,24 @@ fn directory_from_a_source_enters_no_link_or_data_directory() {
         assert!(!fixture.get_path(top_directory).exists(), "{top_directory} is left");
     }
 }
+
+#[test]
+fn crash_after_the_rename_of_a_file_without_a_name_loses_nothing() {
+    let mut fixture = Fixture::new();
+    let recording = Recording::new("", 100 * CHUNK_LEN);
+    let name = format!("{}.mp3", &recording.info.hash.to_string()[..16]);
+    fixture.write_chunks(&recording, 0..100);
+    let mut fixture = fixture.restart(|root| {
+        fs::rename(&list_files(&root.join("data/partial"))[0], root.join("share").join(&name))
+            .unwrap();
+    });
+    let target = recording.to_target(fixture.get_path("share"));
+    let size = recording.info.size;
+    assert_eq!(
+        fixture.recover_target(target.clone()),
+        Recovery::Complete { name: name.clone(), size }
+    );
+    fixture.publish_target(Target { name, ..target }, size).unwrap();
+    assert_eq!(list_files(&fixture.get_path("share")).len(), 1);
+    assert_eq!(fixture.serve(&recording), Ok(()));
+}

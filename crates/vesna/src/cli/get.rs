@@ -10,12 +10,13 @@ use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use vesna_node::{ContentHash, ContentLink, Download, LinkError};
+use vesna_node::{ContentHash, ContentLink, Download, LinkError, SearchResult};
 
 use self::watcher::Watcher;
 use super::download::{describe_name, describe_offer_time};
 use super::make_absolute;
 use super::output::{Format, format_count, prompt_line};
+use super::search::collect_results;
 use crate::api::Client;
 use crate::api::types::{DownloadBatch, DownloadItem};
 
@@ -28,6 +29,9 @@ pub(super) struct GetArguments {
     /// [default: ask, so that the shell's history has none]
     #[arg(value_name = "HASH", value_parser = check_argument)]
     hashes: Vec<String>,
+    /// Download all results of a search for these words
+    #[arg(long, value_name = "WORD", num_args = 1.., conflicts_with = "hashes")]
+    search: Vec<String>,
     /// A new file, or a directory [default: the download directory]
     #[arg(long, short, value_name = "PATH")]
     output: Option<PathBuf>,
@@ -38,9 +42,15 @@ pub(super) struct GetArguments {
 
 /// Prints one line for each item that is completed, in the order of the items.
 pub(super) fn run_get(client: &Client, arguments: GetArguments, format: Format) -> Result<()> {
-    let items = collect_items(arguments.hashes)?;
-    ensure!(!items.is_empty(), "there is nothing to download: no hash or link was given");
-    let output = arguments.output.as_deref().map(resolve_output_path).transpose()?;
+    let mut output = arguments.output.as_deref().map(resolve_output_path).transpose()?;
+    let items = if arguments.search.is_empty() {
+        collect_items(arguments.hashes)?
+    } else {
+        // The number of results must not decide whether `output` is a directory.
+        output = output.map(|path| path.join(""));
+        search_items(client, arguments.search.join(" "))?
+    };
+    ensure!(!items.is_empty(), "there is nothing to download: no hash, link or result");
     let item_count = items.len() as u64;
     let mut watcher = Watcher::start(client, &DownloadBatch { items, output }, arguments.wait)?;
     let (mut failure_count, mut offered_until_unix_s) = (0, None);
@@ -83,6 +93,16 @@ fn check_argument(text: &str) -> Result<String> {
         find_items(text)?;
     }
     Ok(text.to_owned())
+}
+
+fn search_items(client: &Client, query: String) -> Result<Vec<DownloadItem>> {
+    let to_item = |SearchResult { file, .. }| DownloadItem {
+        hash: file.hash.to_string(),
+        name: Some(file.name),
+        directory: Some(file.directory),
+        size: Some(file.size),
+    };
+    Ok(collect_results(client, query)?.into_iter().map(to_item).collect())
 }
 
 fn collect_items(mut arguments: Vec<String>) -> Result<Vec<DownloadItem>> {

@@ -75,6 +75,26 @@ pub(super) fn run_search(
     report_outcome(&progress, printer.printed.is_empty(), more)
 }
 
+/// Searches for `query`, and returns the results in order, without those that show no match.
+pub(super) fn collect_results(client: &Client, query: String) -> Result<Vec<SearchResult>> {
+    let request = SearchRequest { query, timeout_s: None, progress: true, more: false };
+    let mut results = HashMap::new();
+    for update in client.open_stream(Method::POST, "search", &request)? {
+        match update? {
+            SearchUpdate::Result(result) if result.rank == Rank::Unconfirmed => {}
+            SearchUpdate::Result(result) => _ = results.insert(result.file.hash, *result),
+            SearchUpdate::Progress(progress) if progress.is_final => {
+                report_outcome(&progress, results.is_empty(), false)?;
+                let mut results: Vec<SearchResult> = results.into_values().collect();
+                results.sort_by(compare_results);
+                return Ok(results);
+            }
+            SearchUpdate::Progress(_) => {}
+        }
+    }
+    bail!("the node has stopped, so the search is unfinished")
+}
+
 fn parse_search_timeout(text: &str) -> Result<f64, String> {
     let timeout_s = text.strip_suffix('s').unwrap_or(text).parse().ok();
     timeout_s

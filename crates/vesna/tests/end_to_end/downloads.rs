@@ -1,6 +1,7 @@
 //! A download from its request to its deletion, as a user of the command line sees it.
 
 use std::fs;
+use std::io::Write;
 use std::path::Path;
 use std::process::Stdio;
 use std::time::SystemTime;
@@ -171,6 +172,47 @@ fn directories_from_a_source_stay_out_of_those_of_the_home_directory() {
     let hash = source.share_file("Library/LaunchAgents/a.mp3", b"content");
     downloader.expect_success(&["get", &hash, "--output", "~"]);
     assert_eq!(downloader.read_file("Vesna/Library/LaunchAgents/a.mp3"), b"content");
+}
+
+/// A name in Windows-1251 fits the disk, and takes twice as many bytes in a hit.
+#[cfg(target_os = "linux")]
+#[test]
+fn long_name_from_a_source_keeps_its_extension() {
+    use std::os::unix::ffi::OsStrExt;
+    let [downloader, source] = &start_line();
+    let word = b"\xe8\xed\xf2\xe5\xf0\xe2\xfc\xfe \xf1 \xe0\xe2\xf2\xee\xf0\xee\xec ";
+    let name = [&word.repeat(12)[..], b"1.mp3"].concat();
+    source.share_file("a.mp3", b"content");
+    let path = source.resolve_path("radio").join(std::ffi::OsStr::from_bytes(&name));
+    fs::rename(source.resolve_path("radio/a.mp3"), path).unwrap();
+    source.expect_success(&["share", "add", "radio"]);
+    let path = downloader.expect_success(&["get", &blake3::hash(b"content").to_string()]);
+    assert!(path.contains("интервью с автором") && path.ends_with(".mp3\n"), "{path}");
+}
+
+#[test]
+fn all_results_of_a_search_are_fetched_into_their_directories() {
+    let [downloader, source] = &start_line();
+    let paths = ["Автор - Книга/01.mp3", "Автор - Книга/02.mp3", "Автор - Повесть/01.mp3"];
+    for path in paths {
+        source.share_file(path, path.as_bytes());
+    }
+    let results = downloader.expect_success(&["search", "автор", "--timeout", "5", "--json"]);
+    let mut command = downloader.build_command(&["get", "-", "--output", "piped"]);
+    let mut get = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+    get.stdin.take().unwrap().write_all(results.as_bytes()).unwrap();
+    assert!(get.wait().unwrap().success());
+
+    let hashes = paths.map(|path| blake3::hash(path.as_bytes()).to_string());
+    let stdout = downloader.expect_success(&["get", &hashes[2], &hashes[0], &hashes[1]]);
+    let directory = downloader.resolve_path("data/downloads");
+    assert!(stdout.lines().map(Path::new).eq([2, 0, 1].map(|index| directory.join(paths[index]))));
+    downloader.expect_success(&["get", "--search", "автор", "книга", "--output", "book"]);
+    assert_eq!(downloader.read_file(&format!("book/{}", paths[1])), paths[1].as_bytes());
+    assert!(!downloader.resolve_path("book/Автор - Повесть").exists());
+    for path in paths {
+        assert_eq!(downloader.read_file(&format!("piped/{path}")), path.as_bytes());
+    }
 }
 
 #[test]

@@ -166,10 +166,10 @@ class DownloadSection {
 }
 
 /**
- * The node reports the latest break. With no friend online, the user can act only on that.
+ * The node reports the latest break. With no entry online, the user can act only on that.
  * @param {Download} download
  */
 function selectStall(download) {
-  const isOffline = status.value?.online_friend_count === 0 && download.stall !== null;
+  const isOffline = status.value?.active_entry === null && download.stall !== null;
   return isOffline && download.state === "running" ? { ...download, stall: "offline" } : download;
 }

@@ -93,13 +93,10 @@ impl<'a> Watcher<'a> {
             }
             (DownloadState::Paused, _) => anyhow!("the download was paused; `get` resumes it"),
             (DownloadState::Running, Some(StallReason::NotFound)) if !self.waits_for_holder => {
-                let cause = match &download.collection {
-                    Some(collection) => {
-                        let count = collection.file_count - collection.completed_file_count;
-                        let files = format_count(count as u64, "file");
-                        format!("no reachable node shares the collection's remaining {files}")
-                    }
-                    None => DownloadError::NotFound.to_string(),
+                let counts = download.collection.as_ref();
+                let cause = match counts.map_or(0, |it| it.file_count - it.completed_file_count) {
+                    0 => DownloadError::NotFound.to_string(),
+                    count => format!("no reachable node shares {count} of the collection's files"),
                 };
                 let id = download.id;
                 anyhow!(

@@ -52,7 +52,7 @@ export const DOWNLOADS = {
   "downloads.unsigned": "Not signed: anyone could have made this collection",
 
   "stall.queued": "Waiting for other downloads to finish.",
-  "stall.offline": "No friend is online. The download continues when one connects.",
+  "stall.offline": "No entry friend is online. The download continues when one connects.",
   "stall.not_found": "Nobody who has this recording is online. Waiting for them to return…",
   "stall.searching": "Looking for someone who has this recording…",
   "stall.connecting": "Connecting to a source…",
@@ -72,9 +72,11 @@ export const DOWNLOADS = {
   "failure.corrupt_data": "Every copy that was found is damaged or altered, so nothing was saved.",
   "failure.save_failed": "The file cannot be saved. Check the download folder in Settings.",
   "failure.unstable_disk": "The downloaded data keeps changing on disk. The disk may be failing.",
-  "failure.invalid_collection": "This collection is damaged or forged, so it was refused.",
+  "failure.invalid_collection": "Nothing was downloaded.",
   "failure.too_many_downloads":
     "Too many downloads are unfinished (the limit is {max_count}). Remove some.",
+  "failure.repeated_file":
+    "The collection is refused: it lists one file more than {max_count} times.",
   "failure.false_size": "The collection gives a false size for this file. It may be a forgery.",
 
   "player.title": "Player",

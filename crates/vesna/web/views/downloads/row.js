@@ -176,7 +176,7 @@ function describeFailure({ reason, cause, parameters, message = "", ...fields })
   const [key, causeKey] = [`failure.${reason}`, `error.${cause}`];
   const summary = hasMessage(key) ? translate(key, fields) : reason;
   const detail = hasMessage(causeKey) ? translate(causeKey, parameters) : message;
-  return sanitizeText(`${summary} ${detail}`.trim());
+  return sanitizeText(`${detail} ${summary}`.trim());
 }
 
 /** @param {Download} download */

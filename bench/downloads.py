@@ -1,0 +1,136 @@
+#!/usr/bin/env python3
+"""Times many download requests on three real nodes in a line, on loopback. Linux only."""
+
+import argparse
+import json
+import os
+import subprocess
+import tempfile
+import time
+import urllib.request
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from itertools import pairwise
+from pathlib import Path
+from typing import Any
+
+WAITING_DURATION_S = 10
+
+
+class Node:
+    """A `vesna run` process with its data directory."""
+
+    def __init__(self, binary: Path, directory: Path) -> None:
+        self.directory = directory
+        self.command = [str(binary), "--data-dir", str(directory)]
+        self.run_command("init", "--listen", "127.0.0.1")
+        self.start()
+
+    def start(self) -> None:
+        self.process = subprocess.Popen([*self.command, "run", "--log-level", "error"])
+        self.run_command("status")
+        self.endpoint = json.loads((self.directory / "api.json").read_text())
+
+    def stop(self) -> None:
+        self.process.terminate()
+        self.process.wait()
+
+    def run_command(self, *arguments: str) -> str:
+        command = [*self.command, *arguments]
+        result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, check=True)
+        return result.stdout.decode()
+
+    def send_request(self, path: str, body: object = None) -> Any:
+        request = urllib.request.Request(
+            f"http://{self.endpoint['address']}/api/{path}",
+            data=None if body is None else json.dumps(body).encode(),
+            headers={"Authorization": f"Bearer {self.endpoint['token']}"},
+        )
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+            return json.load(response)
+
+    def read_cpu_time_s(self) -> float:
+        fields = Path(f"/proc/{self.process.pid}/stat").read_text().rpartition(")")[2].split()
+        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+    def read_memory_mb(self) -> float:
+        page_count = int(Path(f"/proc/{self.process.pid}/statm").read_text().split()[1])
+        return page_count * os.sysconf("SC_PAGE_SIZE") / 1e6
+
+
+@contextmanager
+def measure_step(node: Node, label: str) -> Iterator[None]:
+    start_time, start_cpu_s, process = time.monotonic(), node.read_cpu_time_s(), node.process
+    yield
+    cpu_s = node.read_cpu_time_s() - (start_cpu_s if process is node.process else 0)
+    elapsed_s = time.monotonic() - start_time
+    print(f"{label:10} {elapsed_s:8.3f} s, CPU {cpu_s:6.2f} s, {node.read_memory_mb():.0f} MB")
+
+
+def wait_until(is_done: Callable[[], bool]) -> None:
+    while not is_done():
+        time.sleep(0.05)
+
+
+def run_benchmark(nodes: list[Node], share: Path, is_batched: bool) -> None:
+    downloader, _, source = nodes
+    for inviter, invitee in pairwise(nodes):
+        code = inviter.run_command("friend", "invite", "next")
+        invitee.run_command("friend", "accept", "previous", code)
+    source.run_command("share", "add", str(share))
+    files = map(json.loads, source.run_command("share", "files", "--json").splitlines())
+    items = [{"hash": file["hash"], "name": file["name"]} for file in files]
+    source.stop()
+
+    with measure_step(downloader, "request"):
+        if is_batched:
+            downloader.send_request("downloads/batch", {"items": items})
+        else:
+            for item in items:
+                downloader.send_request("downloads", item)
+    with measure_step(downloader, "list"):
+        ids = [download["id"] for download in downloader.send_request("downloads")["downloads"]]
+    with measure_step(downloader, "no holder"):
+        time.sleep(WAITING_DURATION_S)
+    downloader.stop()
+    source.start()
+    wait_until(lambda: source.send_request("status")["online_friend_count"] == 1)
+
+    start_time = time.monotonic()
+    downloader.start()
+    print(f"{'restart':10} {time.monotonic() - start_time:8.3f} s")
+    with measure_step(downloader, "fetch"):
+        wait_until(lambda: downloader.send_request("status")["active_download_count"] == 0)
+    with measure_step(downloader, "list"):
+        downloads = downloader.send_request("downloads")["downloads"]
+    assert len(downloads) == len(items)
+    for download in downloads:
+        assert Path(download["path"]).read_bytes() == (share / download["name"]).read_bytes()
+    if is_batched:
+        with measure_step(downloader, "delete"):
+            downloader.send_request("downloads/delete", {"ids": ids})
+        assert not any((downloader.directory / "downloads").iterdir())
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path, help="the vesna program")
+    parser.add_argument("--count", type=int, default=500, help="the number of files")
+    parser.add_argument("--size", type=int, default=100_000, help="the size of each, in bytes")
+    parser.add_argument("--one-at-a-time", action="store_true", help="use no batch request")
+    arguments = parser.parse_args()
+    with ExitStack() as stack:
+        root = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        share = root / "share"
+        share.mkdir()
+        for number in range(arguments.count):
+            (share / f"Episode {number}.mp3").write_bytes(os.urandom(arguments.size))
+        nodes = []
+        for index in range(3):
+            nodes.append(Node(arguments.binary.resolve(), root / str(index)))
+            stack.callback(nodes[-1].stop)
+        run_benchmark(nodes, share, not arguments.one_at_a_time)
+
+
+if __name__ == "__main__":
+    main()
