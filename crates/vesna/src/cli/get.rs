@@ -128,8 +128,11 @@ fn parse_lines(text: &str) -> Result<Vec<DownloadItem>> {
     let lines = text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty());
     // A line of `search` starts with the hash. What follows is a stranger's text.
     let read_hash = |line: &str| line.split_whitespace().next()?.parse::<ContentHash>().ok();
-    let first_line = lines.clone().next();
-    if first_line.is_some_and(|(line, _)| !line.starts_with('{') && read_hash(line).is_none()) {
+    let is_result = |line: &str| {
+        line.contains("\"hash\":") || (read_hash(line).is_some() && line.contains(' '))
+    };
+    let starts_with_hash = lines.clone().next().is_none_or(|(line, _)| read_hash(line).is_some());
+    if !starts_with_hash && !lines.clone().any(|(line, _)| is_result(line)) {
         return Ok(find_items(text)?);
     }
     let parse_line = |line: &str| {
@@ -176,5 +179,6 @@ mod tests {
         let fields = items.iter().map(|item| (&item.hash, item.name.as_deref()));
         assert!(fields.eq([(&hash, None), (&hash, Some("a.mp3"))]));
         assert_eq!(parse_lines(&format!("{hash}\nnonsense")).err().unwrap().to_string(), "line 2");
+        assert_eq!(parse_lines(&format!("A notice\n{text}")).err().unwrap().to_string(), "line 1");
     }
 }
