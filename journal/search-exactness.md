@@ -1,0 +1,64 @@
+# Judging a hit's text
+
+## Problem
+
+A match was equality of terms, and a term must survive every romanization and case ending. So `есть` found `жесть` and `Россия`
+found `роса`: 15.4% of Russian lemmas found another one. A date was three numbers, so `01.04.2020` found `2020-01-04` and missed
+`1.4.2020`. Making terms stricter loses romanized queries (`search-terms.md`).
+
+The searcher has each hit's full text. So terms need only find candidates, and a second step can be as strict as text allows.
+
+## Options for comparing two words
+
+Figures are from `evaluate_terms.py --skip 20000 --count 40000`. Errors were read, and rules written, on the first 20,000 words
+only. "Found" is the lemma as the query.
+
+| Option | Russian names found | Nouns | Adjectives | Lemmas that find another |
+| --- | --- | --- | --- | --- |
+| Terms alone, as in 0.1.0 | 97.4% | 98.4% | 98.3% | 15.4% |
+| Equal Snowball stems | 79.4% | 88.6% | 98.9% | 13.4% |
+| Same stem, and both endings in one declension | 97.3% | 98.1% | 98.0% | 7.5% |
+| **The same, without sound-alike matches within one language** | 97.1% | 97.8% | 97.9% | **5.8%** |
+
+The expectation was that the maintained stemmer would win. It loses a fifth of the names, in an archive that is searched by
+surname, and it merges almost as many words as the terms do. A dictionary was not built: names are where it would be missing,
+and the reference lemmas come from one, so the measurement would have been circular.
+
+Of the remaining 5.8%, only 2.4% are not a true form of the other word, as `газа` is of `газ`. The third row also accepted long
+words that sound alike, to forgive `програма`. That let `законный` find `закон`, and `прощение` find `прошение`. A misspelling
+now gets a suggestion instead.
+
+For a romanized word, the Cyrillic side's forms are romanized and compared without stemming. No scheme lost more than 0.1 points.
+
+## What it cost
+
+| Measure | 0.1.0 | Now |
+| --- | --- | --- |
+| Russian lemmas with a false candidate | 15.4% | 15.8% |
+| Ukrainian lemmas with a false candidate; with a false result | 20.7%; 20.7% | 22.2%; 9.9% |
+| Ukrainian nouns found: lemma as the query; as the name | 93.2%; 84.8% | 93.2%; 86.9% |
+| Ukrainian adjectives found | 99.4% | 97.0% |
+| English words that find another | 17.8% | 13.1% |
+
+The first declension table knew Ukrainian adjectives only in `-ський`, and found 80.3% of them from an inflected query. The terms
+now reach 96.4% of Ukrainian nouns, and the judgement rejects 3.2 points of that again. English stays poor, because Latin text may
+be romanized Russian, Polish or Czech, and nothing says which.
+
+`h` for `г` is stored only for names, for words of six letters and for Ukrainian text. Otherwise `ход` would draw a hit from
+every file with `год`.
+
+## Values
+
+- **A date is one term.** That is more selective than three numbers, and leaves two more of the six terms free. A file adds its
+  year, month and day of the year. `1975 03` may also be a year and a track, so its query carries only the year.
+- **A part is two terms**, its label and its number. One combined term would be more selective, but would miss
+  `Лекция о музыке 02`. The judgement rejects a file that gives the label another number.
+- **A general rule for any word before a number was rejected on paper:** `эфир 1987` must find `эфир 5 1987`.
+- **A wrong initial only lowers the rank.** `Сахаров о Л. Толстом` has an initial that is not Sakharov's.
+
+## Cut text
+
+A cut hit may lack the word that its holder matched. Accepting all such hits lets a forger answer any query without knowing its
+words; 0.1.0 did that for every name of 252 bytes. Rejecting them loses long Cyrillic titles. They are ranked last and labelled,
+and those without any visible word are capped at 20. A holder could instead keep the matching words when it cuts. That needs
+the position of every term in the text, and was not built.
