@@ -92,13 +92,14 @@ test("a directory is shared, but never the whole home directory", async () => {
   const page = inviterPage;
   await inviter.writeFiles({ "Утренние новости.wav": createWave(5) });
   await activateByKeyboard(page, "Share a folder");
-  await page.getByText("tags (title, artist, album, date) travel with the files").waitFor();
-  await page.keyboard.press("Enter");
+  await activateByKeyboard(page, "Show what will be shared");
   await page.getByText("your whole home folder").waitFor();
   await activateByKeyboard(page, "Recordings");
-  await page.getByText("No subfolders").waitFor();
+  await page.getByText("Утренние новости.wav").waitFor();
   await checkLayout(page, "share");
-  await activateByKeyboard(page, "Share this folder");
+  await activateByKeyboard(page, "Show what will be shared");
+  await page.getByText("Others will get 1 file").waitFor();
+  await activateByKeyboard(page, "Share");
   await page.getByText("1 file is now shared").waitFor();
   await page.getByText("Getting started").waitFor({ state: "hidden" });
 
@@ -124,7 +125,7 @@ test("settings accept a decimal comma, refuse text, and are saved", async () => 
   await clickButton(page, "На уровень выше");
   await page.getByRole("button", { name: "downloads" }).waitFor();
   await clickButton(page, "На уровень выше");
-  await page.getByText("Вложенных папок нет").waitFor();
+  await page.getByText("Папка пуста").waitFor();
   await clickButton(page, "Выбрать эту папку");
   await clickButton(page, "Сохранить");
   await page.getByText("Настройки сохранены").waitFor();

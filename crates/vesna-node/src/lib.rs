@@ -57,6 +57,8 @@ pub use vesna_link::Transport;
 pub use vesna_proto::terms::Rank;
 pub use vesna_proto::{BreakReason, ContentHash, DownloadError, FileInfo, Role, StallReason, Tags};
 pub use vesna_store::{
-    ContentReader, LocalFile as LibraryFile, Offer, Omission, OmissionPage, OmissionReason,
-    Page as LibraryPage, Share, ShareOptions, ShareRemoval,
+    CollectionClaim, CollectionState, ContentReader, Disclosure, DisclosureKind,
+    LocalFile as LibraryFile, Offer, Omission, OmissionPage, OmissionReason, OwnCollection,
+    Page as LibraryPage, Preview, PreviewFile, PreviewItem, Publisher, PublisherKey, Share,
+    ShareOptions, ShareRemoval,
 };

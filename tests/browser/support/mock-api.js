@@ -64,9 +64,26 @@ export async function mockApi(page, hits) {
     entries: { suggestion: FRIENDS[1] },
     traffic: { samples: SAMPLES },
     shares: {
-      shares: [{ path: "/home/anna/Radio", file_count: 6, size: 26e7, is_missing: false }],
+      shares: [
+        {
+          path: "/home/anna/Radio",
+          file_count: 6,
+          size: 26e7,
+          directory_names: true,
+          omitted: { changed: 1, not_recording: 12 },
+        },
+      ],
+      revision: 1,
     },
-    "library?*": { total_count: HITS.length, files: HITS },
+    collections: { collections: [] },
+    "library?*": {
+      total_count: HITS.length,
+      files: HITS.map((hit) => ({
+        ...hit,
+        path: `/home/anna/Radio/${hit.name}`,
+        offer: { kind: "by_name" },
+      })),
+    },
   };
   for (const [path, json] of Object.entries(responses)) {
     await page.route(`**/api/${path}`, (route) => route.fulfill({ json }));

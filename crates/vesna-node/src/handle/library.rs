@@ -7,8 +7,9 @@ use vesna_proto::ContentHash;
 use vesna_store::Library;
 
 use crate::command::Command;
+use crate::error::check_path;
 use crate::{
-    Error, Handle, LibraryFile, LibraryPage, OmissionPage, Reply, Share, ShareOptions,
+    Error, Handle, LibraryFile, LibraryPage, OmissionPage, Preview, Reply, Share, ShareOptions,
     ShareProgress, ShareRemoval, Subscription,
 };
 
@@ -27,6 +28,19 @@ impl Handle {
         self.call(Command::Library, move |library, context| {
             library.add_share(context, &path, options)
         })
+    }
+
+    /// Prepares to show what [`Self::add_share`] would offer. Reading the result blocks.
+    pub fn preview_share(&self, path: PathBuf, options: ShareOptions) -> Reply<Preview> {
+        self.query_library(move |library| {
+            check_path(&path, "share")?;
+            Ok(library.preview_share(&path, options)?)
+        })
+    }
+
+    /// Returns a number that changes whenever a file starts or stops being offered.
+    pub fn get_library_revision(&self) -> Reply<u64> {
+        self.query_library(|library| Ok(library.get_revision()))
     }
 
     /// Offers the changed files at and below the absolute `path` with their new content.

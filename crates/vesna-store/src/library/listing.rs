@@ -43,6 +43,11 @@ impl Library {
         self.index.catalog.read().totals()
     }
 
+    /// Returns a number that changes whenever the list of offered files does, except by the clock.
+    pub fn get_revision(&self) -> u64 {
+        self.index.catalog.read().revision()
+    }
+
     /// Returns up to `limit` offered files from `offset` on, recent downloads included.
     ///
     /// A file matches `filter` as it would match a search, or if its text contains every word.

@@ -193,6 +193,17 @@ impl Policy {
         name_count.saturating_sub(1).try_into().unwrap_or(u16::MAX)
     }
 
+    /// Returns a policy that decides as [`Self::add_share`] would, and has a share at `root`.
+    pub(super) fn preview_share(&self, root: &Path, options: ShareOptions) -> Self {
+        let (rules, share_path) = self.add_share(root, options);
+        let mut shares = rules.shares.iter().filter(|share| share.path == share_path);
+        let options = shares.next().map_or(options, |share| ShareOptions {
+            all_files: Some(share.all_files),
+            directory_names: Some(share.directory_names),
+        });
+        Self::new(self.add_share(root, options).0)
+    }
+
     /// Returns the rules with `root` shared, and the path of the share that then covers it.
     pub(super) fn add_share(&self, root: &Path, options: ShareOptions) -> (Rules, PathBuf) {
         let is_file = root.is_file();

@@ -98,10 +98,10 @@ impl Library {
         let target = self.resolve_known_path(path);
         let (mut removal, mut hashes, mut downloads) =
             (ShareRemoval::default(), HashSet::new(), Vec::new());
-        let mut has_entries = false;
+        let (policy, mut has_entries) = (self.get_policy(), false);
         self.index.visit_slots(&[], |slot, _| {
             if slot.entry.path().starts_with(&target) {
-                has_entries = true;
+                has_entries |= slot.entry.download.is_some() || policy.is_shared(slot.entry.path());
                 downloads.extend(slot.entry.download.map(|_| slot.entry.path.clone()));
                 if self.resolve_offer(slot.current_offer()) != Offer::None {
                     removal.file_count += 1;
@@ -110,7 +110,6 @@ impl Library {
             }
         });
         let metadata = fs::symlink_metadata(&target).ok();
-        let policy = self.get_policy();
         // A mistyped name inside a share must not look like a success.
         let is_known = (metadata.is_some() && policy.find_rule(&target).is_some())
             || policy.shares().iter().any(|share| share.path.starts_with(&target))

@@ -1,6 +1,7 @@
 //! Audio tags, and text in legacy encodings.
 
 mod containers;
+mod disclosures;
 mod libraries;
 
 use std::ffi::OsStr;
@@ -12,6 +13,8 @@ use encoding_rs::Encoding;
 use positioned_io::ReadAt;
 use vesna_proto::Tags;
 
+pub(crate) use self::disclosures::read_disclosures;
+pub use self::disclosures::{Disclosure, DisclosureKind};
 use crate::panic::confine_panic;
 
 /// The longest tag that is kept, in bytes. A hit carries less, and memory is per file.
@@ -23,6 +26,7 @@ enum Field {
     Artist,
     Album,
     Date,
+    Disclosure(DisclosureKind),
 }
 
 /// The values of one tag format. 8-bit text has a character for each byte.
@@ -43,7 +47,7 @@ impl Field {
             "ALBUMARTIST" | "TPE2" | "TP2" => Some(Self::Artist),
             "ALBUM" | "ALBUMTITLE" | "TALB" | "TAL" | "IPRD" => Some(Self::Album),
             "DATE" | "DATERECORDED" | "YEAR" | "TDRC" | "TYER" | "TYE" | "ICRD" => Some(Self::Date),
-            _ => None,
+            key => DisclosureKind::from_key(key).map(Self::Disclosure),
         }
     }
 }
@@ -53,8 +57,6 @@ pub(crate) fn read_tags(file: &File, path: &Path) -> Option<Box<Tags>> {
     let raw_tags = read_raw_tags(file, path)?;
     let fields = [Field::Title, Field::Artist, Field::Album, Field::Date];
     let values = fields.map(|field| raw_tags.list_values(field));
-    // ID3 calls 8-bit text Latin-1, but taggers wrote it in the system's encoding.
-    let to_bytes = |text: &str| text.chars().map(u8::try_from).collect::<Result<Vec<u8>, _>>().ok();
     let legacy_texts: Vec<_> = values.iter().flatten().filter_map(|text| to_bytes(text)).collect();
     let encoding = detect_encoding(&legacy_texts.join(&b' '));
     let decode = |text: &str| match to_bytes(text) {
@@ -65,6 +67,18 @@ pub(crate) fn read_tags(file: &File, path: &Path) -> Option<Box<Tags>> {
         values.map(|texts| join_values(texts.into_iter().map(decode)));
     let tags = Tags { title, artist, album, date, duration_s: raw_tags.duration_s.round() as u32 };
     (tags != Tags::default()).then(|| Box::new(tags))
+}
+
+/// ID3 calls 8-bit text Latin-1, but taggers wrote it in the system's encoding.
+fn to_bytes(text: &str) -> Option<Vec<u8>> {
+    text.chars().map(u8::try_from).collect::<Result<_, _>>().ok()
+}
+
+/// Decodes one value without the evidence of any other.
+fn decode_value(text: &str) -> String {
+    let decode =
+        |bytes: Vec<u8>| detect_encoding(&bytes).decode_without_bom_handling(&bytes).0.into_owned();
+    to_bytes(text).map_or_else(|| text.to_owned(), decode)
 }
 
 fn read_raw_tags(file: &File, path: &Path) -> Option<RawTags> {

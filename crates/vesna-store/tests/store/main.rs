@@ -1,10 +1,12 @@
 //! Tests of the store through its public interface, on a real file system.
 #![allow(clippy::unwrap_used, reason = "the fixture is test code too")]
 
+mod collections;
 mod directory;
 mod downloads;
 mod fixture;
 mod library;
 mod mirror;
+mod preview;
 mod saving;
 mod sharing;

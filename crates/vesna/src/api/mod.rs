@@ -4,6 +4,7 @@
 //! of the machine and other sites in the owner's browser get nothing but the page's assets.
 
 mod client;
+mod collections;
 mod connections;
 mod content;
 mod directories;

@@ -36,6 +36,7 @@ pub(super) type JsonResult<T> = Result<Json<T>, ApiError>;
 
 pub(super) fn build_router(state: Arc<AppState>) -> Router {
     Router::new()
+        .merge(super::collections::build_router())
         .merge(super::content::build_router())
         .merge(super::directories::build_router())
         .merge(super::downloads::build_router())

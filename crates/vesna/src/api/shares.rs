@@ -1,6 +1,7 @@
 //! The routes of shares and of the library.
 #![expect(missing_docs, reason = "docs/api.md describes the fields")]
 
+use std::ops::ControlFlow;
 use std::path::PathBuf;
 
 use axum::extract::Query;
@@ -14,6 +15,9 @@ use super::error::ApiError;
 use super::routes::{App, AppRouter, Input, JsonResult, resolve_path, stream_lines};
 
 const DEFAULT_PAGE_LEN: usize = 100;
+
+/// How many items of a preview are read ahead of the client.
+const PREVIEW_BUFFER_LEN: usize = 256;
 
 /// The most files in one page of the library.
 pub const MAX_PAGE_LEN: usize = 1000;
@@ -33,6 +37,7 @@ pub struct ShareRequest {
 #[derive(Serialize, Deserialize)]
 pub struct ShareList {
     pub shares: Vec<Share>,
+    pub revision: u64,
     pub has_upgrade_notice: bool,
 }
 
@@ -59,6 +64,7 @@ impl PageQuery {
 pub(super) fn build_router() -> AppRouter {
     Router::new()
         .route("/api/shares", get(list_shares))
+        .route("/api/shares/preview", post(preview_share))
         .route("/api/shares/add", post(add_share))
         .route("/api/shares/accept", post(accept_changes))
         .route("/api/shares/remove", post(remove_share))
@@ -69,7 +75,23 @@ pub(super) fn build_router() -> AppRouter {
 
 async fn list_shares(app: App) -> JsonResult<ShareList> {
     let has_upgrade_notice = app.node.has_upgrade_notice().await?;
-    Ok(Json(ShareList { shares: app.node.list_shares().await?, has_upgrade_notice }))
+    let revision = app.node.get_library_revision().await?;
+    Ok(Json(ShareList { shares: app.node.list_shares().await?, revision, has_upgrade_notice }))
+}
+
+async fn preview_share(
+    app: App,
+    Input(request): Input<ShareRequest>,
+) -> Result<Response, ApiError> {
+    let preview =
+        app.node.preview_share(resolve_path("path", &request.path)?, request.options).await?;
+    let (sender, mut receiver) = tokio::sync::mpsc::channel(PREVIEW_BUFFER_LEN);
+    tokio::task::spawn_blocking(move || {
+        preview.visit_items(|item| {
+            sender.blocking_send(item).map_or(ControlFlow::Break(()), ControlFlow::Continue)
+        })
+    });
+    Ok(stream_lines(futures_util::stream::poll_fn(move |context| receiver.poll_recv(context))))
 }
 
 async fn add_share(app: App, Input(request): Input<ShareRequest>) -> Result<Response, ApiError> {

@@ -1,5 +1,6 @@
 //! The bodies of requests, and of the responses that are not plain `vesna_node` types.
 
+pub use super::collections::*;
 pub use super::directories::*;
 pub use super::downloads::*;
 pub use super::error::*;

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use clap::{Parser, Subcommand, ValueHint};
 
 use super::{
-    backup, download, entry, friend, get, lifecycle, mirror, passphrase, search, share, web, wipe,
+    backup, collection, download, entry, friend, get, lifecycle, mirror, passphrase, search, share,
+    web, wipe,
 };
 
 /// Search and share recordings anonymously, connected only to friends
@@ -42,6 +43,12 @@ pub(super) enum Command {
     /// Choose what this node shares
     #[command(subcommand)]
     Share(share::ShareCommand),
+    /// Offer a whole directory under one link
+    #[command(subcommand)]
+    Collection(collection::CollectionCommand),
+    /// Name the keys whose collections are marked as verified
+    #[command(subcommand)]
+    Publisher(collection::PublisherCommand),
     /// Search the network, and print results as they arrive
     Search(search::SearchArguments),
     /// Download files or collections, or resume their downloads, and print their paths

@@ -5,6 +5,7 @@
 
 mod args;
 mod backup;
+mod collection;
 mod download;
 mod entry;
 pub(crate) mod friend;
@@ -90,6 +91,12 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
             backup::import_backup(&find_directory()?, data_directory.is_none(), arguments)
         }
         Command::Share(command) => share::run_command(&connect()?, command, format),
+        Command::Collection(command) => {
+            collection::run_collection_command(&connect()?, command, format)
+        }
+        Command::Publisher(command) => {
+            collection::run_publisher_command(&connect()?, command, format)
+        }
         Command::Search(arguments) => search::run_search(&connect_to_network()?, arguments, format),
         Command::Get(arguments) => get::run_get(&connect_to_network()?, arguments, format),
         Command::Download(command) => download::run_command(&connect()?, command, format),

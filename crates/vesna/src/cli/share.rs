@@ -1,6 +1,7 @@
 //! The `share` commands.
 
 mod omissions;
+mod preview;
 
 use std::path::{Path, PathBuf};
 
@@ -9,7 +10,8 @@ use clap::{Args, Subcommand};
 use serde::Serialize;
 use ureq::http::Method;
 use vesna_node::{
-    ContentLink, LibraryFile, LibraryPage, Offer, Share, ShareOptions, ShareProgress, ShareRemoval,
+    ContentLink, LibraryFile, LibraryPage, Offer, OmissionReason, Share, ShareOptions,
+    ShareProgress, ShareRemoval,
 };
 
 use super::make_absolute;
@@ -22,10 +24,22 @@ const UPGRADE_NOTICE: &str = "This version offers less than the last one did: on
     shares leave out, and `vesna share add PATH` offers a file or a download again. Directory \
     names are sent only after `vesna share add PATH --directory-names`.";
 
+const METADATA_NOTICE: &str = "Others get the files' names, the directory names below the share, \
+    and all that is inside the files: audio tags, comments, locations and pictures. \
+    `vesna share preview PATH` shows them.";
+
 #[derive(Subcommand)]
 pub(super) enum ShareCommand {
     /// Share the recordings in a directory, or one file, and wait until they are indexed
     Add {
+        #[command(flatten)]
+        share: ShareArguments,
+        /// Do not show what others will get and ask first, even on a terminal
+        #[arg(long, short)]
+        yes: bool,
+    },
+    /// Show what others would get from a directory or a file, and share nothing
+    Preview {
         #[command(flatten)]
         share: ShareArguments,
     },
@@ -82,14 +96,21 @@ impl ShareArguments {
 pub(super) fn run_command(client: &Client, command: ShareCommand, format: Format) -> Result<()> {
     print_upgrade_notice(client)?;
     match command {
-        ShareCommand::Add { share } => {
-            report_share(client, &add_share(client, &share.build_request()?)?, format)?;
-            print_notice(
-                "Others see file names, directory names below the share and audio tags, and get \
-                 everything inside the files. `vesna share preview PATH` shows what could \
-                 identify you.",
-            );
+        ShareCommand::Add { share, yes } => {
+            let mut request = share.build_request()?;
+            let is_asked = !yes && format == Format::Text && preview::is_interactive();
+            if is_asked {
+                request.path = preview::confirm_share(client, &request)?;
+            }
+            let progress = add_share(client, &request)?;
+            report_share(client, &progress, format, is_asked)?;
+            if !is_asked {
+                print_notice(METADATA_NOTICE);
+            }
             Ok(())
+        }
+        ShareCommand::Preview { share } => {
+            preview::print_preview(client, &share.build_request()?, format)
         }
         ShareCommand::List => list_shares(client, format),
         ShareCommand::Files => list_files(client, format),
@@ -99,7 +120,12 @@ pub(super) fn run_command(client: &Client, command: ShareCommand, format: Format
         }
         ShareCommand::Accept { path } => {
             let request = PathRequest { path: make_absolute(&path)? };
-            report_share(client, &wait_for_indexing(client, "shares/accept", &request)?, format)
+            report_share(
+                client,
+                &wait_for_indexing(client, "shares/accept", &request)?,
+                format,
+                false,
+            )
         }
         ShareCommand::Remove { path } => remove_share(client, &make_absolute(&path)?, format),
     }
@@ -143,10 +169,18 @@ fn wait_for_indexing(
     bail!("indexing was interrupted: the share was removed, or the node has stopped")
 }
 
-fn report_share(client: &Client, share: &ShareProgress, format: Format) -> Result<()> {
+/// After a preview, only the omissions that it could not foresee are news.
+fn report_share(
+    client: &Client,
+    share: &ShareProgress,
+    format: Format,
+    was_previewed: bool,
+) -> Result<()> {
     let files = format_count(share.indexed_file_count, "file");
     format.print_outcome(share, format_args!("Sharing {files} in {}.", share.path.display()))?;
-    omissions::summarize_share(client, &share.path)
+    omissions::summarize_share(client, &share.path, |reason| {
+        !was_previewed || reason <= OmissionReason::BeingWritten
+    })
 }
 
 fn remove_share(client: &Client, path: &Path, format: Format) -> Result<()> {

@@ -16,4 +16,5 @@ mod search;
 mod secrets;
 mod series;
 #[cfg(unix)]
+mod sharing;
 mod upgrade;

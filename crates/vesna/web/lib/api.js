@@ -87,19 +87,8 @@
  * @property {string[]} advertised_addresses
  */
 
-/**
- * @typedef {object} Share
- * @property {string} path
- * @property {number} file_count
- * @property {number} size
- * @property {boolean} is_indexing
- * @property {boolean} is_missing
- */
-
 /** @typedef {{ sent_bytes: number, received_bytes: number }} TrafficSample */
 /** @typedef {{ name: string, code: string, qr_rows: string[], expires_at_unix_s: number }} Invite */
-/** @typedef {{ name: string, path: string }} Directory */
-/** @typedef {{ path: string, parent: string | null, directories: Directory[] }} DirectoryListing */
 /** @typedef {{ token: string, content_token: string, link?: string | null }} Session */
 
 const LOGIN_CODE_KEY = "login-code";

@@ -2,7 +2,7 @@
 
 import { ApiError, renewLoginCode, sendRequest } from "./api.js";
 
-/** @import { Download, Friend, Share, Status, TrafficSample } from "./api.js" */
+/** @import { Download, Friend, Status, TrafficSample } from "./api.js" */
 
 /** While something on the screen is changing. */
 const ACTIVE_INTERVAL_MS = 1000;
@@ -101,12 +101,6 @@ export const friends = new Resource(
   (list) => selectInterval(list.some(({ problem }) => problem === "connecting")),
 );
 
-export const shares = new Resource(
-  /** @returns {Promise<Share[]>} */
-  async () => (await sendRequest("GET", "/api/shares")).shares,
-  (list) => selectInterval(list.some(({ is_indexing }) => is_indexing)),
-);
-
 /** @param {boolean} isActive */
 function selectInterval(isActive) {
   return isActive ? ACTIVE_INTERVAL_MS : IDLE_INTERVAL_MS;
@@ -121,6 +115,5 @@ async function fetchStatus() {
   const hasChanged = (key) => status.value && status.value[key] !== current[key];
   if (FRIEND_STATUS_KEYS.some(hasChanged)) friends.refresh();
   if (hasChanged("active_download_count")) downloads.refresh();
-  if (hasChanged("shared_file_count")) shares.refresh();
   return current;
 }

@@ -7,7 +7,7 @@ import { status } from "../lib/resources.js";
 import { createButton, createEmptyState } from "../lib/widgets.js";
 import { createInviteButtons } from "./invite.js";
 import { mirror, openMirrorDialog } from "./mirror.js";
-import { openShareDialog } from "./shares.js";
+import { openShareDialog } from "./library/preview.js";
 
 /** @import { MessageKey } from "../lib/i18n.js" */
 

@@ -2,30 +2,47 @@
 
 import { sendRequest } from "../lib/api.js";
 import { KeyedList, createBox, createElement, setChildren, setText } from "../lib/dom.js";
+import { formatDate } from "../lib/format.js";
 import { translate } from "../lib/i18n.js";
 import { PAGE_SIZE, Pager } from "../lib/pager.js";
-import { shares, status } from "../lib/resources.js";
 import {
   createButton,
   createEmptyState,
+  createIconButton,
   createInput,
   createRowElement,
   createViewHeader,
   describeError,
 } from "../lib/widgets.js";
 import { createCopyLinkButton, createFileLines } from "./file.js";
+import { createCollectionList } from "./library/collections.js";
+import { openShareDialog } from "./library/preview.js";
+import { openPublishersDialog } from "./library/publishers.js";
+import { confirmWithdrawal, createShareList } from "./library/shares.js";
+import { library } from "./library/state.js";
 import { isPlayable, playFile } from "./player.js";
-import { createShareList, openShareDialog } from "./shares.js";
 
 /** @import { FileInfo } from "../lib/api.js" */
 /** @import { Row } from "../lib/dom.js" */
 
+/** @typedef {FileInfo & { path: string, offer: { kind: string, until_unix_s?: number } }} LibraryFile */
+
 const FILTER_DEBOUNCE_MS = 150;
+
+/** The offer of a download ends by the clock, which changes no revision. */
+const MAX_PAGE_AGE_MS = 15_000;
 
 export class LibraryView {
   #requestCount = 0;
   #filterTimer = 0;
   #shareList = createShareList();
+  #collectionList = createCollectionList();
+  #collections = createElement(
+    "section",
+    { className: "stack list-section", hidden: true },
+    createElement("h2", {}, translate("collections.heading")),
+    this.#collectionList.element,
+  );
   #fileList = new KeyedList((file) => JSON.stringify(file), createFileRow);
   #pager = new Pager(() => this.#loadPage());
   #heading = createElement("h2", { ariaLive: "polite" });
@@ -55,23 +72,26 @@ export class LibraryView {
     "stack",
     createViewHeader(
       "nav.library",
+      createButton("publishers.title", openPublishersDialog, { icon: "shield" }),
       createButton("shares.add", openShareDialog, { icon: "plus", variant: "primary" }),
     ),
     this.#shareList.element,
+    this.#collections,
     this.#files,
     this.#empty,
   );
 
   /** @param {AbortSignal} signal */
   activate(signal) {
-    let loadedFileCount = -1;
+    let loaded = { revision: -1, time: 0 };
     this.#empty.hidden = true;
-    shares.subscribe((list) => this.#shareList.setItems(list), signal);
-    status.subscribe(({ shared_file_count }) => {
-      this.#files.hidden = shared_file_count === 0;
-      this.#empty.hidden = shared_file_count > 0;
-      if (shared_file_count !== loadedFileCount) void this.#loadPage();
-      loadedFileCount = shared_file_count;
+    library.subscribe(({ shares, collections, revision }) => {
+      this.#shareList.setItems(shares);
+      this.#collectionList.setItems(collections);
+      this.#collections.hidden = collections.length === 0;
+      if (revision === loaded.revision && Date.now() - loaded.time < MAX_PAGE_AGE_MS) return;
+      loaded = { revision, time: Date.now() };
+      void this.#loadPage();
     }, signal);
   }
 
@@ -81,13 +101,15 @@ export class LibraryView {
     const query = this.#filter.value.trim();
     const parameters = new URLSearchParams({ query, offset: `${offset}`, limit: `${PAGE_SIZE}` });
     try {
-      /** @type {{ total_count: number, files: FileInfo[] }} */
+      /** @type {{ total_count: number, files: LibraryFile[] }} */
       const { total_count: total, files } = await sendRequest("GET", `/api/library?${parameters}`);
       if (requestNumber !== this.#requestCount) return;
       setChildren(this.#alert);
       setText(this.#heading, translate("library.files", { count: total }));
       this.#fileList.setItems(files);
       this.#noMatch.hidden = total > 0;
+      this.#files.hidden = total === 0 && !query;
+      this.#empty.hidden = !this.#files.hidden;
       this.#pager.setTotal(total);
       if (this.#pager.offset !== offset) await this.#loadPage();
     } catch (error) {
@@ -98,13 +120,30 @@ export class LibraryView {
 
 /**
  * A row never changes, because its key is the whole of `file`.
- * @param {FileInfo} file
- * @returns {Row<FileInfo>}
+ * @param {LibraryFile} file
+ * @returns {Row<LibraryFile>}
  */
 function createFileRow(file) {
+  const until = file.offer.until_unix_s;
+  const facts = until ? [translate("library.recentDownload", { time: formatDate(until) })] : [];
   const actions = [
     isPlayable(file) && createButton("player.play", () => playFile(file), { icon: "play" }),
     createCopyLinkButton(() => file),
+    createIconButton("library.withdraw", "close", () =>
+      confirmWithdrawal(listPathsInShare(file.path)),
+    ),
   ];
-  return { element: createRowElement(undefined, createFileLines(file), actions), update() {} };
+  return {
+    element: createRowElement(undefined, createFileLines(file, ...facts), actions),
+    update() {},
+  };
+}
+
+/** @param {string} path Returned with each of the directories between it and its share. */
+function listPathsInShare(path) {
+  const ancestors = [...path.matchAll(/[/\\]/g)].map(({ index }) => path.slice(0, index));
+  const rootIndex = ancestors.findIndex((ancestor) =>
+    library.value?.shares.some((share) => share.path === ancestor),
+  );
+  return [path, ...(rootIndex < 0 ? [] : ancestors.slice(rootIndex + 1).reverse())];
 }

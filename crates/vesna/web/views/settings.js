@@ -193,8 +193,8 @@ async function chooseDirectory(input) {
     createForm({
       fields: [picker.element],
       submitLabel: "settings.choose",
-      onSubmit() {
-        input.value = picker.path;
+      async onSubmit() {
+        input.value = await picker.confirmPath();
         dialog.close();
       },
     }),

@@ -12,6 +12,7 @@ import { createAlerts } from "./entries.js";
 import { FriendsView } from "./friends.js";
 import { createBrand, createGate } from "./gate.js";
 import { LibraryView } from "./library.js";
+import { showUpgradeNotice } from "./library/shares.js";
 import { pausePlayer, playerElement } from "./player.js";
 import { SearchView } from "./search.js";
 import { SettingsView } from "./settings.js";
@@ -91,6 +92,7 @@ export function showApplication(link) {
     location.hash = "search";
     search.focusInput();
   });
+  void showUpgradeNotice();
   if (link) void search.submitText(link);
 }
 

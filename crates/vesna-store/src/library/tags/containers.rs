@@ -1,4 +1,5 @@
-//! The tags that no library reads safely: of WMA, of WebM and Matroska, and 8-bit ones of WAV.
+//! The tags that no library reads safely: of WMA, of WebM and Matroska, 8-bit and broadcast ones
+//! of WAV, and the user data of MP4.
 //!
 //! A downloaded file is a stranger's, so no length in it decides an allocation or a loop's end.
 
@@ -7,7 +8,7 @@ use std::fs::File;
 use encoding_rs::UTF_16LE;
 use positioned_io::ReadAt;
 
-use super::{Field, RawTags, TagSet};
+use super::{DisclosureKind, Field, RawTags, TagSet};
 
 /// The first bytes of a file. Those of ASF begin a GUID, as do the IDs of its objects.
 pub(super) const ASF_SIGNATURE: &[u8; 4] = b"\x30\x26\xb2\x75";
@@ -30,6 +31,8 @@ const MATROSKA_INFO: u64 = 0x1549_a966;
 const MATROSKA_TIME_SCALE: u64 = 0x2a_d7b1;
 const MATROSKA_DURATION: u64 = 0x4489;
 const MATROSKA_TITLE: u64 = 0x7ba9;
+const MATROSKA_WRITING_APP: u64 = 0x5741;
+const MATROSKA_ATTACHMENTS: u64 = 0x1941_a469;
 const MATROSKA_TAGS: u64 = 0x1254_c367;
 const MATROSKA_TAG: u64 = 0x7373;
 const MATROSKA_SIMPLE_TAG: u64 = 0x67c8;
@@ -37,9 +40,10 @@ const MATROSKA_TAG_NAME: u64 = 0x45a3;
 const MATROSKA_TAG_STRING: u64 = 0x4487;
 
 const RIFF_HEADER_LEN: u64 = 12;
+const RIFF_BROADCAST: u64 = u32::from_le_bytes(*b"bext") as u64;
 const RIFF_LIST: u64 = u32::from_le_bytes(*b"LIST") as u64;
 
-/// A record of ID, length and body, which all three containers are lists of.
+/// A record of ID, length and body, which all these containers are lists of.
 #[derive(Clone, Copy)]
 struct Element<'a> {
     file: &'a File,
@@ -75,6 +79,15 @@ impl<'a> Element<'a> {
         self.iter_children(parse_matroska_header).filter(move |child| child.id == id)
     }
 
+    fn iter_boxes(self, name: &[u8; 4]) -> impl Iterator<Item = Self> + use<'a> {
+        let id = parse_big_endian(name);
+        self.iter_children(parse_box_header).filter(move |child| child.id == id)
+    }
+
+    fn skip_bytes(self, len: u64) -> Self {
+        Self { start: self.start + len, ..self }
+    }
+
     fn read_body(self) -> Option<Vec<u8>> {
         let mut body = vec![0; self.end.checked_sub(self.start)?.min(MAX_ELEMENT_LEN) as usize];
         self.file.read_exact_at(self.start, &mut body).ok().map(|()| body)
@@ -107,9 +120,9 @@ pub(super) fn read_asf(file: &File) -> Option<RawTags> {
 /// The object has the lengths of five texts, and then the texts.
 fn append_asf_description(mut body: &[u8], set: &mut TagSet) -> Option<()> {
     let mut lengths = body.split_off(..10)?;
-    for field in [Field::Title, Field::Artist] {
-        let len = take_integer(&mut lengths, 2)?;
-        set.push((field, decode_utf16(body.split_off(..len as usize)?)));
+    for key in ["TITLE", "AUTHOR", "COPYRIGHT", "DESCRIPTION"] {
+        let text = decode_utf16(body.split_off(..take_integer(&mut lengths, 2)? as usize)?);
+        set.extend(Field::from_key(key).map(|field| (field, text)));
     }
     Some(())
 }
@@ -123,7 +136,8 @@ fn append_asf_attributes(mut body: &[u8], set: &mut TagSet) -> Option<()> {
     for _ in 0..take_integer(&mut body, 2)? {
         let field = Field::from_key(&decode_utf16(take_value(&mut body)?));
         let (value_type, value) = (take_integer(&mut body, 2)?, take_value(&mut body)?);
-        set.extend(field.filter(|_| value_type == 0).map(|field| (field, decode_utf16(value))));
+        let text = if value_type == 0 { decode_utf16(value) } else { String::new() };
+        set.extend(field.map(|field| (field, text)));
     }
     Some(())
 }
@@ -143,6 +157,10 @@ pub(super) fn read_matroska(file: &File) -> Option<RawTags> {
         .take(u8::MAX.into())
         .filter_map(read_value);
     let title = read_text(info, MATROSKA_TITLE).map(|title| (Field::Title, title));
+    let encoder = read_text(info, MATROSKA_WRITING_APP)
+        .map(|name| (Field::Disclosure(DisclosureKind::Encoder), name));
+    let picture = (segment.iter_matroska_children(MATROSKA_ATTACHMENTS).next())
+        .map(|_| (Field::Disclosure(DisclosureKind::Picture), String::new()));
 
     let scale_ns =
         info.read_matroska_child(MATROSKA_TIME_SCALE).map(|bytes| parse_big_endian(&bytes));
@@ -151,7 +169,10 @@ pub(super) fn read_matroska(file: &File) -> Option<RawTags> {
         bytes => f64::from_bits(parse_big_endian(&bytes.unwrap_or_default())),
     };
     let duration_s = duration * scale_ns.unwrap_or(1_000_000) as f64 / 1e9;
-    Some(RawTags { sets: vec![title.into_iter().chain(values).collect()], duration_s })
+    Some(RawTags {
+        sets: vec![[title, encoder, picture].into_iter().flatten().chain(values).collect()],
+        duration_s,
+    })
 }
 
 /// An ID and a length each have one more byte than leading zeros. A length omits the first 1 bit.
@@ -166,21 +187,101 @@ fn parse_matroska_header(bytes: &mut &[u8]) -> Option<(u64, u64)> {
 
 /// Reads the `INFO` list, whose text lofty drops unless it is UTF-8.
 pub(super) fn read_riff_info(file: &File) -> Option<RawTags> {
-    let parse_header: ParseHeader =
-        |bytes| Some((take_integer(bytes, 4)?, take_integer(bytes, 4)?.next_multiple_of(2)));
     let is_info = |list: &Element<'_>| {
         let kind = Element { end: list.start + 4, ..*list };
         list.id == RIFF_LIST && kind.read_body().is_some_and(|kind| kind == b"INFO")
     };
     let list =
-        Element::from_file(file, RIFF_HEADER_LEN).iter_children(parse_header).find(is_info)?;
+        Element::from_file(file, RIFF_HEADER_LEN).iter_children(parse_riff_header).find(is_info)?;
     let read_value = |chunk: Element<'_>| {
         let field = Field::from_key(str::from_utf8(&chunk.id.to_le_bytes()[..4]).ok()?)?;
-        Some((field, chunk.read_body()?.into_iter().map(char::from).collect()))
+        Some((field, convert_bytes(&chunk.read_body()?)))
     };
-    let chunks = Element { start: list.start + 4, ..list }.iter_children(parse_header);
+    let chunks = Element { start: list.start + 4, ..list }.iter_children(parse_riff_header);
     let set = chunks.take(u8::MAX.into()).filter_map(read_value).collect();
     Some(RawTags { sets: vec![set], duration_s: 0.0 })
+}
+
+fn parse_riff_header(bytes: &mut &[u8]) -> Option<(u64, u64)> {
+    Some((take_integer(bytes, 4)?, take_integer(bytes, 4)?.next_multiple_of(2)))
+}
+
+/// Reads the description and the originator that field recorders write into WAV files.
+pub(super) fn read_broadcast_extension(file: &File) -> Option<RawTags> {
+    let mut chunks = Element::from_file(file, RIFF_HEADER_LEN).iter_children(parse_riff_header);
+    let body = chunks.find(|chunk| chunk.id == RIFF_BROADCAST)?.read_body()?;
+    let fields =
+        [(DisclosureKind::Comment, body.get(..256)?), (DisclosureKind::Owner, body.get(256..288)?)];
+    let set = fields.map(|(kind, bytes)| (Field::Disclosure(kind), convert_bytes(bytes)));
+    Some(RawTags { sets: vec![set.into()], duration_s: 0.0 })
+}
+
+/// Reads the boxes in which phones and recorders store a location and a model.
+pub(super) fn read_mp4_user_data(file: &File) -> Option<RawTags> {
+    let movie = Element::from_file(file, 0).iter_boxes(b"moov").next()?;
+    let owners = || [movie].into_iter().chain(movie.iter_boxes(b"trak").take(16));
+    let user_data = || owners().flat_map(|owner| owner.iter_boxes(b"udta").take(1));
+    let read_field = |child: Element<'_>| match &child.id.to_be_bytes()[4..] {
+        b"loci" => Some((
+            Field::Disclosure(DisclosureKind::Location),
+            parse_location(&child.read_body()?)?,
+        )),
+        // A length and a language come before the text.
+        name => Some((
+            Field::from_key(&convert_bytes(name))?,
+            convert_bytes(child.read_body()?.get(4..)?),
+        )),
+    };
+    let fields =
+        user_data().flat_map(|data| data.iter_children(parse_box_header).take(u8::MAX.into()));
+    let lists = owners().chain(user_data()).flat_map(|owner| owner.iter_boxes(b"meta").take(1));
+    let sets =
+        lists.filter_map(read_mp4_item_list).chain([fields.filter_map(read_field).collect()]);
+    Some(RawTags { sets: sets.collect(), duration_s: 0.0 })
+}
+
+/// An item is named by its type, which may be an index from 1 into a list of keys, or by a child.
+fn read_mp4_item_list(meta: Element<'_>) -> Option<TagSet> {
+    // QuickTime omits the version that ISO puts before the children.
+    let meta = if meta.iter_boxes(b"hdlr").next().is_some() { meta } else { meta.skip_bytes(4) };
+    let keys = meta
+        .iter_boxes(b"keys")
+        .take(1)
+        .flat_map(|keys| keys.skip_bytes(8).iter_children(parse_box_header));
+    let keys: Vec<Element<'_>> = keys.take(u8::MAX.into()).collect();
+    let read_item = |item: Element<'_>| {
+        let listed_key = keys.get((item.id as usize).wrapping_sub(1)).copied();
+        let key = listed_key.or_else(|| Some(item.iter_boxes(b"name").next()?.skip_bytes(4)));
+        let key = key.map_or(Some(item.id.to_be_bytes()[4..].to_vec()), Element::read_body)?;
+        let field = Field::from_key(&convert_bytes(&key))?;
+        Some((field, convert_bytes(&item.iter_boxes(b"data").next()?.skip_bytes(8).read_body()?)))
+    };
+    let items = meta.iter_boxes(b"ilst").next()?.iter_children(parse_box_header);
+    Some(items.take(u8::MAX.into()).filter_map(read_item).collect())
+}
+
+/// The 3GPP box has a version, a language, a name, a role, and two numbers with 16 fractional bits.
+fn parse_location(body: &[u8]) -> Option<String> {
+    let name = std::ffi::CStr::from_bytes_until_nul(body.get(6..)?).ok()?.to_bytes();
+    let read_degrees = |offset| {
+        Some(
+            f64::from(i32::from_be_bytes(*body.get(8 + name.len() + offset..)?.first_chunk()?))
+                / 65_536.0,
+        )
+    };
+    Some(format!("{:+.4}{:+09.4} {}", read_degrees(4)?, read_degrees(0)?, convert_bytes(name)))
+}
+
+/// A length of 1 announces one of 64 bits. Either includes the header.
+fn parse_box_header(bytes: &mut &[u8]) -> Option<(u64, u64)> {
+    let mut take_number = |len| bytes.split_off(..len).map(parse_big_endian);
+    let (len, id) = (take_number(4)?, take_number(4)?);
+    Some((id, if len == 1 { take_number(8)?.checked_sub(16)? } else { len.checked_sub(8)? }))
+}
+
+/// Returns 8-bit text with a character for each byte.
+fn convert_bytes(bytes: &[u8]) -> String {
+    bytes.iter().copied().map(char::from).collect()
 }
 
 /// Takes a little-endian integer of `len` bytes.

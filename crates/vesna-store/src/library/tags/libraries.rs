@@ -10,7 +10,7 @@ use lofty::tag::{ItemKey, TagItem};
 use symphonia::core::io::MediaSourceStream;
 use symphonia::core::meta::{MetadataRevision, RawValue, Tag};
 
-use super::{Field, RawTags, TagSet};
+use super::{DisclosureKind, Field, RawTags, TagSet};
 
 /// The most seeks that parsing one file may make, which take about a millisecond from the page
 /// cache. The parser would otherwise search all of a damaged file for audio frames, at 100 MB/s.
@@ -40,7 +40,16 @@ pub(super) fn read_with_symphonia(file: &File) -> Option<RawTags> {
 }
 
 fn convert_symphonia_tag(tag: &Tag) -> TagSet {
-    let Some(field) = Field::from_key(&tag.raw.key) else { return Vec::new() };
+    // The frame for fields that ID3 does not define has the field's name as its description.
+    let mut names = tag.raw.sub_fields.iter().flatten().filter(|_| tag.raw.key.starts_with("TXX"));
+    let find_disclosure = || {
+        names
+            .find_map(|name| Field::from_key(&name.value.to_string()))
+            .filter(|field| matches!(field, Field::Disclosure(_)))
+    };
+    let Some(field) = Field::from_key(&tag.raw.key).or_else(find_disclosure) else {
+        return Vec::new();
+    };
     match &tag.raw.value {
         RawValue::StringList(texts) => texts.iter().map(|text| (field, text.clone())).collect(),
         RawValue::Binary(_) => Vec::new(),
@@ -52,7 +61,10 @@ fn convert_symphonia_tag(tag: &Tag) -> TagSet {
 /// must be visited.
 pub(super) fn read_with_lofty(file: &File, is_aac: bool) -> Option<RawTags> {
     let max_seek_count = if is_aac { u64::MAX } else { MAX_SEEK_COUNT };
-    let parse = |with_duration| parse_audio(file, with_duration, max_seek_count);
+    let parse = |with_duration| {
+        let options = ParseOptions::new().read_cover_art(false).read_properties(with_duration);
+        parse_audio(file, options, max_seek_count)
+    };
     let audio = parse(true).or_else(|| parse(false))?;
     let sets = (audio.primary_tag().into_iter().chain(audio.tags()))
         .map(|tag| tag.items().filter_map(convert_lofty_item).collect());
@@ -65,15 +77,30 @@ fn convert_lofty_item(item: &TagItem) -> Option<(Field, String)> {
         ItemKey::TrackArtist | ItemKey::AlbumArtist => Field::Artist,
         ItemKey::AlbumTitle => Field::Album,
         ItemKey::RecordingDate | ItemKey::Year => Field::Date,
+        ItemKey::Comment | ItemKey::Description => Field::Disclosure(DisclosureKind::Comment),
+        ItemKey::EncodedBy | ItemKey::FileOwner | ItemKey::Engineer => {
+            Field::Disclosure(DisclosureKind::Owner)
+        }
+        ItemKey::EncoderSoftware | ItemKey::EncoderSettings => {
+            Field::Disclosure(DisclosureKind::Encoder)
+        }
         _ => return None,
     };
     Some((field, item.value().text()?.to_owned()))
 }
 
-fn parse_audio(file: &File, with_duration: bool, max_seek_count: u64) -> Option<TaggedFile> {
+/// Returns one empty value for each embedded picture.
+pub(super) fn read_pictures(file: &File) -> Option<RawTags> {
+    let audio = parse_audio(file, ParseOptions::new().read_properties(false), MAX_SEEK_COUNT)?;
+    let pictures = audio.tags().iter().flat_map(|tag| tag.pictures());
+    let set =
+        pictures.map(|_| (Field::Disclosure(DisclosureKind::Picture), String::new())).collect();
+    Some(RawTags { sets: vec![set], duration_s: 0.0 })
+}
+
+fn parse_audio(file: &File, options: ParseOptions, max_seek_count: u64) -> Option<TaggedFile> {
     let mut file = SeekLimitedFile { file, remaining_seek_count: max_seek_count };
     file.rewind().ok()?;
-    let options = ParseOptions::new().read_cover_art(false).read_properties(with_duration);
     let probe = Probe::new(BufReader::new(&mut file)).options(options);
     let audio = probe.guess_file_type().ok()?.read().ok()?;
     // The parser ignores some errors, and then returns a wrong duration.

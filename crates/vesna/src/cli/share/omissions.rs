@@ -13,7 +13,7 @@ use crate::cli::output::{Format, print_notice};
 /// The most paths that a summary names for one reason.
 const MAX_EXAMPLE_COUNT: usize = 10;
 
-fn describe_reason(reason: OmissionReason) -> &'static str {
+pub(super) fn describe_reason(reason: OmissionReason) -> &'static str {
     match reason {
         OmissionReason::Changed => {
             "changed or damaged (`vesna share accept` offers the new content)"
@@ -68,10 +68,15 @@ pub(super) fn list_omissions(client: &Client, path: Option<&Path>, format: Forma
     })
 }
 
-/// Prints a summary of what the share at `root` leaves out.
-pub(super) fn summarize_share(client: &Client, root: &Path) -> Result<()> {
+/// Prints a summary of what the share at `root` leaves out for the selected reasons.
+pub(super) fn summarize_share(
+    client: &Client,
+    root: &Path,
+    is_selected: impl Fn(OmissionReason) -> bool,
+) -> Result<()> {
     let ShareList { shares, .. } = client.get("shares")?;
-    if let Some(share) = shares.iter().find(|share| share.path == root) {
+    if let Some(mut share) = shares.into_iter().find(|share| share.path == root) {
+        share.omitted.retain(|&reason, _| is_selected(reason));
         let omissions = fetch_omissions(client, Some(root))?;
         print_summary(root, &share.omitted, &omissions, "vesna share omitted");
     }

@@ -1,4 +1,37 @@
 export const COLLECTIONS = {
+  "collections.heading": "Collections",
+  "collections.create": "Make a collection",
+  "collections.title": "Title",
+  "collections.defaultTitle": "The folder’s name",
+  "collections.sign": "Sign it",
+  "collections.signHint":
+    "Those who know your key can tell it from a forgery. The key does not name you, but it links all that you sign, and it is stored on this computer.",
+  "collections.warning":
+    "One link will fetch all shared files in this folder. Anyone can find its title and see that these files belong together.",
+  "collections.submit": "Make the collection",
+  "collections.created": "Others can find it by its title, or open this link:",
+  "collections.signed": "signed",
+  "collections.suspended": "Not offered while one of its files is unavailable.",
+  "collections.outdated":
+    "Not offered, because one of its files was changed, renamed or withdrawn. Update it.",
+  "collections.update": "Update the collection",
+  "collections.remove": "Remove the collection",
+  "collections.removeTitle": "Remove the collection “{title}”?",
+  "collections.removeText": "Its files stay shared.",
+
+  "publishers.title": "Publishers",
+  "publishers.purpose":
+    "Collections signed with these keys are marked as verified. Take a key only from a source that you trust.",
+  "publishers.name": "Publisher’s name",
+  "publishers.key": "Publisher’s key",
+  "publishers.add": "Add",
+  "publishers.remove": "Forget",
+  "publishers.ownKey": "Your publishing key",
+  "publishers.ownKeyHint":
+    "Whoever gets it from you knows that the collections signed with it are yours.",
+  "publishers.copyKey": "Copy the key",
+  "publishers.keyCopied": "The key is copied.",
+
   "error.collection_malformed": "The collection is damaged.",
   "error.collection_too_new": "This collection needs a newer version of Vesna.",
   "error.collection_too_large": "The collection’s list of files is too long to be accepted.",

@@ -1,4 +1,37 @@
 export const COLLECTIONS = {
+  "collections.heading": "Подборки",
+  "collections.create": "Создать подборку",
+  "collections.title": "Название",
+  "collections.defaultTitle": "Имя папки",
+  "collections.sign": "Подписать",
+  "collections.signHint":
+    "Те, кто знает ваш ключ, отличат подборку от подделки. Ключ не называет вас, но связывает всё, что вы подписали, и хранится на этом компьютере.",
+  "collections.warning":
+    "По одной ссылке можно будет скачать все доступные файлы этой папки. Любой сможет найти название и увидеть, что эти файлы связаны.",
+  "collections.submit": "Создать",
+  "collections.created": "Её можно найти по названию или открыть по ссылке:",
+  "collections.signed": "подписана",
+  "collections.suspended": "Не раздаётся, пока один из её файлов недоступен.",
+  "collections.outdated":
+    "Не раздаётся: один из её файлов изменён, переименован или закрыт. Обновите её.",
+  "collections.update": "Обновить подборку",
+  "collections.remove": "Удалить подборку",
+  "collections.removeTitle": "Удалить подборку «{title}»?",
+  "collections.removeText": "Её файлы останутся доступны.",
+
+  "publishers.title": "Издатели",
+  "publishers.purpose":
+    "Подборки, подписанные этими ключами, отмечаются как проверенные. Берите ключ только из источника, которому доверяете.",
+  "publishers.name": "Имя издателя",
+  "publishers.key": "Ключ издателя",
+  "publishers.add": "Добавить",
+  "publishers.remove": "Забыть",
+  "publishers.ownKey": "Ваш ключ издателя",
+  "publishers.ownKeyHint":
+    "Тот, кто получит его от вас, будет знать, что подписанные им подборки — ваши.",
+  "publishers.copyKey": "Скопировать ключ",
+  "publishers.keyCopied": "Ключ скопирован.",
+
   "error.collection_malformed": "Подборка повреждена.",
   "error.collection_too_new": "Для этой подборки нужна более новая версия Vesna.",
   "error.collection_too_large": "Список файлов в подборке слишком длинный.",

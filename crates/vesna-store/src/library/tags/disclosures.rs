@@ -1,0 +1,127 @@
+//! What a file says about its maker, beyond the tags that a search shows.
+//!
+//! A file is served byte for byte, so a downloader gets all of this. Removing it would change the
+//! hash, and with it every link to the recording. The user is told instead, before sharing.
+
+use std::fs::File;
+use std::path::Path;
+
+use positioned_io::ReadAt;
+use serde::{Deserialize, Serialize};
+
+use super::{Field, RawTags, containers, is_blank, libraries};
+use crate::library::rules;
+use crate::panic::confine_panic;
+
+/// The longest text that is shown, in bytes.
+const MAX_TEXT_LEN: usize = 300;
+
+/// A piece of metadata that could identify the user.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Disclosure {
+    /// What it is.
+    pub kind: DisclosureKind,
+    /// Its values, shortened. Empty for a picture, and for a file that was not checked.
+    pub text: String,
+}
+
+/// The class of a [`Disclosure`]. The gravest comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DisclosureKind {
+    /// Coordinates, or the name of a place.
+    Location,
+    /// The format is unknown, so the file may hold anything.
+    Unchecked,
+    /// A comment or a description.
+    Comment,
+    /// The name of whoever recorded, encoded or bought it.
+    Owner,
+    /// An embedded picture.
+    Picture,
+    /// The program or the device that made it.
+    Encoder,
+}
+
+impl DisclosureKind {
+    /// Recognizes the keys of all tag formats. `key` is in upper case, without `_` and spaces.
+    pub(super) fn from_key(key: &str) -> Option<Self> {
+        let contains_any = |parts: &[&str]| parts.iter().any(|part| key.contains(part));
+        Some(match key {
+            "©XYZ" | "IARL" => Self::Location,
+            "COMM" | "COM" | "©CMT" | "©DES" | "DESC" | "ICMT" | "ISBJ" | "NOTE" | "NOTES" => {
+                Self::Comment
+            }
+            "TENC" | "TEN" | "TOWN" | "©ENC" | "©AUT" | "OWNR" | "APID" | "IENG" | "ITCH" => {
+                Self::Owner
+            }
+            "COVR" => Self::Picture,
+            "TSSE" | "TSS" | "©TOO" | "©SWR" | "©MAK" | "©MOD" | "ISFT" => Self::Encoder,
+            _ if contains_any(&["LOCATION", "GPS", "LATITUDE", "LONGITUDE"]) => Self::Location,
+            _ if contains_any(&["COMMENT", "DESCRIPTION"]) => Self::Comment,
+            _ if contains_any(&["ENCODEDBY", "OWNER", "ENGINEER", "CONTACT", ".AUTHOR"]) => {
+                Self::Owner
+            }
+            _ if contains_any(&["PICTURE", "COVERART"]) => Self::Picture,
+            _ if contains_any(&[
+                "ENCOD",
+                "SOFTWARE",
+                "TOOLNAME",
+                ".MAKE",
+                ".MODEL",
+                "MANUFACTURER",
+            ]) =>
+            {
+                Self::Encoder
+            }
+            _ => return None,
+        })
+    }
+}
+
+/// Returns at most one disclosure of each kind, the gravest first.
+pub(crate) fn read_disclosures(file: &File, path: &Path) -> Vec<Disclosure> {
+    use DisclosureKind::*;
+
+    let Some(raw_tags) = read_all_tags(file, path).filter(|_| rules::is_recording(path)) else {
+        return vec![Disclosure { kind: Unchecked, text: String::new() }];
+    };
+    let describe_kind = |kind| {
+        let field = Field::Disclosure(kind);
+        let pairs = raw_tags.sets.iter().flatten().filter(|pair| pair.0 == field);
+        let values: Vec<&str> = pairs.map(|pair| pair.1.as_str()).collect();
+        if kind == Picture {
+            return (!values.is_empty()).then(|| Disclosure { kind, text: String::new() });
+        }
+        // Two parsers may read one 8-bit text, and only one of them undamaged.
+        let is_intact = |text: &&str| !text.contains(char::REPLACEMENT_CHARACTER);
+        let has_intact = values.iter().any(is_intact);
+        let values =
+            values.into_iter().filter(|text| !is_blank(text) && (is_intact(text) || !has_intact));
+        let mut text = super::join_values(values.map(super::decode_value));
+        if text.len() > MAX_TEXT_LEN {
+            text.replace_range(text.floor_char_boundary(MAX_TEXT_LEN).., "…");
+        }
+        (!text.is_empty()).then_some(Disclosure { kind, text })
+    };
+    [Location, Comment, Owner, Picture, Encoder].into_iter().filter_map(describe_kind).collect()
+}
+
+/// Adds what indexing skips: pictures, and the fields that lofty has no name for.
+fn read_all_tags(file: &File, path: &Path) -> Option<RawTags> {
+    let mut header = [0; 8];
+    file.read_exact_at(0, &mut header).ok()?;
+    let unnamed_fields = match &header {
+        [.., b'f', b't', b'y', b'p'] => containers::read_mp4_user_data(file),
+        [b'R', b'I', b'F', b'F', ..] => containers::read_broadcast_extension(file),
+        [b'f', b'L', b'a', b'C', ..] => {
+            confine_panic(|| libraries::read_with_symphonia(file)).flatten()
+        }
+        _ => None,
+    };
+    let pictures = confine_panic(|| libraries::read_pictures(file)).flatten();
+    [super::read_raw_tags(file, path), unnamed_fields, pictures]
+        .into_iter()
+        .flatten()
+        .reduce(RawTags::merge)
+}

@@ -1,0 +1,136 @@
+//! The user's own collections, and publishers' keys.
+
+use std::fs;
+
+use vesna_proto::{ReadError, Storage, terms};
+use vesna_store::{
+    Collection, CollectionClaim, CollectionState, Error, OwnCollection, ShareOptions, SigningKey,
+};
+
+use crate::fixture::{Fixture, list_files};
+
+const EPISODES: [&str; 3] = ["2 samizdat.ogg", "10.ogg", "extra/1.ogg"];
+
+fn share_series() -> Fixture {
+    let mut fixture = Fixture::new();
+    for path in EPISODES.iter().chain(&["scan.jpg"]) {
+        fixture.write_recording(&format!("share/Автор/Книга/{path}"), 10);
+    }
+    fixture.index_share("share");
+    fixture
+}
+
+fn create_collection(fixture: &Fixture, is_signed: bool) -> Result<OwnCollection, Error> {
+    fixture.library().create_collection(&fixture.get_path("share/Автор/Книга"), None, is_signed)
+}
+
+/// Returns the collection as another node would get it, and asserts that a search agrees.
+fn fetch_collection(fixture: &mut Fixture, own: &OwnCollection) -> Result<Collection, ReadError> {
+    let is_found = fixture.search("автор книга").contains(&own.name);
+    let mut content = Vec::new();
+    let result = fixture.store.read_chunk(&own.hash, 0, &mut content);
+    let is_located = fixture.store.find_by_locator(&own.hash.to_locator()).is_some();
+    assert_eq!((is_found, is_located), (result.is_ok(), result.is_ok()));
+    result.map(|()| Collection::parse(&content).unwrap())
+}
+
+#[test]
+fn collection_lists_the_offered_files_in_order_and_survives_a_restart() {
+    let fixture = share_series();
+    let own = create_collection(&fixture, true).unwrap();
+    assert_eq!(create_collection(&fixture, true).unwrap(), own);
+    let mut fixture = fixture.restart(|_| {});
+    let collection = fetch_collection(&mut fixture, &own).unwrap();
+    assert_eq!(Vec::from_iter(collection.members.iter().map(|member| &member.path)), EPISODES);
+    let publisher_key = fixture.library().publishers().get_own_key();
+    assert!(publisher_key.is_some());
+    assert_eq!(
+        (collection.title.as_str(), collection.publisher_key),
+        ("Автор - Книга", publisher_key)
+    );
+
+    let matches = fixture.store.find_by_terms(&terms::extract_terms("книга"), 1, 0);
+    let claim = CollectionClaim::extract(&mut matches.files[0].clone());
+    assert_eq!(claim, Some(CollectionClaim { file_count: 3, total_size: 30, publisher_key }));
+
+    fixture.library().remove_collection(&own.path).unwrap();
+    assert_eq!(fetch_collection(&mut fixture, &own), Err(ReadError::Unavailable));
+    assert_eq!(fixture.store.get_totals().file_count, 3);
+}
+
+#[test]
+fn collection_is_not_offered_after_one_of_its_files_stops_being() {
+    let changes: [fn(&Fixture, &std::path::Path); 4] = [
+        |fixture, path| _ = fixture.library().remove_share(path).unwrap(),
+        |_, path| fs::rename(path, path.with_file_name("2.ogg")).unwrap(),
+        |_, path| fs::write(path, "new content").unwrap(),
+        |_, path| fs::remove_file(path).unwrap(),
+    ];
+    for (index, change) in changes.into_iter().enumerate() {
+        let mut fixture = share_series();
+        let own = create_collection(&fixture, false).unwrap();
+        change(&fixture, &own.path.join(EPISODES[0]));
+        assert!(index > 0 || fetch_collection(&mut fixture, &own).is_err());
+        fixture.index_share("share");
+        assert!(fetch_collection(&mut fixture, &own).is_err(), "change {index}");
+        assert_eq!(fixture.library().list_collections()[0].state, CollectionState::Outdated);
+        let stored = fs::read(fixture.get_path("data/collections.vesna")).unwrap();
+        assert!(!String::from_utf8_lossy(&stored).contains(&hex::encode("samizdat")));
+
+        let updated = create_collection(&fixture, false).unwrap();
+        assert!(updated.hash != own.hash && fetch_collection(&mut fixture, &updated).is_ok());
+    }
+}
+
+#[test]
+fn collection_returns_with_its_disk_and_leaves_with_its_share() {
+    let fixture = share_series();
+    let own = create_collection(&fixture, false).unwrap();
+    let mut fixture =
+        fixture.restart(|root| fs::rename(root.join("share"), root.join("disk")).unwrap());
+    fixture.wait_for_share(&fixture.get_path("share"));
+    assert_eq!(fixture.library().list_collections()[0].state, CollectionState::Suspended);
+    fixture.rename("disk", "share");
+    fixture.index_share("share");
+    assert!(fetch_collection(&mut fixture, &own).is_ok());
+
+    fixture.library().remove_share(&fixture.get_path("share")).unwrap();
+    fixture.restart(|root| {
+        for path in list_files(&root.join("data")) {
+            assert!(
+                !String::from_utf8_lossy(&fs::read(&path).unwrap()).contains("Книга"),
+                "{path:?}"
+            );
+        }
+    });
+}
+
+#[test]
+fn collection_names_no_directory_that_its_share_keeps_private() {
+    let mut fixture = share_series();
+    fixture
+        .index_share_with("share", ShareOptions { directory_names: Some(false), all_files: None });
+    let result = create_collection(&fixture, false);
+    assert!(matches!(result, Err(Error::CollectionNeedsDirectoryNames { .. })));
+    let result = fixture.library().create_collection(&fixture.get_path(""), None, false);
+    assert!(matches!(result, Err(Error::CollectionNotInShare { .. })));
+}
+
+#[test]
+fn publisher_has_one_name_and_one_key() {
+    let fixture = Fixture::new();
+    let [key, other_key] = [1, 2].map(|seed| SigningKey::from_seed(&[seed; 32]).public_key());
+    fixture.library().publishers().add_known(" Архив ", &key.to_string()).unwrap();
+    let fixture = fixture.restart(|_| {});
+    let publishers = fixture.library().publishers();
+    for (name, key) in [("Архив", other_key), ("Other", key)] {
+        let result = publishers.add_known(name, &key.to_string());
+        assert!(matches!(result, Err(Error::PublisherExists { .. })));
+    }
+    assert_eq!(
+        [key, other_key].map(|key| publishers.find_name(&key)),
+        [Some("Архив".into()), None]
+    );
+    publishers.remove_known("Архив").unwrap();
+    assert_eq!((publishers.find_name(&key), publishers.get_own_key()), (None, None));
+}

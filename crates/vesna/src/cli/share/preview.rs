@@ -1,0 +1,179 @@
+//! Shows what others will get from a share.
+
+use std::collections::BTreeMap;
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+
+use anyhow::{Result, bail, ensure};
+use ureq::http::Method;
+use vesna_node::{Disclosure, DisclosureKind, Omission, OmissionReason, PreviewFile, PreviewItem};
+
+use super::omissions;
+use crate::api::Client;
+use crate::api::types::ShareRequest;
+use crate::cli::output::{
+    Format, Progress, format_count, format_size, print_line, print_notice, prompt_line,
+};
+
+/// The most files that the question shows, of those without a warning and of those with one.
+const MAX_SHOWN_FILE_COUNT: usize = 10;
+
+#[derive(Default)]
+struct Summary {
+    root: PathBuf,
+    file_count: u64,
+    size: u64,
+    flagged_count: u64,
+    kind_counts: BTreeMap<DisclosureKind, u64>,
+    plain_files: Vec<PreviewFile>,
+    /// Those with the gravest disclosures first.
+    flagged_files: Vec<PreviewFile>,
+    omission_counts: BTreeMap<OmissionReason, u64>,
+    omissions: Vec<Omission>,
+}
+
+/// Returns whether a person, and not a script, reads the output and can answer.
+pub(super) fn is_interactive() -> bool {
+    io::stdin().is_terminal() && io::stdout().is_terminal() && io::stderr().is_terminal()
+}
+
+fn read_preview(
+    client: &Client,
+    request: &ShareRequest,
+    mut visit: impl FnMut(PreviewItem) -> Result<()>,
+) -> Result<()> {
+    for item in client.open_stream(Method::POST, "shares/preview", request)? {
+        match item? {
+            PreviewItem::End => return Ok(()),
+            item => visit(item)?,
+        }
+    }
+    bail!("the preview was interrupted, because the node has stopped")
+}
+
+/// Prints every file that the share would offer or leave out.
+pub(super) fn print_preview(client: &Client, request: &ShareRequest, format: Format) -> Result<()> {
+    read_preview(client, request, |item| match &item {
+        _ if format == Format::Json => format.print_result(&item, ""),
+        PreviewItem::File(file) => describe_file(file).try_for_each(print_line),
+        PreviewItem::Omission(Omission { reason, path }) => print_line(format_args!(
+            "left out: {}  {}",
+            path.display(),
+            omissions::describe_reason(*reason)
+        )),
+        PreviewItem::Start { .. } | PreviewItem::End => Ok(()),
+    })
+}
+
+/// Prints a summary and asks for consent. Returns the canonical path that was shown.
+pub(super) fn confirm_share(client: &Client, request: &ShareRequest) -> Result<PathBuf> {
+    let (mut summary, progress) = (Summary::default(), Progress::new()?);
+    read_preview(client, request, |item| {
+        summary.add_item(item);
+        progress.update(0, 0, &format!("read {}", format_count(summary.file_count, "file")));
+        Ok(())
+    })?;
+    drop(progress);
+    summary.print();
+    let question = format!(
+        "Share {} with the whole network? [y/N] ",
+        format_count(summary.file_count, "file")
+    );
+    let answer = prompt_line(&question)?.to_lowercase();
+    ensure!(matches!(answer.as_str(), "y" | "yes" | "д" | "да"), "cancelled; nothing has changed");
+    Ok(summary.root)
+}
+
+impl Summary {
+    fn add_item(&mut self, item: PreviewItem) {
+        match item {
+            PreviewItem::Start { path, .. } => self.root = path,
+            PreviewItem::File(file) => self.add_file(file),
+            PreviewItem::Omission(omission) => {
+                *self.omission_counts.entry(omission.reason).or_default() += 1;
+                self.omissions.push(omission);
+            }
+            PreviewItem::End => {}
+        }
+    }
+
+    fn add_file(&mut self, file: PreviewFile) {
+        self.file_count += 1;
+        self.size += file.size;
+        self.flagged_count += u64::from(!file.disclosures.is_empty());
+        for disclosure in &file.disclosures {
+            *self.kind_counts.entry(disclosure.kind).or_default() += 1;
+        }
+        let files = if file.disclosures.is_empty() {
+            &mut self.plain_files
+        } else {
+            &mut self.flagged_files
+        };
+        files.push(file);
+        files.sort_by_cached_key(|file| {
+            (file.disclosures.first().map(|first| first.kind), file.path.clone())
+        });
+        files.truncate(MAX_SHOWN_FILE_COUNT);
+    }
+
+    fn print(&self) {
+        let (files, size) = (format_count(self.file_count, "file"), format_size(self.size));
+        print_notice(format_args!(
+            "Others will get {files} ({size}) from {}, named as follows:",
+            self.root.display()
+        ));
+        let shown_files = self.flagged_files.iter().chain(&self.plain_files);
+        shown_files
+            .clone()
+            .flat_map(describe_file)
+            .for_each(|line| print_notice(format_args!("  {line}")));
+        if let rest @ 1.. = self.file_count - shown_files.count() as u64 {
+            print_notice(format_args!("  and {rest} more, which `vesna share preview` lists"));
+        }
+        omissions::print_summary(
+            &self.root,
+            &self.omission_counts,
+            &self.omissions,
+            "vesna share preview",
+        );
+        if self.flagged_count > 0 {
+            let kinds = self
+                .kind_counts
+                .iter()
+                .map(|(&kind, count)| format!("{}: {count}", describe_kind(kind)));
+            print_notice(format_args!(
+                "Warning: {} may say more about you than the name and tags do ({}).",
+                format_count(self.flagged_count, "file"),
+                kinds.collect::<Vec<_>>().join(", "),
+            ));
+        }
+    }
+}
+
+/// Returns the line with a file's description, and one line for each disclosure.
+fn describe_file(file: &PreviewFile) -> impl Iterator<Item = String> {
+    let PreviewFile { name, directory, size, tags, .. } = file;
+    let separator = if directory.is_empty() { "" } else { "/" };
+    let mut line = format!("{directory}{separator}{name}  {}", format_size(*size));
+    let texts = [&tags.title, &tags.artist, &tags.album, &tags.date].map(String::as_str);
+    let texts: Vec<&str> = texts.into_iter().filter(|text| !text.is_empty()).collect();
+    if !texts.is_empty() {
+        line += &format!("  [{}]", texts.join(", "));
+    }
+    let disclosures = file.disclosures.iter().map(|Disclosure { kind, text }| {
+        let separator = if text.is_empty() { "" } else { ": " };
+        format!("  ! {}{separator}{text}", describe_kind(*kind))
+    });
+    std::iter::once(line).chain(disclosures)
+}
+
+fn describe_kind(kind: DisclosureKind) -> &'static str {
+    match kind {
+        DisclosureKind::Location => "location",
+        DisclosureKind::Unchecked => "content not checked",
+        DisclosureKind::Comment => "comment",
+        DisclosureKind::Owner => "owner or maker",
+        DisclosureKind::Picture => "picture",
+        DisclosureKind::Encoder => "encoder or device",
+    }
+}

@@ -1,0 +1,83 @@
+// The dialog that lists what a share leaves out, and why.
+
+import { readStream, sendRequest } from "../../lib/api.js";
+import { KeyedList, createElement } from "../../lib/dom.js";
+import { sanitizeText } from "../../lib/format.js";
+import { translate } from "../../lib/i18n.js";
+import { PAGE_SIZE, Pager } from "../../lib/pager.js";
+import { Dialog, confirmAction, createButton, createRowElement } from "../../lib/widgets.js";
+import { library, refreshLibrary } from "./state.js";
+
+/** @import { Omission } from "./state.js" */
+
+/** The reasons that sharing the path itself overrides. */
+const SHAREABLE_REASONS = ["withdrawn", "download", "not_recording"];
+
+/**
+ * @param {Omission} omission
+ * @param {string} root The path of the share.
+ */
+export function createOmissionLines({ reason, path }, root) {
+  const name = path.length > root.length ? path.slice(root.length + 1) : path;
+  return [
+    createElement("p", { className: "row-title" }, sanitizeText(name)),
+    createElement("p", { className: "muted" }, translate(`omission.${reason}`)),
+  ];
+}
+
+/**
+ * @param {string} root The path of the share.
+ * @param {(path: string) => unknown} onShare Called when the user asks to share a path.
+ */
+export async function openOmissionsDialog(root, onShare) {
+  const dialog = new Dialog(translate("omissions.title"));
+  const list = new KeyedList(
+    (/** @type {Omission} */ { reason, path }) => reason + path,
+    (omission) => {
+      const { reason, path } = omission;
+      const actions = [
+        reason === "changed" &&
+          createButton("omissions.accept", () => confirmChanges(path), { icon: "check" }),
+        SHAREABLE_REASONS.includes(reason) &&
+          createButton("omissions.share", () => onShare(path), { icon: "plus" }),
+      ];
+      return {
+        element: createRowElement(undefined, createOmissionLines(omission, root), actions),
+        update() {},
+      };
+    },
+  );
+  const pager = new Pager(loadPage);
+
+  async function loadPage() {
+    const query = new URLSearchParams({
+      path: root,
+      offset: `${pager.offset}`,
+      limit: `${PAGE_SIZE}`,
+    });
+    /** @type {{ total_count: number, omissions: Omission[] }} */
+    const { total_count, omissions } = await sendRequest("GET", `/api/shares/omissions?${query}`);
+    list.setItems(omissions);
+    pager.setTotal(total_count);
+    if (total_count === 0) dialog.close();
+  }
+
+  await loadPage();
+  dialog.show(list.element, pager.element);
+  // A failure here means that the node has stopped, which the shell reports.
+  library.subscribe(() => loadPage().catch(() => {}), dialog.signal);
+}
+
+/** @param {string} path */
+function confirmChanges(path) {
+  confirmAction({
+    title: translate("omissions.acceptTitle", { path: sanitizeText(path) }),
+    text: "omissions.acceptText",
+    submitLabel: "omissions.accept",
+    async onConfirm() {
+      for await (const { is_done } of readStream("/api/shares/accept", { path }))
+        if (is_done) break;
+      refreshLibrary();
+    },
+  });
+}

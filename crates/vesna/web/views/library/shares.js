@@ -1,0 +1,146 @@
+// The rows of the shares, and the dialogs that stop offering something.
+
+import { sendRequest } from "../../lib/api.js";
+import { KeyedList, createElement, setChildren, setText } from "../../lib/dom.js";
+import { formatSize, sanitizeText } from "../../lib/format.js";
+import { translate } from "../../lib/i18n.js";
+import { createIcon } from "../../lib/icons.js";
+import {
+  Dialog,
+  createButton,
+  createField,
+  createForm,
+  createIconButton,
+  createNotice,
+  createRowElement,
+} from "../../lib/widgets.js";
+import { openCollectionDialog } from "./collections.js";
+import { openOmissionsDialog } from "./omissions.js";
+import { openPreviewDialog } from "./preview.js";
+import { refreshLibrary } from "./state.js";
+
+/** @import { Row } from "../../lib/dom.js" */
+/** @import { Share } from "./state.js" */
+
+/** The omissions that the user did not choose, and has to act on. */
+const FAULTS = /** @type {const} */ (["changed", "disk_absent", "data_disk_full", "unreadable"]);
+
+export function createShareList() {
+  return new KeyedList(({ path }) => path, createShareRow);
+}
+
+/**
+ * @param {Share} share
+ * @returns {Row<Share>}
+ */
+function createShareRow({ path }) {
+  const title = createElement("p", { className: "row-title" }, sanitizeText(path));
+  const facts = createElement("p", { className: "muted" });
+  const faults = createElement("p", { className: "muted warning" });
+  const omissionsButton = createButton(
+    "omissions.title",
+    () => openOmissionsDialog(path, openPreviewDialog),
+    { variant: "link" },
+  );
+  omissionsButton.ariaLabel = null;
+  const lines = [title, facts, faults, createElement("p", {}, omissionsButton)];
+  const actions = [
+    createIconButton("collections.create", "collection", () => openCollectionDialog(path)),
+    createIconButton("shares.options", "settings", () => openPreviewDialog(path)),
+    createIconButton("shares.remove", "close", () => confirmWithdrawal([path])),
+  ];
+  return {
+    element: createRowElement(createIcon("directory"), lines, actions),
+    update({ file_count, size, omitted, all_files, directory_names, is_indexing, is_missing }) {
+      const parts = [
+        translate("library.files", { count: file_count }),
+        formatSize(size),
+        all_files && translate("shares.withAllFiles"),
+        !directory_names && translate("shares.withoutDirectoryNames"),
+        is_indexing && translate("shares.busy"),
+      ];
+      setText(facts, is_missing ? translate("shares.missing") : parts.filter(Boolean).join(" · "));
+      facts.classList.toggle("warning", is_missing);
+      const texts = FAULTS.filter((reason) => omitted[reason]).map(
+        (reason) => `${translate(`omission.${reason}`)}: ${omitted[reason]}`,
+      );
+      setText(faults, texts.join(" · "));
+      const count = Object.values(omitted).reduce((sum, value) => sum + value, 0);
+      omissionsButton.hidden = count === 0;
+      setChildren(omissionsButton, translate("omissions.count", { count }));
+    },
+  };
+}
+
+/** @param {string[]} paths The user chooses one of them. The first is the default. */
+export function confirmWithdrawal(paths) {
+  const dialog = new Dialog(translate("shares.removeTitle"));
+  const options = paths.map((value) => createElement("option", { value }, sanitizeText(value)));
+  const select = createElement("select", { className: "path-select" }, ...options);
+  const choice =
+    paths.length > 1
+      ? createField("shares.removeChoice", select)
+      : createElement("p", { className: "row-title" }, sanitizeText(paths[0]));
+
+  async function withdrawPath() {
+    /** @type {{ copy_count: number, copies: { path: string }[] }} */
+    const { copy_count: count, copies } = await sendRequest("POST", "/api/shares/remove", {
+      path: select.value,
+    });
+    refreshLibrary();
+    if (count === 0) return dialog.close();
+    const rows = copies.map(({ path }) => createElement("li", {}, sanitizeText(path)));
+    dialog.show(
+      createForm({
+        fields: [
+          createNotice(translate("shares.copies", { count })),
+          createElement("ul", { className: "preview-list", tabIndex: 0 }, ...rows),
+        ],
+        submitLabel: "shares.removeCopies",
+        variant: "danger",
+        async onSubmit() {
+          for (const { path } of copies) await sendRequest("POST", "/api/shares/remove", { path });
+          refreshLibrary();
+          dialog.close();
+        },
+        onCancel: () => dialog.close(),
+      }),
+    );
+  }
+
+  dialog.show(
+    createForm({
+      fields: [choice, createElement("p", {}, translate("shares.removeText"))],
+      submitLabel: "shares.remove",
+      variant: "danger",
+      onSubmit: withdrawPath,
+      onCancel: () => dialog.close(),
+    }),
+  );
+}
+
+/** Tells the user, once, that an upgrade has narrowed what is offered. */
+export async function showUpgradeNotice() {
+  // A failure means that the node has stopped, which the shell reports.
+  const response = await sendRequest("GET", "/api/shares").catch(() => undefined);
+  if (!response?.has_upgrade_notice) return;
+  const dialog = new Dialog(translate("upgrade.title"));
+  dialog.signal.onabort = () =>
+    sendRequest("POST", "/api/shares/dismiss-notice", {}).catch(() => {});
+  const keys = /** @type {const} */ ([
+    "upgrade.recordings",
+    "upgrade.downloads",
+    "upgrade.directories",
+  ]);
+  const notes = keys.map((key) => createElement("li", {}, translate(key)));
+  dialog.show(
+    createForm({
+      fields: [createElement("ul", { className: "notes" }, ...notes)],
+      submitLabel: "upgrade.open",
+      onSubmit() {
+        dialog.close();
+        location.hash = "library";
+      },
+    }),
+  );
+}

@@ -1,0 +1,53 @@
+// The shares and the user's collections, as the node has them.
+
+import { sendRequest } from "../../lib/api.js";
+import { Resource, status } from "../../lib/resources.js";
+
+/**
+ * @typedef {"changed" | "disk_absent" | "data_disk_full" | "unreadable" | "too_large" |
+ *   "being_written" | "withdrawn" | "download" | "symbolic_link" | "special_file" |
+ *   "data_directory" | "hidden" | "recycle_bin" | "temporary" | "not_recording"} OmissionReason
+ */
+
+/** @typedef {{ reason: OmissionReason, path: string }} Omission */
+/** @typedef {{ all_files?: boolean, directory_names?: boolean }} ShareOptions */
+
+/**
+ * @typedef {object} Share
+ * @property {string} path
+ * @property {boolean} all_files
+ * @property {boolean} directory_names
+ * @property {number} file_count
+ * @property {number} size
+ * @property {Partial<Record<OmissionReason, number>>} omitted
+ * @property {boolean} is_indexing
+ * @property {boolean} is_missing
+ */
+
+/**
+ * @typedef {object} OwnCollection
+ * @property {string} link
+ * @property {string} path
+ * @property {string} title
+ * @property {number} file_count
+ * @property {number} total_size
+ * @property {string | null} publisher_key
+ * @property {"offered" | "suspended" | "outdated"} state
+ */
+
+const POLL_INTERVAL_MS = 2000;
+
+/** `revision` changes whenever the list of files does. */
+export const library = new Resource(
+  /** @returns {Promise<{ shares: Share[], revision: number, collections: OwnCollection[] }>} */
+  async () => ({
+    ...(await sendRequest("GET", "/api/shares")),
+    ...(await sendRequest("GET", "/api/collections")),
+  }),
+  () => POLL_INTERVAL_MS,
+);
+
+export function refreshLibrary() {
+  library.refresh();
+  status.refresh();
+}
