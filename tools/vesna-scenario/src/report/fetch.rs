@@ -28,7 +28,8 @@ pub struct FetchReport {
     pub bound_mbit: Distribution,
     /// Each fetch's rate as a share of its own bound.
     pub share_of_bound: Distribution,
-    /// The completed fetches among those that ended.
+    /// The completed fetches among those that ended or stalled. A download that has lost its
+    /// holders may wait instead of failing, which must not raise this.
     pub completion: Ratio,
     /// The same, for those whose downloader and one of whose holders had no fault meanwhile.
     pub reachable_completion: Ratio,
@@ -101,6 +102,8 @@ impl FetchReport {
 
         let (unfinished, ended): (Vec<_>, Vec<_>) =
             measured.into_iter().partition(|(.., it)| it.outcome == FetchOutcome::Unfinished);
+        let stalled = || unfinished.iter().filter(|(.., it)| is_stalled(it));
+        let decided = || ended.iter().chain(stalled());
         let mut failures = BTreeMap::new();
         for reason in ended.iter().filter_map(|(.., operation)| operation.failure) {
             *failures.entry(reason.to_owned()).or_default() += 1;
@@ -112,13 +115,13 @@ impl FetchReport {
             share_of_bound: summarize(|it| {
                 (it.bound_mbit > 0.0).then(|| it.rate_mbit / it.bound_mbit)
             }),
-            completion: ended.iter().map(|(.., it)| it.failure.is_none()).collect(),
-            reachable_completion: (ended.iter())
+            completion: decided().map(|(.., it)| it.outcome == FetchOutcome::Completed).collect(),
+            reachable_completion: decided()
                 .filter(|(run, fetch, operation)| run.has_reachable_holder(fetch, operation))
-                .map(|(.., operation)| operation.failure.is_none())
+                .map(|(.., operation)| operation.outcome == FetchOutcome::Completed)
                 .collect(),
             unfinished_count: unfinished.len(),
-            stalled_count: unfinished.iter().filter(|(.., it)| is_stalled(it)).count(),
+            stalled_count: stalled().count(),
             failures,
             active_per_node: runs.iter().map(compute_active).collect::<Distribution>().mean,
             search_s: summarize(|it| it.search_s),

@@ -178,6 +178,22 @@ mod tests {
     }
 
     #[test]
+    fn stalled_fetch_counts_against_completion() {
+        let scenario = Scenario::read(SCENARIO.as_bytes()).unwrap();
+        let history = ["9000000", "9500000", "10000000"].into_iter().fold(
+            HISTORY.to_owned(),
+            |text, bytes| {
+                text.replace(&format!(r#""verified_bytes":{bytes}"#), r#""verified_bytes":16384"#)
+            },
+        );
+        let fetch = Report::build(&[(&scenario, &read_history(history.as_bytes()).unwrap())]).fetch;
+        assert_eq!(
+            (fetch.stalled_count, fetch.completion.count, fetch.completion.total),
+            (1, 1, 3)
+        );
+    }
+
+    #[test]
     fn recall_excludes_warm_up_and_late_results() {
         let search = build_report().search;
         assert_eq!((search.recall.count, search.recall.total), (1, 3));
