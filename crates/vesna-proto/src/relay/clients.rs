@@ -29,7 +29,7 @@ impl Client {
         Self {
             link,
             scopes: None,
-            allowance: Allowance::new(tuning),
+            allowance: Allowance::for_client(tuning),
             queued: VecDeque::new(),
             next_serial: 0,
             end_serial: 0,

@@ -10,15 +10,19 @@ use std::collections::btree_map::Entry;
 use crate::wire::{Cell, Label};
 use crate::{LinkId, MAX_QUEUE_DELAY, Time};
 
-/// The most hits that wait for one file of a query, and for one query from one friend.
+/// The most hits that wait for one file of a query.
 const MAX_FILE_COUNT: u32 = 6;
-const MAX_QUERY_COUNT: u32 = 48;
+
+/// For each weight class, the most hits that wait for one query from one friend, and how many of
+/// them raise the rank of the next by one. The classes are narrow queries, pages, broad samples
+/// and surveys.
+const QUERY_LIMITS: [(u32, u32); 4] = [(48, 8), (48, 2), (6, 1), (48, 1)];
 
 /// What a rank gains for each queued hit of the same file, and for each weight class.
-const FILE_PENALTY: u32 = 4;
-const CLASS_PENALTY: u32 = 16;
+const FILE_PENALTY: u32 = 32;
+const CLASS_PENALTY: u32 = 24;
 
-/// The hits of full weight from one friend that raise the rank of its next by one.
+/// The hits of one class from one friend that raise the rank of its next by one.
 const HITS_PER_FRIEND_PENALTY: u32 = 64;
 
 /// A set of queued hits.
@@ -55,10 +59,11 @@ impl HitQueue {
         ];
         let [file_count, query_count, friend_count] =
             groups.map(|group| self.counts.get(&group).copied().unwrap_or(0));
-        if file_count >= MAX_FILE_COUNT || query_count >= MAX_QUERY_COUNT {
+        let (max_query_count, hits_per_query_penalty) = QUERY_LIMITS[usize::from(class)];
+        if file_count >= MAX_FILE_COUNT || query_count >= max_query_count {
             return 1;
         }
-        let rank = query_count
+        let rank = query_count / hits_per_query_penalty
             + FILE_PENALTY * file_count
             + CLASS_PENALTY * u32::from(class)
             + friend_count / HITS_PER_FRIEND_PENALTY;
@@ -112,5 +117,60 @@ impl HitQueue {
             }
         }
         debug_assert_eq!(self.hits.is_empty() && self.queued_bytes == 0, self.counts.is_empty());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::{Body, Kind, Marks, Route};
+
+    const FRIENDS: [LinkId; 2] = [LinkId::from_bytes([1; 6]), LinkId::from_bytes([2; 6])];
+
+    /// Room for 200 hits.
+    const MAX_BYTES: usize = 200 * Cell::HEADER_LEN;
+
+    fn push(queue: &mut HitQueue, friend: usize, (label, file_tag): (Label, u32), weight: f64) {
+        let (forward, reverse) = (Route([0; Route::LEN]), Route([0; Route::LEN]));
+        let (marks, body) = (Marks::new(weight), Body::with_capacity(0));
+        let cell =
+            Cell { kind: Kind::Hit, label, counter: file_tag, forward, reverse, marks, body };
+        queue.push(Time::ZERO, FRIENDS[friend], cell, MAX_BYTES);
+    }
+
+    fn find_position(queue: &mut HitQueue, hit: (Label, u32)) -> Option<usize> {
+        std::iter::from_fn(|| queue.pop()).position(|cell| (cell.label, cell.counter) == hit)
+    }
+
+    #[test]
+    fn narrow_query_precedes_a_full_queue_of_broad_ones() {
+        let queue = &mut HitQueue::default();
+        (1..1000).for_each(|label| push(queue, 0, (label, 0), 0.25));
+        (0..8).for_each(|file_tag| push(queue, 0, (0, file_tag), 1.0));
+        assert_eq!(find_position(queue, (0, 7)), Some(7));
+    }
+
+    #[test]
+    fn rare_file_precedes_the_further_holders_of_a_popular_one() {
+        let queue = &mut HitQueue::default();
+        (0..1000).for_each(|_| push(queue, 0, (0, 1), 1.0));
+        push(queue, 0, (0, 2), 1.0);
+        assert_eq!(find_position(queue, (0, 2)), Some(1));
+    }
+
+    #[test]
+    fn friend_that_fills_the_queue_displaces_no_hit_of_another() {
+        let queue = &mut HitQueue::default();
+        (1..1000).for_each(|label| push(queue, 0, (label, 0), 1.0));
+        push(queue, 1, (0, 0), 1.0);
+        assert_eq!(find_position(queue, (0, 0)), Some(HITS_PER_FRIEND_PENALTY as usize));
+    }
+
+    #[test]
+    fn nothing_remains_of_expired_hits() {
+        let queue = &mut HitQueue::default();
+        (0..10).for_each(|label| push(queue, 0, (label, 0), 1.0));
+        assert_eq!(queue.drop_expired(Time::ZERO + MAX_QUEUE_DELAY), 10);
+        assert!(queue.counts.is_empty() && queue.get_queued_bytes() == 0);
     }
 }

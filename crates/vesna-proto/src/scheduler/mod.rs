@@ -34,7 +34,7 @@ const ERROR_SHARE: f64 = 0.15;
 const CONTROL_SHARE: f64 = 0.25;
 
 /// The bounds of the bytes of hits that wait for one link.
-const HIT_QUEUE_LIMITS: (usize, usize) = (64 << 10, 512 << 10);
+const HIT_QUEUE_LIMITS: (usize, usize) = (64 << 10, 1 << 20);
 
 /// The bytes of data that may wait for a link that has not sent any yet: one full request.
 const MAX_INITIAL_BURST: usize = 64 * MAX_MESSAGE_LEN;
@@ -202,7 +202,7 @@ impl Scheduler {
         let Some(link) = self.links.iter_mut().find(|link| link.id == next) else { return };
         self.expire_at.get_or_insert(now + MAX_QUEUE_DELAY);
         if cell.kind.is_hit() {
-            let limit = (link.rate.min(uplink_rate) as usize / 2)
+            let limit = (link.rate.min(uplink_rate) as usize * 2 / 3)
                 .clamp(HIT_QUEUE_LIMITS.0, HIT_QUEUE_LIMITS.1);
             self.dropped_count += link.hits.push(now, arrival, cell, limit);
             return;

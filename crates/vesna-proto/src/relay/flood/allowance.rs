@@ -12,8 +12,11 @@ use crate::{Time, Tuning};
 /// How much one query from elsewhere lowers the allowance.
 const DISPLACEMENT: f64 = 1.5;
 
-/// The least allowance, as a share of the full one and of the queries from elsewhere.
-const MIN_SHARE: f64 = 0.025;
+/// The least allowance, as a share of the full one.
+const MIN_SHARE: f64 = 0.02;
+
+/// The same as a share of the queries from elsewhere. A flooder with 1 / this friends is unbounded.
+const MIN_LOAD_SHARE: f64 = 0.05;
 
 /// The time for which an unused allowance accumulates.
 const BURST_S: f64 = 4.0;
@@ -22,16 +25,27 @@ pub(super) const RATE_TIME_CONSTANT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Allowance {
     full_rate: f64,
+    load_share: f64,
     bucket: TokenBucket,
     /// The queries that this link has added.
     added: RateMeter,
 }
 
 impl Allowance {
-    pub(crate) fn new(tuning: &Tuning) -> Self {
+    /// Creates the allowance of a client, whose queries do not grow with the network's.
+    pub(crate) fn for_client(tuning: &Tuning) -> Self {
+        Self { load_share: 0.0, ..Self::for_relay(tuning) }
+    }
+
+    pub(super) fn for_relay(tuning: &Tuning) -> Self {
         let full_rate = tuning.max_link_queries_per_s;
         let bucket = TokenBucket::new(full_rate, full_rate);
-        Self { full_rate, bucket, added: RateMeter::new(RATE_TIME_CONSTANT) }
+        Self {
+            full_rate,
+            load_share: MIN_LOAD_SHARE,
+            bucket,
+            added: RateMeter::new(RATE_TIME_CONSTANT),
+        }
     }
 
     /// Takes one query from the allowance, unless that leaves less than `reserve` of its burst.
@@ -39,7 +53,7 @@ impl Allowance {
     /// `total_rate` is that of the queries from all links.
     pub(super) fn try_take(&mut self, now: Time, total_rate: f64, reserve: f64) -> bool {
         let other_rate = (total_rate - self.added.get_rate(now)).max(0.0);
-        let min_rate = MIN_SHARE * self.full_rate.max(other_rate);
+        let min_rate = (MIN_SHARE * self.full_rate).max(self.load_share * other_rate);
         let rate = (self.full_rate - DISPLACEMENT * other_rate).max(min_rate);
         let burst = rate.max(min_rate * BURST_S);
         self.bucket.set_rate(rate, burst);

@@ -29,7 +29,7 @@ pub(super) struct Intake {
 impl Intake {
     pub(super) fn new(tuning: &Tuning) -> Self {
         Self {
-            allowance: Allowance::new(tuning),
+            allowance: Allowance::for_relay(tuning),
             answers: VecDeque::new(),
             requested: VecDeque::new(),
             undelivered_share: 0.0,

@@ -144,8 +144,8 @@ impl Flood {
         peer.intake.remove_expired(now);
         for answer in batch.answers {
             let serial = peer.offers.handle_answer(now, answer)?;
-            if let Some(entry) = serial.and_then(|serial| self.pool.get(serial)) {
-                peer.requests.record(now, self.participation.get_sample_weight(entry.id));
+            if let Some(id) = serial.and_then(|serial| self.pool.mark_requested(serial)) {
+                peer.requests.record(now, self.participation.get_sample_weight(id));
             }
         }
         let queries = batch.queries.into_iter().map(|query| (query.body.compute_id(), query));

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::pool::{Pool, Serial};
+use super::pool::{Entry, Pool, Serial};
 use crate::route::{Router, SealedHead};
 use crate::wire::query::{MAX_EXTENSION_LEN, OFFER_LEN};
 use crate::wire::{Answer, DecodeError, MAX_LIST_LEN, Query, QueryId};
@@ -117,24 +117,28 @@ impl OfferQueue {
 
     /// Takes the due offers that are expected to cost `budget` bytes, with the requested queries.
     ///
-    /// The oldest offers go first. A friend rarely asks for those, so a line that falls behind
-    /// sends fewer queries, and only those that the friend has from nobody else.
+    /// The queries that no friend has asked for go first, so a line that falls behind still passes
+    /// on each once. Among them the oldest go first, which a friend rarely needs any more.
     pub(super) fn take_offers(&mut self, now: Time, budget: f64, pool: &Pool) -> Vec<QueryId> {
         let cost = OFFER_LEN as f64 + self.request_ratio * Query::MIN_LEN as f64;
         let max_count = ((budget / cost).ceil() as usize).min(MAX_LIST_LEN);
         let mut ids = Vec::new();
-        self.held.retain(|&offer| {
-            if now < offer.due_at || ids.len() == max_count {
-                return true;
-            }
-            if let Some(entry) = pool.get(offer.serial)
-                && now - entry.queued_at + ANSWER_TIME < MAX_QUEUE_DELAY
-            {
+        for is_repeat_allowed in [false, true] {
+            self.held.retain(|&offer| {
+                if now < offer.due_at || ids.len() == max_count {
+                    return true;
+                }
+                let is_timely =
+                    |entry: &&Entry| now - entry.queued_at + ANSWER_TIME < MAX_QUEUE_DELAY;
+                let Some(entry) = pool.get(offer.serial).filter(is_timely) else { return false };
+                if entry.is_requested && !is_repeat_allowed {
+                    return true;
+                }
                 ids.push(entry.id);
                 self.offered.push_back(offer);
-            }
-            false
-        });
+                false
+            });
+        }
         ids
     }
 
