@@ -17,6 +17,8 @@ mod reader;
 mod search;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod vectors;
 
 pub use crate::route::Route;
 pub(crate) use cell::{Body, Cell, RouteError, Routed};

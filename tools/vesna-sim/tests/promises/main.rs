@@ -8,6 +8,7 @@
 
 mod breaks;
 mod engine;
+mod entries;
 mod flood;
 mod fuzz;
 mod integrity;
@@ -19,4 +20,6 @@ mod recorder;
 mod recovery;
 mod routes;
 mod scale;
+mod series;
 mod support;
+mod versions;

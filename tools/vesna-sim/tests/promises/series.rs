@@ -1,0 +1,110 @@
+//! A search lists a whole series, or says that its list is incomplete.
+
+use std::collections::BTreeSet;
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use vesna_proto::{ContentHash, Event, SearchId, SearchState};
+use vesna_scenario::{File, Scenario};
+use vesna_sim::{Context, Interceptor, Message, MessageKind, Network, NodeId, Verdict};
+
+use crate::support::*;
+
+#[derive(Default)]
+struct Results {
+    hashes: BTreeSet<ContentHash>,
+    state: Option<SearchState>,
+    /// One hit in this many is lost, unless it is zero.
+    loss_interval: usize,
+    hit_count: usize,
+}
+
+impl Interceptor for Results {
+    fn on_receive(&mut self, _: &mut Context, _: NodeId, message: &mut Message) -> Verdict {
+        let is_hit = message.get_kind() == MessageKind::Hit;
+        self.hit_count += usize::from(is_hit);
+        let is_lost = is_hit && self.hit_count.is_multiple_of(self.loss_interval);
+        if is_lost { Verdict::Drop } else { Verdict::Pass }
+    }
+
+    fn on_event(&mut self, _: &mut Context, event: &Event) {
+        match event {
+            Event::SearchResult { file, .. } => drop(self.hashes.insert(file.hash)),
+            Event::SearchProgress { state, .. } => self.state = Some(*state),
+            _ => {}
+        }
+    }
+}
+
+fn build_series(
+    rng: &mut StdRng,
+    episode_count: usize,
+    list_holders: impl Fn(usize) -> Vec<NodeId>,
+) -> Scenario {
+    let mut scenario = build_mesh(rng, 70, &[1], 1);
+    scenario.files.extend((1..=episode_count).map(|index| {
+        let name = format!("Night Reading {index}.mp3");
+        File { id: index.into(), name, size: 32, holders: list_holders(index) }
+    }));
+    scenario.actions.push(create_search(0, rng.random_range(0.0..1.0), 0, "night reading"));
+    scenario
+}
+
+fn run_search(rng: &mut StdRng, scenario: &Scenario, loss_interval: usize) -> Network {
+    let mut network = start_network(rng, scenario);
+    network.node_mut(0).set_interceptor(Results { loss_interval, ..Results::default() });
+    network.run_until(to_duration(30.0));
+    network
+}
+
+fn get_results(network: &Network) -> &Results {
+    network.node(0).get_interceptor().unwrap()
+}
+
+#[test]
+fn series_is_listed_whole_within_30_s_however_it_is_held() {
+    let layouts: [fn(usize) -> Vec<NodeId>; 5] = [
+        |_| vec![10],
+        |_| (10..19).collect(),
+        |_| (10..60).collect(),
+        |index| vec![10 + index as NodeId % 50],
+        |index| (10..if index % 10 == 0 { 11 } else { 19 }).collect(),
+    ];
+    for (layout_index, list_holders) in layouts.into_iter().enumerate() {
+        check_seeds(4, |rng| {
+            let scenario = build_series(rng, 300, list_holders);
+            let mut network = run_search(rng, &scenario, 0);
+            assert_eq!(get_results(&network).hashes.len(), 300, "layout {layout_index}");
+            network.run_for(to_duration(20.0));
+            assert_eq!(get_results(&network).state, Some(SearchState::Complete));
+        });
+    }
+}
+
+#[test]
+fn lost_hits_cost_a_round_and_no_result() {
+    check_seeds(4, |rng| {
+        let scenario = build_series(rng, 300, |_| vec![10]);
+        let mut network = run_search(rng, &scenario, 30);
+        network.run_for(to_duration(20.0));
+        assert_eq!(get_results(&network).hashes.len(), 300);
+    });
+}
+
+#[test]
+fn long_list_is_reported_incomplete_and_continues() {
+    check_seeds(2, |rng| {
+        let scenario = build_series(rng, 1600, |index| vec![10 + index as NodeId % 8]);
+        let mut network = run_search(rng, &scenario, 0);
+        network.run_for(to_duration(60.0));
+        let Results { hashes, state, .. } = get_results(&network);
+        assert!((1000..1600).contains(&hashes.len()) && *state == Some(SearchState::Incomplete));
+        for _ in 0..3 {
+            let (protocol, now) = network.node_mut(0).protocol_mut().unwrap();
+            protocol.continue_search(now, SearchId(1));
+            network.run_for(to_duration(40.0));
+        }
+        let Results { hashes, state, .. } = get_results(&network);
+        assert_eq!((hashes.len(), *state), (1600, Some(SearchState::Complete)));
+    });
+}
