@@ -1,0 +1,130 @@
+//! The bytes of version 2. A change that fails here needs a new version.
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use super::hit::{Hit, HitFlags, compute_file_tag};
+use super::page::PageRequest;
+use super::*;
+use crate::endpoint::transfer::Grant;
+use crate::route::{Domain, Purpose, Router};
+use crate::{BreakReason, ContentHash, FileInfo, KeyRing, LinkId, Role, Tags, Tuning};
+
+const HASH: ContentHash = ContentHash([0xaa; 32]);
+
+/// Compares `bytes` with hexadecimal fields, in which `ab*3` stands for `ababab`.
+#[track_caller]
+fn check(bytes: &[u8], fields: &str) {
+    let expand = |field: &str| match field.split_once('*') {
+        Some((byte, count)) => byte.repeat(count.parse().unwrap()),
+        None => field.to_owned(),
+    };
+    assert_eq!(hex::encode(bytes), fields.split_whitespace().map(expand).collect::<String>());
+}
+
+fn create_query() -> Query {
+    let body = QueryBody::new(Scope::PAGE, [0x11; 32], Target([0x22; 24]));
+    let body = QueryBody { epoch: 0x0102, nonce: 0x03040506, extension: [7, 8].into(), ..body };
+    Query { body, route: Route([0x33; Route::LEN]) }
+}
+
+#[test]
+fn search_messages() {
+    let query = "01 0102 11*32 22*24 03040506 0002 0708 33*202";
+    let answers = vec![Answer::Send, Answer::Drop, Answer::Later];
+    let batch = Batch { offers: vec![0x0102030405], answers, queries: vec![create_query()] };
+    let target = Target(std::array::from_fn(|index| u8::from(index < 3)));
+    let relay_status = RelayStatus { unix_s: 1, sample_bits: 4, spare_kbit: 2 };
+    let entry_status =
+        EntryStatus { unix_s: 1, uplink_kbit: 2, max_id: 3, query_rate: 4, locator_rate: 5 };
+    for (message, channel, fields) in [
+        (
+            SearchMessage::Batch(batch),
+            Channel::Relay,
+            &*format!("00 01 0102030405 03 21 01 {query}"),
+        ),
+        (SearchMessage::RelayStatus(relay_status), Channel::Relay, "01 0000000001 04 00000002"),
+        (
+            SearchMessage::EntryStatus(entry_status),
+            Channel::ToClient,
+            "82 0000000001 00000002 0000000003 0004 0005",
+        ),
+        (
+            SearchMessage::Attach([Scope::SAMPLE, Scope::LOCATOR].into_iter().collect()),
+            Channel::ToEntry,
+            "43 00000005",
+        ),
+        (SearchMessage::Detach, Channel::ToEntry, "44"),
+        (
+            SearchMessage::Summaries(vec![Summary { serial: 9, scope: Scope::LOCATOR, target }]),
+            Channel::ToClient,
+            "85 01 0009 02 03 010101",
+        ),
+        (SearchMessage::Requests(vec![9, 10]), Channel::ToEntry, "46 02 0009 000a"),
+        (SearchMessage::Query(create_query()), Channel::ToEntry, &format!("47 {query}")),
+    ] {
+        let mut bytes = message.encode();
+        channel.write(&mut bytes);
+        check(&bytes, fields);
+    }
+}
+
+#[test]
+fn cells_and_errors() {
+    let kinds = [Kind::Hit, Kind::Open, Kind::Request, Kind::Status, Kind::Data];
+    check(&kinds.map(Kind::to_code), "00 08 09 10 18");
+    let (forward, reverse) = (Route([0x11; Route::LEN]), Route([0x22; Route::LEN]));
+    let (marks, body) = (Marks::new(0.5), Body::with_capacity(0));
+    let cell = Cell { kind: Kind::Open, label: 1, counter: 2, forward, reverse, marks, body };
+    let bytes = cell.clone().encode();
+    check(&bytes[..bytes.len() - 2], "08 0000000000000001 00000002 11*202 22*202 01");
+    check(
+        &cell.into_error(BreakReason::Congested).encode(),
+        "20 0000000000000001 00000002 22*202 01",
+    );
+}
+
+#[test]
+fn hit_plaintext() {
+    let tags = Tags { title: "t".into(), date: "1968".into(), duration_s: 3, ..Tags::default() };
+    let file = FileInfo { hash: HASH, name: "n".into(), directory: "d".into(), size: 2, tags };
+    let grant = Grant::decode(&mut Reader::new(&[0x11; 80])).unwrap();
+    let hit = Hit { file, grant, flags: HitFlags { has_more: true, ..HitFlags::default() } };
+    check(
+        &hit.encode(),
+        "11*80 01 aa*32 0000000000000002 00000003 016e 0164 0174 00 00 0431393638",
+    );
+}
+
+#[test]
+fn derived_values() {
+    let body = create_query().body;
+    let plain_body = QueryBody { extension: [].into(), ..body.clone() };
+    check(
+        &[body.compute_id(), plain_body.compute_id()].map(u64::to_be_bytes).concat(),
+        "00026e37c255d8e8000142965df69601",
+    );
+    check(&HASH.to_locator().0, "717ee413193656334c104e3ce4c9fc301d38e7d5a03b2926");
+    check(&compute_file_tag(&body.public_key, &HASH).to_be_bytes(), "0000002b");
+    check(
+        &PageRequest::encode(600, &body.public_key, [HASH].iter()),
+        "02580000008000000000000000000000000008008030000000100008008000000000",
+    );
+
+    let stored_keys = [&[1][..], &[0x44; 32], &[0; 8], &[1], &[0x55; 32], &[0; 8]].concat();
+    let (ring, tuning) = (KeyRing::decode(&stored_keys).unwrap(), Tuning::default());
+    let mut router = Router::new(ring, Domain::Relay, &tuning);
+    let [from, to] = [[1; LinkId::LEN], [2; LinkId::LEN]].map(LinkId::from_bytes);
+    [from, to].into_iter().for_each(|link| router.add_link(link));
+    let mut route = Route([0x33; Route::LEN]);
+    router.push(&mut route, from, to, Purpose::Circuit);
+    check(&route.0[..24], "41235811f84096d57a6398137380e22be99e842e403e424c");
+    router.pop(crate::Time::ZERO, &mut route, to, Purpose::Circuit, &mut StdRng::seed_from_u64(0));
+    check(&route.0[..Route::LEN - LinkId::LEN], "33*196");
+
+    // Redrawing a node's hops would give its entry's friends a second sample to average.
+    let tuning =
+        Tuning { virtual_hop_weights: vec![1; 8], source_hop_weights: vec![1; 8], ..tuning };
+    let count_hops = |subject: u8| router.derive_hops(Role::Source, &[subject], &tuning).count;
+    check(&[0, 1, 2, 3].map(count_hops), "070a0806");
+}

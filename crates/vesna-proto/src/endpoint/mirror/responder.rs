@@ -58,7 +58,7 @@ pub(super) fn answer_survey<'a>(
             context,
             query,
             file,
-            HitFlags { has_more: false, is_fast, is_pending },
+            HitFlags { is_fast, is_pending, ..HitFlags::default() },
             &delivery,
         );
     }

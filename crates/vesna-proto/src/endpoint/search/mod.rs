@@ -1,6 +1,7 @@
 //! The two ends of a search. Nothing here is stored on disk.
 
 mod paging;
+mod recent;
 mod responder;
 mod searcher;
 

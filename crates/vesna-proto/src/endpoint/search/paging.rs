@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use crate::wire::hit::HitFlags;
 use crate::wire::page::MAX_EXCLUDED_COUNT;
 use crate::{ContentHash, SearchState, Time};
 
@@ -20,6 +21,9 @@ const ROUND_ALLOWANCE: u32 = 8;
 
 /// Above this many holders with more, a query is broad, unless their hits repeat each other.
 const MAX_HOLDER_COUNT: usize = 64;
+
+/// The same for a common query, which only a part of its holders answer.
+const MAX_COMMON_HOLDER_COUNT: usize = 10;
 
 /// The files in a sample from which the loss of one is likely enough to be checked for.
 const MIN_CHECKED_COUNT: usize = 24;
@@ -39,6 +43,8 @@ struct Round {
     /// The hits whose holder has more matches than it has sent, and those of a known file.
     truncated_count: usize,
     repeated_count: usize,
+    /// The hits that call the query common.
+    common_count: usize,
 }
 
 pub(super) struct Paging {
@@ -78,7 +84,8 @@ impl Paging {
         self.round.started_at = now;
     }
 
-    pub(super) fn record_hit(&mut self, now: Time, hash: ContentHash, has_more: bool) {
+    pub(super) fn record_hit(&mut self, now: Time, hash: ContentHash, flags: HitFlags) {
+        let HitFlags { has_more, is_common, .. } = flags;
         self.latency.get_or_insert((now - self.round.started_at).min(MAX_LATENCY));
         let is_new = !self.found.contains(&hash);
         if self.found.len() < MAX_EXCLUDED_COUNT {
@@ -87,6 +94,7 @@ impl Paging {
         self.round.last_hit_at = now;
         self.round.new_count += usize::from(is_new);
         self.round.truncated_count += usize::from(has_more);
+        self.round.common_count += usize::from(is_common);
         self.round.repeated_count += usize::from(has_more && !is_new);
     }
 
@@ -97,7 +105,7 @@ impl Paging {
 
     /// Judges the round. If the result is [`SearchState::Paging`], the next one is due.
     pub(super) fn end_round(&mut self) -> SearchState {
-        let Round { new_count, truncated_count, repeated_count, .. } = self.round;
+        let Round { new_count, truncated_count, repeated_count, common_count, .. } = self.round;
         let is_sample = self.round_count == 0;
         let is_settled = match is_sample {
             true => new_count < MIN_CHECKED_COUNT,
@@ -111,8 +119,9 @@ impl Paging {
             self.holder_count = truncated_count;
         }
         // Among n random draws from m files, about n² / 2m repeat an earlier one.
+        let is_common = 2 * common_count > truncated_count;
         let is_broad = is_sample
-            && truncated_count > MAX_HOLDER_COUNT
+            && truncated_count > if is_common { MAX_COMMON_HOLDER_COUNT } else { MAX_HOLDER_COUNT }
             && truncated_count.pow(2) > 2 * repeated_count * FILE_ALLOWANCE;
         self.round_count += 1;
         self.was_truncated = truncated_count > 0;

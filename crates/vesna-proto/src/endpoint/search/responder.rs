@@ -3,25 +3,28 @@
 //! A hit names one file and has no field that depends on the library or on the node's load, so
 //! nothing in two hits shows that they have one holder.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::RngExt;
 
+use super::recent::Recent;
 use crate::endpoint::transfer::Grant;
 use crate::endpoint::{Context, Path, Payload};
 use crate::rate::TokenBucket;
 use crate::wire::hit::{Hit, HitFlags, compute_file_tag};
 use crate::wire::page::PageRequest;
 use crate::wire::{Kind, Marks, Query, Scope, Summary, Target};
-use crate::{FileInfo, LinkId, Locator, Matches, Role, Time};
+use crate::{ContentHash, FileInfo, LinkId, Locator, Matches, Role, Time};
 
 /// The most matches that a holder sends for a sample. If it has more, it sends one.
 const MAX_SAMPLE_LEN: usize = 8;
 
-/// The hits that a node seals per second for narrow queries, and in a burst.
-const NARROW_HIT_RATE: f64 = 400.0;
-const NARROW_HIT_BURST: f64 = 1000.0;
+/// The share of the uplink and the most hits per second for narrow queries.
+const NARROW_SHARE: f64 = 0.43;
+const MAX_NARROW_HIT_RATE: f64 = 500.0;
+
+/// The seconds of those in a burst. The hits wait in a queue for about as long.
+const NARROW_BURST_S: f64 = 1.5;
 
 /// The weight in queues of a page's hits, and of a sample that half of the network may answer.
 const PAGE_WEIGHT: f64 = 0.5;
@@ -32,7 +35,7 @@ pub(crate) const HIT_LEN: f64 = 800.0;
 
 /// The share of the uplink and the most hits per second for broad samples. Pages have the same.
 const BROAD_SHARE: f64 = 0.1;
-const MAX_BROAD_HIT_RATE: f64 = 60.0;
+const MAX_BROAD_HIT_RATE: f64 = 30.0;
 
 /// The hits for broad samples in a burst, and those for pages.
 const BROAD_HIT_BURST: f64 = 60.0;
@@ -45,16 +48,21 @@ const MIN_PAGE_TIME: Duration = Duration::from_secs(3);
 /// The files that are examined for the cost of one hit.
 const FILES_PER_HIT: f64 = 32.0;
 
-/// How many broad targets are remembered, and for how long.
-const MAX_RECENT_COUNT: usize = 64;
-const RECENT_TIME: Duration = Duration::from_secs(2);
+/// The share of a budget that a repeat leaves to others.
+const REPEAT_RESERVE: f64 = 0.5;
+
+/// The repeats within 2 s that make a target common. Every holder counts the same ones.
+const COMMON_COUNT: u32 = 6;
 
 pub(crate) struct Responder {
     narrow_budget: TokenBucket,
     broad_budget: TokenBucket,
     page_budget: TokenBucket,
+    narrow_burst: f64,
     /// A repeated target gets only half of a budget, so one common word cannot use it up.
-    recent_targets: VecDeque<(Time, Scope, Target)>,
+    recent_targets: Recent<(Scope, Target)>,
+    /// So does a repeated file, which is the likeliest to have other holders.
+    recent_files: Recent<ContentHash>,
 }
 
 /// How hits are sent.
@@ -69,14 +77,19 @@ impl Responder {
 
     pub(crate) fn new() -> Self {
         Self {
-            narrow_budget: TokenBucket::new(NARROW_HIT_RATE, NARROW_HIT_BURST),
+            narrow_budget: TokenBucket::new(0.0, MAX_NARROW_HIT_RATE),
+            narrow_burst: 0.0,
             broad_budget: TokenBucket::new(0.0, BROAD_HIT_BURST),
             page_budget: TokenBucket::new(0.0, PAGE_HIT_BURST),
-            recent_targets: VecDeque::new(),
+            recent_targets: Recent::new(),
+            recent_files: Recent::new(),
         }
     }
 
     pub(crate) fn set_uplink_rate(&mut self, rate: f64) {
+        let hit_rate = (rate * NARROW_SHARE / HIT_LEN).min(MAX_NARROW_HIT_RATE);
+        self.narrow_burst = (hit_rate * NARROW_BURST_S).max(2.0 * MAX_SAMPLE_LEN as f64);
+        self.narrow_budget.set_rate(hit_rate, self.narrow_burst);
         let hit_rate = (rate * BROAD_SHARE / HIT_LEN).min(MAX_BROAD_HIT_RATE);
         self.broad_budget.set_rate(hit_rate, BROAD_HIT_BURST);
         self.page_budget.set_rate(hit_rate, PAGE_HIT_BURST);
@@ -106,20 +119,22 @@ impl Responder {
             files.truncate(1);
             delivery.weight = BROAD_WEIGHT;
         } else if scope != Scope::PAGE {
-            files.retain(|_| self.narrow_budget.try_take_one(context.now));
+            files.retain(|file| self.try_take_narrow(context.now, file.hash));
         }
-        let flags = HitFlags { has_more: is_truncated, ..HitFlags::default() };
+        let is_common = self.recent_targets.count(&(scope, target)) >= COMMON_COUNT;
+        let flags = HitFlags { has_more: is_truncated, is_common, ..HitFlags::default() };
         for file in files {
             send_hit(context, (link, query), file, flags, &delivery);
         }
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Time) {
-        while self.recent_targets.pop_front_if(|(at, ..)| now - *at >= RECENT_TIME).is_some() {}
+        self.recent_targets.remove_expired(now);
+        self.recent_files.remove_expired(now);
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Time> {
-        self.recent_targets.front().map(|&(at, ..)| at + RECENT_TIME)
+        self.recent_targets.poll_timeout().into_iter().chain(self.recent_files.poll_timeout()).min()
     }
 
     /// Selects the files that the searcher lacks, as many as its quota and the budget allow.
@@ -161,14 +176,13 @@ impl Responder {
 
     /// Returns the share of a budget that a query must leave to others.
     fn get_reserve(&mut self, now: Time, scope: Scope, target: Target) -> f64 {
-        if self.recent_targets.iter().any(|recent| (recent.1, recent.2) == (scope, target)) {
-            return 0.5;
-        }
-        if self.recent_targets.len() == MAX_RECENT_COUNT {
-            self.recent_targets.pop_front();
-        }
-        self.recent_targets.push_back((now, scope, target));
-        0.0
+        if self.recent_targets.record(now, (scope, target)) { REPEAT_RESERVE } else { 0.0 }
+    }
+
+    fn try_take_narrow(&mut self, now: Time, hash: ContentHash) -> bool {
+        let reserve = if self.recent_files.record(now, hash) { REPEAT_RESERVE } else { 0.0 };
+        self.narrow_budget.refill(now) >= reserve * self.narrow_burst
+            && self.narrow_budget.try_take_one(now)
     }
 }
 

@@ -195,7 +195,7 @@ impl Searcher {
                 let file_terms = extract_file_terms(&hit.file);
                 let is_match = hit.is_cut() || terms.iter().all(|term| file_terms.contains(term));
                 if let Some(search) = self.searches.get_mut(id) {
-                    search.paging.record_hit(context.now, hit.file.hash, hit.flags.has_more);
+                    search.paging.record_hit(context.now, hit.file.hash, hit.flags);
                     if search.phase == Phase::Idle && search.state == Some(SearchState::Complete) {
                         search.phase = Phase::Collecting;
                     }
