@@ -73,3 +73,24 @@ impl Admission {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn threshold_follows_an_overload_and_then_recovers() {
+        let mut admission = Admission::new(&Tuning::default());
+        let mut now = Time::ZERO;
+        for (load, expected_threshold) in [(4.0, 0.25), (0.5, 1.0)] {
+            for _ in 0..20 {
+                let query_count =
+                    load * admission.max_rate * admission.threshold * UPDATE_INTERVAL.as_secs_f64();
+                admission.admitted_bytes = query_count as usize * Query::MIN_LEN;
+                now = now + UPDATE_INTERVAL;
+                admission.update(now);
+            }
+            assert!((admission.threshold - expected_threshold).abs() < 0.01, "load {load}");
+        }
+    }
+}
