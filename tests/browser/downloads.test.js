@@ -3,10 +3,19 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { existsSync } from "node:fs";
-import { rm, writeFile } from "node:fs/promises";
+import { mkdir, readdir, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { checkLayout, clickButton, findRow, openView, useBrowser } from "./support/browser.js";
+import { ENGLISH } from "../../crates/vesna/web/locales/en.js";
+import {
+  PHONE,
+  checkLayout,
+  clickButton,
+  findRow,
+  openView,
+  submitSearch,
+  useBrowser,
+} from "./support/browser.js";
 import { createLine, createWave, waitUntil } from "./support/network.js";
 
 const EPISODES = ["Выпуск 10.wav", "Выпуск 2.wav", "Выпуск 1.wav"];
@@ -58,7 +67,8 @@ test("a completed download tells of its offer, and joins the library on request"
   await row.getByText(/Until .+, people who have its link can get it from you/).waitFor();
   await checkLayout(page, "downloads-offer");
   await clickButton(row, "Add to library");
-  await clickButton(page.getByRole("dialog"), "Add to library");
+  await page.getByRole("dialog").getByText("Kept.wav", { exact: true }).waitFor();
+  await clickButton(page.getByRole("dialog"), ENGLISH["shares.submit"]);
   await row.getByText("In your library").waitFor();
 });
 
@@ -126,6 +136,47 @@ test("the player goes on to the next episode, in another view too", async () => 
   await page.waitForFunction(() => window.playedTitles.length === 3);
   assert.deepEqual(await page.evaluate(() => window.playedTitles), EPISODES.toReversed());
   await clickButton(player, "Close the player");
+});
+
+test("one click on a signed collection fetches it whole, and one deletes it", async () => {
+  const directory = join(source.homeDirectory, "Голоса города");
+  await mkdir(directory);
+  for (let number = 1; number <= 12; number++) {
+    await writeFile(join(directory, `Часть ${number}.wav`), createWave(30, 500 + number));
+  }
+  await source.runCommand("share", "add", directory);
+  await source.runCommand("collection", "create", directory, "--sign");
+  const key = await source.runCommand("publisher", "key");
+  await downloader.runCommand("publisher", "add", "Архив", key);
+
+  await submitSearch(page, "голоса города");
+  await clickButton(findRow(page, "Архив"), "Download");
+  await openView(page, "downloads");
+  const row = findRow(page, "Verified publisher: Архив");
+  await row.getByText(/12 of 12 files · .+ · verified/).waitFor();
+  assert.equal((await readdir(getPath("Голоса города"))).length, 12);
+  await clickButton(row, "Show files");
+  const titles = await page.locator(".row.member .row-title").allInnerTexts();
+  assert.deepEqual(
+    titles,
+    Array.from({ length: 12 }, (_, index) => `Часть ${index + 1}.wav`),
+  );
+
+  await clickButton(row, "Play");
+  const player = page.getByRole("region", { name: "Player" });
+  await clickButton(player, "Next episode");
+  await player.getByText("Часть 2.wav").waitFor();
+  await checkLayout(page, "downloads-collection");
+  const phonePage = await openPage(downloader, { locale: "ru-RU", viewport: PHONE });
+  await openView(phonePage, "downloads");
+  await findRow(phonePage, "Издатель подтверждён: Архив").waitFor();
+  await checkLayout(phonePage, "downloads-collection-phone");
+  await phonePage.close();
+
+  await clickButton(row, "Delete");
+  await clickButton(page.getByRole("dialog"), "Delete");
+  await row.waitFor({ state: "detached" });
+  assert.ok(!existsSync(getPath("Голоса города")));
 });
 
 test("a download directory that is a file is refused with the cause, in Russian too", async () => {

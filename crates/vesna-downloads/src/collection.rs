@@ -16,7 +16,7 @@ use crate::{
 /// ones lack fewer than [`WINDOW_BYTES`]. The first episodes are so the first to be playable, and
 /// the next member's search overlaps the current members' transfers.
 const MIN_WINDOW_FILE_COUNT: usize = 4;
-const WINDOW_BYTES: u64 = 64 << 20;
+const WINDOW_BYTES: u64 = 32 << 20;
 
 /// How often a collection may list one file, as it may a cover in each episode's directory. The
 /// work on a hash grows with the square of its requests.

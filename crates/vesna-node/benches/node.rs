@@ -11,17 +11,16 @@ use std::{fs, thread};
 
 use tempfile::TempDir;
 use vesna_node::provision::{NodeSpec, provision_node};
-use vesna_node::{Config, ContentHash, DownloadState, Handle, Node, SearchOptions, Status};
+use vesna_node::{Config, Handle, Node, SearchOptions, Status};
 
 const MEASURE_DURATION: Duration = Duration::from_secs(20);
 const SEARCHES_PER_S: u32 = 400;
 
 fn main() {
-    let cases: [(&str, fn()); 5] = [
+    let cases: [(&str, fn()); 4] = [
         ("provision", measure_provisioning),
         ("friends-9", || measure_friends(9)),
         ("friends-50", || measure_friends(50)),
-        ("downloads", measure_downloads),
         ("library", measure_library),
     ];
     let filters: Vec<String> = std::env::args().skip(1).filter(|arg| arg != "--bench").collect();
@@ -180,40 +179,6 @@ fn measure_friends(friend_count: u32) {
     drop(friends);
     thread::sleep(Duration::from_secs(10));
     center.measure("all friends offline", || thread::sleep(MEASURE_DURATION));
-}
-
-fn measure_downloads() {
-    const FILE_COUNT: u32 = 500;
-    let star = Star::provision(1);
-    let write_file = |index| {
-        let content = format_word(index).repeat(12_500);
-        fs::write(star.resolve_path(1, "share").join(format_word(index)), &content).unwrap();
-        ContentHash(blake3::hash(content.as_bytes()).into())
-    };
-    let hashes: Vec<ContentHash> = (0..FILE_COUNT).map(write_file).collect();
-    let friends = star.start_friends();
-    wait_for_status(friends[0].handle(), |status| {
-        status.shared_file_count == u64::from(FILE_COUNT)
-    });
-    let center = star.start_center("start");
-    let handle = center.node.handle();
-    center.measure("500 requests, one at a time", || {
-        hashes.iter().for_each(|&hash| drop(handle.start_download(hash, None).wait().unwrap()));
-    });
-    center.measure("100 lists", || {
-        (0..100).for_each(|_| drop(handle.list_downloads().wait().unwrap()));
-    });
-    drop(center);
-
-    let center = star.start_center("restart");
-    let handle = center.node.handle();
-    center.measure("500 files of 100 kB", || {
-        while handle.get_status().wait().unwrap().active_download_count > 0 {
-            thread::sleep(Duration::from_secs(1));
-        }
-    });
-    let downloads = handle.list_downloads().wait().unwrap();
-    assert!(downloads.iter().all(|download| download.state == DownloadState::Completed));
 }
 
 fn measure_library() {

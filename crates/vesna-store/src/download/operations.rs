@@ -104,6 +104,11 @@ impl Operations {
     pub(super) fn remove(&self, file: &SavedFile, deletes_file: bool) -> Result<(), Error> {
         if deletes_file {
             delete_saved_file(file)?;
+            // The user may have added a collection's directory to the library.
+            let directories = file.path.ancestors().skip(1).take(file.directory_count);
+            for directory in directories.take_while(|directory| !directory.exists()) {
+                self.library.forget_download(directory)?;
+            }
         }
         self.library.forget_download(&file.path)?;
         self.library.flush().add_context("write in", self.directory.path())

@@ -81,6 +81,7 @@ fn one_link_fetches_a_series_from_several_holders_and_an_update_only_what_is_new
         assert_eq!(list_downloads(downloader).len(), members.len() + 1);
     }
 
+    downloader.expect_success(&["share", "add", directory.to_str().unwrap()]);
     let collection = list_downloads(downloader).into_iter().find(|it| it["member_of"].is_null());
     downloader.expect_success(&["download", "delete", &collection.unwrap()["id"].to_string()]);
     assert_eq!(list_downloads(downloader), [] as [Value; 0]);

@@ -41,9 +41,6 @@ export const DOWNLOADS = {
   "downloads.notOffered": "Not shared.",
   "downloads.inLibrary": "In your library: anyone can find it.",
   "downloads.keep": "Add to library",
-  "downloads.keepTitle": "Add “{name}” to your library?",
-  "downloads.keepText":
-    "Anyone on the network will be able to find it by its name and tags, and get it from you, until you stop sharing it.",
   "downloads.fileCount": { one: "{done} of {count} file", other: "{done} of {count} files" },
   "downloads.showFiles": "Show files",
   "downloads.hideFiles": "Hide files",

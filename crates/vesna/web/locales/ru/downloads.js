@@ -42,9 +42,6 @@ export const DOWNLOADS = {
   "downloads.notOffered": "Не раздаётся.",
   "downloads.inLibrary": "В вашей фонотеке: найти может любой.",
   "downloads.keep": "Добавить в фонотеку",
-  "downloads.keepTitle": "Добавить «{name}» в фонотеку?",
-  "downloads.keepText":
-    "Любой участник сети сможет найти это по названию и тегам и получить у вас, пока вы не прекратите раздачу.",
   "downloads.fileCount": {
     one: "{done} из {count} файла",
     few: "{done} из {count} файлов",

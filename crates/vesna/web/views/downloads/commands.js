@@ -1,6 +1,6 @@
 // The commands on downloads, and the questions that precede those that delete something.
 
-import { readStream, sendRequest } from "../../lib/api.js";
+import { sendRequest } from "../../lib/api.js";
 import { translate } from "../../lib/i18n.js";
 import { downloads, status } from "../../lib/resources.js";
 import { confirmAction } from "../../lib/widgets.js";
@@ -52,20 +52,6 @@ export function confirmDelete(download) {
     text: download.collection ? "downloads.deleteCollectionText" : "downloads.deleteText",
     submitLabel: "downloads.delete",
     onConfirm: () => sendCommand("delete", [download]),
-  });
-}
-
-/** @param {Download} download */
-export function confirmSharing(download) {
-  confirmAction({
-    title: translate("downloads.keepTitle", { name: formatName(download) }),
-    text: "downloads.keepText",
-    submitLabel: "downloads.keep",
-    async onConfirm() {
-      for await (const { is_done } of readStream("/api/shares/add", { path: download.path })) {
-        if (is_done) downloads.refresh();
-      }
-    },
   });
 }
 

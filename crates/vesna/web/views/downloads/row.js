@@ -12,8 +12,9 @@ import {
   setButtonLabel,
 } from "../../lib/widgets.js";
 import { createCopyLinkButton, formatName } from "../file.js";
+import { openPreviewDialog } from "../library/preview.js";
 import { isPlayable, playFile } from "../player.js";
-import { confirmCancel, confirmDelete, confirmSharing, sendCommand } from "./commands.js";
+import { confirmCancel, confirmDelete, sendCommand } from "./commands.js";
 import { groupDownloads, isFinished } from "./list.js";
 
 /** @import { Download } from "../../lib/api.js" */
@@ -40,7 +41,7 @@ export function createDownloadRow(initial, toggleMembers) {
   const publisherText = createElement("span", {});
   const publisher = createElement("p", {}, createIcon("shield"), publisherText);
   const offer = createElement("span", {});
-  const keep = createButton("downloads.keep", () => confirmSharing(current), {
+  const keep = createButton("downloads.keep", () => openPreviewDialog(current.path ?? ""), {
     variant: "inline",
   });
   const expand = createButton("downloads.showFiles", toggleMembers, { variant: "inline" });

@@ -1,7 +1,7 @@
 // The shares and the user's collections, as the node has them.
 
 import { sendRequest } from "../../lib/api.js";
-import { Resource, status } from "../../lib/resources.js";
+import { Resource, downloads, status } from "../../lib/resources.js";
 
 /**
  * @typedef {"changed" | "disk_absent" | "data_disk_full" | "unreadable" | "too_large" |
@@ -49,5 +49,6 @@ export const library = new Resource(
 
 export function refreshLibrary() {
   library.refresh();
+  downloads.refresh();
   status.refresh();
 }
