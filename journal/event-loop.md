@@ -13,7 +13,8 @@ loop has to serve an HTTP API with streams, store changes before confirming them
 | The state behind a mutex that API threads take | A slow handler stalls the links, and a command still has to wake the loop. |
 | The loop inside tokio | The link layer decides when to wake, and must be able to ignore arrivals. It also makes a test's emulated socket depend on a runtime. |
 | An enum of commands | Every command is written three times: variant, method and match arm. |
-| Closures through a channel, with a waker | Chosen. A command is one line in `handle.rs`, and runs with the whole state and no lock. |
+| Closures over the whole state, through a channel with a waker | The first version. One line a command, but the state grew to 21 fields and 82 methods in nine files, which imported each other. |
+| An enum of components, each with a closure over that component | Chosen. A command is still one line, and can reach no other component. The few that concern several are variants of their own. |
 
 Replies and events use `flume`, whose channels can be awaited or blocked on and whose buffers grow on demand. A broadcast channel
 skips items for a slow reader, and a skipped `download_completed` leaves `vesna get` waiting for ever. So a reader that falls
@@ -26,7 +27,7 @@ snapshot. One write is in flight for each document, and changes made in the mean
 at once and only its reply waits, so a fetch does not wait for the disk either. The worker's thread exists only while it has work.
 
 The list of requests is rewritten whole, which is quadratic. With 500 requests made one at a time, that is 0.4 to 0.7 ms of the
-loop for each; the rest of their 2.7 to 9 ms is the flush. A log would not pay for its recovery code below the limit of 5,000.
+loop for each; the rest of their 2.7 to 9 ms is the flush. A batch costs one flush, so a log would not pay for its recovery code.
 
 ## No timers for housekeeping
 

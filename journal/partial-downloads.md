@@ -37,8 +37,23 @@ The plan was to rename without reading. But a partial file may lie on disk for d
 were damaged or deleted while the node runs. Verifying and flushing 400 MB takes 0.24 to 0.30 s, against 800 s to fetch it at
 4 Mbit/s. The tree is not computed again.
 
-A crash between the rename and the record of completion leaves a finished file and a download that starts over. A destination
-that already has the content therefore counts as success, instead of giving an error or `name (2)`.
+A crash between the rename and the record of completion left a finished file and a download that started over, and waited for
+ever if its holder had gone. Recovery now looks at the destination before the network. The same look finds the episodes that an
+earlier version of a collection has saved, so a marker file before each rename was not needed. It needs the name, so a name that
+only the source gave is stored before the rename, in one flush shared with other downloads.
+
+## File systems without sparse files or hard links
+
+The last chunk is fetched first, to prove the size. On exFAT in FUSE, on a loop device, with a file of 400 MB:
+
+| | After 3 s: length of the partial file; verified | Saving |
+| --- | --- | --- |
+| The last chunk at its offset; `RENAME_NOREPLACE`, or else a hard link | 400 MB; 0.16 MB | fails with `EPERM` |
+| The last chunk behind the tree's nodes; a check and a plain rename as the last resort | 21 MB; 5.4 MB | succeeds |
+
+That is one run of each, the first a release build and the second a debug build. Keeping the chunk in memory would lose it in a
+kill, and a third file would need its own encryption, migration and wiping. Reserving the final name with an empty file would
+make the plain rename safe against other programs, but shows a partial file under its name.
 
 ## Route keys are overwritten in place
 

@@ -44,7 +44,7 @@ export class DownloadsView {
   #filter = createInput({
     type: "search",
     ariaLabel: translate("downloads.filter"),
-    placeholder: translate("downloads.filter"),
+    placeholder: translate("downloads.filterPlaceholder"),
     oninput: () => this.#changeSelection(),
   });
   #order = createElement(

@@ -32,6 +32,7 @@ export const DOWNLOADS = {
     "All files of this collection will be deleted from this computer, with Vesna’s records of them. Nobody will be able to get them from you.",
   "downloads.missing": "The file was deleted, moved or changed. This entry will disappear soon.",
   "downloads.filter": "Filter by name",
+  "downloads.filterPlaceholder": "Filter",
   "downloads.noMatch": "No download has such a name.",
   "downloads.order": "Order",
   "downloads.order.time": "By time added",

@@ -33,6 +33,7 @@ export const DOWNLOADS = {
     "Все файлы подборки и сведения о них в Vesna будут удалены с этого компьютера. Получить их у вас будет нельзя.",
   "downloads.missing": "Файл удалён, перемещён или изменён. Эта строка скоро исчезнет.",
   "downloads.filter": "Отбор по названию",
+  "downloads.filterPlaceholder": "Отбор",
   "downloads.noMatch": "Загрузок с таким названием нет.",
   "downloads.order": "Порядок",
   "downloads.order.time": "По времени",

@@ -76,7 +76,7 @@ export function createDownloadRow(initial, toggleMembers) {
       publisher.className = download.publisher_name ? "publisher known" : "publisher muted";
       publisher.hidden = !publisherText.textContent;
       setText(offer, describeOffer(download));
-      keep.hidden = state !== "completed" || download.is_in_library;
+      keep.hidden = state !== "completed" || download.is_in_library || Boolean(download.member_of);
       expand.hidden = !collection;
       expand.ariaExpanded = String(Boolean(download.isExpanded));
       setButtonLabel(expand, download.isExpanded ? "downloads.hideFiles" : "downloads.showFiles");
