@@ -70,7 +70,8 @@ fn prepared_work_on_every_link_leaves_others_their_recall() {
             }
         }
         for index in 0..100 {
-            let node = if index % 2 == 0 {
+            // The user stays within its own allowance, which is scaled too.
+            let node = if index % 10 == 0 {
                 setup.user
             } else {
                 *setup.bystanders[1..].choose(rng).unwrap()
@@ -84,8 +85,18 @@ fn prepared_work_on_every_link_leaves_others_their_recall() {
 }
 
 #[test]
+fn repeated_page_query_hides_no_episode_of_a_series() {
+    check_series_under_page_queries(1);
+}
+
+#[test]
 #[ignore = "known fault: varied page queries empty the budget of every holder"]
-fn page_queries_for_a_common_word_hide_no_episode_of_a_series() {
+fn varied_page_queries_hide_no_episode_of_a_series() {
+    check_series_under_page_queries(63);
+}
+
+/// Sends 20 page queries a second for a common word, with `target_count` different targets.
+fn check_series_under_page_queries(target_count: u32) {
     check_positions(2, |rng, position| {
         let mut setup = Setup::new(rng, position, 30);
         let holders = setup.bystanders[1..10].iter().chain([&setup.user]);
@@ -101,9 +112,9 @@ fn page_queries_for_a_common_word_hide_no_episode_of_a_series() {
         }
         for index in 0..20 * 25 {
             let mut query = build_page_query(rng, "radio", 256);
-            // Repeating the term in other slots gives 63 targets with the same matches.
+            // Repeating the term in other slots gives further targets with the same matches.
             let slots = query.body.target.0.as_chunks_mut::<4>().0;
-            let (term, mask) = (slots[0], index % 63 + 1);
+            let (term, mask) = (slots[0], index % target_count + 1);
             (0..6).for_each(|slot| slots[slot] = if mask >> slot & 1 == 1 { term } else { [0; 4] });
             query.body.add_work(MAX_ID / 2, u32::MAX);
             setup.offer_to_target(START_S + f64::from(index) / 20.0, &query);
