@@ -52,6 +52,7 @@ impl Date {
 
 /// Recognizes a date at the start of `tokens`.
 pub(super) fn match_date(tokens: &[Token<'_>]) -> Option<DateMatch> {
+    tokens.iter().take(2).find(|token| token.kind == TokenKind::Number)?;
     match_full_date(tokens).or_else(|| {
         // In `01.09.01.1987`, the first number is a track's.
         let is_before_date = tokens.get(1..).and_then(match_full_date).is_some();

@@ -67,6 +67,16 @@ const DECLENSIONS: &[Declension] = &[
     Declension { stem_endings: &["ов", "ів", "ін"], endings: "- а у им" },
 ];
 
+/// Frequent words and names whose stem changes too much for a declension, or for one term.
+const IRREGULAR_WORDS: [&[&str]; 6] = [
+    &["день", "дня", "дню", "днем", "дне", "дни", "дней", "днях"],
+    &["время", "времени", "временем", "времена", "времен"],
+    &["имя", "имени", "именем", "имена", "имен"],
+    &["мать", "матери", "матерью", "матерей"],
+    &["любовь", "любви", "любовью"],
+    &["лев", "льва", "льву", "львом", "льве"],
+];
+
 const MIN_STEM_LETTER_COUNT: usize = 2;
 
 /// Returns `word`, which is lower-case Cyrillic, and whatever may be another form of it.
@@ -90,6 +100,12 @@ pub(super) fn list_forms(word: &str) -> Vec<String> {
     forms.sort_unstable();
     forms.dedup();
     forms
+}
+
+/// Returns all forms of `word` if it is irregular, or else none.
+pub(super) fn list_irregular_forms(word: &str) -> impl Iterator<Item = String> {
+    let forms = IRREGULAR_WORDS.into_iter().find(|forms| forms.contains(&word));
+    forms.unwrap_or_default().iter().map(|&form| form.to_owned())
 }
 
 /// Returns the forms of Ukrainian `word` whose stem differs too much to have the same term.

@@ -8,7 +8,8 @@ use unicode_normalization::UnicodeNormalization;
 use super::tokens::APOSTROPHES;
 
 /// What Ukrainian and Belarusian have, after normalization, and Russian lacks.
-const UKRAINIAN_MARKERS: [&str; 8] = ["і", "І", "є", "Є", "ґ", "Ґ", "ський", "ського"];
+const UKRAINIAN_LETTERS: [char; 6] = ['і', 'І', 'є', 'Є', 'ґ', 'Ґ'];
+const UKRAINIAN_ENDINGS: [&str; 2] = ["ський", "ського"];
 
 /// Letters of Russian that Ukrainian lacks.
 pub(super) const RUSSIAN_ONLY_LETTERS: [char; 3] = ['ъ', 'ы', 'э'];
@@ -75,7 +76,7 @@ impl Romanization {
 }
 
 pub(super) fn is_ukrainian_text(text: &str) -> bool {
-    UKRAINIAN_MARKERS.iter().any(|marker| text.contains(marker))
+    text.contains(UKRAINIAN_LETTERS) || UKRAINIAN_ENDINGS.iter().any(|ending| text.contains(ending))
 }
 
 pub(super) fn is_cyrillic(character: char) -> bool {
@@ -84,6 +85,10 @@ pub(super) fn is_cyrillic(character: char) -> bool {
 
 /// Puts lower-case `word` into one script, if its letters of the other script have look-alikes.
 pub(super) fn replace_homoglyphs(word: String) -> String {
+    // A Cyrillic keyboard gives Roman numerals such as `ХХ` and `ІІ`.
+    if word.chars().all(|letter| "хіivx".contains(letter)) && word.chars().count() > 1 {
+        return word.replace('х', "x").replace('і', "i");
+    }
     let latin_count = word.bytes().filter(u8::is_ascii_lowercase).count();
     let cyrillic_count = word.chars().filter(|&character| is_cyrillic(character)).count();
     if latin_count == 0 || cyrillic_count == 0 {

@@ -97,6 +97,9 @@ fn inflected_forms_match_each_other() {
         "песня песни песен",
         "эхо эха эхом",
         "Анна Анны Анной",
+        "Лев Льва Львом",
+        "день дня днём",
+        "Солженицын Солженицына Солженицина",
         "Kowalski Kowalskiego Kowalskim",
         "Havel Havla Havlem",
     ] {
@@ -239,6 +242,7 @@ fn abbreviations_and_letters_of_the_other_script_match() {
             ("Сахаров", "\u{43}\u{61}харов"),
             ("\u{421}hopin", "Chopin"),
             ("Ки\u{69}в", "Київ"),
+            ("\u{425}\u{425} съезд, том \u{406}\u{406}", "XX съезд, том 2"),
         ],
     );
     assert_matches(false, &[("А.Д. Сахаров", "ад"), ("Д.Д.Т. Осень", "Д.Т.П. осень")]);

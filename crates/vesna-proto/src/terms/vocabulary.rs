@@ -40,7 +40,7 @@ const LABELS: [&str; 13] = [
 ];
 
 /// The ordinal numbers from 1, as they follow or precede a label.
-const ORDINALS: [&str; 10] = [
+const ORDINALS: [&str; 20] = [
     "первый перший перша first one",
     "второй другий друга second two",
     "третий третья третьей третій третя third three",
@@ -51,6 +51,16 @@ const ORDINALS: [&str; 10] = [
     "восьмой восьмий восьма eighth eight",
     "девятый девятий девята ninth nine",
     "десятый десятий десята tenth ten",
+    "одиннадцатый",
+    "двенадцатый",
+    "тринадцатый",
+    "четырнадцатый",
+    "пятнадцатый",
+    "шестнадцатый",
+    "семнадцатый",
+    "восемнадцатый",
+    "девятнадцатый",
+    "двадцатый",
 ];
 
 const ROMAN_UNITS: [&str; 10] = ["", "i", "ii", "iii", "iv", "v", "vi", "vii", "viii", "ix"];
@@ -62,7 +72,7 @@ const YEAR_WORDS: &str = "год г гг р рр рік року році рок
 const ORDINAL_SUFFIXES: &str = "й я е х м ю ый ий ой ая ое ые го ого st nd rd th";
 
 /// Words that a query drops unless it has no others. They vary with the case that they govern.
-const STOP_WORDS: &str = "в во для з за и из к на о об от по с со у s";
+const STOP_WORDS: &str = "в во для з за и из к на о об от по про с со у і від s";
 
 /// A kind of part, such as a chapter or an episode.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -115,7 +125,7 @@ pub(super) fn find_label(word: &Word) -> Option<Label> {
     TABLE.find(word).map(Label)
 }
 
-/// Returns the value of an ordinal number up to 10, or of a Roman numeral up to 39.
+/// Returns the value of an ordinal number up to 20, or of a Roman numeral up to 39.
 pub(super) fn find_number(word: &Word) -> Option<u32> {
     static TABLE: LazyLock<Table> = LazyLock::new(|| Table::new(&ORDINALS));
     let units = word.text.trim_start_matches('x');

@@ -2,7 +2,7 @@
 
 use std::iter;
 
-use super::inflection::{list_forms, list_ukrainian_alternations};
+use super::inflection::{list_forms, list_irregular_forms, list_ukrainian_alternations};
 use super::query::Rank;
 use super::spelling::{
     RUSSIAN_ONLY_LETTERS, Romanization, fold_spelling, is_cyrillic, is_ukrainian_text,
@@ -59,7 +59,8 @@ impl Word {
         }
         let singular = strip_genitive_plural(&self.text).filter(|_| !self.is_capitalized);
         let mut keys = Vec::new();
-        for form in self.iter_stem_variants().chain(singular.map(str::to_owned)) {
+        let other_forms = list_irregular_forms(&self.text).chain(singular.map(str::to_owned));
+        for form in self.iter_stem_variants().chain(other_forms) {
             keys.extend(self.iter_romanizations(&form).map(|spelling| derive_key(&form, spelling)));
         }
         keys
@@ -98,7 +99,8 @@ impl Word {
             && (self.is_capitalized || other.count_letters() >= MIN_LOOSE_LETTER_COUNT);
         let other_sound = fold_word(&other.text, Romanization::Standard);
         self.iter_forms().any(|form| {
-            form == other.text
+            // `Солженицын` is often spelled with `ци`.
+            form.replace("цы", "ци") == other.text.replace("цы", "ци")
                 || (is_loose && fold_word(&form, Romanization::Standard) == other_sound)
         })
     }
@@ -113,7 +115,9 @@ impl Word {
     }
 
     fn iter_forms(&self) -> impl Iterator<Item = String> {
-        self.iter_stem_variants().flat_map(|word| list_forms(&word))
+        self.iter_stem_variants()
+            .flat_map(|word| list_forms(&word))
+            .chain(list_irregular_forms(&self.text))
     }
 
     /// Returns the word, and its forms that have other terms.
