@@ -39,6 +39,8 @@ For a romanized word, the Cyrillic side's forms are romanized and compared witho
 | Ukrainian nouns found: lemma as the query; as the name | 93.2%; 84.8% | 93.2%; 86.9% |
 | Ukrainian adjectives found | 99.4% | 97.0% |
 | English words that find another | 17.8% | 13.1% |
+| Terms of a name of six words, a date and a part | 15.2 | 15.7 |
+| Time to parse that name as a file and as a query (debug build, loaded machine, two runs) | 79, 93 µs | 161, 137 µs |
 
 The first declension table knew Ukrainian adjectives only in `-ський`, and found 80.3% of them from an inflected query. The terms
 now reach 96.4% of Ukrainian nouns, and the judgement rejects 3.2 points of that again. English stays poor, because Latin text may

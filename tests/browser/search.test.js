@@ -96,3 +96,26 @@ test("an empty list names the word to correct, and differs from being offline", 
   await clickButton(page, "Try “Интервью” instead of “интрвью”");
   await findRow(page, "Интервью с Сахаровым").waitFor();
 });
+
+test("a known publisher's collection is marked and first, and a forgery is not", async () => {
+  for (const node of [vera, boris]) {
+    await mkdir(join(await node.writeFiles({}), "Мемуары"));
+    const directory = await node.writeFiles({ "Мемуары/1.mp3": node.homeDirectory });
+    await node.runCommand("share", "add", "--all-files", directory);
+    await node.runCommand("collection", "create", join(directory, "Мемуары"), "--sign");
+  }
+  await anna.runCommand("publisher", "add", "Архив", await vera.runCommand("publisher", "key"));
+  const page = await openPage(anna);
+  await submitSearch(page, "мемуары");
+  await page.getByText("4 recordings found", { exact: true }).waitFor();
+  const [original, forgery] = await page.locator(".row").allInnerTexts();
+  assert.match(original, /^Verified publisher: Архив\s+Мемуары.*collection of 1 file/s);
+  assert.match(forgery, /^Мемуары.*publisher unknown to you/s);
+  await checkLayout(page, "search-publishers");
+
+  const lines = (await anna.runCommand("search", "мемуары")).split("\n");
+  assert.equal(
+    lines.filter((line) => /^\w{64} {2}verified .*signed by Архив/.test(line)).length,
+    1,
+  );
+});

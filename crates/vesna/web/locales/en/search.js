@@ -22,8 +22,7 @@ export const SEARCH = {
   "search.offline": "No entry friend is online, so the search has not left this computer.",
   "search.incomplete": "This list is incomplete. Add a word to narrow the search.",
   "search.continue": "Find more",
-  "search.claims":
-    "Names, sizes and source counts are what strangers say. A download is checked against the link to it, not against its name.",
+  "search.claims": "Names, sizes and source counts come from strangers, and may be false.",
   "search.replace": "Try “{replacement}” instead of “{word}”",
   "search.drop": "Try without “{word}”",
   "search.order.match": "Best match",
