@@ -18,6 +18,8 @@ pub(crate) struct Context {
     pub(crate) outer_tls: OuterTls,
     /// The SOCKS5 proxy for all dials. With one, UDP is not used.
     pub(crate) proxy: Option<SocketAddr>,
+    /// Whether traffic is scarce, so that offline friends are dialed rarely.
+    pub(crate) is_metered: bool,
     /// The wire versions that this node speaks.
     pub(crate) versions: RangeInclusive<u8>,
     /// Tells this process from others with the same identity.

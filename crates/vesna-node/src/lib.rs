@@ -51,7 +51,7 @@ pub use searches::{
 pub use status::{PortMapping, Status, TrafficSample};
 pub use vesna_downloads::{
     CollectionSummary, Download, DownloadFailure, DownloadState, FailureCause, Label, Membership,
-    NewRequest, Removal, StoredRequests,
+    NewRequest, Removal, SavedFile, StoredRequests,
 };
 pub use vesna_link::Transport;
 pub use vesna_proto::terms::Rank;

@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use vesna_node::StoredRequests;
+use vesna_node::SavedFile;
 
 use crate::api::{ENDPOINT_FILE_NAMES, LOCK_FILE_NAME};
 use crate::cli::web::REDIRECT_FILE_NAME;
@@ -30,10 +30,10 @@ pub(crate) fn remove_empty_directories(data_directory: &Path) {
     let _ = fs::remove_dir(data_directory);
 }
 
-/// Deletes the files that `requests` have saved, and returns their number.
-pub(crate) fn delete_downloads(requests: &StoredRequests) -> Result<u64> {
+/// Deletes `files`, and returns their number.
+pub(crate) fn delete_downloads(files: &[SavedFile]) -> Result<u64> {
     // A failure does not spare the other files.
-    let results: Vec<_> = requests.iter_saved_files().map(vesna_store::delete_saved_file).collect();
+    let results: Vec<_> = files.iter().map(vesna_store::delete_saved_file).collect();
     Ok(results.into_iter().try_fold(0, |count, result| result.map(|()| count + 1))?)
 }
 

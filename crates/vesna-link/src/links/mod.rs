@@ -71,6 +71,7 @@ impl Links {
             uplink: Uplink::new(now),
             stats: Stats::default(),
             closed_sessions: Vec::new(),
+            is_metered: false,
             is_topology_changed: false,
             last_bulk_time: None,
             clock: (now, unix_time),
@@ -172,6 +173,12 @@ impl Links {
     pub fn set_mapped_address(&mut self, address: Option<SocketAddr>) {
         self.context.is_topology_changed |= address != self.mapped_address;
         self.mapped_address = address;
+    }
+
+    /// Sets whether friends that have long been offline are dialed every 5 minutes instead of every
+    /// 20 s. Behind a NAT, this node then notices their return up to 5 minutes later.
+    pub fn set_metered(&mut self, is_metered: bool) {
+        self.context.is_metered = is_metered;
     }
 
     /// Sets the friends whose report of this node's IPv4 address needs no confirmation. Such a

@@ -97,7 +97,7 @@ impl Peer {
             if self.get_dial_time(transport, context).is_none_or(|time| now < time) {
                 continue;
             }
-            self.schedule.record_dial(now, transport);
+            self.schedule.record_dial(now, transport, context.is_metered);
             let carrier = match transport {
                 Transport::Udp => self.create_udp_carrier(context),
                 Transport::Tcp => self.create_tcp_carrier(now, socket, context),

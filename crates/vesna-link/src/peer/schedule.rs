@@ -19,6 +19,10 @@ const EAGER_PERIOD: Duration = Duration::from_secs(8);
 const BACKOFF_DIVISOR: u32 = 10;
 const MAX_BACKOFF: Duration = Duration::from_secs(18);
 
+/// The maximum on a metered line. A friend that returns keeps its own NAT open for that long, so
+/// the next dial gets through. See `journal/metered-lines.md`.
+const MAX_METERED_BACKOFF: Duration = Duration::from_secs(280);
+
 /// The same for the UDP dials of a link that runs on TCP.
 const RETURN_BACKOFF_DIVISOR: u32 = 2;
 const MAX_RETURN_BACKOFF: Duration = Duration::from_secs(600);
@@ -80,9 +84,10 @@ impl DialSchedule {
         self.eager_end_time = now + EAGER_PERIOD;
     }
 
-    pub(super) fn record_dial(&mut self, now: Instant, transport: Transport) {
+    pub(super) fn record_dial(&mut self, now: Instant, transport: Transport, is_metered: bool) {
         let elapsed = now - self.change_time;
         let backoff = match self.transport {
+            None if is_metered => (elapsed / BACKOFF_DIVISOR).min(MAX_METERED_BACKOFF),
             None => (elapsed / BACKOFF_DIVISOR).min(MAX_BACKOFF),
             Some(_) => (elapsed / RETURN_BACKOFF_DIVISOR).min(MAX_RETURN_BACKOFF),
         };

@@ -3,6 +3,7 @@
 
 mod connections;
 mod invites;
+mod metered;
 mod nat;
 mod network;
 mod rates;

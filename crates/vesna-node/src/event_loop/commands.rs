@@ -74,6 +74,7 @@ impl EventLoop {
         context.protocol.storage_mut().set_download_directory(&config.download_directory);
         self.reachability.set_port_mapping_enabled(config.port_mapping);
         self.reachability.refresh_local_addresses(context, &self.friends);
+        context.links.set_metered(!config.relay || config.monthly_quota_bytes > 0);
         self.quota.set_quota(config.monthly_quota_bytes);
         self.config = config;
         self.apply_quota();

@@ -12,9 +12,11 @@ use crate::error::downloads::DownloadCommandError;
 use crate::{ContentReader, Download, Error, Handle, NewRequest, Removal, Reply};
 
 impl Handle {
-    /// Returns the list of downloads as it is stored, which names every saved file.
-    pub fn get_stored_requests(&self) -> Reply<crate::StoredRequests> {
-        self.call(Command::Downloads, |downloads, _| Ok(downloads.to_stored()))
+    /// Returns the files that downloads have saved.
+    pub fn list_saved_files(&self) -> Reply<Vec<crate::SavedFile>> {
+        self.call(Command::Downloads, |downloads, _| {
+            Ok(downloads.to_stored().iter_saved_files().cloned().collect())
+        })
     }
 
     /// Requests the file with `hash`: see [`Self::start_downloads`].

@@ -2,16 +2,19 @@
 
 use vesna_node::{Config, ConnectionProblem, DownloadState, QuotaState};
 
-use crate::harness::{TestNode, connect, start_pair, wait_until};
+use crate::harness::{TestNode, connect, wait_until};
 
 #[test]
 fn quota_disconnects_the_node_across_restarts_until_it_is_raised() {
-    let (anna, mut boris) = start_pair();
+    // Boris stops relaying at half of the quota, so the source needs another entry.
+    let [anna, mut boris, vera] = [(); 3].map(|()| TestNode::start());
+    connect((&vera, "Vera"), (&anna, "Anna"));
+    connect((&vera, "Vera"), (&boris, "Boris"));
     let (hash, _) = anna.share_file("interview.mp3", 8_000_000);
     boris.config.monthly_quota_bytes = 2_000_000;
     boris.set_config(boris.config.clone()).wait().unwrap();
     let id = boris.start_download(hash, None).wait().unwrap().id;
-    wait_until(|| boris.get_friend("Anna").problem == Some(ConnectionProblem::OverQuota));
+    wait_until(|| boris.get_friend("Vera").problem == Some(ConnectionProblem::OverQuota));
     let month_bytes = boris.get_status().wait().unwrap().month_bytes;
     assert!((2_000_000..8_000_000).contains(&month_bytes), "{month_bytes}");
 

@@ -34,19 +34,27 @@ pub(super) struct Announcer<S> {
 }
 
 impl<S: Status> Announcer<S> {
-    pub(super) fn update(&mut self, now: Time, status: S, links: impl Iterator<Item = LinkId>) {
+    /// Tells the links from `list_links` of `status`, if it has changed enough.
+    pub(super) fn update(
+        &mut self,
+        now: Time,
+        status: S,
+        list_links: impl FnOnce() -> Vec<LinkId>,
+    ) {
         if status.is_urgent(&self.status)
             || status.get_unix_time().abs_diff(self.clock.read(now)) > MAX_CLOCK_ERROR_S
             || (now - self.changed_at >= MIN_INTERVAL && status.has_drifted(&self.status))
         {
             (self.status, self.changed_at) = (status, now);
             self.clock = WallClock::new(now, status.get_unix_time());
-            self.pending_links = links.collect();
+            list_links().into_iter().for_each(|link| self.add_link(link));
         }
     }
 
     pub(super) fn add_link(&mut self, link: LinkId) {
-        self.pending_links.push_back(link);
+        if !self.pending_links.contains(&link) {
+            self.pending_links.push_back(link);
+        }
     }
 
     pub(super) fn remove_link(&mut self, link: LinkId) {
@@ -78,13 +86,19 @@ impl Status for RelayStatus {
     }
 }
 
+impl EntryStatus {
+    pub(super) fn has_other_uplink(&self, sent: &Self) -> bool {
+        differs(self.uplink_kbit, sent.uplink_kbit, 1)
+    }
+}
+
 impl Status for EntryStatus {
     fn get_unix_time(&self) -> u64 {
         self.unix_s
     }
 
     fn is_urgent(&self, sent: &Self) -> bool {
-        self.max_id != sent.max_id || differs(self.uplink_kbit, sent.uplink_kbit, 1)
+        self.max_id != sent.max_id || self.has_other_uplink(sent)
     }
 
     fn has_drifted(&self, sent: &Self) -> bool {

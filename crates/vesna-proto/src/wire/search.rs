@@ -80,8 +80,12 @@ impl RelayStatus {
     /// The `sample_bits` of a node that relays nothing, not even beacons.
     pub const NO_SAMPLE: u8 = u8::MAX;
 
-    pub(crate) fn accepts(&self, id: QueryId, scope: Scope) -> bool {
+    pub(crate) fn is_relaying(&self) -> bool {
         self.sample_bits != Self::NO_SAMPLE
+    }
+
+    pub(crate) fn accepts(&self, id: QueryId, scope: Scope) -> bool {
+        self.is_relaying()
             && (scope == Scope::BEACON || id.trailing_zeros() >= self.sample_bits.into())
     }
 }

@@ -4,7 +4,7 @@
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use vesna_node::Node;
+use vesna_node::{Node, SavedFile};
 use zeroize::Zeroizing;
 
 use super::error::ApiError;
@@ -30,6 +30,11 @@ pub struct Backup {
     pub content: Vec<u8>,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct SavedFileList {
+    pub files: Vec<SavedFile>,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct WipeRequest {
@@ -40,7 +45,7 @@ pub(super) fn build_router() -> AppRouter {
     Router::new()
         .route("/api/passphrase", get(get_passphrase_state).post(set_passphrase))
         .route("/api/backup", post(export_backup))
-        .route("/api/wipe", post(wipe_node))
+        .route("/api/wipe", get(list_saved_files).post(wipe_node))
 }
 
 async fn get_passphrase_state(app: App) -> Json<PassphraseState> {
@@ -81,14 +86,18 @@ async fn export_backup(app: App, Input(request): Input<PassphraseRequest>) -> Js
     .await
 }
 
+async fn list_saved_files(app: App) -> JsonResult<SavedFileList> {
+    Ok(Json(SavedFileList { files: app.node.list_saved_files().await? }))
+}
+
 async fn wipe_node(app: App, Input(request): Input<WipeRequest>) -> JsonResult<()> {
     run_to_completion(move || {
         let directory = app.data_directory.blocking_lock();
         // The rest of the wipe tries again, and reports a failure.
         let _ = vesna_store::destroy_keys(&directory);
-        let requests = app.node.get_stored_requests().wait();
+        let files = app.node.list_saved_files().wait();
         app.node.shut_down().wait()?;
-        let delete_downloads = || wipe::delete_downloads(&requests?).map(drop);
+        let delete_downloads = || wipe::delete_downloads(&files?).map(drop);
         request
             .delete_downloads
             .then(delete_downloads)

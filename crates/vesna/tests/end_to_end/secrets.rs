@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::process::{Command, Stdio};
 
 use crate::harness::{TestNode, send_signal, start_line, wait_until};
 use crate::upgrade::Fixture;
@@ -37,7 +38,7 @@ fn wipe_kills_a_node_that_does_not_respond() {
     node.init(&FIRST_PASSPHRASE);
     // The node blocks in opening a pipe that has no writer.
     let pipe_path = node.resolve_path("pipe");
-    assert!(std::process::Command::new("mkfifo").arg(pipe_path).status().unwrap().success());
+    assert!(Command::new("mkfifo").arg(pipe_path).status().unwrap().success());
     node.run(&["--passphrase-file", "pipe"]);
     node.expect_success(&["wipe", "--yes"]);
     node.wait_for_exit();
@@ -46,8 +47,8 @@ fn wipe_kills_a_node_that_does_not_respond() {
 
 #[test]
 fn wipe_deletes_the_downloads_only_if_asked() {
-    let mut fixture = Fixture::extract();
-    fixture.run();
+    let fixture = Fixture::extract();
+    // The node is stopped, so its list of downloads is decrypted after the keys are destroyed.
     let options = ["wipe", "--yes", "--downloads", "--passphrase-file", "../passphrase.txt"];
     fixture.encrypted.expect_success(&options);
     assert!(!fixture.encrypted.resolve_path("data").exists());
@@ -132,4 +133,33 @@ fn browser_gets_its_login_code_through_a_private_file() {
     assert_eq!(read_arguments().trim_end(), path.to_str().unwrap());
     assert_eq!(path.metadata().unwrap().mode() & 0o077, 0);
     assert!(fs::read_to_string(path).unwrap().contains("/#login="));
+}
+
+/// Runs `arguments` in a pseudo-terminal in which `input` is typed, and returns what it shows.
+#[cfg(target_os = "linux")]
+fn run_in_terminal(node: &TestNode, arguments: &str, input: &str) -> String {
+    let mut command = Command::new("script");
+    command.args(["-qec", &format!("\"$VESNA\" --data-dir data {arguments}"), "/dev/null"]);
+    command.env("VESNA", env!("CARGO_BIN_EXE_vesna")).current_dir(node.resolve_path(""));
+    let mut process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    std::io::Write::write_all(process.stdin.as_mut().unwrap(), input.as_bytes()).unwrap();
+    let output = process.wait_with_output().unwrap();
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert!(output.status.success(), "{arguments}: {text}");
+    text
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn codes_queries_and_hashes_can_be_typed_at_a_prompt() {
+    let [source, node] = [(); 2].map(|()| TestNode::start());
+    let hash = source.share_file("interview.mp3", b"abc");
+    let code = source.expect_success(&["friend", "invite", "Boris"]);
+    let (head, tail) = code.split_at(40);
+    run_in_terminal(&node, "friend accept Anna", &format!("{head}\n{tail}\n"));
+    node.wait_for_friends();
+    assert!(run_in_terminal(&node, "friend verify anna", "y\n").contains("Anna is verified"));
+    assert!(run_in_terminal(&node, "search", "interview\n").contains(&hash));
+    assert!(run_in_terminal(&node, "get", &format!("{hash}\n")).contains("interview.mp3"));
+    assert!(run_in_terminal(&node, "wipe", "y\ny\n").contains("deleted 1 download"));
 }
