@@ -171,7 +171,7 @@ impl Path {
         }
     }
 
-    pub(super) fn restart_probes(&mut self) {
+    pub(crate) fn restart_probes(&mut self) {
         self.remaining_probe_count = MAX_PROBE_COUNT;
     }
 

@@ -178,10 +178,7 @@ impl Peer {
                     connection.observed_address = Some(observed);
                     advertised = Some(own);
                 }
-                Signal::ProbeReport(report) => {
-                    let delays = &connection.session.delays;
-                    connection.path.handle_probe_report(report, delays, &mut context.uplink);
-                }
+                Signal::ProbeReport(report) => connection.handle_probe_report(report, context),
                 Signal::RateLimit(rate) => connection.path.set_friend_limit(rate),
             }
         }

@@ -65,6 +65,14 @@ impl Carrier {
         }
     }
 
+    /// Returns whether a burst would leave at the rate of the line.
+    pub(crate) fn is_probe_ready(&self) -> bool {
+        match self {
+            Self::Udp(_) => true,
+            Self::Tcp(group) => group.is_complete_and_writable(),
+        }
+    }
+
     pub(crate) fn is_closed(&self) -> bool {
         matches!(self, Self::Tcp(group) if group.is_closed())
     }

@@ -110,6 +110,7 @@ fn udp_that_is_dropped_after_each_handshake_is_tried_less_and_less() {
 fn bulk_has_its_own_connections_while_it_moves() {
     for sender in 0..2 {
         let (mut network, ends) = connect_pair(5, &BOTH_WAYS);
+        network.run_for(25.0);
         assert_eq!(list_open_connections(&network).len(), 1);
         network.get_friend(ends[sender]).bulk_count = 300;
         network.run_for(15.0);
@@ -119,8 +120,9 @@ fn bulk_has_its_own_connections_while_it_moves() {
         };
         let byte_counts: Vec<_> =
             list_open_connections(&network).into_iter().map(count_bytes).collect();
-        assert_eq!(byte_counts.len(), 6);
-        assert!(byte_counts[1..].iter().all(|&count| count > 40 * 17_000), "{byte_counts:?}");
+        assert_eq!(byte_counts.len(), 13);
+        assert!(byte_counts[1..].iter().all(|&count| count > byte_counts[0]), "{byte_counts:?}");
+        assert!(byte_counts[0] < 20 * 17_000, "{byte_counts:?}");
         network.run_for(25.0);
         assert_eq!(list_open_connections(&network).len(), 1);
         assert_transport(&mut network, ends, Tcp, 1);
@@ -129,7 +131,7 @@ fn bulk_has_its_own_connections_while_it_moves() {
 
 #[test]
 fn stalled_bulk_connections_delay_no_search_and_lose_no_message() {
-    for stalled_count in [1, 5] {
+    for stalled_count in [1, 12] {
         let (mut network, ends) = connect_pair(6, &BOTH_WAYS);
         let sender = list_open_connections(&network)[0].dialer;
         network.nodes[sender].search_len = 450;

@@ -18,7 +18,7 @@ use super::quic::framing::get_stream_index;
 use super::quic::migration::Migration;
 use super::quic::session::Session;
 use super::signal::Signal;
-use crate::congestion::capacity_probe::ProbeReceiver;
+use crate::congestion::capacity_probe::{ProbeReceiver, ProbeReport};
 use crate::congestion::delay::{Stamp, Trailer};
 use crate::congestion::path::{Feedback, Path};
 use crate::context::Context;
@@ -27,6 +27,10 @@ use crate::io::socket::Socket;
 
 /// QUIC's timers run this much late, because a busy friend reads its socket only once a tick.
 const TIMER_LAG: Duration = Duration::from_millis(50);
+
+/// TCP's slow start and its retransmissions lower a probe's result, so the first measurement is
+/// repeated, and the best result counts.
+const TCP_PROBE_REPEAT_COUNT: u8 = 3;
 
 pub(crate) struct Connection {
     pub(crate) link: LinkId,
@@ -46,8 +50,9 @@ pub(crate) struct Connection {
     unacked_len: usize,
     has_input: bool,
     liveness: Liveness,
-    /// When bulk last moved on this link, in either direction.
-    last_bulk_time: Option<Instant>,
+    /// When the link came up, or bulk last moved on it in either direction.
+    last_bulk_time: Instant,
+    repeated_probe_count: u8,
     last_send_time: Instant,
     /// When the last packet without bulk left, and whether bulk has left since.
     last_priority_time: Instant,
@@ -74,7 +79,8 @@ impl Connection {
             unacked_len: 0,
             has_input: true,
             liveness: Liveness::new(now),
-            last_bulk_time: None,
+            last_bulk_time: now,
+            repeated_probe_count: 0,
             last_send_time: now,
             last_priority_time: now,
             is_sample_needed: false,
@@ -205,6 +211,17 @@ impl Connection {
             .fold(self.liveness.get_timeout(), Instant::min)
     }
 
+    pub(crate) fn handle_probe_report(&mut self, report: ProbeReport, context: &mut Context) {
+        self.path.handle_probe_report(report, &self.session.delays, &mut context.uplink);
+        if self.get_transport() == Transport::Tcp
+            && !self.path.is_probe_pending()
+            && self.repeated_probe_count < TCP_PROBE_REPEAT_COUNT
+        {
+            self.repeated_probe_count += 1;
+            self.path.restart_probes();
+        }
+    }
+
     /// Returns whether the link has carried a message lately.
     pub(crate) fn is_active(&self, now: Instant) -> bool {
         self.liveness.is_active(now)
@@ -260,7 +277,7 @@ impl Connection {
                 self.liveness.record_message(now);
             }
             if lane == Lane::Bulk && read_len > 0 {
-                (self.last_bulk_time, context.last_bulk_time) = (Some(now), Some(now));
+                (self.last_bulk_time, context.last_bulk_time) = (now, Some(now));
             }
         }
         Ok(())

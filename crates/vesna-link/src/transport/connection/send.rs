@@ -23,6 +23,9 @@ const PACKET_OVERHEAD: usize = 28;
 /// Room in a batch for an ACK frame and the other streams' frame headers.
 const BATCH_OVERHEAD: usize = 24;
 
+/// A small send quota is exceeded by at most one UDP packet.
+const MAX_FILL_LEN: usize = 1452;
+
 /// Keeps an iteration's data in the processor's cache, and other links' waits short. A link that
 /// reaches it gets another iteration at once.
 pub(crate) const MAX_SEND_QUOTA: usize = 256 << 10;
@@ -67,7 +70,7 @@ impl Connection {
             Some(index) => self.session.streams.push(index, &message),
             None => {
                 self.session.streams.push_bulk(message);
-                self.last_bulk_time = Some(now);
+                self.last_bulk_time = now;
             }
         }
     }
@@ -140,8 +143,9 @@ impl Connection {
         let total_len = written_len + send_quota + BATCH_OVERHEAD;
         let packet_count = total_len.div_ceil(payload_len);
         if send_quota > 0 && is_backlog_granted {
-            // Fills the last packet.
-            written_len += self.session.write_bulk(packet_count * payload_len - total_len);
+            // Fills the last packet, but not a long one of TCP on a slow line.
+            let fill_len = packet_count * payload_len - total_len;
+            written_len += self.session.write_bulk(fill_len.min(send_quota.max(MAX_FILL_LEN)));
         }
 
         let sent_bytes = self.session.sent_bytes;
@@ -164,7 +168,10 @@ impl Connection {
     /// Returns whether this link has a measurement to complete, and may send a probe for it.
     pub(crate) fn is_probe_pending(&self, now: Instant) -> bool {
         // The first signal shows that the friend is listening, and comes with its limit.
-        self.path.is_probe_pending() && self.observed_address.is_some() && self.is_active(now)
+        self.path.is_probe_pending()
+            && self.session.carrier.is_probe_ready()
+            && self.observed_address.is_some()
+            && self.is_active(now)
     }
 
     pub(crate) fn send_probe(

@@ -25,7 +25,7 @@ const TARGET_MTUS: RangeInclusive<u16> = 1350..=(1452 - MASK_OVERHEAD) as u16;
 
 /// The QUIC packet length on TCP. quinn drops a packet that 128 later ones have overtaken, so
 /// longer packets let one TCP connection fall further behind the others.
-pub(crate) const TCP_MTUS: RangeInclusive<u16> = 3600..=4800;
+pub(crate) const TCP_MTUS: RangeInclusive<u16> = 7600..=9600;
 
 const PROBE_LENS: RangeInclusive<usize> = 1000..=MAX_SEALED_LEN;
 

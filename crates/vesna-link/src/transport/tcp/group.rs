@@ -12,8 +12,9 @@ use super::tls::OuterTls;
 use crate::io::socket::Socket;
 use crate::transport::carrier::Class;
 
-/// As many as a browser opens to one host.
-const MAX_STREAM_COUNT: usize = 6;
+/// With CUBIC, one connection carries under 3 Mbit/s at 0.5% loss and a round trip of 50 ms. See
+/// `journal/tcp-transport.md`.
+const MAX_STREAM_COUNT: usize = 13;
 
 /// The further connections close this long after the last bulk, before a NAT could forget them.
 const BULK_STREAM_LINGER: Duration = Duration::from_secs(20);
@@ -75,7 +76,7 @@ impl StreamGroup {
     pub(crate) fn adjust_streams(
         &mut self,
         now: Instant,
-        last_bulk_time: Option<Instant>,
+        last_bulk_time: Instant,
         tls: &OuterTls,
         socket: &mut dyn Socket,
     ) {
@@ -84,7 +85,7 @@ impl StreamGroup {
         if matches!(route, Route::Accepted(_)) {
             return;
         }
-        if last_bulk_time.is_none_or(|time| now >= time + BULK_STREAM_LINGER) {
+        if now >= last_bulk_time + BULK_STREAM_LINGER {
             self.streams.truncate(1);
         } else if missing_count > 0
             && self.last_dial_time.is_none_or(|time| now >= time + REDIAL_INTERVAL)
@@ -136,6 +137,11 @@ impl StreamGroup {
 
     pub(crate) fn is_bulk_ready(&self) -> bool {
         self.streams[self.select_bulk_stream()].is_writable()
+    }
+
+    pub(crate) fn is_complete_and_writable(&self) -> bool {
+        let is_usable = |stream: &TlsStream| stream.is_identified && stream.is_writable();
+        self.streams.len() == MAX_STREAM_COUNT && self.streams.iter().all(is_usable)
     }
 
     pub(crate) fn is_closed(&self) -> bool {

@@ -11,7 +11,7 @@ use super::tls::OuterTls;
 use crate::io::socket::Socket;
 
 /// Beyond this many, the IP address that has the most connections loses its oldest.
-const MAX_VISITOR_COUNT: usize = 64;
+const MAX_VISITOR_COUNT: usize = 128;
 
 /// Bounds the time that one iteration spends on TLS handshakes.
 const MAX_ACCEPT_COUNT: usize = 8;
