@@ -142,7 +142,7 @@ test("settings accept a decimal comma, refuse text, and are saved", async () => 
 test("a stopped friend is explained, and can be removed", async () => {
   await inviter.stop();
   await inviterPage.getByText("Vesna has stopped").waitFor();
-  await inviterPage.getByText("vesna run", { exact: true }).waitFor();
+  await inviterPage.getByText("vesna start", { exact: true }).waitFor();
   await checkLayout(inviterPage, "stopped");
 
   await openView(inviteePage, "friends");

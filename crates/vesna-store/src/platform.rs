@@ -22,6 +22,8 @@ pub(crate) fn restrict_to_owner(directory: &Path) -> io::Result<()> {
     if fs::metadata(directory)?.mode() & 0o077 != 0 {
         fs::set_permissions(directory, fs::Permissions::from_mode(0o700))?;
     }
+    #[cfg(not(unix))]
+    let _ = directory;
     Ok(())
 }
 
@@ -80,7 +82,10 @@ fn rename_if_absent(source: &Path, destination: &Path) -> io::Result<()> {
 pub(crate) fn get_device_and_inode(metadata: &Metadata) -> (u64, u64) {
     cfg_select! {
         unix => (metadata.dev(), metadata.ino()),
-        _ => (0, 0),
+        _ => {
+            let _ = metadata;
+            (0, 0)
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use tokio::runtime::Runtime;
 use vesna_node::Node;
 
-use crate::api::Server;
+use crate::api::{Server, StartNode};
 
 /// The threads that read files for the player and list directories. They exit when idle.
 const MAX_BLOCKING_THREAD_COUNT: usize = 4;
@@ -29,6 +29,27 @@ pub fn run_node<E: Into<anyhow::Error>>(
     let node = start_node().map_err(Into::into)?;
     let runtime = build_runtime()?;
     let result = runtime.block_on(serve_until_stopped(&server, node));
+    runtime.shutdown_background();
+    result
+}
+
+/// Like [`run_node`], but serves the page first if the node needs set-up or a passphrase, or fails
+/// to start.
+pub(crate) fn run_node_from_page(data_directory: &Path, start_node: StartNode) -> Result<()> {
+    vesna_store::install_panic_hook();
+    let server = Server::bind(data_directory)?;
+    let node = vesna_store::is_initialized(data_directory).then(|| start_node(None).ok()).flatten();
+    let runtime = build_runtime()?;
+    let result = runtime.block_on(async {
+        let node = match node {
+            Some(node) => Some(node),
+            None => server.serve_startup(start_node).await.context("cannot serve the page")?,
+        };
+        match node {
+            Some(node) => serve_until_stopped(&server, node).await,
+            None => Ok(()),
+        }
+    });
     runtime.shutdown_background();
     result
 }

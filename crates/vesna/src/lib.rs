@@ -4,6 +4,7 @@
 //! are clients of that API, and have no other access to the node.
 
 pub mod api;
+mod autostart;
 mod cli;
 mod config;
 mod daemon;

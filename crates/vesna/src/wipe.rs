@@ -9,7 +9,7 @@ use vesna_node::SavedFile;
 
 use crate::api::{ENDPOINT_FILE_NAMES, LOCK_FILE_NAME};
 use crate::cli::web::REDIRECT_FILE_NAME;
-use crate::{config, process};
+use crate::{autostart, config, process};
 
 /// Deletes all that a stopped node has stored, and `data_directory` unless it has other files.
 pub(crate) fn delete_directory(data_directory: &Path) -> Result<()> {
@@ -21,7 +21,11 @@ pub(crate) fn delete_directory(data_directory: &Path) -> Result<()> {
         .map(|name| delete_file(&data_directory.join(name)));
     let result = results.fold(store_result, Result::and);
     remove_empty_directories(data_directory);
-    result
+    // A user without a home directory has no entry, and the look-up fails.
+    match autostart::is_enabled(data_directory) {
+        Ok(true) => result.and(autostart::set_enabled(data_directory, false)),
+        Ok(false) | Err(_) => result,
+    }
 }
 
 /// Removes `data_directory`, unless it has downloads or other files of the user's.

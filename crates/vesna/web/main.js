@@ -16,14 +16,17 @@ const session = await logIn(code);
 
 // The port, and with it `localStorage`, is new at every start, so the node stores the language.
 // Modules translate their text when they load, so they are imported only now.
-const language = session && (await sendRequest("GET", "/api/settings")).language;
+const startup = session && (await sendRequest("GET", "/api/startup"));
+const language = startup?.language;
 if (language) localStorage.setItem("language", language);
-const [{ LANGUAGE }, { createGate }, { showApplication }] = await Promise.all([
+const [{ LANGUAGE }, { createGate }, { showApplication }, { waitForNode }] = await Promise.all([
   import("./lib/i18n.js"),
   import("./views/gate.js"),
   import("./views/shell.js"),
+  import("./views/startup.js"),
 ]);
 document.documentElement.lang = LANGUAGE;
 
+if (startup) await waitForNode(startup.state);
 if (session) showApplication(session.link);
 else setChildren(document.body, createGate("gate.locked", ["gate.lockedText", "vesna web"]));

@@ -42,7 +42,7 @@ export function useBrowser() {
     });
     await prepare?.(page);
     await page.goto(url);
-    await page.locator(".shell h1").waitFor();
+    await page.locator("h1").first().waitFor();
     return page;
   };
 }

@@ -26,10 +26,16 @@ export class TestNode {
   #process;
   #endpoint;
 
-  static async create() {
+  /** Creates a home directory without an identity. */
+  static async createEmpty() {
     const node = new TestNode();
     node.homeDirectory = await mkdtemp(join(tmpdir(), "vesna-browser-"));
     node.dataDirectory = join(node.homeDirectory, ".vesna");
+    return node;
+  }
+
+  static async create() {
+    const node = await TestNode.createEmpty();
     await node.runCommand("init", "--listen", "127.0.0.1");
     await node.start();
     return node;

@@ -14,9 +14,9 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::task::{self, AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
-use vesna_node::Handle;
 
 /// A quarter of the usual limit of 1,024 descriptors.
 const MAX_CONNECTION_COUNT: usize = 256;
@@ -46,16 +46,13 @@ impl Authentication {
 pub(super) struct Connections {
     tasks: JoinSet<()>,
     states: HashMap<task::Id, (AbortHandle, Authentication)>,
+    /// A change makes each connection close after its current response.
+    closing: watch::Sender<()>,
 }
 
 impl Connections {
-    /// Serves each connection to `listener` with `router`, and closes it once `node` has stopped.
-    pub(super) async fn accept_all(
-        &mut self,
-        listener: &TcpListener,
-        router: &Router,
-        node: &Handle,
-    ) -> ! {
+    /// Serves each connection to `listener` with `router`.
+    pub(super) async fn accept_all(&mut self, listener: &TcpListener, router: &Router) -> ! {
         loop {
             if self.tasks.len() >= MAX_CONNECTION_COUNT {
                 if timeout(EVICTION_DELAY, self.join_next()).await.is_err() {
@@ -66,22 +63,23 @@ impl Connections {
             tokio::select! {
                 Some(()) = self.join_next() => {}
                 result = listener.accept() => match result {
-                    Ok((stream, _)) => self.spawn(stream, router.clone(), node.clone()),
+                    Ok((stream, _)) => self.spawn(stream, router.clone()),
                     Err(_) => sleep(ACCEPT_RETRY_DELAY).await,
                 },
             }
         }
     }
 
-    /// Resolves when every connection has closed.
-    pub(super) async fn join_all(&mut self) {
+    /// Closes every connection after its current response.
+    pub(super) async fn close_all(&mut self) {
+        self.closing.send_replace(());
         while self.join_next().await.is_some() {}
     }
 
-    fn spawn(&mut self, stream: TcpStream, router: Router, node: Handle) {
+    fn spawn(&mut self, stream: TcpStream, router: Router) {
         let authentication = Authentication::default();
         let router = router.layer(Extension(authentication.clone()));
-        let task = self.tasks.spawn(serve_connection(stream, router, node));
+        let task = self.tasks.spawn(serve_connection(stream, router, self.closing.subscribe()));
         self.states.insert(task.id(), (task, authentication));
     }
 
@@ -100,7 +98,7 @@ impl Connections {
     }
 }
 
-async fn serve_connection(stream: TcpStream, router: Router, node: Handle) {
+async fn serve_connection(stream: TcpStream, router: Router, mut closing: watch::Receiver<()>) {
     // Without it, a short line of a stream waits for the previous line's acknowledgement.
     let _ = stream.set_nodelay(true);
     let mut builder = http1::Builder::new();
@@ -110,7 +108,7 @@ async fn serve_connection(stream: TcpStream, router: Router, node: Handle) {
     // A failed connection concerns only its client.
     tokio::select! {
         _ = &mut connection => return,
-        _ = node.wait_until_stopped() => connection.as_mut().graceful_shutdown(),
+        _ = closing.changed() => connection.as_mut().graceful_shutdown(),
     }
     let _ = connection.await;
 }

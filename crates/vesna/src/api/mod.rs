@@ -22,6 +22,7 @@ mod secrets;
 mod server;
 mod settings;
 mod shares;
+mod startup;
 mod status;
 pub mod types;
 
@@ -29,3 +30,4 @@ pub use client::{Client, ClientError, Lines};
 pub(crate) use endpoint::ENDPOINT_FILE_NAMES;
 pub use endpoint::Endpoint;
 pub(crate) use server::{LOCK_FILE_NAME, Server, lock_data_directory};
+pub(crate) use startup::StartNode;

@@ -23,7 +23,6 @@ use crate::paths::expand_home;
 /// What the handlers share.
 pub(super) struct AppState {
     pub(super) node: Handle,
-    pub(super) guard: Arc<Guard>,
     /// Held while a request changes the directory: its settings, its passphrase, or by a wipe.
     pub(super) data_directory: tokio::sync::Mutex<PathBuf>,
     /// The node that takes over after a request has stopped `node`.
@@ -34,7 +33,7 @@ pub(super) type App = State<Arc<AppState>>;
 pub(super) type AppRouter = Router<Arc<AppState>>;
 pub(super) type JsonResult<T> = Result<Json<T>, ApiError>;
 
-pub(super) fn build_router(state: Arc<AppState>) -> Router {
+pub(super) fn build_router(state: Arc<AppState>, guard: Arc<Guard>) -> Router {
     Router::new()
         .merge(super::collections::build_router())
         .merge(super::content::build_router())
@@ -42,14 +41,15 @@ pub(super) fn build_router(state: Arc<AppState>) -> Router {
         .merge(super::downloads::build_router())
         .merge(super::entries::build_router())
         .merge(super::friends::build_router())
-        .merge(super::login::build_router())
         .merge(super::mirror::build_router())
         .merge(super::search::build_router())
         .merge(super::secrets::build_router())
         .merge(super::settings::build_router())
         .merge(super::shares::build_router())
+        .merge(super::startup::build_router())
         .merge(super::status::build_router())
         .with_state(state)
+        .merge(super::login::build_router(guard))
         .merge(crate::web::build_router())
 }
 

@@ -109,7 +109,7 @@ async fn wipe_node(app: App, Input(request): Input<WipeRequest>) -> JsonResult<(
 }
 
 /// Runs `job` on another thread, where a client that disconnects does not interrupt it.
-async fn run_to_completion<T: Send + 'static>(
+pub(super) async fn run_to_completion<T: Send + 'static>(
     job: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
 ) -> JsonResult<T> {
     tokio::task::spawn_blocking(job).await.map_err(ApiError::io)?.map(Json)

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::extract::DefaultBodyLimit;
-use axum::middleware;
+use axum::{Router, middleware};
 use tokio::sync::Mutex;
 use vesna_node::{Handle, Node};
 
@@ -21,6 +21,7 @@ use super::endpoint::{Endpoint, EndpointFile};
 use super::error::convert_rejection;
 use super::guard::{Guard, guard_request};
 use super::routes::{AppState, build_router};
+use super::startup::{StartNode, Startup};
 use crate::process;
 
 pub(crate) const LOCK_FILE_NAME: &str = "run.lock";
@@ -71,26 +72,41 @@ impl Server {
     /// Answers requests until `node` has stopped and the last response is sent. Returns the node
     /// that a request has started in its place, if any.
     pub(crate) async fn serve(&self, node: Handle) -> io::Result<Option<Node>> {
-        let listener = tokio::net::TcpListener::from_std(self.listener.try_clone()?)?;
         let state = Arc::new(AppState {
             node,
-            guard: Arc::clone(&self.guard),
             data_directory: Mutex::new(self.data_directory.clone()),
             successor: Mutex::default(),
         });
-        let router = build_router(Arc::clone(&state))
+        let router = build_router(Arc::clone(&state), Arc::clone(&self.guard));
+        let mut connections = self.accept_until(router, state.node.wait_until_stopped()).await?;
+        // The request that has stopped the node may still be working on its directory.
+        drop(state.data_directory.lock().await);
+        let _ = tokio::time::timeout(DRAIN_TIMEOUT, connections.close_all()).await;
+        Ok(state.successor.lock().await.take())
+    }
+
+    /// Serves the page until a request has started the node, or has asked for a shutdown.
+    pub(crate) async fn serve_startup(&self, start_node: StartNode) -> io::Result<Option<Node>> {
+        let startup = Startup::new(self.data_directory.clone(), start_node);
+        let router = Arc::clone(&startup).build_router(Arc::clone(&self.guard));
+        let mut connections = self.accept_until(router, startup.end.notified()).await?;
+        let _ = tokio::time::timeout(DRAIN_TIMEOUT, connections.close_all()).await;
+        Ok(startup.node.lock().await.take())
+    }
+
+    /// Serves `router` behind the guard until `end` resolves, and returns the open connections.
+    async fn accept_until(&self, router: Router, end: impl Future) -> io::Result<Connections> {
+        let listener = tokio::net::TcpListener::from_std(self.listener.try_clone()?)?;
+        let router = router
             .layer(DefaultBodyLimit::max(MAX_BODY_LEN))
             .layer(middleware::map_response(convert_rejection))
             .layer(middleware::from_fn_with_state(Arc::clone(&self.guard), guard_request));
         let mut connections = Connections::default();
         tokio::select! {
-            _ = connections.accept_all(&listener, &router, &state.node) => {}
-            _ = state.node.wait_until_stopped() => {}
+            _ = connections.accept_all(&listener, &router) => {}
+            _ = end => {}
         }
-        // The request that has stopped the node may still be working on its directory.
-        drop(state.data_directory.lock().await);
-        let _ = tokio::time::timeout(DRAIN_TIMEOUT, connections.join_all()).await;
-        Ok(state.successor.lock().await.take())
+        Ok(connections)
     }
 }
 

@@ -9,4 +9,5 @@ pub use super::login::*;
 pub use super::search::*;
 pub use super::secrets::*;
 pub use super::shares::*;
+pub use super::startup::{Autostart, StartupRequest, StartupState, StartupStatus};
 pub use super::status::*;

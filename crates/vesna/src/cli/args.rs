@@ -6,12 +6,12 @@ use clap::{Parser, Subcommand, ValueHint};
 
 use super::{
     backup, collection, download, entry, friend, get, lifecycle, mirror, passphrase, search, share,
-    web, wipe,
+    start, web, wipe,
 };
 
 /// Search and share recordings anonymously, connected only to friends
 #[derive(Parser)]
-#[command(name = "vesna", version, after_help = "To begin: vesna init, vesna run, vesna web")]
+#[command(name = "vesna", version, after_help = "To begin: vesna start")]
 pub(super) struct Arguments {
     /// The node's data directory [default: vesna, in the user's local data directory]
     #[arg(long = "data-dir", global = true, env = "VESNA_DATA_DIR", value_name = "DIR")]
@@ -26,6 +26,8 @@ pub(super) struct Arguments {
 
 #[derive(Subcommand)]
 pub(super) enum Command {
+    /// Start the node in the background, and open its page, which does the set-up
+    Start(start::StartArguments),
     /// Create an identity and a configuration file
     Init(lifecycle::InitArguments),
     /// Run the node in the foreground

@@ -16,6 +16,7 @@ pub(crate) mod output;
 pub(crate) mod passphrase;
 mod search;
 pub(crate) mod share;
+mod start;
 pub(crate) mod status;
 pub(crate) mod web;
 mod wipe;
@@ -30,7 +31,7 @@ use clap::{CommandFactory, Parser};
 use self::args::{Arguments, Command};
 use self::backup::BackupCommand;
 use self::output::{Format, StdoutClosed, print_notice, write_stdout};
-use crate::api::Client;
+use crate::api::{Client, Endpoint};
 use crate::paths::expand_home;
 use crate::{demo, process};
 
@@ -38,7 +39,12 @@ const USAGE_EXIT_CODE: u8 = 2;
 
 /// Runs the command in the process's arguments, and returns its exit status.
 pub fn run_command_line() -> ExitCode {
-    let arguments = match Arguments::try_parse() {
+    let mut words: Vec<_> = std::env::args_os().collect();
+    // A double click gives no arguments.
+    if cfg!(windows) && words.len() == 1 {
+        words.push("start".into());
+    }
+    let arguments = match Arguments::try_parse_from(words) {
         Ok(arguments) => arguments,
         Err(error) => return report_usage_error(&error),
     };
@@ -60,7 +66,8 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
     let find_existing_directory = || {
         let directory = find_directory()?;
         ensure!(
-            vesna_store::is_initialized(&directory),
+            // After `start`, a process serves the set-up page.
+            vesna_store::is_initialized(&directory) || Endpoint::read(&directory).is_ok(),
             "there is no identity in {}; create one with `vesna init`",
             directory.display()
         );
@@ -71,6 +78,11 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
         || connect().and_then(|client| entry::report_missing_entry(&client).map(|()| client));
 
     match command {
+        Command::Start(arguments) => {
+            let directory = find_directory()?;
+            let is_default = find_data_directory(None).is_ok_and(|default| default == directory);
+            start::start_application(directory, is_default, arguments)
+        }
         Command::Init(arguments) => {
             lifecycle::init_node(&find_directory()?, data_directory.is_none(), arguments)
         }

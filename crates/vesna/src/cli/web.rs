@@ -36,24 +36,25 @@ pub(super) fn show_page(
     format.print_result(&serde_json::json!({ "url": url }), &url)?;
     if open || (!no_open && io::stdout().is_terminal()) {
         // The browser gets a code of its own, so the printed one stays valid.
-        open_browser(data_directory, &client.create_page_url(link)?);
+        try_open_browser(data_directory, &client.create_page_url(link)?);
     }
     Ok(())
 }
 
-/// Opens `url` in the default browser. The caller has printed an address, so a failure is minor.
+/// Like [`open_browser`], for a caller that has printed an address, so that a failure is minor.
+pub(crate) fn try_open_browser(data_directory: &Path, url: &str) {
+    print_notice(match open_browser(data_directory, url) {
+        Ok(()) => "If no page opens, paste this address into a browser. It works once.",
+        Err(_) => "Open this address in a browser. It works once, within 10 minutes.",
+    });
+}
+
+/// Opens `url` in the default browser.
 ///
 /// The URL goes through a file, because every user of the machine can read a process's arguments.
-pub(crate) fn open_browser(data_directory: &Path, url: &str) {
+pub(crate) fn open_browser(data_directory: &Path, url: &str) -> io::Result<()> {
     let path = data_directory.join(REDIRECT_FILE_NAME);
     let html = format!("<!doctype html><meta http-equiv=\"refresh\" content=\"0; url={url}\">\n");
-    let result = stage_file(data_directory, html.as_bytes())
-        .and_then(|file| Ok(file.persist(&path)?))
-        .and_then(|_| open::that_detached(&path));
-    match result {
-        Ok(()) => {
-            print_notice("If no page opens, paste this address into a browser. It works once.")
-        }
-        Err(_) => print_notice("Open this address in a browser. It works once, within 10 minutes."),
-    }
+    stage_file(data_directory, html.as_bytes())?.persist(&path)?;
+    open::that_detached(&path)
 }

@@ -25,7 +25,7 @@ use crate::cli::get::fetch_file;
 use crate::cli::output::{format_size, print_line, prompt_line};
 use crate::cli::passphrase::can_prompt;
 use crate::cli::share::add_share;
-use crate::cli::web::open_browser;
+use crate::cli::web::try_open_browser;
 use crate::daemon::{build_runtime, wait_for_signal};
 
 const NAMES: [&str; 8] = ["Anna", "Boris", "Vera", "Gleb", "Dasha", "Egor", "Zoya", "Ilya"];
@@ -118,7 +118,7 @@ fn offer_page(node: &DemoNode, name: &str, recording_path: &Path) -> Result<()> 
     while prompt_line("Type o to open the page, or press Enter to stop and delete the nodes: ")?
         .eq_ignore_ascii_case("o")
     {
-        open_browser(&node.directory, &node.client.create_page_url(None)?);
+        try_open_browser(&node.directory, &node.client.create_page_url(None)?);
     }
     Ok(())
 }

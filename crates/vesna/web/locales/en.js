@@ -12,6 +12,7 @@ import { SESSION } from "./en/session.js";
 import { SETTINGS } from "./en/settings.js";
 import { COLLECTIONS } from "./en/collections.js";
 import { SHARES } from "./en/shares.js";
+import { STARTUP } from "./en/startup.js";
 
 export const ENGLISH = {
   ...COMMON,
@@ -24,5 +25,6 @@ export const ENGLISH = {
   ...SESSION,
   ...SETTINGS,
   ...SHARES,
+  ...STARTUP,
   ...COLLECTIONS,
 };

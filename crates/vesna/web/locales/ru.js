@@ -11,6 +11,7 @@ import { SESSION } from "./ru/session.js";
 import { SETTINGS } from "./ru/settings.js";
 import { COLLECTIONS } from "./ru/collections.js";
 import { SHARES } from "./ru/shares.js";
+import { STARTUP } from "./ru/startup.js";
 
 /** @type {import("../lib/i18n.js").Catalog} */
 export const RUSSIAN = {
@@ -24,5 +25,6 @@ export const RUSSIAN = {
   ...SESSION,
   ...SETTINGS,
   ...SHARES,
+  ...STARTUP,
   ...COLLECTIONS,
 };

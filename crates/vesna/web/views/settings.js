@@ -19,6 +19,7 @@ import { DirectoryPicker } from "./directory-picker.js";
 import { createLanguageSelect } from "./gate.js";
 import { MirrorCard } from "./mirror.js";
 import { SecretsCard } from "./secrets.js";
+import { StartupCard } from "./startup.js";
 import { createTrafficGraph } from "./traffic.js";
 
 /** @import { Settings } from "../lib/api.js" */
@@ -32,6 +33,7 @@ export class SettingsView {
   #form = createBox("card");
   #mirror = new MirrorCard();
   #secrets = new SecretsCard();
+  #startup = new StartupCard();
   #monthTotal = createElement("p", { className: "muted" });
   #totals = createElement("p", { className: "muted" });
   #reachability = createElement("p", { className: "muted" });
@@ -40,6 +42,7 @@ export class SettingsView {
     "stack",
     createViewHeader("nav.settings", createLanguageSelect()),
     this.#form,
+    this.#startup.element,
     this.#secrets.element,
     this.#mirror.element,
     createCard("traffic.title", createTrafficGraph(), this.#totals, this.#monthTotal),
@@ -57,6 +60,7 @@ export class SettingsView {
   /** @param {AbortSignal} signal */
   activate(signal) {
     this.#secrets.activate();
+    this.#startup.activate();
     this.#mirror.activate(signal);
     status.subscribe(({ month_bytes, quota_state }) => {
       const total = translate("quota.used", { size: formatSize(month_bytes) });

@@ -46,11 +46,7 @@ export function showApplication(link) {
     main,
     createElement("footer", {}, toastRegion, playerElement),
   );
-  const stoppedScreen = createGate(
-    "gate.stopped",
-    ["gate.stoppedText", "vesna run"],
-    ["gate.reopenText", "vesna web"],
-  );
+  const stoppedScreen = createGate("gate.stopped", ["gate.stoppedText", "vesna start"]);
   stoppedScreen.hidden = true;
   setChildren(document.body, shell, stoppedScreen);
 

@@ -1,10 +1,10 @@
 export const SESSION = {
   "gate.locked": "This page is locked",
   "gate.lockedText":
-    "Its address works only once, so that nobody can open it from the browser’s history. To open it again, run this in a terminal:",
+    "Its address works only once, so that nobody can open it from the browser’s history. To open it again, click Vesna’s icon, or run this in a terminal:",
   "gate.stopped": "Vesna has stopped",
   "gate.stoppedText":
-    "Unfinished downloads will continue when it runs again. To start it, run this in a terminal and leave it open:",
+    "Unfinished downloads will continue when it runs again. To start it, click Vesna’s icon, or run this in a terminal:",
 
   "error.not_initialized": "“{path}” has no Vesna identity. Create one with “vesna init”.",
   "error.exists": "“{path}” already has a Vesna identity.",
@@ -17,7 +17,6 @@ export const SESSION = {
   "error.empty_passphrase": "The passphrase is empty.",
   "error.missing":
     "“{path}” is missing. Restore it, or delete “{marker_path}” to go on without it.",
-  "gate.reopenText": "Then open this page from another terminal:",
   "gate.wiped": "Vesna’s data is destroyed",
   "gate.wipedText":
     "Your shared folders and the program itself are still on this computer. Close this tab, and clear the browser’s history.",
@@ -28,7 +27,7 @@ export const SESSION = {
   "passphrase.on":
     "Your friends and unfinished downloads are encrypted. That protects them while Vesna is stopped.",
   "passphrase.notice":
-    "“vesna run” will ask for it at every start, so Vesna cannot start by itself. A forgotten passphrase cannot be recovered.",
+    "Vesna will ask for it at every start. A forgotten passphrase cannot be recovered.",
   "passphrase.current": "Current passphrase",
   "passphrase.new": "New passphrase",
   "passphrase.repeat": "Repeat it",

@@ -1,0 +1,78 @@
+// Starting and stopping without a terminal: set-up, the passphrase, and the start at login.
+
+import { ApiError, sendRequest } from "../lib/api.js";
+import { createBox, createElement, setChildren } from "../lib/dom.js";
+import { translate } from "../lib/i18n.js";
+import {
+  createButton,
+  createField,
+  createForm,
+  createInput,
+  describeError,
+  showToast,
+} from "../lib/widgets.js";
+import { createGate } from "./gate.js";
+
+/**
+ * Resolves once the node runs. Until then, asks for what it needs.
+ * @param {"new" | "locked" | "failed" | "running"} state
+ */
+export async function waitForNode(state) {
+  if (state === "running") return;
+  const [first, second] = [0, 1].map(() =>
+    createInput({ type: "password", required: state === "locked" }),
+  );
+  const fields = [
+    state === "new" && createField("passphrase.new", first, { hint: "passphrase.hint" }),
+    state === "new" && createField("passphrase.repeat", second),
+    state === "locked" && createField("startup.passphrase", first),
+  ];
+  await new Promise((resolve) => {
+    const form = createForm({
+      fields,
+      submitLabel: "startup.start",
+      async onSubmit() {
+        if (state === "new" && first.value !== second.value) {
+          throw new ApiError("passphrases_differ");
+        }
+        resolve(await sendRequest("POST", "/api/startup", { passphrase: first.value || null }));
+      },
+    });
+    const gate = createGate(`startup.${state}`, [`startup.${state}Text`]);
+    gate.lastElementChild?.before(form);
+    setChildren(document.body, gate);
+    // A second attempt shows the cause of the first one's failure.
+    if (state === "failed") form.requestSubmit();
+    else first.focus();
+  });
+}
+
+export class StartupCard {
+  #autostart = createInput({ type: "checkbox", onchange: () => this.#save() });
+  element = createElement(
+    "section",
+    { className: "card stack" },
+    createElement("h2", {}, translate("startup.title")),
+    createField("startup.atLogin", this.#autostart, { hint: "startup.atLoginHint" }),
+    createBox(
+      "action-row",
+      createButton("startup.stop", () => sendRequest("POST", "/api/shutdown")),
+      createElement("p", { className: "muted" }, translate("startup.stopHint")),
+    ),
+  );
+
+  activate() {
+    sendRequest("GET", "/api/autostart").then(
+      ({ is_enabled }) => (this.#autostart.checked = is_enabled),
+      () => (this.#autostart.disabled = true),
+    );
+  }
+
+  #save() {
+    const isEnabled = this.#autostart.checked;
+    sendRequest("PUT", "/api/autostart", { is_enabled: isEnabled }).catch((error) => {
+      this.#autostart.checked = !isEnabled;
+      showToast(...describeError(error));
+    });
+  }
+}
