@@ -114,10 +114,10 @@ impl Center {
         let (before, start) = (take_sample(), Instant::now());
         load();
         let (after, elapsed) = (take_sample(), start.elapsed());
-        let [cpu_percent, turn_rate, query_rate, sent_kbit] =
+        let [cpu_percent, iteration_rate, query_rate, sent_kbit] =
             std::array::from_fn(|index| (after[index] - before[index]) / elapsed.as_secs_f64());
         println!(
-            "  {label}: {elapsed:.2?}, {cpu_percent:.2}% of a core, {turn_rate:.1} turns/s, \
+            "  {label}: {elapsed:.2?}, {cpu_percent:.2}% of a core, {iteration_rate:.1} iterations/s, \
              {query_rate:.0} queries/s, sends {sent_kbit:.0} kbit/s"
         );
     }

@@ -105,23 +105,25 @@ impl Disk {
         self.partials.get(&file_index).map(|verified| Resume { size, verified: verified.clone() })
     }
 
-    /// Turns a partial download into a shared file. Panics if a chunk is missing.
+    /// Turns a partial download into a file that is offered by hash only, as on a real node. The
+    /// offer does not end. Panics if a chunk is missing.
     pub(crate) fn publish_download(&mut self, hash: &ContentHash) {
         let file_index = self.catalog.find_index(hash).expect("a verified hash is known");
         let missing_count = self.partials.remove(&file_index).map(|set| set.count_absent());
         assert_eq!(missing_count, Some(0), "missing chunks of verified file {file_index}");
-        self.share_files(&[file_index], true);
+        let copy = SharedCopy { file_index, is_rotten: false, is_downloaded: true };
+        self.copies.entry(hash.to_locator()).or_insert(copy);
     }
 
     fn share_files(&mut self, files: &[FileIndex], is_downloaded: bool) {
         for &file_index in files {
             let entry = self.catalog.get_entry(file_index);
-            self.copies.entry(entry.locator).or_insert_with(|| {
-                self.postings.extend(entry.terms.iter().map(|&term| (term, file_index)));
-                SharedCopy { file_index, is_rotten: false, is_downloaded }
-            });
+            let copy = SharedCopy { file_index, is_rotten: false, is_downloaded };
+            self.copies.entry(entry.locator).or_insert(copy);
+            self.postings.extend(entry.terms.iter().map(|&term| (term, file_index)));
         }
         self.postings.sort();
+        self.postings.dedup();
     }
 
     fn unshare_files(&mut self, is_removed: impl Fn(&SharedCopy) -> bool) {

@@ -249,3 +249,17 @@ fn unusable_download_directory_is_refused_with_the_cause() {
     node.expect_failure(&["get", &"ab".repeat(32)], "not a directory");
     assert_eq!(list_downloads(&node), [] as [Value; 0]);
 }
+
+#[cfg(unix)]
+#[test]
+fn downloads_of_the_first_release_are_not_offered_and_can_be_deleted() {
+    let mut fixture = crate::upgrade::Fixture::extract();
+    fixture.run();
+    for node in [&fixture.plain, &fixture.encrypted] {
+        let completed = list_downloads(node).remove(0);
+        assert!(completed["offered_until_unix_s"].is_null() && completed["is_in_library"] == false);
+        node.expect_success(&["download", "delete", "1", "2"]);
+        assert!(!Path::new(completed["path"].as_str().unwrap()).exists());
+        assert_eq!(fs::read_dir(node.resolve_path("data/partial")).unwrap().count(), 0);
+    }
+}

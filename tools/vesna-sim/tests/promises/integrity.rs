@@ -3,7 +3,8 @@
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use vesna_proto::{BreakReason, CHUNK_LEN, DownloadError, MAX_FILE_SIZE, StallReason};
+use vesna_proto::terms::extract_terms;
+use vesna_proto::{BreakReason, CHUNK_LEN, DownloadError, MAX_FILE_SIZE, StallReason, Storage};
 use vesna_scenario::Link;
 use vesna_sim::{Context, Interceptor, Message, MessageKind, Network, NodeId, Verdict};
 
@@ -115,5 +116,21 @@ fn full_disk_stalls_the_download_until_there_is_room() {
         assert_eq!(status.unwrap().stall, Some(StallReason::DiskFull));
         network.node_mut(0).disk_mut().is_full = false;
         wait_for_completion(&mut network, 0, 120.0);
+    });
+}
+
+#[test]
+fn completed_download_is_offered_by_hash_only() {
+    check_seeds(1, |rng| {
+        let scenario = build_chain(rng, 3, FILE_SIZE);
+        let mut network = start_network(rng, &scenario);
+        start_fetch(&mut network, 0);
+        wait_for_completion(&mut network, 0, 120.0);
+        let locator = get_hash(&network).to_locator();
+        for (node, expected_count) in [(0, 0), (3, 1)] {
+            let disk = network.node_mut(node).disk_mut();
+            let terms = extract_terms(&disk.find_by_locator(&locator).unwrap().name);
+            assert_eq!(disk.find_by_terms(&terms[..1], 9, 0).files.len(), expected_count);
+        }
     });
 }
