@@ -14,6 +14,7 @@ mod message;
 pub mod mirror_model;
 mod network;
 mod node;
+pub mod online_times;
 mod packet;
 mod settling;
 mod summary;

@@ -12,7 +12,9 @@ use indicatif::ProgressBar;
 use rayon::prelude::*;
 use vesna_proto::Tuning;
 use vesna_scenario::{HistoryEvent, Report, Scenario, write_history};
-use vesna_sim::{Network, Replication, Summary, anonymity, mirror_model, parse_tuning};
+use vesna_sim::{
+    Network, Replication, Summary, anonymity, mirror_model, online_times, parse_tuning,
+};
 
 /// Most messages are freed by another thread than the one that allocated them.
 #[global_allocator]
@@ -28,6 +30,8 @@ enum Command {
     Run(RunArguments),
     /// Runs the mirrors' policy for days, on a model that has flows instead of packets.
     MirrorModel(mirror_model::Arguments),
+    /// Measures how soon online times name a node that serves a file.
+    OnlineTimes(online_times::Arguments),
     /// Measures how often a member that is not a user's entry can name the user.
     Anonymity(anonymity::Arguments),
 }
@@ -61,6 +65,7 @@ fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Run(arguments) => run_scenarios(&arguments),
         Command::MirrorModel(arguments) => arguments.run(),
+        Command::OnlineTimes(arguments) => arguments.run(),
         Command::Anonymity(arguments) => arguments.run(),
     };
     if let Err(error) = &result {
@@ -126,6 +131,7 @@ fn run_scenario(mut scenario: Scenario, tuning: &Tuning, seed: u64, progress: &P
     network.reset_traffic();
     advance(&mut network, scenario.header.duration_s);
     let mut history = network.collect_history();
+    history.retain(|event| event.t_s() >= origin_s);
     history.iter_mut().for_each(|event| *event.t_s_mut() -= origin_s);
     Run { history, summary: Summary::build(&network), scenario }
 }

@@ -46,7 +46,7 @@ fn draw_arrivals(rng: &mut StdRng, rate_per_s: f64, start_s: f64, end_s: f64) ->
 }
 
 /// Draws from a log-normal distribution, by the Box-Muller transform.
-fn draw_log_normal(rng: &mut StdRng, median: f64, sigma: f64) -> f64 {
+pub fn draw_log_normal(rng: &mut StdRng, median: f64, sigma: f64) -> f64 {
     let radius = (-2.0 * (1.0 - rng.random::<f64>()).ln()).sqrt();
     median * (sigma * radius * (std::f64::consts::TAU * rng.random::<f64>()).cos()).exp()
 }
