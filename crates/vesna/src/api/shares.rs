@@ -121,5 +121,6 @@ async fn dismiss_notice(app: App) -> JsonResult<()> {
 
 async fn list_library(app: App, Query(page): Query<PageQuery>) -> JsonResult<LibraryPage> {
     let limit = page.check_limit()?;
-    Ok(Json(app.node.list_library(page.query, page.offset, limit).await?))
+    let page = app.node.list_library(page.query, page.offset, limit).await?;
+    Ok(Json(app.node.add_copy_counts(page).await?))
 }

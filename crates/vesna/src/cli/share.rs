@@ -223,10 +223,13 @@ fn list_files(client: &Client, format: Format) -> Result<()> {
     for offset in (0..).step_by(MAX_PAGE_LEN) {
         let page: LibraryPage =
             client.get(&format!("library?offset={offset}&limit={MAX_PAGE_LEN}"))?;
-        for entry @ LibraryFile { file, path, offer } in &page.files {
+        for entry @ LibraryFile { file, path, offer, copy_count } in &page.files {
             let (link, size) = (ContentLink::from(file.hash), format_size(file.size));
-            let note =
-                if *offer == Offer::ByName { "" } else { "  (recent download, by hash only)" };
+            let note = match (offer, copy_count) {
+                (Offer::ByName, Some(count)) => format!("  (copies seen: {count})"),
+                (Offer::ByName, None) => String::new(),
+                _ => "  (recent download, by hash only)".to_owned(),
+            };
             format
                 .print_result(entry, format_args!("{link}  {size:>9}  {}{note}", path.display()))?;
         }

@@ -26,6 +26,7 @@ fn mirror_serves_a_recording_after_its_holder_is_gone() {
     let hash = holder.share_file("Evening edition.mp3", &content);
     mirror.expect_success(&["mirror", "quota", "0.1"]);
     wait_until(|| get_mirror_status(&mirror)["copy_count"] == 1);
+    wait_until(|| holder.query_json(&["share", "files"])[0]["copy_count"] == 2);
     assert_eq!(mirror.query_json(&["status"])[0]["shared_file_count"], 0);
     assert!(mirror.query_json(&["download", "list"]).is_empty());
 

@@ -25,7 +25,7 @@ import { isPlayable, playFile } from "./player.js";
 /** @import { FileInfo } from "../lib/api.js" */
 /** @import { Row } from "../lib/dom.js" */
 
-/** @typedef {FileInfo & { path: string, offer: { kind: string, until_unix_s?: number } }} LibraryFile */
+/** @typedef {FileInfo & { path: string, offer: { kind: string, until_unix_s?: number }, copy_count: number | null }} LibraryFile */
 
 const FILTER_DEBOUNCE_MS = 150;
 
@@ -126,6 +126,7 @@ export class LibraryView {
 function createFileRow(file) {
   const until = file.offer.until_unix_s;
   const facts = until ? [translate("library.recentDownload", { time: formatDate(until) })] : [];
+  if (file.copy_count) facts.push(translate("mirror.copiesSeen", { count: file.copy_count }));
   const actions = [
     isPlayable(file) && createButton("player.play", () => playFile(file), { icon: "play" }),
     createCopyLinkButton(() => file),

@@ -20,6 +20,7 @@ export const MIRROR = {
     other: "{count} copies in {used} of {quota}.",
   },
   "mirror.diskLimit": "The disk can spare only {capacity}.",
+  "mirror.copiesSeen": { one: "{count} copy seen", other: "{count} copies seen" },
   "mirror.guide": "Keep copies for others, if you accept the risk",
 
   "error.invalid_quota": "The space must be a number of gigabytes above 0, such as 100 or 0.5.",

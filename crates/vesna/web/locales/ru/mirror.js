@@ -21,6 +21,11 @@ export const MIRROR = {
     many: "{count} копий, занято {used} из {quota}.",
   },
   "mirror.diskLimit": "На диске для зеркала есть только {capacity}.",
+  "mirror.copiesSeen": {
+    one: "в сети замечена {count} копия",
+    few: "в сети замечено {count} копии",
+    many: "в сети замечено {count} копий",
+  },
   "mirror.guide": "Храните копии для других, если готовы к риску",
 
   "error.invalid_quota": "Объём должен быть числом гигабайт больше 0, например 100 или 0,5.",
