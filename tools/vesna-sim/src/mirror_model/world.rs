@@ -156,7 +156,8 @@ impl World {
             storage: &mut DiskView { node, archive: &self.archive, copies },
             counts,
             uplink_rate: host.up_rate,
-            is_available: true,
+            is_online: true,
+            is_user_downloading: false,
             rng: &mut self.rng,
         });
         while let Some(action) = policy.poll_action() {
@@ -164,6 +165,7 @@ impl World {
                 Action::Survey(id, region) => {
                     self.floods.push((mirror_index, Traffic::Survey(region), Some(id)))
                 }
+                Action::Yield(_) => unreachable!("the model has no users"),
                 Action::Report(_) => self.floods.push((mirror_index, Traffic::Report, None)),
                 Action::Copy { file, sources } => {
                     let file_index = self.archive.find_index(&file.hash);

@@ -97,7 +97,7 @@ fn copy_resumes_after_its_source_restarts_without_keys() {
 }
 
 #[test]
-fn user_downloads_a_file_that_the_own_mirror_is_copying() {
+fn copy_yields_to_the_own_users_download_of_the_same_file() {
     check_seeds(2, |rng| {
         let mut scenario = build_archive(rng, 3_000_000, 0);
         scenario.mirror_bytes.retain(|&node, _| node == 1);
@@ -106,6 +106,8 @@ fn user_downloads_a_file_that_the_own_mirror_is_copying() {
             get_stats(it, 1).mirror_running_count > 0
         });
         start_fetch(&mut network, 1);
+        wait_for_progress(&mut network, 1, 500_000);
+        assert_eq!(get_stats(&network, 1).mirror_running_count, 0);
         wait_for_completion(&mut network, 1, 120.0);
         wait_for_copies(&mut network, &scenario, 1);
     });

@@ -124,7 +124,7 @@ impl Agent {
         Some(())
     }
 
-    /// Runs the timers that are due. `is_user_downloading` keeps new copies from starting.
+    /// Runs the timers that are due.
     pub(crate) fn handle_timeout(&mut self, context: &mut Context<'_>, is_user_downloading: bool) {
         let now = context.now;
         while self.queries.pop_front_if(|query| now - query.sent_at >= ANSWER_TIMEOUT).is_some() {}
@@ -144,7 +144,8 @@ impl Agent {
             storage: context.storage,
             counts: &mut self.counts,
             uplink_rate: context.scheduler.get_uplink_rate(),
-            is_available: context.entries.get_active().is_some() && !is_user_downloading,
+            is_online: context.entries.get_active().is_some(),
+            is_user_downloading,
             rng: context.rng,
         });
         while let Some(action) = self.policy.as_mut().and_then(Policy::poll_action) {
@@ -192,6 +193,13 @@ impl Agent {
                 context.flood(body);
             }
             Action::Copy { file, sources } => self.transfers.start(context, file.hash, sources),
+            Action::Yield(hash) => {
+                if self.transfers.try_abandon(context, hash)
+                    && let Some(policy) = &mut self.policy
+                {
+                    policy.finish_copy((&hash).into());
+                }
+            }
         }
     }
 }

@@ -17,7 +17,7 @@ use super::{
     SurveyId, Traffic, compute_footprint,
 };
 use crate::rate::MBIT;
-use crate::{FileInfo, Storage, Time};
+use crate::{ContentHash, FileInfo, Storage, Time};
 
 /// The most surveys that wait for answers.
 const MAX_SURVEY_COUNT: usize = 8;
@@ -32,7 +32,7 @@ const LONG_COPY_DURATION: Duration = Duration::from_secs(2);
 /// only the next survey sees the load that they add.
 const MAX_LONG_START_COUNT: usize = 4;
 
-/// A mirror runs one long copy for each such part of its uplink, within these bounds.
+/// A mirror runs one long copy for each such part of its uplink, and fewer toward the peak.
 const RATE_PER_LONG_COPY: f64 = 4.0 * MBIT;
 const MIN_LONG_COPY_LIMIT: usize = 2;
 const MAX_LONG_COPY_LIMIT: usize = 24;
@@ -62,8 +62,10 @@ pub struct Environment<'a> {
     pub counts: &'a mut CopyCounts,
     /// The rate at which the node can send, in bytes per second.
     pub uplink_rate: f64,
-    /// Whether the node can reach the network, and its user is downloading nothing.
-    pub is_available: bool,
+    /// Whether the node can reach the network.
+    pub is_online: bool,
+    /// Whether the node's user is downloading a file.
+    pub is_user_downloading: bool,
     /// The node's generator.
     pub rng: &'a mut StdRng,
 }
@@ -71,6 +73,10 @@ pub struct Environment<'a> {
 impl Environment<'_> {
     /// The uplink from which a line counts as fast, in bytes per second.
     pub const FAST_UPLINK_RATE: f64 = 25.0 * MBIT;
+
+    fn is_available(&self) -> bool {
+        self.is_online && !self.is_user_downloading
+    }
 
     fn is_fast(&self) -> bool {
         self.uplink_rate >= Self::FAST_UPLINK_RATE
@@ -91,11 +97,16 @@ pub enum Action<S> {
         /// The sources, all of which claim the size of `file`.
         sources: Vec<S>,
     },
+    /// End a running copy for users' downloads, unless too much of it would be lost.
+    Yield(ContentHash),
 }
 
 struct RunningCopy {
     file: FileInfo,
     is_long: bool,
+    /// One that started at the peak is an audit's or in demand, and does not yield to that peak.
+    has_started_at_peak: bool,
+    was_asked_to_yield: bool,
 }
 
 /// Decides what one mirror surveys, copies and evicts. `S` is the caller's handle of a source.
@@ -175,6 +186,7 @@ impl<S> Policy<S> {
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, environment: &mut Environment<'_>) {
         let now = environment.now;
+        self.yield_copies(environment);
         if now < self.poll_timeout() {
             return;
         }
@@ -189,7 +201,7 @@ impl<S> Policy<S> {
         while let Some(survey) = self.surveys.pop_front_if(|survey| survey.ends_at <= now) {
             self.finish_survey(environment, survey);
         }
-        let is_ready = environment.is_available
+        let is_ready = environment.is_available()
             && self.running.len() <= MAX_RUNNING_COUNT / 2
             && self.count_free_long_slots(environment) > 0;
         let own_regions = self.surveys.iter().map(|survey| survey.region);
@@ -212,6 +224,21 @@ impl<S> Policy<S> {
     /// Returns the next action.
     pub fn poll_action(&mut self) -> Option<Action<S>> {
         self.actions.pop_front()
+    }
+
+    /// A low weight is not enough: many copies still fill lines, and leave no spare capacity to
+    /// steer routes by.
+    fn yield_copies(&mut self, environment: &Environment<'_>) {
+        let is_peak = !self.running.is_empty() && self.pace.get_headroom(environment.now) == 0.0;
+        if !is_peak && !environment.is_user_downloading {
+            return;
+        }
+        for copy in self.running.values_mut().filter(|it| it.is_long && !it.was_asked_to_yield) {
+            if environment.is_user_downloading || !copy.has_started_at_peak {
+                copy.was_asked_to_yield = true;
+                self.actions.push_back(Action::Yield(copy.file.hash));
+            }
+        }
     }
 
     fn start_survey(&mut self, now: Time, center: Position, depth: u8, purpose: Purpose) {
@@ -322,7 +349,7 @@ impl<S> Policy<S> {
         let mut has_work = false;
         for candidate in candidates {
             let is_long = candidate.takes_longer_than(LONG_COPY_DURATION);
-            let can_start = environment.is_available
+            let can_start = environment.is_available()
                 && !candidate.sources.is_empty()
                 && self.running.len() < MAX_RUNNING_COUNT
                 && (!is_long || long_slot_count > 0);
@@ -334,7 +361,15 @@ impl<S> Policy<S> {
             has_work |= need.is_deficit();
             if can_start {
                 long_slot_count -= usize::from(is_long);
-                self.running.insert(position, RunningCopy { file: file.clone(), is_long });
+                self.running.insert(
+                    position,
+                    RunningCopy {
+                        file: file.clone(),
+                        is_long,
+                        has_started_at_peak: headroom == 0.0,
+                        was_asked_to_yield: false,
+                    },
+                );
                 let sources = sources.into_iter().map(|answer| answer.source).collect();
                 self.actions.push_back(Action::Copy { file, sources });
             }
@@ -353,7 +388,8 @@ impl<S> Policy<S> {
     }
 
     fn count_free_long_slots(&self, environment: &Environment<'_>) -> usize {
-        let limit = (environment.uplink_rate / RATE_PER_LONG_COPY) as usize;
+        let rate = environment.uplink_rate * self.pace.get_headroom(environment.now);
+        let limit = (rate / RATE_PER_LONG_COPY) as usize;
         let running_count = self.running.values().filter(|copy| copy.is_long).count();
         limit.clamp(MIN_LONG_COPY_LIMIT, MAX_LONG_COPY_LIMIT).saturating_sub(running_count)
     }

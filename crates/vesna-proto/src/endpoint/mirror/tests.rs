@@ -56,7 +56,7 @@ struct Network {
     counts: CopyCounts,
     rng: StdRng,
     uplink_rate: f64,
-    is_available: bool,
+    is_user_downloading: bool,
     /// Whether a copy completes as soon as it starts.
     completes_copies: bool,
     /// What other nodes flood in each step.
@@ -79,7 +79,7 @@ impl Network {
             counts: CopyCounts::default(),
             rng,
             uplink_rate: 50.0 * MBIT,
-            is_available: true,
+            is_user_downloading: false,
             completes_copies: true,
             traffic: Vec::new(),
             answers: Vec::new(),
@@ -124,7 +124,8 @@ impl Network {
                 storage: &mut self.storage,
                 counts: &mut self.counts,
                 uplink_rate: self.uplink_rate,
-                is_available: self.is_available,
+                is_online: true,
+                is_user_downloading: self.is_user_downloading,
                 rng: &mut self.rng,
             });
             while let Some(action) = self.policy.poll_action() {
@@ -141,6 +142,7 @@ impl Network {
                     self.policy.handle_answer(id, answer.clone());
                 }
             }
+            Action::Yield(hash) => _ = self.policy.finish_copy((&hash).into()),
             Action::Report(report) => self.reports.push(report),
             Action::Copy { file, sources } => {
                 if self.completes_copies {
@@ -235,9 +237,27 @@ fn long_copies_are_bounded_by_the_uplink() {
 fn nothing_starts_while_the_user_downloads() {
     let mut network = Network::new();
     network.add_file(1, SMALL_SIZE, &[Slow]);
-    network.is_available = false;
+    network.is_user_downloading = true;
     network.run_for(2 * AUDIT_INTERVAL);
     assert!(network.surveys.is_empty());
+}
+
+#[test]
+fn long_copies_yield_to_the_peak_but_an_audits_only_to_the_own_user() {
+    let mut network = Network::new();
+    network.completes_copies = false;
+    (0..50).for_each(|number| _ = network.add_file(number, LARGE_SIZE, &[Fast]));
+    let count_running = |network: &Network| network.policy.iter_running(Region::ALL).count();
+    network.run_for(MINUTE);
+    assert!(count_running(&network) > 2);
+    network.traffic = vec![Traffic::Search; 100];
+    network.run_for(MINUTE);
+    assert!(count_running(&network) <= 1);
+    network.run_for(4 * AUDIT_INTERVAL);
+    assert_eq!(count_running(&network), 2);
+    network.is_user_downloading = true;
+    network.run_for(STEP);
+    assert_eq!(count_running(&network), 0);
 }
 
 #[test]

@@ -24,6 +24,10 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(300);
 /// In bytes per second. A source that trickles junk must not keep a mirror's slot.
 const MIN_RATE: f64 = 4000.0;
 
+/// A copy with more bytes than this does not yield. From a slow holder, a large file would
+/// otherwise start over at every peak.
+const MAX_ABANDONED_BYTES: u64 = 64_000_000;
+
 pub(crate) struct Transfers {
     downloads: Downloads,
     running: BTreeMap<ContentHash, Progress>,
@@ -64,6 +68,16 @@ impl Transfers {
         self.running.entry(hash).or_insert(progress);
         self.downloads.start(context, hash, None);
         sources.into_iter().for_each(|source| self.downloads.add_source(source));
+    }
+
+    /// Cancels the copy of `hash` unless it has advanced far, and returns whether it did.
+    pub(super) fn try_abandon(&mut self, context: &mut Context<'_>, hash: ContentHash) -> bool {
+        let is_cheap =
+            self.running.get(&hash).is_some_and(|it| it.verified_bytes <= MAX_ABANDONED_BYTES);
+        if is_cheap {
+            self.cancel(context, hash);
+        }
+        is_cheap
     }
 
     pub(super) fn cancel_all(&mut self, context: &mut Context<'_>) {
