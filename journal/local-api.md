@@ -44,3 +44,15 @@ asked to cancel the download that had filled it. The file is now renamed to `api
 
 `<audio>` cannot send a header, so content has a second token that opens nothing else. Content types come from a short list
 and not from a general table, which would serve a stranger's `.svg` as an image and `.m3u` as a playlist of outside URLs.
+
+## Idle connections
+
+With 1,050 idle connections, the released node held all of its 1,024 descriptors, and `vesna status` had no answer after 20 s. A timeout
+alone only makes the other program reconnect, and a cap alone lets it lock the owner out. At 256 connections, those that have shown no token
+are now closed after 200 ms. The same test leaves 48 descriptors, and `status` answers in 0.22 s.
+
+## Locking
+
+The page held the same token as the command line, so the node could not revoke it. Browsers now get a token of their own, which is
+replaced together with the content token and the unused codes. A hidden tab sends no request and would go on playing, so the tabs of one
+browser also tell each other.
