@@ -40,6 +40,7 @@ before(async () => {
     "Radio/Интервью.m4a": await readFile(new URL("full.m4a", SAMPLES)),
     "Radio/Автор/Книга/01.wav": createWave(1, 300),
     "Radio/Автор/Книга/02.wav": createWave(1, 400),
+    "Radio/Кухня.mp3": await readFile(new URL("full.mp3", SAMPLES)),
     "Radio/scan.jpg": "passport",
     "Radio/#recycle/deleted.wav": createWave(1, 500),
     "Radio /spaced.wav": createWave(1, 600),
@@ -84,6 +85,8 @@ test("the picker only navigates, and refuses the home directory in any spelling"
 test("the preview shows names, directories and hidden metadata before anything is offered", async () => {
   await dialog.getByLabel("Folder", { exact: true }).fill("~/Radio");
   await clickButton(dialog, "Show what will be shared");
+  await dialog.getByText("Others will get 4 files").waitFor();
+  await dialog.getByLabel("Share Кухня.mp3").uncheck();
   await dialog.getByText("Others will get 3 files").waitFor();
   for (const text of [
     "Location: +55.7558+037.6173",
@@ -92,7 +95,7 @@ test("the preview shows names, directories and hidden metadata before anything i
     "Not a recording",
     "A recycle bin",
   ]) {
-    await dialog.getByText(text, { exact: true }).waitFor();
+    await dialog.getByText(text, { exact: true }).first().waitFor();
   }
   await checkLayout(page, "share-preview");
   await dialog.getByLabel("Also share files that are not recordings").check();
@@ -153,7 +156,7 @@ test("a damaged file is reported, and offered only after it is accepted", async 
   await page.getByText("Not offered while one of its files is unavailable").waitFor();
   await findRow(page, "02.wav").waitFor({ state: "detached" });
   await checkLayout(page, "library-faults");
-  await clickButton(page, "3 left out");
+  await clickButton(page, "4 left out");
   await findRow(dialog, "02.wav").waitFor();
   await checkLayout(page, "omissions");
   await clickButton(findRow(dialog, "02.wav"), "Accept");
@@ -172,8 +175,8 @@ test("a directory is withdrawn from one of its rows, and shared again from the o
   await page.getByRole("heading", { name: "1 file" }).waitFor();
   assert.deepEqual(await listOfferedNames(), ["Интервью.m4a"]);
 
-  await clickButton(page, "3 left out");
-  await clickButton(findRow(dialog, "You stopped sharing it"), "Share…");
+  await clickButton(page, "4 left out");
+  await clickButton(findRow(dialog, "Автор"), "Share…");
   await dialog.getByText("Others will get 2 files").waitFor();
   await clickButton(dialog.last(), "Share");
   await waitUntil("all files are offered", async () => (await listOfferedNames()).length === 3);

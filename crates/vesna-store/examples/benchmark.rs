@@ -157,6 +157,12 @@ fn measure_restart(root: &Path) -> Result {
     let started_at = Instant::now();
     black_box(node.store.library().list_files("", 99_000, 100));
     println!("list a page: {:.1?}", started_at.elapsed());
+    let started_at = Instant::now();
+    black_box(node.store.library().list_files("терв", 0, 100));
+    println!("filter by a part of a word: {:.1?}", started_at.elapsed());
+    let started_at = Instant::now();
+    black_box(node.store.find_by_terms(&terms::extract_terms("новости"), 3000, 0));
+    println!("lookup, 50,000 matches, limit 3,000: {:.1?}", started_at.elapsed());
     let files = node.store.library().list_files("", 0, 5000).files;
     let started_at = Instant::now();
     let term_count: usize =

@@ -48,6 +48,8 @@ pub enum Error {
     ShareIsPartial { path: PathBuf },
     #[error("{path:?} cannot be shared: it is larger than 64 GiB")]
     ShareTooLarge { path: PathBuf },
+    #[error("{path:?} cannot be left out: it is not a file or a directory inside the share")]
+    ExclusionNotInShare { path: PathBuf },
     #[error("{path:?} is not shared")]
     NotShared { path: PathBuf },
     #[error("{path:?} has no changed file that waits to be accepted")]
@@ -112,6 +114,7 @@ impl Error {
             Self::ShareInDataDirectory { .. }
             | Self::ShareContainsHome { .. }
             | Self::ShareInRecycleBin { .. }
+            | Self::ExclusionNotInShare { .. }
             | Self::ShareNotUnicode { .. }
             | Self::ShareIsSpecialFile { .. }
             | Self::ShareIsHidden { .. }

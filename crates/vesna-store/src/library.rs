@@ -22,6 +22,7 @@ mod listing;
 mod log;
 mod omission;
 mod open;
+mod paths;
 mod policy;
 mod preview;
 mod reader;

@@ -8,6 +8,7 @@ use vesna_proto::ContentHash;
 use super::catalog::State;
 use super::entry::{Download, Entry, Stamp};
 use super::log::Record;
+use super::paths::resolve_path;
 use super::policy::DOWNLOAD_OFFER_DURATION_S;
 use super::{Library, Offer};
 use crate::directory::generate_bytes;
@@ -57,7 +58,7 @@ impl Library {
 
     /// Has the download at `path`, which seems to be gone, examined now and not at the next scan.
     pub fn report_missing_download(&self, path: &Path) {
-        if let Some(entry) = self.index.get_entry(super::shares::resolve_path(path).as_os_str()) {
+        if let Some(entry) = self.index.get_entry(resolve_path(path).as_os_str()) {
             self.suspend_entry(&entry, State::Missing);
         }
     }
@@ -66,7 +67,7 @@ impl Library {
     ///
     /// A file that still lies in a share keeps its entry, without which a scan would offer it.
     pub(crate) fn forget_download(&self, path: &Path) -> Result<(), Error> {
-        let path = super::shares::resolve_path(path);
+        let path = resolve_path(path);
         let exists = path.exists();
         if exists && self.get_policy().find_rule(&path).is_some() {
             self.index.update_entry(path.as_os_str(), |entry| {

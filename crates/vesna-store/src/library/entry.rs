@@ -158,8 +158,9 @@ impl Stamp {
         (self.identity(), self.changed_ns)
     }
 
-    pub(super) fn file_id(&self) -> u64 {
-        self.file_id
+    /// Returns the part that survives a rename and an edit, if the file system has one.
+    pub(super) fn file_id(&self) -> Option<u64> {
+        Some(self.file_id).filter(|&id| id != 0)
     }
 
     /// Returns the part that a file or a directory keeps until it is replaced or remounted.

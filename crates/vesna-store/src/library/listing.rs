@@ -2,12 +2,13 @@
 
 use std::path::{Path, PathBuf};
 
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 use vesna_proto::{ContentHash, FileInfo, terms};
 
 use super::entry::Entry;
-use super::{Library, Offer, Omission, OmissionPage, Totals, tags};
+use super::paths::{resolve_path, serialize_path_lossily};
+use super::{Library, Offer, Omission, OmissionPage, Totals};
 
 /// A complete file on this node's disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,7 +62,7 @@ impl Library {
             let FileInfo { name, directory, tags, .. } = entry.to_file_info();
             let fields = [directory, name, tags.title, tags.artist, tags.album, tags.date];
             let text = fold_text(&fields.join("/"));
-            fragments.iter().all(|fragment| text.contains(fragment))
+            fragments.iter().all(|fragment| contains_fragment(&text, fragment))
         };
         let mut page = Page::default();
         self.index.visit_slots(&terms, |slot, has_terms| {
@@ -80,7 +81,7 @@ impl Library {
 
     /// Returns up to `limit` omissions from `offset` on, among those at and below `path`.
     pub fn list_omissions(&self, path: Option<&Path>, offset: usize, limit: usize) -> OmissionPage {
-        let path = path.map(super::shares::resolve_path);
+        let path = path.map(resolve_path);
         let mut omissions: Vec<Omission> = (self.schedule.lock().shares.iter())
             .flat_map(|share| &share.omissions.listed)
             .filter(|omission| path.as_ref().is_none_or(|path| omission.path.starts_with(path)))
@@ -112,17 +113,9 @@ fn fold_text(text: &str) -> String {
     text.nfc().flat_map(char::to_lowercase).map(fold_letter).collect()
 }
 
-/// Returns `path` as the API shows it, with names in legacy encodings decoded.
-pub(super) fn decode_path(path: &Path) -> PathBuf {
-    match path.to_str() {
-        Some(_) => path.to_owned(),
-        None => tags::decode_names(path).into_iter().collect(),
-    }
-}
-
-pub(super) fn serialize_path_lossily<S: Serializer>(
-    path: &Path,
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
-    decode_path(path).serialize(serializer)
+/// Returns whether `text` contains `fragment`. Digits count only from the start of a number.
+fn contains_fragment(text: &str, fragment: &str) -> bool {
+    let is_digit = |character: char| character.is_ascii_digit();
+    let mut indexes = text.match_indices(fragment).map(|(index, _)| index);
+    indexes.any(|index| !(fragment.starts_with(is_digit) && text[..index].ends_with(is_digit)))
 }

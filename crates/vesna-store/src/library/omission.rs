@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
-use super::listing::serialize_path_lossily;
+use super::paths::serialize_path_lossily;
 
 /// The most paths that are kept for one reason in one share. The rest are only counted.
 const MAX_LISTED_COUNT: u64 = 2000;

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::entry::Entry;
+use super::entry::{Entry, Stamp};
 use super::rules;
 use crate::{DataDirectory, DocumentFormat, Error, SHARES};
 
@@ -49,13 +49,15 @@ impl Offer {
 }
 
 /// The options of a share. An absent one keeps the value that applies to the path now.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct ShareOptions {
     /// Whether files that are not recordings are offered. A new directory's default is `false`.
     pub all_files: Option<bool>,
     /// Whether the names of the directories below the share are sent. The default is `true`.
     pub directory_names: Option<bool>,
+    /// Files and directories in the share that are withdrawn before anything is offered.
+    pub exclude: Vec<PathBuf>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -195,17 +197,18 @@ impl Policy {
 
     /// Returns a policy that decides as [`Self::add_share`] would, and has a share at `root`.
     pub(super) fn preview_share(&self, root: &Path, options: ShareOptions) -> Self {
-        let (rules, share_path) = self.add_share(root, options);
-        let mut shares = rules.shares.iter().filter(|share| share.path == share_path);
-        let options = shares.next().map_or(options, |share| ShareOptions {
-            all_files: Some(share.all_files),
-            directory_names: Some(share.directory_names),
-        });
-        Self::new(self.add_share(root, options).0)
+        let (rules, share_path) = self.add_share(root, &options);
+        let share = rules.shares.iter().find(|share| share.path == share_path);
+        let options = ShareOptions {
+            all_files: share.map(|share| share.all_files),
+            directory_names: share.map(|share| share.directory_names),
+            ..options
+        };
+        Self::new(self.add_share(root, &options).0)
     }
 
     /// Returns the rules with `root` shared, and the path of the share that then covers it.
-    pub(super) fn add_share(&self, root: &Path, options: ShareOptions) -> (Rules, PathBuf) {
+    pub(super) fn add_share(&self, root: &Path, options: &ShareOptions) -> (Rules, PathBuf) {
         let is_file = root.is_file();
         let mut rules = self.rules.clone();
         rules.withdrawals.retain(|withdrawal| withdrawal.path != root);
@@ -225,24 +228,33 @@ impl Policy {
             false => was_withdrawn,
         };
         let mut rules = restored.rules;
-        if let Some(outer) = current.filter(|_| is_covered && options == ShareOptions::default()) {
-            return (rules, outer.path);
-        }
+        let has_options = options.all_files.is_some() || options.directory_names.is_some();
+        let outer = current.filter(|_| is_covered && !has_options);
         match rules.shares.iter_mut().find(|existing| existing.path == root) {
+            _ if outer.is_some() => {}
             Some(existing) => *existing = share,
             None => rules.shares.push(share),
         }
-        (rules, root.to_owned())
+        options.exclude.iter().for_each(|path| rules.withdraw(path));
+        (rules, outer.map_or_else(|| root.to_owned(), |outer| outer.path))
     }
 }
 
 impl Rules {
     /// Removes the shares at and below `path`, and withdraws it from any share above it.
-    pub(super) fn withdraw(&mut self, path: &Path, file_id: Option<u64>) {
+    pub(super) fn withdraw(&mut self, path: &Path) {
         self.shares.retain(|share| !share.path.starts_with(path));
-        self.withdrawals.retain(|withdrawal| !Path::new(&withdrawal.path).starts_with(path));
-        if self.shares.iter().any(|share| path.starts_with(&share.path)) {
-            self.withdrawals.push(Withdrawal { path: path.into(), file_id });
+        let is_in_share = self.shares.iter().any(|share| path.starts_with(&share.path));
+        // What was withdrawn from a directory stays withdrawn when the directory is offered again.
+        self.withdrawals.retain(|old| {
+            old.path != path && (is_in_share || !Path::new(&old.path).starts_with(path))
+        });
+        if is_in_share {
+            let stamp = path.symlink_metadata().ok().as_ref().map(Stamp::new);
+            self.withdrawals.push(Withdrawal {
+                path: path.into(),
+                file_id: stamp.and_then(|stamp| stamp.file_id()),
+            });
         }
     }
 }

@@ -10,11 +10,11 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, FileInfo, Tags};
 
 use super::entry::{Entry, Stamp};
-use super::listing::serialize_path_lossily;
 use super::open::open_regular_file;
+use super::paths::serialize_path_lossily;
 use super::policy::Policy;
 use super::walk::{Item, Walk};
-use super::{Disclosure, Library, Omission, OmissionReason, ShareOptions, rules, tags};
+use super::{Disclosure, Library, Omission, OmissionReason, ShareOptions, tags};
 use crate::Error;
 
 /// The rules that [`Library::add_share`] would store. It holds no lock and changes nothing.
@@ -31,7 +31,10 @@ pub enum PreviewItem {
     /// The first item.
     Start {
         /// The canonical path.
+        #[serde(serialize_with = "serialize_path_lossily")]
         path: PathBuf,
+        /// Whether it is a directory, and not a file.
+        is_directory: bool,
         /// Whether files that are not recordings would be offered.
         all_files: bool,
         /// Whether the names of directories would be sent.
@@ -67,7 +70,7 @@ pub struct PreviewFile {
 impl Library {
     /// Prepares the preview of [`Self::add_share`], and refuses the paths that it refuses.
     pub fn preview_share(&self, path: &Path, options: ShareOptions) -> Result<Preview, Error> {
-        let root = rules::check_share(path)?;
+        let (root, options) = self.check_request(path, options)?;
         let policy = self.get_policy().preview_share(&root, options);
         let mut withheld_paths = HashSet::new();
         self.index.visit_slots(&[], |slot, _| {
@@ -86,7 +89,8 @@ impl Preview {
         let shares = self.policy.shares();
         for share in shares.iter().filter(|share| share.path == self.root) {
             let (all_files, directory_names) = (share.all_files, share.directory_names);
-            visit(PreviewItem::Start { path: share.path.clone(), all_files, directory_names })?;
+            let (path, is_directory) = (share.path.clone(), share.path.is_dir());
+            visit(PreviewItem::Start { path, is_directory, all_files, directory_names })?;
         }
         (0..shares.len())
             .filter(|&index| shares[index].path.starts_with(&self.root))

@@ -152,8 +152,6 @@ pub(super) fn check_share(path: &Path) -> Result<PathBuf, Error> {
         Error::ShareInDataDirectory { path }
     } else if root.iter().any(|name| is_recycle_bin(name.as_encoded_bytes())) {
         Error::ShareInRecycleBin { path }
-    } else if root.to_str().is_none() {
-        Error::ShareNotUnicode { path }
     } else if metadata.is_dir() {
         return fs::read_dir(&root).add_context("read", &path).map(|_| root);
     } else if !metadata.is_file() {

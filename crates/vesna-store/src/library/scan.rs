@@ -99,7 +99,7 @@ impl<'a> Scan<'a> {
             Item::File(path, stamp) => return self.visit_file(&path, stamp, Some(share_index)),
             Item::Omitted(path, reason) => (path, reason),
             Item::Withdrawn(path, stamp, index) => {
-                let file_id = Some(stamp.file_id()).filter(|&id| id != 0);
+                let file_id = stamp.file_id();
                 self.withdrawals.push((index, Withdrawal { path: path.clone().into(), file_id }));
                 (path, OmissionReason::Withdrawn)
             }

@@ -1,14 +1,13 @@
 //! The commands that change what is offered.
 
 use std::collections::{BTreeMap, HashSet};
-use std::fs;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::entry::{Download, Entry, Stamp};
-use super::listing::decode_path;
+use super::entry::{Download, Entry};
+use super::paths::resolve_path;
 use super::policy::{Policy, Rules};
 use super::schedule::Consent;
 use super::{Library, LocalFile, Offer, OmissionReason, ShareOptions, rules};
@@ -56,9 +55,11 @@ impl Library {
     /// Returns the canonical path of the share that covers `path`. [`Event::ShareProgress`] follows
     /// for it until it is indexed or removed.
     pub fn add_share(&self, path: &Path, options: ShareOptions) -> Result<PathBuf, Error> {
-        let root = rules::check_share(path)?;
+        let (root, options) = self.check_request(path, options)?;
         let mut share_path = PathBuf::new();
-        self.update_rules(|policy, rules| (*rules, share_path) = policy.add_share(&root, options))?;
+        self.update_rules(|policy, rules| {
+            (*rules, share_path) = policy.add_share(&root, &options)
+        })?;
         self.request_scan(&share_path, Consent::ShareDownloads(root));
         Ok(share_path)
     }
@@ -109,17 +110,15 @@ impl Library {
                 }
             }
         });
-        let metadata = fs::symlink_metadata(&target).ok();
         // A mistyped name inside a share must not look like a success.
-        let is_known = (metadata.is_some() && policy.find_rule(&target).is_some())
+        let is_known = (target.exists() && policy.find_rule(&target).is_some())
             || policy.shares().iter().any(|share| share.path.starts_with(&target))
             || has_entries;
         if !is_known {
             return Err(Error::NotShared { path: path.to_owned() });
         }
 
-        let file_id = metadata.map(|data| Stamp::new(&data).file_id()).filter(|&id| id != 0);
-        self.update_rules(|_, rules| rules.withdraw(&target, file_id))?;
+        self.update_rules(|_, rules| rules.withdraw(&target))?;
         self.schedule.restart_scan(|control| {
             control.is_purge_requested = true;
             control.consents.retain(|consent| !consent.path().starts_with(&target));
@@ -147,22 +146,33 @@ impl Library {
     pub(super) fn resolve_known_path(&self, path: &Path) -> PathBuf {
         // A share that was replaced by a link is still named by its own path.
         let literal: PathBuf = path.components().collect();
-        if self.get_policy().get_rule(literal.as_os_str()).is_some() {
-            return literal;
+        match self.get_policy().get_rule(literal.as_os_str()) {
+            Some(_) => literal,
+            None => resolve_path(path),
         }
-        let resolved = resolve_path(path);
-        if resolved.exists() {
-            return resolved;
+    }
+
+    /// Returns the canonical form of `path` and of the paths that `options` exclude from it.
+    pub(super) fn check_request(
+        &self,
+        path: &Path,
+        options: ShareOptions,
+    ) -> Result<(PathBuf, ShareOptions), Error> {
+        let root =
+            rules::check_share(&if path.exists() { path.to_owned() } else { resolve_path(path) })?;
+        let check_excluded_path = |path: PathBuf| {
+            let resolved = resolve_path(&path);
+            let is_valid = resolved.exists() && resolved.starts_with(&root) && resolved != root;
+            if is_valid { Ok(resolved) } else { Err(Error::ExclusionNotInShare { path }) }
+        };
+        let exclude =
+            options.exclude.into_iter().map(check_excluded_path).collect::<Result<_, _>>()?;
+        let options = ShareOptions { exclude, ..options };
+        // A share's own path is stored as text. A path in another share can be offered again.
+        if self.get_policy().add_share(&root, &options).1.to_str().is_none() {
+            return Err(Error::ShareNotUnicode { path: path.to_owned() });
         }
-        // A name that is not valid Unicode comes back from the API in its decoded form.
-        let mut original = None;
-        self.index.visit_slots(&[], |slot, _| {
-            if original.is_none() && slot.entry.path.to_str().is_none() {
-                let mut ancestors = slot.entry.path().ancestors();
-                original = ancestors.find(|path| decode_path(path) == resolved).map(Path::to_owned);
-            }
-        });
-        original.unwrap_or(resolved)
+        Ok((root, options))
     }
 
     pub(super) fn get_policy(&self) -> Arc<Policy> {
@@ -236,15 +246,4 @@ impl Library {
     pub fn dismiss_upgrade_notice(&self) -> Result<(), Error> {
         self.update_rules(|_, rules| rules.has_upgrade_notice = false)
     }
-}
-
-/// Returns the canonical form of the absolute `path`, whose last names need not exist.
-pub(super) fn resolve_path(path: &Path) -> PathBuf {
-    let resolved = path.ancestors().find_map(|ancestor| {
-        let rest = path.strip_prefix(ancestor).ok()?.components();
-        let mut resolved = ancestor.canonicalize().ok()?;
-        resolved.extend(rest.filter(|component| *component != Component::CurDir));
-        Some(resolved)
-    });
-    resolved.unwrap_or_else(|| path.to_owned())
 }

@@ -55,7 +55,7 @@ impl<'a> Walk<'a> {
         let withdrawal_index = match is_withdrawn {
             true => withdrawals.iter().position(|withdrawal| withdrawal.path == path),
             false if entry.depth() == 0 => None,
-            false => self.withdrawals_by_id.get(&stamp.file_id()).copied(),
+            false => stamp.file_id().and_then(|id| self.withdrawals_by_id.get(&id).copied()),
         };
         Ok(match withdrawal_index {
             Some(index) => Some(Item::Withdrawn(path.into(), stamp, index)),

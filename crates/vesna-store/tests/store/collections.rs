@@ -108,8 +108,10 @@ fn collection_returns_with_its_disk_and_leaves_with_its_share() {
 #[test]
 fn collection_names_no_directory_that_its_share_keeps_private() {
     let mut fixture = share_series();
-    fixture
-        .index_share_with("share", ShareOptions { directory_names: Some(false), all_files: None });
+    fixture.index_share_with(
+        "share",
+        ShareOptions { directory_names: Some(false), ..ShareOptions::default() },
+    );
     let result = create_collection(&fixture, false);
     assert!(matches!(result, Err(Error::CollectionNeedsDirectoryNames { .. })));
     let result = fixture.library().create_collection(&fixture.get_path(""), None, false);

@@ -62,7 +62,7 @@ fn broad_query_returns_a_sample_of_distinct_files() {
         ["share/news 39.ogg", "share/old/news 00.ogg"].map(|path| fixture.get_path(path))
     );
     assert_eq!(
-        (page.total_count, fixture.library().list_files("news 07", 0, 0).total_count),
+        (page.total_count, fixture.library().list_files("news 7", 0, 0).total_count),
         (80, 2)
     );
 }

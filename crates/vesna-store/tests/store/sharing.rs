@@ -12,7 +12,8 @@ use vesna_store::{Error, Event, Offer, OmissionReason, ShareOptions};
 use crate::fixture::{Fixture, LARGE_SIZE, Recording, damage_file, flip_middle_byte};
 
 const NO_NAMES: [&str; 0] = [];
-const ALL_FILES: ShareOptions = ShareOptions { all_files: Some(true), directory_names: None };
+const ALL_FILES: ShareOptions =
+    ShareOptions { all_files: Some(true), directory_names: None, exclude: Vec::new() };
 
 impl Fixture {
     /// Returns the omissions, with their paths below `share`.
@@ -168,6 +169,53 @@ fn any_file_or_directory_can_be_withdrawn_and_offered_again() {
 }
 
 #[test]
+fn excluded_paths_are_never_offered() {
+    let mut fixture = Fixture::new();
+    for path in ["kept.ogg", "a.ogg", "directory/b.ogg", "directory/c.ogg"] {
+        fixture.write_recording(&format!("share/{path}"), 10);
+    }
+    let build_options = |fixture: &Fixture, paths: &[&str]| ShareOptions {
+        exclude: paths.iter().map(|path| fixture.get_path(path)).collect(),
+        ..ShareOptions::default()
+    };
+    for path in ["share/mistyped.ogg", "share", "data"] {
+        let result = fixture
+            .library()
+            .add_share(&fixture.get_path("share"), build_options(&fixture, &[path]));
+        assert!(matches!(result, Err(Error::ExclusionNotInShare { .. })), "{path}");
+    }
+    let options =
+        build_options(&fixture, &["share/a.ogg", "share/directory/b.ogg", "share/directory"]);
+    assert_eq!(fixture.index_share_with("share", options).total_bytes, 10);
+    assert_eq!(fixture.search("ogg"), ["kept.ogg"]);
+    fixture.index_share("share/directory");
+    assert_eq!(fixture.search("ogg"), ["c.ogg", "kept.ogg"]);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn path_in_a_legacy_encoding_is_withdrawn_and_restored_under_its_decoded_name() {
+    use std::os::unix::ffi::OsStrExt;
+
+    let mut fixture = Fixture::new();
+    let name = std::ffi::OsStr::from_bytes(b"\xcf\xe5\xf1\xed\xe8/\xc3\xe0\xeb\xe8\xf7.mp3");
+    let path = fixture.get_path("share").join(name);
+    fs::create_dir(path.parent().unwrap()).unwrap();
+    fs::write(path, "content").unwrap();
+    fixture.index_share("share");
+    for shown_path in ["share/Песни/Галич.mp3", "share/Песни"] {
+        assert_eq!(
+            fixture.library().remove_share(&fixture.get_path(shown_path)).unwrap().file_count,
+            1
+        );
+        fixture = fixture.restart_and_scan(|_| {});
+        assert_eq!(fixture.search("Галич"), NO_NAMES);
+        fixture.index_share(shown_path);
+        assert_eq!(fixture.search("Галич"), ["Галич.mp3"]);
+    }
+}
+
+#[test]
 fn withdrawal_reports_the_copies_that_are_still_offered() {
     let mut fixture = Fixture::new();
     fixture.write_recording("share/a.ogg", 10);
@@ -287,7 +335,7 @@ fn directory_names_below_the_share_are_sent_if_the_share_allows_it() {
     fixture.index_share("share/Автор/Книга");
     assert_eq!(get_directory(&mut fixture).unwrap(), "Автор/Книга");
 
-    let options = ShareOptions { directory_names: Some(false), all_files: None };
+    let options = ShareOptions { directory_names: Some(false), ..ShareOptions::default() };
     let share = fixture.library().add_share(&fixture.get_path("share"), options).unwrap();
     assert_eq!(get_directory(&mut fixture).unwrap_or_default(), "");
     assert_eq!(fixture.wait_for_share(&share).total_bytes, 0);
@@ -374,6 +422,6 @@ fn filter_matches_a_part_of_a_word() {
     fs::write(fixture.get_path("share/01.mp3"), build_mp3("Boris")).unwrap();
     fixture.index_share("share");
     let count_matches = |filter| fixture.library().list_files(filter, 0, 10).total_count;
-    assert_eq!(["ИНТЕРВ", "тервь 97", "петр вай", "intervyu", "ori"].map(count_matches), [1; 5]);
-    assert_eq!(["share", "ori интерв"].map(count_matches), [0; 2]);
+    assert_eq!(["ИНТЕРВ", "тервь 197", "петр вай", "intervyu", "ori"].map(count_matches), [1; 5]);
+    assert_eq!(["share", "ori интерв", "975"].map(count_matches), [0; 3]);
 }

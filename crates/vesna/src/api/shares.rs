@@ -50,6 +50,14 @@ struct PageQuery {
     limit: Option<usize>,
 }
 
+impl ShareRequest {
+    fn resolve_paths(self) -> Result<(PathBuf, ShareOptions), ApiError> {
+        let exclude = self.options.exclude.iter().map(|path| resolve_path("exclude", path));
+        let exclude = exclude.collect::<Result<_, _>>()?;
+        Ok((resolve_path("path", &self.path)?, ShareOptions { exclude, ..self.options }))
+    }
+}
+
 impl PageQuery {
     fn check_limit(&self) -> Result<usize, ApiError> {
         match self.limit.unwrap_or(DEFAULT_PAGE_LEN) {
@@ -83,8 +91,8 @@ async fn preview_share(
     app: App,
     Input(request): Input<ShareRequest>,
 ) -> Result<Response, ApiError> {
-    let preview =
-        app.node.preview_share(resolve_path("path", &request.path)?, request.options).await?;
+    let (path, options) = request.resolve_paths()?;
+    let preview = app.node.preview_share(path, options).await?;
     let (sender, mut receiver) = tokio::sync::mpsc::channel(PREVIEW_BUFFER_LEN);
     tokio::task::spawn_blocking(move || {
         preview.visit_items(|item| {
@@ -95,8 +103,8 @@ async fn preview_share(
 }
 
 async fn add_share(app: App, Input(request): Input<ShareRequest>) -> Result<Response, ApiError> {
-    let path = resolve_path("path", &request.path)?;
-    Ok(stream_lines(app.node.add_share(path, request.options).await?))
+    let (path, options) = request.resolve_paths()?;
+    Ok(stream_lines(app.node.add_share(path, options).await?))
 }
 
 async fn accept_changes(

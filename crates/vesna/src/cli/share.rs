@@ -80,6 +80,9 @@ pub(super) struct ShareArguments {
     /// Send file names only
     #[arg(long, conflicts_with = "directory_names")]
     no_directory_names: bool,
+    /// Leave out a file or a directory of the share; may be repeated
+    #[arg(long, value_name = "PATH")]
+    exclude: Vec<PathBuf>,
 }
 
 impl ShareArguments {
@@ -88,6 +91,7 @@ impl ShareArguments {
         let options = ShareOptions {
             all_files: merge_flags(self.all_files, self.recordings_only),
             directory_names: merge_flags(self.directory_names, self.no_directory_names),
+            exclude: self.exclude.iter().map(|path| make_absolute(path)).collect::<Result<_>>()?,
         };
         Ok(ShareRequest { path: make_absolute(&self.path)?, options })
     }
@@ -138,6 +142,15 @@ pub(super) fn print_upgrade_notice(client: &Client) -> Result<()> {
         client.post::<()>("shares/dismiss-notice", &())?;
     }
     Ok(())
+}
+
+/// Returns a line for each share that is missing, or has files that it should offer and cannot.
+pub(super) fn list_warnings(client: &Client) -> Result<Vec<String>> {
+    let mut shares = client.get::<ShareList>("shares")?.shares;
+    shares.retain(|share| {
+        share.is_missing || share.omitted.range(..=OmissionReason::Unreadable).next().is_some()
+    });
+    Ok(shares.iter().map(describe_share).collect())
 }
 
 /// Adds a share, and shows a progress bar until it is indexed.

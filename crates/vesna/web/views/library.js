@@ -2,7 +2,7 @@
 
 import { sendRequest } from "../lib/api.js";
 import { KeyedList, createBox, createElement, setChildren, setText } from "../lib/dom.js";
-import { formatDate } from "../lib/format.js";
+import { formatDate, sanitizeText } from "../lib/format.js";
 import { translate } from "../lib/i18n.js";
 import { PAGE_SIZE, Pager } from "../lib/pager.js";
 import {
@@ -25,7 +25,8 @@ import { isPlayable, playFile } from "./player.js";
 /** @import { FileInfo } from "../lib/api.js" */
 /** @import { Row } from "../lib/dom.js" */
 
-/** @typedef {FileInfo & { path: string, offer: { kind: string, until_unix_s?: number }, copy_count: number | null }} LibraryFile */
+/** @typedef {{ kind: "by_name" | "by_hash", until_unix_s?: number }} Offer */
+/** @typedef {FileInfo & { path: string, directory: string, offer: Offer, copy_count: number | null }} LibraryFile */
 
 const FILTER_DEBOUNCE_MS = 150;
 
@@ -127,6 +128,13 @@ function createFileRow(file) {
   const until = file.offer.until_unix_s;
   const facts = until ? [translate("library.recentDownload", { time: formatDate(until) })] : [];
   if (file.copy_count) facts.push(translate("mirror.copiesSeen", { count: file.copy_count }));
+  const directory =
+    file.directory &&
+    createElement(
+      "p",
+      { className: "muted result-directory" },
+      createElement("bdi", {}, sanitizeText(file.directory)),
+    );
   const actions = [
     isPlayable(file) && createButton("player.play", () => playFile(file), { icon: "play" }),
     createCopyLinkButton(() => file),
@@ -135,7 +143,7 @@ function createFileRow(file) {
     ),
   ];
   return {
-    element: createRowElement(undefined, createFileLines(file, ...facts), actions),
+    element: createRowElement(undefined, [directory, ...createFileLines(file, ...facts)], actions),
     update() {},
   };
 }

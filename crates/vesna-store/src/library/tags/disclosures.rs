@@ -31,14 +31,14 @@ pub struct Disclosure {
 pub enum DisclosureKind {
     /// Coordinates, or the name of a place.
     Location,
-    /// The format is unknown, so the file may hold anything.
-    Unchecked,
     /// A comment or a description.
     Comment,
     /// The name of whoever recorded, encoded or bought it.
     Owner,
     /// An embedded picture.
     Picture,
+    /// The format is unknown, so the file may hold anything.
+    Unchecked,
     /// The program or the device that made it.
     Encoder,
 }

@@ -142,7 +142,7 @@ impl Summary {
                 .iter()
                 .map(|(&kind, count)| format!("{}: {count}", describe_kind(kind)));
             print_notice(format_args!(
-                "Warning: {} may say more about you than the name and tags do ({}).",
+                "Warning: {} may say more about you than the name and tags do ({}). `--exclude PATH` leaves one out.",
                 format_count(self.flagged_count, "file"),
                 kinds.collect::<Vec<_>>().join(", "),
             ));

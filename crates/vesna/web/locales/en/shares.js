@@ -10,8 +10,9 @@ export const SHARES = {
 
   "shares.add": "Share a folder",
   "shares.submit": "Share",
-  "shares.warning":
-    "Anyone on the network can find these files and download them whole. Recordings that you put here later are shared too. The folder’s own name and path stay private.",
+  "shares.warning": "Anyone on the network can find these files and download them whole.",
+  "shares.directoryWarning":
+    "Recordings that you put here later are shared too. The folder’s own name and path stay private.",
   "shares.busy": "Reading files…",
   "shares.progress": "Reading files: {done} of {total}. You can close this window.",
   "shares.added": { one: "{count} file is now shared.", other: "{count} files are now shared." },
@@ -39,6 +40,7 @@ export const SHARES = {
   "picker.empty": "This folder is empty",
   "picker.more": "More files: {count}",
 
+  "preview.include": "Share {name}",
   "preview.files": "Files",
   "preview.reading": "Checking files: {count}…",
   "preview.summary": {
@@ -101,5 +103,6 @@ export const SHARES = {
   "error.share_is_partial": "“{path}” cannot be shared: it is a temporary file.",
   "error.share_too_large": "“{path}” cannot be shared: it is larger than 64 GiB.",
   "error.not_withheld": "“{path}” has no changed file that waits to be accepted.",
+  "error.exclusion_not_in_share": "“{path}” cannot be left out: it is no longer in this folder.",
   "error.not_shared": "“{path}” is not shared.",
 };

@@ -10,8 +10,9 @@ export const SHARES = {
 
   "shares.add": "Поделиться папкой",
   "shares.submit": "Открыть доступ",
-  "shares.warning":
-    "Любой участник сети сможет найти эти файлы и скачать их целиком. Записи, которые вы положите сюда позже, тоже станут доступны. Имя самой папки и путь к ней не передаются.",
+  "shares.warning": "Любой участник сети сможет найти эти файлы и скачать их целиком.",
+  "shares.directoryWarning":
+    "Записи, которые вы положите сюда позже, тоже станут доступны. Имя самой папки и путь к ней не передаются.",
   "shares.busy": "Читаем файлы…",
   "shares.progress": "Читаем файлы: {done} из {total}. Это окно можно закрыть.",
   "shares.added": {
@@ -43,6 +44,7 @@ export const SHARES = {
   "picker.empty": "Папка пуста",
   "picker.more": "Ещё файлов: {count}",
 
+  "preview.include": "Поделиться файлом {name}",
   "preview.files": "Файлы",
   "preview.reading": "Проверяем файлы: {count}…",
   "preview.summary": {
@@ -107,5 +109,6 @@ export const SHARES = {
   "error.share_is_partial": "К «{path}» нельзя открыть доступ: это временный файл.",
   "error.share_too_large": "К «{path}» нельзя открыть доступ: файл больше 64 ГиБ.",
   "error.not_withheld": "В «{path}» нет изменённых файлов, ждущих подтверждения.",
+  "error.exclusion_not_in_share": "Не удаётся исключить «{path}»: его уже нет в этой папке.",
   "error.not_shared": "Доступ к «{path}» не открыт.",
 };

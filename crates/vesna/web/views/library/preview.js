@@ -5,6 +5,7 @@ import { createBox, createElement, setChildren, setText } from "../../lib/dom.js
 import { formatSize, sanitizeText } from "../../lib/format.js";
 import { translate } from "../../lib/i18n.js";
 import { Pager } from "../../lib/pager.js";
+import { downloads } from "../../lib/resources.js";
 import {
   Dialog,
   createButton,
@@ -25,15 +26,16 @@ import { refreshLibrary } from "./state.js";
 /** In the order of their gravity. */
 const DISCLOSURE_KINDS = /** @type {const} */ ([
   "location",
-  "unchecked",
   "comment",
   "owner",
   "picture",
+  "unchecked",
   "encoder",
 ]);
 
 /** @typedef {{ kind: (typeof DISCLOSURE_KINDS)[number], text: string }} Disclosure */
-/** @typedef {Omit<FileInfo, "hash"> & { directory: string, disclosures: Disclosure[] }} PreviewFile */
+/** @typedef {{ path: string, directory: string, disclosures: Disclosure[] }} PreviewFields */
+/** @typedef {Omit<FileInfo, "hash"> & PreviewFields} PreviewFile */
 
 export async function openShareDialog() {
   const dialog = new Dialog(translate("shares.add"));
@@ -48,9 +50,10 @@ export async function openShareDialog() {
   dialog.show(form);
 }
 
-/** @param {string} path A share, or a file or directory that a share leaves out. */
+/** @param {string} path A share, a download, or a file or directory that a share leaves out. */
 export function openPreviewDialog(path) {
   const dialog = new Dialog(translate("shares.options"));
+  dialog.signal.addEventListener("abort", () => downloads.refresh());
   return new Preview(dialog, path, () => dialog.close()).load({});
 }
 
@@ -64,6 +67,8 @@ class Preview {
   #files = [];
   /** @type {Omission[]} */
   #omissions = [];
+  /** The paths of the files that the user has unchecked. @type {Set<string>} */
+  #excluded = new Set();
   #title = createElement("p", { className: "row-title" });
   #summary = createElement("p", { role: "status" });
   #warning = createBox("");
@@ -75,6 +80,12 @@ class Preview {
   #pager = new Pager(() => this.#showPage());
   #allFiles = createInput({ type: "checkbox", onchange: () => this.#reload() });
   #directoryNames = createInput({ type: "checkbox", onchange: () => this.#reload() });
+  #optionFields = createBox(
+    "stack preview",
+    createField("shares.allFiles", this.#allFiles),
+    createField("shares.directoryNames", this.#directoryNames),
+    createElement("p", { className: "muted" }, translate("shares.directoryWarning")),
+  );
   #progress = createElement("progress", { hidden: true, ariaLabel: translate("shares.busy") });
   #alert = createElement("div", { className: "error", role: "alert" });
   #submit = createButton(
@@ -82,6 +93,7 @@ class Preview {
     () => this.#addShare().catch((error) => this.#showError(error)),
     { variant: "primary" },
   );
+  #backButton;
   #element;
 
   /**
@@ -99,7 +111,7 @@ class Preview {
       (event) => event.detail > 1 && event.stopImmediatePropagation(),
       true,
     );
-    const back = createButton("common.back", () => {
+    this.#backButton = createButton("common.back", () => {
       this.#controller.abort();
       onBack();
     });
@@ -110,12 +122,11 @@ class Preview {
       this.#warning,
       this.#list,
       this.#pager.element,
-      createField("shares.allFiles", this.#allFiles),
-      createField("shares.directoryNames", this.#directoryNames),
+      this.#optionFields,
       createElement("p", { className: "muted" }, translate("shares.warning")),
       this.#progress,
       this.#alert,
-      createBox("cluster actions", back, this.#submit),
+      createBox("cluster actions", this.#backButton, this.#submit),
     );
   }
 
@@ -159,15 +170,16 @@ class Preview {
     });
   }
 
-  /** @param {{ path: string } & Required<ShareOptions>} share */
-  #start({ path, all_files, directory_names }) {
+  /** @param {{ path: string, is_directory: boolean } & Required<ShareOptions>} share */
+  #start({ path, is_directory, all_files, directory_names }) {
     this.#path = path;
     this.#allFiles.checked = all_files;
     this.#directoryNames.checked = directory_names;
+    this.#optionFields.hidden = !is_directory;
     setText(this.#title, sanitizeText(path));
     if (this.#element.isConnected) return;
     this.#dialog.show(this.#element);
-    this.#allFiles.focus({ preventScroll: true });
+    (is_directory ? this.#allFiles : this.#backButton).focus({ preventScroll: true });
   }
 
   /** @param {ShareOptions} options */
@@ -179,20 +191,25 @@ class Preview {
         collator.compare(left.directory, right.directory) ||
         collator.compare(left.name, right.name),
     );
-    const size = formatSize(this.#files.reduce((sum, file) => sum + file.size, 0));
-    const omittedCount = this.#omissions.length;
+    this.#pager.offset = 0;
+    this.#showPage();
+    this.#showSummary();
+    this.#shownOptions = options;
+    this.#submit.disabled = false;
+  }
+
+  #showSummary() {
+    const files = this.#files.filter(({ path }) => !this.#excluded.has(path));
+    const size = formatSize(files.reduce((sum, file) => sum + file.size, 0));
+    const omittedCount = this.#omissions.length + this.#files.length - files.length;
     const parts = [
-      translate("preview.summary", { count: this.#files.length, size }),
+      translate("preview.summary", { count: files.length, size }),
       omittedCount > 0 && translate("omissions.count", { count: omittedCount }),
     ];
     setText(this.#summary, parts.filter(Boolean).join(" · "));
-    const count = this.#files.filter(({ disclosures }) => disclosures.length > 0).length;
+    const count = files.filter(({ disclosures }) => disclosures.length > 0).length;
     setChildren(this.#warning, count > 0 && createNotice(translate("preview.flagged", { count })));
     this.#warning.hidden = count === 0;
-    this.#pager.offset = 0;
-    this.#showPage();
-    this.#shownOptions = options;
-    this.#submit.disabled = false;
   }
 
   #showPage() {
@@ -201,10 +218,31 @@ class Preview {
       .map((item) =>
         "reason" in item
           ? createElement("li", { className: "omitted" }, ...createOmissionLines(item, this.#path))
-          : createElement("li", {}, ...createPreviewLines(item)),
+          : this.#createFileRow(item),
       );
     setChildren(this.#list, ...rows);
     this.#list.scrollTop = 0;
+  }
+
+  /** @param {PreviewFile} file */
+  #createFileRow(file) {
+    const checkbox = createInput({
+      type: "checkbox",
+      checked: !this.#excluded.has(file.path),
+      ariaLabel: translate("preview.include", { name: sanitizeText(file.name) }),
+      onchange: () => {
+        if (checkbox.checked) this.#excluded.delete(file.path);
+        else this.#excluded.add(file.path);
+        this.#showSummary();
+      },
+    });
+    // A share that is one file is left out by going back.
+    return createElement(
+      "li",
+      { className: "included" },
+      file.path !== this.#path && checkbox,
+      createBox("", ...createPreviewLines(file)),
+    );
   }
 
   async #addShare() {
@@ -213,6 +251,7 @@ class Preview {
     for await (const event of readStream("/api/shares/add", {
       path: this.#path,
       ...this.#shownOptions,
+      exclude: [...this.#excluded],
     })) {
       if (event.is_done) {
         showToast(translate("shares.added", { count: event.indexed_file_count }));
