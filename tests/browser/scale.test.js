@@ -1,4 +1,4 @@
-// 100,000 shared files and 500 downloads on a real node. Timings are printed, never asserted.
+// 100,000 shared files and 5,000 downloads on a real node. Timings are printed, never asserted.
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
@@ -10,7 +10,7 @@ import { TestNode } from "./support/network.js";
 
 const FILE_COUNT = 100_000;
 const FIRST_NUMBER = 500_000;
-const DOWNLOAD_COUNT = 500;
+const DOWNLOAD_COUNT = 5000;
 const PAGE_SIZE = 50;
 
 const openPage = useBrowser();
@@ -27,20 +27,30 @@ async function measureAction(context, page, text, action) {
   context.diagnostic(`"${text}" after ${Math.round(performance.now() - start)} ms`);
 }
 
-test("500 downloads are paged, paused and cancelled", async (context) => {
-  for (let index = 0; index < DOWNLOAD_COUNT; index++) {
-    await node.sendRequest("POST", "downloads", { hash: randomBytes(32).toString("hex") });
-  }
+test("5,000 downloads are paged, sorted, filtered, paused and cancelled", async (context) => {
+  const items = Array.from({ length: DOWNLOAD_COUNT }, (_, index) => ({
+    hash: randomBytes(32).toString("hex"),
+    name: `Episode ${index}.mp3`,
+  }));
+  await node.sendRequest("POST", "downloads/batch", { items });
   const page = await openPage(node);
-  await measureAction(context, page, "1–50 of 500", () => openView(page, "downloads"));
+  await measureAction(context, page, "1–50 of 5,000", () => openView(page, "downloads"));
   assert.equal(await page.locator(".row").count(), PAGE_SIZE);
+  await page.getByRole("combobox", { name: "Order" }).selectOption("name");
+  const filter = page.getByRole("searchbox");
+  await measureAction(context, page, "Episode 4321.mp3", () => filter.fill("episode 4321"));
+  await filter.fill("");
   const start = performance.now();
   await clickButton(page, "Pause all");
   await page.getByRole("button", { name: "Pause all" }).waitFor({ state: "hidden" });
   context.diagnostic(`all paused after ${Math.round(performance.now() - start)} ms`);
   assert.equal((await node.sendRequest("GET", "status")).active_download_count, 0);
   await clickButton(page.locator(".row").first(), "Cancel download");
-  await page.getByText("Unfinished: 499").waitFor();
+  await page.getByText("Unfinished: 4,999").waitFor();
+  await clickButton(page, "Cancel all");
+  await measureAction(context, page, "No downloads yet", () =>
+    clickButton(page.getByRole("dialog"), "Cancel download"),
+  );
   await page.close();
 });
 

@@ -11,7 +11,7 @@ use std::task::Waker;
 use std::time::Instant;
 
 use vesna_downloads::{NewRequest, Removal, StoredRequests, Target};
-use vesna_proto::{ContentHash, DownloadError, FileInfo, Time};
+use vesna_proto::{ContentHash, DownloadError, FileInfo, StallReason, Time};
 use vesna_store::Offer;
 
 pub use self::format::REQUESTS;
@@ -125,8 +125,14 @@ impl Downloads {
         downloads.map(|download| self.annotate_download(context, download)).collect()
     }
 
-    /// Adds what the library knows of `download`.
+    /// Adds what the library and the protocol know of `download`.
     fn annotate_download(&self, context: &Context, mut download: Download) -> Download {
+        // The protocol reports the latest break, but the user can act only on the missing entry.
+        if let Some(StallReason::Broken(_)) = download.stall
+            && context.protocol.get_active_entry().is_none()
+        {
+            download.stall = Some(StallReason::Offline);
+        }
         download.publisher_name = self.find_publisher_name(context, download.id);
         if download.state == DownloadState::Completed {
             let library = context.protocol.storage().library();

@@ -3,7 +3,7 @@
 import { KeyedList, createBox, createElement, setText } from "../lib/dom.js";
 import { translate } from "../lib/i18n.js";
 import { Pager } from "../lib/pager.js";
-import { downloads, status } from "../lib/resources.js";
+import { downloads } from "../lib/resources.js";
 import { createButton, createEmptyState, createInput, createViewHeader } from "../lib/widgets.js";
 import { confirmCancel, sendCommand } from "./downloads/commands.js";
 import { ORDERS, groupDownloads, isFinished } from "./downloads/list.js";
@@ -79,7 +79,7 @@ export class DownloadsView {
   #render() {
     const list = downloads.value ?? [];
     const order = /** @type {Order} */ (this.#order.value);
-    const groups = groupDownloads(list.map(selectStall), this.#filter.value, order);
+    const groups = groupDownloads(list, this.#filter.value, order);
     const completed = groups.filter(({ download }) => isFinished(download));
     this.#unfinished.setGroups(groups.filter(({ download }) => !isFinished(download)));
     this.#completed.setGroups(order === "time" ? completed.reverse() : completed);
@@ -163,13 +163,4 @@ class DownloadSection {
     if (!DownloadSection.#expandedIds.delete(id)) DownloadSection.#expandedIds.add(id);
     this.setGroups(this.#groups);
   }
-}
-
-/**
- * The node reports the latest break. With no entry online, the user can act only on that.
- * @param {Download} download
- */
-function selectStall(download) {
-  const isOffline = status.value?.active_entry === null && download.stall !== null;
-  return isOffline && download.state === "running" ? { ...download, stall: "offline" } : download;
 }

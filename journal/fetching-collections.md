@@ -1,0 +1,55 @@
+# Fetching collections
+
+## Problem
+
+One link must give a whole series, in order and resumable, and an update only what is new. The list comes from a stranger.
+
+## Members are ordinary requests
+
+Each file becomes a request with the collection's directory as its output. Resuming, waiting, verifying, playing and deleting then
+need no second implementation, and the collection's own request only sums its members. The collection's file is not saved: it
+would keep the names of deleted episodes, and each update would add a copy. The price is that a downloader does not offer it.
+
+## Order
+
+| Option | Verdict |
+| --- | --- |
+| Start all, and let the protocol choose | Dozens of files share the line, so the first episode ends with the thirtieth. |
+| One at a time | Each file waits 1 to 2 s for its search, with the line idle: 5 to 10 minutes for 300. |
+| A window of 4 files or 32 MiB, whichever is more | Chosen. Large episodes arrive nearly in order, and small ones overlap their searches. |
+
+The first two were not built. The window was 64 MiB at first. Episodes of 1 MB then ended in no visible order, and on a line of
+8 Mbit/s the first would have been playable after a minute. Within the window the order of completion is still arbitrary.
+
+A member without a holder leaves the window and widens it by one. A fixed window would need 75 rounds of 25 s to find that all of
+300 files are unavailable; this needs 7.
+
+| 300 episodes of 1 MB, on loopback, one run each | Time |
+| --- | --- |
+| A collection, 2 hops, window of 64 MiB, debug build | 10.3 s |
+| Its update with one more episode of 1 kB | 2.0 s, and 60 kB received |
+| A collection, 4 hops, window of 32 MiB | 18.4 s |
+| `get --search` on nine holders, 2 to 4 hops, including the search | 21.9 s |
+
+## Updates
+
+An update is recognized by what is on disk, not by a record: every member first looks for its content at its destination. That
+works after the list was cleared, and repairs a damaged episode. It hashes the old episodes again, so they bypass the window.
+
+A forgery with the same title must not land among the original's files. A part of the publisher's key in the directory's name
+would need no record, but a short one can be matched by trial. So a directory belongs to the listed collection that has it, and
+to those with its publisher or, if unsigned, with a file in common. Once the list is cleared, that protection is gone, though no
+file is ever overwritten.
+
+## What a hostile list can do
+
+Beyond what the parser refuses:
+
+| Attack | Defence |
+| --- | --- |
+| A collection named `song.mp3` starts thousands of downloads | A name with another extension is saved as a file. |
+| The title `Library` and the path `LaunchAgents/x`, saved with `--output ~` | In the home directory and above it, directories go below `Vesna`. |
+| One hash listed 10,000 times: quadratic work on the event loop, and 10,000 copies | Refused above 500. |
+| 1 kB listed for a file of 60 GB | The first chunk proves the size, and the member fails. |
+
+While a collection of 10,000 files was opened, the slowest of 40 `status` commands took 0.23 s, in a debug build.
