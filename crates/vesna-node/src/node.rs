@@ -38,7 +38,7 @@ impl Node {
         config: Config,
     ) -> Result<Self, Error> {
         // The directory comes first: "a node is running" explains more than "address in use".
-        let directory = DataDirectory::open(data_directory, passphrase)?;
+        let directory = open_directories(data_directory, passphrase, &config)?;
         let socket = UdpTcpSocket::bind(config.listen).map_err(|error| {
             SystemError::from_failure(format!("listen on {}", config.listen), error)
         })?;
@@ -52,7 +52,8 @@ impl Node {
         config: Config,
         socket: impl Socket + Send + 'static,
     ) -> Result<Self, Error> {
-        Self::spawn_loop(DataDirectory::open(data_directory, passphrase)?, config, socket)
+        let directory = open_directories(data_directory, passphrase, &config)?;
+        Self::spawn_loop(directory, config, socket)
     }
 
     /// Returns a handle for commands.
@@ -102,4 +103,18 @@ impl Drop for Node {
         // A caller that needs the result calls `join`.
         let _ = self.join_thread();
     }
+}
+
+/// Opens `data_directory`, and refuses an unusable `config.download_directory`.
+fn open_directories(
+    data_directory: &Path,
+    passphrase: Option<&str>,
+    config: &Config,
+) -> Result<DataDirectory, Error> {
+    let directory = DataDirectory::open(data_directory, passphrase)?;
+    // A directory that is absent may be on a disk that is attached later.
+    if config.download_directory.exists() {
+        vesna_store::check_download_directory(&directory, &config.download_directory)?;
+    }
+    Ok(directory)
 }

@@ -2,7 +2,7 @@
 
 mod collection;
 pub(crate) mod content_file;
-pub(crate) mod destination;
+mod destination;
 mod jobs;
 mod name;
 mod operations;
@@ -21,7 +21,7 @@ use vesna_proto::{ContentHash, WriteError};
 
 pub use self::collection::expects_collection;
 use self::destination::Destination;
-pub use self::destination::OutputKind;
+pub use self::destination::{OutputKind, check_download_directory};
 use self::jobs::JobQueue;
 use self::operations::Operations;
 use self::partial::{Partial, PartialPaths};

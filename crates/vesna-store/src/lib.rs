@@ -28,7 +28,8 @@ pub use directory::{
     unseal_archive, wipe,
 };
 pub use download::{
-    DownloadEvent, OutputKind, delete_saved_file, expects_collection, is_file_present,
+    DownloadEvent, OutputKind, check_download_directory, delete_saved_file, expects_collection,
+    is_file_present,
 };
 pub use error::{Error, ErrorKind};
 pub use event::{Event, Progress};

@@ -10,7 +10,7 @@ use vesna_downloads::{SavedFile, Target};
 use vesna_proto::mirror::{MirrorStorage, Region, Space};
 use vesna_proto::{ContentHash, FileInfo, Locator, Matches, ReadError, Storage, Term, WriteError};
 
-use crate::download::{Downloads, destination};
+use crate::download::Downloads;
 use crate::event::EventQueue;
 use crate::library::Library;
 use crate::mirror::Mirror;
@@ -97,7 +97,7 @@ impl Store {
 
     /// Refuses a `directory` in which no download can or should be saved. It need not exist yet.
     pub fn check_download_directory(&self, directory: &Path) -> Result<(), Error> {
-        destination::check_directory(&self.directory, directory)
+        crate::check_download_directory(&self.directory, directory)
     }
 
     /// Interprets an output path, or else the download directory, and refuses an unusable one.

@@ -59,10 +59,6 @@ impl EventLoop {
         let store_waker = waker.clone();
         let wake_loop = move || store_waker.wake_by_ref();
         let store = Store::open(directory.clone(), config.share_downloads, wake_loop)?;
-        // A directory that is absent may be on a disk that is attached later.
-        if config.download_directory.exists() {
-            store.check_download_directory(&config.download_directory)?;
-        }
         let (now, time) = (Instant::now(), keys.uptime());
         let protocol = Protocol::new(keys, store, rng.random(), Tuning::default())
             .map_err(create_key_error)?;

@@ -114,11 +114,11 @@ pub(crate) fn check_output_path(
 ) -> Result<OutputKind, Error> {
     let kind = OutputKind::from_path(path);
     match kind {
-        OutputKind::Directory => check_directory(data_directory, path)?,
+        OutputKind::Directory => check_download_directory(data_directory, path)?,
         OutputKind::File => {
             let parent = path.parent().unwrap_or(path);
             fs::metadata(parent).add_context("save in", parent)?;
-            check_directory(data_directory, parent)?;
+            check_download_directory(data_directory, parent)?;
             // This reports a name that is too long.
             fs::symlink_metadata(path).allow_missing().add_context("save as", path)?;
         }
@@ -127,7 +127,7 @@ pub(crate) fn check_output_path(
 }
 
 /// Refuses a `directory` in which no file can or should be saved. It need not exist yet.
-pub(crate) fn check_directory(
+pub fn check_download_directory(
     data_directory: &DataDirectory,
     directory: &Path,
 ) -> Result<(), Error> {
