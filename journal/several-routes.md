@@ -73,3 +73,13 @@ slow route held the slot, and each fast one was closed as soon as it filled the 
 Parts of unfinished downloads are not served. Whole files reach the target in the simulator, and a node that answered
 for a file a few seconds after its neighbour saw a circuit enter it would name itself as the
 downloader. That is an argument and not a measurement: serving parts was not built.
+
+## Which download gets the next locator
+
+Within a priority, the oldest download got the budget first. On three real nodes, a download requested after a batch of 5,000 without a
+holder had not started after 120 s, since the batch's first locators take 125 s at 40 a second. Repeats, at 4 a second, were worse: of 250
+waiting downloads, the same 37 took all of them for 90 s, so the others could never find a holder that returned.
+
+Newest first would only starve the other end. The order is now the time since a download's last locator, divided by the time since its
+start or last chunk. A first locator of the newest request precedes all others, a batch keeps its order, and all 250 repeat within 90 s
+(`cargo test -p vesna-proto tests::locators`).

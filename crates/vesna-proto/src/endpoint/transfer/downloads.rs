@@ -129,7 +129,7 @@ impl Downloads {
                 Some((download.poll(context, &mut self.table, network_load)?, download))
             })
             .collect();
-        searching.sort_by_key(|(locator, _)| locator.priority);
+        searching.sort_by(|(left, _), (right, _)| left.compare_precedence(right));
         let mut locators = Vec::new();
         for (locator, download) in searching {
             if self.locator_budget.try_charge(now, locator.priority) {

@@ -1,5 +1,6 @@
 //! When a download floods a locator, and when it reports that it has found no source.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use rand::{Rng, RngExt};
@@ -53,7 +54,17 @@ pub(super) enum SourceState {
 /// A locator that is due.
 pub(crate) struct DueLocator {
     pub(crate) priority: Priority,
+    /// The time since the last locator, relative to that since the start or the last chunk. So the
+    /// newest download is first, and each gets a share of the budget that shrinks as it waits.
+    urgency: f64,
     state: SourceState,
+}
+
+impl DueLocator {
+    /// Orders locators as they get the budget.
+    pub(crate) fn compare_precedence(&self, other: &Self) -> Ordering {
+        self.priority.cmp(&other.priority).then(other.urgency.total_cmp(&self.urgency))
+    }
 }
 
 pub(super) struct Discovery {
@@ -140,7 +151,8 @@ impl Discovery {
         };
         let is_stalled = matches!(state, SourceState::Broken | SourceState::Empty);
         let priority = if is_stalled { self.priority } else { Priority::Repeat };
-        is_due.then_some(DueLocator { priority, state })
+        let urgency = since_locator.div_duration_f64(HIT_TIMEOUT + since_chunk);
+        is_due.then_some(DueLocator { priority, urgency, state })
     }
 
     pub(super) fn record_locator(&mut self, now: Time, locator: &DueLocator) {

@@ -1,5 +1,6 @@
 //! Both ends of circuits, with honest and with forged input.
 
 mod downloads;
+mod locators;
 mod testbed;
 mod uploads;
