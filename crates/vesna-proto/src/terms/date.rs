@@ -12,6 +12,9 @@ pub(super) const YEARS: RangeInclusive<u32> = 1900..=2099;
 /// A year of two digits is in the 1900s from this one on.
 const FIRST_SHORT_YEAR: u32 = 40;
 
+/// From this one on, two digits cannot be minutes or seconds.
+const FIRST_UNAMBIGUOUS_SHORT_YEAR: u32 = 60;
+
 /// A month, with its year, its day or both.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Date {
@@ -84,6 +87,9 @@ fn match_full_date(tokens: &[Token<'_>]) -> Option<DateMatch> {
 
 fn match_partial_date(tokens: &[Token<'_>]) -> Option<DateMatch> {
     let create_match = |date, token_count| DateMatch { date, token_count, is_certain: false };
+    if let Some(date) = tokens.first().and_then(parse_compact_date_with_short_year) {
+        return Some(create_match(date, 1));
+    }
     if let Some(date) = get_joined(tokens).and_then(parse_date_with_short_year) {
         return Some(create_match(date, 3));
     }
@@ -112,17 +118,33 @@ fn parse_compact_date(token: &Token<'_>) -> Option<Date> {
     })
 }
 
-/// Parses `09.01.87` or `87-01-09`.
+/// Parses `870109` or `090187`, unless the digits may be a time.
+fn parse_compact_date_with_short_year(token: &Token<'_>) -> Option<Date> {
+    let digits = token.parse_number(6..=6)?;
+    let (first, month, last) = (digits / 10_000, digits / 100 % 100, digits % 100);
+    let (year, day) = match first >= FIRST_SHORT_YEAR {
+        true => (first, last),
+        false => (last >= FIRST_UNAMBIGUOUS_SHORT_YEAR).then_some((last, first))?,
+    };
+    Date::new(Some(1900 + year), month, Some(day))
+}
+
+/// Parses `09.01.87`, `09-01-87` or `87-01-09`.
 fn parse_date_with_short_year([first, second, third]: &[Token<'_>; 3]) -> Option<Date> {
     let create = |year: &Token<'_>, day| {
         let year = year.parse_number(2..=2)?;
         let year = year + if year < FIRST_SHORT_YEAR { 2000 } else { 1900 };
         Date::new(Some(year), parse_short_number(second)?, Some(parse_short_number(day)?))
     };
-    // Other separators are those of a time: `12-10-45` and `12:10:45`.
+    // Other separators are also those of a time: `12-10-45` and `12_10_45`.
     match (second.separator, third.separator) {
         (".", ".") | ("/", "/") => create(third, first).or_else(|| create(first, third)),
-        ("-", "-") if first.parse_number(2..=2)? >= FIRST_SHORT_YEAR => create(first, third),
+        ("-", "-") | ("_", "_") if third.parse_number(2..=2)? >= FIRST_UNAMBIGUOUS_SHORT_YEAR => {
+            create(third, first)
+        }
+        ("-", "-") | ("_", "_") if first.parse_number(2..=2)? >= FIRST_SHORT_YEAR => {
+            create(first, third)
+        }
         _ => None,
     }
 }

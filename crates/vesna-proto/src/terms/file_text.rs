@@ -2,9 +2,7 @@
 
 use super::date::Date;
 use super::fields::list_fields;
-use super::items::{
-    Item, ItemKind, MAX_INITIAL_COUNT, Part, group_tokens, remove_ordinal_suffixes,
-};
+use super::items::{Item, ItemKind, MAX_INITIAL_COUNT, Part, group_tokens, remove_number_markers};
 use super::spelling::{expand_carons, is_ukrainian_text};
 use super::tokens::{Token, TokenKind, join_tokens, normalize_text, split_compound, split_tokens};
 use super::vocabulary::find_label;
@@ -71,7 +69,7 @@ impl FileText {
     }
 
     fn add_tokens(&mut self, mut tokens: Vec<Token<'_>>) {
-        remove_ordinal_suffixes(&mut tokens);
+        remove_number_markers(&mut tokens);
         for run in tokens.chunk_by(|left, right| left.kind == right.kind) {
             if run[0].kind == TokenKind::Unspaced {
                 self.unspaced_runs.push(join_tokens(run));

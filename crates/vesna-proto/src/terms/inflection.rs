@@ -123,8 +123,10 @@ pub(super) fn list_ukrainian_alternations(word: &str) -> Vec<String> {
             ('о' | 'е', false) => &["і"],
             _ => &[],
         };
-        let ending = if is_closed { "і" } else { "" };
-        forms.extend(replacements.iter().map(|vowel| format!("{start}{vowel}{end}{ending}")));
+        let endings: &[&str] = if is_closed { &["і"] } else { &["", "ь"] };
+        for ending in endings {
+            forms.extend(replacements.iter().map(|vowel| format!("{start}{vowel}{end}{ending}")));
+        }
     }
     for (hard, soft) in [("ка", "ці"), ("га", "зі"), ("ха", "сі")] {
         forms.extend(word.strip_suffix(hard).map(|start| format!("{start}{soft}")));

@@ -4,7 +4,7 @@
 
 use super::date::{DateMatch, YEARS, match_date};
 use super::tokens::{Token, TokenKind};
-use super::vocabulary::{Label, find_label, find_number, is_ordinal_suffix};
+use super::vocabulary::{Label, find_label, find_number, is_number_word, is_ordinal_suffix};
 use super::word::Word;
 
 /// More letters with full stops between them are an abbreviation.
@@ -33,8 +33,18 @@ pub(super) struct Part {
     pub(super) number: u32,
 }
 
-/// Removes the suffixes of `9-го` and `9th`, which would divide a value.
-pub(super) fn remove_ordinal_suffixes(tokens: &mut Vec<Token<'_>>) {
+/// Removes the suffixes of `9-го` and `9th` and the word in `номер 9`, which would divide a value.
+pub(super) fn remove_number_markers(tokens: &mut Vec<Token<'_>>) {
+    tokens.dedup_by(|token, previous| {
+        let is_marked = token.kind == TokenKind::Number
+            && token.parse_number(1..=3).is_some()
+            && matches!(token.separator.trim_end(), "" | "." | "_")
+            && is_number_word(&Word::new(previous.text, false));
+        if is_marked {
+            *previous = Token { separator: previous.separator, ..*token };
+        }
+        is_marked
+    });
     tokens.dedup_by(|token, previous| {
         previous.kind == TokenKind::Number
             && matches!(token.separator, "" | "-")

@@ -9,9 +9,7 @@ use super::fields::{is_cut, list_fields, remove_cut_word};
 use super::file_text::{FileText, derive_number_key};
 use super::hash_key;
 use super::inflection::is_vowel;
-use super::items::{
-    Item, ItemKind, MAX_INITIAL_COUNT, Part, group_tokens, remove_ordinal_suffixes,
-};
+use super::items::{Item, ItemKind, MAX_INITIAL_COUNT, Part, group_tokens, remove_number_markers};
 use super::tokens::{
     Token, TokenKind, cover_with_pairs, join_tokens, normalize_text, split_tokens,
 };
@@ -79,7 +77,7 @@ impl Query {
     pub fn parse(text: &str) -> Self {
         let text = normalize_text(text);
         let mut tokens = split_tokens(&text, true);
-        remove_ordinal_suffixes(&mut tokens);
+        remove_number_markers(&mut tokens);
         let items = group_tokens(&tokens);
         let mut conditions: Vec<Condition> = (items.iter().enumerate())
             .filter(|&(index, _)| !is_filler(&items, index))
@@ -154,6 +152,13 @@ fn is_filler(items: &[Item<'_>], index: usize) -> bool {
 fn is_optional(items: &[Item<'_>], index: usize) -> bool {
     let item = &items[index];
     let first = item.tokens[0];
+    if let (ItemKind::Token, Some(next)) = (item.kind, items.get(index + 1)) {
+        // `Дж. Оруэлл`
+        return first.kind == TokenKind::Word
+            && first.has_full_stop
+            && first.text.chars().count() == 2
+            && next.tokens[0].text.chars().all(char::is_alphabetic);
+    }
     let is_numeral =
         matches!(first.text, "I" | "V" | "X" | "i" | "v" | "x") && !first.has_full_stop;
     let is_attached = index > 0 && first.separator.is_empty();
@@ -170,7 +175,7 @@ impl Condition {
         let test = match (kind, first.kind) {
             (ItemKind::Date(found), _) => Test::from_date(found, tokens),
             (ItemKind::Part(part), _) => Test::Part(part),
-            (ItemKind::Letters, _) if is_optional => {
+            _ if is_optional => {
                 Test::Initials(tokens.iter().map(|token| Word::new(token.text, false)).collect())
             }
             (_, TokenKind::Number) => Test::Number(derive_number_key(first.text).to_owned()),

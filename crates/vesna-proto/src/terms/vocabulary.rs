@@ -23,7 +23,7 @@ const MONTHS: [&str; 12] = [
 ];
 
 /// Each line has the synonyms of one kind of part. The first gives the term.
-const LABELS: [&str; 13] = [
+const LABELS: [&str; 19] = [
     "часть ч частина part pt",
     "выпуск вып випуск issue",
     "серия серія эпизод епізод episode ep",
@@ -37,6 +37,12 @@ const LABELS: [&str; 13] = [
     "передача",
     "программа програма",
     "беседа бесіда",
+    "урок lesson",
+    "акт действие дія act",
+    "сцена картина scene",
+    "кассета касета пленка плівка катушка tape reel",
+    "сторона side",
+    "фрагмент отрывок уривок",
 ];
 
 /// The ordinal numbers from 1, as they follow or precede a label.
@@ -67,6 +73,9 @@ const ROMAN_UNITS: [&str; 10] = ["", "i", "ii", "iii", "iv", "v", "vi", "vii", "
 
 /// Words that say only that the preceding number is a year.
 const YEAR_WORDS: &str = "год г гг р рр рік року році роки year";
+
+/// Words that say only that a number follows, as `№` does.
+const NUMBER_WORDS: &str = "номер ном number nr no n";
 
 /// The endings that make the preceding number an ordinal one, as in `9-го` and `9th`.
 const ORDINAL_SUFFIXES: &str = "й я е х м ю ый ий ой ая ое ые го ого st nd rd th";
@@ -138,6 +147,10 @@ pub(super) fn find_number(word: &Word) -> Option<u32> {
 pub(super) fn is_year_word(word: &Word) -> bool {
     static TABLE: LazyLock<Table> = LazyLock::new(|| Table::new(&[YEAR_WORDS]));
     TABLE.find(word).is_some()
+}
+
+pub(super) fn is_number_word(word: &Word) -> bool {
+    NUMBER_WORDS.split(' ').any(|number_word| number_word == word.text)
 }
 
 pub(super) fn is_ordinal_suffix(word: &Word) -> bool {
