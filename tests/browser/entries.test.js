@@ -58,7 +58,7 @@ test("with no entry online the page says so, and adds one only with its number",
   await findRow(page, "Vera").getByRole("button", { name: "Сделать входным" }).waitFor();
   await friends[0].stop();
   await openView(page, "search");
-  await page.getByText("Никого из входных друзей нет в сети").waitFor();
+  await page.getByText("нет в сети, поэтому поиск и загрузки ждут").waitFor();
   await checkLayout(page, "no-entry-phone");
   assert.deepEqual(await listEntries(), [["Boris", true]]);
 
@@ -72,7 +72,7 @@ test("with no entry online the page says so, and adds one only with its number",
   await checkLayout(page, "add-entry-phone");
   await clickButton(page, "Коды совпадают: сделать входным");
   await findRow(page, "Dina").getByText("Входной, используется").waitFor();
-  await page.getByText("Никого из входных друзей").waitFor({ state: "hidden" });
+  await page.getByText("поэтому поиск и загрузки ждут").waitFor({ state: "hidden" });
   await checkLayout(page, "entries-phone");
   assert.deepEqual(await listEntries(), [
     ["Boris", true],

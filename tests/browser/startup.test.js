@@ -86,3 +86,36 @@ test("a wipe removes the login entry", async () => {
   await node.runCommand("wipe", "--yes");
   assert.deepEqual(await readdir(autostartDirectory), []);
 });
+
+test("set-up restores a backup, and refuses a wrong passphrase or another file", async () => {
+  const original = await TestNode.create();
+  const other = await TestNode.create();
+  await original.runCommand(
+    "friend",
+    "accept",
+    "Boris",
+    await other.runCommand("friend", "invite", "Anna"),
+  );
+  const { content } = await original.sendRequest("POST", "backup", { new: PASSPHRASE });
+  await Promise.all([original.destroy(), other.destroy()]);
+
+  await mkdir(node.dataDirectory, { recursive: true });
+  await writeFile(configurationPath, CONFIGURATION);
+  await clickIcon();
+  const page = await openPage(node);
+  await clickButton(page, "Restore a backup");
+  const backup = Buffer.from(content, "hex");
+  for (const [buffer, passphrase, expected] of [
+    [Buffer.alloc(2_000_000), PASSPHRASE, "“backup.bin” is damaged."],
+    [backup, "wrong", "The passphrase is wrong."],
+    [backup, PASSPHRASE, "Friends from your backup are not contacted"],
+  ]) {
+    await page
+      .getByLabel("Backup file")
+      .setInputFiles({ name: "backup.bin", mimeType: "application/octet-stream", buffer });
+    await page.getByLabel("Passphrase for the backup").fill(passphrase);
+    await checkLayout(page, "restore");
+    await clickButton(page.getByRole("dialog"), "Start");
+    await page.getByText(expected).waitFor();
+  }
+});

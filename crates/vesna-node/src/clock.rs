@@ -7,6 +7,9 @@ use std::time::{Duration, Instant};
 
 use vesna_proto::Time;
 
+/// The least difference between the two clocks that counts as a suspension.
+const MIN_SLEEP: Duration = Duration::from_secs(30);
+
 pub(crate) struct ProtocolClock {
     start_time: Time,
     start: Reading,
@@ -26,6 +29,11 @@ impl ProtocolClock {
 /// Converts `deadline` for the loop's wait, given both clocks' readings `now` and `time`.
 pub(crate) fn convert_deadline(now: Instant, time: Time, deadline: Time) -> Instant {
     now + if deadline > time { deadline - time } else { Duration::ZERO }
+}
+
+/// Returns whether the computer was suspended between two readings of both clocks.
+pub(crate) fn has_slept(earlier: (Instant, Time), later: (Instant, Time)) -> bool {
+    later.1 - earlier.1 >= (later.0 - earlier.0) + MIN_SLEEP
 }
 
 cfg_select! {
@@ -49,5 +57,20 @@ cfg_select! {
         fn read_system_clock() -> Reading {
             Instant::now()
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn suspension_is_detected_and_makes_deadlines_due() {
+        let (now, time) = (Instant::now(), Time::from_micros(0));
+        let (minute, hour) = (Duration::from_secs(60), Duration::from_secs(3600));
+        assert!(!has_slept((now, time), (now + hour, time + hour)));
+        assert!(has_slept((now, time), (now + minute, time + hour)));
+        assert_eq!(convert_deadline(now, time, time + minute), now + minute);
+        assert_eq!(convert_deadline(now, time + hour, time + minute), now);
     }
 }

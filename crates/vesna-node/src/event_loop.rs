@@ -17,7 +17,7 @@ use vesna_link::Socket;
 use vesna_proto::Time;
 
 use crate::breaks::RecentBreaks;
-use crate::clock::{ProtocolClock, convert_deadline};
+use crate::clock::{ProtocolClock, convert_deadline, has_slept};
 use crate::command::Command;
 use crate::context::{Context, get_unix_time};
 use crate::documents::Document;
@@ -121,7 +121,14 @@ impl EventLoop {
 
     fn advance_clock(&mut self, now: Instant) {
         let uptime = now - self.started_at;
+        let previous = (self.context.now, self.context.time);
         (self.context.now, self.context.time) = (now, self.clock.get_time());
+        if has_slept(previous, (now, self.context.time)) {
+            // These expire on the monotonic clock, which has stood still.
+            self.searches.forget_ended(&mut self.context);
+            self.recent_breaks = RecentBreaks::default();
+            self.housekeeping_time = now;
+        }
         self.iteration_count += 1;
         self.traffic.advance(uptime.as_secs(), || {
             let stats = self.context.links.get_stats();

@@ -202,12 +202,12 @@ impl Friends {
         context: &mut Context,
         name: &str,
     ) -> Result<Friend, Error> {
-        for state in self.states.iter_mut().filter(|state| state.has_name(name)) {
-            state.record.is_held = false;
-        }
-        self.sync_links(context);
         let link = self.find_state(name)?.get_link();
-        self.actions.push_back(FriendAction::SendBeacon(link));
+        if self.find_friend_mut(link).is_some_and(|state| std::mem::take(&mut state.record.is_held))
+        {
+            self.sync_links(context);
+            self.actions.push_back(FriendAction::SendBeacon(link));
+        }
         self.publish_change(context, name)
     }
 

@@ -82,6 +82,12 @@ impl Searches {
         Some(Label { name, directory, size: Some(size) })
     }
 
+    /// Forgets the text and the results of every search that has ended.
+    pub(crate) fn forget_ended(&mut self, context: &mut Context) {
+        self.claims.clear();
+        self.suspended.drain(..).for_each(|(_, search)| context.protocol.stop_search(search.id));
+    }
+
     pub(crate) fn poll_timeout(&self) -> Option<Instant> {
         (self.running.values())
             .map(|(_, subscriber)| subscriber.earliest_end.unwrap_or(subscriber.latest_end))

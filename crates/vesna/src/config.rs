@@ -94,6 +94,14 @@ pub(crate) fn load(data_directory: &Path) -> Result<Config> {
     })
 }
 
+/// Like [`load`], for a node that is to start. The defaults in place of a lost file would delete a
+/// mirror, bypass a proxy or a quota, and listen on a port that names the program.
+pub(crate) fn load_existing(data_directory: &Path) -> Result<Config> {
+    let path = get_path(data_directory);
+    ensure!(path.exists(), "{path:?} is missing; restore it, or create it empty for the defaults");
+    load(data_directory)
+}
+
 /// Converts a limit in which 0 means none.
 pub(crate) fn convert_limit(limit_kbit: u64) -> Option<u64> {
     NonZeroU64::new(limit_kbit).map(NonZeroU64::get)

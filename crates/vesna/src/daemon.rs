@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use tokio::runtime::Runtime;
 use vesna_node::Node;
 
+use crate::api::types::StartupRequest;
 use crate::api::{Server, StartNode};
 
 /// The threads that read files for the player and list directories. They exit when idle.
@@ -38,7 +39,9 @@ pub fn run_node<E: Into<anyhow::Error>>(
 pub(crate) fn run_node_from_page(data_directory: &Path, start_node: StartNode) -> Result<()> {
     vesna_store::install_panic_hook();
     let server = Server::bind(data_directory)?;
-    let node = vesna_store::is_initialized(data_directory).then(|| start_node(None).ok()).flatten();
+    let node = vesna_store::is_initialized(data_directory)
+        .then(|| start_node(&StartupRequest::default()).ok())
+        .flatten();
     let runtime = build_runtime()?;
     let result = runtime.block_on(async {
         let node = match node {

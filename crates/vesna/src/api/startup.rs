@@ -5,7 +5,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::extract::{DefaultBodyLimit, State};
 use axum::routing::{any, get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
@@ -18,8 +18,11 @@ use super::guard::Guard;
 use super::routes::{App, AppRouter, Input, JsonResult};
 use crate::{autostart, config};
 
-/// Creates the identity if there is none, and starts the node with the given passphrase.
-pub(crate) type StartNode = Arc<dyn Fn(Option<&str>) -> anyhow::Result<Node> + Send + Sync>;
+/// Holds, in hexadecimal, a backup with the most friends that a node can have.
+const MAX_REQUEST_LEN: usize = 1024 * 1024;
+
+/// Creates or imports the identity if there is none, and starts the node.
+pub(crate) type StartNode = Arc<dyn Fn(&StartupRequest) -> anyhow::Result<Node> + Send + Sync>;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -36,10 +39,18 @@ pub struct StartupStatus {
     pub language: String,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct StartupRequest {
     pub passphrase: Option<Zeroizing<String>>,
+    pub backup: Option<BackupUpload>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct BackupUpload {
+    pub name: PathBuf,
+    #[serde(with = "hex")]
+    pub content: Vec<u8>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,7 +95,12 @@ impl Startup {
             Json(())
         };
         Router::new()
-            .route("/api/startup", get(get_waiting_status).post(start_node))
+            .route(
+                "/api/startup",
+                get(get_waiting_status)
+                    .post(start_node)
+                    .layer(DefaultBodyLimit::max(MAX_REQUEST_LEN)),
+            )
             .route("/api/shutdown", post(shut_down))
             .route("/api/{*path}", any(async || ApiError::from(StartupError::NodeNotStarted)))
             .with_state(self)
@@ -124,7 +140,7 @@ async fn start_node(
     super::secrets::run_to_completion(move || {
         let mut node = startup.node.blocking_lock();
         if node.is_none() {
-            let result = (startup.start_node)(request.passphrase.as_deref().map(String::as_str));
+            let result = (startup.start_node)(&request);
             *node = Some(result.map_err(|error| match error.downcast::<vesna_node::Error>() {
                 Ok(error) => error.into(),
                 Err(error) => ApiError::io(format!("{error:#}")),

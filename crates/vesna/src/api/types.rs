@@ -9,5 +9,5 @@ pub use super::login::*;
 pub use super::search::*;
 pub use super::secrets::*;
 pub use super::shares::*;
-pub use super::startup::{Autostart, StartupRequest, StartupState, StartupStatus};
+pub use super::startup::{Autostart, BackupUpload, StartupRequest, StartupState, StartupStatus};
 pub use super::status::*;

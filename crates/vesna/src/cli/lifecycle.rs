@@ -132,7 +132,7 @@ pub(super) fn run_node(
     let logger = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_target(false);
     tracing_subscriber::registry().with(logger.log_internal_errors(false)).with(filter).init();
 
-    let config = config::load(data_directory)?;
+    let config = config::load_existing(data_directory)?;
     daemon::run_node(data_directory, || {
         let node =
             source.unlock(|passphrase| Node::start(data_directory, passphrase, config.clone()))?;

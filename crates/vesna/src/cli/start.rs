@@ -12,7 +12,7 @@ use vesna_node::Node;
 
 use super::lifecycle::{choose_config, wait_until_released};
 use super::web::open_browser;
-use crate::api::types::{StartupState, StartupStatus};
+use crate::api::types::{BackupUpload, StartupRequest, StartupState, StartupStatus};
 use crate::api::{Client, Endpoint};
 use crate::{config, daemon};
 
@@ -39,9 +39,8 @@ pub(super) fn start_application(
 ) -> Result<()> {
     if arguments.background {
         let directory = data_directory.clone();
-        let start = move |passphrase: Option<&str>| {
-            start_node(&directory, is_default_directory, passphrase)
-        };
+        let start =
+            move |request: &StartupRequest| start_node(&directory, is_default_directory, request);
         return daemon::run_node_from_page(&data_directory, Arc::new(start));
     }
     fs::create_dir_all(&data_directory)
@@ -59,14 +58,25 @@ pub(super) fn start_application(
 fn start_node(
     data_directory: &Path,
     is_default_directory: bool,
-    passphrase: Option<&str>,
+    request: &StartupRequest,
 ) -> Result<Node> {
+    let passphrase = request.passphrase.as_deref().map(String::as_str);
     if !vesna_store::is_initialized(data_directory) {
         let (old, new) = choose_config(data_directory, is_default_directory, None)?;
         config::save_changes(data_directory, &old, &new)?;
-        vesna_node::init(data_directory, passphrase)?;
+        match &request.backup {
+            Some(BackupUpload { name, content }) => {
+                vesna_node::import_backup(
+                    data_directory,
+                    content,
+                    name,
+                    passphrase.unwrap_or_default(),
+                )?;
+            }
+            None => vesna_node::init(data_directory, passphrase)?,
+        }
     }
-    Ok(Node::start(data_directory, passphrase, config::load(data_directory)?)?)
+    Ok(Node::start(data_directory, passphrase, config::load_existing(data_directory)?)?)
 }
 
 /// Starts a process that outlives this one and its terminal, and waits for its endpoint.

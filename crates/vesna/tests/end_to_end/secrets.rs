@@ -99,12 +99,14 @@ fn unfinished_download_of_the_first_release_is_encrypted_at_the_first_start() {
 }
 
 #[test]
-fn lost_friend_list_stops_the_start_and_is_named() {
+fn lost_friend_list_or_configuration_stops_the_start_and_is_named() {
     let mut node = TestNode::start();
     node.expect_success(&["friend", "invite", "Anna"]);
     node.kill();
     fs::remove_file(node.resolve_path("data/friends.vesna")).unwrap();
     node.expect_failure(&["run"], "friends.vesna\" is missing");
+    fs::remove_file(node.resolve_path("data/config.toml")).unwrap();
+    node.expect_failure(&["run"], "config.toml\" is missing");
 }
 
 #[cfg(target_os = "linux")]

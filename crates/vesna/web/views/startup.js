@@ -4,6 +4,7 @@ import { ApiError, sendRequest } from "../lib/api.js";
 import { createBox, createElement, setChildren } from "../lib/dom.js";
 import { translate } from "../lib/i18n.js";
 import {
+  Dialog,
   createButton,
   createField,
   createForm,
@@ -12,6 +13,9 @@ import {
   showToast,
 } from "../lib/widgets.js";
 import { createGate } from "./gate.js";
+
+/** In bytes. */
+const MAX_BACKUP_SIZE = 500_000;
 
 /**
  * Resolves once the node runs. Until then, asks for what it needs.
@@ -40,11 +44,36 @@ export async function waitForNode(state) {
     });
     const gate = createGate(`startup.${state}`, [`startup.${state}Text`]);
     gate.lastElementChild?.before(form);
+    if (state === "new")
+      form.after(createButton("backup.restore", () => openRestoreDialog(resolve)));
     setChildren(document.body, gate);
     // A second attempt shows the cause of the first one's failure.
     if (state === "failed") form.requestSubmit();
     else first.focus();
   });
+}
+
+/** @param {(result: unknown) => void} onStart */
+function openRestoreDialog(onStart) {
+  const fileInput = createInput({ type: "file", required: true });
+  const passphrase = createInput({ type: "password", required: true });
+  const dialog = new Dialog(translate("backup.restore"));
+  dialog.show(
+    createForm({
+      fields: [createField("backup.file", fileInput), createField("backup.passphrase", passphrase)],
+      submitLabel: "startup.start",
+      async onSubmit() {
+        const file = /** @type {File} */ (fileInput.files?.[0]);
+        // The node refuses the start of any larger file as damaged.
+        const bytes = new Uint8Array(await file.slice(0, MAX_BACKUP_SIZE).arrayBuffer());
+        const content = Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+        const body = { passphrase: passphrase.value, backup: { name: file.name, content } };
+        const result = await sendRequest("POST", "/api/startup", body);
+        dialog.close();
+        onStart(result);
+      },
+    }),
+  );
 }
 
 export class StartupCard {

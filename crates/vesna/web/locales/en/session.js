@@ -36,7 +36,7 @@ export const SESSION = {
   "backup.make": "Save a backup",
   "backup.hint": "One encrypted file that brings back your friends on another computer.",
   "backup.text":
-    "The file holds your identity and your friends, but no recordings. Move it off this computer. To restore it, run “vesna backup import FILE”.",
+    "The file holds your identity and your friends, but no recordings. Move it off this computer. A new Vesna offers to restore it when it first starts.",
   "backup.passphrase": "Passphrase for the backup",
   "wipe.open": "Destroy my data",
   "wipe.hint": "Destroys your identity, friends and keys at once, and stops Vesna.",
@@ -46,4 +46,6 @@ export const SESSION = {
   "wipe.downloads": "Also delete the recordings that I downloaded",
   "wipe.confirm": "Destroy",
   "error.passphrases_differ": "The two passphrases differ.",
+  "backup.restore": "Restore a backup",
+  "backup.file": "Backup file",
 };
