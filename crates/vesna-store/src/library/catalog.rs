@@ -13,7 +13,7 @@ use vesna_proto::{ContentHash, Locator, Term};
 
 use super::entry::Entry;
 use super::policy::{Offer, Policy};
-use super::term_index::{FileId, TermIndex};
+use super::term_index::{FileId, FileTerms, TermIndex};
 
 /// The number and the size of a set of files.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -214,6 +214,10 @@ impl Catalog {
     /// Returns whether the file `id` has all of `terms`, of which there is at least one.
     pub(super) fn has_terms(&self, id: FileId, terms: &[Term]) -> bool {
         !terms.is_empty() && terms.iter().all(|&term| self.by_term.contains(term, id))
+    }
+
+    pub(super) fn list_file_terms(&self) -> FileTerms {
+        self.by_term.invert(self.slots.len())
     }
 
     pub(super) fn get_share_totals(&self, share_index: usize) -> Totals {

@@ -48,11 +48,11 @@ pub(super) struct Hashing<'a> {
 
 impl Hashing<'_> {
     /// Returns when all `jobs` are done or `is_cancelled` is set.
-    pub(super) fn run_jobs(&self, jobs: Vec<Job>) {
+    pub(super) fn run_jobs(&self, mut jobs: Vec<Job>) {
         // Known files come first, because each takes far less time to be offered again.
-        let (sampled, hashed): (Vec<Job>, _) =
-            jobs.into_iter().partition(|job| job.work != Work::Hash);
-        let (hashed, verified) = (Mutex::new(hashed), Mutex::new(Vec::new()));
+        let sampled = jobs.extract_if(.., |job| job.work != Work::Hash).collect();
+        jobs.shrink_to_fit();
+        let (hashed, verified) = (Mutex::new(jobs), Mutex::new(Vec::new()));
         self.run_in_parallel(sampled, &|mut job, _| {
             let entry = self.sample_file(&job);
             match (&entry, job.work) {
@@ -70,7 +70,8 @@ impl Hashing<'_> {
             }
             entry.map(Record::from_entry)
         });
-        let jobs = hashed.into_inner().into_iter().chain(verified.into_inner()).collect();
+        let mut jobs = hashed.into_inner();
+        jobs.extend(verified.into_inner());
         self.run_in_parallel(jobs, &|job, buffer| {
             let result = self.index_file(&job, buffer);
             let reason = result.as_ref().map(|entry| entry.as_ref()?.get_omission_reason());

@@ -130,7 +130,15 @@ impl Index {
         }
         self.catalog.write().compact();
         let entry_count = self.catalog.read().len();
-        writer.log.rewrite_if_needed(entry_count, self.iter_entries())
+        if !writer.log.is_rewrite_due(entry_count) {
+            return Ok(());
+        }
+        let terms = self.catalog.read().list_file_terms();
+        let ids = 0..self.catalog.read().next_id();
+        let records = ids.filter_map(|id| {
+            Some(Record::Insert(self.catalog.read().get(id)?.entry.clone(), terms.get(id).to_vec()))
+        });
+        writer.log.rewrite(entry_count, records)
     }
 
     /// Deletes the trees that a crash left without an entry, and distrusts the entries that it left

@@ -155,23 +155,25 @@ impl Log {
         crate::platform::build_private_options().open(self.directory.get_file_path(NAME))
     }
 
-    /// Makes the next [`Self::rewrite_if_needed`] drop the records of removed files.
+    /// Makes a rewrite due, which drops the records of removed files.
     pub(super) fn request_rewrite(&mut self) {
         self.needs_rewrite = true;
     }
 
-    /// Replaces the log by the `entry_count` `entries` if it is incomplete or has obsolete records.
-    pub(super) fn rewrite_if_needed(
-        &mut self,
-        entry_count: usize,
-        entries: impl Iterator<Item = Entry>,
-    ) -> io::Result<()> {
+    /// Returns whether the log is incomplete, or has too many records for `entry_count` entries.
+    pub(super) fn is_rewrite_due(&self, entry_count: usize) -> bool {
         let may_purge = self.rewritten_at.elapsed() >= PURGE_DELAY_PER_ENTRY * entry_count as u32;
         let max_record_count = if may_purge { entry_count } else { 2 * entry_count };
-        if !self.needs_rewrite && !self.is_outdated && self.record_count <= max_record_count {
-            return Ok(());
-        }
-        let mut records = entries.map(Record::from_entry).peekable();
+        self.needs_rewrite || self.is_outdated || self.record_count > max_record_count
+    }
+
+    /// Replaces the log by the `entry_count` `records`.
+    pub(super) fn rewrite(
+        &mut self,
+        entry_count: usize,
+        records: impl Iterator<Item = Record>,
+    ) -> io::Result<()> {
+        let mut records = records.peekable();
         let mut len = 0;
         self.directory.replace_with(NAME, true, |file| {
             file.write_all(&Format::INDEX.build_header())?;

@@ -3,10 +3,10 @@
 //! The user's choices are rules on paths, and the rule with the longest path decides. A completed
 //! download is offered by hash only, wherever it lies, until the user shares it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ffi::{OsStr, OsString};
 use std::ops::RangeInclusive;
-use std::path::{Path, PathBuf};
+use std::path::{Path, PathBuf, is_separator};
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -97,15 +97,22 @@ pub(super) enum Rule {
 #[derive(Default)]
 pub(super) struct Policy {
     rules: Rules,
-    by_path: HashMap<OsString, Rule>,
+    by_path: HashMap<Vec<u8>, Rule>,
+    /// The distinct lengths of those paths, the longest first.
+    path_lens: Vec<usize>,
 }
 
 impl Policy {
     pub(super) fn new(rules: Rules) -> Self {
         let shares = (rules.shares.iter().enumerate())
-            .map(|(index, share)| (share.path.clone().into(), Rule::Share(index)));
-        let withdrawals = rules.withdrawals.iter().map(|rule| (rule.path.clone(), Rule::Withdrawn));
-        Self { by_path: shares.chain(withdrawals).collect(), rules }
+            .map(|(index, share)| (share.path.as_os_str(), Rule::Share(index)));
+        let withdrawals = rules.withdrawals.iter().map(|rule| (&*rule.path, Rule::Withdrawn));
+        let by_path: HashMap<Vec<u8>, Rule> = shares
+            .chain(withdrawals)
+            .map(|(path, rule)| (path.as_encoded_bytes().to_vec(), rule))
+            .collect();
+        let path_lens: BTreeSet<usize> = by_path.keys().map(Vec::len).collect();
+        Self { rules, by_path, path_lens: path_lens.into_iter().rev().collect() }
     }
 
     pub(super) fn load(directory: &DataDirectory) -> Result<Self, Error> {
@@ -146,12 +153,21 @@ impl Policy {
 
     /// Returns the rule for exactly `path`.
     pub(super) fn get_rule(&self, path: &OsStr) -> Option<Rule> {
-        self.by_path.get(path).copied()
+        self.by_path.get(path.as_encoded_bytes()).copied()
     }
 
     /// Returns the rules at and above `path`, the deciding one first.
+    ///
+    /// This runs for every file at start, so it looks up only the ancestors that a rule is as long as.
     fn iter_rules<'a>(&'a self, path: &'a Path) -> impl Iterator<Item = Rule> + 'a {
-        path.ancestors().filter_map(|ancestor| self.get_rule(ancestor.as_os_str()))
+        let bytes = path.as_os_str().as_encoded_bytes();
+        self.path_lens.iter().filter_map(move |&len| {
+            let (ancestor, rest) = bytes.split_at_checked(len)?;
+            let is_separator = |byte: &u8| is_separator(char::from(*byte));
+            let is_boundary =
+                rest.first().is_none_or(is_separator) || ancestor.last().is_some_and(is_separator);
+            is_boundary.then(|| self.by_path.get(ancestor).copied())?
+        })
     }
 
     pub(super) fn find_rule(&self, path: &Path) -> Option<Rule> {

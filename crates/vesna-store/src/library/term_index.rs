@@ -4,6 +4,7 @@
 //! lists until they are renumbered, and the caller skips it.
 
 use std::collections::HashMap;
+use std::num::NonZeroU32;
 use std::ops::Range;
 
 use smallvec::SmallVec;
@@ -18,6 +19,19 @@ pub(crate) struct TermIndex {
     postings: HashMap<Term, SmallVec<[FileId; 4]>>,
 }
 
+/// The terms of all files, in the order of the files.
+pub(crate) struct FileTerms {
+    /// Where the terms of each file start, and where those of the last one end.
+    offsets: Vec<usize>,
+    terms: Vec<NonZeroU32>,
+}
+
+impl FileTerms {
+    pub(crate) fn get(&self, id: FileId) -> &[NonZeroU32] {
+        &self.terms[self.offsets[id as usize]..self.offsets[id as usize + 1]]
+    }
+}
+
 impl TermIndex {
     /// Adds the distinct `terms` of the file `id`, which is greater than every earlier one.
     pub(crate) fn insert(&mut self, id: FileId, terms: impl IntoIterator<Item = Term>) {
@@ -28,6 +42,25 @@ impl TermIndex {
 
     pub(crate) fn contains(&self, term: Term, id: FileId) -> bool {
         self.postings.get(&term).is_some_and(|ids| ids.binary_search(&id).is_ok())
+    }
+
+    /// Returns the terms of each of the `file_count` files, which is far faster than deriving them.
+    pub(crate) fn invert(&self, file_count: usize) -> FileTerms {
+        let mut offsets = vec![0; file_count + 1];
+        self.postings.values().flatten().for_each(|&id| offsets[id as usize] += 1);
+        let mut end = 0;
+        for offset in &mut offsets {
+            end += *offset;
+            *offset = end;
+        }
+        let mut terms = vec![NonZeroU32::MIN; end];
+        for (term, ids) in &self.postings {
+            for &id in ids {
+                offsets[id as usize] -= 1;
+                terms[offsets[id as usize]] = term.0;
+            }
+        }
+        FileTerms { offsets, terms }
     }
 
     /// Replaces each identifier by its element of `new_ids`, which preserves their order.
@@ -94,7 +127,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn intersection_equals_linear_scan(
+        fn intersection_and_inversion_equal_a_linear_scan(
             files in prop::collection::vec(any::<u8>(), 0..300),
             query: u8,
             start in 0u32..100,
@@ -108,6 +141,13 @@ mod tests {
             let expected: Vec<u32> = (start..end).filter(is_match).filter(|_| query != 0).collect();
             let found: Vec<u32> = index.intersect(&list_terms(query), start..end).collect();
             prop_assert_eq!(found, expected);
+
+            let file_terms = index.invert(files.len());
+            for (id, &mask) in (0..).zip(&files) {
+                let mut terms: Vec<Term> = file_terms.get(id).iter().copied().map(Term).collect();
+                terms.sort();
+                prop_assert_eq!(terms, list_terms(mask));
+            }
         }
     }
 }
