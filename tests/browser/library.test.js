@@ -123,6 +123,15 @@ test("the list follows a rename, and the filter matches a part of a word", async
   await page.getByRole("heading", { name: "3 files" }).waitFor();
 });
 
+test("the list follows a new tag", async () => {
+  const path = resolvePath("Radio/Интервью.m4a");
+  const content = await readFile(path);
+  content.write("Утро", content.indexOf("Эфир"));
+  await writeFile(path, content);
+  await findRow(page, "Утро").waitFor();
+  assert.equal(await findRow(page, "Эфир").count(), 0);
+});
+
 test("a signed collection is made, and its key is named as a publisher's", async () => {
   await clickButton(page, "Make a collection");
   await clickButton(dialog, "Автор");
@@ -191,4 +200,20 @@ test("the library and the preview fit a phone, in Russian", async () => {
   await clickButton(phone, "Что получат другие");
   await phone.getByText("Место записи").waitFor();
   await checkLayout(phone, "share-preview-phone");
+});
+
+test("the notice of an upgrade is shown at once, and dismissed in the node", async () => {
+  const prepare = (upgraded) =>
+    upgraded.route(
+      "**/api/shares",
+      (route) => route.fulfill({ json: { shares: [], has_upgrade_notice: true } }),
+      { times: 1 },
+    );
+  const upgraded = await openPage(node, { prepare });
+  await upgraded.getByText("Your earlier downloads are no longer offered").waitFor();
+  await checkLayout(upgraded, "upgrade-notice");
+  const dismissal = upgraded.waitForResponse("**/api/shares/dismiss-notice");
+  await clickButton(upgraded, "Open Library");
+  assert.equal((await dismissal).status(), 200);
+  await findRow(upgraded, "02.wav").waitFor();
 });

@@ -65,6 +65,16 @@ pub(super) struct ShareRule {
     pub(super) path: PathBuf,
     pub(super) all_files: bool,
     pub(super) directory_names: bool,
+    /// Whether the user named one file. A directory that takes its place is not shared.
+    #[serde(default)]
+    pub(super) is_file: bool,
+}
+
+impl ShareRule {
+    /// Returns whether the path still leads to what was shared.
+    pub(super) fn is_present(&self) -> bool {
+        rules::is_canonical(&self.path) && !(self.is_file && self.path.is_dir())
+    }
 }
 
 /// A file or directory inside a share that is not offered.
@@ -233,9 +243,11 @@ impl Policy {
         let current = restored.find_share(root).map(|index| restored.shares()[index].clone());
         let share = ShareRule {
             path: root.to_owned(),
+            is_file,
             // Naming a file asks for it, whatever its extension.
-            all_files: (options.all_files)
-                .unwrap_or(is_file || current.as_ref().is_some_and(|share| share.all_files)),
+            all_files: (options.all_files).unwrap_or(
+                is_file || current.as_ref().is_some_and(|share| share.all_files && !share.is_file),
+            ),
             directory_names: (options.directory_names)
                 .unwrap_or(current.as_ref().is_none_or(|share| share.directory_names)),
         };
@@ -277,7 +289,8 @@ impl Rules {
 
 /// Stores the canonical `paths` as the shares of a test node, with all files and without a flush.
 pub fn provision_shares(directory: &DataDirectory, paths: Vec<PathBuf>) -> Result<(), Error> {
-    let build_rule = |path| ShareRule { path, all_files: true, directory_names: true };
+    let build_rule =
+        |path| ShareRule { path, all_files: true, directory_names: true, is_file: false };
     let rules = Rules { shares: paths.into_iter().map(build_rule).collect(), ..Rules::default() };
     directory.save_unsynced(FORMAT, &rules)
 }

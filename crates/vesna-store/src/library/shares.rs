@@ -225,9 +225,10 @@ impl Library {
                 }
             }
         }
+        let policy = control.policy.clone();
         drop((catalog, control));
-        for share in &mut shares {
-            share.is_missing |= !rules::is_canonical(&share.path);
+        for (share, rule) in shares.iter_mut().zip(policy.shares()) {
+            share.is_missing |= !rule.is_present();
         }
         shares
     }

@@ -35,7 +35,8 @@ pub(super) struct Walk<'a> {
 impl<'a> Walk<'a> {
     pub(super) fn new(policy: &'a Policy, share_index: usize) -> Self {
         let share = &policy.shares()[share_index];
-        let entries = rules::is_canonical(&share.path)
+        let entries = share
+            .is_present()
             .then(|| WalkDir::new(&share.path).follow_root_links(false).into_iter());
         let withdrawals_by_id = (policy.rules().withdrawals.iter().enumerate())
             .filter_map(|(index, withdrawal)| Some((withdrawal.file_id?, index)))

@@ -133,6 +133,19 @@ fn nothing_is_served_through_a_link_that_replaces_a_directory() {
 }
 
 #[test]
+fn directory_that_replaces_a_shared_file_is_not_shared() {
+    let mut fixture = Fixture::new();
+    fixture.write_recording("share/notes", 10);
+    assert_eq!(fixture.index_share("share/notes").indexed_file_count, 1);
+    fs::remove_file(fixture.get_path("share/notes")).unwrap();
+    let private = fixture.write_recording("share/notes/diary.txt", 10);
+    let mut fixture = fixture.restart_and_scan(|_| {});
+    assert!(!fixture.is_offered(&private) && fixture.library().list_shares()[0].is_missing);
+    fixture.index_share("share/notes");
+    assert!(!fixture.is_offered(&private));
+}
+
+#[test]
 fn any_file_or_directory_can_be_withdrawn_and_offered_again() {
     let mut fixture = Fixture::new();
     let recordings = ["kept.ogg", "file.ogg", "directory/a.ogg", "nested/b.ogg"]
