@@ -1,7 +1,7 @@
 //! The data directory: its lock, its passphrase and its small documents.
 //!
 //! A directory counts as initialized from the moment at which it has an [`IDENTITY`], until a
-//! [`wipe`] begins.
+//! [`wipe()`] begins.
 
 mod cipher;
 mod document;
