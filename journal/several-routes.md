@@ -70,9 +70,26 @@ showed: one download's routes filled the slots, and a second download of a rare 
 The simulator was lucky in whom it admitted first. By our reading of the real run, a download on a
 slow route held the slot, and each fast one was closed as soon as it filled the uplink.
 
-Parts of unfinished downloads are not served. Whole files reach the target in the simulator, and a node that answered
-for a file a few seconds after its neighbour saw a circuit enter it would name itself as the
-downloader. That is an argument and not a measurement: serving parts was not built.
+### With entries
+
+The same crowd with protocol version 2 and no mirrors, on three seeds. Each new holder had to see eight downloads and two more for
+each 5 Mbit/s before it gave any of them priority, so a fiber holder served a dozen at once.
+
+| The source serves | Crowd's median |
+| --- | --- |
+| One download per 5 Mbit/s, in a crowd of eight or more | 1.13, 1.53, 1.32 |
+| One per 20 or 100 Mbit/s (first seed only) | 1.13 and 1.20 |
+| **From about four downloads on, each older one quarters the weight** | **1.36, 1.90, 1.87** |
+| The same from the second download on | 1.35, 1.90, 1.82 |
+| A prototype of that, with other details (first seed only) | 1.78 |
+| That prototype, and downloaders with weak uplinks retry four times less often (first seed only) | 1.82, with a third fewer locators |
+
+The last was not kept: the gain is within the noise, and the retry interval would show the downloader's line.
+
+The target of 3 is missed. The first copy takes 26 s, and the holders then double about every 15 s, because a new holder can serve
+only the whole file. Six doublings cannot fit into the remaining 40 s. Serving parts of unfinished downloads would pipeline them, and
+was not built: it needs reads from partial files, and it shows more exactly when a node is downloading. Mirrors copy a file in demand
+instead.
 
 ## Which download gets the next locator
 

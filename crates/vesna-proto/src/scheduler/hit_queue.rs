@@ -51,7 +51,7 @@ pub(super) struct HitQueue {
 impl HitQueue {
     /// Adds a hit, keeps the queue within `max_bytes`, and returns the number of dropped hits.
     pub(super) fn push(&mut self, now: Time, arrival: LinkId, cell: Cell, max_bytes: usize) -> u64 {
-        let class = cell.marks.get_weight_class();
+        let class = cell.marks.get_weight_class().min(QUERY_LIMITS.len() as u8 - 1);
         let groups = [
             Group::File(cell.label, cell.counter),
             Group::Query(cell.label, arrival),

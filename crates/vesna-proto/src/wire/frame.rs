@@ -85,10 +85,19 @@ pub(crate) struct Run {
     pub(crate) omitted_node_count: u8,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Request {
+    pub(crate) runs: Vec<Run>,
+    /// How many times the weight of the data is halved, from that in the request's marks.
+    pub(crate) halving_count: u8,
+    /// The same for the source's own queue. Relays do not see it, so it may depend on the size.
+    pub(crate) local_halving_count: u8,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Frame<'a> {
     /// Asks for chunks, in this order. An empty request is the downloader's keepalive.
-    Request(Vec<Run>),
+    Request(Request),
     /// The source's keepalive.
     Status,
     /// A chunk, followed by padding. The counter that this frame acknowledges is that of its request.
@@ -105,8 +114,8 @@ impl<'a> Frame<'a> {
     pub(crate) fn encode(&self, ack: u32, output: &mut Vec<u8>) {
         output.extend(ack.to_be_bytes());
         match self {
-            Self::Request(runs) => {
-                output.extend([0, runs.len() as u8]);
+            Self::Request(Request { runs, halving_count, local_halving_count }) => {
+                output.extend([0, *halving_count, *local_halving_count, runs.len() as u8]);
                 for run in runs {
                     output.extend(run.chunks.start.to_be_bytes());
                     output.extend([run.chunks.len() as u8, run.omitted_node_count]);
@@ -136,6 +145,7 @@ impl<'a> Frame<'a> {
         let ack = reader.read_u32()?;
         let frame = match reader.read_u8()? {
             0 => {
+                let [halving_count, local_halving_count] = reader.read_array()?;
                 let runs = reader.read_list(|reader| {
                     let start = reader.read_u32()?;
                     let chunks = start..start.saturating_add(reader.read_u8()?.into());
@@ -145,7 +155,7 @@ impl<'a> Frame<'a> {
                 {
                     return Err(DecodeError::InvalidField("chunk_count"));
                 }
-                Self::Request(runs)
+                Self::Request(Request { runs, halving_count, local_halving_count })
             }
             1 => Self::Status,
             2 => Self::Data { index: reader.read_u32()?, padded_chunk: reader.into_rest() },

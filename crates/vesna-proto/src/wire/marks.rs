@@ -16,11 +16,13 @@ pub struct Marks {
     spare_class: u8,
     /// The longest wait in a queue so far.
     delay_class: u8,
+    /// Replaces `weight_class` in the queue of the node that creates the cell. Not encoded.
+    local_weight_class: Option<u8>,
 }
 
 impl Marks {
     pub(super) const LEN: usize = 3;
-    const WEIGHT_CLASS_COUNT: u8 = 4;
+    const WEIGHT_CLASS_COUNT: u8 = 8;
     /// 22.6 Mbit/s. Higher values would tell a path of strong lines from a single one.
     const MAX_SPARE_CLASS: u8 = 14;
     const MIN_SPARE: f64 = 0.25 * MBIT;
@@ -29,7 +31,17 @@ impl Marks {
     /// Creates the marks with which a cell starts, for the nearest weight that they can express.
     pub(crate) fn new(weight: f64) -> Self {
         let weight_class = ((-weight.log2()).round() as u8).min(Self::WEIGHT_CLASS_COUNT - 1);
-        Self { weight_class, spare_class: Self::MAX_SPARE_CLASS, delay_class: 0 }
+        Self {
+            weight_class,
+            spare_class: Self::MAX_SPARE_CLASS,
+            delay_class: 0,
+            local_weight_class: None,
+        }
+    }
+
+    pub(crate) fn with_local_weight(self, weight: f64) -> Self {
+        let class = ((-weight.log2()).round() as u8).min(2 * Self::WEIGHT_CLASS_COUNT);
+        Self { local_weight_class: Some(class), ..self }
     }
 
     pub(crate) fn get_weight_class(self) -> u8 {
@@ -38,7 +50,7 @@ impl Marks {
 
     /// Returns the cell's weight in queues.
     pub fn get_weight(self) -> f64 {
-        1.0 / f64::from(1u8 << self.weight_class)
+        1.0 / f64::from(1u32 << self.local_weight_class.unwrap_or(self.weight_class))
     }
 
     /// Returns a lower bound of the spare capacity along the path, in bytes per second.
@@ -77,6 +89,6 @@ impl Marks {
         // The classes of a later version count as the nearest known ones.
         let weight_class = weight_class.min(Self::WEIGHT_CLASS_COUNT - 1);
         let spare_class = spare_class.min(Self::MAX_SPARE_CLASS);
-        Ok(Self { weight_class, spare_class, delay_class })
+        Ok(Self { weight_class, spare_class, delay_class, local_weight_class: None })
     }
 }

@@ -21,5 +21,6 @@ mod recovery;
 mod routes;
 mod scale;
 mod series;
+mod sharing;
 mod support;
 mod versions;

@@ -95,6 +95,8 @@ fn check_slow_hop(rng: &mut StdRng, circuit_count: usize) -> usize {
         history.iter().filter(is_informed).filter_map(HistoryEvent::op).collect();
     let silent_count = scenario.fetches().filter(|fetch| !informed.contains(&fetch.id)).count();
     assert_eq!(silent_count, 0, "fetches that got neither data nor an error");
+    let is_timeout = |event: &&HistoryEvent| matches!(event, HistoryEvent::CircuitBroken { reason, .. } if reason == "timeout");
+    assert_eq!(history.iter().find(is_timeout), None, "a starved circuit names its reason");
     max_queued_bytes
 }
 

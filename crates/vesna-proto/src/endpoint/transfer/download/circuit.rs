@@ -9,7 +9,7 @@ use super::progress::Progress;
 use super::source::Source;
 use crate::endpoint::transfer::DropReason;
 use crate::endpoint::{Context, Path};
-use crate::wire::frame::{Frame, Run};
+use crate::wire::frame::{Frame, Request};
 use crate::wire::{Cell, Marks};
 use crate::{BreakReason, LinkId, MAX_QUEUE_DELAY, Time};
 
@@ -118,6 +118,7 @@ impl Circuit {
         if now >= self.channel.liveness.get_deadline() {
             return Err(BreakReason::Timeout);
         }
+        self.release_lost(now, progress);
         let timeout = self.controller.get_latency() + MAX_QUEUE_DELAY;
         let is_silent = self.delivered_at.is_none_or(|at| now - at >= MAX_QUEUE_DELAY);
         if is_silent && self.pending.front().is_some_and(|head| now - head.requested_at >= timeout)
@@ -137,11 +138,11 @@ impl Circuit {
         self.pending.iter().any(|pending| pending.index == index)
     }
 
-    /// Takes up to `max_count` pending chunks that will not arrive here by `deadline`.
+    /// Takes up to `max_count` pending chunks that are overdue, or will arrive after `deadline`.
     pub(super) fn take_late_chunks(
         &mut self,
         now: Time,
-        deadline: Time,
+        deadline: Option<Time>,
         max_count: usize,
         progress: &Progress,
     ) -> Vec<u32> {
@@ -155,7 +156,7 @@ impl Circuit {
             .take_while(|(position, pending)| {
                 let arrival =
                     (pending.requested_at + latency).max(now + interval * *position as u32);
-                is_stalled || arrival > deadline
+                is_stalled || deadline.is_some_and(|deadline| arrival > deadline)
             })
             .filter(|(_, pending)| !pending.is_duplicated && !progress.is_verified(pending.index))
             .take(max_count)
@@ -166,19 +167,20 @@ impl Circuit {
             .collect()
     }
 
-    /// Requests `runs`. If there are none, sends a keepalive when one is due.
+    /// Sends `request`. If it has no chunk, it is sent only when a keepalive is due.
     pub(super) fn send_request(
         &mut self,
         context: &mut Context<'_>,
-        runs: Vec<Run>,
+        request: Request,
         is_duplicated: bool,
         weight: f64,
     ) {
         let now = context.now;
+        let runs = request.runs.clone();
         if runs.is_empty() && !self.channel.is_keepalive_due(now) {
             return;
         }
-        let counter = self.channel.send_frame(context, &Frame::Request(runs.clone()), weight);
+        let counter = self.channel.send_frame(context, &Frame::Request(request), weight);
         let previous_count = self.pending.len();
         let create_pending = |index| Pending {
             counter,
@@ -197,6 +199,17 @@ impl Circuit {
         self.pending.drain(..).for_each(|pending| progress.release(pending.index));
     }
 
+    /// Releases the chunks that have been overtaken for longer than [`MAX_REORDERING`].
+    fn release_lost(&mut self, now: Time, progress: &mut Progress) {
+        let is_lost = |pending: &mut Pending| {
+            pending.overtaken_at.is_some_and(|at| now - at > MAX_REORDERING)
+        };
+        while let Some(lost) = self.pending.pop_front_if(is_lost) {
+            progress.release(lost.index);
+            self.controller.record_loss(now);
+        }
+    }
+
     /// Removes the chunk from `pending`, and those that were dropped.
     fn record_chunk(
         &mut self,
@@ -212,12 +225,9 @@ impl Circuit {
             overtaken.overtaken_at.get_or_insert(now);
         }
         let requested_at = position.and_then(|at| self.pending.remove(at)).map(|p| p.requested_at);
-        let is_lost =
-            |pending: &&Pending| pending.overtaken_at.is_some_and(|at| now - at > MAX_REORDERING);
-        let lost_count = self.pending.iter().take_while(is_lost).count();
-        self.pending.drain(..lost_count).for_each(|lost| progress.release(lost.index));
+        self.release_lost(now, progress);
         let round_trip = requested_at.map(|requested_at| now - requested_at);
-        self.controller.handle_chunk(now, round_trip, marks, lost_count > 0, context.tuning);
+        self.controller.handle_chunk(now, round_trip, marks, context.tuning);
         self.delivered_at = Some(now);
     }
 }

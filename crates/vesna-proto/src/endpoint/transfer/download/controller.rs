@@ -23,6 +23,10 @@ pub(super) const MIN_RATE: f64 = 0.25;
 const SAMPLE_WINDOW: Duration = Duration::from_millis(700);
 const MIN_SAMPLE_COUNT: usize = 4;
 
+/// A fast circuit has enough arrivals sooner, and a shorter window lets its rate grow sooner.
+const FAST_SAMPLE_WINDOW: Duration = Duration::from_millis(200);
+const FAST_SAMPLE_COUNT: usize = 64;
+
 /// Cells are queueing if none in the sample window has waited less than this.
 const QUEUED_DELAY: Duration = Duration::from_millis(64);
 
@@ -75,31 +79,34 @@ impl Controller {
         controller
     }
 
-    /// Handles a chunk that arrived `round_trip` after its request, behind lost ones if `is_loss`.
+    /// Handles a chunk that arrived `round_trip` after its request.
     pub(super) fn handle_chunk(
         &mut self,
         now: Time,
         round_trip: Option<Duration>,
         marks: Marks,
-        is_loss: bool,
         tuning: &Tuning,
     ) {
         self.is_stalled = false;
         self.queue_delay = marks.get_queue_delay();
         if let Some(sample) = round_trip.map(|total| total.saturating_sub(self.queue_delay)) {
             let previous = if self.has_round_trip { self.round_trip } else { sample };
+            // A queue that is short of memory marks a longer delay than the cell had.
+            let sample = if sample < previous / 2 { previous } else { sample };
             self.round_trip = (previous * 15 + sample) / 16;
             self.has_round_trip = true;
         }
-        if is_loss {
-            self.lost_at = Some(now);
-        }
         self.samples.push_back((now, self.queue_delay));
-        while self.samples.len() > MIN_SAMPLE_COUNT && now - self.samples[1].0 >= SAMPLE_WINDOW {
+        let is_sufficient = |count: usize, span: Duration| {
+            span >= SAMPLE_WINDOW || (count >= FAST_SAMPLE_COUNT && span >= FAST_SAMPLE_WINDOW)
+        };
+        while self.samples.len() > MIN_SAMPLE_COUNT
+            && is_sufficient(self.samples.len() - 1, now - self.samples[1].0)
+        {
             self.samples.pop_front();
         }
         let span = now - self.samples[0].0;
-        if span < SAMPLE_WINDOW {
+        if !is_sufficient(self.samples.len(), span) {
             return;
         }
 
@@ -136,6 +143,10 @@ impl Controller {
             true => delivered_rate.max(marks.get_spare_rate() / CELL_LEN),
         };
         self.set_rate((delivered_rate * PROBE_GAIN).max(delivered_rate + increase), 1.0);
+    }
+
+    pub(super) fn record_loss(&mut self, now: Time) {
+        self.lost_at = Some(now);
     }
 
     /// Handles requests that got no response.
@@ -203,5 +214,100 @@ impl Controller {
     fn get_request_interval(&self) -> Duration {
         let interval = Duration::from_secs_f64(CHUNKS_PER_REQUEST / self.rate);
         interval.clamp(MIN_REQUEST_INTERVAL, MAX_REQUEST_INTERVAL)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROUND_TRIP: Duration = Duration::from_secs(1);
+
+    /// A controller on a path that delivers chunks at a set rate.
+    struct Testbed {
+        now: Time,
+        controller: Controller,
+    }
+
+    impl Testbed {
+        fn new(rate: f64) -> Self {
+            Self { now: Time::ZERO, controller: Controller::new(rate, ROUND_TRIP) }
+        }
+
+        /// Delivers `rate` chunks a second, marked with `spare_rate` in the same unit.
+        fn deliver(&mut self, duration_s: f64, rate: f64, spare_rate: f64, queue_ms: u64) {
+            let (mut marks, queue_delay) = (Marks::new(1.0), Duration::from_millis(queue_ms));
+            marks.record_hop(spare_rate * CELL_LEN, queue_delay);
+            for _ in 0..(duration_s * rate) as u32 {
+                self.now = self.now + Duration::from_secs_f64(1.0 / rate);
+                let round_trip = Some(ROUND_TRIP + queue_delay);
+                self.controller.handle_chunk(self.now, round_trip, marks, &Tuning::default());
+            }
+        }
+
+        #[track_caller]
+        fn assert_rate(&self, expected: std::ops::Range<f64>) {
+            assert!(expected.contains(&self.controller.rate), "{}", self.controller.rate);
+        }
+    }
+
+    #[test]
+    fn rate_grows_by_the_spare_capacity_and_holds_once_cells_queue() {
+        let mut testbed = Testbed::new(10.0);
+        testbed.deliver(1.0, 10.0, 60.0, 0);
+        testbed.assert_rate(48.0..64.0);
+        testbed.deliver(2.0, 40.0, 0.0, 0);
+        testbed.assert_rate(49.0..51.0);
+        testbed.deliver(2.0, 40.0, 0.0, 250);
+        testbed.assert_rate(39.0..41.0);
+        // One round trip and the target delay, at 40 chunks a second.
+        assert_eq!(testbed.controller.get_allowance(testbed.now, 53, &Tuning::default()), 0);
+        assert!(testbed.controller.get_allowance(testbed.now, 45, &Tuning::default()) > 0);
+    }
+
+    #[test]
+    fn fast_circuit_doubles_within_a_short_window_while_the_mark_is_at_its_cap() {
+        let mut testbed = Testbed::new(400.0);
+        testbed.deliver(0.25, 400.0, 1e6, 0);
+        testbed.assert_rate(790.0..810.0);
+    }
+
+    #[test]
+    fn lower_measurement_is_followed_slowly_unless_the_queue_is_long() {
+        for (queue_ms, expected) in [(200, 60.0..90.0), (700, 49.0..55.0)] {
+            let mut testbed = Testbed::new(100.0);
+            testbed.deliver(2.0, 100.0, 0.0, queue_ms);
+            testbed.deliver(0.8, 50.0, 0.0, queue_ms);
+            testbed.assert_rate(expected);
+        }
+    }
+
+    #[test]
+    fn loss_lowers_the_rate_although_no_delay_is_marked() {
+        let mut testbed = Testbed::new(100.0);
+        testbed.deliver(1.0, 100.0, 50.0, 0);
+        testbed.controller.record_loss(testbed.now);
+        testbed.deliver(0.1, 100.0, 50.0, 0);
+        testbed.assert_rate(85.0..95.0);
+    }
+
+    #[test]
+    fn timeout_leaves_one_chunk_in_flight_until_a_chunk_arrives() {
+        let (mut testbed, tuning) = (Testbed::new(100.0), Tuning::default());
+        testbed.deliver(1.0, 100.0, 0.0, 250);
+        testbed.controller.handle_timeout();
+        assert_eq!(testbed.controller.get_allowance(testbed.now, 0, &tuning), 1);
+        testbed.deliver(0.1, 10.0, 0.0, 0);
+        assert!(testbed.controller.get_allowance(testbed.now, 0, &tuning) > 1);
+    }
+
+    #[test]
+    fn delay_that_is_marked_for_lack_of_memory_does_not_shorten_the_round_trip() {
+        let mut testbed = Testbed::new(100.0);
+        testbed.deliver(1.0, 100.0, 0.0, 0);
+        let mut marks = Marks::new(1.0);
+        marks.record_hop(0.0, 2 * ROUND_TRIP);
+        testbed.controller.handle_chunk(testbed.now, Some(ROUND_TRIP), marks, &Tuning::default());
+        assert_eq!(testbed.controller.round_trip, ROUND_TRIP);
     }
 }

@@ -4,13 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use self::circuit::{Circuit, Reply};
-use self::controller::MIN_RATE;
 use self::discovery::{Discovery, DueLocator, SourceState};
 use self::progress::Progress;
 use super::DropReason;
 use crate::endpoint::Context;
 use crate::rate::MBIT;
-use crate::tree::verify_chunk;
 use crate::wire::{Cell, Label, RouteError};
 use crate::{
     BreakReason, CHUNK_LEN, ContentHash, DownloadStatus, Event, LinkId, Role, StallReason, Time,
@@ -18,6 +16,7 @@ use crate::{
 };
 
 mod channel;
+mod chunks;
 mod circuit;
 mod controller;
 mod discovery;
@@ -35,8 +34,6 @@ pub(super) use table::CircuitTable;
 /// The longest time for which circuits may pass keepalives and no usable chunk. That is a route
 /// without capacity, or a source that withholds the proof of a false size.
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(25);
-
-const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The longest interval between two checks of the timers.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -73,7 +70,8 @@ pub(super) struct Download {
     /// The sources that have no circuit, best first.
     sources: Vec<Source>,
     discovery: Discovery,
-    has_started: bool,
+    /// The chunks that have been stored since the download was started or resumed.
+    received_chunk_count: u32,
     /// When a chunk was last stored.
     advanced_at: Time,
     last_break: Option<BreakReason>,
@@ -103,7 +101,7 @@ impl Download {
             progress_by_size: progress.into_iter().collect(),
             circuits: Vec::new(),
             sources: Vec::new(),
-            has_started: false,
+            received_chunk_count: 0,
             advanced_at: context.now,
             last_break: None,
             write_error: None,
@@ -252,89 +250,6 @@ impl Download {
         {
             self.last_break = Some(BreakReason::RouteExpired);
         }
-    }
-
-    /// Verifies and stores a chunk that arrived on the circuit at `index`.
-    fn handle_chunk(
-        &mut self,
-        context: &mut Context<'_>,
-        table: &mut CircuitTable,
-        index: usize,
-        chunk_index: u32,
-        padded_chunk: &[u8],
-    ) {
-        let progress = get_progress(&mut self.progress_by_size, &self.circuits[index]);
-        if progress.is_verified(chunk_index) {
-            return;
-        }
-        let size = progress.size;
-        let encoded_chunk = &progress.proofs.restore_chunk(chunk_index, padded_chunk)[..];
-        if verify_chunk(&self.hash, size, chunk_index, encoded_chunk).is_err() {
-            progress.release(chunk_index);
-            return self.break_circuit(context, table, index, BreakReason::CorruptData);
-        }
-        let is_proof = !progress.is_size_proved && chunk_index == progress.get_last_index();
-        progress.is_size_proved |= is_proof;
-        if !progress.is_size_proved {
-            return progress.keep_early_chunk(chunk_index, encoded_chunk);
-        }
-        let early_chunks = progress.take_early_chunks();
-        let early_chunks = early_chunks.iter().map(|(index, bytes)| (*index, &bytes[..]));
-        self.write_error = None;
-        for (chunk_index, bytes) in [(chunk_index, encoded_chunk)].into_iter().chain(early_chunks) {
-            if !progress.is_verified(chunk_index) {
-                let (storage, hash) = (&mut *context.storage, &self.hash);
-                let result = match self.owner {
-                    Owner::User => storage.write_chunk(hash, size, chunk_index, bytes),
-                    Owner::Mirror => {
-                        storage.mirror().write_copy_chunk(hash, size, chunk_index, bytes)
-                    }
-                };
-                match result {
-                    Ok(()) => progress.mark_verified(chunk_index, bytes),
-                    Err(error) => {
-                        progress.release(chunk_index);
-                        self.write_error = Some(error);
-                    }
-                }
-            }
-        }
-        match self.write_error {
-            None => self.record_progress(context, index),
-            Some(_) => {
-                self.paused_until = context.now + WRITE_RETRY_INTERVAL;
-                self.sources = self.close(context, table);
-                self.sources.iter_mut().for_each(|source| source.rate = MIN_RATE);
-            }
-        }
-        if is_proof {
-            self.remove_false_sizes(context, table, size);
-        }
-    }
-
-    fn record_progress(&mut self, context: &mut Context<'_>, index: usize) {
-        self.discovery.record_chunk(context.now);
-        (self.last_break, self.advanced_at) = (None, context.now);
-        let circuit = &mut self.circuits[index];
-        (circuit.is_proven, circuit.source.failure_count) = (true, 0);
-        if !std::mem::replace(&mut self.has_started, true) {
-            context.events.push_back(Event::DownloadStarted { file: circuit.source.file.clone() });
-        }
-        if self.is_complete() {
-            self.poll_at = context.now;
-        }
-    }
-
-    fn remove_false_sizes(
-        &mut self,
-        context: &mut Context<'_>,
-        table: &mut CircuitTable,
-        size: u64,
-    ) {
-        while let Some(index) = self.circuits.iter().position(|it| it.source.file.size != size) {
-            self.close_circuit(context, table, index, None);
-        }
-        self.sources.retain(|source| source.file.size == size);
     }
 
     fn assess_sources(&self, context: &Context<'_>, network_load: f64) -> SourceState {

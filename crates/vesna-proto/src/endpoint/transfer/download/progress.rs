@@ -119,7 +119,11 @@ impl Progress {
     }
 
     pub(super) fn is_complete(&self) -> bool {
-        self.verified.count_absent() == 0
+        self.count_missing() == 0
+    }
+
+    pub(super) fn count_missing(&self) -> u32 {
+        self.verified.count_absent()
     }
 
     pub(super) fn count_unclaimed(&self) -> u32 {

@@ -2,13 +2,26 @@
 
 use std::time::Duration;
 
-use super::Download;
+use super::{Download, Owner};
 use crate::Time;
 use crate::endpoint::Context;
-use crate::wire::frame::Run;
+use crate::wire::frame::{Request, Run};
 
 /// The time that a second request for a chunk must save.
 const DUPLICATION_GAIN: Duration = Duration::from_millis(300);
+
+/// The least share of its download's weight that a circuit has.
+const MIN_SHARE: f64 = 0.125;
+
+/// Beyond this many chunks, 8 MB, the weight is inversely proportional to the chunks received.
+const FULL_WEIGHT_CHUNK_COUNT: f64 = 512.0;
+const MAX_HALVING_COUNT: u8 = 3;
+
+/// At the source, the weight falls with the square of the remaining chunks beyond this many.
+const FULL_LOCAL_WEIGHT_CHUNK_COUNT: f64 = 384.0;
+
+/// More would starve the large files of an overloaded source.
+const MAX_LOCAL_HALVING_COUNT: u8 = 3;
 
 impl Download {
     pub(super) fn send_requests(&mut self, context: &mut Context<'_>, index: usize) {
@@ -16,8 +29,13 @@ impl Download {
             let allowance = self.circuits[index].get_allowance(context);
             let (runs, is_duplicated) = self.assign_chunks(context.now, index, allowance);
             let is_done = runs.is_empty();
-            let weight = self.owner.get_weight() * self.compute_weight(index);
-            self.circuits[index].send_request(context, runs, is_duplicated, weight);
+            let weight = self.owner.get_weight() * self.compute_share(index).max(MIN_SHARE);
+            let request = Request {
+                runs,
+                halving_count: self.count_halvings(),
+                local_halving_count: self.count_local_halvings(index),
+            };
+            self.circuits[index].send_request(context, request, is_duplicated, weight);
             if is_done {
                 return;
             }
@@ -49,7 +67,9 @@ impl Download {
 
         // Every chunk is requested. Take over those that a slower circuit would deliver last.
         let deadline = now + self.circuits[index].controller.get_latency() + DUPLICATION_GAIN;
-        for other in (0..self.circuits.len()).filter(|&other| other != index) {
+        for other in 0..self.circuits.len() {
+            // A queue drops a flow's newest cells, and no later cell shows the loss of the last.
+            let deadline = (other != index).then_some(deadline);
             let max_count = allowance as usize - runs.len();
             let chunks = self.circuits[other].take_late_chunks(now, deadline, max_count, progress);
             runs.extend(chunks.into_iter().map(|chunk| chunk..chunk + 1));
@@ -57,9 +77,28 @@ impl Download {
         (progress.proofs.split_into_runs(runs), true)
     }
 
+    /// Returns how often the download's weight is halved. A short download spends much of its time
+    /// on the search, so serving it first raises its rate by more than it lowers that of a long one.
+    /// The bytes received stand in for the size, which the weight would otherwise show to relays.
+    fn count_halvings(&self) -> u8 {
+        let ratio = f64::from(self.received_chunk_count) / FULL_WEIGHT_CHUNK_COUNT;
+        (ratio.log2().round() as u8).min(MAX_HALVING_COUNT)
+    }
+
+    /// Returns the same for the source's own queue, which serves the shortest remainder first.
+    fn count_local_halvings(&self, index: usize) -> u8 {
+        let progress = self.progress_by_size.get(&self.circuits[index].source.file.size);
+        let missing_count = match (self.owner, progress) {
+            (Owner::User, Some(progress)) => progress.count_missing(),
+            _ => u32::MAX,
+        };
+        let ratio = f64::from(missing_count) / FULL_LOCAL_WEIGHT_CHUNK_COUNT;
+        ((2.0 * ratio.log2()).round() as u8).min(MAX_LOCAL_HALVING_COUNT)
+    }
+
     /// Returns a circuit's share of the rate. Such weights give a download one fair share in all,
     /// so that a popular file's many routes do not starve a rare file's one.
-    fn compute_weight(&self, index: usize) -> f64 {
+    fn compute_share(&self, index: usize) -> f64 {
         let circuit = &self.circuits[index];
         let rate = circuit.controller.get_rate();
         rate / (self.get_delivered_rate() + if circuit.is_proven { 0.0 } else { rate })

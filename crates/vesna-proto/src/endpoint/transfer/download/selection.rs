@@ -138,7 +138,7 @@ impl Download {
 
     /// Returns whether the download has had no circuit yet.
     fn is_new(&self) -> bool {
-        self.circuits.is_empty() && !self.has_started && self.last_break.is_none()
+        self.circuits.is_empty() && self.received_chunk_count == 0 && self.last_break.is_none()
     }
 
     /// Closes a circuit that adds little here, and whose weak hop may be all that others have.

@@ -205,3 +205,36 @@ fn chunks_that_overtake_the_proof_of_the_size_are_not_requested_again() {
     testbed.wait_until(10.0, |testbed| testbed.is_verified(file.hash));
     assert_eq!(testbed.replies.iter().filter(|cell| cell.kind == Kind::Data).count(), 9);
 }
+
+#[test]
+fn last_chunks_that_are_dropped_are_requested_again_before_their_timeout() {
+    let measure_duration_s = |is_delivered| {
+        let mut testbed = Testbed::new(10);
+        let file = testbed.share_file(1, 20 * CHUNK_LEN);
+        testbed.is_delivered = is_delivered;
+        add_source(&mut testbed, &file, 1e9);
+        testbed.start_download(file.hash);
+        testbed.wait_until(10.0, |testbed| testbed.is_verified(file.hash))
+    };
+    let lossless_s = measure_duration_s(|_| true);
+    let lossy_s = measure_duration_s(|cell| cell.kind != Kind::Data || cell.counter != 20);
+    assert!((0.5..1.8).contains(&(lossy_s - lossless_s)), "{lossy_s} s and {lossless_s} s");
+}
+
+#[test]
+fn weight_that_relays_see_follows_the_bytes_received_and_not_the_size() {
+    let list_weights = |chunk_count: usize| {
+        let mut testbed = Testbed::new(11);
+        let file = testbed.share_file(1, chunk_count * CHUNK_LEN);
+        testbed.is_recording = true;
+        add_source(&mut testbed, &file, 1e9);
+        testbed.start_download(file.hash);
+        testbed.wait_until(60.0, |testbed| testbed.is_verified(file.hash));
+        let data_cells = testbed.replies.iter().filter(|cell| cell.kind == Kind::Data);
+        data_cells.map(|cell| cell.marks.get_weight_class()).collect::<Vec<_>>()
+    };
+    let (short, long) = (list_weights(500), list_weights(4000));
+    assert_eq!(short[..500], [0; 500]);
+    assert_eq!(long[..500], [0; 500]);
+    assert!(long.is_sorted() && long[3999] >= 2, "{}", long[3999]);
+}

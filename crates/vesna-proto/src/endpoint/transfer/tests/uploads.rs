@@ -9,7 +9,7 @@ use super::testbed::Testbed;
 use crate::endpoint::transfer::{DropReason, Grant};
 use crate::endpoint::{Path, Payload};
 use crate::route::ROUTE_LIFETIME;
-use crate::wire::frame::{CircuitId, Frame, FrameKey};
+use crate::wire::frame::{CircuitId, Frame, FrameKey, Request};
 use crate::wire::{Body, Kind, Label, Marks};
 use crate::{CHUNK_LEN, Time};
 
@@ -34,7 +34,7 @@ fn send_open(
 }
 
 fn send_empty_open(testbed: &mut Testbed, hit: (&Grant, &Path), label: Option<Label>) -> Label {
-    send_open(testbed, hit, label, &Frame::Request(Vec::new()))
+    send_open(testbed, hit, label, &Frame::Request(Request::default()))
 }
 
 fn list_answered_labels(testbed: &Testbed) -> BTreeSet<Label> {

@@ -1,18 +1,20 @@
 //! Whom a source serves when a crowd wants one file.
 //!
-//! Serving a few at a time creates new holders early. Serving everyone at once would create none
-//! until the very end. The oldest downloads have priority, and others get what they leave.
+//! Serving one download at a time creates new holders early. Serving everyone at once would create
+//! none until the very end. The oldest download has priority, and others get what it leaves.
 
 use std::time::Duration;
 
 use crate::endpoint::Context;
-use crate::rate::MBIT;
 
-/// The uplink that earns a file one more slot.
-const RATE_PER_SLOT: f64 = 5.0 * MBIT;
+/// The other downloads, served or recently refused, that make a crowd.
+const MIN_CROWD_SIZE: f64 = 2.5;
 
-/// The downloads, served or recently refused, that make a crowd, beyond two for each slot.
-const MIN_CROWD_SIZE: f64 = 6.0;
+/// The factor by which each older download lowers a circuit's weight.
+const RANK_FACTOR: f64 = 0.25;
+
+/// The downloads that may be ramping up at a time.
+const MAX_RAMPING_COUNT: f64 = 2.0;
 
 /// The time after which a circuit's rate shows in the measurements.
 const RAMP_TIME: Duration = Duration::from_secs(4);
@@ -28,11 +30,14 @@ pub(super) struct CircuitLoad {
     pub(super) rate: f64,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Service {
-    Full,
-    /// With the lowest weight, and so from what older circuits leave.
-    Remainder,
+    /// With the weight that the downloader asks for.
+    Shared,
+    /// With `factor` times the weight of its requests.
+    Queued {
+        factor: f64,
+    },
     Refused,
 }
 
@@ -46,27 +51,28 @@ pub(super) fn decide_service(
     let sum_weights = |is_counted: &dyn Fn(&CircuitLoad) -> bool| -> f64 {
         others.iter().filter(|other| is_counted(other)).map(|other| other.weight).sum()
     };
-    let uplink_rate = context.scheduler.get_uplink_rate();
-    let slot_count = (uplink_rate / RATE_PER_SLOT).max(context.tuning.source_slot_count as f64);
-    let is_crowd = sum_weights(&|_| true) >= MIN_CROWD_SIZE + 2.0 * slot_count
-        && 2 * others.len() > total_count;
-    // Weights are rounded to powers of two, so one download may count for a little less than 1.
-    let has_slot = sum_weights(&|other| other.age > candidate.age) < slot_count.floor() - 0.3;
-    if !is_crowd || has_slot {
-        return Service::Full;
+    // A source that serves many files has no crowd, only load.
+    if sum_weights(&|_| true) < MIN_CROWD_SIZE || 2 * others.len() <= total_count {
+        return Service::Shared;
     }
-
+    let older_count = sum_weights(&|other| other.age > candidate.age);
+    let uplink_rate = context.scheduler.get_uplink_rate();
     let is_full = context.scheduler.get_spare_rate(context.now) < uplink_rate / 4.0;
     let is_refused = match candidate.age {
+        // Weights are rounded to powers of two, so one download may count for a little less than 1.
+        _ if older_count < 0.7 => false,
         None => {
             let is_ramping = |other: &CircuitLoad| other.age.is_some_and(|age| age < RAMP_TIME);
-            is_full || sum_weights(&is_ramping) >= slot_count / 4.0
+            is_full || sum_weights(&is_ramping) >= MAX_RAMPING_COUNT
         }
         // A circuit that carries much shows that the older ones are slow elsewhere, and stays.
         Some(age) => {
             let others_rate: f64 = others.iter().map(|other| other.rate).sum();
-            is_full && age >= RAMP_TIME && candidate.rate < others_rate / (3.0 * slot_count.floor())
+            is_full && age >= RAMP_TIME && candidate.rate < others_rate / 3.0
         }
     };
-    if is_refused { Service::Refused } else { Service::Remainder }
+    match is_refused {
+        true => Service::Refused,
+        false => Service::Queued { factor: RANK_FACTOR.powf(older_count) },
+    }
 }

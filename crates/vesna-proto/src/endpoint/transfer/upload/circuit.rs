@@ -13,7 +13,8 @@ use crate::rate::RateMeter;
 use crate::route::Origin;
 use crate::tree::NODE_LEN;
 use crate::wire::frame::{
-    CircuitNonce, DATA_OVERHEAD, Frame, FrameKey, LONG_CHUNK_LEN, Run, SHORT_CHUNK_LEN, Ticket,
+    CircuitNonce, DATA_OVERHEAD, Frame, FrameKey, LONG_CHUNK_LEN, Request, Run, SHORT_CHUNK_LEN,
+    Ticket,
 };
 use crate::wire::{Body, Cell, Kind, Label, Marks};
 use crate::{BreakReason, CHUNK_LEN, ContentHash, Event, LinkId, ReadError, Role, Time};
@@ -33,7 +34,7 @@ pub(super) enum Input {
 }
 
 pub(super) enum Command {
-    Send(Vec<Run>),
+    Send(Request),
     Close(Option<BreakReason>),
 }
 
@@ -66,7 +67,10 @@ pub(super) struct Upload {
     open_key: FrameKey,
     key: FrameKey,
     path: Path,
+    /// The weight of the requests. Those of one download add up to about 1.
     weight: f64,
+    /// Those of the newest request, for relays and for the own queue.
+    halving_counts: [u8; 2],
     sent: RateMeter,
     liveness: Liveness,
     /// The newest counter that has arrived, and the newest that has passed the virtual hops.
@@ -89,7 +93,7 @@ impl Upload {
         Self {
             hash,
             ticket: grant.ticket,
-            service: Service::Full,
+            service: Service::Shared,
             release_at: context.now,
             renewed_ticket: None,
             label,
@@ -99,6 +103,7 @@ impl Upload {
             key: FrameKey::derive(&grant.secret, &[downloader_nonce, nonce]),
             path,
             weight: 1.0,
+            halving_counts: [0; 2],
             sent: RateMeter::new(KEEPALIVE_INTERVAL / 2),
             liveness: Liveness::new(context.now),
             arrived_counter: 0,
@@ -125,9 +130,9 @@ impl Upload {
         let plaintext = key.open(kind, counter, &mut body.as_mut_slice()[offset..]);
         let (ack, frame) = Frame::decode(plaintext.ok_or(DropReason::Unauthenticated)?)?;
         let command = match frame {
-            Frame::Request(runs) => Command::Send(runs),
+            Frame::Request(request) => Command::Send(request),
             Frame::Close(reason) => Command::Close(reason),
-            Frame::Unknown(_) => Command::Send(Vec::new()),
+            Frame::Unknown(_) => Command::Send(Request::default()),
             Frame::Status | Frame::Data { .. } | Frame::Renewal(_) => {
                 return Err(DropReason::Malformed);
             }
@@ -138,7 +143,7 @@ impl Upload {
     }
 
     pub(super) fn prefetch_chunks(&self, context: &mut Context<'_>, input: &Input) {
-        if let Input::Cell { command: Command::Send(runs), .. } = input {
+        if let Input::Cell { command: Command::Send(Request { runs, .. }), .. } = input {
             runs.iter()
                 .for_each(|run| context.storage.prefetch_chunks(&self.hash, run.chunks.clone()));
         }
@@ -181,7 +186,10 @@ impl Upload {
                 }
             }
             _ if self.service == Service::Refused => self.refuse(context),
-            (Command::Send(runs), _) => self.send_chunks(context, runs),
+            (Command::Send(Request { runs, halving_count, local_halving_count }), _) => {
+                self.halving_counts = [halving_count, local_halving_count];
+                self.send_chunks(context, runs);
+            }
         }
     }
 
@@ -302,7 +310,16 @@ impl Upload {
         let counter = self.liveness.record_sent(context.now);
         self.key.seal(kind, counter, &mut body, self.nonce.len());
         self.sent.record(context.now, body.as_mut_slice().len());
-        let marks = Marks::new(if self.service == Service::Remainder { 0.0 } else { self.weight });
+        let [factor, local_factor] = match self.service {
+            Service::Queued { factor } => [factor; 2],
+            Service::Shared | Service::Refused => {
+                self.halving_counts.map(|count| (-f64::from(count)).exp2())
+            }
+        };
+        let mut marks = Marks::new(self.weight * factor);
+        if kind == Kind::Data {
+            marks = marks.with_local_weight(self.weight * local_factor);
+        }
         let payload = Payload { kind, label: self.label, counter, marks, body };
         context.send(&self.path, &subject, Duration::ZERO, payload);
     }

@@ -1,0 +1,88 @@
+//! How downloads share a source, and how one download uses several routes.
+
+use rand::rngs::StdRng;
+use vesna_scenario::{Action, Fetch, File, HistoryEvent, Id, Link, Scenario};
+use vesna_sim::{Network, NodeId};
+
+use crate::support::*;
+
+/// Returns node 0 with `leaf_count` friends, all on lines of 100 Mbit/s, and [`FILE`] on `holders`.
+fn build_star(rng: &mut StdRng, leaf_count: NodeId, holders: &[NodeId], size: u64) -> Scenario {
+    let links = (1..=leaf_count).map(|b| Link { a: 0, b }).collect();
+    let mut scenario = build_scenario(rng, links, holders, size);
+    for line in &mut scenario.lines {
+        (line.up_kbit, line.down_kbit) = (100_000.0, 100_000.0);
+    }
+    scenario
+}
+
+/// Runs until `count` fetches are complete, and returns their completion times in order.
+fn wait_for_completions(network: &mut Network, count: usize, timeout_s: f64) -> Vec<f64> {
+    let list_times = |network: &Network| -> Vec<f64> {
+        let history = network.collect_history().into_iter();
+        let completions = history.filter(|event| matches!(event, HistoryEvent::Completed { .. }));
+        completions.map(|event| event.t_s()).collect()
+    };
+    wait_until(network, timeout_s, "the fetches complete", |it| list_times(it).len() >= count);
+    list_times(network)
+}
+
+#[test]
+fn weak_source_serves_the_shortest_remainder_first() {
+    check_seeds(4, |rng| {
+        let mut scenario = build_star(rng, 5, &[1], 5_000_000);
+        scenario.lines[1].up_kbit = 4000.0;
+        for node in 3..=5 {
+            let (id, name) = (Id::Number(node.into()), format!("lecture {node}00.mp3"));
+            let fetch = Fetch::new(id.clone(), 0.0, node, format!("lecture {node}00"), id.clone());
+            scenario.files.push(File { id, name, size: 40_000_000, holders: vec![1] });
+            scenario.actions.push(Action::Fetch(fetch));
+        }
+        let mut network = start_network(rng, &scenario);
+        network.run_for(to_duration(10.0));
+        start_fetch(&mut network, 2);
+        // The source needs 12 s for this file alone, and 47 s with equal shares.
+        wait_for_completions(&mut network, 1, 26.0);
+    });
+}
+
+#[test]
+fn download_adds_up_the_rates_of_three_weak_holders() {
+    check_seeds(4, |rng| {
+        let mut scenario = build_star(rng, 4, &[1, 2, 3], 20_000_000);
+        scenario.lines[1..=3].iter_mut().for_each(|line| line.up_kbit = 4000.0);
+        let mut network = start_network(rng, &scenario);
+        network.run_for(to_duration(2.0));
+        start_fetch(&mut network, 4);
+        // One holder needs 47 s, and two need 24 s.
+        wait_for_completions(&mut network, 1, 22.0);
+    });
+}
+
+#[test]
+fn very_slow_holder_does_not_delay_the_end_of_a_download() {
+    check_seeds(8, |rng| {
+        let mut scenario = build_star(rng, 3, &[1, 2], 10_000_000);
+        (scenario.lines[1].up_kbit, scenario.lines[2].up_kbit) = (20_000.0, 500.0);
+        let mut network = start_network(rng, &scenario);
+        network.run_for(to_duration(2.0));
+        start_fetch(&mut network, 3);
+        // The fast holder alone needs 4.7 s, after up to 3 s for the search and the first chunk.
+        wait_for_completions(&mut network, 1, 9.5);
+    });
+}
+
+#[test]
+fn crowd_on_one_weak_holder_makes_new_holders_early() {
+    const CROWD_SIZE: NodeId = 24;
+    check_seeds(4, |rng| {
+        let mut scenario = build_star(rng, 1 + CROWD_SIZE, &[1], 4_000_000);
+        scenario.lines[1].up_kbit = 2000.0;
+        let mut network = start_network(rng, &scenario);
+        network.run_for(to_duration(2.0));
+        (2..2 + CROWD_SIZE).for_each(|node| start_fetch(&mut network, node));
+        // The holder needs 19 s for one copy, and 450 s for all.
+        let times = wait_for_completions(&mut network, CROWD_SIZE as usize, 120.0);
+        assert!(times[0] < 35.0 && times[times.len() / 2] < 70.0, "{times:?}");
+    });
+}
