@@ -1,5 +1,7 @@
 # Measuring what a friend learns
 
+This is the benchmark of version 1. [Its successor](naming-users.md) scores an observer on naming the user.
+
 The target is stated per link: at 50% recall, a friend is wrong at least as often as right, on 90%
 of links. Measuring that directly takes about 100 circuits on each of 90,000 directed links, and
 for the searcher, whose prior is 1 in 10,000, tens of thousands of floods per link.

@@ -52,3 +52,14 @@ percentile is 0.4 to 0.6 Mbit/s from 2,000 to 10,000 nodes.
 
 On 30 nodes, 400 searches a second are 13 for each node, and recall was 41%; on 200 nodes the same build had 100%. The
 machine was at 98% CPU in the first run, and the cause was not isolated. Use `--load` to thin a small network's searches.
+
+## The bound on a fetch
+
+The report's first roofline was a max-min fair allocation over ideal routes, for the fetches running at three moments. It
+was a feasible allocation and not an upper limit, it left out copies made during the run, and slow fetches were
+over-represented in it, so measurements exceeded it. It is replaced by a bound for each fetch, from the lines of its ends
+alone. That is far above what a network can give all fetches at once, but achieved ÷ bound separates a slow holder from a
+slow protocol.
+
+Completion first counted only fetches that had ended. When downloads began to wait for a lost holder instead of failing,
+that would have raised it for nothing, so a stalled fetch now counts as not completed.
