@@ -77,12 +77,13 @@ impl Display for FetchReport {
         writeln!(f, "  steady, Mbit/s     {}", self.steady_mbit)?;
         writeln!(
             f,
-            "completion {}, reachable {}; {} unfinished ({} stalled); {:.3} active per node",
+            "completion {}, reachable {}; {} unfinished ({} stalled); {:.3} active per node; {:.1} arrivals/s",
             self.completion,
             self.reachable_completion,
             self.unfinished_count,
             self.stalled_count,
             self.active_per_node,
+            self.arrivals_per_s,
         )?;
         self.failures.iter().try_for_each(|(why, count)| writeln!(f, "  {count} failed: {why}"))?;
         writeln!(f, "slowest fetches:")?;

@@ -39,6 +39,8 @@ pub struct FetchReport {
     pub stalled_count: usize,
     /// The number of failed fetches by reason.
     pub failures: BTreeMap<String, usize>,
+    /// The fetches issued per second, from the end of the warm-up to the last of them.
+    pub arrivals_per_s: f64,
     /// The mean number of running fetches per node, including those issued during the warm-up.
     pub active_per_node: f64,
     /// From `issued` to the result.
@@ -123,6 +125,7 @@ impl FetchReport {
             unfinished_count: unfinished.len(),
             stalled_count: stalled().count(),
             failures,
+            arrivals_per_s: runs.iter().map(compute_arrivals).collect::<Distribution>().mean,
             active_per_node: runs.iter().map(compute_active).collect::<Distribution>().mean,
             search_s: summarize(|it| it.search_s),
             first_byte_s: summarize(|it| it.first_byte_s),
@@ -179,6 +182,13 @@ fn is_stalled(operation: &Operation<'_>) -> bool {
     let since_s = operation.ended_s - STALL_S;
     operation.issued_s <= since_s
         && operation.get_verified_bytes(operation.ended_s) <= operation.get_verified_bytes(since_s)
+}
+
+fn compute_arrivals(run: &Run<'_>) -> f64 {
+    let span = run.get_measured_span();
+    let times_s = run.get_fetches().map(|(fetch, _)| fetch.at_s).filter(|at_s| span.contains(at_s));
+    let Distribution { count, max, .. } = times_s.collect();
+    count as f64 / (max - span.start).max(1.0)
 }
 
 fn compute_active(run: &Run<'_>) -> f64 {

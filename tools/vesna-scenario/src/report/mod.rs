@@ -174,6 +174,7 @@ mod tests {
         let rate = fetch.rate_mbit;
         assert_eq!((rate.count, rate.p5, rate.median, rate.max), (3, 0.0, 1.0, 2.0));
         assert_eq!((fetch.completion.count, fetch.completion.total), (1, 2));
+        assert_eq!(fetch.arrivals_per_s, 0.3);
         assert_eq!((fetch.search_s.median, fetch.first_byte_s.median), (4.0, 2.0));
     }
 
