@@ -94,7 +94,7 @@ export async function mockApi(page, hits) {
       ...{ friend_count: 3, online_friend_count: 2, active_download_count: 2 },
       ...{ shared_file_count: 6, sent_bytes: 81e7, received_bytes: 124e7 },
       ...{ entry_count: 2, entry_vacancy_count: 0, active_entry: "Boris", held_friend_count: 0 },
-      ...{ unverified_entries: [], duplicated_friends: [] },
+      ...{ online_entry_count: 1, unverified_entries: [], duplicated_friends: [] },
       ...{ month_bytes: 41e9, quota_state: "available" },
       port_mapping: { state: "disabled" },
     };

@@ -62,6 +62,8 @@ pub struct EntryList {
 pub struct FriendSummary {
     /// The number of friends that are entries.
     pub entry_count: usize,
+    /// The number of entries that are connected, and have not said that they relay nothing.
+    pub online_entry_count: usize,
     /// How many of the next new friends become entries.
     pub entry_vacancy_count: usize,
     /// The name of the active entry. Without one, searches and downloads wait.
@@ -163,7 +165,15 @@ impl Friends {
                 .collect()
         };
         let (trust, active_link) = (&self.trust, context.protocol.get_active_entry());
+        // A new link carries the friend's announcement only after a round trip.
+        let may_relay = |state: &FriendState| {
+            context.protocol.get_friend_info(state.get_link()).is_none_or(|info| info.can_be_entry)
+        };
         FriendSummary {
+            online_entry_count: list_names(&|state| {
+                state.is_online && is_listed(&trust.entries, state) && may_relay(state)
+            })
+            .len(),
             entry_count: trust.entries.len(),
             entry_vacancy_count: trust.entry_vacancy_count,
             active_entry: list_names(&|state| Some(state.get_link()) == active_link).pop(),

@@ -44,7 +44,7 @@ pub(super) fn run_command(client: &Client, command: EntryCommand, format: Format
 /// Says so if friends are online but no entry is, and how to add one.
 pub(super) fn report_missing_entry(client: &Client) -> Result<()> {
     let StatusResponse { status, .. } = client.get("status")?;
-    if status.friends.active_entry.is_none() && status.online_friend_count > 0 {
+    if status.friends.online_entry_count == 0 && status.online_friend_count > 0 {
         print_notice(
             "No entry friend is online, so searches and downloads wait. If you completely trust a \
              friend who is online, run `vesna entry add NAME`.",
@@ -60,6 +60,7 @@ pub(super) fn describe_entries(status: &Status) -> String {
         (None, _) if status.friend_count == 0 => {
             "none; your first two friends become entries".to_owned()
         }
+        (None, _) if status.friends.online_entry_count > 0 => "connecting".to_owned(),
         (None, 0) => "none, so searches and downloads wait; see `vesna entry add`".to_owned(),
         (None, _) => {
             "none online, so searches and downloads wait; see `vesna entry add`".to_owned()

@@ -6,6 +6,7 @@ use crate::harness::{start_line, wait_until};
 fn entries_are_listed_removed_and_added() {
     let [first, node, _last] = &start_line();
     let hash = first.share_file("interview.mp3", b"abc");
+    assert_eq!(node.query_json(&["status"])[0]["online_entry_count"], 2);
     wait_until(|| node.expect_success(&["entry", "list"]).contains("active"));
     let entries = node.query_json(&["entry", "list"]);
     assert_eq!([&entries[0]["name"], &entries[1]["name"]], ["next", "previous"]);

@@ -60,6 +60,7 @@
  * @property {number} friend_count
  * @property {number} online_friend_count
  * @property {number} entry_count
+ * @property {number} online_entry_count
  * @property {number} entry_vacancy_count
  * @property {string | null} active_entry
  * @property {string[]} unverified_entries

@@ -123,7 +123,7 @@ function listAlerts(current) {
     alerts.push([translate("alert.held"), "#friends", "alert.review"]);
   if (current.quota_state === "exhausted")
     alerts.push([translate("quota.exhausted"), "#settings", "alert.changeQuota"]);
-  if (current.active_entry === null && current.online_friend_count > 0)
+  if (current.online_entry_count === 0 && current.online_friend_count > 0)
     alerts.push([translate("alert.noEntry"), "#friends", "alert.addEntry"]);
   if (current.unverified_entries.length > 0) {
     const names = current.unverified_entries.map(sanitizeText).join(", ");
