@@ -124,14 +124,23 @@ fn an_idle_node_with_nine_friends_uses_under_1_gb_a_month() {
 }
 
 #[test]
-fn without_receive_timestamps_a_busy_node_still_fills_its_uplink() {
-    for line in [Line::FAST_FIBER, Line::CABLE] {
-        let mut star = Star::new(17, line, &[Line::FAST_FIBER; 9]);
+fn without_receive_timestamps_busy_nodes_still_find_and_fill_an_uplink() {
+    for seed in 0..4 {
+        let line = Line::FAST_FIBER;
+        let mut star = Star::new(seed, line, &[line; 3]);
+        // Friends of their own make the center's friends busy enough to read once a tick.
+        for (first, second) in [(1, 2), (2, 3), (3, 1)] {
+            star.network.add_friendship(first, second);
+        }
         star.network.nodes.iter_mut().for_each(|node| node.socket.has_arrival_times = false);
-        star.set_bulk(0, 9);
-        star.network.run_for(4.0);
-        let goodput: f64 = star.measure_goodput(3.0).iter().sum();
-        assert!(goodput > 0.8 * line.up_mbit, "{goodput} of {} Mbit/s", line.up_mbit);
+        star.network.run_for(3.0);
+        star.network.restart(0, 0);
+        star.network.run_for(3.0);
+        let estimate = star.network.get_uplink_mbit(0);
+        assert!((0.8..1.3).contains(&(estimate / line.up_mbit)), "seed {seed}: {estimate} Mbit/s");
+        star.set_bulk(0, 3);
+        let goodput: f64 = star.measure_goodput(1.0).iter().sum();
+        assert!(goodput > 0.8 * line.up_mbit, "seed {seed}: {goodput} Mbit/s");
     }
 }
 
