@@ -152,6 +152,26 @@ fn stalled_bulk_connections_delay_no_search_and_lose_no_message() {
 }
 
 #[test]
+fn a_stalled_link_takes_no_bulk_and_leaves_the_uplink_to_the_others() {
+    let mut network = Network::new(10, &[CLEAN_LINE; 3]);
+    network.nodes.iter_mut().for_each(|node| node.socket.has_tcp = true);
+    network.cuts = BOTH_WAYS.to_vec();
+    let [slow, fast] = [1, 2].map(|friend| network.add_friendship(0, friend));
+    network.run_for(5.0);
+    list_open_connections(&network)[1..].iter().for_each(|one| one.set_stalled(true));
+    for ends in [slow, fast] {
+        network.get_friend(ends[0]).bulk_count = u64::MAX;
+    }
+    network.run_for(3.0);
+    let slow_count = network.get_friend(slow[0]).bulk_count;
+    network.get_friend(fast[1]).received_bulk_len = 0;
+    network.run_for(5.0);
+    assert_eq!(network.get_friend(slow[0]).bulk_count, slow_count);
+    let fast_mbit = network.get_friend(fast[1]).received_bulk_len as f64 * 8e-6 / 5.0;
+    assert!(fast_mbit > 0.9 * CLEAN_LINE.up_mbit, "{fast_mbit} Mbit/s");
+}
+
+#[test]
 fn a_stalled_or_closed_first_connection_ends_the_link() {
     let (mut network, ends) = connect_pair(7, &BOTH_WAYS);
     list_open_connections(&network)[0].set_stalled(true);

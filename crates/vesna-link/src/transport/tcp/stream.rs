@@ -160,9 +160,11 @@ impl TlsStream {
             socks.advance(&mut self.io)?;
             self.socks = None;
         }
-        while self.input.len() < MAX_READ_LEN {
-            if self.tls.read_tls(&mut self.io)? == 0 {
-                return Err(io::ErrorKind::UnexpectedEof.into());
+        let mut read_len = 0;
+        while read_len < MAX_READ_LEN {
+            match self.tls.read_tls(&mut self.io)? {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                len => read_len += len,
             }
             let state = self.tls.process_new_packets().map_err(io::Error::other)?;
             let start = self.input.len();
