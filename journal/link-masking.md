@@ -63,3 +63,54 @@ costs the room of one IPv4 address.
 
 With QUIC's retransmissions, a dial is five datagrams. Four offline friends with four addresses each would take about 6% of an
 ADSL uplink for ever. Dials are now sent once after the first 8 s, which leaves 0.7 kbit/s for each address.
+
+## The lengths of a whole connection
+
+Only the handshake's lengths were random. Every link then sent about a hundred probe packets of 1,232 bytes, MTU probes of 1,331,
+1,391, 1,421 and 1,452, and idle packets of 34 to 37, so one rule at a provider could list the friendships.
+
+| Option | Verdict |
+| --- | --- |
+| A random length for every full packet | Rules out segmentation offload, which more than doubles a relay's throughput. |
+| A random MTU for each connection, and padding for short packets | Chosen. |
+| A binary search toward the random MTU | Its midpoints keep fixed ratios. One probe replaces it; a path below that length stays at about 1,220. |
+| Random, unauthenticated padding | A changed byte that is still acknowledged would identify the protocol. The padding is a keyed hash. |
+
+The padding's length took one of the four check bytes, so a full packet has no new overhead. In 100 connections, no length from
+200 up now occurs in more than 15, and none makes up 2% of the packets in more than 8. Without the change, 1,452 is in all 100.
+
+The cost, in virtual time, for a 12 Mbit/s line with nine friends, as the mean of 20 seeds:
+
+| | Unpadded | Padded |
+| --- | --- | --- |
+| Upload goodput, Mbit/s | 11.400 | 11.385 |
+| Searches of 450 bytes, kB/s sent | 94.4 | 95.7 |
+| Acknowledgments of a 50 Mbit/s download, kB/s | 3.8 | 5.4 |
+| Idle, B/s sent | 84 | 126 |
+
+The shape remains: random bytes, a burst at the start, and short packets in a narrow range. A trained classifier is not defeated.
+
+## A code that leaks
+
+An acceptor's beacon was sealed with the code's secret, so a member who logged beacons and later read the messenger learned the
+acceptor's addresses. The code now holds a public key, and the beacon is encrypted to it. That leaves 23 of 55 bytes, hence a 32-bit
+MAC and no serial number. An inviter pays one X25519 operation for each locator and open invite. A short tag would avoid that, but
+would let a holder of the code recognize the beacon, and so the friend of the acceptor that logged it would know who accepted.
+
+The acceptor also answered dials under the code's secret, and a TLS server shows its key first. It now answers only under the
+secret of its own last beacon. Recorded handshakes still open to the code: hiding the acceptor's public key in them needs
+Elligator, and they show nothing but two IP addresses that the recording has anyway. Beacon keys are not ratcheted, because both
+ends would have to store each step before using it, and a seized record already has the friend's addresses.
+
+## Observed addresses, again
+
+"The only friend able to judge is believed" let a friend make itself the only one, by connecting over IPv6 and reporting an
+IPv4-mapped address, or just by being first online. Always requiring two friends would strand a newcomer with one friend, and any
+node with one reachable friend after a change of address. An entry friend is already trusted with more, so it alone is believed.
+
+## Idle links
+
+A ping every second is too much for 1 GB a month with nine friends. Pinging every 8 s after 10 s without a message still gave
+1.7 GB in virtual time: jitter made the uplink's controller ask for samples, and each probe's report counted as traffic and
+allowed the next probe. Without both it is 0.76 GB on lossy mobile lines. A real node with `relay = false` and nine idle friends on
+loopback used 74 kB in 6 minutes, which is 0.55 GB a month. The price is that an idle link's loss takes up to 14 s to notice.
