@@ -18,6 +18,8 @@ CENSOR_RULES = "table inet censor { chain input { type filter hook input priorit
 LINUX_NAMES = ["con.mp3", 'эфир: "кто?" <1987>.mp3', "Интервью с Ёлкиной.mp3"]
 
 os.environ.update(
+    # Wine links the Windows user's Downloads to the home directory.
+    HOME=str(ROOT),
     WINEPREFIX=str(ROOT / "prefix"),
     WINEDEBUG="-all",
     WINEDLLOVERRIDES="mscoree,mshtml,winemenubuilder.exe=",
@@ -126,7 +128,7 @@ def main():
         path.name: path.read_bytes()
         for path in (ROOT / "prefix").glob("drive_c/users/*/Downloads/Vesna/**/*.mp3")
     }
-    assert sorted(saved.values()) == sorted(originals.values())
+    assert sorted(saved.values()) == sorted(originals.values()), list(saved)
     assert LINUX_NAMES[2] in saved and "con.mp3" not in saved, list(saved)
     assert not set("".join(saved)) & set('<>:"?'), list(saved)
     print("ok fetching from Linux:", ", ".join(saved), flush=True)

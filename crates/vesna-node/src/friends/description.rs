@@ -92,8 +92,9 @@ pub enum ConnectionProblem {
     InviteExpired,
     #[error(
         "the inviter does not answer; check that their node is running and that the code is \
-         unused; if both of you are behind routers, remove the invite, set `advertised_addresses` to \
-         each router's public IP address, and invite each other, or turn on port mapping"
+         unused; if both of you are behind routers, turn on port mapping, or remove the invite, set \
+         `advertised_addresses` to each router's public IP address, invite each other, and accept \
+         with --same-person"
     )]
     InviterUnreachable,
     #[error("the friend's host name does not resolve; check the name and your DNS settings")]
