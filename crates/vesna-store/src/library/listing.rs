@@ -1,5 +1,7 @@
 //! The lists that the user sees.
 
+use std::cmp::Ordering;
+use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -37,7 +39,7 @@ impl LocalFile {
 pub struct Page {
     /// The number of files that match the filter, on all pages.
     pub total_count: u64,
-    /// The files of this page, in the order of their paths.
+    /// The files of this page, in the order of their paths, with numbers in that of their values.
     pub files: Vec<LocalFile>,
 }
 
@@ -64,19 +66,22 @@ impl Library {
             let text = fold_text(&fields.join("/"));
             fragments.iter().all(|fragment| contains_fragment(&text, fragment))
         };
-        let mut page = Page::default();
+        let mut matches = Vec::new();
         self.index.visit_slots(&terms, |slot, has_terms| {
             let offer = self.resolve_offer(slot.current_offer());
             if offer != Offer::None
                 && (fragments.is_empty() || has_terms || contains_fragments(&slot.entry))
             {
-                if page.total_count >= offset as u64 && page.files.len() < limit {
-                    page.files.push(LocalFile::new(&slot.entry, offer));
-                }
-                page.total_count += 1;
+                matches.push((slot.entry.path.clone(), offer));
             }
         });
-        page
+        let total_count = matches.len() as u64;
+        matches.sort_by(|(left, _), (right, _)| compare_paths(left, right));
+        let catalog = self.index.catalog.read();
+        let files = (matches.iter().skip(offset).take(limit)).filter_map(|(path, offer)| {
+            Some(LocalFile::new(&catalog.find_by_path(path)?.1.entry, *offer))
+        });
+        Page { total_count, files: files.collect() }
     }
 
     /// Returns up to `limit` omissions from `offset` on, among those at and below `path`.
@@ -105,6 +110,19 @@ impl Library {
             offer != Offer::None || slot.entry.download.is_some()
         })
     }
+}
+
+/// Orders paths by their bytes, except that a shorter number precedes a longer one.
+fn compare_paths(left: &OsStr, right: &OsStr) -> Ordering {
+    let (left, right) = (left.as_encoded_bytes(), right.as_encoded_bytes());
+    let prefix_len = left.iter().zip(right).take_while(|(left, right)| left == right).count();
+    let (left_rest, right_rest) = (&left[prefix_len..], &right[prefix_len..]);
+    let count_digits = |rest: &[u8]| rest.iter().take_while(|byte| byte.is_ascii_digit()).count();
+    let (left_count, right_count) = (count_digits(left_rest), count_digits(right_rest));
+    let is_in_number = left[..prefix_len].last().is_some_and(u8::is_ascii_digit)
+        || (left_count > 0 && right_count > 0);
+    let by_length = if is_in_number { left_count.cmp(&right_count) } else { Ordering::Equal };
+    by_length.then_with(|| left_rest.first().cmp(&right_rest.first()))
 }
 
 /// Removes the differences of case, of Unicode composition and between `ё` and `е`.

@@ -283,3 +283,16 @@ fn removed_share_leaves_no_trace_and_takes_a_nested_one_with_it() {
     });
     assert_eq!(fixture.serve(&kept), Ok(()));
 }
+
+#[test]
+fn files_are_listed_in_the_order_of_their_numbers_across_pages() {
+    let mut fixture = Fixture::new();
+    let paths = ["2/1.ogg", "2/1a.ogg", "2/9.ogg", "2/10.ogg", "2/100.ogg", "2/a.ogg", "10/1.ogg"];
+    for path in paths {
+        fixture.write_recording(&format!("share/{path}"), 10);
+    }
+    fixture.index_share("share");
+    let listed = [0, 3, 6].map(|offset| fixture.library().list_files("", offset, 3).files).concat();
+    let listed = listed.iter().map(|it| format!("{}/{}", it.file.directory, it.file.name));
+    assert_eq!(Vec::from_iter(listed), paths);
+}
