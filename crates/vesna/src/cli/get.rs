@@ -15,7 +15,7 @@ use vesna_node::{ContentHash, ContentLink, Download, LinkError, SearchResult};
 use self::watcher::Watcher;
 use super::download::{describe_name, describe_offer_time};
 use super::make_absolute;
-use super::output::{Format, format_count, prompt_line};
+use super::output::{Format, format_count, print_notice, prompt_line};
 use super::search::collect_results;
 use crate::api::Client;
 use crate::api::types::{DownloadBatch, DownloadItem};
@@ -95,6 +95,7 @@ fn check_argument(text: &str) -> Result<String> {
     Ok(text.to_owned())
 }
 
+/// Leaves out collections beside files: they repeat those, and anyone can list anything in one.
 fn search_items(client: &Client, query: String) -> Result<Vec<DownloadItem>> {
     let to_item = |SearchResult { file, .. }| DownloadItem {
         hash: file.hash.to_string(),
@@ -102,7 +103,16 @@ fn search_items(client: &Client, query: String) -> Result<Vec<DownloadItem>> {
         directory: Some(file.directory),
         size: Some(file.size),
     };
-    Ok(collect_results(client, query)?.into_iter().map(to_item).collect())
+    let (collections, files): (Vec<_>, Vec<_>) =
+        collect_results(client, query)?.into_iter().partition(|it| it.collection.is_some());
+    if files.is_empty() {
+        return Ok(collections.into_iter().map(to_item).collect());
+    }
+    if !collections.is_empty() {
+        let count = format_count(collections.len() as u64, "collection");
+        print_notice(format_args!("Leaving out {count}, which `vesna search` lists."));
+    }
+    Ok(files.into_iter().map(to_item).collect())
 }
 
 fn collect_items(mut arguments: Vec<String>) -> Result<Vec<DownloadItem>> {

@@ -106,3 +106,12 @@ fn search_without_an_entry_fails_unless_the_library_has_a_match() {
     let results = node.query_json(&["search", "interview", "--timeout", "0.2"]);
     assert_eq!(json!([results[0]["source_count"], results[0]["is_complete"]]), json!([0, false]));
 }
+
+#[test]
+fn fetching_all_results_leaves_out_a_collection_beside_files() {
+    let [anna, boris] = start_line();
+    share_files(&boris, ["хроника.mp3", "другое/реклама.mp3"].map(String::from));
+    boris.expect_success(&["collection", "create", "radio/другое", "--title", "Хроника"]);
+    let downloads = anna.query_json(&["get", "--search", "хроника"]);
+    assert_eq!(list_names(&downloads), ["хроника.mp3"]);
+}
