@@ -56,7 +56,8 @@ pub(super) fn report_missing_entry(client: &Client) -> Result<()> {
 /// Returns the line of `status` about entries.
 pub(super) fn describe_entries(status: &Status) -> String {
     match (&status.friends.active_entry, status.friends.entry_count) {
-        (Some(name), entry_count) => format!("{name} is active, of {entry_count}"),
+        (Some(name), 1) => name.clone(),
+        (Some(name), entry_count) => format!("{name}, and {} in reserve", entry_count - 1),
         (None, _) if status.friend_count == 0 => {
             "none; your first two friends become entries".to_owned()
         }

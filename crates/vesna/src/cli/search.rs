@@ -72,7 +72,7 @@ pub(super) fn run_search(
 
     let mut printer = Printer { format, pending: HashMap::new(), printed: HashSet::new() };
     let progress = printer.print_updates(&updates)?;
-    report_outcome(&progress, printer.printed.is_empty(), more)
+    report_outcome(&progress, printer.printed.is_empty(), &request)
 }
 
 /// Searches for `query`, and returns the results in order, without those that show no match.
@@ -84,7 +84,7 @@ pub(super) fn collect_results(client: &Client, query: String) -> Result<Vec<Sear
             SearchUpdate::Result(result) if result.rank == Rank::Unconfirmed => {}
             SearchUpdate::Result(result) => _ = results.insert(result.file.hash, *result),
             SearchUpdate::Progress(progress) if progress.is_final => {
-                report_outcome(&progress, results.is_empty(), false)?;
+                report_outcome(&progress, results.is_empty(), &request)?;
                 let mut results: Vec<SearchResult> = results.into_values().collect();
                 results.sort_by(compare_results);
                 return Ok(results);
@@ -164,8 +164,12 @@ fn compare_results(left: &SearchResult, right: &SearchResult) -> std::cmp::Order
         .then_with(|| left.file.hash.cmp(&right.file.hash))
 }
 
-fn report_outcome(progress: &SearchProgress, is_empty: bool, is_continuation: bool) -> Result<()> {
-    let nothing = if is_continuation { "No further results" } else { "No results" };
+fn report_outcome(
+    progress: &SearchProgress,
+    is_empty: bool,
+    request: &SearchRequest,
+) -> Result<()> {
+    let nothing = if request.more { "No further results" } else { "No results" };
     match progress.state {
         SearchState::Offline if is_empty => bail!(OFFLINE_MESSAGE),
         SearchState::Offline => print_notice(format_args!("Warning: {OFFLINE_MESSAGE}.")),
@@ -175,7 +179,8 @@ fn report_outcome(progress: &SearchProgress, is_empty: bool, is_continuation: bo
             "The list is incomplete. Add a word, or repeat the command with --more for the rest.",
         ),
         _ if is_empty => print_notice(format_args!("{nothing} before the search ended.")),
-        _ => print_notice("The list may be incomplete. Add a word, or allow a longer timeout."),
+        _ if request.timeout_s.is_some() => print_notice("More may be found without --timeout."),
+        _ => print_notice("The list is incomplete. Add a word to narrow it."),
     }
     for Suggestion { word, replacement } in &progress.suggestions {
         print_notice(match replacement {
