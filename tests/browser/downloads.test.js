@@ -100,14 +100,14 @@ test("Cancel, confirmed after the download has completed, leaves no file", async
 test("a file deleted by hand is shown as missing, and is fetched again", async () => {
   await requestFiles("Dangerous.wav");
   const row = findRow(page, "Dangerous.wav");
-  await row.getByText("verified").waitFor();
+  await row.getByText("intact").waitFor();
   await rm(getPath("Dangerous.wav"));
   await openView(page, "search");
   await openView(page, "downloads");
   await row.getByText("deleted, moved or changed").waitFor();
-  assert.equal(await row.getByText("verified").count(), 0);
+  assert.equal(await row.getByText("intact").count(), 0);
   await clickButton(row, "Try again");
-  await row.getByText("verified").waitFor();
+  await row.getByText("intact").waitFor();
   assert.ok(existsSync(getPath("Dangerous.wav")));
 });
 
@@ -153,7 +153,7 @@ test("one click on a signed collection fetches it whole, and one deletes it", as
   await clickButton(findRow(page, "Архив"), "Download");
   await openView(page, "downloads");
   const row = findRow(page, "Verified publisher: Архив");
-  await row.getByText(/12 of 12 files · .+ · verified/).waitFor();
+  await row.getByText(/12 of 12 files · .+ · intact/).waitFor();
   assert.equal((await readdir(getPath("Голоса города"))).length, 12);
   await clickButton(row, "Show files");
   const titles = await page.locator(".row.member .row-title").allInnerTexts();
@@ -169,7 +169,7 @@ test("one click on a signed collection fetches it whole, and one deletes it", as
   await checkLayout(page, "downloads-collection");
   const phonePage = await openPage(downloader, { locale: "ru-RU", viewport: PHONE });
   await openView(phonePage, "downloads");
-  await findRow(phonePage, "Издатель подтверждён: Архив").waitFor();
+  await findRow(phonePage, "Проверенный издатель: Архив").waitFor();
   await checkLayout(phonePage, "downloads-collection-phone");
   await phonePage.close();
 

@@ -90,7 +90,7 @@ test("markup in a name stays text, and downloaded HTML never runs", async () => 
   await findRow(page, "unsafe \ufffd3pm.exe").waitFor();
   await clickButton(findRow(page, MARKUP_NAME), "Download");
   await openView(page, "downloads");
-  await findRow(page, "onerror").getByText("verified").waitFor();
+  await findRow(page, "onerror").getByText("intact").waitFor();
   assert.equal(await page.locator(".shell main img").count(), 0);
 
   const hash = await nodes[7].getHash(MARKUP_NAME);
@@ -136,7 +136,7 @@ test("a download pauses, explains a break, and completes", async () => {
   assert.equal(await row.getByRole("button", { name: "Play" }).count(), 0);
   await nodes[0].sendRequest("PATCH", "settings", { download_limit_kbit: null });
   await nodes[1].start();
-  await row.getByText("verified").waitFor();
+  await row.getByText("intact").waitFor();
   assert.ok(LARGE_FILE.equals(await readDownload(LARGE_NAME)));
 });
 

@@ -36,6 +36,7 @@ test("5,000 downloads are paged, sorted, filtered, paused and cancelled", async 
   const page = await openPage(node);
   await measureAction(context, page, "1–50 of 5,000", () => openView(page, "downloads"));
   assert.equal(await page.locator(".row").count(), PAGE_SIZE);
+  await page.locator("nav .count", { hasText: "99+" }).waitFor();
   await page.getByRole("combobox", { name: "Order" }).selectOption("name");
   const filter = page.getByRole("searchbox");
   await measureAction(context, page, "Episode 4321.mp3", () => filter.fill("episode 4321"));

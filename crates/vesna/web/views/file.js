@@ -11,6 +11,9 @@ import { createIconButton, showToast } from "../lib/widgets.js";
 /** @import { FileInfo } from "../lib/api.js" */
 /** @typedef {{ hash: string, name: string | null, id?: number }} FileReference */
 
+/** In a link, it tells a collection from a file. */
+export const COLLECTION_SUFFIX = ".vesna-collection";
+
 /** @param {FileReference} file */
 export function formatName({ hash, name }) {
   return name ? sanitizeText(name) : translate("file.unnamed", { hash: hash.slice(0, 8) });

@@ -5,7 +5,13 @@ import { formatPercent, sanitizeText } from "../lib/format.js";
 import { LANGUAGE, translate } from "../lib/i18n.js";
 import { createIcon } from "../lib/icons.js";
 import { createButton, createRowElement, setButtonLabel } from "../lib/widgets.js";
-import { createCopyLinkButton, createFileLines, formatName, startDownloads } from "./file.js";
+import {
+  COLLECTION_SUFFIX,
+  createCopyLinkButton,
+  createFileLines,
+  formatName,
+  startDownloads,
+} from "./file.js";
 import { isPlayable, playFile } from "./player.js";
 
 /** @import { Download, FileInfo } from "../lib/api.js" */
@@ -111,6 +117,7 @@ export function createResultRow(initial, onSelect) {
 function createLines(result) {
   const { file } = result;
   const { collection, directory, other_names, publisher, rank, source_count } = file;
+  const title = collection ? file.name.replace(COLLECTION_SUFFIX, "") : file.name;
   const facts = [
     collection && translate("search.collection", { count: collection.file_count }),
     collection &&
@@ -133,7 +140,10 @@ function createLines(result) {
         translate("search.verified", { name: sanitizeText(publisher) }),
       ),
     directory && createLine("muted result-directory", isolate(directory)),
-    ...createFileLines({ ...file, size: getTotalSize(file) }, ...facts.map((fact) => fact || "")),
+    ...createFileLines(
+      { ...file, name: title, size: getTotalSize(file) },
+      ...facts.map((fact) => fact || ""),
+    ),
     ...other_names.map((name) =>
       createLine("muted", translate("search.otherName"), " ", isolate(name)),
     ),

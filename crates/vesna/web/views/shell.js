@@ -61,7 +61,7 @@ export function showApplication(link) {
     const summary = translate("connection.online", { count, total: friend_count });
     setText(connection, friend_count > 0 ? summary : translate("friends.none"));
     connection.classList.toggle("online", count > 0);
-    setText(downloadCount, String(active_download_count));
+    setText(downloadCount, active_download_count > 99 ? "99+" : String(active_download_count));
     downloadCount.hidden = active_download_count === 0;
   });
 

@@ -15,7 +15,7 @@ export const DOWNLOADS = {
     "The part that is already downloaded will be deleted. To keep it, pause the download instead.",
   "downloads.remove": "Remove from the list; the file stays",
   "downloads.paused": "Paused",
-  "downloads.verified": "verified",
+  "downloads.verified": "intact",
   "downloads.remaining": "{time} left",
   "downloads.cancelAll": "Cancel all",
   "downloads.cancelAllTitle": {
@@ -45,7 +45,6 @@ export const DOWNLOADS = {
   "downloads.fileCount": { one: "{done} of {count} file", other: "{done} of {count} files" },
   "downloads.showFiles": "Show files",
   "downloads.hideFiles": "Hide files",
-  "downloads.knownPublisher": "Verified publisher: {name}",
   "downloads.unknownPublisher": "Signed, but not by a publisher that you know",
   "downloads.unsigned": "Not signed: anyone could have made this collection",
 

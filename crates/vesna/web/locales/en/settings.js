@@ -3,7 +3,8 @@ export const SETTINGS = {
   "settings.browse": "Browse",
   "settings.choose": "Choose this folder",
   "settings.share": "Share what I download",
-  "settings.shareHint": "More copies make a recording faster to get and harder to remove.",
+  "settings.shareHint":
+    "For 20 to 60 minutes after a download, people who have its link can get it from you. Searches do not find it.",
   "settings.uploadLimit": "Upload limit, Mbit/s",
   "settings.downloadLimit": "Download limit, Mbit/s",
   "settings.noLimit": "No limit",

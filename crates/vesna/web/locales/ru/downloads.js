@@ -15,7 +15,7 @@ export const DOWNLOADS = {
     "Уже скачанная часть будет удалена. Чтобы сохранить её, приостановите загрузку.",
   "downloads.remove": "Убрать из списка; файл останется",
   "downloads.paused": "Приостановлено",
-  "downloads.verified": "проверено",
+  "downloads.verified": "без повреждений",
   "downloads.remaining": "ещё {time}",
   "downloads.cancelAll": "Отменить все",
   "downloads.cancelAllTitle": {
@@ -32,8 +32,8 @@ export const DOWNLOADS = {
   "downloads.deleteCollectionText":
     "Все файлы подборки и сведения о них в Vesna будут удалены с этого компьютера. Получить их у вас будет нельзя.",
   "downloads.missing": "Файл удалён, перемещён или изменён. Эта строка скоро исчезнет.",
-  "downloads.filter": "Отбор по названию",
-  "downloads.filterPlaceholder": "Отбор",
+  "downloads.filter": "Найти в загрузках",
+  "downloads.filterPlaceholder": "Фильтр",
   "downloads.noMatch": "Загрузок с таким названием нет.",
   "downloads.order": "Порядок",
   "downloads.order.time": "По времени",
@@ -50,7 +50,6 @@ export const DOWNLOADS = {
   },
   "downloads.showFiles": "Показать файлы",
   "downloads.hideFiles": "Скрыть файлы",
-  "downloads.knownPublisher": "Издатель подтверждён: {name}",
   "downloads.unknownPublisher": "Подписана, но издатель вам неизвестен",
   "downloads.unsigned": "Без подписи: эту подборку мог составить кто угодно",
 

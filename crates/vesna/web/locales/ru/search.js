@@ -1,6 +1,6 @@
 export const SEARCH = {
   "search.label": "Слова или ссылка vesna:",
-  "search.placeholder": "Название, имя или ссылка",
+  "search.placeholder": "Слова или ссылка",
   "search.submit": "Найти",
   "search.intro": "Поиск по всему архиву",
   "search.introText":
@@ -39,9 +39,9 @@ export const SEARCH = {
   "search.otherName": "Другое название:",
   "search.cut": "Описание сокращено, поэтому запись может не подойти.",
   "search.collection": {
-    one: "сборник из {count} файла",
-    few: "сборник из {count} файлов",
-    many: "сборник из {count} файлов",
+    one: "подборка из {count} файла",
+    few: "подборка из {count} файлов",
+    many: "подборка из {count} файлов",
   },
   "search.verified": "Проверенный издатель: {name}",
   "search.unknownKey": "издатель вам неизвестен",

@@ -11,7 +11,7 @@ import {
   createRowElement,
   setButtonLabel,
 } from "../../lib/widgets.js";
-import { createCopyLinkButton, formatName } from "../file.js";
+import { COLLECTION_SUFFIX, createCopyLinkButton, formatName } from "../file.js";
 import { openPreviewDialog } from "../library/preview.js";
 import { isPlayable, playFile } from "../player.js";
 import { confirmCancel, confirmDelete, sendCommand } from "./commands.js";
@@ -23,9 +23,6 @@ import { groupDownloads, isFinished } from "./list.js";
 
 /** The stalls that every download passes through, which are not displayed as warnings. */
 const ROUTINE_STALLS = ["queued", "searching", "connecting"];
-
-/** In a link, it tells a collection from a file. */
-const COLLECTION_SUFFIX = ".vesna-collection";
 
 /**
  * @param {DownloadItem} initial
@@ -183,7 +180,7 @@ function describeFailure({ reason, cause, parameters, message = "", ...fields })
 /** @param {Download} download */
 function describePublisher({ publisher_name: name, collection }) {
   if (!collection) return "";
-  if (name) return translate("downloads.knownPublisher", { name: sanitizeText(name) });
+  if (name) return translate("search.verified", { name: sanitizeText(name) });
   return translate(collection.publisher_key ? "downloads.unknownPublisher" : "downloads.unsigned");
 }
 
