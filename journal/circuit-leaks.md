@@ -41,7 +41,8 @@ chunks. A relay that carries a whole download can still count its cells. Cover t
 
 Our first plan was a random sample of hits, fair by arrival link. Every hit now arrives through the entry, so there is nothing to
 be fair by, and new tickets are free, so removing repeats is not enough. Only a chunk tells a real source from a forged one. A probe
-costs the downloader less than the hit cost the forger, so it keeps 1,024 hits and tries them in rounds that triple. With 300 forged
+costs the downloader less than the hit cost the forger, so it keeps 1,024 hits and tries them in rounds that triple, up to 256 at a time. Each claimed size needs its own chunk
+sets, so only four sizes above 4 GiB are tried at once. With 300 forged
 hits that all rank above the one real hit, the download ends within 25 s. A forger that holds the file and serves it slowly is only
 replaced at the ordinary pace, and one that gets 1,024 hits in first wins that round.
 

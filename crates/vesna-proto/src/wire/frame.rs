@@ -205,3 +205,26 @@ fn to_nonce(kind: Kind, counter: u32) -> Nonce {
     nonce[8..].copy_from_slice(&counter.to_be_bytes());
     Nonce::assume_unique_for_key(nonce)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn frames_have_fixed_encodings_and_later_fields_are_skipped() {
+        let runs = vec![Run { chunks: 0x100..0x120, omitted_node_count: 6 }];
+        let request = Request { runs, halving_count: 2, local_halving_count: 3 };
+        for (frame, expected) in [
+            (Frame::Request(request), "0000000700020301000001002006"),
+            (Frame::Status, "0000000701"),
+            (Frame::Close(Some(BreakReason::LinkDown)), "000000070305"),
+            (Frame::Unknown(0x80), "0000000780"),
+        ] {
+            let mut bytes = Vec::new();
+            frame.encode(7, &mut bytes);
+            assert_eq!(hex::encode(&bytes), expected);
+            bytes.push(0xff);
+            assert_eq!(Frame::decode(&bytes), Ok((7, frame)));
+        }
+    }
+}

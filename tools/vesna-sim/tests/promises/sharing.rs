@@ -86,3 +86,19 @@ fn crowd_on_one_weak_holder_makes_new_holders_early() {
         assert!(times[0] < 35.0 && times[times.len() / 2] < 70.0, "{times:?}");
     });
 }
+
+#[test]
+fn download_with_a_fast_holder_leaves_a_weak_one_to_others() {
+    check_seeds(8, |rng| {
+        let mut scenario = build_star(rng, 3, &[1, 2], 50_000_000);
+        (scenario.lines[1].up_kbit, scenario.lines[2].up_kbit) = (20_000.0, 1000.0);
+        let mut network = start_network(rng, &scenario);
+        network.run_for(to_duration(2.0));
+        start_fetch(&mut network, 3);
+        network.run_for(to_duration(15.0));
+        assert_eq!(
+            [1, 2].map(|holder| get_stats(&network, holder).upload_count > 0),
+            [true, false]
+        );
+    });
+}

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::controller::MIN_RATE;
+use super::selection::MAX_SIZE_COUNT;
 use super::{CircuitTable, Download, Owner, get_progress};
 use crate::endpoint::Context;
 use crate::tree::verify_chunk;
@@ -20,6 +21,7 @@ impl Download {
         chunk_index: u32,
         padded_chunk: &[u8],
     ) {
+        let has_few_sizes = self.progress_by_size.len() <= MAX_SIZE_COUNT;
         let progress = get_progress(&mut self.progress_by_size, &self.circuits[index]);
         if progress.is_verified(chunk_index) {
             return;
@@ -33,7 +35,10 @@ impl Download {
         let is_proof = !progress.is_size_proved && chunk_index == progress.get_last_index();
         progress.is_size_proved |= is_proof;
         if !progress.is_size_proved {
-            return progress.keep_early_chunk(chunk_index, encoded_chunk);
+            return match has_few_sizes {
+                true => progress.keep_early_chunk(chunk_index, encoded_chunk),
+                false => progress.release(chunk_index),
+            };
         }
         let early_chunks = progress.take_early_chunks();
         let early_chunks = early_chunks.iter().map(|(index, bytes)| (*index, &bytes[..]));

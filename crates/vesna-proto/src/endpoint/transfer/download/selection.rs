@@ -21,6 +21,14 @@ use crate::{BreakReason, Time};
 const MAX_SPARE_SOURCE_COUNT: usize = 16;
 const MAX_CANDIDATE_COUNT: usize = 1024;
 
+/// The most circuits of a download whose hits have brought no chunk.
+const MAX_TRIAL_COUNT: usize = 256;
+
+/// Each claimed size has its own chunk sets. So while [`MAX_SIZE_COUNT`] are being tried, further
+/// ones wait if they exceed this: 4 GiB, whose sets take 64 kB.
+const MAX_SMALL_SIZE: u64 = 1 << 32;
+pub(super) const MAX_SIZE_COUNT: usize = 4;
+
 /// Each search adds a route to the same busy holders, and a crowd would retry them all.
 const MAX_BUSY_SOURCE_COUNT: usize = 3;
 
@@ -96,14 +104,20 @@ impl Download {
     ) -> Option<(usize, f64)> {
         let now = context.now;
         let is_ready = |source: &Source| {
-            source.retry_at <= now && context.scheduler.has_link(source.path.link)
+            let size = source.file.size;
+            let sizes = &self.progress_by_size;
+            source.retry_at <= now
+                && context.scheduler.has_link(source.path.link)
+                && (size <= MAX_SMALL_SIZE
+                    || sizes.contains_key(&size)
+                    || sizes.len() < MAX_SIZE_COUNT)
         };
         let best = self.sources.iter().position(is_ready)?;
         let Source { rate, failure_count, .. } = self.sources[best];
         if self.circuits.is_empty() {
             return (!self.is_new() || table.has_room_to_start()).then_some((best, rate));
         }
-        if !table.has_room_for_extra(context) {
+        if !table.has_room_for_extra(context) || self.circuits.len() >= MAX_TRIAL_COUNT {
             return None;
         }
         let overdue_count = self.circuits.iter().filter(|it| it.is_overdue(now)).count();

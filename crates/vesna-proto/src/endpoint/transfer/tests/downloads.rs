@@ -4,8 +4,8 @@ use super::testbed::{LINK, Testbed};
 use crate::tree::count_chunks;
 use crate::wire::{Kind, RouteError};
 use crate::{
-    BreakReason, CHUNK_LEN, ChunkSet, ContentHash, DownloadError, Event, FileInfo, Resume,
-    StallReason,
+    BreakReason, CHUNK_LEN, ChunkSet, ContentHash, DownloadError, Event, FileInfo, MAX_FILE_SIZE,
+    Resume, StallReason,
 };
 
 fn create_hash(index: u16) -> ContentHash {
@@ -237,4 +237,44 @@ fn weight_that_relays_see_follows_the_bytes_received_and_not_the_size() {
     assert_eq!(short[..500], [0; 500]);
     assert_eq!(long[..500], [0; 500]);
     assert!(long.is_sorted() && long[3999] >= 2, "{}", long[3999]);
+}
+
+#[test]
+fn forged_hits_with_many_huge_sizes_are_tried_four_at_a_time_and_after_a_small_one() {
+    let (mut testbed, mut forger) = (Testbed::new(12), Testbed::new(100));
+    let file = testbed.share_file(1, 64 * CHUNK_LEN);
+    testbed.start_download(file.hash);
+    for index in 0..500 {
+        let claim = FileInfo { size: MAX_FILE_SIZE - index, ..file.clone() };
+        testbed.downloads.add_source(forger.create_source(&claim, 1e9));
+    }
+    testbed.run_for(10.0);
+    assert_eq!(testbed.downloads.count_circuits(), 4);
+    add_source(&mut testbed, &file, 2e5);
+    testbed.wait_until(8.0, |testbed| testbed.is_verified(file.hash));
+}
+
+#[test]
+fn circuits_of_one_download_share_one_weight() {
+    let mut testbed = Testbed::new(13);
+    let file = testbed.share_file(1, 300 * CHUNK_LEN);
+    testbed.is_recording = true;
+    (0..2).for_each(|_| add_source(&mut testbed, &file, 5e5));
+    testbed.start_download(file.hash);
+    testbed.wait_until(20.0, |testbed| testbed.is_verified(file.hash));
+    let data_cells = testbed.replies.iter().filter(|cell| cell.kind == Kind::Data);
+    let weights: Vec<f64> = data_cells.map(|cell| cell.marks.get_weight()).collect();
+    assert!(weights[200..].iter().all(|weight| (0.25..=0.5).contains(weight)), "{weights:?}");
+}
+
+#[test]
+fn very_slow_download_searches_for_routes_although_locators_fill_the_networks_budget() {
+    let mut testbed = Testbed::new(14);
+    testbed.downloader.locator_rate = 1000.0;
+    let file = testbed.share_file(1, 2000 * CHUNK_LEN);
+    testbed.is_delivered = |cell| cell.kind != Kind::Data || cell.counter % 2 == 1;
+    add_source(&mut testbed, &file, 3e4);
+    testbed.start_download(file.hash);
+    testbed.wait_until(20.0, |testbed| !testbed.locators.is_empty());
+    assert_eq!(testbed.downloads.get_status(&file.hash).unwrap().stall, None);
 }

@@ -24,6 +24,8 @@ const STEP: Duration = Duration::from_millis(50);
 /// What a [`Context`] borrows.
 pub(super) struct Node {
     pub(super) now: Time,
+    /// That of the whole network.
+    pub(super) locator_rate: f64,
     pub(super) tuning: Tuning,
     pub(super) router: Router,
     pub(super) scheduler: Scheduler,
@@ -47,6 +49,7 @@ impl Node {
         let (entries, work) = (Entries::default(), WorkBudget::new(&tuning));
         Self {
             now: Time::ZERO,
+            locator_rate: 0.0,
             tuning,
             router,
             scheduler,
@@ -60,9 +63,21 @@ impl Node {
     }
 
     pub(super) fn borrow_context(&mut self) -> Context<'_> {
-        let Self { now, tuning, router, scheduler, storage, rng, outbox, events, entries, work } =
-            self;
-        let (now, network) = (*now, entries.get_network_load());
+        let Self {
+            now,
+            tuning,
+            router,
+            scheduler,
+            storage,
+            rng,
+            outbox,
+            events,
+            entries,
+            work,
+            ..
+        } = self;
+        let (now, mut network) = (*now, entries.get_network_load());
+        network.locator_rate = self.locator_rate;
         Context {
             now,
             network,
