@@ -16,6 +16,9 @@ use super::udp::{UdpSocket, create_socket};
 
 const LISTEN_BACKLOG: i32 = 128;
 
+/// For port 0, the kernel picks a port that is free for UDP, and may be taken for TCP.
+const MAX_PORT_RETRY_COUNT: u32 = 16;
+
 /// The kernel takes no more data while this much is unsent, so a backlog stays in the node's fair
 /// queues.
 #[cfg(any(target_os = "linux", target_os = "android"))]
@@ -36,8 +39,15 @@ impl UdpTcpSocket {
     /// Binds both sockets to `address`. If another program has the TCP port, the node still dials
     /// over TCP, and logs a warning.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let mut udp = UdpSocket::bind(address)?;
-        let listener = bind_listener(udp.get_local_address()).and_then(|mut listener| {
+        let mut remaining_count = if address.port() == 0 { MAX_PORT_RETRY_COUNT } else { 0 };
+        let (mut udp, listener) = loop {
+            let udp = UdpSocket::bind(address)?;
+            match bind_listener(udp.get_local_address()) {
+                Err(_) if remaining_count > 0 => remaining_count -= 1,
+                listener => break (udp, listener),
+            }
+        };
+        let listener = listener.and_then(|mut listener| {
             let readiness = udp.poller.register(&mut listener, Interest::READABLE)?;
             Ok((listener, readiness))
         });
