@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 import time
+import urllib.error
 import urllib.request
 from pathlib import Path
 
@@ -19,7 +20,7 @@ LINUX_NAMES = ["con.mp3", 'эфир: "кто?" <1987>.mp3', "Интервью с
 
 os.environ.update(
     # Wine links the Windows user's Downloads to the home directory.
-    HOME=str(ROOT),
+    HOME=str(ROOT / "home"),
     WINEPREFIX=str(ROOT / "prefix"),
     WINEDEBUG="-all",
     WINEDLLOVERRIDES="mscoree,mshtml,winemenubuilder.exe=",
@@ -73,8 +74,11 @@ def send_request(data_directory, method, path, body=None):
         method=method,
     )
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(request, timeout=TIMEOUT_S) as response:
-        return json.load(response)
+    try:
+        with opener.open(request, timeout=TIMEOUT_S) as response:
+            return json.load(response)
+    except urllib.error.HTTPError as error:
+        raise AssertionError(f"{method} {path}: {error.read().decode()}") from error
 
 
 def double_click(expected_state):
@@ -98,6 +102,7 @@ def write_recordings(directory, names):
 
 
 def main():
+    (ROOT / "home").mkdir()
     run_command("ip", "link", "set", "lo", "up")
     run_command("wine", "wineboot", "--init")
     browser = ROOT / "browser"
