@@ -26,7 +26,11 @@ const MIN_DAMAGED_CODE_LEN: usize = 48;
 const CLOSING_MARKS: &[char] = &['.', ',', ';', ':', '!', '?', '\'', '*', '_', '~', '…', ']', '}'];
 
 /// What is never part of a link.
-const DELIMITERS: &[char] = &['<', '>', '"', '«', '»', '“', '”', '„', '`', '|', '#'];
+const DELIMITERS: &[char] =
+    &['<', '>', '"', '«', '»', '“', '”', '„', '‘', '’', '‹', '›', '`', '|', '#'];
+
+/// A line break can leave a start of these that looks like a whole extension.
+const LONG_EXTENSIONS: &[&str] = &["aiff", "flac", "opus", "webm", "vesna-collection"];
 
 /// A link to a recording or a collection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,7 +148,7 @@ fn read_hash(mut text: &str) -> Option<(ContentHash, &str)> {
     loop {
         let (piece, rest) = text.split_at(count_digits(text));
         digits += piece;
-        if piece.is_empty() || rest.starts_with(char::is_alphanumeric) {
+        if piece.is_empty() || rest.starts_with(|first: char| first.is_ascii_alphanumeric()) {
             return None;
         }
         if digits.len() >= HASH_DIGIT_COUNT {
@@ -162,22 +166,45 @@ fn read_name(text: &str) -> Option<String> {
     let mut query = String::new();
     loop {
         let (piece, after) = rest.split_at(rest.find(is_end).unwrap_or(rest.len()));
-        // The next line continues the link only if it looks like the rest of a name.
-        let is_continuation = piece.is_ascii()
-            && !piece.contains(':')
-            && (piece.contains('%') || has_extension(trim_closing_marks(piece)));
-        if !query.is_empty() && !is_continuation {
+        if piece.is_empty() || !(query.is_empty() || is_continuation(&query, piece)) {
             break;
         }
         query += piece;
         rest = after.trim_start_matches(is_line_decoration);
-        if rest.len() == after.len() || has_extension(trim_closing_marks(&query)) {
-            break;
+    }
+    let parameter = query.split('&').find(|it| it.to_ascii_lowercase().starts_with("name="))?;
+    let (_, name) = form_urlencoded::parse(trim_name(parameter).as_bytes()).next()?;
+    (!name.is_empty() && !name.contains(char::REPLACEMENT_CHARACTER)).then(|| name.into_owned())
+}
+
+/// Returns whether `piece`, the start of the next line, looks like the rest of the name in `query`.
+fn is_continuation(query: &str, piece: &str) -> bool {
+    let joined = format!("{query}{}", trim_name(piece));
+    let completes_extension = joined.rfind('.').is_some_and(|index| {
+        let extension = trim_name(&joined[index..]).trim_start_matches('.').to_ascii_lowercase();
+        index < query.len() && LONG_EXTENSIONS.contains(&extension.as_str())
+    });
+    let is_encoded = trim_name(piece).is_ascii() && !piece.contains(':');
+    match has_extension(trim_name(query)) {
+        true => completes_extension && !trim_name(piece).is_empty(),
+        false => {
+            completes_extension
+                || (is_encoded && (piece.contains('%') || has_extension(trim_name(piece))))
         }
     }
-    let mut parameters = form_urlencoded::parse(trim_closing_marks(&query).as_bytes());
-    let (_, name) = parameters.find(|(key, _)| key.eq_ignore_ascii_case("name"))?;
-    (!name.is_empty() && !name.contains(char::REPLACEMENT_CHARACTER)).then(|| name.into_owned())
+}
+
+/// Removes what a sentence has added to a percent-encoded name: all that follows its extension.
+fn trim_name(text: &str) -> &str {
+    let is_in_extension = |character: char| character.is_ascii_alphanumeric() || character == '-';
+    let text = trim_closing_marks(text);
+    let mut ends = text.rmatch_indices('.').map(|(index, _)| {
+        text[index + 1..].find(|it| !is_in_extension(it)).map_or(text.len(), |len| index + 1 + len)
+    });
+    match ends.find(|&end| has_extension(&text[..end])) {
+        Some(end) if !text[end..].starts_with(['%', '+', '_', '.']) => &text[..end],
+        _ => text,
+    }
 }
 
 fn trim_closing_marks(mut text: &str) -> &str {
@@ -193,7 +220,7 @@ fn trim_closing_marks(mut text: &str) -> &str {
 fn has_extension(name: &str) -> bool {
     name.rsplit_once('.').is_some_and(|(_, extension)| {
         (3..=16).contains(&extension.len())
-            && extension.bytes().all(|byte| byte.is_ascii_alphanumeric())
+            && extension.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
             && extension.contains(|character: char| character.is_ascii_alphabetic())
     })
 }
@@ -248,6 +275,12 @@ mod tests {
         ("\u{feff}`", "`\u{200e}"),
         ("**", "**!"),
         ("ссылка:", "… 12 30"),
+        ("‘", "’"),
+        ("「", "」。"),
+        ("", "—слушай"),
+        ("", "🙂"),
+        ("", ",а это другое"),
+        ("", "\nanna.smith"),
     ];
 
     fn create_link(name: Option<&str>) -> ContentLink {
@@ -256,7 +289,12 @@ mod tests {
 
     #[test]
     fn link_is_found_in_a_message() {
-        for name in [None, Some("Эфир (часть 1) + 100% & ещё.mp3"), Some("a.mp3")] {
+        for name in [
+            None,
+            Some("Эфир (часть 1) + 100% & ещё.mp3"),
+            Some("a.mp3"),
+            Some("Vol.one 1.vesna-collection"),
+        ] {
             let link = create_link(name);
             for (before, after) in SURROUNDINGS {
                 let text = format!("{before}{link}{after}");
@@ -283,11 +321,25 @@ mod tests {
     }
 
     #[test]
+    fn line_break_inside_a_long_extension_loses_nothing() {
+        for name in ["a.flac", "a.vesna-collection"] {
+            let link = create_link(Some(name));
+            let text = link.to_string();
+            for index in text.rfind('.').unwrap()..text.len() {
+                let text = format!("{}\n> {}.\nAnna", &text[..index], &text[index..]);
+                assert_eq!(text.parse(), Ok(link.clone()), "{text:?}");
+            }
+        }
+    }
+
+    #[test]
     fn other_spellings_are_accepted() {
         for (text, name) in [
             (format!("VESNA:{}", DIGITS.to_uppercase()), None),
             (format!("vesna://{DIGITS}/"), None),
             (format!("Vesna: {DIGITS}"), None),
+            (format!("vesna:{DIGITS}спасибо"), None),
+            (format!("vesna:{DIGITS}?name=a. !!!"), Some("a")),
             (format!("vesna:{DIGITS}?x=1&name=a%20b:c(1).mp3#top"), Some("a b:c(1).mp3")),
             (format!("vesna:{DIGITS}?name=Эфир.mp3."), Some("Эфир.mp3")),
             (format!("vesna:{DIGITS}?name=%D0%AD%D1"), None),
