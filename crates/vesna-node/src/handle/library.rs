@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// The most rows in one page of a list.
-const MAX_PAGE_LEN: usize = 1000;
+const MAX_PAGE_LEN: usize = 10_000;
 
 impl Handle {
     /// Shares the absolute `path`, or scans it again. Downloads in it join the library.

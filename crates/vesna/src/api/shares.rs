@@ -20,7 +20,7 @@ const DEFAULT_PAGE_LEN: usize = 100;
 const PREVIEW_BUFFER_LEN: usize = 256;
 
 /// The most files in one page of the library.
-pub const MAX_PAGE_LEN: usize = 1000;
+pub const MAX_PAGE_LEN: usize = 10_000;
 
 #[derive(Serialize, Deserialize)]
 pub struct PathRequest {

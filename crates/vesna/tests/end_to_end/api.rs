@@ -188,7 +188,7 @@ fn bad_requests_get_a_json_error_that_names_the_cause() {
         ("POST /api/downloads", r#"{"hash":"abc"}"#, 400, "hash"),
         ("POST /api/shares/add", r#"{"path":"radio"}"#, 400, "absolute"),
         ("GET /api/downloads/x", "", 400, "x"),
-        ("GET /api/library?limit=1001", "", 400, "1000"),
+        ("GET /api/library?limit=10001", "", 400, "10000"),
         ("PATCH /api/settings", r#"{"upload_limit":1}"#, 400, "upload_limit"),
         ("PATCH /api/settings", r#"{"port_mapping":"yes"}"#, 400, "port_mapping"),
         ("GET /api/absent", "", 404, "Not Found"),
