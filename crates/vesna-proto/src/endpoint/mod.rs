@@ -161,7 +161,6 @@ impl<S: Storage> Endpoint<S> {
         entries.scopes = scopes.filter(|_| is_subscribed).collect();
         entries.remove_expired(now);
         scheduler.handle_timeout(now);
-        self.responder.handle_timeout(now);
         while self.uploads.apply_next_input(&mut self.resources.borrow_context(now)) {
             self.release_cells(now);
         }
@@ -170,6 +169,7 @@ impl<S: Storage> Endpoint<S> {
             self.searcher.send_locator(context, hash);
         }
         self.searcher.handle_timeout(context);
+        self.responder.handle_timeout(context);
         self.mirror.handle_timeout(context, self.downloads.count_circuits() > 0);
         self.release_cells(now);
     }

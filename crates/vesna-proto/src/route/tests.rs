@@ -89,7 +89,7 @@ proptest! {
     #[test]
     fn route_works_exactly_when_its_layers_fit(
         seed: u64,
-        node_count in 1usize..36,
+        node_count in 1usize..30,
         virtual_count in 0u8..13,
         erased_count in 0u8..9,
     ) {
@@ -97,7 +97,7 @@ proptest! {
         let mut route = line.build_route(Time::ZERO, virtual_count, Purpose::Circuit);
         route.erase_slots(erased_count, &mut line.rng);
         let slot_count = node_count + usize::from(virtual_count + erased_count);
-        prop_assert_eq!(line.follow_route(Time::ZERO, route, Purpose::Circuit), slot_count <= 32);
+        prop_assert_eq!(line.follow_route(Time::ZERO, route, Purpose::Circuit), slot_count <= 26);
     }
 
     #[test]

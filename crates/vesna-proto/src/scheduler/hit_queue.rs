@@ -15,15 +15,29 @@ const MAX_FILE_COUNT: u32 = 6;
 
 /// For each weight class, the most hits that wait for one query from one friend, and how many of
 /// them raise the rank of the next by one. The classes are narrow queries, pages, broad samples
-/// and surveys.
-const QUERY_LIMITS: [(u32, u32); 4] = [(48, 8), (48, 2), (6, 1), (48, 1)];
+/// and background.
+const QUERY_LIMITS: [(u32, u32); 4] = [(48, 8), (48, 2), (12, 1), (24, 1)];
 
 /// What a rank gains for each queued hit of the same file, and for each weight class.
 const FILE_PENALTY: u32 = 32;
 const CLASS_PENALTY: u32 = 24;
 
+/// The lowest weight class ranks below all other hits.
+const BACKGROUND_CLASS: usize = QUERY_LIMITS.len() - 1;
+const BACKGROUND_PENALTY: u32 = 1 << 16;
+
 /// The hits of one class from one friend that raise the rank of its next by one.
 const HITS_PER_FRIEND_PENALTY: u32 = 64;
+
+/// Which part of the uplink a hit may use.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Priority {
+    /// The only queued hit of its file for a narrow query. Losing it would lose a result.
+    Essential,
+    Normal,
+    /// Of the lowest weight: for a common word or a mirror's survey.
+    Background,
+}
 
 /// A set of queued hits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +50,7 @@ enum Group {
 struct QueuedHit {
     queued_at: Time,
     groups: [Group; 3],
+    priority: Priority,
     cell: Cell,
 }
 
@@ -46,6 +61,7 @@ pub(super) struct HitQueue {
     counts: BTreeMap<Group, u32>,
     sequence: u64,
     queued_bytes: usize,
+    pub(super) essential_bytes: usize,
 }
 
 impl HitQueue {
@@ -67,11 +83,20 @@ impl HitQueue {
             + FILE_PENALTY * file_count
             + CLASS_PENALTY * u32::from(class)
             + friend_count / HITS_PER_FRIEND_PENALTY;
+        let (priority, rank) = match (usize::from(class), file_count) {
+            (0, 0) => (Priority::Essential, rank),
+            (BACKGROUND_CLASS, _) => (Priority::Background, rank + BACKGROUND_PENALTY),
+            _ => (Priority::Normal, rank),
+        };
+        self.essential_bytes +=
+            usize::from(priority == Priority::Essential) * cell.get_encoded_len();
         groups.into_iter().for_each(|group| *self.counts.entry(group).or_default() += 1);
         self.queued_bytes += cell.get_encoded_len();
         self.sequence += 1;
-        self.hits
-            .insert((rank, self.sequence), Box::new(QueuedHit { queued_at: now, groups, cell }));
+        self.hits.insert(
+            (rank, self.sequence),
+            Box::new(QueuedHit { queued_at: now, groups, priority, cell }),
+        );
 
         let mut dropped_count = 0;
         while self.queued_bytes > max_bytes
@@ -86,6 +111,11 @@ impl HitQueue {
     /// Returns the rank of the next hit, and when it was queued.
     pub(super) fn peek(&self) -> Option<(u32, Time)> {
         self.hits.first_key_value().map(|(&(rank, _), hit)| (rank, hit.queued_at))
+    }
+
+    /// Returns the priority of the next hit.
+    pub(super) fn peek_priority(&self) -> Option<Priority> {
+        self.hits.first_key_value().map(|(_, hit)| hit.priority)
     }
 
     pub(super) fn pop(&mut self) -> Option<Cell> {
@@ -107,7 +137,9 @@ impl HitQueue {
     }
 
     fn release(&mut self, hit: &QueuedHit) {
-        self.queued_bytes -= hit.cell.get_encoded_len();
+        let len = hit.cell.get_encoded_len();
+        self.queued_bytes -= len;
+        self.essential_bytes -= usize::from(hit.priority == Priority::Essential) * len;
         for group in hit.groups {
             if let Entry::Occupied(mut count) = self.counts.entry(group) {
                 *count.get_mut() -= 1;

@@ -5,13 +5,14 @@
 //! scheduler, so that the marks of one show nothing of the other's traffic.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use self::hit_queue::HitQueue;
+use self::hit_queue::{HitQueue, Priority};
 use self::queue::FairQueue;
 use self::shedder::Shedder;
 use self::usage::Usage;
-use crate::rate::TokenBucket;
+use crate::rate::{RateMeter, TokenBucket};
 use crate::wire::{Cell, Kind, Label, RouteError};
 use crate::{BreakReason, CHUNK_LEN, Lane, LinkId, MAX_MESSAGE_LEN, MAX_QUEUE_DELAY, Time};
 
@@ -27,11 +28,16 @@ const MAX_QUEUED_BYTES: usize = 6 << 20;
 const MAX_QUEUED_ERRORS: usize = 1024;
 
 /// The share of a line's rate that remains after IP, UDP and QUIC headers.
-const PAYLOAD_SHARE: f64 = 0.94;
+pub(crate) const PAYLOAD_SHARE: f64 = 0.94;
 
 /// The shares of the uplink for errors, and for requests and keepalives.
 const ERROR_SHARE: f64 = 0.15;
 const CONTROL_SHARE: f64 = 0.25;
+
+/// The further share for essential hits, while they would fill the uplink for this many seconds.
+/// That backlog is what holds back the further holders of their files.
+const OVERDUE_HIT_SHARE: f64 = 0.35;
+const OVERDUE_BACKLOG_S: f64 = 0.25;
 
 /// The bounds of the bytes of hits that wait for one link.
 const HIT_QUEUE_LIMITS: (usize, usize) = (64 << 10, 1 << 20);
@@ -63,6 +69,9 @@ enum Budget {
     Error,
     Control,
     Hit,
+    /// A result that would otherwise be lost is worth more of the line.
+    OverdueHit,
+    BackgroundHit,
 }
 
 /// The queues of a link that is up.
@@ -86,9 +95,10 @@ pub(crate) struct Scheduler {
     uplink_rate: f64,
     usage: Usage,
     /// For each [`Budget`].
-    budgets: [TokenBucket; 3],
+    budgets: [TokenBucket; 5],
     expire_at: Option<Time>,
     dropped_count: u64,
+    sent_hits: RateMeter,
 }
 
 impl Scheduler {
@@ -101,6 +111,7 @@ impl Scheduler {
             budgets: std::array::from_fn(|_| TokenBucket::new(1.0, 0.0)),
             expire_at: None,
             dropped_count: 0,
+            sent_hits: RateMeter::new(Duration::from_secs(1)),
         }
     }
 
@@ -136,9 +147,21 @@ impl Scheduler {
             (Budget::Error, rate * ERROR_SHARE),
             (Budget::Control, rate * CONTROL_SHARE),
             (Budget::Hit, rate * hit_share),
+            (Budget::BackgroundHit, rate * hit_share),
+            (Budget::OverdueHit, rate * OVERDUE_HIT_SHARE),
         ] {
             self.budgets[budget as usize].set_rate(budget_rate, budget_rate);
         }
+    }
+
+    /// Sets the bytes per second for hits of the lowest weight, until the uplink's rate changes.
+    pub(crate) fn set_background_rate(&mut self, rate: f64) {
+        self.budgets[Budget::BackgroundHit as usize].set_rate(rate, rate);
+    }
+
+    /// Returns the bytes per second of the other hits that were sent lately.
+    pub(crate) fn get_hit_rate(&self, now: Time) -> f64 {
+        self.sent_hits.get_rate(now)
     }
 
     /// Returns the bytes of messages that the uplink carries in a second.
@@ -252,18 +275,29 @@ impl Scheduler {
         if lane == Lane::Bulk {
             return self.pop_cell(now, Class::Bulk, is_ready);
         }
-        [Budget::Error, Budget::Control, Budget::Hit].into_iter().find_map(|budget| {
-            if self.budgets[budget as usize].refill(now) < 0.0 {
-                return None;
-            }
-            let (id, message) = match budget {
-                Budget::Error => self.pop_error(is_ready),
-                Budget::Control => self.pop_cell(now, Class::Control, is_ready),
-                Budget::Hit => self.pop_hit(now, is_ready),
-            }?;
-            self.budgets[budget as usize].take(message.len() as f64);
-            Some((id, message))
-        })
+        [Budget::Error, Budget::Control, Budget::Hit, Budget::OverdueHit, Budget::BackgroundHit]
+            .into_iter()
+            .find_map(|budget| {
+                if self.budgets[budget as usize].refill(now) < 0.0 {
+                    return None;
+                }
+                let (id, message) = match budget {
+                    Budget::Error => self.pop_error(is_ready),
+                    Budget::Control => self.pop_cell(now, Class::Control, is_ready),
+                    Budget::Hit => {
+                        self.pop_hit(now, Priority::Essential..=Priority::Normal, is_ready)
+                    }
+                    Budget::OverdueHit if self.has_overdue_hits() => {
+                        self.pop_hit(now, Priority::Essential..=Priority::Essential, is_ready)
+                    }
+                    Budget::OverdueHit => None,
+                    Budget::BackgroundHit => {
+                        self.pop_hit(now, Priority::Background..=Priority::Background, is_ready)
+                    }
+                }?;
+                self.budgets[budget as usize].take(message.len() as f64);
+                Some((id, message))
+            })
     }
 
     /// Records a message of any lane, for the estimate of spare capacity.
@@ -329,16 +363,28 @@ impl Scheduler {
         link.errors.pop_front().map(|(_, error)| (link.id, error.encode()))
     }
 
+    fn has_overdue_hits(&self) -> bool {
+        let bytes: usize = self.links.iter().map(|link| link.hits.essential_bytes).sum();
+        bytes as f64 > self.uplink_rate * OVERDUE_BACKLOG_S
+    }
+
     fn pop_hit(
         &mut self,
         now: Time,
+        priorities: RangeInclusive<Priority>,
         is_ready: &dyn Fn(LinkId) -> bool,
     ) -> Option<(LinkId, Vec<u8>)> {
+        let is_eligible = |priority| priorities.contains(&priority);
         let (_, link) = (self.links.iter_mut())
             .filter_map(|link| Some((link.hits.peek()?, link)))
-            .filter(|(_, link)| is_ready(link.id))
+            .filter(|(_, link)| {
+                link.hits.peek_priority().is_some_and(is_eligible) && is_ready(link.id)
+            })
             .min_by_key(|(priority, _)| *priority)?;
         let mut cell = link.hits.pop()?;
+        if !priorities.contains(&Priority::Background) {
+            self.sent_hits.record(now, cell.get_encoded_len());
+        }
         // A hit stands for a new circuit.
         let rate = self.usage.estimate_initial_rate(now, self.uplink_rate);
         let rate = rate.min(link.usage.estimate_initial_rate(now, link.rate));

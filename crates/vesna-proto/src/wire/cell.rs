@@ -1,8 +1,8 @@
 //! The cell: every message that follows a route.
 //!
 //! ```text
-//! kind (1) | label (8) | counter (4) | forward (202) | reverse (202) | marks (3) | body
-//! kind (1) | label (8) | counter (4) | forward (202) | error code (1)
+//! kind (1) | label (8) | counter (4) | forward (166) | reverse (166) | marks (3) | body
+//! kind (1) | label (8) | counter (4) | forward (166) | error code (1)
 //! ```
 //!
 //! A relay rewrites the routes and marks in the received buffer, and never reads the body.

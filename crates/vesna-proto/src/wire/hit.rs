@@ -114,6 +114,11 @@ impl Hit {
         Self::decode(&open(len.into())?).ok()
     }
 
+    /// Returns whether `body` is at least as long as the longest.
+    pub(crate) fn is_padded(body: &mut Body) -> bool {
+        body.as_mut_slice().len() >= PADDED_BODY_LEN
+    }
+
     /// Extends a body to the length of the longest.
     pub(crate) fn pad(body: &mut Body, rng: &mut StdRng) {
         let len = body.as_mut_slice().len();

@@ -1,7 +1,7 @@
-//! The extension of a page query: how many hits each holder sends, and which files it leaves out.
+//! The extension of a page query: the share of the matches to send, and the files to leave out.
 //!
 //! ```text
-//! quota (2) | Bloom filter of the files that the searcher has
+//! share in 65,536ths, less one (2) | Bloom filter of the files that the searcher has
 //! ```
 //!
 //! The filter is keyed by the query's public key, so a false positive hides a file from one page
@@ -9,6 +9,8 @@
 
 use super::query::MAX_EXTENSION_LEN;
 use crate::ContentHash;
+
+const SHARE_SCALE: f64 = 65_536.0;
 
 /// These give a false positive for one file in 300.
 const BITS_PER_FILE: usize = 12;
@@ -21,15 +23,15 @@ pub(crate) const MAX_EXCLUDED_COUNT: usize = (MAX_EXTENSION_LEN - 2) * 8 / BITS_
 const FILTER_UNIT_LEN: usize = 32;
 
 pub(crate) struct PageRequest<'a> {
-    /// The most hits that one holder sends.
-    pub(crate) quota: usize,
+    /// The probability with which a holder sends each match.
+    pub(crate) share: f64,
     public_key: &'a [u8; 32],
     filter: &'a [u8],
 }
 
 impl<'a> PageRequest<'a> {
     pub(crate) fn encode<'h>(
-        quota: u16,
+        share: f64,
         public_key: &[u8; 32],
         excluded: impl ExactSizeIterator<Item = &'h ContentHash>,
     ) -> Box<[u8]> {
@@ -40,23 +42,19 @@ impl<'a> PageRequest<'a> {
                 filter[index] |= mask;
             }
         }
-        [&quota.to_be_bytes()[..], &filter].concat().into()
+        let share = (share * SHARE_SCALE - 1.0) as u16;
+        [&share.to_be_bytes()[..], &filter].concat().into()
     }
 
     pub(crate) fn decode(extension: &'a [u8], public_key: &'a [u8; 32]) -> Option<Self> {
-        let (quota, filter) = extension.split_first_chunk()?;
-        let quota = u16::from_be_bytes(*quota).into();
-        (!filter.is_empty()).then_some(Self { quota, public_key, filter })
+        let (share, filter) = extension.split_first_chunk()?;
+        let share = (f64::from(u16::from_be_bytes(*share)) + 1.0) / SHARE_SCALE;
+        (!filter.is_empty()).then_some(Self { share, public_key, filter })
     }
 
     pub(crate) fn excludes(&self, hash: &ContentHash) -> bool {
         let bits = list_bits(self.public_key, hash, self.filter.len());
         bits.into_iter().all(|(index, mask)| self.filter[index] & mask != 0)
-    }
-
-    /// Returns an upper bound of the number of files that an honest searcher has left out.
-    pub(crate) fn count_excluded(&self) -> usize {
-        self.filter.len() * 8 / BITS_PER_FILE
     }
 }
 
@@ -78,10 +76,10 @@ mod tests {
         let create_hash = |index: usize| ContentHash(blake3::hash(&index.to_be_bytes()).into());
         for count in [0, 1, 300, MAX_EXCLUDED_COUNT] {
             let known: Vec<_> = (0..count).map(create_hash).collect();
-            let extension = PageRequest::encode(7, &[1; 32], known.iter());
+            let extension = PageRequest::encode(0.25, &[1; 32], known.iter());
             assert!(extension.len() <= MAX_EXTENSION_LEN);
             let request = PageRequest::decode(&extension, &[1; 32]).unwrap();
-            assert!(request.quota == 7 && request.count_excluded() >= count);
+            assert_eq!(request.share, 0.25);
             assert!(known.iter().all(|hash| request.excludes(hash)));
             let others = (count..count + 20_000).map(create_hash);
             let false_count = others.filter(|hash| request.excludes(hash)).count();

@@ -1,7 +1,7 @@
 //! Queries and their proof of work.
 //!
 //! ```text
-//! scope (1) | epoch (2) | public key (32) | target (24) | nonce (4) | length (2) | extension | route (202)
+//! scope (1) | epoch (2) | public key (32) | target (24) | nonce (4) | length (2) | extension | route (166)
 //! ```
 //!
 //! A query has no hop limit and no lifetime. Either would let a friend send a copy that reaches
@@ -85,6 +85,14 @@ impl Target {
         // The order of the words must not change the virtual hops that are derived from this.
         target.as_chunks_mut::<4>().0.sort_unstable_by(|a, b| b.cmp(a));
         Self(target)
+    }
+
+    /// Returns the same terms without repeats, in their usual order.
+    pub(crate) fn normalize(self) -> Self {
+        let mut terms = self.to_terms();
+        terms.sort_unstable();
+        terms.dedup();
+        Self::from_terms(&terms)
     }
 
     pub(crate) fn to_terms(self) -> Vec<Term> {

@@ -30,7 +30,7 @@ fn create_query() -> Query {
 
 #[test]
 fn search_messages() {
-    let query = "01 0102 11*32 22*24 03040506 0002 0708 33*202";
+    let query = "01 0102 11*32 22*24 03040506 0002 0708 33*166";
     let answers = vec![Answer::Send, Answer::Drop, Answer::Later];
     let batch = Batch { offers: vec![0x0102030405], answers, queries: vec![create_query()] };
     let target = Target(std::array::from_fn(|index| u8::from(index < 3)));
@@ -77,10 +77,10 @@ fn cells_and_errors() {
     let (marks, body) = (Marks::new(0.5), Body::with_capacity(0));
     let cell = Cell { kind: Kind::Open, label: 1, counter: 2, forward, reverse, marks, body };
     let bytes = cell.clone().encode();
-    check(&bytes[..bytes.len() - 2], "08 0000000000000001 00000002 11*202 22*202 01");
+    check(&bytes[..bytes.len() - 2], "08 0000000000000001 00000002 11*166 22*166 01");
     check(
         &cell.into_error(BreakReason::Congested).encode(),
-        "20 0000000000000001 00000002 22*202 01",
+        "20 0000000000000001 00000002 22*166 01",
     );
 }
 
@@ -107,7 +107,7 @@ fn derived_values() {
     check(&HASH.to_locator().0, "717ee413193656334c104e3ce4c9fc301d38e7d5a03b2926");
     check(&compute_file_tag(&body.public_key, &HASH).to_be_bytes(), "0000002b");
     check(
-        &PageRequest::encode(600, &body.public_key, [HASH].iter()),
+        &PageRequest::encode(601.0 / 65_536.0, &body.public_key, [HASH].iter()),
         "02580000008000000000000000000000000008008030000000100008008000000000",
     );
 
@@ -120,7 +120,7 @@ fn derived_values() {
     router.push(&mut route, from, to, Purpose::Circuit);
     check(&route.0[..24], "41235811f84096d57a6398137380e22be99e842e403e424c");
     router.pop(crate::Time::ZERO, &mut route, to, Purpose::Circuit, &mut StdRng::seed_from_u64(0));
-    check(&route.0[..Route::LEN - LinkId::LEN], "33*196");
+    check(&route.0[..Route::LEN - LinkId::LEN], "33*160");
 
     // Redrawing a node's hops would give its entry's friends a second sample to average.
     let tuning =

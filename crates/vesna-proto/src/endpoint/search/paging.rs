@@ -1,13 +1,14 @@
 //! When a search asks for another page, and when its list is complete.
 //!
 //! A search goes in *rounds* of one query each. The first is a sample, in which a holder of many
-//! matches sends one hit that says so. Each later round excludes the files found so far, and shares
-//! a fixed number of hits among the holders. A round that brings nothing new ends the search, so a
+//! matches sends one hit that says so. Each later round excludes the files found so far, and asks
+//! for the share of the others that fills a page. A round that brings nothing new ends the search, so a
 //! lost hit costs a round and not a result.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::pages::PAGE_SPREAD;
 use crate::wire::hit::HitFlags;
 use crate::wire::page::MAX_EXCLUDED_COUNT;
 use crate::{ContentHash, SearchState, Time};
@@ -15,9 +16,15 @@ use crate::{ContentHash, SearchState, Time};
 /// The hits that all holders together send for one page.
 const PAGE_LEN: usize = 600;
 
+/// The matches that each holder with more is assumed to have until the first page has arrived.
+const ASSUMED_MATCH_COUNT: usize = 300;
+
 /// The files and rounds that a search gets by itself, and again whenever the user asks for more.
 const FILE_ALLOWANCE: usize = 1000;
 const ROUND_ALLOWANCE: u32 = 8;
+
+/// The rounds for a common query. Its hits are the first to be dropped, which looks like few matches.
+const COMMON_ROUND_ALLOWANCE: u32 = 3;
 
 /// Above this many holders with more, a query is broad, unless their hits repeat each other.
 const MAX_HOLDER_COUNT: usize = 64;
@@ -39,6 +46,7 @@ const MAX_LATENCY: Duration = Duration::from_secs(8);
 struct Round {
     started_at: Time,
     last_hit_at: Time,
+    hit_count: usize,
     new_count: usize,
     /// The hits whose holder has more matches than it has sent, and those of a known file.
     truncated_count: usize,
@@ -52,7 +60,8 @@ pub(super) struct Paging {
     round: Round,
     /// The finished rounds.
     round_count: u32,
-    holder_count: usize,
+    /// The share of the matches that the round asks for, or `None` for the sample.
+    pub(super) share: Option<f64>,
     latency: Option<Duration>,
     /// Whether a holder had more in the previous round.
     was_truncated: bool,
@@ -66,17 +75,12 @@ impl Paging {
             found: BTreeSet::new(),
             round: Round::default(),
             round_count: 0,
-            holder_count: 0,
+            share: None,
             latency: None,
             was_truncated: false,
             max_file_count: FILE_ALLOWANCE,
             max_round_count: ROUND_ALLOWANCE,
         }
-    }
-
-    /// Returns the hits that each holder is asked for next, or `None` for a sample.
-    pub(super) fn get_quota(&self) -> Option<u16> {
-        (self.round_count > 0).then(|| PAGE_LEN.div_ceil(self.holder_count.max(1)) as u16)
     }
 
     /// Records that the round's query has been sent, or sent again.
@@ -92,6 +96,7 @@ impl Paging {
             self.found.insert(hash);
         }
         self.round.last_hit_at = now;
+        self.round.hit_count += 1;
         self.round.new_count += usize::from(is_new);
         self.round.truncated_count += usize::from(has_more);
         self.round.common_count += usize::from(is_common);
@@ -100,29 +105,40 @@ impl Paging {
 
     pub(super) fn get_round_end(&self) -> Time {
         let round_time = (self.latency.unwrap_or(MAX_LATENCY) + ROUND_MARGIN).max(MIN_ROUND_TIME);
-        (self.round.started_at + round_time).max(self.round.last_hit_at + ROUND_MARGIN)
+        let spread = if self.share.is_some() { PAGE_SPREAD } else { Duration::ZERO };
+        (self.round.started_at + round_time + spread).max(self.round.last_hit_at + ROUND_MARGIN)
     }
 
     /// Judges the round. If the result is [`SearchState::Paging`], the next one is due.
     pub(super) fn end_round(&mut self) -> SearchState {
-        let Round { new_count, truncated_count, repeated_count, common_count, .. } = self.round;
-        let is_sample = self.round_count == 0;
-        let is_settled = match is_sample {
-            true => new_count < MIN_CHECKED_COUNT,
+        let Round { hit_count, new_count, truncated_count, repeated_count, common_count, .. } =
+            self.round;
+        let is_sample = self.share.is_none();
+        let is_settled = match self.share {
+            None => new_count < MIN_CHECKED_COUNT,
             // A holder that had more and is now silent may have missed the query.
-            false => new_count == 0 && !self.was_truncated,
+            Some(share) => share == 1.0 && new_count == 0 && !self.was_truncated,
         };
         if is_settled && truncated_count == 0 {
             return SearchState::Complete;
         }
-        if is_sample {
-            self.holder_count = truncated_count;
+        let share = match self.share {
+            None => PAGE_LEN as f64 / (truncated_count * ASSUMED_MATCH_COUNT) as f64,
+            // The more the hits repeat each other, the less is left to find.
+            Some(share) => share * (PAGE_LEN * hit_count.max(1)) as f64 / new_count.pow(2) as f64,
+        };
+        self.share = Some(share.min(1.0));
+        let is_common = 2 * common_count > hit_count;
+        if is_sample && is_common {
+            self.max_round_count = COMMON_ROUND_ALLOWANCE;
         }
         // Among n random draws from m files, about n² / 2m repeat an earlier one.
-        let is_common = 2 * common_count > truncated_count;
+        let has_many_files = truncated_count.pow(2) > 2 * repeated_count * FILE_ALLOWANCE;
         let is_broad = is_sample
-            && truncated_count > if is_common { MAX_COMMON_HOLDER_COUNT } else { MAX_HOLDER_COUNT }
-            && truncated_count.pow(2) > 2 * repeated_count * FILE_ALLOWANCE;
+            && match is_common {
+                true => truncated_count > MAX_COMMON_HOLDER_COUNT,
+                false => truncated_count > MAX_HOLDER_COUNT && has_many_files,
+            };
         self.round_count += 1;
         self.was_truncated = truncated_count > 0;
         self.round = Round::default();

@@ -249,10 +249,10 @@ impl Searcher {
             let (key, public_key) = QueryKey::generate(context.rng);
             let mut body =
                 QueryBody::new(Scope::SAMPLE, public_key, Target::from_terms(&search.terms));
-            if let Some(quota) = search.paging.get_quota() {
+            if let Some(share) = search.paging.share {
                 body.scope = Scope::PAGE;
                 body.extension =
-                    PageRequest::encode(quota, &public_key, search.paging.found.iter());
+                    PageRequest::encode(share, &public_key, search.paging.found.iter());
             }
             search.paging.start_round(now);
             (search.phase, search.expires_at) = (Phase::Collecting, now + HIT_TIMEOUT);

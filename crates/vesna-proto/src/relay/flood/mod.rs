@@ -19,6 +19,7 @@ use self::participation::{Load, Participation};
 pub(super) use self::pool::{Pool, Serial};
 use crate::rate::{RateMeter, TokenBucket};
 use crate::route::Router;
+use crate::scheduler::{PAYLOAD_SHARE, Scheduler};
 use crate::wire::{Answer, Batch, DecodeError, MAX_LIST_LEN, Query, QueryId, RelayStatus, Scope};
 use crate::{LinkId, Time, Tuning};
 
@@ -37,6 +38,12 @@ const PACKET_OVERHEAD: f64 = 75.0;
 /// The share of the uplink that those headers may take before the tick is lengthened.
 const MAX_OVERHEAD_SHARE: f64 = 0.06;
 const MAX_TICK_MULTIPLE: u64 = 3;
+
+/// The most of the uplink by which hits lower the budget.
+const MAX_HIT_CHARGE: f64 = 0.22;
+
+/// The bounds of the share of the uplink for background hits, which get half of what is unused.
+const BACKGROUND_SHARES: (f64, f64) = (0.02, 0.15);
 
 /// The share of an allowance that first offers leave to those that no other friend has repeated.
 const REOFFER_RESERVE: f64 = 0.5;
@@ -61,8 +68,8 @@ pub(super) struct Flood {
     pending_links: Vec<LinkId>,
     /// Offers stop while this is empty, so a weak line sheds work before a query is requested.
     budget: TokenBucket,
-    /// The bytes of hits, which lower the budget.
-    hits: RateMeter,
+    /// The bytes that were charged to it.
+    sent: RateMeter,
     /// The queries of the whole network, and the locators among them.
     queries: RateMeter,
     locators: RateMeter,
@@ -83,7 +90,7 @@ impl Flood {
             peers: Vec::new(),
             pending_links: Vec::new(),
             budget: TokenBucket::new(0.0, 0.0),
-            hits: RateMeter::new(RATE_TIME_CONSTANT),
+            sent: RateMeter::new(RATE_TIME_CONSTANT),
             queries: RateMeter::new(RATE_TIME_CONSTANT),
             locators: RateMeter::new(5 * RATE_TIME_CONSTANT),
             uplink_rate: 0.0,
@@ -143,8 +150,7 @@ impl Flood {
         // After a pause, this refuses the queries that are older than other filters remember.
         peer.intake.remove_expired(now);
         for answer in batch.answers {
-            let serial = peer.offers.handle_answer(now, answer)?;
-            if let Some(id) = serial.and_then(|serial| self.pool.mark_requested(serial)) {
+            if let Some(id) = peer.offers.handle_answer(now, answer, &mut self.pool)? {
                 peer.requests.record(now, self.participation.get_sample_weight(id));
             }
         }
@@ -219,7 +225,7 @@ impl Flood {
             let batch = Batch {
                 answers: intake.take_answers(),
                 queries: offers.take_queries(link, &self.pool, router),
-                offers: offers.take_offers(now, share, &self.pool),
+                offers: offers.take_offers(now, share, &mut self.pool),
             };
             if offers.has_requested() || batch.offers.len().max(batch.answers.len()) == MAX_LIST_LEN
             {
@@ -232,12 +238,9 @@ impl Flood {
     }
 
     /// Charges a message of the search lane to the budget.
-    pub(super) fn record_sent(&mut self, len: usize) {
+    pub(super) fn record_sent(&mut self, now: Time, len: usize) {
+        self.sent.record(now, len + PACKET_OVERHEAD as usize);
         self.budget.take(len as f64 + PACKET_OVERHEAD);
-    }
-
-    pub(super) fn record_hit(&mut self, now: Time, len: usize) {
-        self.hits.record(now, len + PACKET_OVERHEAD as usize);
     }
 
     /// Runs the timers, and returns whether a tick has begun.
@@ -265,21 +268,26 @@ impl Flood {
         true
     }
 
-    /// Adapts the budget, the hold and the participation to the relay's load.
+    /// Adapts the budgets, the hold and the participation to the relay's load.
     pub(super) fn adapt(
         &mut self,
         now: Time,
-        spare_rate: f64,
+        scheduler: &mut Scheduler,
         has_clients: bool,
         tuning: &Tuning,
         rng: &mut impl Rng,
     ) {
         // Hits cannot take all of the budget, or whoever sends them could stop the flood here.
-        let hit_rate = self.hits.get_rate(now).min(self.uplink_rate * tuning.hit_share);
+        let hit_rate =
+            (scheduler.get_hit_rate(now) / PAYLOAD_SHARE).min(self.uplink_rate * MAX_HIT_CHARGE);
         let rate = self.uplink_rate * tuning.search_share - hit_rate;
         self.budget.set_rate(rate, (rate / 4.0).max(2.0 * Query::MIN_LEN as f64));
 
-        self.spare_rate.record(now, spare_rate);
+        let unused_share = (rate - self.sent.get_rate(now)) * PAYLOAD_SHARE / self.uplink_rate;
+        let background_share = (unused_share / 2.0).clamp(BACKGROUND_SHARES.0, BACKGROUND_SHARES.1);
+        scheduler.set_background_rate(self.uplink_rate * background_share);
+
+        self.spare_rate.record(now, scheduler.get_spare_rate(now));
         let flooding_peers = || self.peers.iter().filter(|peer| peer.status.sample_bits == 0);
         let friend_rates = flooding_peers().map(|peer| f64::from(peer.status.spare_kbit) * 125.0);
         self.hold = Hold::new(self.spare_rate.mean, friend_rates.collect(), tuning);

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::pool::{Entry, Pool, Serial};
+use super::pool::{Pool, Serial};
 use crate::route::{Router, SealedHead};
 use crate::wire::query::{MAX_EXTENSION_LEN, OFFER_LEN};
 use crate::wire::{Answer, DecodeError, MAX_LIST_LEN, Query, QueryId};
@@ -16,7 +16,7 @@ use crate::{LinkId, MAX_MESSAGE_LEN, MAX_QUEUE_DELAY, Time};
 const REOFFER_DELAY: Duration = Duration::from_millis(350);
 
 /// The time that an offer's answer takes. A later offer would promise a query that has expired.
-const ANSWER_TIME: Duration = Duration::from_millis(350);
+const ANSWER_TIME: Duration = Duration::from_millis(500);
 
 /// The bytes of queries after which a batch may have no room for another.
 const MAX_QUERY_BYTES: usize =
@@ -64,13 +64,14 @@ impl OfferQueue {
         }
     }
 
-    /// Applies the friend's answer to the oldest unanswered offer. Returns the offer's serial if
-    /// its query is now requested.
+    /// Applies the friend's answer to the oldest unanswered offer. Returns the query's ID if it is
+    /// now requested.
     pub(super) fn handle_answer(
         &mut self,
         now: Time,
         answer: Answer,
-    ) -> Result<Option<Serial>, DecodeError> {
+        pool: &mut Pool,
+    ) -> Result<Option<QueryId>, DecodeError> {
         if self.expired_offer_count > 0 {
             self.expired_offer_count -= 1;
             return Ok(None);
@@ -85,7 +86,9 @@ impl OfferQueue {
             }
             Answer::Drop => {}
         }
-        Ok((answer == Answer::Send).then_some(offer.serial))
+        let Some(entry) = pool.get_mut(offer.serial) else { return Ok(None) };
+        entry.copy_count = entry.copy_count.saturating_sub((answer != Answer::Send).into());
+        Ok((answer == Answer::Send).then_some(entry.id))
     }
 
     /// Drops the queries that have left the `pool`.
@@ -117,26 +120,29 @@ impl OfferQueue {
 
     /// Takes the due offers that are expected to cost `budget` bytes, with the requested queries.
     ///
-    /// The queries that no friend has asked for go first, so a line that falls behind still passes
-    /// on each once. Among them the oldest go first, which a friend rarely needs any more.
-    pub(super) fn take_offers(&mut self, now: Time, budget: f64, pool: &Pool) -> Vec<QueryId> {
+    /// The queries of which the fewest copies have left go first, so a line that falls behind still
+    /// passes on each. Among them the oldest go first, which a friend rarely needs any more.
+    pub(super) fn take_offers(&mut self, now: Time, budget: f64, pool: &mut Pool) -> Vec<QueryId> {
         let cost = OFFER_LEN as f64 + self.request_ratio * Query::MIN_LEN as f64;
         let max_count = ((budget / cost).ceil() as usize).min(MAX_LIST_LEN);
+        let is_short = self.held.iter().filter(|offer| offer.due_at <= now).count() > max_count;
         let mut ids = Vec::new();
-        for is_repeat_allowed in [false, true] {
+        for &max_copy_count in if is_short { &[0, 1, u8::MAX][..] } else { &[u8::MAX] } {
             self.held.retain(|&offer| {
                 if now < offer.due_at || ids.len() == max_count {
                     return true;
                 }
-                let is_timely =
-                    |entry: &&Entry| now - entry.queued_at + ANSWER_TIME < MAX_QUEUE_DELAY;
-                let Some(entry) = pool.get(offer.serial).filter(is_timely) else { return false };
-                if entry.is_requested && !is_repeat_allowed {
-                    return true;
+                let Some(entry) = pool.get_mut(offer.serial) else { return false };
+                if now - entry.queued_at + ANSWER_TIME >= MAX_QUEUE_DELAY {
+                    return false;
                 }
-                ids.push(entry.id);
-                self.offered.push_back(offer);
-                false
+                let is_offered = entry.copy_count <= max_copy_count;
+                if is_offered {
+                    entry.copy_count = entry.copy_count.saturating_add(1);
+                    ids.push(entry.id);
+                    self.offered.push_back(offer);
+                }
+                !is_offered
             });
         }
         ids

@@ -21,8 +21,8 @@ pub(crate) type Serial = u64;
 pub(crate) struct Entry {
     pub(crate) id: QueryId,
     pub(crate) queued_at: Time,
-    /// Whether any friend has asked for it.
-    pub(crate) is_requested: bool,
+    /// The friends that have asked for it, or have not answered its offer yet.
+    pub(super) copy_count: u8,
     /// As it arrived, without this node's layer.
     pub(crate) query: Query,
 }
@@ -46,7 +46,7 @@ impl Pool {
         (self.bytes < MAX_BYTES).then(|| {
             self.bytes += query.get_encoded_len();
             let serial = self.first_serial + self.entries.len() as Serial;
-            self.entries.push_back(Entry { id, queued_at: now, is_requested: false, query });
+            self.entries.push_back(Entry { id, queued_at: now, copy_count: 0, query });
             self.serial_by_id.insert(id, serial);
             serial
         })
@@ -57,11 +57,8 @@ impl Pool {
         self.entries.get(serial.checked_sub(self.first_serial)? as usize)
     }
 
-    /// Records that a friend has asked for an entry, and returns the entry's ID.
-    pub(crate) fn mark_requested(&mut self, serial: Serial) -> Option<QueryId> {
-        let entry = self.entries.get_mut(serial.checked_sub(self.first_serial)? as usize)?;
-        entry.is_requested = true;
-        Some(entry.id)
+    pub(super) fn get_mut(&mut self, serial: Serial) -> Option<&mut Entry> {
+        self.entries.get_mut(serial.checked_sub(self.first_serial)? as usize)
     }
 
     /// Returns an entry's query as it leaves on `link`, with the layer that `head` starts.

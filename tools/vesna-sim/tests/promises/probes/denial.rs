@@ -90,7 +90,6 @@ fn repeated_page_query_hides_no_episode_of_a_series() {
 }
 
 #[test]
-#[ignore = "known fault: varied page queries empty the budget of every holder"]
 fn varied_page_queries_hide_no_episode_of_a_series() {
     check_series_under_page_queries(63);
 }
@@ -111,7 +110,7 @@ fn check_series_under_page_queries(target_count: u32) {
             });
         }
         for index in 0..20 * 25 {
-            let mut query = build_page_query(rng, "radio", 256);
+            let mut query = build_page_query(rng, "radio", u16::MAX);
             // Repeating the term in other slots gives further targets with the same matches.
             let slots = query.body.target.0.as_chunks_mut::<4>().0;
             let (term, mask) = (slots[0], index % target_count + 1);

@@ -123,10 +123,10 @@ fn build_scaled_tuning() -> Tuning {
 }
 
 /// Returns a page query for `text`, whose filter excludes nothing.
-fn build_page_query(rng: &mut StdRng, text: &str, quota: u16) -> Query {
+fn build_page_query(rng: &mut StdRng, text: &str, share: u16) -> Query {
     let mut query = build_query(rng, text);
     query.body.scope = Scope::PAGE;
-    query.body.extension = [&quota.to_be_bytes()[..], &[0; 32]].concat().into();
+    query.body.extension = [&share.to_be_bytes()[..], &[0; 32]].concat().into();
     query.body.add_work(MAX_ID / 2, u32::MAX);
     query
 }
