@@ -29,4 +29,5 @@ pub(crate) enum Command {
     RotateKey(Responder<()>),
     Subscribe(Publisher<Event>),
     ShutDown,
+    Drain,
 }

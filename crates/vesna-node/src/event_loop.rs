@@ -59,7 +59,8 @@ pub(crate) struct EventLoop {
     saved_uplink: (u64, Instant),
     key_save_failed_at: Option<Instant>,
     iteration_count: u64,
-    is_stopping: bool,
+    /// When the loop ends, once it has been told to.
+    stop_time: Option<Instant>,
 }
 
 impl EventLoop {
@@ -78,7 +79,7 @@ impl EventLoop {
     fn run_iterations(&mut self, socket: &mut impl Socket) -> io::Result<()> {
         loop {
             self.run_iteration(socket)?;
-            if self.is_stopping {
+            if self.stop_time.is_some_and(|time| time <= self.context.now) {
                 return Ok(());
             }
             let deadline = self.poll_timeout();
@@ -183,6 +184,7 @@ impl EventLoop {
             self.context.protocol.poll_timeout().map(to_instant),
             // With no link, nothing else ends the wait when a new month begins or a save may work.
             self.friends.has_suspended_link().then_some(self.housekeeping_time),
+            self.stop_time,
             self.context.documents.poll_timeout(),
             self.reachability.poll_timeout(),
             self.searches.poll_timeout(),

@@ -69,6 +69,11 @@ impl Handle {
         self.wait_until_stopped()
     }
 
+    /// Shuts down within 3 s, when the hits that are on their way through this node have passed.
+    pub fn drain(&self) {
+        self.commands.send(Command::Drain);
+    }
+
     /// Resolves when the loop has ended, for any reason.
     pub fn wait_until_stopped(&self) -> Reply<()> {
         Reply::new(self.exit_receiver.clone(), || Ok(()))

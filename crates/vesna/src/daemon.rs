@@ -66,7 +66,7 @@ async fn serve_until_stopped(server: &Server, mut node: Node) -> Result<()> {
             result = &mut signal => {
                 result.context("cannot wait for signals")?;
                 // The outcome is reported by `join`.
-                drop(node.handle().shut_down());
+                node.handle().drain();
                 serving.await.map(|_| None)
             }
             result = &mut serving => result,

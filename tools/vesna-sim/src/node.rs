@@ -87,6 +87,8 @@ enum Input {
     Packet(Packet),
     Action(Box<Action>),
     EndFault(Box<Fault>),
+    /// The end of a draining stop.
+    Stop,
     /// The other end of another node's `cut`.
     Cut {
         friend: NodeId,
@@ -303,6 +305,7 @@ impl Node {
     fn handle_input(&mut self, input: Input) {
         let (op, query, file) = match input {
             Input::Packet(packet) => return self.handle_packet(packet),
+            Input::Stop => return self.stop(),
             Input::EndFault(fault) => return self.end_fault(&fault),
             Input::Cut { friend, until } => return self.cut_outgoing(friend, until),
             Input::Action(action) => match *action {

@@ -50,7 +50,11 @@ impl EventLoop {
                 responder.send(context.protocol.rotate_key(context.time).map_err(create_key_error));
             }
             Command::Subscribe(publisher) => context.events.add(publisher),
-            Command::ShutDown => self.is_stopping = true,
+            Command::ShutDown => self.stop_time = Some(self.context.now),
+            Command::Drain => {
+                let drain_time = self.context.protocol.start_draining(self.context.time);
+                self.stop_time.get_or_insert(self.context.now + drain_time);
+            }
         }
     }
 

@@ -89,7 +89,7 @@ impl EventLoop {
             saved_uplink: (0, now),
             key_save_failed_at: None,
             iteration_count: 0,
-            is_stopping: false,
+            stop_time: None,
         };
         node.quota.set_wall_clock(get_unix_time());
         node.set_config(config)?;

@@ -90,12 +90,17 @@ impl Entries {
         self.iter_usable().map(|friend| friend.link).collect()
     }
 
-    /// Replaces the active entry if it is gone, or if another has turned out faster.
+    /// Replaces the active entry if it is gone or about to stop, or if another has turned out faster.
     pub(super) fn select_active(&mut self, now: Time) {
         let get_rate = |friend: &Friend| f64::from(friend.status.uplink_kbit);
-        let fastest = self.iter_usable().rev().max_by_key(|friend| friend.status.uplink_kbit);
+        let fastest = self
+            .iter_usable()
+            .rev()
+            .max_by_key(|friend| (!friend.status.is_draining, friend.status.uplink_kbit));
         let current = self.iter_usable().find(|friend| Some(friend.link) == self.active);
-        if let Some((fastest, current)) = fastest.zip(current) {
+        if let Some((fastest, current)) = fastest.zip(current)
+            && (!current.status.is_draining || fastest.status.is_draining)
+        {
             let is_measuring =
                 now - fastest.online_since.max(current.online_since) < MEASURING_TIME;
             let may_switch = is_measuring || now - self.switched_at >= MIN_SWITCH_INTERVAL;

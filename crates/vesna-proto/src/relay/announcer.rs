@@ -88,7 +88,7 @@ impl Status for RelayStatus {
 
 impl EntryStatus {
     pub(super) fn has_other_uplink(&self, sent: &Self) -> bool {
-        differs(self.uplink_kbit, sent.uplink_kbit, 1)
+        differs(self.uplink_kbit, sent.uplink_kbit, 1) || self.is_draining != sent.is_draining
     }
 }
 

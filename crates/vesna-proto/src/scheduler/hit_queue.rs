@@ -18,7 +18,7 @@ const MAX_FILE_COUNT: u32 = 6;
 /// and background.
 const QUERY_LIMITS: [(u32, u32); 4] = [(48, 8), (48, 2), (12, 1), (24, 1)];
 
-/// What a rank gains for each queued hit of the same file, and for each weight class.
+/// What a rank gains for each queued hit of the same file, and for less than the full weight.
 const FILE_PENALTY: u32 = 32;
 const CLASS_PENALTY: u32 = 24;
 
@@ -81,7 +81,7 @@ impl HitQueue {
         }
         let rank = query_count / hits_per_query_penalty
             + FILE_PENALTY * file_count
-            + CLASS_PENALTY * u32::from(class)
+            + CLASS_PENALTY * u32::from(class > 0)
             + friend_count / HITS_PER_FRIEND_PENALTY;
         let (priority, rank) = match (usize::from(class), file_count) {
             (0, 0) => (Priority::Essential, rank),

@@ -4,6 +4,7 @@
 //! 0 batch:        list of IDs (5) | count (1), answers (2 bits each) | list of queries
 //! 1 relay status: Unix time (5) | sample bits (1) | spare kbit/s (4)
 //! 2 entry status: Unix time (5) | uplink kbit/s (4) | ID limit (5) | queries/s (2) | locators/s (2)
+//!                 | flags (1)
 //! 3 attach:       scopes (4)
 //! 4 detach
 //! 5 summaries:    list of serial (2) | scope (1) | length (1) | target without trailing zeros
@@ -103,6 +104,8 @@ pub struct EntryStatus {
     pub query_rate: u16,
     /// The locators among them.
     pub locator_rate: u16,
+    /// Whether the node is about to stop. It still carries the routes that it has.
+    pub is_draining: bool,
 }
 
 /// As much of a query as a client needs to tell whether it has a match.
@@ -143,6 +146,7 @@ impl SearchMessage {
                 write_u40(status.max_id, &mut output);
                 output.extend(status.query_rate.to_be_bytes());
                 output.extend(status.locator_rate.to_be_bytes());
+                output.push(status.is_draining.into());
             }
             Self::Attach(scopes) => {
                 output.push(3);
@@ -185,6 +189,7 @@ impl SearchMessage {
                 max_id: read_u40(reader)?,
                 query_rate: reader.read_u16()?,
                 locator_rate: reader.read_u16()?,
+                is_draining: reader.read_u8()? & 1 != 0,
             }),
             3 => Self::Attach(ScopeSet(reader.read_u32()?)),
             4 => Self::Detach,

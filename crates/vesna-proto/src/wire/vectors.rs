@@ -35,8 +35,14 @@ fn search_messages() {
     let batch = Batch { offers: vec![0x0102030405], answers, queries: vec![create_query()] };
     let target = Target(std::array::from_fn(|index| u8::from(index < 3)));
     let relay_status = RelayStatus { unix_s: 1, sample_bits: 4, spare_kbit: 2 };
-    let entry_status =
-        EntryStatus { unix_s: 1, uplink_kbit: 2, max_id: 3, query_rate: 4, locator_rate: 5 };
+    let entry_status = EntryStatus {
+        unix_s: 1,
+        uplink_kbit: 2,
+        max_id: 3,
+        query_rate: 4,
+        locator_rate: 5,
+        is_draining: true,
+    };
     for (message, channel, fields) in [
         (
             SearchMessage::Batch(batch),
@@ -47,7 +53,7 @@ fn search_messages() {
         (
             SearchMessage::EntryStatus(entry_status),
             Channel::ToClient,
-            "82 0000000001 00000002 0000000003 0004 0005",
+            "82 0000000001 00000002 0000000003 0004 0005 01",
         ),
         (
             SearchMessage::Attach([Scope::SAMPLE, Scope::LOCATOR].into_iter().collect()),

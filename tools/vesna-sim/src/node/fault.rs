@@ -66,6 +66,15 @@ impl Node {
         (0..self.links.len()).for_each(|link_index| self.send_heartbeat(link_index));
     }
 
+    /// Stops the node when its protocol has drained, and returns how long that takes.
+    fn drain(&mut self) -> Duration {
+        let protocol = self.protocol_mut();
+        let drain_time = protocol.map_or(Duration::ZERO, |(it, uptime)| it.start_draining(uptime));
+        self.schedule(self.now + drain_time, Input::Stop);
+        self.next_turn_at = self.now;
+        drain_time
+    }
+
     /// Moves the protocol's clock forward by `step`, as after the machine was suspended.
     ///
     /// Its wall clock stays right.
@@ -93,7 +102,12 @@ impl Node {
     pub(super) fn begin_fault(&mut self, fault: Fault) {
         self.record_fault(&fault, FaultPhase::Begin);
         match fault.action {
-            FaultAction::Stop => self.stop(),
+            FaultAction::Stop => {
+                let drain_time = self.drain();
+                // A real node is started again only after it has exited.
+                let end_time = get_end_time(&fault).max(self.now + drain_time);
+                return self.schedule(end_time, Input::EndFault(Box::new(fault)));
+            }
             FaultAction::Kill => self.kill(),
             FaultAction::Pause => self.paused_until = get_end_time(&fault),
             FaultAction::Wipe => {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use rand::RngExt;
 use vesna_proto::wire::Channel;
-use vesna_scenario::{FaultAction, Link};
+use vesna_scenario::{FaultAction, HistoryEvent, Id, Link};
 use vesna_sim::{Context, Interceptor, Message, Network, NodeId, Verdict};
 
 use crate::recorder::Recorder;
@@ -97,5 +97,30 @@ fn search_that_a_dead_entry_swallowed_is_sent_again() {
             network.run_for(to_duration(10.0));
             assert!(Recorder::get(&network, 0).first_result_at.is_some());
         }
+    });
+}
+
+#[test]
+fn stopped_entry_hands_over_its_client_and_passes_the_hits_on_their_way() {
+    check_seeds(4, |rng| {
+        // Node 0 reaches the holder 4 through either of its entries, 1 and 2.
+        let links = [(0, 1), (0, 2), (1, 3), (2, 3), (3, 4)].map(|(a, b)| Link { a, b }).to_vec();
+        let mut scenario = build_scenario(rng, links, &[4], 1000);
+        scenario.lines.iter_mut().for_each(|line| (line.up_kbit, line.delay_ms) = (50_000.0, 10.0));
+        scenario.entries.extend([(0, vec![1, 2]), (4, vec![3])]);
+        scenario.actions.extend((0..120).map(|id| create_search(id, id as f64 / 20.0, 0, QUERY)));
+        scenario.actions.push(create_fault(3.0, FaultAction::Stop, 1, 60.0));
+        let mut network = start_network(rng, &scenario);
+        network.run_until(to_duration(3.2));
+        assert_eq!(network.node(0).get_active_entry(), Some(2));
+
+        // Later, a repeat of each query would make up for lost hits.
+        network.run_until(to_duration(5.4));
+        let is_result = |event: &&HistoryEvent| {
+            matches!(event, HistoryEvent::Result { op: Id::Number(..60), .. })
+        };
+        assert_eq!(network.collect_history().iter().filter(is_result).count(), 60);
+        network.run_until(to_duration(6.0));
+        assert!(network.node(1).protocol().is_none());
     });
 }

@@ -39,7 +39,7 @@ const MAX_HIT_RATE: f64 = 300.0;
 const HIT_BURST: f64 = 16.0;
 
 /// The matches that are listed per second, about 5% of a core, and in a burst.
-const LISTED_FILE_RATE: f64 = 100_000.0;
+const LISTED_FILE_RATE: f64 = 15_000.0;
 
 /// The matches that are listed while that budget is spent.
 const MIN_LISTED_COUNT: usize = 64;

@@ -103,7 +103,7 @@ impl Responder {
         let is_common = self.recent_targets.count(&target.normalize()) >= COMMON_COUNT;
         let Matches { mut files, is_truncated } = if scope == Scope::PAGE {
             let refused = self.pages.start_page(context, link, query, is_common);
-            let refused = refused.filter(|_| self.try_take_broad(now, is_common));
+            let refused = refused.filter(|_| self.try_take_broad(now, true));
             Matches { files: Vec::from_iter(refused), is_truncated: true }
         } else {
             find_matches(context, scope, target)

@@ -209,6 +209,11 @@ impl Flood {
         Some(serial)
     }
 
+    /// Withdraws a query from the links that have not offered it yet.
+    pub(super) fn cancel_offer(&mut self, serial: Serial) {
+        self.peers.iter_mut().for_each(|peer| peer.offers.cancel(serial));
+    }
+
     /// Returns the batch of the next link that is ready and has not sent one in this tick.
     pub(super) fn poll_batch(
         &mut self,
