@@ -132,7 +132,6 @@ impl<'a> CellHeader<'a> {
 
 /// A message of the control or bulk lane.
 #[derive(Debug, PartialEq, Eq)]
-#[expect(clippy::large_enum_variant, reason = "matched at once, never stored")]
 pub(crate) enum Routed {
     Cell(Cell),
     Error(RouteError),

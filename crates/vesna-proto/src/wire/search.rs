@@ -24,7 +24,6 @@ pub const MAX_LIST_LEN: usize = u8::MAX as usize;
 
 /// A message of the search lane.
 #[derive(Clone, Debug, PartialEq, Eq)]
-#[expect(clippy::large_enum_variant, reason = "matched or encoded at once")]
 pub enum SearchMessage {
     /// Between relays: the flood.
     Batch(Batch),
