@@ -40,6 +40,9 @@ const MAX_LONG_COPY_LIMIT: usize = 24;
 /// A survey that finds work is reported only if the last report is this old.
 const REPORT_INTERVAL: Duration = Duration::from_secs(120);
 
+/// The longest time for which copies exceed a lowered quota, or fill a disk that the user needs.
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(4);
+
 /// About this many copies are compared for one eviction.
 const EVICTION_SAMPLE_LEN: u64 = 256;
 
@@ -119,6 +122,7 @@ pub struct Policy<S> {
     running: BTreeMap<Position, RunningCopy>,
     actions: VecDeque<Action<S>>,
     report_at: Time,
+    space_check_at: Time,
     /// Grows with each survey that finds no work. The mirror is idle from 1 on.
     idle_progress: f64,
     /// The estimated number of files in the network.
@@ -137,6 +141,7 @@ impl<S> Policy<S> {
             running: BTreeMap::new(),
             actions: VecDeque::new(),
             report_at: now,
+            space_check_at: now,
             idle_progress: 0.0,
             network_file_count: None,
             copy_count: 0,
@@ -191,6 +196,7 @@ impl<S> Policy<S> {
             return;
         }
         self.demand.handle_timeout(now);
+        self.space_check_at = now + SPACE_CHECK_INTERVAL;
         if let Some(space) = environment.storage.mirror().get_space() {
             self.copy_count = space.copy_count;
             if space.used_bytes > space.capacity_bytes {
@@ -218,7 +224,7 @@ impl<S> Policy<S> {
         ends_at
             .into_iter()
             .chain(self.demand.poll_timeout())
-            .fold(self.pace.poll_timeout(), Time::min)
+            .fold(self.pace.poll_timeout().min(self.space_check_at), Time::min)
     }
 
     /// Returns the next action.

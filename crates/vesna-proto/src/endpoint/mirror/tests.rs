@@ -345,9 +345,9 @@ fn leases_end_for_surplus_copies_first_and_for_last_copies_last() {
 fn lower_quota_evicts_the_best_replicated_copies() {
     let mut network = Network::new();
     let files = network.fill_mirror(&[&[Fast; 5], &[], &[Slow, Fast]]);
-    network.run_for(MINUTE);
+    network.run_for(300 * MINUTE);
     network.storage.mirror.quota_bytes = compute_footprint(SMALL_SIZE);
-    network.run_for(MINUTE);
+    network.run_for(Duration::from_secs(5));
     assert!(network.storage.mirror.iter_files(Region::ALL).eq([&files[1]]));
 }
 
