@@ -26,7 +26,7 @@ const UPGRADE_NOTICE: &str = "This version offers less than the last one did: on
 
 const METADATA_NOTICE: &str = "Others get the files' names, the directory names below the share, \
     and all that is inside the files: audio tags, comments, locations and pictures. \
-    `vesna share preview PATH` shows them.";
+    `vesna share preview PATH` shows them. Mirrors make copies that you cannot take back.";
 
 #[derive(Subcommand)]
 pub(super) enum ShareCommand {

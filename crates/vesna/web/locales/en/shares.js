@@ -10,7 +10,8 @@ export const SHARES = {
 
   "shares.add": "Share a folder",
   "shares.submit": "Share",
-  "shares.warning": "Anyone on the network can find these files and download them whole.",
+  "shares.warning":
+    "Anyone on the network can find these files and download them whole. Mirrors copy them, and you cannot take those copies back.",
   "shares.directoryWarning":
     "Recordings that you put here later are shared too. The folder’s own name and path stay private.",
   "shares.busy": "Reading files…",
@@ -20,7 +21,8 @@ export const SHARES = {
     "This folder is empty or cannot be found, or a link has replaced it. Is its disk connected?",
   "shares.remove": "Stop sharing",
   "shares.removeTitle": "Stop sharing?",
-  "shares.removeText": "The files stay on your disk. Others will no longer find them here.",
+  "shares.removeText":
+    "The files stay on your disk. Others will no longer find them here, but mirrors keep the copies that they have made.",
   "shares.next": "Show what will be shared",
   "shares.options": "What others get",
   "shares.allFiles": "Also share files that are not recordings",
