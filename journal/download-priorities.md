@@ -66,11 +66,23 @@ for a timeout of over 2 s. Each row adds one change; 200 MB across 7 hops of 2 G
 | A delay that a queue marks for lack of memory is not subtracted from the round trip | 230 (182) |
 | The rate is measured over 200 ms once that holds 64 chunks | 252 (192) |
 
-On *mirrored*, the first change moved the median from 10.99 to 11.24. The last, with the source's weights, gave 11.67 / 5.06.
+On *mirrored*, the first change moved the median from 10.99 to 11.24. The last, with the source's weights, gave 11.67 / 5.06,
+and the final code 11.61 / 5.16 and 11.47 / 4.75 on two seeds.
 Tripling instead of doubling above the marks' cap gave 238 by itself, and was not kept, since it overshoots a line of 100 Mbit/s.
 
 None of these changes a lossy path of 7 hops at 20 Mbit/s: 4.0 s for 5 MB, and 14.8 and 16.8 Mbit/s for 20 and 200 MB. The simulator
 paces at 95% of the line and its links have a slow start of about 0.5 s, which real links do not.
+
+On real processes, on a machine whose cores were 96% busy, three runs of `idle-hops` gave these figures from the hit. The last
+column is the same line of nodes without delay or loss, at 10 Gbit/s.
+
+| 5 MB | 20 MB | 200 MB | 200 MB, unshaped |
+| --- | --- | --- | --- |
+| 3.5 to 3.8 s | 15.3 to 15.9 | 17.6 to 17.7 | 210, 244, 246 |
+
+The target of 3 s for 5 MB is missed. The first byte takes 0.8 s and the cells 2.3 s at the line's rate. A mark is rounded down to
+half an octave, so we tried starting a download's first circuit at 1.19 times its mark. That took 5 MB from 3.96 to 3.85 s in the
+simulator, but *mirrored* from 11.61 and 11.47 to 11.35 and 11.19. The peak matters more, so it was not kept.
 
 ## What gained nothing
 

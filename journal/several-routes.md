@@ -88,8 +88,8 @@ The last was not kept: the gain is within the noise, and the retry interval woul
 
 The target of 3 is missed. The first copy takes 26 s, and the holders then double about every 15 s, because a new holder can serve
 only the whole file. Six doublings cannot fit into the remaining 40 s. Serving parts of unfinished downloads would pipeline them, and
-was not built: it needs reads from partial files, and it shows more exactly when a node is downloading. Mirrors copy a file in demand
-instead.
+was not built: it needs reads from partial files, and it shows more exactly when a node is downloading. Mirrors that copy a file in demand
+do not help this crowd (1.49, 1.80, 1.35): their copies have the lowest weight, and compete with 150 users for the same few holders.
 
 ## Which download gets the next locator
 
