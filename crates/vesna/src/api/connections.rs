@@ -9,8 +9,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use axum::{Extension, Router};
+use axum::Router;
+use hyper::Request;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
@@ -78,8 +81,9 @@ impl Connections {
 
     fn spawn(&mut self, stream: TcpStream, router: Router) {
         let authentication = Authentication::default();
-        let router = router.layer(Extension(authentication.clone()));
-        let task = self.tasks.spawn(serve_connection(stream, router, self.closing.subscribe()));
+        let closing = self.closing.subscribe();
+        let task =
+            self.tasks.spawn(serve_connection(stream, router, authentication.clone(), closing));
         self.states.insert(task.id(), (task, authentication));
     }
 
@@ -98,13 +102,23 @@ impl Connections {
     }
 }
 
-async fn serve_connection(stream: TcpStream, router: Router, mut closing: watch::Receiver<()>) {
+async fn serve_connection(
+    stream: TcpStream,
+    router: Router,
+    authentication: Authentication,
+    mut closing: watch::Receiver<()>,
+) {
     // Without it, a short line of a stream waits for the previous line's acknowledgement.
     let _ = stream.set_nodelay(true);
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
-    let mut connection =
-        pin!(builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)));
+    // `Router::layer` would copy every route for each connection.
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(authentication.clone());
+        router.call(request)
+    });
+    let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     // A failed connection concerns only its client.
     tokio::select! {
         _ = &mut connection => return,
