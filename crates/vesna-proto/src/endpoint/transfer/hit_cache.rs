@@ -13,8 +13,9 @@ const MAX_SOURCES_PER_FILE: usize = 16;
 
 #[derive(Default)]
 pub(super) struct HitCache {
-    /// By serial number, and so roughly oldest first.
-    sources: BTreeMap<u64, Source>,
+    /// By serial number, and so roughly oldest first. Ascending keys leave the tree's nodes half
+    /// empty, so a node holds pointers and not sources.
+    sources: BTreeMap<u64, Box<Source>>,
     serials_by_hash: BTreeSet<(ContentHash, u64)>,
     next_serial: u64,
 }
@@ -31,7 +32,7 @@ impl HitCache {
             self.remove(oldest);
         }
         self.serials_by_hash.insert((hash, self.next_serial));
-        self.sources.insert(self.next_serial, source);
+        self.sources.insert(self.next_serial, Box::new(source));
         self.next_serial += 1;
     }
 
@@ -49,7 +50,7 @@ impl HitCache {
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Time> {
-        self.sources.values().next().map(Source::get_expiry_time)
+        self.sources.values().next().map(|source| source.get_expiry_time())
     }
 
     fn list_serials(&self, hash: ContentHash) -> Vec<u64> {
@@ -62,6 +63,6 @@ impl HitCache {
     fn remove(&mut self, serial: u64) -> Option<Source> {
         let source = self.sources.remove(&serial)?;
         self.serials_by_hash.remove(&(source.file.hash, serial));
-        Some(source)
+        Some(*source)
     }
 }
