@@ -226,7 +226,10 @@ impl Test {
         match self {
             Self::Word { word, is_abbreviation } => {
                 let initials = text.initials.iter().filter(|_| *is_abbreviation);
-                text.words.iter().chain(initials).filter_map(|other| word.compare(other)).min()
+                let others = text.words.iter().chain(initials);
+                // The usual match needs none of the keys that a comparison derives.
+                convert(others.clone().any(|other| other.text == word.text), Rank::Exact)
+                    .or_else(|| others.filter_map(|other| word.compare(other)).min())
             }
             Self::Number(digits) => convert(text.numbers.contains(digits), Rank::Exact),
             Self::Unspaced(run) => {
