@@ -307,5 +307,7 @@ fn name_member(root: &Path, path: &Path) -> Option<String> {
 }
 
 fn decode_name(name: &OsStr) -> String {
-    tags::decode_names(name.as_ref()).concat().replace(collection::is_forbidden_in_path, "_")
+    tags::decode_names(name.as_ref())
+        .collect::<String>()
+        .replace(collection::is_forbidden_in_path, "_")
 }

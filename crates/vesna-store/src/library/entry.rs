@@ -92,7 +92,7 @@ impl Entry {
 
     /// Returns the description under which the file is offered by name.
     pub(super) fn to_file_info(&self) -> FileInfo {
-        let mut names = tags::decode_names(self.path()).into_iter().rev();
+        let mut names = tags::decode_names(self.path()).rev();
         let name = names.next().unwrap_or_default();
         let mut directories: Vec<String> = names.take(self.directory_depth.into()).collect();
         directories.reverse();

@@ -11,7 +11,7 @@ use super::tags;
 fn decode_path(path: &Path) -> PathBuf {
     match path.to_str() {
         Some(_) => path.to_owned(),
-        None => tags::decode_names(path).into_iter().collect(),
+        None => tags::decode_names(path).collect(),
     }
 }
 

@@ -145,11 +145,12 @@ fn join_values(values: impl Iterator<Item = String>) -> String {
 }
 
 /// Returns the components of `path` as text, even if it is not valid Unicode.
-pub(crate) fn decode_names(path: &Path) -> Vec<String> {
-    let legacy_names = path.iter().filter(|name| name.to_str().is_none() && cfg!(unix));
-    let legacy_text = Vec::from_iter(legacy_names.map(OsStr::as_encoded_bytes)).join(&b' ');
-    let encoding = (!legacy_text.is_empty()).then(|| detect_encoding(&legacy_text));
-    let decode = |name: &OsStr| {
+pub(crate) fn decode_names(path: &Path) -> impl DoubleEndedIterator<Item = String> {
+    let encoding = (path.to_str().is_none() && cfg!(unix)).then(|| {
+        let legacy_names = path.iter().filter(|name| name.to_str().is_none());
+        detect_encoding(&Vec::from_iter(legacy_names.map(OsStr::as_encoded_bytes)).join(&b' '))
+    });
+    let decode = move |name: &OsStr| {
         match (name.to_str(), encoding) {
             (None, Some(encoding)) => {
                 encoding.decode_without_bom_handling(name.as_encoded_bytes()).0
@@ -158,7 +159,7 @@ pub(crate) fn decode_names(path: &Path) -> Vec<String> {
         }
         .into_owned()
     };
-    path.iter().map(decode).collect()
+    path.iter().map(decode)
 }
 
 /// The detector takes a country as a hint. `journal/tags.md` has its accuracy with and without one.

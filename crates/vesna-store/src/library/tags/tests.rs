@@ -97,7 +97,10 @@ fn legacy_encodings_are_detected_from_all_of_the_text() {
             use std::os::unix::ffi::OsStrExt;
             let legacy_path = format!("{title}/{artist}.mp3");
             let path = Path::new("Архив").join(OsStr::from_bytes(&encoding.encode(&legacy_path).0));
-            assert_eq!(decode_names(&path).join("/"), format!("Архив/{legacy_path}"));
+            assert_eq!(
+                Vec::from_iter(decode_names(&path)).join("/"),
+                format!("Архив/{legacy_path}")
+            );
         }
     }
 }
