@@ -60,7 +60,7 @@ pub enum DownloadState {
     Completed,
     /// Stopped by a cause that waiting cannot end. It can be resumed.
     Failed,
-    /// Completed, but the file is gone or has another size. The request will be forgotten.
+    /// Completed, but the file is gone or has other content. The request will be forgotten.
     Missing,
 }
 

@@ -26,7 +26,7 @@ impl Downloads {
         }
     }
 
-    /// Handles the finding that the file of `id` exists with its size, or that it does not.
+    /// Handles the finding that the file of `id` exists and seems unchanged, or the opposite.
     pub fn handle_file_check(&mut self, now: Time, id: u64, is_present: bool) {
         let Some(request) = self.requests.get_mut(id) else { return };
         match (request.state, is_present) {

@@ -45,9 +45,10 @@ impl Downloads {
     pub(crate) fn load(context: &mut Context, stored: StoredRequests, waker: Waker) -> Self {
         let machine = vesna_downloads::Downloads::new(context.time, stored);
         context.protocol.storage_mut().discard_downloads_except(machine.iter_unfinished_hashes());
+        let altered_downloads = context.protocol.storage().library().altered_downloads().clone();
         Self {
             machine,
-            queries: Queries::new(context.now, waker.clone()),
+            queries: Queries::new(context.now, altered_downloads, waker.clone()),
             ready_publications: Inbox::new(waker),
             removals: Vec::new(),
             removed_hashes: HashSet::new(),

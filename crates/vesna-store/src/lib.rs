@@ -34,9 +34,9 @@ pub use download::{
 pub use error::{Error, ErrorKind};
 pub use event::{Event, Progress};
 pub use library::{
-    CollectionState, ContentReader, Disclosure, DisclosureKind, Library, LocalFile, Offer,
-    Omission, OmissionPage, OmissionReason, OwnCollection, Page, Preview, PreviewFile, PreviewItem,
-    Share, ShareOptions, ShareRemoval, Totals, provision_shares,
+    AlteredDownloads, CollectionState, ContentReader, Disclosure, DisclosureKind, Library,
+    LocalFile, Offer, Omission, OmissionPage, OmissionReason, OwnCollection, Page, Preview,
+    PreviewFile, PreviewItem, Share, ShareOptions, ShareRemoval, Totals, provision_shares,
 };
 pub use panic::install_panic_hook;
 pub use store::Store;

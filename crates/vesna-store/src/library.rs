@@ -9,6 +9,7 @@
 //! Locks are taken in this order: `collections_lock`, `policy_lock`, `open_files`, the schedule,
 //! the index's writer, `collections`, the catalog.
 
+mod altered;
 mod catalog;
 mod collections;
 mod content;
@@ -46,6 +47,7 @@ use std::time::SystemTime;
 
 use parking_lot::{Mutex, RwLock};
 
+pub use self::altered::AlteredDownloads;
 pub use self::catalog::Totals;
 use self::collections::Offering;
 pub use self::collections::{CollectionState, OwnCollection};

@@ -8,7 +8,9 @@ use std::collections::VecDeque;
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
+use vesna_downloads::SavedFile;
 use vesna_proto::Time;
+use vesna_store::{AlteredDownloads, is_file_present};
 
 use super::Downloads;
 use crate::context::Context;
@@ -25,6 +27,7 @@ pub(super) struct Queries {
     waiting: VecDeque<Query>,
     /// Runs the checks, since a disk that is failing can block one for minutes.
     worker: Worker,
+    altered_downloads: AlteredDownloads,
     /// For each check, the IDs of the requests and whether their files are present.
     checks: Inbox<Vec<(u64, bool)>>,
     started_check_count: u64,
@@ -40,10 +43,11 @@ struct Query {
 }
 
 impl Queries {
-    pub(super) fn new(now: Instant, waker: Waker) -> Self {
+    pub(super) fn new(now: Instant, altered_downloads: AlteredDownloads, waker: Waker) -> Self {
         Self {
             waiting: VecDeque::new(),
             worker: Worker::default(),
+            altered_downloads,
             checks: Inbox::new(waker),
             started_check_count: 0,
             ended_check_count: 0,
@@ -83,9 +87,11 @@ impl Downloads {
             return 0;
         }
         let checks = self.queries.checks.create_sender();
+        let altered = self.queries.altered_downloads.clone();
+        let is_present =
+            move |file: &SavedFile| is_file_present(file) && !altered.contains(&file.path);
         self.queries.worker.run(move || {
-            let results = files.iter().map(|(id, file)| (*id, vesna_store::is_file_present(file)));
-            checks.send(results.collect());
+            checks.send(files.iter().map(|(id, file)| (*id, is_present(file))).collect());
         });
         self.queries.started_check_count += 1;
         self.queries.started_check_count

@@ -10,7 +10,7 @@ use super::entry::{Download, Entry, Stamp};
 use super::log::Record;
 use super::paths::resolve_path;
 use super::policy::DOWNLOAD_OFFER_DURATION_S;
-use super::{Library, Offer};
+use super::{AlteredDownloads, Library, Offer};
 use crate::directory::generate_bytes;
 use crate::{Error, Event};
 
@@ -54,6 +54,11 @@ impl Library {
         };
         let offer = find_offer(path).or_else(|| find_offer(&path.canonicalize().ok()?));
         self.resolve_offer(offer.unwrap_or_default())
+    }
+
+    /// Returns the list to which scans add each download that no longer has its hash.
+    pub fn altered_downloads(&self) -> &AlteredDownloads {
+        &self.index.altered_downloads
     }
 
     /// Has the download at `path`, which seems to be gone, examined now and not at the next scan.

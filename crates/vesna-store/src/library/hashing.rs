@@ -135,6 +135,9 @@ impl Hashing<'_> {
         let hash = hash?;
 
         let previous = self.index.get_entry(&job.path);
+        if previous.as_ref().is_some_and(|old| old.download.is_some() && old.hash() != hash) {
+            self.index.altered_downloads.insert(job.stamp);
+        }
         // An ordinary edit gives a shared file a new time. Any other change needs consent.
         let is_suspect = |previous: &&Entry| {
             previous.hash() != hash

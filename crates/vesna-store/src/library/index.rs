@@ -13,6 +13,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use vesna_proto::{ContentHash, Term};
 
+use super::AlteredDownloads;
 use super::catalog::{Catalog, Slot, State};
 use super::entry::Entry;
 use super::log::{Log, MAX_BATCH_LEN, Record};
@@ -24,6 +25,7 @@ use crate::tree_file::TreeFile;
 pub(super) struct Index {
     pub(super) directory: DataDirectory,
     pub(super) catalog: RwLock<Catalog>,
+    pub(super) altered_downloads: AlteredDownloads,
     writer: Mutex<Writer>,
 }
 
@@ -40,7 +42,12 @@ impl Index {
         catalog.set_policy(policy);
         let log = Log::load(directory.clone(), |record| drop(apply_record(&mut catalog, record)));
         let writer = Mutex::new(Writer { log, removed_hashes: Vec::new() });
-        Self { directory, catalog: RwLock::new(catalog), writer }
+        Self {
+            directory,
+            catalog: RwLock::new(catalog),
+            altered_downloads: AlteredDownloads::default(),
+            writer,
+        }
     }
 
     pub(super) fn commit(&self, records: impl IntoIterator<Item = Record>) {

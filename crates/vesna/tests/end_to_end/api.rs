@@ -6,6 +6,7 @@ use std::net::TcpStream;
 use serde_json::{Value, json};
 use vesna::api::Endpoint;
 
+use crate::downloads::list_downloads;
 use crate::harness::{TestNode, WAIT_TIMEOUT, wait_until};
 
 struct Response {
@@ -232,7 +233,7 @@ fn content_is_seekable_and_cannot_run() {
 }
 
 #[test]
-fn download_that_has_changed_on_disk_is_not_served() {
+fn download_that_has_changed_on_disk_is_not_served_and_is_fetched_again() {
     for (len, headers) in [(1000, &[][..]), (3_000_000, &[]), (3_000_000, &["Range: bytes=0-"])] {
         let [downloader, source] = &crate::harness::start_line();
         let mut content = vec![b'a'; len];
@@ -249,6 +250,11 @@ fn download_that_has_changed_on_disk_is_not_served() {
         file.set_modified(modification_time).unwrap();
         let response = send_as_owner(downloader, &request, headers, "");
         assert!(matches!(response.status, 404 | 500), "{}", response.head);
+
+        crate::harness::wait_until(|| list_downloads(downloader)[0]["state"] == "missing");
+        let path = downloader.expect_success(&["get", &hash]);
+        assert!(downloader.read_file(path.trim_end()) == vec![b'a'; len]);
+        assert_eq!(list_downloads(downloader).last().unwrap()["state"], "completed");
     }
 }
 
