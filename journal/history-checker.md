@@ -54,3 +54,10 @@ so only the simulator tests one that exceeds the admission limit.
   marks such runs. Overload and flooder runs use 200 nodes, each of which sees the same searches as in a larger network.
 - The planted overload bug was first "found" on 80 nodes, with a recall of 11% after the overload. The unpatched node fails there too, at
   94%, since few holders answer all searches. A planted bug needs a scenario that passes without it.
+
+## A restart looked like a circuit
+
+Two runs of 1,000 nodes each showed one unreported break, and one of them did so on both protocol versions. In both, the
+downloader had restarted under 2 s before the fault. Its first figure after the restart was above the last one recorded
+before it, because the earlier process had verified more, and the checker took that for a chunk on a live circuit. It now
+counts only advances after that first figure.

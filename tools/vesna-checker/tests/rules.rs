@@ -236,6 +236,18 @@ fn both_ends_report_break_in_time() {
 }
 
 #[test]
+fn restarted_downloader_owes_a_report_only_after_a_new_chunk() {
+    // Its figure at 62 s includes what it verified before it was stopped.
+    for (killed_s, expected) in [(62.5, &[][..]), (63.5, &[Rule::ReportedBreaks])] {
+        assert_violates(expected, |case| {
+            case.add_fault(json!({"at_s": 40, "action": "stop", "node": 0, "for_s": 22}));
+            case.remove_events("progress", 40.0..62.0);
+            case.add_fault(json!({"at_s": killed_s, "action": "kill", "node": 2, "for_s": 2}));
+        });
+    }
+}
+
+#[test]
 fn download_fails_only_without_reachable_copy() {
     assert_violates(&[Rule::NoFailure], |case| case.fail_fetch(70.0));
     assert_violates(&[], |case| case.fail_fetch(29.0));

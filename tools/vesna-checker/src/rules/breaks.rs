@@ -12,7 +12,7 @@ use vesna_scenario::{FaultAction, Id, NodeId};
 use super::BREAK_DEADLINE_S;
 use crate::Outcome;
 use crate::network::Incident;
-use crate::run::Run;
+use crate::run::{Operation, Run};
 
 /// A download that advanced this recently, and has reported no break since, has a circuit.
 const ADVANCE_WINDOW_S: f64 = 3.0;
@@ -76,7 +76,7 @@ fn list_expected_reports<'a>(run: &'a Run<'_>) -> Vec<ExpectedReport<'a>> {
             // The chunks in flight may complete a download.
             if (operation.ended_s <= deadline_s && operation.is_completed())
                 || operation.ended_s <= t_s
-                || !operation.has_advanced(t_s - ADVANCE_WINDOW_S..t_s)
+                || !has_circuit(run, operation, t_s)
                 || operation.breaks.iter().any(|it| recent.contains(&it.t_s))
                 || broken_s_by_op.get(operation.id).is_some_and(|&it| it >= recent.start)
             {
@@ -108,6 +108,19 @@ fn list_expected_reports<'a>(run: &'a Run<'_>) -> Vec<ExpectedReport<'a>> {
         }
     }
     expected_reports
+}
+
+/// Returns whether the download advanced just before `t_s`, in a process that still runs.
+///
+/// The first figure after a restart may include bytes that the earlier process verified.
+fn has_circuit(run: &Run<'_>, operation: &Operation<'_>, t_s: f64) -> bool {
+    let incidents = run.network.list_incidents(operation.node);
+    let restart = incidents.filter(|it| it.ends_process() && it.span.start < t_s).last();
+    let resumed_s = restart.map_or(0.0, |restart| {
+        let mut times_s = operation.progress.iter().map(|&(t_s, _)| t_s);
+        times_s.find(|&it| it >= restart.span.end).unwrap_or(f64::INFINITY).next_up()
+    });
+    operation.has_advanced(resumed_s.max(t_s - ADVANCE_WINDOW_S)..t_s)
 }
 
 /// Returns when `node` must have reported a break at `broken_s`. A paused node has 15 s from its

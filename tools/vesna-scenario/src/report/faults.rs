@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::run::Run;
 use super::{Distribution, Ratio};
-use crate::{Fault, HistoryEvent, Id};
+use crate::{Fault, HistoryEvent, Id, NodeId};
 
 /// The time after a fault's end within which a fetch should move again.
 const RECOVERY_S: f64 = 10.0;
@@ -16,6 +16,9 @@ const RECORD_LAG_S: f64 = 1.5;
 
 /// Chunks that were in flight when an entry failed are verified and recorded within this time.
 const DRAIN_S: f64 = 5.0;
+
+/// The time for which another entry must be online for a failover to count.
+const FAILOVER_S: f64 = 15.0;
 
 /// The fetches from the beginning of a fault until 10 s after its end.
 #[derive(Clone, Debug, Serialize)]
@@ -64,14 +67,17 @@ pub(super) fn build_reports(run: &Run<'_>) -> Vec<FaultReport> {
 }
 
 /// Returns the longest time without a verified chunk, for each download that was running when its
-/// fastest entry went offline. Downloads that lost their own node or every holder are left out.
+/// fastest entry went offline. Those that lost their node, every holder or every entry are left out.
 pub(super) fn measure_failovers(run: &Run<'_>) -> Vec<f64> {
-    let entries = run.scenario.list_fastest_entries();
+    let (entries, all_entries) = (run.scenario.list_fastest_entries(), run.scenario.list_entries());
     let mut gaps_s = Vec::new();
     for (fetch, operation) in run.get_fetches().filter(|it| run.has_reachable_holder(it.0, it.1)) {
         let outages = entries[fetch.node as usize].into_iter().flat_map(|it| run.list_outages(it));
         for failed_s in outages.map(|span| span.start) {
-            if !operation.is_downloading(&(failed_s..failed_s)) {
+            let window = failed_s..failed_s + FAILOVER_S;
+            let is_online = |&entry: &NodeId| run.is_available(entry, &fetch.file, &window);
+            let has_standby = all_entries[fetch.node as usize].iter().any(is_online);
+            if !has_standby || !operation.is_downloading(&(failed_s..failed_s)) {
                 continue;
             }
             let advances = operation.progress.windows(2).filter(|pair| pair[1].1 > pair[0].1);

@@ -225,10 +225,14 @@ mod tests {
 
     #[test]
     fn failover_is_longest_gap_after_failure_of_entry() {
-        assert_eq!(build_report().entry_failover_s.count, 0);
-        let failover_s =
-            build_report_of(&SCENARIO.replace(r#""kill","node":2"#, r#""kill","node":1"#))
-                .entry_failover_s;
+        let without_standby = SCENARIO.replace(r#""kill","node":2"#, r#""kill","node":1"#);
+        assert_eq!(build_report_of(&without_standby).entry_failover_s.count, 0);
+        let standby = r#"
+{"type":"node","id":3,"up_kbit":1e3,"down_kbit":9e4,"delay_ms":1,"jitter_ms":0,"loss_percent":0,"buffer_ms":50}
+{"type":"link","a":0,"b":3}
+{"type":"link","a":0,"b":1}"#;
+        let scenario = without_standby.replace(r#"{"type":"link","a":0,"b":1}"#, standby);
+        let failover_s = build_report_of(&scenario).entry_failover_s;
         // The fetches advance at 90 and 99 s, after the fault at 85 s.
         assert_eq!((failover_s.count, failover_s.p5, failover_s.max), (2, 5.0, 14.0));
     }
