@@ -115,3 +115,13 @@ fn fetching_all_results_leaves_out_a_collection_beside_files() {
     let downloads = anna.query_json(&["get", "--search", "хроника"]);
     assert_eq!(list_names(&downloads), ["хроника.mp3"]);
 }
+
+#[test]
+fn list_is_incomplete_if_the_own_library_has_more_matches() {
+    const FILE_COUNT: usize = 1100;
+    let [anna, _boris] = start_line();
+    share_files(&anna, (1..=FILE_COUNT).map(|number| format!("новости {number}.mp3")));
+    let results = anna.query_json(&["search", "новости"]);
+    assert!((1..FILE_COUNT).contains(&results.len()));
+    assert!(results.iter().all(|result| result["is_complete"] == false));
+}

@@ -71,8 +71,10 @@ struct Search {
     terms: Vec<Term>,
     paging: Paging,
     phase: Phase,
-    /// What was last reported.
+    /// What was last judged of the network's answers.
     state: Option<SearchState>,
+    /// Whether this node has more matches than were reported, so that the list is never complete.
+    has_more_own_files: bool,
     expires_at: Time,
 }
 
@@ -115,12 +117,18 @@ impl Searcher {
         }
         self.search_count += 1;
         let id = SearchId(self.search_count);
-        let own_files = context.storage.find_by_terms(&terms, MAX_OWN_RESULT_COUNT, 0).files;
+        let own_matches = context.storage.find_by_terms(&terms, MAX_OWN_RESULT_COUNT, 0);
         let to_event = |file| Event::SearchResult { search: id, file, source_count: 0 };
-        context.events.extend(own_files.into_iter().map(to_event));
+        context.events.extend(own_matches.files.into_iter().map(to_event));
         let expires_at = context.now + IDLE_TIMEOUT;
-        let search =
-            Search { terms, paging: Paging::new(), phase: Phase::Due, state: None, expires_at };
+        let search = Search {
+            terms,
+            paging: Paging::new(),
+            phase: Phase::Due,
+            state: None,
+            has_more_own_files: own_matches.is_truncated,
+            expires_at,
+        };
         self.searches.insert(id, search);
         self.advance_search(context, id);
         Ok(id)
@@ -290,6 +298,8 @@ impl Search {
             self.expires_at = context.now + IDLE_TIMEOUT;
         }
         if self.state.replace(state) != Some(state) {
+            let is_truncated = state == SearchState::Complete && self.has_more_own_files;
+            let state = if is_truncated { SearchState::Incomplete } else { state };
             context.events.push_back(Event::SearchProgress { search: id, state });
         }
     }
