@@ -12,12 +12,7 @@ use crate::friend::record::Friend;
 #[derive(Debug)]
 pub enum Event {
     /// A connection is ready. For each link, `Up` and `Down` alternate.
-    Up {
-        /// The link.
-        link: LinkId,
-        /// The highest wire version that both ends speak.
-        version: u8,
-    },
+    Up(LinkId),
     /// The connection has ended, and its undelivered messages are lost.
     Down(LinkId),
     /// A friend's message, complete and, except for bulk, in its lane's order.
@@ -61,7 +56,7 @@ pub enum Event {
 impl Event {
     pub(crate) fn get_link(&self) -> Option<LinkId> {
         match self {
-            Self::Up { link, .. }
+            Self::Up(link)
             | Self::Down(link)
             | Self::Message { link, .. }
             | Self::LinkRate { link, .. }

@@ -12,14 +12,13 @@ use vesna_proto::{Lane, MAX_MESSAGE_LEN};
 use crate::transport::carrier::Class;
 use crate::transport::quic::framing::SIGNAL_STREAM;
 use crate::transport::quic::mask::SealKeys;
-use crate::transport::signal::Signal;
+use crate::transport::signal::{Hello, Signal};
 use crate::{Event, Friend, Identity, Links, OfflineReason, SendBatch, Socket, UdpSocket};
 
 struct Node {
     socket: UdpSocket,
     links: Links,
-    /// The wire version of each `Event::Up`.
-    versions: Vec<u8>,
+    up_count: usize,
 }
 
 /// Returns node 0 and its friends. Time stands still in these tests, so nothing times out.
@@ -31,7 +30,7 @@ fn create_star<const N: usize>(now: Instant) -> [Node; N] {
         let identity = Identity::generate(&mut rng);
         cards.push((identity.get_fingerprint(), vec![socket.get_local_address().into()]));
         let links = Links::new(&identity, rng.random(), now, SystemTime::now());
-        Node { socket, links, versions: Vec::new() }
+        Node { socket, links, up_count: 0 }
     });
     for index in 1..N {
         let records = Friend::create_pair(cards[0].clone(), cards[index].clone(), &mut rng);
@@ -46,13 +45,11 @@ fn run_until(now: Instant, nodes: &mut [Node], is_done: impl Fn(&[Node]) -> bool
     let deadline = Instant::now() + Duration::from_secs(60);
     while !is_done(nodes) {
         assert!(Instant::now() < deadline, "{:?}", list_reasons(&nodes[0]));
-        for Node { socket, links, versions } in nodes.iter_mut() {
+        for Node { socket, links, up_count } in nodes.iter_mut() {
             links.receive(now, socket).unwrap();
             while let Some(event) = links.poll_event() {
                 assert!(!matches!(event, Event::Message { .. }), "{event:?}");
-                if let Event::Up { version, .. } = event {
-                    versions.push(version);
-                }
+                *up_count += usize::from(matches!(event, Event::Up(_)));
             }
             links.transmit(now, socket, &mut |_, _| None);
         }
@@ -130,16 +127,23 @@ fn a_dial_of_wire_version_1_is_reported() {
 }
 
 #[test]
-fn each_link_uses_the_highest_common_version() {
+fn any_common_version_brings_a_link_up() {
     let (now, current, next) = (Instant::now(), *VERSIONS.end(), VERSIONS.end() + 1);
     let mut nodes = create_star::<4>(now);
     nodes[0].links.context.versions = current..=next;
     nodes[2].links.context.versions = current..=next;
     nodes[3].links.context.versions = next..=next + 1;
-    run_until(now, &mut nodes, |nodes| nodes[0].versions.len() == 3);
-    nodes[0].versions.sort();
-    let expected: [&[u8]; 4] = [&[current, next, next], &[current], &[next], &[next]];
-    assert_eq!(nodes.map(|node| node.versions), expected);
+    run_until(now, &mut nodes, |nodes| nodes[0].up_count == 3);
+    assert_eq!(nodes.map(|node| node.up_count), [3, 1, 1, 1]);
+}
+
+#[test]
+fn the_highest_common_version_is_selected() {
+    for (versions, expected) in [(2..=2, 2), (2..=3, 3), (3..=4, 3), (1..=9, 3)] {
+        let hello =
+            Hello { versions, sent_serial: 0, received_serial: 0, instance: 0, secret: None };
+        assert_eq!(hello.select_version(&(2..=3)), Ok(expected));
+    }
 }
 
 #[test]
@@ -152,7 +156,7 @@ fn without_a_common_version_both_ends_know_which_is_outdated() {
             list_reasons(&nodes[newer_index]) == [Some(OfflineReason::FriendOutdated)]
                 && list_reasons(&nodes[1 - newer_index]) == [Some(OfflineReason::NodeOutdated)]
         });
-        assert!(nodes.iter().all(|node| node.versions.is_empty()));
+        assert!(nodes.iter().all(|node| node.up_count == 0));
     }
 }
 
@@ -169,7 +173,7 @@ fn unknown_signals_and_fields_are_skipped() {
     run_until(now, &mut nodes, |nodes| {
         nodes[0].links.peers[0].friend.learned_addresses.contains(&address)
     });
-    assert_eq!((list_reasons(&nodes[0]), nodes[0].versions.len()), (vec![None], 1));
+    assert_eq!((list_reasons(&nodes[0]), nodes[0].up_count), (vec![None], 1));
 }
 
 #[test]

@@ -305,8 +305,8 @@ impl Peer {
         (self.download_share, self.reported_rate) = (DownloadShare::default(), 0);
         self.learn_addresses(None, context);
         self.report_change(false, context);
-        tracing::debug!(?transport, "link up");
-        context.events.push_back(Event::Up { link: self.link, version });
+        tracing::debug!(?transport, version, "link up");
+        context.events.push_back(Event::Up(self.link));
     }
 
     fn report_new_keys(&mut self, context: &mut Context) {

@@ -26,7 +26,7 @@ impl EventLoop {
                     context.links.reject_message(context.now, link);
                 }
             }
-            LinkEvent::Up { link, .. } => {
+            LinkEvent::Up(link) => {
                 context.protocol.handle_link_up(context.time, link);
                 friends.set_online(context, link, true);
                 reachability.handle_link_up(context.now, friends, link);

@@ -36,7 +36,7 @@ fn record_hits(source: &TestNode, text: &str) -> (Vec<Vec<u8>>, Vec<FileInfo>) {
         links.receive(now, &mut socket).unwrap();
         while let Some(event) = links.poll_event() {
             match event {
-                LinkEvent::Up { link, .. } => {
+                LinkEvent::Up(link) => {
                     protocol.handle_link_up(time, link);
                     protocol.set_entries(time, &[link]);
                 }

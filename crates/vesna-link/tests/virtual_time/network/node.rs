@@ -189,9 +189,9 @@ impl Node {
 
     fn handle_event(&mut self, event: Event, elapsed: Duration) {
         match event {
-            Event::Up { link, .. } | Event::Down(link) => {
+            Event::Up(link) | Event::Down(link) => {
                 let friend = self.friends.get_mut(&link).unwrap();
-                let is_up = matches!(event, Event::Up { .. });
+                let is_up = matches!(event, Event::Up(_));
                 assert_ne!(std::mem::replace(&mut friend.is_up, is_up), is_up);
                 friend.up_count += usize::from(is_up);
             }
