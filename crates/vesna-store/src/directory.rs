@@ -43,6 +43,8 @@ pub const FRIENDS: &str = "friends";
 pub const SHARES: &str = "shares";
 /// The name of the document with the user's publishing key and the known publishers.
 pub const PUBLISHERS: &str = "publishers";
+/// The name of the document with the downloads, without which their partial data is deleted.
+pub const REQUESTS: &str = "requests";
 
 /// The name of the document with the key of everything in [`MIRROR_DIRECTORY`].
 pub(crate) const MIRROR_KEY: &str = "mirror-key";
@@ -51,7 +53,7 @@ const PASSPHRASE: &str = "passphrase";
 
 /// The files that cannot be computed or fetched again. Each gets an empty marker file once it
 /// exists, so that its loss is an error and not an empty list.
-const IRREPLACEABLE: [&str; 5] = [PASSPHRASE, IDENTITY, FRIENDS, SHARES, PUBLISHERS];
+const IRREPLACEABLE: [&str; 6] = [PASSPHRASE, IDENTITY, FRIENDS, SHARES, PUBLISHERS, REQUESTS];
 
 /// The default download directory of a node whose data directory the user has named.
 pub const DOWNLOAD_DIRECTORY: &str = "downloads";

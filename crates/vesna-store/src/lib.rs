@@ -23,7 +23,7 @@ pub use collection::{
 };
 pub use directory::{
     DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DocumentFormat, FRIENDS, IDENTITY,
-    Migration, PUBLISHERS, SHARES, add_passphrase, change_passphrase, check_passphrase,
+    Migration, PUBLISHERS, REQUESTS, SHARES, add_passphrase, change_passphrase, check_passphrase,
     destroy_keys, discard_volatile_state, has_passphrase, is_initialized, seal_archive,
     unseal_archive, wipe,
 };

@@ -4,7 +4,8 @@ use serde_json::{Value, json};
 use vesna_store::DocumentFormat;
 
 /// The format of the document that holds [`vesna_downloads::StoredRequests`].
-pub const REQUESTS: DocumentFormat = DocumentFormat::new("requests", &[migrate_version_1]);
+pub const REQUESTS: DocumentFormat =
+    DocumentFormat::new(vesna_store::REQUESTS, &[migrate_version_1]);
 
 /// Version 1 had an object of requests by ID, each with the API's download in it.
 fn migrate_version_1(document: Value) -> Option<Value> {

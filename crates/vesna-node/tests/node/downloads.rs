@@ -201,3 +201,21 @@ fn break_is_shown_at_both_ends() {
     }
     wait_until(|| anna.get_download(download.id).wait().unwrap().stall.is_some());
 }
+
+#[test]
+fn lost_request_list_is_an_error_and_keeps_the_partial_data() {
+    let (mut anna, boris) = start_pair();
+    let (download, _) = start_slow_download(&boris, &anna);
+    anna.stop();
+    let [path, moved_path] = ["data/requests.vesna", "moved"].map(|path| anna.resolve_path(path));
+    fs::rename(&path, &moved_path).unwrap();
+    let result = vesna_node::Node::start(&anna.resolve_path("data"), None, anna.config.clone());
+    let error = result.map(drop).unwrap_err();
+    assert!(error.message.contains(r#"requests.vesna" is missing"#), "{error}");
+
+    drop(boris);
+    fs::rename(&moved_path, &path).unwrap();
+    anna.run();
+    let get_verified_bytes = || anna.get_download(download.id).wait().unwrap().verified_bytes;
+    wait_until(|| get_verified_bytes() >= download.verified_bytes);
+}

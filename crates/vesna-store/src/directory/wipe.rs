@@ -6,7 +6,7 @@ use std::path::Path;
 
 use super::lock::{self, LOCK_FILE, LockFile};
 use super::{
-    IRREPLACEABLE, MIRROR_DIRECTORY, PARTIAL_DIRECTORY, PASSPHRASE, TREE_DIRECTORY,
+    IRREPLACEABLE, MIRROR_DIRECTORY, PARTIAL_DIRECTORY, PASSPHRASE, REQUESTS, TREE_DIRECTORY,
     build_file_path, encrypt, is_initialized, list_content_files, list_files, temporary,
 };
 use crate::error::IoResultExt;
@@ -59,7 +59,7 @@ pub fn wipe(path: &Path) -> Result<(), Error> {
 /// Deletes all of a stopped node's state except its identity, its friends and its shares.
 pub fn discard_volatile_state(path: &Path) -> Result<(), Error> {
     let _lock_file = LockFile::acquire(path)?;
-    delete_state(path, &IRREPLACEABLE)
+    delete_state(path, &Vec::from_iter(IRREPLACEABLE.into_iter().filter(|&name| name != REQUESTS)))
 }
 
 pub(super) fn delete_state(directory: &Path, kept_names: &[&str]) -> Result<(), Error> {
