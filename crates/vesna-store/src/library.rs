@@ -28,6 +28,7 @@ mod policy;
 mod preview;
 mod reader;
 mod report;
+mod restrictions;
 mod rules;
 mod scan;
 mod schedule;

@@ -79,7 +79,12 @@ impl Entry {
 
     /// Returns whether the entry has all the tags and terms that it needs.
     pub(super) fn is_described(&self) -> bool {
-        self.has_current_tags() || self.get_omission_reason().is_some()
+        self.has_current_tags() || self.is_restricted()
+    }
+
+    /// Returns whether the file is not offered by name even in a share.
+    pub(super) fn is_restricted(&self) -> bool {
+        self.get_omission_reason().is_some()
     }
 
     /// Returns why the file is not offered by name even in a share.

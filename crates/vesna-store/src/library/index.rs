@@ -18,6 +18,7 @@ use super::catalog::{Catalog, Slot, State};
 use super::entry::Entry;
 use super::log::{Log, MAX_BATCH_LEN, Record};
 use super::policy::Policy;
+use super::restrictions::Restrictions;
 use crate::DataDirectory;
 use crate::directory::{TREE_DIRECTORY, list_content_files};
 use crate::tree_file::TreeFile;
@@ -31,6 +32,7 @@ pub(super) struct Index {
 
 struct Writer {
     log: Log,
+    restrictions: Restrictions,
     /// The hashes of removed entries. Their trees outlive them until the end of the scan, in case
     /// the files were only moved.
     removed_hashes: Vec<ContentHash>,
@@ -40,14 +42,35 @@ impl Index {
     pub(super) fn load(directory: DataDirectory, policy: Arc<Policy>) -> Self {
         let mut catalog = Catalog::default();
         catalog.set_policy(policy);
-        let log = Log::load(directory.clone(), |record| drop(apply_record(&mut catalog, record)));
-        let writer = Mutex::new(Writer { log, removed_hashes: Vec::new() });
-        Self {
+        let log = Log::load(directory.clone(), "index", |record| {
+            drop(apply_record(&mut catalog, record))
+        });
+        let restrictions = Restrictions::load(directory.clone());
+        let writer = Mutex::new(Writer { log, restrictions, removed_hashes: Vec::new() });
+        let index = Self {
             directory,
             catalog: RwLock::new(catalog),
             altered_downloads: AlteredDownloads::default(),
             writer,
-        }
+        };
+        index.repair_restrictions();
+        index
+    }
+
+    /// Commits again each restricted entry that only one of the two logs has.
+    fn repair_restrictions(&self) {
+        let writer = self.writer.lock();
+        let is_lost =
+            |entry: &&Entry| !self.get_entry(&entry.path).is_some_and(|it| it.is_restricted());
+        let mut entries =
+            Vec::from_iter(writer.restrictions.iter_entries().filter(is_lost).cloned());
+        self.visit_slots(&[], |Slot { entry, .. }, _| {
+            if entry.is_restricted() && !writer.restrictions.has_entry(&entry.path) {
+                entries.push(entry.clone());
+            }
+        });
+        drop(writer);
+        self.commit(entries.into_iter().map(Record::from_entry));
     }
 
     pub(super) fn commit(&self, records: impl IntoIterator<Item = Record>) {
@@ -96,6 +119,7 @@ impl Index {
     }
 
     fn commit_batch(&self, writer: &mut Writer, batch: Vec<Record>) {
+        writer.restrictions.copy_records(&batch);
         writer.log.append(&batch);
         let mut catalog = self.catalog.write();
         let removed = batch.into_iter().filter_map(|record| apply_record(&mut catalog, record));
@@ -105,8 +129,10 @@ impl Index {
 
     /// Makes the records so far survive a power loss.
     pub(super) fn flush(&self) -> io::Result<()> {
-        let file = self.writer.lock().log.open_file()?;
-        file.sync_data()
+        let writer = self.writer.lock();
+        let files = [writer.restrictions.log.open_file()?, writer.log.open_file()?];
+        drop(writer);
+        files.iter().try_for_each(fs::File::sync_data)
     }
 
     pub(super) fn is_outdated(&self) -> bool {
@@ -114,7 +140,9 @@ impl Index {
     }
 
     pub(super) fn request_rewrite(&self) {
-        self.writer.lock().log.request_rewrite();
+        let mut writer = self.writer.lock();
+        writer.restrictions.log.request_rewrite();
+        writer.log.request_rewrite();
     }
 
     pub(super) fn get_tree_path(&self, hash: &ContentHash) -> PathBuf {
@@ -136,6 +164,7 @@ impl Index {
             }
         }
         self.catalog.write().compact();
+        writer.restrictions.collect_garbage()?;
         let entry_count = self.catalog.read().len();
         if !writer.log.is_rewrite_due(entry_count) {
             return Ok(());

@@ -17,8 +17,6 @@ use super::entry::{Entry, EntryV1};
 use crate::DataDirectory;
 use crate::directory::{Format, HEADER_LEN};
 
-const NAME: &str = "index";
-
 /// The most records in a batch, which bounds both a buffer and the time that the catalog is locked.
 pub(super) const MAX_BATCH_LEN: usize = 256;
 
@@ -62,6 +60,7 @@ impl From<RecordV1> for Record {
 
 pub(super) struct Log {
     directory: DataDirectory,
+    name: &'static str,
     /// The length of the intact part, where the next batch goes.
     len: u64,
     record_count: usize,
@@ -72,17 +71,22 @@ pub(super) struct Log {
 }
 
 impl Log {
-    /// Passes each stored record to `apply`.
-    pub(super) fn load(directory: DataDirectory, mut apply: impl FnMut(Record)) -> Self {
+    /// Passes each record of the file `name` to `apply`.
+    pub(super) fn load(
+        directory: DataDirectory,
+        name: &'static str,
+        mut apply: impl FnMut(Record),
+    ) -> Self {
         let mut log = Self {
             directory,
+            name,
             len: 0,
             record_count: 0,
             needs_rewrite: false,
             is_outdated: false,
             rewritten_at: Instant::now(),
         };
-        let path = log.directory.get_file_path(NAME);
+        let path = log.directory.get_file_path(name);
         let Ok(file) = File::open(&path) else { return log };
         let mut reader = BufReader::new(file);
         let mut header = [0; HEADER_LEN];
@@ -104,7 +108,7 @@ impl Log {
         reader.read_exact(&mut prefix).ok()?;
         let mut sealed = Vec::new();
         reader.take(u32::from_le_bytes(prefix).into()).read_to_end(&mut sealed).ok()?;
-        let plaintext = self.directory.cipher().open(NAME, &sealed)?;
+        let plaintext = self.directory.cipher().open(self.name, &sealed)?;
         let records = match self.is_outdated {
             true => {
                 let records: Vec<RecordV1> = postcard::from_bytes(&plaintext).ok()?;
@@ -119,7 +123,7 @@ impl Log {
     fn encode_batch(&self, records: &[Record]) -> io::Result<Vec<u8>> {
         let plaintext =
             postcard::to_vec(records).map_err(|error| io::Error::other(error.to_string()))?;
-        let sealed = self.directory.cipher().seal(NAME, &plaintext)?;
+        let sealed = self.directory.cipher().seal(self.name, &plaintext)?;
         Ok([&(sealed.len() as u32).to_le_bytes()[..], &sealed].concat())
     }
 
@@ -152,7 +156,7 @@ impl Log {
     }
 
     pub(super) fn open_file(&self) -> io::Result<File> {
-        crate::platform::build_private_options().open(self.directory.get_file_path(NAME))
+        crate::platform::build_private_options().open(self.directory.get_file_path(self.name))
     }
 
     /// Makes a rewrite due, which drops the records of removed files.
@@ -175,7 +179,7 @@ impl Log {
     ) -> io::Result<()> {
         let mut records = records.peekable();
         let mut len = 0;
-        self.directory.replace_with(NAME, true, |file| {
+        self.directory.replace_with(self.name, true, |file| {
             file.write_all(&Format::INDEX.build_header())?;
             while records.peek().is_some() {
                 let batch: Vec<Record> = records.by_ref().take(MAX_BATCH_LEN).collect();

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{Read, Seek, SeekFrom, Write};
+use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use vesna_downloads::SavedFile;
@@ -437,4 +438,33 @@ fn filter_matches_a_part_of_a_word() {
     let count_matches = |filter| fixture.library().list_files(filter, 0, 10).total_count;
     assert_eq!(["ИНТЕРВ", "тервь 197", "петр вай", "intervyu", "ori"].map(count_matches), [1; 5]);
     assert_eq!(["share", "ori интерв", "975"].map(count_matches), [0; 3]);
+}
+
+#[test]
+fn lost_index_offers_no_download_and_no_withheld_file_by_name() {
+    let mut fixture = Fixture::new();
+    fixture.write_recording("share/shared.ogg", 100);
+    let withheld = fixture.write_recording("share/withheld.ogg", LARGE_SIZE);
+    fixture.index_share("share");
+    damage_file(&fixture.get_path("share/withheld.ogg"), flip_middle_byte);
+    assert!(fixture.serve(&withheld).is_err());
+    fixture.wait_for_omission(Changed, "withheld.ogg");
+    let download = Recording::new("download.ogg", 100);
+    fixture.write_chunks(&download, [0]);
+    fixture.publish(&download, fixture.get_path("share/")).unwrap();
+
+    let delete_file = |name| move |root: &Path| fs::remove_file(root.join(name)).unwrap();
+    // Each file is restored from the other, so the losses may follow each other.
+    for name in ["data/index.vesna", "data/restrictions.vesna", "data/index.vesna"] {
+        fixture = fixture.restart_and_scan(delete_file(name));
+        assert_eq!(fixture.search("ogg"), ["shared.ogg"], "{name}");
+    }
+    fixture = fixture
+        .restart_and_scan(|root| damage_file(&root.join("data/index.vesna"), |it| it[20] ^= 1));
+    assert_eq!(fixture.search("ogg"), ["shared.ogg"]);
+
+    // Sharing the download ends its restriction in both files.
+    fixture.index_share("share");
+    fixture = fixture.restart_and_scan(delete_file("data/index.vesna"));
+    assert_eq!(fixture.search("ogg"), ["download.ogg", "shared.ogg"]);
 }
