@@ -27,6 +27,9 @@ mod usage;
 const MAX_QUEUED_BYTES: usize = 6 << 20;
 const MAX_QUEUED_ERRORS: usize = 1024;
 
+/// More flows of data than full cells can form. Every operation on a queue scans its flows.
+const MAX_BULK_FLOW_COUNT: usize = MAX_QUEUED_BYTES / CHUNK_LEN;
+
 /// The share of a line's rate that remains after IP, UDP and QUIC headers.
 pub(crate) const PAYLOAD_SHARE: f64 = 0.94;
 
@@ -234,7 +237,10 @@ impl Scheduler {
 
         let mut dropped_count = 0;
         let limit = link.compute_limit(now, class, uplink_rate);
-        while link.queues[class as usize].get_queued_bytes() > limit {
+        while link.queues[class as usize].get_queued_bytes() > limit
+            || (class == Class::Bulk
+                && link.queues[class as usize].count_flows() > MAX_BULK_FLOW_COUNT)
+        {
             link.drop_cell(now, class);
             dropped_count += 1;
         }

@@ -124,6 +124,10 @@ impl FairQueue {
         self.queued_bytes
     }
 
+    pub(super) fn count_flows(&self) -> usize {
+        self.flows.len()
+    }
+
     pub(super) fn count_cells(&self, label: Label) -> usize {
         self.flows.iter().filter(|flow| flow.label == label).map(|flow| flow.cells.len()).sum()
     }

@@ -124,3 +124,15 @@ fn full_queue_is_marked_as_a_long_delay_before_its_cells_are_late() {
     let delay = testbed.run_tick(true).unwrap().marks.get_queue_delay();
     assert!(delay > Duration::from_secs(1), "{delay:?}");
 }
+
+/// Each operation on a queue scans its flows.
+#[test]
+fn empty_data_cells_create_no_more_flows_than_full_ones() {
+    let Testbed { now, mut scheduler } = Testbed::new();
+    for label in 0..2000 {
+        let cell = Cell { body: Body::with_capacity(0), ..create_cell(Kind::Data, label) };
+        scheduler.push_cell(now, FLOODER, NEXT, cell);
+    }
+    let flow_count = scheduler.get_queued_bytes() / Cell::HEADER_LEN;
+    assert!(flow_count <= super::MAX_QUEUED_BYTES / CHUNK_LEN, "{flow_count} flows");
+}
