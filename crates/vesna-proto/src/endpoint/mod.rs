@@ -77,7 +77,9 @@ impl<S: Storage> Endpoint<S> {
     pub(crate) fn handle_link_down(&mut self, now: Time, link: LinkId) {
         self.resources.entries.handle_link_down(link);
         self.link_rates.remove(&link);
-        self.update_entries(now);
+        if self.resources.entries.is_listed(link) {
+            self.update_entries(now);
+        }
     }
 
     pub(crate) fn set_link_rate(&mut self, link: LinkId, rate: f64) {
@@ -287,5 +289,35 @@ impl<S: Storage> Endpoint<S> {
                 Err(reason) => self.deliver_error(now, None, &cell.into_error(reason)),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::KeyRing;
+    use crate::route::Domain;
+    use crate::testing::MemoryStorage;
+    use crate::wire::EntryStatus;
+
+    #[test]
+    fn friend_that_is_no_entry_cannot_time_a_switch_of_entries() {
+        let (tuning, mut rng) = (Tuning::default(), StdRng::seed_from_u64(1));
+        let router = Router::new(KeyRing::generate(&mut rng), Domain::Endpoint, &tuning);
+        let mut endpoint = Endpoint::new(router, MemoryStorage::default(), tuning, rng);
+        let [first, second, other] = [2, 4, 6].map(|byte| LinkId::from_bytes([byte; 6]));
+        let to_time = |seconds: u64| Time::from_micros(seconds * 1_000_000);
+        endpoint.set_entries(Time::ZERO, &[first, second]);
+        for (seconds, link, uplink_kbit) in
+            [(0, first, 2000), (0, second, 1000), (60, second, 9000)]
+        {
+            let status =
+                SearchMessage::EntryStatus(EntryStatus { uplink_kbit, ..Default::default() });
+            endpoint.handle_message(to_time(seconds), link, Lane::Search, status.encode()).unwrap();
+        }
+        endpoint.handle_link_down(to_time(400), other);
+        assert_eq!(endpoint.resources.entries.get_active(), Some(first));
     }
 }
