@@ -88,6 +88,7 @@ impl Paging {
         self.round.started_at = now;
     }
 
+    /// Records a hit that passes the searcher's virtual hops at `now`.
     pub(super) fn record_hit(&mut self, now: Time, hash: ContentHash, flags: HitFlags) {
         let HitFlags { has_more, is_common, .. } = flags;
         self.latency.get_or_insert((now - self.round.started_at).min(MAX_LATENCY));
@@ -95,7 +96,7 @@ impl Paging {
         if self.found.len() < MAX_EXCLUDED_COUNT {
             self.found.insert(hash);
         }
-        self.round.last_hit_at = now;
+        self.round.last_hit_at = self.round.last_hit_at.max(now);
         self.round.hit_count += 1;
         self.round.new_count += usize::from(is_new);
         self.round.truncated_count += usize::from(has_more);

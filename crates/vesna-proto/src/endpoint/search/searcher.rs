@@ -203,7 +203,9 @@ impl Searcher {
                 let file_terms = extract_file_terms(&hit.file);
                 let is_match = hit.is_cut() || terms.iter().all(|term| file_terms.contains(term));
                 if let Some(search) = self.searches.get_mut(id) {
-                    search.paging.record_hit(context.now, hit.file.hash, hit.flags);
+                    // The next round's query must not show the true round trip to the hit's sender.
+                    let arrived_at = context.now + query.hops.draw_hit_delay(context.rng);
+                    search.paging.record_hit(arrived_at, hit.file.hash, hit.flags);
                     if search.phase == Phase::Idle && search.state == Some(SearchState::Complete) {
                         search.phase = Phase::Collecting;
                     }

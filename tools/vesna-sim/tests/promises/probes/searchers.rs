@@ -1,13 +1,18 @@
 //! Whether a query is that of a friend, or of its client.
 
+use std::collections::BTreeSet;
+use std::sync::Mutex;
+
 use rand::rngs::StdRng;
 use vesna_proto::Lane;
 use vesna_proto::terms::extract_terms;
-use vesna_proto::wire::{QueryBody, Target};
+use vesna_proto::wire::{QueryBody, SearchMessage, Target};
+use vesna_scenario::File;
 use vesna_sim::anonymity::Log;
+use vesna_sim::{Context, Interceptor, Message, MessageKind, Verdict};
 
 use super::*;
-use crate::support::create_search;
+use crate::support::{QUERY, build_chain, create_search};
 
 /// Makes the observer a friend of the target alone, and adds the searches of the user and others.
 fn add_searches(rng: &mut StdRng, setup: &mut Setup, [own_rate, other_rate]: [f64; 2], end_s: f64) {
@@ -92,4 +97,50 @@ fn compute_greater_share(
     let count_lower = |value: u64| values.iter().filter(|&&other| other < value).count();
     let count: usize = first.iter().map(|body| count_lower(read_field(body))).sum();
     count as f64 / (first.len() * second.len()) as f64
+}
+
+/// Measures the time from a node's first hit to its next query.
+#[derive(Default)]
+struct ReactionTimer {
+    hit_at: Option<Duration>,
+    reaction_time: Option<Duration>,
+}
+
+impl Interceptor for ReactionTimer {
+    fn on_receive(&mut self, context: &mut Context, _: NodeId, message: &mut Message) -> Verdict {
+        if message.get_kind() == MessageKind::Hit {
+            self.hit_at.get_or_insert(context.now);
+        }
+        Verdict::Pass
+    }
+
+    fn on_send(&mut self, context: &mut Context, _: NodeId, message: &mut Message) -> Verdict {
+        if let Some((hit_at, SearchMessage::Query(_))) = self.hit_at.zip(message.parse_search()) {
+            self.reaction_time.get_or_insert(context.now - hit_at);
+        }
+        Verdict::Pass
+    }
+}
+
+/// A constant reaction time would give the sender of the hit the true round trip to the searcher.
+#[test]
+fn page_query_follows_a_late_hit_after_the_virtual_hops() {
+    let reaction_steps = Mutex::new(BTreeSet::new());
+    check_seeds(8, |rng| {
+        let mut scenario = build_chain(rng, 3, 100);
+        scenario.lines.iter_mut().for_each(|line| line.delay_ms = 200.0);
+        let create_file = |index: usize| {
+            let name = format!("{QUERY} {index}.mp3");
+            File { id: index.into(), name, size: 100, holders: vec![3] }
+        };
+        scenario.files = (0..12).map(create_file).collect();
+        scenario.actions.push(create_search(0, 3.0, 0, QUERY));
+        let mut network = Network::new(&scenario, &build_tuning(), rng.random());
+        network.node_mut(0).set_interceptor(ReactionTimer::default());
+        network.run_until(to_duration(16.0));
+        let timer: &ReactionTimer = network.node(0).get_interceptor().unwrap();
+        reaction_steps.lock().unwrap().insert(timer.reaction_time.unwrap().as_millis() / 100);
+    });
+    let reaction_steps = reaction_steps.into_inner().unwrap();
+    assert!(reaction_steps.len() >= 4, "{reaction_steps:?}");
 }
