@@ -5,9 +5,14 @@
 use std::collections::VecDeque;
 
 use super::flood::{Allowance, Pool, Serial};
+use crate::rate::TokenBucket;
 use crate::route::{Router, SealedHead};
 use crate::wire::{MAX_LIST_LEN, ScopeSet, SearchMessage, Summary};
-use crate::{LinkId, Tuning};
+use crate::{LinkId, MAX_QUEUE_DELAY, Time, Tuning};
+
+/// The share of the uplink for the queries that one client requests. They are charged to the
+/// flood's budget, and a query that is not offered reaches this entry's clients and nobody else.
+const REQUEST_SHARE: f64 = 0.15;
 
 /// The endpoint of a friend whose link is up.
 pub(super) struct Client {
@@ -22,6 +27,8 @@ pub(super) struct Client {
     next_serial: Serial,
     end_serial: Serial,
     requested: VecDeque<(Serial, SealedHead)>,
+    /// The bytes of the queries that it may request.
+    request_budget: TokenBucket,
 }
 
 impl Client {
@@ -34,6 +41,7 @@ impl Client {
             next_serial: 0,
             end_serial: 0,
             requested: VecDeque::new(),
+            request_budget: TokenBucket::new(0.0, f64::INFINITY),
         }
     }
 
@@ -42,13 +50,31 @@ impl Client {
         self.queued.push_back((serial, Some(head)));
     }
 
-    /// Handles the request for the query whose serial ends in `short_serial`.
-    pub(super) fn handle_request(&mut self, short_serial: u16) -> Option<()> {
+    /// Queues the queries whose serials end in `short_serials`, within [`REQUEST_SHARE`].
+    pub(super) fn handle_requests(
+        &mut self,
+        now: Time,
+        short_serials: &[u16],
+        pool: &Pool,
+        uplink_rate: f64,
+    ) {
+        let rate = uplink_rate * REQUEST_SHARE;
+        self.request_budget.set_rate(rate, rate * MAX_QUEUE_DELAY.as_secs_f64());
+        for &short_serial in short_serials {
+            if self.request_budget.refill(now) > 0.0
+                && let Some(entry) = self.queue_request(short_serial).and_then(|it| pool.get(it))
+            {
+                self.request_budget.take(entry.query.get_encoded_len() as f64);
+            }
+        }
+    }
+
+    fn queue_request(&mut self, short_serial: u16) -> Option<Serial> {
         let first = self.queued.front()?.0;
         let serial = first + Serial::from(short_serial.wrapping_sub(first as u16));
         let index = self.queued.binary_search_by_key(&serial, |&(serial, _)| serial).ok()?;
         self.requested.push_back((serial, self.queued[index].1.take()?));
-        Some(())
+        Some(serial)
     }
 
     /// Releases the summaries that have accumulated since the last tick.

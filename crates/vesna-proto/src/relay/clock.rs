@@ -35,16 +35,18 @@ impl NetworkClock {
 
     /// Returns whether `epoch` is within `tolerance` of the own clock, or of half of the friends'.
     pub(super) fn is_current(&self, now: Time, epoch: u16, tolerance: Duration) -> bool {
-        let agrees = |clock: &WallClock| {
-            let unix_s = clock.read(now);
-            let epoch_count = i64::from(to_epoch(unix_s).wrapping_sub(epoch).cast_signed());
-            let since_middle_s = (unix_s % EPOCH_S) as i64 - EPOCH_S as i64 / 2;
-            (epoch_count * EPOCH_S as i64 + since_middle_s).unsigned_abs() <= tolerance.as_secs()
-        };
+        let agrees = |clock: &WallClock| compute_distance(clock.read(now), epoch) <= tolerance;
         agrees(&self.own)
             || 2 * self.friends.iter().filter(|(_, clock)| agrees(clock)).count()
                 >= self.friends.len().max(1)
     }
+}
+
+/// Returns the time between `unix_s` and the middle of `epoch`.
+pub(super) fn compute_distance(unix_s: u64, epoch: u16) -> Duration {
+    let epoch_count = i64::from(to_epoch(unix_s).wrapping_sub(epoch).cast_signed());
+    let since_middle_s = (unix_s % EPOCH_S) as i64 - EPOCH_S as i64 / 2;
+    Duration::from_secs((epoch_count * EPOCH_S as i64 + since_middle_s).unsigned_abs())
 }
 
 #[cfg(test)]

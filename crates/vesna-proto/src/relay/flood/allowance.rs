@@ -2,11 +2,13 @@
 //!
 //! A link to the rest of the network looks like a flooder, so the allowance is large while the
 //! other links add little. It shrinks as they add more. What a flooder injects at one friend
-//! reaches its other friends by the flood, so its total is bounded whatever work it does.
+//! reaches its other friends by the flood, so its total is bounded whatever work it does. A longer
+//! query counts as several, as it does for admission.
 
 use std::time::Duration;
 
 use crate::rate::{RateMeter, TokenBucket};
+use crate::wire::Query;
 use crate::{Time, Tuning};
 
 /// How much one query from elsewhere lowers the allowance.
@@ -27,7 +29,7 @@ pub(crate) struct Allowance {
     full_rate: f64,
     load_share: f64,
     bucket: TokenBucket,
-    /// The queries that this link has added.
+    /// The bytes of the queries that this link has added.
     added: RateMeter,
 }
 
@@ -50,9 +52,9 @@ impl Allowance {
 
     /// Takes one query from the allowance, unless that leaves less than `reserve` of its burst.
     ///
-    /// `total_rate` is that of the queries from all links.
+    /// `total_rate` is that of the queries from all links, in bytes per second.
     pub(super) fn try_take(&mut self, now: Time, total_rate: f64, reserve: f64) -> bool {
-        let other_rate = (total_rate - self.added.get_rate(now)).max(0.0);
+        let other_rate = (total_rate - self.added.get_rate(now)).max(0.0) / Query::MIN_LEN as f64;
         let min_rate = (MIN_SHARE * self.full_rate).max(self.load_share * other_rate);
         let rate = (self.full_rate - DISPLACEMENT * other_rate).max(min_rate);
         let burst = rate.max(min_rate * BURST_S);
@@ -60,7 +62,15 @@ impl Allowance {
         self.bucket.refill(now) >= reserve * burst && self.bucket.try_take_one(now)
     }
 
-    pub(super) fn record_added(&mut self, now: Time) {
-        self.added.record(now, 1);
+    /// Takes what `query` counts beyond the one query that its offer took, unless the debt is too high.
+    pub(super) fn try_take_extension(&mut self, now: Time, query: &Query) -> bool {
+        let count = query.body.extension.len() as f64 / Query::MIN_LEN as f64;
+        let is_allowed = count == 0.0 || self.bucket.refill(now) > -self.full_rate;
+        self.bucket.take(if is_allowed { count } else { 0.0 });
+        is_allowed
+    }
+
+    pub(super) fn record_added(&mut self, now: Time, len: usize) {
+        self.added.record(now, len);
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use super::Allowance;
-use crate::wire::{Answer, DecodeError, MAX_LIST_LEN, QueryId};
+use crate::wire::{Answer, DecodeError, MAX_LIST_LEN, Query, QueryId};
 use crate::{MAX_QUEUE_DELAY, Time, Tuning};
 
 /// The most answers that wait for a friend that sends offers and does not read.
@@ -15,11 +15,18 @@ const MAX_WAITING_COUNT: usize = 4096;
 /// The share of undelivered requests above which other friends are asked too.
 const MAX_UNDELIVERED_SHARE: f64 = 0.2;
 
+struct Request {
+    sent_at: Time,
+    id: QueryId,
+    /// Whether another friend offered it too, so that it is not charged to the allowance.
+    is_corroborated: bool,
+}
+
 pub(super) struct Intake {
     pub(super) allowance: Allowance,
     answers: VecDeque<Answer>,
     /// In the order in which the friend sends the queries.
-    requested: VecDeque<(Time, QueryId)>,
+    requested: VecDeque<Request>,
     undelivered_share: f64,
     /// The offers beyond the allowance, which wait for another friend to offer the same.
     deferred: VecDeque<(Time, QueryId)>,
@@ -52,11 +59,11 @@ impl Intake {
     }
 
     /// Records that `id` is requested, and returns the answer to its offer.
-    pub(super) fn request(&mut self, now: Time, id: QueryId) -> Answer {
+    pub(super) fn request(&mut self, now: Time, id: QueryId, is_corroborated: bool) -> Answer {
         if self.requested.len() == MAX_WAITING_COUNT {
             return Answer::Drop;
         }
-        self.requested.push_back((now, id));
+        self.requested.push_back(Request { sent_at: now, id, is_corroborated });
         Answer::Send
     }
 
@@ -72,14 +79,15 @@ impl Intake {
         self.deferred_ids.contains(&id)
     }
 
-    /// Returns whether the query `id`, which has arrived, was requested on this link in time.
-    pub(super) fn accept(&mut self, id: QueryId) -> bool {
-        let Some(index) = self.requested.iter().position(|&(_, other)| other == id) else {
+    /// Returns whether `query` was requested on this link in time, and its length is allowed.
+    pub(super) fn accept(&mut self, now: Time, id: QueryId, query: &Query) -> bool {
+        let Some(index) = self.requested.iter().position(|request| request.id == id) else {
             return false;
         };
+        let is_corroborated = self.requested[index].is_corroborated;
         self.requested.drain(..=index);
         (0..=index).for_each(|position| self.record_outcome(position == index));
-        true
+        is_corroborated || self.allowance.try_take_extension(now, query)
     }
 
     /// Returns whether a request on this link is a reason to ask nobody else.
@@ -88,11 +96,11 @@ impl Intake {
     }
 
     pub(super) fn remove_expired(&mut self, now: Time) {
-        let is_expired = |(at, _): &mut (Time, QueryId)| now - *at >= MAX_QUEUE_DELAY;
-        while self.requested.pop_front_if(is_expired).is_some() {
+        let is_expired = |at: Time| now - at >= MAX_QUEUE_DELAY;
+        while self.requested.pop_front_if(|request| is_expired(request.sent_at)).is_some() {
             self.record_outcome(false);
         }
-        while let Some((_, id)) = self.deferred.pop_front_if(is_expired) {
+        while let Some((_, id)) = self.deferred.pop_front_if(|(at, _)| is_expired(*at)) {
             self.deferred_ids.remove(&id);
         }
     }

@@ -73,6 +73,8 @@ pub(super) struct Flood {
     /// The queries of the whole network, and the locators among them.
     queries: RateMeter,
     locators: RateMeter,
+    /// The bytes of those queries.
+    query_bytes: RateMeter,
     uplink_rate: f64,
     spare_rate: SpareRate,
     hold: Hold,
@@ -93,6 +95,7 @@ impl Flood {
             sent: RateMeter::new(RATE_TIME_CONSTANT),
             queries: RateMeter::new(RATE_TIME_CONSTANT),
             locators: RateMeter::new(5 * RATE_TIME_CONSTANT),
+            query_bytes: RateMeter::new(RATE_TIME_CONSTANT),
             uplink_rate: 0.0,
             spare_rate: SpareRate::default(),
             hold: Hold::default(),
@@ -155,7 +158,8 @@ impl Flood {
             }
         }
         let queries = batch.queries.into_iter().map(|query| (query.body.compute_id(), query));
-        let queries: Vec<_> = queries.filter(|&(id, _)| peer.intake.accept(id)).collect();
+        let queries: Vec<_> =
+            queries.filter(|(id, query)| peer.intake.accept(now, *id, query)).collect();
         for id in batch.offers {
             let answer = self.answer_offer(now, index, id);
             self.peers[index].intake.push_answer(answer)?;
@@ -164,10 +168,11 @@ impl Flood {
     }
 
     /// Charges a client's query to its `allowance`, and returns whether it is within that.
-    pub(super) fn try_charge(&self, now: Time, allowance: &mut Allowance) -> bool {
-        let is_allowed = allowance.try_take(now, self.queries.get_rate(now), 0.0);
+    pub(super) fn try_charge(&self, now: Time, allowance: &mut Allowance, query: &Query) -> bool {
+        let is_allowed = allowance.try_take(now, self.query_bytes.get_rate(now), 0.0)
+            && allowance.try_take_extension(now, query);
         if is_allowed {
-            allowance.record_added(now);
+            allowance.record_added(now, query.get_encoded_len());
         }
         is_allowed
     }
@@ -187,7 +192,9 @@ impl Flood {
         }
         self.admission.record_admitted(&query);
         let (scope, weight) = (query.body.scope, self.participation.get_sample_weight(id));
+        let len = query.get_encoded_len();
         self.queries.record(now, weight);
+        self.query_bytes.record(now, weight * len);
         if scope == Scope::LOCATOR {
             self.locators.record(now, weight);
         }
@@ -199,7 +206,7 @@ impl Flood {
         let hold = if is_probe { Hold::LAST } else { self.hold };
         for peer in &mut self.peers {
             if peer.link == arrival {
-                peer.intake.allowance.record_added(now);
+                peer.intake.allowance.record_added(now, len);
             } else if peer.status.accepts(id, scope)
                 && let Some(head) = router.seal_head(route, arrival, peer.link)
             {
@@ -349,11 +356,12 @@ impl Flood {
         let is_corroborated = others.any(|(_, peer)| peer.intake.is_deferred(id));
         let intake = &mut self.peers[index].intake;
         let reserve = if intake.is_deferred(id) { 0.0 } else { REOFFER_RESERVE };
-        if !is_corroborated && !intake.allowance.try_take(now, self.queries.get_rate(now), reserve)
+        if !is_corroborated
+            && !intake.allowance.try_take(now, self.query_bytes.get_rate(now), reserve)
         {
             return intake.defer(now, id);
         }
-        let answer = intake.request(now, id);
+        let answer = intake.request(now, id, is_corroborated);
         if answer == Answer::Send && intake.is_reliable() {
             self.filter.mark_requested(now, id);
         }

@@ -195,3 +195,26 @@ fn forged_hits_hide_hardly_any_true_result() {
         assert!(miss_count <= 2, "{miss_count} of 160 missed with is_empty = {is_empty}");
     }
 }
+
+#[test]
+fn long_queries_count_against_the_allowance_by_their_length() {
+    check_seeds(2, |rng| {
+        let mut setup = Setup::new(rng, Position::FriendOfUser, 20);
+        // Within the allowance by their number, and 7 times beyond it by their length.
+        for index in 0..600 {
+            let mut query = build_query(rng, "filler");
+            query.body.extension = vec![0; 16 * Query::MIN_LEN].into();
+            query.body.add_work(MAX_ID / 2, u32::MAX);
+            setup.offer_to_target(START_S + f64::from(index) / 100.0, &query);
+        }
+        // Only the allowance limits them.
+        let tuning = Tuning { max_queries_per_s: f64::MAX, ..build_scaled_tuning() };
+        let line = &mut setup.scenario.lines[setup.target as usize];
+        (line.up_kbit, line.down_kbit) = (100_000.0, 100_000.0);
+        let mut network = setup.start_network(rng, &tuning);
+        network.run_until(to_duration(8.0));
+        let seen_len = 17.0 * get_stats(&network, setup.target).seen_query_count as f64;
+        let allowed_len = 6.0 * tuning.max_link_queries_per_s;
+        assert!((0.5..1.5).contains(&(seen_len / allowed_len)), "{seen_len} of {allowed_len}");
+    });
+}

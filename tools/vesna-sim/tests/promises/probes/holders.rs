@@ -15,21 +15,21 @@ use vesna_sim::{Message, NodeId};
 use super::*;
 use crate::support::QUERY;
 
-fn set_up_holders(rng: &mut StdRng, position: Position) -> Setup {
+pub(super) fn set_up_holders(rng: &mut StdRng, position: Position) -> Setup {
     let mut setup = Setup::new(rng, position, 60);
     let others = setup.bystanders.iter().copied().filter(|_| rng.random_bool(0.2));
     setup.scenario.files[0].holders = others.chain([setup.user]).collect();
     setup
 }
 
-fn run_script(rng: &mut StdRng, setup: &mut Setup, tuning: &Tuning, end_s: f64) -> Log {
+pub(super) fn run_script(rng: &mut StdRng, setup: &mut Setup, tuning: &Tuning, end_s: f64) -> Log {
     let mut network = setup.start_network(rng, tuning);
     network.run_until(to_duration(end_s));
     std::mem::take(&mut setup.get_relay(&mut network).log)
 }
 
 /// Returns the hits that arrived along the route of `query` before `end_s`.
-fn list_hits<'a>(log: &'a Log, query: &Query, end_s: f64) -> Vec<&'a Message> {
+pub(super) fn list_hits<'a>(log: &'a Log, query: &Query, end_s: f64) -> Vec<&'a Message> {
     let is_answer =
         |hit: &&Message| hit.parse_header().unwrap().forward.0[..16] == query.route.0[..16];
     let timely = log.cells.iter().filter(|(time, ..)| *time < to_duration(end_s));
@@ -44,7 +44,7 @@ fn check_all_answered(setup: &Setup, log: &Log, query: &Query, end_s: f64) {
 }
 
 /// Returns `query` with another route, so that its hits can be told apart.
-fn replace_route(query: &Query) -> Query {
+pub(super) fn replace_route(query: &Query) -> Query {
     Query { route: Route(query.route.0.map(|byte| !byte)), ..query.clone() }
 }
 

@@ -15,6 +15,7 @@ use vesna_sim::{Network, NodeId};
 
 use crate::support::{build_mesh, check_seeds, to_duration};
 
+mod confinement;
 mod denial;
 mod ends;
 mod holders;
