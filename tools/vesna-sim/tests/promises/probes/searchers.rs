@@ -42,7 +42,8 @@ fn list_queries(log: &Log, start_s: f64) -> [Vec<&QueryBody>; 2] {
 #[test]
 fn empty_hits_do_not_leave_a_relay_offering_only_the_users_queries() {
     const UP_KBIT: f64 = 2600.0;
-    const CELL_REST_LEN: usize = 205;
+    // A relay drops a hit that is shorter than a padded one.
+    const CELL_REST_LEN: usize = 880;
     check_positions(3, |rng, position| {
         let mut setup = Setup::new(rng, position, 30);
         setup.scenario.lines[setup.target as usize].up_kbit = UP_KBIT;
@@ -54,7 +55,7 @@ fn empty_hits_do_not_leave_a_relay_offering_only_the_users_queries() {
         let mut routes: Vec<_> = relay.log.queries.iter().map(|it| it.2.route.clone()).collect();
         // Only the outer layer stays valid, so the next hop drops the cell.
         routes.iter_mut().for_each(|route| route.0[16] ^= 1);
-        let cells_per_s = 0.5 * UP_KBIT * 125.0 / 420.0;
+        let cells_per_s = 0.5 * UP_KBIT * 125.0 / (CELL_REST_LEN + Route::LEN) as f64;
         for (label, route) in (0..(10.0 * cells_per_s) as u64).zip(routes.iter().cycle()) {
             let cell = encode_empty_cell(Kind::Hit, label, route, CELL_REST_LEN);
             let time = to_duration(4.0 + label as f64 / cells_per_s);
