@@ -15,6 +15,8 @@ whether somebody who is not the entry can name the user. This replaces [the firs
 
 ## Wrong guesses
 
+The figures for 10,000 nodes on this page are from holds with 30 ms of jitter. The threat model has those of the shipped ones.
+
 - The first holder guesser found the entry in 97% of the cases with no error. Only true cases had been downloaded, so
   the presence of a rate was the label. Those features now reach only the choice among the candidates.
 - A client's summaries pass no hold, and any friend can attach as a client. That looked like a way around the holds. It
@@ -52,9 +54,9 @@ downloader's entry in 78% of the cases instead of 46%. It was not taken. On 10,0
 | --- | --- | --- |
 | The relay and the endpoint share an uplink, so a circuit through a friend's relay slows when that friend serves a file. | 83 of 100 holders flagged, and 2 of 50 others | Published. Only a fixed split of the line would remove it, and a weak holder's uplink is what limits the slowest fetches. |
 | A friend of the entry that transfers a file itself picks the user by rate and by the delay of its answers. | 15% of holdings and 5% of fetches, with the entry granted | Published |
-| A page with a quota of one shows whether two files have one holder. | 4 of 4 seeds | Open. A larger least quota multiplies the hits for broad queries. A sampling probability in place of a count would treat each file alone. |
-| Varied page queries empty a holder's budget. One term in other slots of the target already counts as another query. | 4 to 6 of 30 episodes found | Open. Other common words would do as well, so normalizing the target is not enough. |
-| A relay pads short hits, so a friend's empty ones grow from 420 to about 1,100 bytes. | A 2.6 Mbit/s entry offered that friend about a tenth of the queries. | Open. It costs that friend's link, and names nobody. |
+| A page with a quota of one shows whether two files have one holder. | 4 of 4 seeds | Fixed: a page sends each match with a probability. A larger least quota would have multiplied the hits for broad queries. |
+| Varied page queries empty a holder's budget. One term in other slots of the target already counts as another query. | 4 to 6 of 30 episodes found | Fixed: pages take turns on the line. Normalizing the target would not have been enough, since other common words do as well. |
+| A relay pads short hits, so a friend's empty ones grow from 420 to about 1,100 bytes. | A 2.6 Mbit/s entry offered that friend about a tenth of the queries. | A relay now pads only the hits of its clients. Any friend can be a client, so the gain was not measured again. |
 | A weak relay with a client stays in the flood, and says so. | Read | Published |
 | The announced uplink is a measurement, which may jump when the node's own upload first fills the line. | Read; the simulator has exact rates | Open |
 
