@@ -31,8 +31,10 @@ impl Node {
         let now = Instant::now();
         self.links.receive(now, &mut self.socket).unwrap();
         while let Some(event) = self.links.poll_event() {
-            if let Event::Message { message, .. } = event {
-                self.inbox.push(message);
+            match event {
+                Event::Message { message, .. } => self.inbox.push(message),
+                Event::Down(link) => panic!("link down: {:?}", self.links.get_status(link)),
+                _ => {}
             }
         }
         let link = self.friend.get_link();
@@ -71,7 +73,11 @@ fn transfer_messages(nodes: &mut [Node; 2], message_count: usize) {
     }
     let deadline = Instant::now() + TIMEOUT;
     while nodes.iter().any(|node| node.inbox.len() < message_count) {
-        assert!(Instant::now() < deadline, "the transfer did not complete");
+        let describe = |node: &Node| {
+            let status = node.links.get_status(node.friend.get_link());
+            format!("{} unsent, {} received, {status:?}", node.outbox.len(), node.inbox.len())
+        };
+        assert!(Instant::now() < deadline, "timeout: {:#?}", nodes.each_ref().map(describe));
         nodes.iter_mut().for_each(Node::run_turn);
     }
     expected.sort();
