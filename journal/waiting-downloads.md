@@ -45,3 +45,7 @@ all of a node's circuits would fix that too, but would queue a new download for 
 
 An error reaches only the end whose cell was refused. If the link recovered before the other end was refused too, that end reported a
 timeout 13 s later. Both ends now keep a closed circuit for a few seconds and answer its cells with the reason.
+
+Under replication some timeouts remained: 17 of 962 breaks at sources, on 60 overloaded nodes. A link that was shedding data also shed
+the requests and `Close` cells of circuits whose data flowed the other way, while their sources' keepalives passed. A request now meets
+only the threshold of the link that its data takes. That run then had none of 1,044 at sources, and 1 of 17 at downloaders.

@@ -201,20 +201,22 @@ impl Scheduler {
         if !self.has_link(next) {
             return Err(BreakReason::LinkDown);
         }
-        // A request is also refused on behalf of the link that its data would take, so that no
-        // hop before the slow one carries that data in vain.
+        // A request is refused on behalf of the link that its data would take, so that no hop
+        // before the slow one carries that data in vain. It adds no data to its own next link.
+        let (data_arrival, data_next) =
+            if cell.kind.is_from_downloader() { (next, arrival) } else { (arrival, next) };
         let is_affected = |link: &&mut LinkQueues| {
             !cell.kind.is_hit()
                 && (link.id == next || (link.id == arrival && cell.kind.is_from_downloader()))
         };
         for link in self.links.iter_mut().filter(is_affected) {
             link.shedder.update(now, link.queues.iter().all(FairQueue::is_empty));
-            let other_link = if link.id == next { arrival } else { next };
+            let is_shed = link.id == data_next && !link.shedder.is_admitted(data_arrival, cell);
             // An open that waited and was dropped would leave its sender without a reason.
             let is_backlogged = cell.kind == Kind::Open
                 && link.queues[Class::Control as usize].get_queued_bytes()
                     > link.compute_limit(now, Class::Control, self.uplink_rate) / 2;
-            if is_backlogged || !link.shedder.is_admitted(other_link, cell) {
+            if is_backlogged || is_shed {
                 return Err(BreakReason::Congested);
             }
         }

@@ -136,3 +136,14 @@ fn empty_data_cells_create_no_more_flows_than_full_ones() {
     let flow_count = scheduler.get_queued_bytes() / Cell::HEADER_LEN;
     assert!(flow_count <= super::MAX_QUEUED_BYTES / CHUNK_LEN, "{flow_count} flows");
 }
+
+#[test]
+fn overloaded_link_sheds_no_request_whose_data_flows_the_other_way() {
+    let mut testbed = Testbed::new();
+    testbed.flood_link(10, true);
+    assert!(testbed.count_admitted_percent(FLOODER) < 40);
+    for label in 0..100 {
+        let request = create_cell(Kind::Request, label);
+        assert_eq!(testbed.scheduler.check_admission(testbed.now, FLOODER, NEXT, &request), Ok(()));
+    }
+}
