@@ -86,6 +86,15 @@ each 5 Mbit/s before it gave any of them priority, so a fiber holder served a do
 
 The last was not kept: the gain is within the noise, and the retry interval would show the downloader's line.
 
+On real processes, one run of 120 s with that rule completed only 18% of the crowd. In the simulator the result depends on the first
+downloaders: a weak one adds a whole slow generation. So a request now tells the source one bit, whether the downloader's uplink has
+25 Mbit/s, and those downloads precede the others. The source learns that bit about every downloader.
+
+| Order | Crowd's median on five seeds |
+| --- | --- |
+| Oldest first | 1.36, 1.90, 1.87, 2.10, 1.54 |
+| **Fast uplinks first** | **2.17, 2.13, 1.91, 2.17, 2.37** |
+
 The target of 3 is missed. The first copy takes 26 s, and the holders then double about every 15 s, because a new holder can serve
 only the whole file. Six doublings cannot fit into the remaining 40 s. Serving parts of unfinished downloads would pipeline them, and
 was not built: it needs reads from partial files, and it shows more exactly when a node is downloading. Mirrors that copy a file in demand

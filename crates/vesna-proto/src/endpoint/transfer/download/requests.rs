@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::{Download, Owner};
 use crate::Time;
 use crate::endpoint::Context;
+use crate::rate::MBIT;
 use crate::wire::frame::{Request, Run};
 
 /// The time that a second request for a chunk must save.
@@ -23,6 +24,9 @@ const FULL_LOCAL_WEIGHT_CHUNK_COUNT: f64 = 384.0;
 /// More would starve the large files of an overloaded source.
 const MAX_LOCAL_HALVING_COUNT: u8 = 3;
 
+/// The uplink from which a downloader precedes others in a crowd, in bytes per second.
+const FAST_UPLINK_RATE: f64 = 25.0 * MBIT;
+
 impl Download {
     pub(super) fn send_requests(&mut self, context: &mut Context<'_>, index: usize) {
         loop {
@@ -34,6 +38,7 @@ impl Download {
                 runs,
                 halving_count: self.count_halvings(),
                 local_halving_count: self.count_local_halvings(index),
+                has_fast_uplink: context.scheduler.get_uplink_rate() >= FAST_UPLINK_RATE,
             };
             self.circuits[index].send_request(context, request, is_duplicated, weight);
             if is_done {

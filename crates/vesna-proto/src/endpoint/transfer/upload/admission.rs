@@ -1,7 +1,8 @@
 //! Whom a source serves when a crowd wants one file.
 //!
 //! Serving one download at a time creates new holders early. Serving everyone at once would create
-//! none until the very end. The oldest download has priority, and others get what it leaves.
+//! none until the very end. Downloaders with a fast uplink come first, since each will serve several
+//! more, and among equals the oldest. Others get what those leave.
 
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use crate::endpoint::Context;
 /// The other downloads, served or recently refused, that make a crowd.
 const MIN_CROWD_SIZE: f64 = 2.5;
 
-/// The factor by which each older download lowers a circuit's weight.
+/// The factor by which each preceding download lowers a circuit's weight.
 const RANK_FACTOR: f64 = 0.25;
 
 /// The downloads that may be ramping up at a time.
@@ -24,6 +25,7 @@ const RAMP_TIME: Duration = Duration::from_secs(4);
 pub(super) struct CircuitLoad {
     /// The weights of one download's circuits add up to about 1, so they count downloads.
     pub(super) weight: f64,
+    pub(super) has_fast_uplink: bool,
     /// `None` unless the circuit is open.
     pub(super) age: Option<Duration>,
     /// In bytes per second.
@@ -55,17 +57,19 @@ pub(super) fn decide_service(
     if sum_weights(&|_| true) < MIN_CROWD_SIZE || 2 * others.len() <= total_count {
         return Service::Shared;
     }
-    let older_count = sum_weights(&|other| other.age > candidate.age);
+    let get_rank = |load: &CircuitLoad| (load.has_fast_uplink, load.age);
+    let preceding_count =
+        sum_weights(&|other| other.age.is_some() && get_rank(other) > get_rank(&candidate));
     let uplink_rate = context.scheduler.get_uplink_rate();
     let is_full = context.scheduler.get_spare_rate(context.now) < uplink_rate / 4.0;
     let is_refused = match candidate.age {
         // Weights are rounded to powers of two, so one download may count for a little less than 1.
-        _ if older_count < 0.7 => false,
+        _ if preceding_count < 0.7 => false,
         None => {
             let is_ramping = |other: &CircuitLoad| other.age.is_some_and(|age| age < RAMP_TIME);
             is_full || sum_weights(&is_ramping) >= MAX_RAMPING_COUNT
         }
-        // A circuit that carries much shows that the older ones are slow elsewhere, and stays.
+        // A circuit that carries much shows that the preceding ones are slow elsewhere, and stays.
         Some(age) => {
             let others_rate: f64 = others.iter().map(|other| other.rate).sum();
             is_full && age >= RAMP_TIME && candidate.rate < others_rate / 3.0
@@ -73,6 +77,6 @@ pub(super) fn decide_service(
     };
     match is_refused {
         true => Service::Refused,
-        false => Service::Queued { factor: RANK_FACTOR.powf(older_count) },
+        false => Service::Queued { factor: RANK_FACTOR.powf(preceding_count) },
     }
 }

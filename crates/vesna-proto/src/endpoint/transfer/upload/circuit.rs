@@ -71,6 +71,7 @@ pub(super) struct Upload {
     weight: f64,
     /// Those of the newest request, for relays and for the own queue.
     halving_counts: [u8; 2],
+    has_fast_uplink: bool,
     sent: RateMeter,
     liveness: Liveness,
     /// The newest counter that has arrived, and the newest that has passed the virtual hops.
@@ -103,6 +104,7 @@ impl Upload {
             key: FrameKey::derive(&grant.secret, &[downloader_nonce, nonce]),
             path,
             weight: 1.0,
+            has_fast_uplink: false,
             halving_counts: [0; 2],
             sent: RateMeter::new(KEEPALIVE_INTERVAL / 2),
             liveness: Liveness::new(context.now),
@@ -130,7 +132,10 @@ impl Upload {
         let plaintext = key.open(kind, counter, &mut body.as_mut_slice()[offset..]);
         let (ack, frame) = Frame::decode(plaintext.ok_or(DropReason::Unauthenticated)?)?;
         let command = match frame {
-            Frame::Request(request) => Command::Send(request),
+            Frame::Request(request) => {
+                self.has_fast_uplink = request.has_fast_uplink;
+                Command::Send(request)
+            }
             Frame::Close(reason) => Command::Close(reason),
             Frame::Unknown(_) => Command::Send(Request::default()),
             Frame::Status | Frame::Data { .. } | Frame::Renewal(_) => {
@@ -186,7 +191,7 @@ impl Upload {
                 }
             }
             _ if self.service == Service::Refused => self.refuse(context),
-            (Command::Send(Request { runs, halving_count, local_halving_count }), _) => {
+            (Command::Send(Request { runs, halving_count, local_halving_count, .. }), _) => {
                 self.halving_counts = [halving_count, local_halving_count];
                 self.send_chunks(context, runs);
             }
@@ -239,7 +244,12 @@ impl Upload {
             State::Open { since } => Some(now - since),
             State::Opening | State::Closed { .. } => None,
         };
-        CircuitLoad { weight: self.weight, age, rate: self.sent.get_rate(now) }
+        CircuitLoad {
+            weight: self.weight,
+            has_fast_uplink: self.has_fast_uplink,
+            age,
+            rate: self.sent.get_rate(now),
+        }
     }
 
     fn is_closed(&self) -> bool {
