@@ -46,6 +46,7 @@ their work expires, about 90 minutes. That contradicts forgetting a search withi
 | --- | --- | --- |
 | The allowance counted queries, while admission and lines count bytes. A query can be 18 times the usual length. | One link added 7 times its allowance. | The extension is charged when the query arrives, and may put the allowance into debt by one second's worth. |
 | A search sent its next page query 1.5 s after its last hit, without virtual hops. The hit's sender could time the true round trip. | 1.4 to 1.6 s for all 8 searchers | A hit counts for the round only after the searcher's virtual hops. |
+| A download flooded a locator as soon as an error or a close ended its last circuit, which leaked the same round trip. | Within one poll | The locator waits for the circuit's virtual hops, unless the break is a timeout or the own entry is lost. |
 | Data cells have no least length, and each operation on a queue scans its flows. | 2,000 empty cells made 2,000 flows, and the memory limit allowed 18,000. | At most 384 flows, as many as full cells can form. |
 | The loss of any friend's link ran the choice of the active entry, against invariant 4. | A friend that is no entry could time a pending switch. | Only an entry's link does. |
 
@@ -70,6 +71,7 @@ None of these has a test.
 | The relay's statuses and marks | They derive from the relay's own scheduler and flood. Only the measured line rates are shared. |
 | Extreme statuses | Times have 40 bits, so no sum overflows. `spare_kbit` is capped, and the second highest counts. `max_id` = 0 costs no more than the work budget. `sample_bits` is only compared. |
 | Arithmetic on remote values | Marks are clamped when decoded. A page's share is within (0, 1]. A region's depth is capped, and its shifts are checked. Every divisor that is a line rate is positive. |
+| Chunks and requests | An index out of range fails verification, and a request has at most 64 chunks. Counters end a circuit before they wrap. |
 | Memory | Answers, requests, deferred offers, the pool, pages, surveys, hits, uploads and their inputs each have a limit. |
 | What lingers at a relay or holder | The pool and `Recent` keep 2 s, pages 20 s, a mirror's history 17 s, its demand counters 30 s, and the filter 56 s. |
 | Reports | Nothing answers them, and they change only displayed counts and which copies a mirror evicts. |

@@ -70,6 +70,8 @@ impl DueLocator {
 pub(super) struct Discovery {
     /// When the last locator was sent.
     sent_at: Option<Time>,
+    /// No locator is due before this time.
+    held_until: Time,
     /// When the newest chunk arrived, or the download started.
     delivered_at: Time,
     /// That of the next locator, unless it is for more speed.
@@ -91,6 +93,7 @@ impl Discovery {
     pub(super) fn new(now: Time, is_resumed: bool, rng: &mut impl Rng) -> Self {
         Self {
             sent_at: None,
+            held_until: now,
             delivered_at: now,
             priority: if is_resumed { Priority::Resume } else { Priority::Start },
             failed_locator_count: 0,
@@ -105,6 +108,10 @@ impl Discovery {
     pub(super) fn record_chunk(&mut self, now: Time) {
         (self.delivered_at, self.priority) = (now, Priority::Resume);
         (self.failed_locator_count, self.is_reported) = (0, false);
+    }
+
+    pub(super) fn hold_locators(&mut self, until: Time) {
+        self.held_until = self.held_until.max(until);
     }
 
     pub(super) fn record_corruption(&mut self) {
@@ -152,7 +159,7 @@ impl Discovery {
         let is_stalled = matches!(state, SourceState::Broken | SourceState::Empty);
         let priority = if is_stalled { self.priority } else { Priority::Repeat };
         let urgency = since_locator.div_duration_f64(HIT_TIMEOUT + since_chunk);
-        is_due.then_some(DueLocator { priority, urgency, state })
+        (is_due && now >= self.held_until).then_some(DueLocator { priority, urgency, state })
     }
 
     pub(super) fn record_locator(&mut self, now: Time, locator: &DueLocator) {

@@ -297,6 +297,11 @@ impl Download {
             self.discovery.record_corruption();
         }
         let source = self.close_circuit(context, table, index, Some(reason));
+        // Whoever caused the break must not learn the true round trip from the next locator.
+        if reason != BreakReason::Timeout && context.scheduler.has_link(source.path.link) {
+            let delay = source.path.hops.draw_hit_delay(context.rng);
+            self.discovery.hold_locators(context.now + delay);
+        }
         self.schedule_retry(context, source, reason);
         (self.last_break, self.poll_at) = (Some(reason), context.now);
         let (hash, role) = (self.hash, Role::Downloader);

@@ -1,8 +1,11 @@
 //! Downloads that wait, break, or get forged hits.
 
+use std::time::Duration;
+
 use super::testbed::{LINK, Testbed};
+use crate::endpoint::transfer::Source;
 use crate::tree::count_chunks;
-use crate::wire::{Kind, RouteError};
+use crate::wire::{Kind, Marks, RouteError};
 use crate::{
     BreakReason, CHUNK_LEN, ChunkSet, ContentHash, DownloadError, Event, FileInfo, MAX_FILE_SIZE,
     Resume, StallReason,
@@ -277,4 +280,31 @@ fn very_slow_download_searches_for_routes_although_locators_fill_the_networks_bu
     testbed.start_download(file.hash);
     testbed.wait_until(20.0, |testbed| !testbed.locators.is_empty());
     assert_eq!(testbed.downloads.get_status(&file.hash).unwrap().stall, None);
+}
+
+/// Otherwise the sender of the error could time the true round trip to the downloader.
+#[test]
+fn locator_follows_an_error_after_the_virtual_hops() {
+    let mut testbed = Testbed::new(11);
+    testbed.is_recording = true;
+    let file = testbed.share_file(1, 2000 * CHUNK_LEN);
+    let (grant, mut path) = testbed.issue_hit(&file.hash);
+    path.hops.round_trip = Duration::from_secs(1);
+    let source = Source::new(testbed.now(), file.clone(), grant, path, Marks::new(1.0));
+    testbed.downloads.add_source(source);
+    testbed.start_download(file.hash);
+    testbed.wait_until(5.0, |testbed| !testbed.replies.is_empty());
+    testbed.is_delivered = |_| false;
+    testbed.run_for(3.5);
+    testbed.locators.clear();
+
+    let mut error = testbed.replies[0].clone().into_error(BreakReason::InvalidRoute);
+    let context = &mut testbed.downloader.borrow_context();
+    let is_accepted = |counter| {
+        error.counter = counter;
+        testbed.downloads.handle_error(context, None, &error).is_ok()
+    };
+    assert!((1..100).any(is_accepted));
+    let waited_s = testbed.wait_until(1.5, |testbed| !testbed.locators.is_empty());
+    assert!(waited_s >= 1.0, "{waited_s} s");
 }
