@@ -1,7 +1,7 @@
 # The baseline
 
 Later versions are measured against `da0f174`, an early commit that runs whole scenarios on real processes.
-[Performance](../docs/performance.md) has its figures beside the current ones, and the commands.
+[Version 1's figures](version-1-figures.md) stand beside it.
 
 It is not a naive design. It already had sealed routes, offers in place of full queries, holds that favour strong relays,
 several coupled circuits per download, marking at relays and a paced uplink. The comparison therefore shows the tuning since

@@ -1,7 +1,6 @@
 //! Overload costs results only.
 //!
-//! The searches and the admission limit are a tenth of the real ones. `docs/simulator.md` has the
-//! same scenarios at full size.
+//! The searches and the admission limit are a tenth of the real ones.
 
 use rand::RngExt;
 use rand::rngs::StdRng;
