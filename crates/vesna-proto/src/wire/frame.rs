@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 
-use crate::endpoint::transfer::Grant;
+use crate::endpoint::transfer::AccessToken;
 use crate::tree::{MAX_PROOF_LEN, NODE_LEN};
 use crate::wire::{Body, DecodeError, Kind, Label, Reader};
 use crate::{BreakReason, CHUNK_LEN};
@@ -106,8 +106,8 @@ pub(crate) enum Frame<'a> {
     Data { index: u32, padded_chunk: &'a [u8] },
     /// Ends the circuit. `None` is success.
     Close(Option<BreakReason>),
-    /// A grant for later circuits, which the reverse route of this cell belongs to.
-    Renewal(Grant),
+    /// An access token for later circuits, which the reverse route of this cell belongs to.
+    Renewal(AccessToken),
     /// A type of a later version.
     Unknown(u8),
 }
@@ -144,9 +144,9 @@ impl<'a> Frame<'a> {
                 let code = CLOSE_REASONS.iter().take_while(|&other| other != reason).count();
                 output.extend([3, code as u8]);
             }
-            Self::Renewal(grant) => {
+            Self::Renewal(token) => {
                 output.push(4);
-                grant.encode(output);
+                token.encode(output);
             }
             Self::Unknown(code) => output.push(*code),
         }
@@ -175,7 +175,7 @@ impl<'a> Frame<'a> {
             2 => Self::Data { index: reader.read_u32()?, padded_chunk: reader.into_rest() },
             // A reason of a later version still ends the circuit.
             3 => Self::Close(CLOSE_REASONS.get(usize::from(reader.read_u8()?)).copied().flatten()),
-            4 => Self::Renewal(Grant::decode(&mut reader)?),
+            4 => Self::Renewal(AccessToken::decode(&mut reader)?),
             code => Self::Unknown(code),
         };
         Ok((ack, frame))

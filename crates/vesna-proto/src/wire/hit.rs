@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! body:      encapsulated key (32) | sealed length (18) | sealed plaintext | random padding
-//! plaintext: grant (80) | flags (1) | hash (32) | size (8) | duration (4) | texts (up to 480)
+//! plaintext: token (80) | flags (1) | hash (32) | size (8) | duration (4) | texts (up to 480)
 //! ```
 //!
 //! The texts are name, directory, title, artist, album and date, each after a length byte. If they
@@ -19,7 +19,7 @@ use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable};
 use rand::Rng;
 use rand::rngs::StdRng;
 
-use crate::endpoint::transfer::Grant;
+use crate::endpoint::transfer::AccessToken;
 use crate::terms::{cut_text, is_cut, list_fields};
 use crate::wire::Body;
 use crate::wire::{DecodeError, Reader};
@@ -47,7 +47,7 @@ impl QueryKey {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Hit {
     pub(crate) file: FileInfo,
-    pub(crate) grant: Grant,
+    pub(crate) token: AccessToken,
     pub(crate) flags: HitFlags,
 }
 
@@ -129,7 +129,7 @@ impl Hit {
     pub(crate) fn encode(&self) -> Vec<u8> {
         let FileInfo { hash, size, tags, .. } = &self.file;
         let mut output = Vec::with_capacity(MAX_PLAINTEXT_LEN);
-        self.grant.encode(&mut output);
+        self.token.encode(&mut output);
         output.push(self.flags.encode());
         output.extend(hash.0);
         output.extend(size.to_be_bytes());
@@ -147,7 +147,7 @@ impl Hit {
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(bytes);
-        let grant = Grant::decode(&mut reader)?;
+        let token = AccessToken::decode(&mut reader)?;
         let flags = HitFlags::decode(reader.read_u8()?);
         let hash = ContentHash(reader.read_array()?);
         let size = reader.read_u64()?;
@@ -163,7 +163,7 @@ impl Hit {
             date: reader.read_text()?,
             duration_s,
         };
-        Ok(Self { file: FileInfo { hash, name, directory, size, tags }, grant, flags })
+        Ok(Self { file: FileInfo { hash, name, directory, size, tags }, token, flags })
     }
 
     /// Returns whether a text was cut, so that the hit may lack a word that its file has.

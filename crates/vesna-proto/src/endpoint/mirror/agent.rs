@@ -111,10 +111,10 @@ impl Agent {
     ) -> Option<()> {
         let query = self.queries.iter_mut().find(|query| query.id == cell.label)?;
         query.hit_count = Some(query.hit_count + 1).filter(|&count| count <= MAX_HIT_COUNT)?;
-        let Hit { file, grant, flags } = Hit::open(cell.body.as_mut_slice(), &query.key)?;
+        let Hit { file, token, flags } = Hit::open(cell.body.as_mut_slice(), &query.key)?;
         let path = Path::from_reverse(link, cell.reverse, query.hops, context.rng);
         let answer = Answer {
-            source: Source::new(context.now, file.clone(), grant, path, cell.marks),
+            source: Source::new(context.now, file.clone(), token, path, cell.marks),
             file,
             is_fast: flags.is_fast,
             is_pending: flags.is_pending,

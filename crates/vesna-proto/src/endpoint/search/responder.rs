@@ -8,7 +8,7 @@ use rand::RngExt;
 
 use super::pages::Pages;
 use super::recent::Recent;
-use crate::endpoint::transfer::Grant;
+use crate::endpoint::transfer::AccessToken;
 use crate::endpoint::{Context, Path, Payload};
 use crate::rate::TokenBucket;
 use crate::wire::hit::{Hit, HitFlags, compute_file_tag};
@@ -166,7 +166,7 @@ pub(crate) fn send_hit(
     delivery: &Delivery,
 ) -> Option<()> {
     let (hash, public_key) = (file.hash, &query.body.public_key);
-    let hit = Hit { grant: Grant::issue(context, &hash), file, flags };
+    let hit = Hit { token: AccessToken::issue(context, &hash), file, flags };
     let payload = Payload {
         kind: Kind::Hit,
         label: query.body.compute_id(),
@@ -177,7 +177,7 @@ pub(crate) fn send_hit(
     let hops = context.router.derive_hops(Role::Source, &hash.0, context.tuning);
     let path = Path::from_reverse(link, query.route.clone(), hops, context.rng);
     let delay = hops.draw_hit_delay(context.rng) + delivery.spread.mul_f64(context.rng.random());
-    context.send(&path, hit.grant.ticket(), delay, payload);
+    context.send(&path, hit.token.ticket(), delay, payload);
     Some(())
 }
 

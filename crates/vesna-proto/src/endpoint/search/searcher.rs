@@ -192,7 +192,7 @@ impl Searcher {
         let hit = Hit::open(cell.body.as_mut_slice(), &query.key)?;
         let file_key = *hit.file.hash.0.first_chunk()?;
         // Any relay can repeat a hit.
-        if !query.hits.insert((file_key, *hit.grant.ticket.first_chunk()?)) {
+        if !query.hits.insert((file_key, *hit.token.ticket.first_chunk()?)) {
             return None;
         }
         match &query.goal {
@@ -222,7 +222,7 @@ impl Searcher {
             }
         }
         let path = Path::from_reverse(link, cell.reverse, query.hops, context.rng);
-        Some(Source::new(context.now, hit.file, hit.grant, path, cell.marks))
+        Some(Source::new(context.now, hit.file, hit.token, path, cell.marks))
     }
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context<'_>) {

@@ -7,9 +7,9 @@
 use crate::wire::frame::{DATA_OVERHEAD, SHORT_CHUNK_LEN};
 use crate::wire::{Cell, DecodeError};
 
+mod access_token;
 mod download;
 mod downloads;
-mod grant;
 mod hit_cache;
 mod liveness;
 mod locator_budget;
@@ -17,10 +17,10 @@ mod locator_budget;
 mod tests;
 mod upload;
 
+pub(crate) use access_token::AccessToken;
 pub use download::Resume;
 pub(crate) use download::Source;
 pub(crate) use downloads::Downloads;
-pub(crate) use grant::Grant;
 pub(crate) use upload::Uploads;
 
 /// The length of most data cells, in bytes.

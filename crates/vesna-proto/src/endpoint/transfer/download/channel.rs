@@ -9,7 +9,7 @@ use rand::RngExt;
 
 use super::source::Source;
 use crate::endpoint::transfer::liveness::{KEEPALIVE_INTERVAL, Liveness};
-use crate::endpoint::transfer::{DropReason, Grant};
+use crate::endpoint::transfer::{AccessToken, DropReason};
 use crate::endpoint::{Context, Path, Payload};
 use crate::wire::frame::{CircuitId, CircuitNonce, Frame, FrameKey};
 use crate::wire::{Body, Cell, Kind, Label, Marks};
@@ -28,7 +28,7 @@ pub(super) struct Channel {
     pub(super) heard_at: Option<Time>,
     pub(super) is_closed_by_source: bool,
     id: CircuitId,
-    grant: Grant,
+    token: AccessToken,
     nonce: CircuitNonce,
     /// Known from the source's first reply.
     key: Option<FrameKey>,
@@ -46,8 +46,8 @@ impl Channel {
             path: source.path.clone(),
             heard_at: None,
             is_closed_by_source: false,
-            id: CircuitId::derive(&source.grant.ticket, &nonce),
-            grant: source.grant.clone(),
+            id: CircuitId::derive(&source.token.ticket, &nonce),
+            token: source.token.clone(),
             nonce,
             key: None,
             received_counters: [0; 2],
@@ -80,7 +80,7 @@ impl Channel {
         let plaintext = match &self.key {
             Some(key) => open(key, sealed)?,
             None => {
-                let key = FrameKey::derive(&self.grant.secret, &[self.nonce, *source_nonce]);
+                let key = FrameKey::derive(&self.token.secret, &[self.nonce, *source_nonce]);
                 let plaintext = open(&key, sealed)?;
                 self.key = Some(key);
                 plaintext
@@ -123,9 +123,9 @@ impl Channel {
                 (Kind::Request, key)
             }
             None => {
-                body.as_output().extend(self.grant.ticket);
+                body.as_output().extend(self.token.ticket);
                 body.as_output().extend(self.nonce);
-                open_key = FrameKey::derive(&self.grant.secret, &[self.nonce]);
+                open_key = FrameKey::derive(&self.token.secret, &[self.nonce]);
                 (Kind::Open, &open_key)
             }
         };

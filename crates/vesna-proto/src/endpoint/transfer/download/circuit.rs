@@ -44,7 +44,7 @@ pub(super) enum Reply<'a> {
 
 pub(super) struct Circuit {
     pub(super) channel: Channel,
-    /// Holds the newest grant and its route, with which a later circuit can open.
+    /// Holds the newest access token and its route, with which a later circuit can open.
     pub(super) source: Source,
     pub(super) controller: Controller,
     pub(super) opened_at: Time,
@@ -95,9 +95,9 @@ impl Circuit {
                 self.record_chunk(context, (ack, index), marks, progress);
                 Reply::Chunk { index, padded_chunk }
             }
-            Frame::Renewal(grant) => {
+            Frame::Renewal(token) => {
                 let path = Path::from_reverse(link, reverse, self.source.path.hops, context.rng);
-                self.source.renew(context.now, grant, path);
+                self.source.renew(context.now, token, path);
                 Reply::Alive
             }
             Frame::Close(reason) => Reply::Closed(reason.unwrap_or(BreakReason::SourceUnavailable)),

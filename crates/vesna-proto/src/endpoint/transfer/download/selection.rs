@@ -51,7 +51,7 @@ impl Download {
             self.sources.get(MAX_CANDIDATE_COUNT - 1).is_some_and(|it| it.failure_count == 0);
         let in_use = self.circuits.iter().map(|circuit| &circuit.source);
         if (is_full && !is_delivering)
-            || in_use.chain(&self.sources).any(|other| other.grant.ticket == source.grant.ticket)
+            || in_use.chain(&self.sources).any(|other| other.token.ticket == source.token.ticket)
             || self.find_proved_progress().is_some_and(|it| it.size != source.file.size)
         {
             return;

@@ -6,7 +6,7 @@ use rand::{Rng, RngExt};
 
 use super::controller::MIN_RATE;
 use crate::endpoint::Path;
-use crate::endpoint::transfer::{CELL_LEN, Grant};
+use crate::endpoint::transfer::{AccessToken, CELL_LEN};
 use crate::route::ROUTE_LIFETIME;
 use crate::wire::Marks;
 use crate::{BreakReason, FileInfo, Time};
@@ -21,9 +21,9 @@ pub(super) const MIN_INITIAL_RATE: f64 = 1.0;
 #[derive(Clone)]
 pub(crate) struct Source {
     pub(crate) file: FileInfo,
-    pub(super) grant: Grant,
+    pub(super) token: AccessToken,
     pub(super) path: Path,
-    /// When the route and the grant arrived.
+    /// When the route and the access token arrived.
     issued_at: Time,
     /// The rate at which a circuit starts, in chunks per second.
     pub(super) rate: f64,
@@ -33,17 +33,23 @@ pub(crate) struct Source {
 }
 
 impl Source {
-    pub(crate) fn new(now: Time, file: FileInfo, grant: Grant, path: Path, marks: Marks) -> Self {
+    pub(crate) fn new(
+        now: Time,
+        file: FileInfo,
+        token: AccessToken,
+        path: Path,
+        marks: Marks,
+    ) -> Self {
         let rate = (marks.get_spare_rate() / CELL_LEN).max(MIN_INITIAL_RATE);
-        Self { file, grant, path, issued_at: now, rate, retry_at: now, failure_count: 0 }
+        Self { file, token, path, issued_at: now, rate, retry_at: now, failure_count: 0 }
     }
 
     pub(crate) fn get_expiry_time(&self) -> Time {
         self.issued_at + ROUTE_LIFETIME
     }
 
-    pub(super) fn renew(&mut self, now: Time, grant: Grant, path: Path) {
-        (self.grant, self.path, self.issued_at) = (grant, path, now);
+    pub(super) fn renew(&mut self, now: Time, token: AccessToken, path: Path) {
+        (self.token, self.path, self.issued_at) = (token, path, now);
     }
 
     /// Schedules the next attempt after a break, or returns `None` if there should be none.

@@ -150,7 +150,7 @@ fn end_that_missed_the_error_learns_the_reason_from_the_other() {
 }
 
 #[test]
-fn renewed_grant_reopens_a_circuit_after_the_hit_has_expired() {
+fn renewed_token_reopens_a_circuit_after_the_hit_has_expired() {
     let mut testbed = Testbed::new(7);
     let file = testbed.share_file(1, 2000 * CHUNK_LEN);
     testbed.is_delivered = |cell| cell.kind != Kind::Data || cell.counter % 3 != 1;
@@ -288,9 +288,9 @@ fn locator_follows_an_error_after_the_virtual_hops() {
     let mut testbed = Testbed::new(11);
     testbed.is_recording = true;
     let file = testbed.share_file(1, 2000 * CHUNK_LEN);
-    let (grant, mut path) = testbed.issue_hit(&file.hash);
+    let (token, mut path) = testbed.issue_hit(&file.hash);
     path.hops.round_trip = Duration::from_secs(1);
-    let source = Source::new(testbed.now(), file.clone(), grant, path, Marks::new(1.0));
+    let source = Source::new(testbed.now(), file.clone(), token, path, Marks::new(1.0));
     testbed.downloads.add_source(source);
     testbed.start_download(file.hash);
     testbed.wait_until(5.0, |testbed| !testbed.replies.is_empty());

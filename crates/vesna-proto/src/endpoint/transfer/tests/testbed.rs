@@ -7,7 +7,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use crate::endpoint::entries::Entries;
-use crate::endpoint::transfer::{Downloads, DropReason, Grant, Source, Uploads};
+use crate::endpoint::transfer::{AccessToken, Downloads, DropReason, Source, Uploads};
 use crate::endpoint::{Context, DelayQueue, Path, Transit};
 use crate::route::{Domain, NextHop, Purpose, Router, VirtualHops};
 use crate::scheduler::Scheduler;
@@ -153,23 +153,23 @@ impl Testbed {
         }
     }
 
-    /// Returns the grant and the path of a new hit of the holder.
-    pub(super) fn issue_hit(&mut self, hash: &ContentHash) -> (Grant, Path) {
-        let grant = Grant::issue(&mut self.holder.borrow_context(), hash);
+    /// Returns the access token and the path of a new hit of the holder.
+    pub(super) fn issue_hit(&mut self, hash: &ContentHash) -> (AccessToken, Path) {
+        let token = AccessToken::issue(&mut self.holder.borrow_context(), hash);
         let Node { now, router, rng, .. } = &mut self.holder;
         let hops = VirtualHops::default();
         let (mut route, arrival) =
-            router.start_route(*now, grant.ticket(), &hops, Purpose::Circuit, rng);
+            router.start_route(*now, token.ticket(), &hops, Purpose::Circuit, rng);
         router.push(&mut route, arrival, LINK, Purpose::Circuit);
-        (grant, Path { link: LINK, route, hops })
+        (token, Path { link: LINK, route, hops })
     }
 
     /// Returns a source for `file` whose route has `spare_rate`, in bytes per second.
     pub(super) fn create_source(&mut self, file: &FileInfo, spare_rate: f64) -> Source {
-        let (grant, path) = self.issue_hit(&file.hash);
+        let (token, path) = self.issue_hit(&file.hash);
         let mut marks = Marks::new(1.0);
         marks.record_hop(spare_rate, Duration::ZERO);
-        Source::new(self.now(), file.clone(), grant, path, marks)
+        Source::new(self.now(), file.clone(), token, path, marks)
     }
 
     pub(super) fn start_download(&mut self, hash: ContentHash) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::testbed::Testbed;
-use crate::endpoint::transfer::{DropReason, Grant};
+use crate::endpoint::transfer::{AccessToken, DropReason};
 use crate::endpoint::{Path, Payload};
 use crate::route::ROUTE_LIFETIME;
 use crate::wire::frame::{CircuitId, Frame, FrameKey, Request};
@@ -16,24 +16,28 @@ use crate::{CHUNK_LEN, Time};
 /// Sends an open with `frame`, under `label` or else its own label, which it returns.
 fn send_open(
     testbed: &mut Testbed,
-    (grant, path): (&Grant, &Path),
+    (token, path): (&AccessToken, &Path),
     label: Option<Label>,
     frame: &Frame<'_>,
 ) -> Label {
     let nonce = testbed.downloader.rng.random();
-    let label = label.unwrap_or(CircuitId::derive(&grant.ticket, &nonce).label);
+    let label = label.unwrap_or(CircuitId::derive(&token.ticket, &nonce).label);
     let mut body = Body::with_capacity(128);
-    body.as_output().extend(grant.ticket.iter().chain(&nonce));
+    body.as_output().extend(token.ticket.iter().chain(&nonce));
     let offset = body.as_mut_slice().len();
     frame.encode(0, body.as_output());
-    FrameKey::derive(&grant.secret, &[nonce]).seal(Kind::Open, 1, &mut body, offset);
+    FrameKey::derive(&token.secret, &[nonce]).seal(Kind::Open, 1, &mut body, offset);
     let payload = Payload { kind: Kind::Open, label, counter: 1, marks: Marks::new(1.0), body };
     testbed.downloader.borrow_context().send(path, &[], Duration::ZERO, payload);
     testbed.is_recording = true;
     label
 }
 
-fn send_empty_open(testbed: &mut Testbed, hit: (&Grant, &Path), label: Option<Label>) -> Label {
+fn send_empty_open(
+    testbed: &mut Testbed,
+    hit: (&AccessToken, &Path),
+    label: Option<Label>,
+) -> Label {
     send_open(testbed, hit, label, &Frame::Request(Request::default()))
 }
 
@@ -64,8 +68,8 @@ fn label_of_one_circuit_on_another_file_is_refused_whether_or_not_that_circuit_i
 fn ticket_opens_nothing_on_the_route_of_another_hit_for_the_same_file() {
     let mut testbed = Testbed::new(2);
     let hash = testbed.share_file(1, 100).hash;
-    let [(grant, _), (_, path)] = [(); 2].map(|()| testbed.issue_hit(&hash));
-    send_empty_open(&mut testbed, (&grant, &path), None);
+    let [(token, _), (_, path)] = [(); 2].map(|()| testbed.issue_hit(&hash));
+    send_empty_open(&mut testbed, (&token, &path), None);
     testbed.run_for(3.0);
     assert_eq!(testbed.drop_reasons, [DropReason::WrongRoute]);
     assert_eq!(testbed.replies, []);
@@ -80,7 +84,7 @@ fn tickets_expire_at_random_ages_while_their_key_is_live() {
         let ticket = testbed.issue_hit(&hash).0.ticket;
         let is_expired = |&age_s: &u64| {
             testbed.holder.now = Time::ZERO + Duration::from_secs(age_s);
-            Grant::redeem(&testbed.holder.borrow_context(), ticket).is_none()
+            AccessToken::redeem(&testbed.holder.borrow_context(), ticket).is_none()
         };
         (ROUTE_LIFETIME.as_secs()..).take(1000).find(is_expired).unwrap()
     };
@@ -115,9 +119,9 @@ fn data_cells_have_two_lengths_for_all_files_and_most_have_the_shorter() {
 fn one_ticket_opens_four_circuits() {
     let mut testbed = Testbed::new(5);
     let hash = testbed.share_file(1, 100).hash;
-    let (grant, path) = testbed.issue_hit(&hash);
+    let (token, path) = testbed.issue_hit(&hash);
     for _ in 0..100 {
-        send_empty_open(&mut testbed, (&grant, &path), None);
+        send_empty_open(&mut testbed, (&token, &path), None);
     }
     testbed.run_for(3.0);
     assert_eq!(list_answered_labels(&testbed).len(), 4);
@@ -131,8 +135,8 @@ fn download_starts_and_finishes_while_opens_keep_the_table_full() {
     let hashes: Vec<_> = (1..=1000).map(|id| testbed.share_file(id, 8).hash).collect();
     for second in 0..20 {
         for hash in &hashes[..600] {
-            let (grant, path) = testbed.issue_hit(hash);
-            send_empty_open(&mut testbed, (&grant, &path), None);
+            let (token, path) = testbed.issue_hit(hash);
+            send_empty_open(&mut testbed, (&token, &path), None);
         }
         testbed.is_recording = false;
         if second == 10 {
@@ -150,8 +154,8 @@ fn download_starts_and_finishes_while_opens_keep_the_table_full() {
 fn frame_of_an_unknown_type_counts_as_a_keepalive() {
     let mut testbed = Testbed::new(7);
     let hash = testbed.share_file(1, 100).hash;
-    let (grant, path) = testbed.issue_hit(&hash);
-    let label = send_open(&mut testbed, (&grant, &path), None, &Frame::Unknown(200));
+    let (token, path) = testbed.issue_hit(&hash);
+    let label = send_open(&mut testbed, (&token, &path), None, &Frame::Unknown(200));
     testbed.run_for(3.0);
     assert_eq!(list_answered_labels(&testbed), [label].into());
 }

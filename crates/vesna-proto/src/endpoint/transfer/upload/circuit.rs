@@ -7,7 +7,7 @@ use rand::RngExt;
 
 use super::admission::{CircuitLoad, Service};
 use crate::endpoint::transfer::liveness::{KEEPALIVE_INTERVAL, Liveness};
-use crate::endpoint::transfer::{CELL_LEN, DropReason, Grant};
+use crate::endpoint::transfer::{AccessToken, CELL_LEN, DropReason};
 use crate::endpoint::{Context, Path, Payload};
 use crate::rate::RateMeter;
 use crate::route::Origin;
@@ -23,7 +23,7 @@ use crate::{BreakReason, CHUNK_LEN, ContentHash, Event, LinkId, ReadError, Role,
 /// again.
 const LINGER_TIME: Duration = Duration::from_secs(5);
 
-/// The interval between fresh grants. Each allows further circuits, so the first is not sent at once.
+/// The interval between fresh tokens. Each allows further circuits, so the first is not sent at once.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(15);
 
 /// What has arrived for a circuit, and waits for the virtual hops.
@@ -86,22 +86,22 @@ impl Upload {
         context: &mut Context<'_>,
         label: Label,
         hash: ContentHash,
-        grant: &Grant,
+        token: &AccessToken,
         downloader_nonce: CircuitNonce,
         path: Path,
     ) -> Self {
         let nonce = context.rng.random();
         Self {
             hash,
-            ticket: grant.ticket,
+            ticket: token.ticket,
             service: Service::Shared,
             release_at: context.now,
             renewed_ticket: None,
             label,
             state: State::Opening,
             nonce,
-            open_key: FrameKey::derive(&grant.secret, &[downloader_nonce]),
-            key: FrameKey::derive(&grant.secret, &[downloader_nonce, nonce]),
+            open_key: FrameKey::derive(&token.secret, &[downloader_nonce]),
+            key: FrameKey::derive(&token.secret, &[downloader_nonce, nonce]),
             path,
             weight: 1.0,
             has_fast_uplink: false,
@@ -224,10 +224,10 @@ impl Upload {
         if now >= self.status_at {
             let mut frame = Frame::Status;
             if now >= self.renewal_at {
-                let grant = Grant::issue(context, &self.hash);
+                let token = AccessToken::issue(context, &self.hash);
                 (self.renewed_ticket, self.renewal_at) =
-                    (Some(grant.ticket), now + RENEWAL_INTERVAL);
-                frame = Frame::Renewal(grant);
+                    (Some(token.ticket), now + RENEWAL_INTERVAL);
+                frame = Frame::Renewal(token);
             }
             self.send_frame(context, &frame);
             self.status_at = now + KEEPALIVE_INTERVAL;
@@ -297,7 +297,7 @@ impl Upload {
     }
 
     fn send_frame(&mut self, context: &mut Context<'_>, frame: &Frame<'_>) {
-        let subject = if let Frame::Renewal(grant) = frame { grant.ticket } else { self.ticket };
+        let subject = if let Frame::Renewal(token) = frame { token.ticket } else { self.ticket };
         self.send_body(context, Kind::Status, self.start_body(frame), subject);
     }
 

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use self::admission::{CircuitLoad, decide_service};
 use self::circuit::{Input, Upload};
-use super::{DropReason, Grant};
+use super::{AccessToken, DropReason};
 use crate::endpoint::{Context, DelayQueue, Path};
 use crate::route::Origin;
 use crate::wire::frame::{CircuitId, CircuitNonce, Ticket};
@@ -61,10 +61,11 @@ impl Uploads {
         }
         let mut new_upload = None;
         if let Some((ticket, nonce)) = opening.filter(|_| !self.uploads.contains_key(&id)) {
-            let (grant, hash) = Grant::redeem(context, ticket).ok_or(DropReason::InvalidTicket)?;
+            let (token, hash) =
+                AccessToken::redeem(context, ticket).ok_or(DropReason::InvalidTicket)?;
             let hops = context.router.derive_hops(Role::Source, &hash.0, context.tuning);
             let path = Path::from_reverse(link, cell.reverse.clone(), hops, context.rng);
-            new_upload = Some(Upload::new(context, label, hash, &grant, nonce, path));
+            new_upload = Some(Upload::new(context, label, hash, &token, nonce, path));
         }
         let upload = new_upload.as_mut().or(self.uploads.get_mut(&id));
         let upload = upload.ok_or(DropReason::UnknownCircuit)?;

@@ -21,7 +21,7 @@ const PLAINTEXT_LEN: usize = 36;
 
 /// The right to open circuits for one file at one source.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Grant {
+pub(crate) struct AccessToken {
     /// Shown to the source, and so to every relay: `nonce (12) | sealed content hash (32) and
     /// expiry (4) | tag (16)`. Its key rotates with the route keys and has no identifier, which
     /// would name the source.
@@ -30,7 +30,7 @@ pub(crate) struct Grant {
     pub(crate) secret: CircuitSecret,
 }
 
-impl Grant {
+impl AccessToken {
     pub(crate) fn issue(context: &mut Context<'_>, hash: &ContentHash) -> Self {
         let route_key = context.router.iter_keys().next().expect("a key ring is never empty");
         let expires_at = context.now + ROUTE_LIFETIME + context.rng.random_range(EXTRA_LIFETIME);
@@ -47,7 +47,7 @@ impl Grant {
         Self { ticket, secret: derive_secret(route_key, &ticket) }
     }
 
-    /// Returns the grant and its file, if this node issued `ticket` and it has not expired.
+    /// Returns the access token and its file, if this node issued `ticket` and it has not expired.
     pub(crate) fn redeem(context: &Context<'_>, ticket: Ticket) -> Option<(Self, ContentHash)> {
         context.router.iter_keys().find_map(|route_key| {
             let mut copy = ticket;
@@ -57,12 +57,12 @@ impl Grant {
             let mut reader = Reader::new(&sealed[..PLAINTEXT_LEN]);
             let (hash, expires_at) = (reader.read_array().ok()?, reader.read_u32().ok()?);
             let is_live = expires_at.wrapping_sub(to_wrapped_millis(context.now)).cast_signed() > 0;
-            let grant = Self { ticket, secret: derive_secret(route_key, &ticket) };
-            (is_live || !context.tuning.limits_route_age).then_some((grant, ContentHash(hash)))
+            let token = Self { ticket, secret: derive_secret(route_key, &ticket) };
+            (is_live || !context.tuning.limits_route_age).then_some((token, ContentHash(hash)))
         })
     }
 
-    /// Returns the subject of the routes on which this grant opens circuits.
+    /// Returns the subject of the routes on which this access token opens circuits.
     pub(crate) fn ticket(&self) -> &[u8] {
         &self.ticket
     }
