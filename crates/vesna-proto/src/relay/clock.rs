@@ -40,10 +40,20 @@ impl NetworkClock {
             || 2 * self.friends.iter().filter(|(_, clock)| agrees(clock)).count()
                 >= self.friends.len().max(1)
     }
+
+    /// Returns whether a query of `epoch` may be summarized: not by the own clock alone, because
+    /// no other relay floods the query if that is wrong.
+    ///
+    /// A sole friend is an exception. It is the only client, and every query comes through it. If
+    /// it has no other friend either, its median is this node's own clock.
+    pub(super) fn is_summarizable(&self, now: Time, epoch: u16, tolerance: Duration) -> bool {
+        let agrees = |unix_s| compute_distance(unix_s, epoch) <= tolerance;
+        agrees(self.get_unix_time(now)) || (self.friends.len() == 1 && agrees(self.own.read(now)))
+    }
 }
 
 /// Returns the time between `unix_s` and the middle of `epoch`.
-pub(super) fn compute_distance(unix_s: u64, epoch: u16) -> Duration {
+fn compute_distance(unix_s: u64, epoch: u16) -> Duration {
     let epoch_count = i64::from(to_epoch(unix_s).wrapping_sub(epoch).cast_signed());
     let since_middle_s = (unix_s % EPOCH_S) as i64 - EPOCH_S as i64 / 2;
     Duration::from_secs((epoch_count * EPOCH_S as i64 + since_middle_s).unsigned_abs())
@@ -84,5 +94,17 @@ mod tests {
         assert_eq!(clock.get_unix_time(Time::ZERO), UNIX_S);
         assert!(accepts(&clock, UNIX_S - 1800) && accepts(&clock, UNIX_S + 1800));
         assert!(!accepts(&clock, UNIX_S - DAY_S) && !accepts(&clock, UNIX_S + 7200));
+    }
+
+    #[test]
+    fn own_clock_allows_a_summary_only_with_a_sole_friend() {
+        for friend_count in 1..5 {
+            let clock = create_clock(UNIX_S - DAY_S, &vec![UNIX_S; friend_count]);
+            let is_allowed = |unix_s| {
+                clock.is_summarizable(Time::ZERO, to_epoch(unix_s), Duration::from_secs(3600))
+            };
+            assert!(is_allowed(UNIX_S) && !is_allowed(UNIX_S + DAY_S));
+            assert_eq!(is_allowed(UNIX_S - DAY_S), friend_count == 1);
+        }
     }
 }
