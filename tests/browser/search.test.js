@@ -12,6 +12,7 @@ import {
   submitSearch,
   useBrowser,
 } from "./support/browser.js";
+import { HITS } from "./support/mock-api.js";
 import { TestNode, createLine, waitUntil } from "./support/network.js";
 
 const SERIES = "Автор - Хроника";
@@ -64,6 +65,39 @@ test("a series is listed in order, and some or all of it is downloaded at once",
   assert.deepEqual((await waitForEpisodes(3)).sort(), ["2.mp3", "3.mp3", "4.mp3"]);
   await clickButton(page, "Download all");
   await waitForEpisodes(EPISODE_COUNT);
+});
+
+test("while results arrive, only a selection can be downloaded", async () => {
+  const page = await openPage(anna);
+  await page.evaluate(() => {
+    const sendRequest = window.fetch;
+    const body = new ReadableStream({
+      start(controller) {
+        window.sendUpdate = (update) =>
+          controller.enqueue(new TextEncoder().encode(`${JSON.stringify(update)}\n`));
+      },
+    });
+    window.fetch = async (url, options) =>
+      url === "/api/search" ? new Response(body) : sendRequest(url, options);
+  });
+  const sendUpdates = (updates) => page.evaluate((all) => all.forEach(window.sendUpdate), updates);
+  const button = page.getByRole("button", { name: /^Download (all|selected)$/ });
+
+  await submitSearch(page, "interview");
+  await sendUpdates(HITS.slice(0, 2));
+  await page.getByText("2 recordings found · still searching").waitFor();
+  assert.ok(await button.isDisabled());
+  await page.getByLabel(`Select ${HITS[0].name}`).check();
+  assert.ok(await button.isEnabled());
+  await page.getByLabel(`Select ${HITS[0].name}`).uncheck();
+  assert.ok(await button.isDisabled());
+
+  await sendUpdates([
+    ...HITS.slice(2),
+    { state: "complete", can_continue: false, suggestions: [] },
+  ]);
+  await page.getByText(`${HITS.length} items`).waitFor();
+  assert.ok(await button.isEnabled());
 });
 
 test("a result shows every claimed name, and does not count the own copy", async () => {

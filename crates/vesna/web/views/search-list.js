@@ -20,6 +20,8 @@ const ORDER_KEYS = /** @type {(keyof typeof ORDERS)[]} */ (Object.keys(ORDERS));
 export class SearchList {
   /** Whether a result was left out. */
   isFull = false;
+  /** Disables "Download all", which would omit the results that have yet to arrive. */
+  isSearching = false;
   /** @type {Map<string, Hit>} In the order in which they are displayed. */
   #results = new Map();
   /** @type {Set<string>} */
@@ -103,7 +105,7 @@ export class SearchList {
       hasSelection ? "search.downloadSelected" : "search.downloadAll",
       "download",
     );
-    this.#download.disabled = targets.length === 0;
+    this.#download.disabled = targets.length === 0 || (this.isSearching && !hasSelection);
     const size = targets.reduce((sum, file) => sum + getTotalSize(file), 0);
     const amounts = [
       translate("search.targets", { count: targets.length }),

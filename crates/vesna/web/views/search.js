@@ -180,6 +180,7 @@ export class SearchView {
     this.#renderTimer = 0;
     const { count, isFull } = this.#list;
     const [state, isWaiting] = [this.#state, this.#isWaiting()];
+    this.#list.isSearching = isWaiting;
     this.#list.render(isWaiting);
 
     const found = translate("search.found", { count });
