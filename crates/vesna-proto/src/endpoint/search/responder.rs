@@ -90,11 +90,11 @@ impl Responder {
     pub(crate) fn handle_summary(&mut self, context: &mut Context<'_>, summary: &Summary) -> bool {
         let Summary { scope, target, .. } = *summary;
         let matches = find_matches(context, scope, target);
-        if scope != Scope::SAMPLE || matches.files.is_empty() {
+        if scope == Scope::LOCATOR || matches.files.is_empty() {
             return !matches.files.is_empty();
         }
         let is_repeat = self.recent_targets.record(context.now, target.normalize());
-        !matches.is_truncated || self.try_take_broad(context.now, is_repeat)
+        scope == Scope::PAGE || !matches.is_truncated || self.try_take_broad(context.now, is_repeat)
     }
 
     /// Sends the hits for a query that was requested from the entry `link`.
