@@ -14,7 +14,7 @@ proves that a client of that entry holds the file. Four of the findings are of t
 | --- | --- | --- | --- |
 | The entry's clock is wrong, which its status tells every friend. It accepted epochs that no other relay floods. | 4 of 4, at 3 hours | Summaries go by the median clock alone. | 0 of 4 |
 | A draining entry offered nothing and still summarized. Its status announces that. | 4 of 4 | It does neither for other relays' queries. | 0 of 4 |
-| A friend attaches as a client and requests every query, which is charged to the budget for offers. | 35 of 40 | A client's requests get 15% of the uplink. | **13 of 40** |
+| A friend attaches as a client and requests every query, which is charged to the budget for offers. | 35 of 40 | A client's requests get 15% of the uplink, and wait until the query is flooded. | 0 of 40 |
 | Relays forget a query after 52 to 56 s, each at its own sweep. A repeat can find the entry the first to have forgotten. | 7 of 128 | None | **7 of 128** |
 
 ### Overload
@@ -31,8 +31,18 @@ The cap charged at most half of the budget for one friend's answers, statuses an
 was removed. Two other ways to empty the budget confined no query: 1,500 attachments a second that provoke statuses, and
 60,000 offers a second that provoke answers. The latter silenced an entry of 0.5 Mbit/s altogether.
 
-Not tried: an entry could withhold a requested query until another friend has been offered it, or has offered it. That is the
-root fix. It delays the hits of weak entries' clients by the hold, so it needs the peak benchmark.
+The root fix makes the entry withhold a requested query until a friend other than its sender has it. Summaries still leave
+at once, so the client's request overlaps the hold. Two conditions were measured on one seed, with
+`vesna-testnet generate PRESET --nodes 500 --duration-s 32 --measure-from-s 20`:
+
+| The query is released | `peak`: recall; median / p95 latency, s | `slow-lines` | `idle-hops`: median first byte, s |
+| --- | --- | --- | --- |
+| At once | 99.94%; 1.56 / 2.38 | 99.82%; 2.65 / 3.88 | 0.74 |
+| **When a friend has offered it or been offered it** | 99.94%; 1.59 / 2.49 | 99.82%; 2.68 / 3.97 | 0.74 |
+| When a friend has offered it or requested it | 94.72% | 95.67% | 0.82 |
+
+The last should close the filter's edge too, but a friend that already has the query answers *drop* and cancels its own offer.
+A fourth answer, for a query that is still in the friend's pool, would tell that from an old one. It was not tried.
 
 ### The filter's lifetime
 
@@ -47,6 +57,7 @@ their work expires, about 90 minutes. That contradicts forgetting a search withi
 | The allowance counted queries, while admission and lines count bytes. A query can be 18 times the usual length. | One link added 7 times its allowance. | The extension is charged when the query arrives, and may put the allowance into debt by one second's worth. |
 | A search sent its next page query 1.5 s after its last hit, without virtual hops. The hit's sender could time the true round trip. | 1.4 to 1.6 s for all 8 searchers | A hit counts for the round only after the searcher's virtual hops. |
 | A download flooded a locator as soon as an error or a close ended its last circuit, which leaked the same round trip. | Within one poll | The locator waits for the circuit's virtual hops, unless the break is a timeout or the own entry is lost. |
+| Only samples made a target common, so the pages of a flooder had the weight of a series' pages. | A weak relay passed 2 of a page's 29 hits. | Page queries count too. |
 | Data cells have no least length, and each operation on a queue scans its flows. | 2,000 empty cells made 2,000 flows, and the memory limit allowed 18,000. | At most 384 flows, as many as full cells can form. |
 | The loss of any friend's link ran the choice of the active entry, against invariant 4. | A friend that is no entry could time a pending switch. | Only an entry's link does. |
 

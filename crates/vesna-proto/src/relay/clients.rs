@@ -92,7 +92,10 @@ impl Client {
     }
 
     pub(super) fn poll_message(&mut self, pool: &Pool, router: &Router) -> Option<SearchMessage> {
-        while let Some((serial, head)) = self.requested.pop_front() {
+        // A hit for a query that no other relay gets would show that a client of this one sent it.
+        let is_flooded = |serial| pool.get(serial).is_some_and(|entry| entry.is_flooded);
+        while let Some(index) = self.requested.iter().position(|&(serial, _)| is_flooded(serial)) {
+            let (serial, head) = self.requested.remove(index)?;
             if let Some(query) = pool.seal(serial, head, self.link, router) {
                 return Some(SearchMessage::Query(query));
             }

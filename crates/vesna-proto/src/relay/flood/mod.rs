@@ -204,21 +204,30 @@ impl Flood {
         let route = &self.pool.get(serial)?.query.route;
         let is_probe = self.participation == Participation::Sample && scope != Scope::BEACON;
         let hold = if is_probe { Hold::LAST } else { self.hold };
+        let mut has_recipient = false;
         for peer in &mut self.peers {
             if peer.link == arrival {
                 peer.intake.allowance.record_added(now, len);
             } else if peer.status.accepts(id, scope)
                 && let Some(head) = router.seal_head(route, arrival, peer.link)
             {
-                peer.offers.push(Offer { serial, due_at: now + hold.draw(rng), head });
+                let is_to_sender = peer.link.toggle_client() == arrival;
+                has_recipient |= !is_to_sender;
+                peer.offers.push(Offer {
+                    serial,
+                    due_at: now + hold.draw(rng),
+                    head,
+                    is_to_sender,
+                });
             }
         }
+        self.pool.get_mut(serial)?.is_flooded = !has_recipient;
         Some(serial)
     }
 
     /// Withdraws a query from the links that have not offered it yet.
     pub(super) fn cancel_offer(&mut self, serial: Serial) {
-        self.peers.iter_mut().for_each(|peer| peer.offers.cancel(serial));
+        self.peers.iter_mut().for_each(|peer| _ = peer.offers.cancel(serial));
     }
 
     /// Returns the batch of the next link that is ready and has not sent one in this tick.
@@ -341,7 +350,11 @@ impl Flood {
     fn answer_offer(&mut self, now: Time, index: usize, id: QueryId) -> Answer {
         // Most offers are of a query that is still queued, and so cost no access to the filter.
         if let Some(serial) = self.pool.find_serial(id) {
-            self.peers[index].offers.cancel(serial);
+            if let Some(offer) = self.peers[index].offers.cancel(serial)
+                && let Some(entry) = self.pool.get_mut(serial)
+            {
+                entry.is_flooded |= !offer.is_to_sender;
+            }
             return Answer::Drop;
         }
         if !self.is_relaying() || !self.admission.is_admitted(id) {

@@ -28,6 +28,8 @@ pub(super) struct Offer {
     /// The end of the hold.
     pub(super) due_at: Time,
     pub(super) head: SealedHead,
+    /// Whether the friend sent the query itself, as a client.
+    pub(super) is_to_sender: bool,
 }
 
 pub(super) struct OfferQueue {
@@ -57,11 +59,9 @@ impl OfferQueue {
         self.held.push_back(offer);
     }
 
-    /// Drops the offer of a query that the friend has.
-    pub(super) fn cancel(&mut self, serial: Serial) {
-        if let Ok(index) = self.find_held(serial) {
-            self.held.remove(index);
-        }
+    /// Drops the offer of a query that the friend has, and returns it.
+    pub(super) fn cancel(&mut self, serial: Serial) -> Option<Offer> {
+        self.held.remove(self.find_held(serial).ok()?)
     }
 
     /// Applies the friend's answer to the oldest unanswered offer. Returns the query's ID if it is
@@ -139,6 +139,7 @@ impl OfferQueue {
                 let is_offered = entry.copy_count <= max_copy_count;
                 if is_offered {
                     entry.copy_count = entry.copy_count.saturating_add(1);
+                    entry.is_flooded |= !offer.is_to_sender;
                     ids.push(entry.id);
                     self.offered.push_back(offer);
                 }

@@ -23,6 +23,8 @@ pub(crate) struct Entry {
     pub(crate) queued_at: Time,
     /// The friends that have asked for it, or have not answered its offer yet.
     pub(super) copy_count: u8,
+    /// Whether a friend other than its sender has offered it or been offered it, or none takes it.
+    pub(crate) is_flooded: bool,
     /// As it arrived, without this node's layer.
     pub(crate) query: Query,
 }
@@ -46,7 +48,13 @@ impl Pool {
         (self.bytes < MAX_BYTES).then(|| {
             self.bytes += query.get_encoded_len();
             let serial = self.first_serial + self.entries.len() as Serial;
-            self.entries.push_back(Entry { id, queued_at: now, copy_count: 0, query });
+            self.entries.push_back(Entry {
+                id,
+                queued_at: now,
+                copy_count: 0,
+                is_flooded: false,
+                query,
+            });
             self.serial_by_id.insert(id, serial);
             serial
         })

@@ -3,7 +3,6 @@
 //! A hit for such a query would show that one of those clients holds the file.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use vesna_proto::wire::{Channel, ScopeSet, SearchMessage, to_epoch};
 use vesna_proto::{Protocol, Time};
@@ -59,9 +58,9 @@ fn draining_entry_confines_no_query() {
     });
 }
 
-/// Returns how many of 40 queries are confined to a slow entry whose client requests every query.
-fn count_confined_under_load() -> usize {
-    let confined_count = AtomicUsize::new(0);
+/// The observer also attaches and requests every query, which leaves less budget for offers.
+#[test]
+fn overload_of_a_slow_entry_confines_no_query() {
     check_seeds(4, |rng| {
         let mut setup = set_up_holders(rng, Position::FriendOfEntry);
         let line = &mut setup.scenario.lines[setup.target as usize];
@@ -81,21 +80,12 @@ fn count_confined_under_load() -> usize {
         }
         let log = run_script(rng, &mut setup, &build_tuning(), 14.0);
         let confined = queries.iter().filter(|query| is_confined(&setup, &log, query));
-        confined_count.fetch_add(confined.count(), Ordering::Relaxed);
+        assert_eq!(confined.count(), 0);
+        // The entry still offers a part of the queries.
+        let answered = queries.iter().filter(|query| !list_hits(&log, query, 14.0).is_empty());
+        let answered_count = answered.count();
+        assert!(answered_count >= 4, "{answered_count} of 10");
     });
-    confined_count.into_inner()
-}
-
-#[test]
-fn client_that_requests_every_query_does_not_stop_the_offers() {
-    let confined_count = count_confined_under_load();
-    assert!(confined_count <= 24, "{confined_count} of 40");
-}
-
-#[test]
-#[ignore = "a known limit: an overloaded entry summarizes queries that it does not offer"]
-fn overload_of_a_slow_entry_confines_no_query() {
-    assert_eq!(count_confined_under_load(), 0);
 }
 
 #[test]
