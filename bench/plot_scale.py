@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plots runs of vesna-testnet against their network size, for docs/scale.md. Needs matplotlib."""
+"""Plots runs of vesna-testnet against their network size. Needs matplotlib."""
 
 import argparse
 import json

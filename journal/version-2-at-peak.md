@@ -1,0 +1,42 @@
+# Version 2 against version 1, on real processes
+
+[Performance](../docs/performance.md) has the current figures. Its peak is commit `f7ec12f` against `17839cf`, and so are most
+of its other rows. `churn`, `faults`, `rolling-restart`, the single runs with placed copies and the scenarios with one relay are
+`e96816b`, which withholds a requested query until it is flooded. That commit repeated the peak's first seed at 10.89 / 1.54 Mbit/s,
+against 10.62 / 1.53. The two versions ran on different sets of like machines, a quarter of an hour apart, and not alternately.
+
+## Faults
+
+An entry is a new single point of failure, so these had to be no worse than before. 1,000 nodes, 120 s, `--fetch-load 1.5`, one seed.
+Version 1 ran on 8 machines and version 2 on 9, so the rates favour version 2.
+
+| Scenario | Version | Recall of reachable files; of all, % | Completion, % | Median / slowest 5%, Mbit/s |
+| --- | --- | --- | --- | --- |
+| `churn` | 1 | 99.31; 96.12 | 98.03 | 7.47 / 0.65 |
+| | 2 | 99.32; 96.52 | 98.45 | 9.61 / 1.25 |
+| `faults` | 1 | 99.51; 98.26 | 97.33 | 7.36 / 0.61 |
+| | 2 | 99.61; 98.61 | 98.15 | 10.08 / 0.98 |
+| `rolling-restart` | 1 | 92.52; 84.13 | not recorded | 6.47 / 0.86 |
+| | 2, without draining | 94.34; 88.04 | 100 | 7.06 / 1.14 |
+| | 2 | 99.62; 98.16 | 100 | 8.59 / 1.13 |
+
+A relay that stops takes with it the hits of every query that it has flooded in the last two seconds. Draining for 2.5 s before a
+planned stop gained five points of recall. Nothing does the same for a kill.
+
+## Three measurements that misled
+
+| Observation | Cause |
+| --- | --- |
+| Changes that gained 12% in the simulator gained nothing on 2,000 real nodes with placed copies: 8.82 / 3.60. | Several machines were above 85% CPU, and the delay of the scheduler looks like a queue on the line. The same scenario on twice the machines gave 13.79 / 4.85. |
+| A crowd's median was 0.00. | The run lasted 120 s. A crowd is served in generations, and most of it gets its first byte after a minute. With 200 s, and fast uplinks served first, it is 2.29. |
+| Breaks were not reported, and a failover took 34 s. | The checker took a restarted downloader's stored progress for a live circuit. The slow user had lost both entries. |
+
+## What did not improve
+
+The slowest 5% of the files with one holder went from 0.62 to 0.54 Mbit/s. Weak sources now serve the download with the least
+remaining first, which lowered that figure by a third in the simulator and raised their median by 12%. It is the first thing to
+measure again for networks without mirrors.
+
+On 100 real nodes at peak, a series of 300 episodes and 196 MB on nine holders took 125 s from a script and 143 s in the page. In two
+other networks, about 270 episodes arrived within 80 s and the rest had not all arrived after 200 s. The rest matched the share of one
+holder with an uplink of 1.5 Mbit/s. We did not confirm that cause.
