@@ -50,6 +50,10 @@ Every finite memory has an edge, and a friend finds the entry's by repeating its
 rate of success and leaves the attack. The edge disappears only if a client remembers the queries that it has answered until
 their work expires, about 90 minutes. That contradicts forgetting a search within 60 s, so it was not done.
 
+Not tried: an answer has a spare code, which could say that the friend saw the query more than a few seconds ago. An entry would
+withhold a query that all its other friends answer that way. That should narrow the edge, and cover a restart, without the
+recall that waiting for a request costs.
+
 ## Other findings
 
 | Finding | Before | Change |
