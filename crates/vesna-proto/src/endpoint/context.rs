@@ -27,6 +27,20 @@ pub(crate) struct Resources<S> {
 }
 
 impl<S: Storage> Resources<S> {
+    pub(super) fn new(router: Router, storage: S, tuning: Tuning, rng: StdRng) -> Self {
+        Self {
+            work: WorkBudget::new(&tuning),
+            tuning,
+            router,
+            scheduler: Scheduler::new(),
+            entries: Entries::default(),
+            storage,
+            rng,
+            outbox: DelayQueue::new(),
+            events: VecDeque::new(),
+        }
+    }
+
     pub(crate) fn borrow_context(&mut self, now: Time) -> Context<'_> {
         let Self { tuning, router, scheduler, entries, storage, rng, work, outbox, events } = self;
         let network = entries.get_network_load();

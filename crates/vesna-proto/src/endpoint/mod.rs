@@ -3,23 +3,19 @@
 //! It talks to its entries alone, and knows nothing of its own node's relay. So nothing that
 //! another friend sends changes whether, when or how it answers.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
 
 use self::context::Resources;
 pub(crate) use self::context::{Context, Path, Payload, Transit};
-use self::entries::Entries;
 pub use self::entries::FriendInfo;
 use self::mirror::Agent;
 use self::search::{Responder, Searcher};
 use self::transfer::{Downloads, Uploads};
-pub(crate) use crate::delay_queue::DelayQueue;
 use crate::route::{NextHop, Origin, Purpose, Router};
-use crate::scheduler::Scheduler;
 use crate::wire::{Cell, Channel, DecodeError, Kind, RouteError, Routed, SearchMessage};
-use crate::work::WorkBudget;
 use crate::{Lane, LinkId, Stats, Storage, Time, Tuning};
 
 mod context;
@@ -44,17 +40,7 @@ pub(crate) struct Endpoint<S> {
 impl<S: Storage> Endpoint<S> {
     pub(crate) fn new(router: Router, storage: S, tuning: Tuning, rng: StdRng) -> Self {
         Self {
-            resources: Resources {
-                work: WorkBudget::new(&tuning),
-                tuning,
-                router,
-                scheduler: Scheduler::new(),
-                entries: Entries::default(),
-                storage,
-                rng,
-                outbox: DelayQueue::new(),
-                events: VecDeque::new(),
-            },
+            resources: Resources::new(router, storage, tuning, rng),
             searcher: Searcher::default(),
             downloads: Downloads::new(),
             mirror: Agent::new(),

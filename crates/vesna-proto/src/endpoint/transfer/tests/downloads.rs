@@ -20,7 +20,7 @@ fn list_errors(testbed: &Testbed) -> Vec<DownloadError> {
         Event::DownloadUnavailable { error, .. } => Some(error),
         _ => None,
     };
-    testbed.downloader.events.iter().filter_map(get_error).collect()
+    testbed.downloader.resources.events.iter().filter_map(get_error).collect()
 }
 
 fn list_breaks<'a>(events: impl IntoIterator<Item = &'a Event>) -> Vec<BreakReason> {
@@ -111,10 +111,10 @@ fn own_link_that_goes_down_breaks_the_circuit_and_starts_a_locator_at_once() {
     start_slow_download(&mut testbed);
     testbed.locators.clear();
     let other_link = crate::LinkId::from_bytes([2; 6]);
-    testbed.downloader.scheduler.add_link(other_link, 0);
-    testbed.downloader.scheduler.remove_link(LINK);
+    testbed.downloader.resources.scheduler.add_link(other_link, 0);
+    testbed.downloader.resources.scheduler.remove_link(LINK);
     testbed.run_for(0.3);
-    assert_eq!(list_breaks(&testbed.downloader.events), [BreakReason::LinkDown]);
+    assert_eq!(list_breaks(&testbed.downloader.resources.events), [BreakReason::LinkDown]);
     assert_eq!(testbed.locators.len(), 1);
 }
 
@@ -144,8 +144,8 @@ fn end_that_missed_the_error_learns_the_reason_from_the_other() {
         testbed.run_for(1.5);
         testbed.is_delivered = |_| true;
         testbed.run_for(15.0);
-        assert_eq!(list_breaks(&testbed.downloader.events), [BreakReason::Congested]);
-        assert_eq!(list_breaks(&testbed.holder.events), [BreakReason::Congested]);
+        assert_eq!(list_breaks(&testbed.downloader.resources.events), [BreakReason::Congested]);
+        assert_eq!(list_breaks(&testbed.holder.resources.events), [BreakReason::Congested]);
     }
 }
 
@@ -188,12 +188,12 @@ fn hundreds_of_forged_hits_with_the_top_mark_do_not_block_a_download() {
 fn source_that_delivered_nothing_cannot_report_a_resumed_download_as_corrupt() {
     let mut testbed = Testbed::new(8);
     let file = testbed.share_file(1, 100_000);
-    testbed.holder.storage.files.get_mut(&file.hash).unwrap().1.fill(0xff);
+    testbed.holder.resources.storage.files.get_mut(&file.hash).unwrap().1.fill(0xff);
     let resume = Resume { size: file.size, verified: ChunkSet::new(count_chunks(file.size)) };
     testbed.downloads.start(&mut testbed.downloader.borrow_context(), file.hash, Some(resume));
     add_source(&mut testbed, &file, 1e6);
     testbed.run_for(60.0);
-    assert_eq!(list_breaks(&testbed.downloader.events), [BreakReason::CorruptData]);
+    assert_eq!(list_breaks(&testbed.downloader.resources.events), [BreakReason::CorruptData]);
     assert_eq!(list_errors(&testbed), [DownloadError::NotFound]);
 }
 

@@ -1,40 +1,28 @@
 //! The two ends of circuits, joined by one link without queues.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
-use crate::endpoint::entries::Entries;
 use crate::endpoint::transfer::{AccessToken, Downloads, DropReason, Source, Uploads};
-use crate::endpoint::{Context, DelayQueue, Path, Transit};
+use crate::endpoint::{Context, Path, Resources, Transit};
 use crate::route::{Domain, NextHop, Purpose, Router, VirtualHops};
-use crate::scheduler::Scheduler;
 use crate::testing::MemoryStorage;
 use crate::tree::Tree;
 use crate::wire::{Cell, Marks};
-use crate::work::WorkBudget;
 use crate::{ContentHash, Event, FileInfo, KeyRing, LinkId, Tags, Time, Tuning};
 
 pub(super) const LINK: LinkId = LinkId::from_bytes([1; LinkId::LEN]);
 
 const STEP: Duration = Duration::from_millis(50);
 
-/// What a [`Context`] borrows.
+/// An endpoint's resources, with its clock.
 pub(super) struct Node {
     pub(super) now: Time,
     /// That of the whole network.
     pub(super) locator_rate: f64,
-    pub(super) tuning: Tuning,
-    pub(super) router: Router,
-    pub(super) scheduler: Scheduler,
-    pub(super) storage: MemoryStorage,
-    pub(super) rng: StdRng,
-    pub(super) events: VecDeque<Event>,
-    outbox: DelayQueue<Transit>,
-    entries: Entries,
-    work: WorkBudget,
+    pub(super) resources: Resources<MemoryStorage>,
 }
 
 impl Node {
@@ -42,65 +30,27 @@ impl Node {
         let (mut rng, tuning) = (StdRng::seed_from_u64(seed), Tuning::default());
         let mut router = Router::new(KeyRing::generate(&mut rng), Domain::Endpoint, &tuning);
         router.add_link(LINK);
-        let mut scheduler = Scheduler::new();
-        scheduler.add_link(LINK, seed.into());
-        scheduler.set_uplink_rate(2.5e6, tuning.hit_share);
-        let (storage, events, outbox) = (Default::default(), VecDeque::new(), DelayQueue::new());
-        let (entries, work) = (Entries::default(), WorkBudget::new(&tuning));
-        Self {
-            now: Time::ZERO,
-            locator_rate: 0.0,
-            tuning,
-            router,
-            scheduler,
-            storage,
-            rng,
-            events,
-            outbox,
-            entries,
-            work,
-        }
+        let mut resources = Resources::new(router, MemoryStorage::default(), tuning, rng);
+        resources.scheduler.add_link(LINK, seed.into());
+        resources.scheduler.set_uplink_rate(2.5e6, resources.tuning.hit_share);
+        Self { now: Time::ZERO, locator_rate: 0.0, resources }
     }
 
     pub(super) fn borrow_context(&mut self) -> Context<'_> {
-        let Self {
-            now,
-            tuning,
-            router,
-            scheduler,
-            storage,
-            rng,
-            outbox,
-            events,
-            entries,
-            work,
-            ..
-        } = self;
-        let (now, mut network) = (*now, entries.get_network_load());
-        network.locator_rate = self.locator_rate;
-        Context {
-            now,
-            network,
-            tuning,
-            router,
-            scheduler,
-            entries,
-            storage,
-            rng,
-            work,
-            outbox,
-            events,
-        }
+        let mut context = self.resources.borrow_context(self.now);
+        context.network.locator_rate = self.locator_rate;
+        context
     }
 
     fn poll_cell(&mut self) -> Option<Cell> {
-        let Transit { arrival, next, mut cell } = self.outbox.pop_due(self.now)?;
-        self.router.push(&mut cell.reverse, arrival, next, Purpose::Circuit);
+        let Transit { arrival, next, mut cell } = self.resources.outbox.pop_due(self.now)?;
+        self.resources.router.push(&mut cell.reverse, arrival, next, Purpose::Circuit);
         Some(cell)
     }
 
     fn pop_route(&mut self, cell: &mut Cell) -> NextHop {
-        self.router.pop(self.now, &mut cell.forward, LINK, Purpose::Circuit, &mut self.rng)
+        let Resources { router, rng, .. } = &mut self.resources;
+        router.pop(self.now, &mut cell.forward, LINK, Purpose::Circuit, rng)
     }
 }
 
@@ -143,7 +93,7 @@ impl Testbed {
         let content: Vec<u8> = id.to_be_bytes().into_iter().cycle().take(size).collect();
         let tree = Tree::build(&content);
         let (hash, size) = (tree.hash(), tree.size());
-        self.holder.storage.files.insert(hash, (tree, content));
+        self.holder.resources.storage.files.insert(hash, (tree, content));
         FileInfo {
             hash,
             name: id.to_string(),
@@ -156,7 +106,7 @@ impl Testbed {
     /// Returns the access token and the path of a new hit of the holder.
     pub(super) fn issue_hit(&mut self, hash: &ContentHash) -> (AccessToken, Path) {
         let token = AccessToken::issue(&mut self.holder.borrow_context(), hash);
-        let Node { now, router, rng, .. } = &mut self.holder;
+        let Node { now, resources: Resources { router, rng, .. }, .. } = &mut self.holder;
         let hops = VirtualHops::default();
         let (mut route, arrival) =
             router.start_route(*now, token.ticket(), &hops, Purpose::Circuit, rng);
@@ -177,7 +127,7 @@ impl Testbed {
     }
 
     pub(super) fn is_verified(&self, hash: ContentHash) -> bool {
-        self.downloader.events.contains(&Event::DownloadVerified { hash })
+        self.downloader.resources.events.contains(&Event::DownloadVerified { hash })
     }
 
     pub(super) fn run_for(&mut self, seconds: f64) {

@@ -20,7 +20,7 @@ fn send_open(
     label: Option<Label>,
     frame: &Frame<'_>,
 ) -> Label {
-    let nonce = testbed.downloader.rng.random();
+    let nonce = testbed.downloader.resources.rng.random();
     let label = label.unwrap_or(CircuitId::derive(&token.ticket, &nonce).label);
     let mut body = Body::with_capacity(128);
     body.as_output().extend(token.ticket.iter().chain(&nonce));
