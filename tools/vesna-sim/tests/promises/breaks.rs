@@ -13,16 +13,22 @@ const FILE_SIZE: u64 = 6_000_000;
 /// Longer than the time within which a break must be reported.
 const FAULT_DURATION_S: f64 = 25.0;
 
+/// Returns a chain whose node 0 has part of a download, and the source's ID.
+fn start_download_over_chain(rng: &mut StdRng) -> (Network, NodeId) {
+    let source = rng.random_range(2..=7);
+    let mut scenario = build_chain(rng, source, FILE_SIZE);
+    limit_uplinks(&mut scenario, 1500.0);
+    let mut network = start_network(rng, &scenario);
+    start_fetch(&mut network, 0);
+    wait_for_progress(&mut network, 0, rng.random_range(1..FILE_SIZE / 3));
+    (network, source)
+}
+
 /// Breaks a download over a chain with `inject_fault`, which gets the source's ID and returns the
 /// node that it stops, if any.
 fn check_break(inject_fault: impl Fn(&mut StdRng, &mut Network, NodeId) -> Option<NodeId> + Sync) {
     check_seeds(16, |rng| {
-        let source = rng.random_range(2..=7);
-        let mut scenario = build_chain(rng, source, FILE_SIZE);
-        limit_uplinks(&mut scenario, 1500.0);
-        let mut network = start_network(rng, &scenario);
-        start_fetch(&mut network, 0);
-        wait_for_progress(&mut network, 0, rng.random_range(1..FILE_SIZE / 3));
+        let (mut network, source) = start_download_over_chain(rng);
 
         let broken_at = network.now();
         let stopped_node = inject_fault(rng, &mut network, source);
@@ -122,12 +128,7 @@ fn relay_that_discards_cells_in_one_direction_is_reported() {
     }
 
     check_seeds(32, |rng| {
-        let source = rng.random_range(2..=7);
-        let mut scenario = build_chain(rng, source, FILE_SIZE);
-        limit_uplinks(&mut scenario, 1500.0);
-        let mut network = start_network(rng, &scenario);
-        start_fetch(&mut network, 0);
-        wait_for_progress(&mut network, 0, rng.random_range(1..FILE_SIZE / 3));
+        let (mut network, source) = start_download_over_chain(rng);
         let relay = rng.random_range(1..source);
         let victim = if rng.random() { relay - 1 } else { relay + 1 };
         network.node_mut(relay).set_interceptor(BlackHole(victim));
