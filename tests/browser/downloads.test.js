@@ -32,6 +32,7 @@ let downloader, source, page;
 before(async () => {
   [downloader, source] = await createLine(2);
   await source.shareFiles(FILES);
+  await downloader.sendRequest("PATCH", "settings", { share_downloads: true });
   page = await openPage(downloader);
   await openView(page, "downloads");
 });

@@ -120,7 +120,7 @@ test("settings accept a decimal comma, refuse text, and are saved", async () => 
   await clickButton(page, "Сохранить");
   await page.getByText("Укажите лимит числом").waitFor();
   await page.getByLabel("Лимит отдачи").fill(" 2,007 ");
-  await page.getByLabel("Делиться скачанным").uncheck();
+  await page.getByLabel("Делиться скачанным").check();
   await clickButton(page, "Обзор");
   await clickButton(page, "На уровень выше");
   await page.getByRole("button", { name: "downloads" }).waitFor();
@@ -131,7 +131,7 @@ test("settings accept a decimal comma, refuse text, and are saved", async () => 
   await page.getByText("Настройки сохранены").waitFor();
   const config = await readFile(join(invitee.dataDirectory, "config.toml"), "utf8");
   assert.match(config, /^upload_limit_kbit = 2007$/m);
-  assert.match(config, /^share_downloads = false$/m);
+  assert.match(config, /^share_downloads = true$/m);
   const { download_directory } = await invitee.sendRequest("GET", "settings");
   assert.equal(download_directory, invitee.homeDirectory);
 

@@ -20,14 +20,20 @@ test("the mirror needs a quota and consent, and turning it off needs confirmatio
   await page.getByText("must be a number of gigabytes").waitFor();
   await checkLayout(page, "mirror-consent");
   await page.getByLabel("Disk space, GB").fill("0,5 GB");
+  assert.ok(!(await page.getByLabel("Also pass on my own downloads").isChecked()));
+  await page.getByLabel("Also pass on my own downloads").check();
   await clickButton(page, "I agree");
   await page.getByRole("dialog").waitFor({ state: "detached" });
 
   await openView(page, "settings");
   await page.getByText(/0 copies in .* of 500\sMB/).waitFor();
   await checkLayout(page, "mirror-settings");
+  const findShareCheckbox = (checked) =>
+    page.getByRole("checkbox", { name: "Share what I download", checked });
+  await findShareCheckbox(true).waitFor();
   await clickButton(page, "Turn off");
   assert.match(await page.getByRole("dialog").innerText(), /Your own files stay/);
   await clickButton(page.getByRole("dialog"), "Turn off");
   await page.getByText("The mirror is off.").waitFor();
+  await findShareCheckbox(false).waitFor();
 });

@@ -28,7 +28,11 @@ pub struct Config {
     /// Whether the node passes on the searches and downloads of others. If not, it cannot be a
     /// friend's entry. Turn it off on a metered line. See `journal/metered-lines.md`.
     pub relay: bool,
-    /// Whether completed downloads are shared again.
+    /// Whether a completed download is offered by hash for 20 to 60 minutes.
+    ///
+    /// It spreads a crowd on a recording that no catalog lists. It is off by default because any
+    /// friend can confirm what a node serves. Turn it on for a mirror, which takes that risk anyway.
+    /// See `journal/deposits.md`.
     pub share_downloads: bool,
     /// The disk space for copies of other users' files. Zero, the default, is no mirror.
     #[serde(rename = "mirror_quota_gb", with = "crate::gigabytes")]
@@ -61,7 +65,7 @@ impl Config {
             download_limit_kbit: None,
             monthly_quota_bytes: 0,
             relay: true,
-            share_downloads: true,
+            share_downloads: false,
             mirror_quota_bytes: 0,
             port_mapping: false,
             proxy: String::new(),

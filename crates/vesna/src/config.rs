@@ -18,7 +18,7 @@ use crate::paths::{expand_home, stage_file};
 
 pub(crate) const FILE_NAME: &str = "config.toml";
 pub(crate) const DEFAULT_DOWNLOAD_DIRECTORY: &str = vesna_store::DOWNLOAD_DIRECTORY;
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const TEMPLATE: &str = include_str!("config.toml");
 
 /// The values in the file. TOML has no null, so a limit of 0 is no limit.
@@ -99,6 +99,10 @@ pub(crate) fn load(data_directory: &Path) -> Result<Config> {
 pub(crate) fn load_existing(data_directory: &Path) -> Result<Config> {
     let path = get_path(data_directory);
     ensure!(path.exists(), "{path:?} is missing; restore it, or create it empty for the defaults");
+    // Until the file is rewritten, which a full disk prevents, every read migrates it again.
+    if let Some(text) = fs::read_to_string(&path).ok().and_then(|text| migrate_text(&text)) {
+        write_text(data_directory, &text).ok();
+    }
     load(data_directory)
 }
 
@@ -165,8 +169,20 @@ fn parse(text: &str) -> Result<ConfigFile> {
 fn read_text(path: &Path) -> Result<Option<String>> {
     match fs::read_to_string(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        result => result.map(Some).with_context(|| format!("cannot read {}", path.display())),
+        Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
+        Ok(text) => Ok(migrate_text(&text).or(Some(text))),
     }
+}
+
+/// Converts `text` if it is of version 1, in which `share_downloads = true` was the default and so
+/// shows no consent.
+fn migrate_text(text: &str) -> Option<String> {
+    let mut document: DocumentMut = text.parse().ok()?;
+    (document.get("version")?.as_integer()? == 1).then(|| {
+        replace_value(&mut document["version"], toml_edit::value(2));
+        replace_value(&mut document["share_downloads"], toml_edit::value(false));
+        document.to_string()
+    })
 }
 
 fn write_text(data_directory: &Path, text: &str) -> io::Result<()> {
@@ -220,6 +236,18 @@ mod tests {
     }
 
     #[test]
+    fn upgrade_turns_share_downloads_off_once() {
+        let directory = create_directory("version = 1\nshare_downloads = true # mine\n");
+        let path = get_path(directory.path());
+        assert!(!load_existing(directory.path()).unwrap().share_downloads);
+        let migrated = fs::read_to_string(&path).unwrap();
+        assert_eq!(migrated, "version = 2\nshare_downloads = false # mine\n");
+
+        fs::write(&path, migrated.replace("false", "true")).unwrap();
+        assert!(load_existing(directory.path()).unwrap().share_downloads);
+    }
+
+    #[test]
     fn reads_a_file_saved_on_windows() {
         let directory = create_directory("\u{feff}upload_limit_kbit = 800\r\n");
         assert_eq!(load(directory.path()).unwrap().upload_limit_kbit, Some(800));
@@ -231,7 +259,7 @@ mod tests {
             ("\nupload_limit = 5", "line 2 (upload_limit = 5): unknown field `upload_limit`"),
             ("upload_limit_kbit = -1", "line 1 (upload_limit_kbit = -1): invalid value"),
             ("mirror_quota_gb = -0.5", "line 1 (mirror_quota_gb = -0.5): expected a number"),
-            ("version = 2", "version is 2"),
+            ("version = 3", "version is 3"),
         ] {
             let error = load(create_directory(text).path()).unwrap_err();
             assert!(format!("{error:#}").contains(expected), "{error:#}");

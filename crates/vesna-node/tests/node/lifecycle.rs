@@ -31,7 +31,7 @@ fn invalid_settings_change_nothing() {
     for config in [
         Config {
             advertised_addresses: vec!["a b".into()],
-            share_downloads: false,
+            share_downloads: true,
             ..before.clone()
         },
         Config { download_directory: "relative".into(), ..before.clone() },

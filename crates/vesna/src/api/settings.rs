@@ -41,7 +41,10 @@ fn merge_changes(old: &Config, changes: Map<String, Value>) -> Result<Config, Ap
         config = serde_json::from_value(fields)
             .map_err(|error| ApiError::invalid_input(format!("{name}: {error}")))?;
     }
+    // The consent to share downloads was given for the mirror.
+    let is_mirror_ending = old.mirror_quota_bytes > 0 && config.mirror_quota_bytes == 0;
     Ok(Config {
+        share_downloads: config.share_downloads && !is_mirror_ending,
         download_directory: resolve_path("download_directory", &config.download_directory)?,
         upload_limit_kbit: config.upload_limit_kbit.and_then(convert_limit),
         download_limit_kbit: config.download_limit_kbit.and_then(convert_limit),

@@ -74,6 +74,9 @@ pub(super) fn init_node(
         None if may_ask => mirror::prompt_quota()?,
         None => old.mirror_quota_bytes,
     };
+    if may_ask && mirror_quota_bytes.is_none() && new.mirror_quota_bytes > 0 {
+        new.share_downloads = mirror::prompt_share_downloads()?;
+    }
     vesna_node::init(data_directory, passphrase.as_deref().map(String::as_str))?;
     config::save_changes(data_directory, &old, &new)?;
     let protection = if passphrase.is_some() { "an encrypted" } else { "an unencrypted" };

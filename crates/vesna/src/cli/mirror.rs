@@ -1,5 +1,7 @@
 //! `mirror`, and the question about it that `init` asks.
 
+use std::io::{self, IsTerminal};
+
 use anyhow::Result;
 use clap::Subcommand;
 use serde::Serialize;
@@ -7,7 +9,8 @@ use serde::de::IgnoredAny;
 use ureq::http::Method;
 use vesna_node::{MirrorStatus, gigabytes};
 
-use super::output::{Format, format_count, format_size, print_notice, prompt_line};
+use super::output::{Format, confirm_action, format_count, format_size, print_notice, prompt_line};
+use super::passphrase::can_prompt;
 use crate::api::Client;
 
 /// How often `init` asks before it leaves the mirror off.
@@ -19,6 +22,10 @@ const RISK_NOTICE: [&str; 3] = [
     "They are encrypted, but without a passphrase whoever seizes this computer also has the key. `vesna wipe` destroys them.",
 ];
 
+const SHARE_DOWNLOADS_NOTICE: &str = "A mirror can also pass on your own downloads for up to an hour, \
+    which makes popular recordings faster. A friend with modified software can then confirm what \
+    you downloaded.";
+
 #[derive(Subcommand)]
 pub(super) enum MirrorCommand {
     /// Show how much the mirror stores
@@ -28,6 +35,9 @@ pub(super) enum MirrorCommand {
         /// The most disk space, in gigabytes; 0 turns the mirror off and deletes its copies
         #[arg(value_name = "GB", value_parser = parse_quota, allow_negative_numbers = true)]
         quota_bytes: u64,
+        /// Also let others fetch your downloads from you for up to an hour
+        #[arg(long)]
+        share_downloads: bool,
     },
 }
 
@@ -35,19 +45,20 @@ pub(super) enum MirrorCommand {
 struct QuotaChange {
     #[serde(with = "gigabytes")]
     mirror_quota_gb: u64,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    share_downloads: bool,
 }
 
 pub(super) fn run_command(client: &Client, command: MirrorCommand, format: Format) -> Result<()> {
     let mut status: MirrorStatus = client.get("mirror")?;
-    if let MirrorCommand::Quota { quota_bytes } = command {
-        client.call::<IgnoredAny>(
-            Method::PATCH,
-            "settings",
-            &QuotaChange { mirror_quota_gb: quota_bytes },
-        )?;
+    if let MirrorCommand::Quota { quota_bytes, mut share_downloads } = command {
         if status.quota_bytes == 0 && quota_bytes > 0 {
             RISK_NOTICE.into_iter().for_each(print_notice);
+            let may_ask = can_prompt() && io::stdout().is_terminal();
+            share_downloads = share_downloads || (may_ask && prompt_share_downloads()?);
         }
+        let change = QuotaChange { mirror_quota_gb: quota_bytes, share_downloads };
+        client.call::<IgnoredAny>(Method::PATCH, "settings", &change)?;
         status = client.get("mirror")?;
     }
     format.print_result(&status, describe_status(&status))
@@ -84,6 +95,12 @@ pub(super) fn prompt_quota() -> Result<u64> {
     }
     print_notice("The mirror stays off.");
     Ok(0)
+}
+
+/// Asks a new mirror's second question. No answer is no.
+pub(super) fn prompt_share_downloads() -> io::Result<bool> {
+    print_notice(SHARE_DOWNLOADS_NOTICE);
+    confirm_action("Share your downloads?")
 }
 
 /// Parses gigabytes as people type them, and returns bytes.

@@ -28,9 +28,24 @@ fn connect_client(node: &TestNode) -> Client {
     Client::connect(&node.resolve_path("data")).unwrap()
 }
 
+fn share_downloads(node: &TestNode) {
+    let change = json!({ "share_downloads": true });
+    connect_client(node).call::<Value>(ureq::http::Method::PATCH, "settings", &change).unwrap();
+}
+
+#[test]
+fn listener_serves_no_download() {
+    let [third, listener, source] = &start_line();
+    let hash = source.share_file("Интервью.mp3", &generate_content(300_000));
+    assert!(listener.query_json(&["get", &hash])[0]["offered_until_unix_s"].is_null());
+    source.expect_success(&["share", "remove", "radio"]);
+    assert!(!third.build_command(&["get", &hash]).output().unwrap().status.success());
+}
+
 #[test]
 fn completed_download_is_offered_by_hash_for_a_while_and_the_user_is_told() {
     let [third, downloader, source] = &start_line();
+    share_downloads(downloader);
     let hash = source.share_file("Интервью.mp3", &generate_content(300_000));
     let output = downloader.build_command(&["get", &hash]).output().unwrap();
     let notice = String::from_utf8(output.stderr).unwrap();
@@ -54,6 +69,7 @@ fn completed_download_is_offered_by_hash_for_a_while_and_the_user_is_told() {
 #[test]
 fn recording_without_a_name_gets_the_extension_of_its_format() {
     let [third, downloader, source] = &start_line();
+    share_downloads(downloader);
     let hash = source.share_file("a.flac", &[b"fLaC", &generate_content(1000)[..]].concat());
     downloader.expect_success(&["get", &hash]);
     source.expect_success(&["share", "remove", "radio"]);
@@ -132,6 +148,7 @@ fn new_download_completes_behind_300_that_have_no_holder() {
 #[test]
 fn crash_after_the_final_rename_leaves_a_completed_download() {
     let mut node = TestNode::start();
+    share_downloads(&node);
     let content = generate_content(3_000_000);
     let item = json!({ "hash": blake3::hash(&content).to_string(), "name": "a.mp3" });
     let _: Value = connect_client(&node).post("downloads", &item).unwrap();

@@ -25,6 +25,8 @@ import {
  * @property {boolean} is_loading
  */
 
+export const MIRROR_CHANGE_EVENT = "mirrorchange";
+
 const GIGABYTE = 1e9;
 const LOADING_INTERVAL_MS = 1000;
 /** The first-run steps poll too, for as long as the page is open. */
@@ -71,6 +73,7 @@ export function openMirrorDialog() {
     required: true,
     value: quotaGigabytes ? quotaGigabytes.toLocaleString(LANGUAGE, format) : "",
   });
+  const shareDownloads = createInput({ type: "checkbox" });
   const dialog = new Dialog(translate("mirror.title"));
   dialog.show(
     createForm({
@@ -78,10 +81,12 @@ export function openMirrorDialog() {
         createElement("p", {}, translate("mirror.purpose")),
         createNotice(translate("mirror.risk")),
         createField("mirror.quota", quota, { hint: "mirror.quotaHint" }),
+        quotaGigabytes === 0 &&
+          createField("mirror.shareDownloads", shareDownloads, { hint: "settings.shareHint" }),
       ],
       submitLabel: "mirror.agree",
       async onSubmit() {
-        await setQuota(parseQuota(quota.value));
+        await setQuota(parseQuota(quota.value), shareDownloads.checked || undefined);
         dialog.close();
       },
     }),
@@ -97,9 +102,14 @@ function confirmTurnOff() {
   });
 }
 
-/** @param {number} gigabytes */
-async function setQuota(gigabytes) {
-  await sendRequest("PATCH", "/api/settings", { mirror_quota_gb: gigabytes });
+/**
+ * @param {number} gigabytes
+ * @param {true} [shareDownloads]
+ */
+async function setQuota(gigabytes, shareDownloads) {
+  const changes = { mirror_quota_gb: gigabytes, share_downloads: shareDownloads };
+  await sendRequest("PATCH", "/api/settings", changes);
+  document.dispatchEvent(new Event(MIRROR_CHANGE_EVENT));
   mirror.refresh();
 }
 

@@ -17,7 +17,7 @@ import {
 } from "../lib/widgets.js";
 import { DirectoryPicker } from "./directory-picker.js";
 import { createLanguageSelect } from "./gate.js";
-import { MirrorCard } from "./mirror.js";
+import { MIRROR_CHANGE_EVENT, MirrorCard } from "./mirror.js";
 import { SecretsCard } from "./secrets.js";
 import { StartupCard } from "./startup.js";
 import { createTrafficGraph } from "./traffic.js";
@@ -67,10 +67,14 @@ export class SettingsView {
       const state = quota_state === "available" ? "" : translate(`quota.${quota_state}`);
       setText(this.#monthTotal, `${total} ${state}`);
     }, signal);
-    sendRequest("GET", "/api/settings").then(
-      (settings) => setChildren(this.#form, createSettingsForm(settings, this.#reachability)),
-      (error) => setChildren(this.#form, ...describeError(error)),
-    );
+    const loadForm = () =>
+      sendRequest("GET", "/api/settings").then(
+        (settings) => setChildren(this.#form, createSettingsForm(settings, this.#reachability)),
+        (error) => setChildren(this.#form, ...describeError(error)),
+      );
+    void loadForm();
+    // Turning the mirror on or off can change `share_downloads`.
+    document.addEventListener(MIRROR_CHANGE_EVENT, loadForm, { signal });
     status.subscribe(({ version, listen, addresses, port_mapping, sent_bytes, received_bytes }) => {
       const totals = { sent: formatSize(sent_bytes), received: formatSize(received_bytes) };
       setText(this.#totals, translate("traffic.totals", totals));

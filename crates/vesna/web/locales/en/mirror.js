@@ -7,6 +7,7 @@ export const MIRROR = {
   "mirror.quota": "Disk space, GB",
   "mirror.quotaHint":
     "100 GB is a good size. Copies are made outside peak hours, and give way when your disk fills up.",
+  "mirror.shareDownloads": "Also pass on my own downloads",
   "mirror.agree": "I agree",
   "mirror.setUp": "Set up a mirror",
   "mirror.change": "Change the space",

@@ -4,7 +4,7 @@ export const SETTINGS = {
   "settings.choose": "Choose this folder",
   "settings.share": "Share what I download",
   "settings.shareHint":
-    "For 20 to 60 minutes after a download, people who have its link can get it from you. Searches do not find it.",
+    "For 20 to 60 minutes after a download, people who have its link can get it from you. A friend with a modified program can then confirm that you downloaded it.",
   "settings.uploadLimit": "Upload limit, Mbit/s",
   "settings.downloadLimit": "Download limit, Mbit/s",
   "settings.noLimit": "No limit",

@@ -7,6 +7,7 @@ export const MIRROR = {
   "mirror.quota": "Место на диске, ГБ",
   "mirror.quotaHint":
     "Хороший размер — 100 ГБ. Копии создаются вне часов пик и уступают место, когда диск заполняется.",
+  "mirror.shareDownloads": "Раздавать и мои собственные загрузки",
   "mirror.agree": "Соглашаюсь",
   "mirror.setUp": "Настроить зеркало",
   "mirror.change": "Изменить объём",
