@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::demand::Demand;
-use super::eviction::{is_displaceable, select_victims};
+use super::eviction::select_victims;
 use super::pace::Pace;
 use super::placement::{Candidate, Need, assess_deficit};
 use super::survey::{Purpose, Survey};
@@ -42,9 +42,6 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(120);
 
 /// The longest time for which copies exceed a lowered quota, or fill a disk that the user needs.
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(4);
-
-/// About this many copies are compared for one eviction.
-const EVICTION_SAMPLE_LEN: u64 = 256;
 
 /// A mirror is idle after this many surveys in a row without work, or fewer that cover everything.
 const IDLE_SURVEY_COUNT: f64 = 8.0;
@@ -360,8 +357,7 @@ impl<S> Policy<S> {
                 && self.running.len() < MAX_RUNNING_COUNT
                 && (!is_long || long_slot_count > 0);
             let Candidate { position, need, file, sources } = candidate;
-            let missing_bytes = self.get_missing_space(environment, file.size, need);
-            if missing_bytes > 0 && !(can_start && make_room(environment, missing_bytes, need)) {
+            if self.get_missing_space(environment, file.size, need) > 0 {
                 continue;
             }
             has_work |= need.is_deficit();
@@ -383,7 +379,7 @@ impl<S> Policy<S> {
         has_work
     }
 
-    /// Returns the bytes that evictions must free before a copy of `size` bytes may start.
+    /// Returns the bytes that are missing for a copy of `size` bytes.
     fn get_missing_space(&self, environment: &mut Environment<'_>, size: u64, need: Need) -> u64 {
         let space = environment.storage.mirror().get_space().unwrap_or_default();
         let running_bytes: u64 =
@@ -399,17 +395,6 @@ impl<S> Policy<S> {
         let running_count = self.running.values().filter(|copy| copy.is_long).count();
         limit.clamp(MIN_LONG_COPY_LIMIT, MAX_LONG_COPY_LIMIT).saturating_sub(running_count)
     }
-}
-
-/// Evicts copies whose lease has ended for a file with `need`. Returns whether they sufficed.
-fn make_room(environment: &mut Environment<'_>, required_bytes: u64, need: Need) -> bool {
-    let mirror = environment.storage.mirror();
-    let copy_count = mirror.get_space().unwrap_or_default().copy_count;
-    let depth = (copy_count / EVICTION_SAMPLE_LEN).checked_ilog2().unwrap_or(0);
-    let mut copies =
-        mirror.list_copies(Region::new(Position(environment.rng.random()), depth as u8));
-    copies.retain(|copy| is_displaceable(copy, environment.counts, need));
-    evict_copies(environment, copies, required_bytes)
 }
 
 /// Frees `required_bytes` by evicting some of `copies`, or evicts nothing and returns false.

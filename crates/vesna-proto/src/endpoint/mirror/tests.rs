@@ -6,7 +6,6 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
-use super::eviction::{FULL_LEASE, SURPLUS_LEASE};
 use super::pace::AUDIT_INTERVAL;
 use super::*;
 use crate::rate::MBIT;
@@ -324,21 +323,15 @@ fn last_space_goes_to_files_without_a_fast_copy() {
 }
 
 #[test]
-fn leases_end_for_surplus_copies_first_and_for_last_copies_last() {
+fn no_count_and_no_claimed_file_displaces_a_copy() {
     let mut network = Network::new();
     let files = network.fill_mirror(&[&[], &[Slow, Fast, Fast], &[Fast; 9]]);
     network.run_for(MINUTE);
     (0..2).for_each(|number| _ = network.add_file(number, SMALL_SIZE, &[Slow]));
-    for (clock, expected) in [
-        (SURPLUS_LEASE / 2, [true, true, true]),
-        (SURPLUS_LEASE, [true, true, false]),
-        (FULL_LEASE, [true, false, false]),
-    ] {
-        network.storage.mirror.clock = clock;
-        network.run_for(MINUTE);
-        assert_eq!(files.iter().map(|file| network.has_copy(file)).collect::<Vec<_>>(), expected);
-    }
-    assert_eq!(network.copies.len(), 2);
+    network.storage.mirror.clock = 365 * 24 * 60 * MINUTE;
+    network.run_for(MINUTE);
+    assert!(files.iter().all(|file| network.has_copy(file)));
+    assert!(network.copies.is_empty());
 }
 
 #[test]
