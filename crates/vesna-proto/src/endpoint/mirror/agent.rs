@@ -9,7 +9,7 @@ use super::{
     Action, Answer, CopyCounts, Environment, Limits, Policy, Region, Report, Space, SurveyId,
     Traffic, responder,
 };
-use crate::endpoint::transfer::Source;
+use crate::endpoint::transfer::{Downloads, Owner, Source};
 use crate::endpoint::{Context, Path};
 use crate::rate::TokenBucket;
 use crate::route::VirtualHops;
@@ -26,7 +26,7 @@ const MAX_HIT_COUNT: usize = 4096;
 /// An endpoint's part in replication. Every node answers surveys, and a mirror also sends them.
 pub(crate) struct Agent {
     pub(crate) counts: CopyCounts,
-    pub(crate) transfers: Transfers,
+    transfers: Transfers,
     answer_budget: TokenBucket,
     /// `None` while the mirror is off.
     policy: Option<Policy<Source>>,
@@ -125,7 +125,7 @@ impl Agent {
     }
 
     /// Runs the timers that are due.
-    pub(crate) fn handle_timeout(&mut self, context: &mut Context<'_>, is_user_downloading: bool) {
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context<'_>, downloads: &mut Downloads) {
         let now = context.now;
         while self.queries.pop_front_if(|query| now - query.sent_at >= ANSWER_TIMEOUT).is_some() {}
         if now >= self.quota_check_at {
@@ -134,10 +134,10 @@ impl Agent {
             if self.space.is_some() {
                 self.policy.get_or_insert_with(|| Policy::new(now, Limits::default(), context.rng));
             } else if self.policy.take().is_some() {
-                self.transfers.cancel_all(context);
+                self.transfers.cancel_all(context, downloads);
             }
         }
-        self.transfers.handle_timeout(context, self.policy.as_mut());
+        self.transfers.handle_timeout(context, downloads, self.policy.as_mut());
         let Some(policy) = &mut self.policy else { return };
         policy.handle_timeout(&mut Environment {
             now,
@@ -145,11 +145,11 @@ impl Agent {
             counts: &mut self.counts,
             uplink_rate: context.scheduler.get_uplink_rate(),
             is_online: context.entries.get_active().is_some(),
-            is_user_downloading,
+            is_user_downloading: downloads.count_circuits(Owner::User) > 0,
             rng: context.rng,
         });
         while let Some(action) = self.policy.as_mut().and_then(Policy::poll_action) {
-            self.apply_action(context, action);
+            self.apply_action(context, downloads, action);
         }
     }
 
@@ -167,7 +167,12 @@ impl Agent {
         stats.mirror_is_idle = self.policy.as_ref().is_some_and(Policy::is_idle).into();
     }
 
-    fn apply_action(&mut self, context: &mut Context<'_>, action: Action<Source>) {
+    fn apply_action(
+        &mut self,
+        context: &mut Context<'_>,
+        downloads: &mut Downloads,
+        action: Action<Source>,
+    ) {
         match action {
             Action::Survey(survey, region) => {
                 let (key, public_key) = QueryKey::generate(context.rng);
@@ -192,9 +197,11 @@ impl Agent {
                 body.extension = report.encode().into();
                 context.flood(body);
             }
-            Action::Copy { file, sources } => self.transfers.start(context, file.hash, sources),
+            Action::Copy { file, sources } => {
+                self.transfers.start(context, downloads, file.hash, sources)
+            }
             Action::Yield(hash) => {
-                if self.transfers.try_abandon(context, hash)
+                if self.transfers.try_abandon(context, downloads, hash)
                     && let Some(policy) = &mut self.policy
                 {
                     policy.finish_copy((&hash).into());

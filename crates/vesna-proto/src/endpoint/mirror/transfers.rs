@@ -5,10 +5,8 @@ use std::time::Duration;
 
 use super::Policy;
 use crate::endpoint::Context;
-use crate::endpoint::transfer::{Downloads, Source};
-use crate::route::Origin;
-use crate::wire::{Cell, Label, RouteError};
-use crate::{ContentHash, Event, LinkId, Time};
+use crate::endpoint::transfer::{Downloads, Owner, Source};
+use crate::{ContentHash, Time};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -29,10 +27,7 @@ const MIN_RATE: f64 = 4000.0;
 const MAX_ABANDONED_BYTES: u64 = 64_000_000;
 
 pub(crate) struct Transfers {
-    downloads: Downloads,
     running: BTreeMap<ContentHash, Progress>,
-    /// The copies that are complete and not yet committed.
-    verified: Vec<ContentHash>,
     check_at: Time,
     failed_count: u64,
 }
@@ -46,19 +41,14 @@ struct Progress {
 
 impl Transfers {
     pub(super) fn new() -> Self {
-        Self {
-            downloads: Downloads::new_background(),
-            running: BTreeMap::new(),
-            verified: Vec::new(),
-            check_at: Time::ZERO,
-            failed_count: 0,
-        }
+        Self { running: BTreeMap::new(), check_at: Time::ZERO, failed_count: 0 }
     }
 
     /// Starts the copy of `hash`, unless it is running, and adds `sources` to it.
     pub(super) fn start(
         &mut self,
         context: &mut Context<'_>,
+        downloads: &mut Downloads,
         hash: ContentHash,
         sources: Vec<Source>,
     ) {
@@ -66,64 +56,40 @@ impl Transfers {
         let resume_at = now + RESUME_INTERVAL;
         let progress = Progress { started_at: now, verified_bytes: 0, advanced_at: now, resume_at };
         self.running.entry(hash).or_insert(progress);
-        self.downloads.start(context, hash, None);
-        sources.into_iter().for_each(|source| self.downloads.add_source(source));
+        downloads.start(context, (Owner::Mirror, hash), None);
+        sources.into_iter().for_each(|source| downloads.add_source(source));
     }
 
     /// Cancels the copy of `hash` unless it has advanced far, and returns whether it did.
-    pub(super) fn try_abandon(&mut self, context: &mut Context<'_>, hash: ContentHash) -> bool {
+    pub(super) fn try_abandon(
+        &mut self,
+        context: &mut Context<'_>,
+        downloads: &mut Downloads,
+        hash: ContentHash,
+    ) -> bool {
         let is_cheap =
             self.running.get(&hash).is_some_and(|it| it.verified_bytes <= MAX_ABANDONED_BYTES);
         if is_cheap {
-            self.cancel(context, hash);
+            self.cancel(context, downloads, hash);
         }
         is_cheap
     }
 
-    pub(super) fn cancel_all(&mut self, context: &mut Context<'_>) {
+    pub(super) fn cancel_all(&mut self, context: &mut Context<'_>, downloads: &mut Downloads) {
         while let Some((&hash, _)) = self.running.first_key_value() {
-            self.cancel(context, hash);
+            self.cancel(context, downloads, hash);
         }
-    }
-
-    /// Returns whether cells with `label` belong to a copy.
-    pub(crate) fn has_circuit(&self, label: Label) -> bool {
-        self.downloads.has_circuit(label)
-    }
-
-    /// Handles a status or data cell.
-    pub(crate) fn handle_cell(
-        &mut self,
-        context: &mut Context<'_>,
-        link: LinkId,
-        origin: &Origin,
-        cell: Cell,
-    ) {
-        self.call(context, |downloads, context| {
-            _ = downloads.handle_cell(context, link, origin, cell)
-        });
-    }
-
-    /// Handles a relay's error. `origin` is `None` if this node's own link refused the cell.
-    pub(crate) fn handle_error(
-        &mut self,
-        context: &mut Context<'_>,
-        origin: Option<&Origin>,
-        error: &RouteError,
-    ) {
-        self.call(context, |downloads, context| _ = downloads.handle_error(context, origin, error));
     }
 
     /// Runs the downloads, commits those that are complete, and ends those that have stalled.
     pub(super) fn handle_timeout(
         &mut self,
         context: &mut Context<'_>,
+        downloads: &mut Downloads,
         policy: Option<&mut Policy<Source>>,
     ) {
-        // A locator would count as a user's demand, so the policy finds new sources instead.
-        self.call(context, |downloads, context| _ = downloads.handle_timeout(context));
         let Some(policy) = policy else { return };
-        for hash in self.verified.drain(..) {
+        for hash in downloads.take_verified_copies() {
             self.running.remove(&hash);
             if let Some(file) = policy.finish_copy((&hash).into()) {
                 context.storage.mirror().commit_copy(file);
@@ -136,7 +102,10 @@ impl Transfers {
         self.check_at = now + CHECK_INTERVAL;
         let mut stalled = Vec::new();
         for (hash, progress) in &mut self.running {
-            progress.update(now, self.downloads.get_status(hash).map_or(0, |it| it.verified_bytes));
+            progress.update(
+                now,
+                downloads.get_status((Owner::Mirror, *hash)).map_or(0, |it| it.verified_bytes),
+            );
             if progress.has_stalled(now) {
                 stalled.push(*hash);
             } else if now >= progress.resume_at {
@@ -147,13 +116,12 @@ impl Transfers {
         for hash in stalled {
             self.failed_count += 1;
             policy.finish_copy((&hash).into());
-            self.cancel(context, hash);
+            self.cancel(context, downloads, hash);
         }
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Time> {
-        let check_at = (!self.running.is_empty()).then_some(self.check_at);
-        check_at.into_iter().chain(self.downloads.poll_timeout()).min()
+        (!self.running.is_empty()).then_some(self.check_at)
     }
 
     pub(super) fn count_running(&self) -> usize {
@@ -164,24 +132,10 @@ impl Transfers {
         self.failed_count
     }
 
-    fn cancel(&mut self, context: &mut Context<'_>, hash: ContentHash) {
+    fn cancel(&mut self, context: &mut Context<'_>, downloads: &mut Downloads, hash: ContentHash) {
         self.running.remove(&hash);
-        self.call(context, |downloads, context| drop(downloads.remove(context, &hash)));
+        downloads.stop(context, (Owner::Mirror, hash));
         context.storage.mirror().delete_copy((&hash).into());
-    }
-
-    /// Calls the downloads, and keeps their events from the node's user.
-    fn call(
-        &mut self,
-        context: &mut Context<'_>,
-        call: impl FnOnce(&mut Downloads, &mut Context<'_>),
-    ) {
-        let event_count = context.events.len();
-        call(&mut self.downloads, context);
-        self.verified.extend(context.events.drain(event_count..).filter_map(|event| match event {
-            Event::DownloadVerified { hash } => Some(hash),
-            _ => None,
-        }));
     }
 }
 

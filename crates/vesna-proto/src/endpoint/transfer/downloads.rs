@@ -1,21 +1,22 @@
-//! All of a node's downloads, and the circuits and locators that they share.
+//! The downloads of a node's user and of its mirror, and the circuits and locators that they share.
 
 use std::collections::BTreeMap;
 
 use super::DropReason;
-use super::download::{CircuitTable, Download, Owner, Resume, Source};
+use super::download::{CircuitTable, Download, DownloadKey, Owner, Resume, Source};
 use super::hit_cache::HitCache;
-use super::locator_budget::LocatorBudget;
+use super::locator_budget::{LocatorBudget, Priority};
 use crate::endpoint::Context;
 use crate::route::Origin;
 use crate::wire::{Cell, Label, RouteError};
 use crate::{ContentHash, DownloadStatus, Event, LinkId, Time};
 
 pub(crate) struct Downloads {
-    downloads: BTreeMap<ContentHash, Download>,
+    downloads: BTreeMap<DownloadKey, Download>,
     /// Numbers the downloads. Older ones get circuits first.
     started_count: u64,
-    owner: Owner,
+    /// The mirror's downloads that are complete, until it takes them.
+    verified_copies: Vec<ContentHash>,
     table: CircuitTable,
     locator_budget: LocatorBudget,
     hit_cache: HitCache,
@@ -27,7 +28,7 @@ impl Downloads {
         Self {
             downloads: BTreeMap::new(),
             started_count: 0,
-            owner: Owner::User,
+            verified_copies: Vec::new(),
             table: CircuitTable::default(),
             locator_budget: LocatorBudget::new(),
             hit_cache: HitCache::default(),
@@ -35,45 +36,51 @@ impl Downloads {
         }
     }
 
-    /// Creates downloads into the mirror, which yield to all others.
-    pub(crate) fn new_background() -> Self {
-        Self { owner: Owner::Mirror, ..Self::new() }
-    }
-
+    /// Starts a download, unless it is running.
     pub(crate) fn start(
         &mut self,
         context: &mut Context<'_>,
-        hash: ContentHash,
+        key @ (owner, hash): DownloadKey,
         resume: Option<Resume>,
     ) {
-        if self.downloads.contains_key(&hash) {
+        if self.downloads.contains_key(&key) {
             return;
         }
         self.started_count += 1;
-        let mut download = Download::new(context, hash, self.started_count, self.owner, resume);
-        self.hit_cache
-            .take_sources(hash)
-            .into_iter()
-            .for_each(|source| download.add_source(source));
-        self.downloads.insert(hash, download);
+        let mut download = Download::new(context, hash, self.started_count, owner, resume);
+        // The cached hits answer the user's searches.
+        if owner != Owner::Mirror {
+            for source in self.hit_cache.take_sources(hash) {
+                download.add_source(source);
+            }
+        }
+        self.downloads.insert(key, download);
         self.poll_at = Some(context.now);
     }
 
-    /// Ends a download. Its sources are remembered, so that resuming it needs no search.
-    pub(crate) fn stop(&mut self, context: &mut Context<'_>, hash: &ContentHash) {
-        for source in self.remove(context, hash).into_iter().rev() {
-            self.hit_cache.insert(source);
+    /// Ends a download. The user's sources are remembered, so that resuming needs no search.
+    pub(crate) fn stop(&mut self, context: &mut Context<'_>, key @ (owner, _): DownloadKey) {
+        let sources = self.remove(context, key);
+        if owner == Owner::User {
+            sources.into_iter().rev().for_each(|source| self.hit_cache.insert(source));
         }
     }
 
+    /// Gives `source` to the first of [`Owner::ALL`] that is downloading its file, or caches it.
     pub(crate) fn add_source(&mut self, source: Source) {
-        match self.downloads.get_mut(&source.file.hash) {
+        let mut keys = Owner::ALL.into_iter().map(|owner| (owner, source.file.hash));
+        let key = keys.find(|key| self.downloads.contains_key(key));
+        match key.and_then(|key| self.downloads.get_mut(&key)) {
             Some(download) => {
                 download.add_source(source);
                 self.poll_at = self.poll_at.into_iter().chain([download.poll_at]).min();
             }
             None => self.hit_cache.insert(source),
         }
+    }
+
+    pub(crate) fn take_verified_copies(&mut self) -> Vec<ContentHash> {
+        std::mem::take(&mut self.verified_copies)
     }
 
     /// Lets the downloads that have no source try again at once.
@@ -122,7 +129,8 @@ impl Downloads {
             due.partition(|download| download.is_complete());
         running.sort_by_key(|download| download.serial);
         complete.sort_by_key(|download| download.serial);
-        let verified_hashes: Vec<_> = complete.iter().map(|download| download.hash).collect();
+        let verified_keys: Vec<_> =
+            complete.iter().map(|download| (download.owner, download.hash)).collect();
 
         let mut searching: Vec<_> = (running.into_iter())
             .filter_map(|download| {
@@ -132,14 +140,20 @@ impl Downloads {
         searching.sort_by(|(left, _), (right, _)| left.compare_precedence(right));
         let mut locators = Vec::new();
         for (locator, download) in searching {
-            if self.locator_budget.try_charge(now, locator.priority) {
+            // The mirror decides for itself when a copy that found no source is tried again.
+            let is_allowed =
+                download.owner != Owner::Mirror || locator.priority != Priority::Repeat;
+            if is_allowed && self.locator_budget.try_charge(now, locator.priority) {
                 download.record_locator(now, &locator);
                 locators.push(download.hash);
             }
         }
-        for hash in verified_hashes {
-            self.remove(context, &hash);
-            context.events.push_back(Event::DownloadVerified { hash });
+        for key @ (owner, hash) in verified_keys {
+            self.remove(context, key);
+            match owner {
+                Owner::User => context.events.push_back(Event::DownloadVerified { hash }),
+                Owner::Mirror => self.verified_copies.push(hash),
+            }
         }
         self.poll_at = self.downloads.values().map(|download| download.poll_at).min();
         locators
@@ -152,17 +166,12 @@ impl Downloads {
             .min()
     }
 
-    pub(crate) fn get_status(&self, hash: &ContentHash) -> Option<DownloadStatus> {
-        self.downloads.get(hash).map(Download::get_status)
+    pub(crate) fn get_status(&self, key: DownloadKey) -> Option<DownloadStatus> {
+        self.downloads.get(&key).map(Download::get_status)
     }
 
-    /// Returns whether `label` is that of an open or a recently closed circuit.
-    pub(crate) fn has_circuit(&self, label: Label) -> bool {
-        self.table.contains(label)
-    }
-
-    pub(crate) fn count_circuits(&self) -> usize {
-        self.table.count_open()
+    pub(crate) fn count_circuits(&self, owner: Owner) -> usize {
+        self.table.count_open(owner)
     }
 
     /// Applies `change` to the download of a circuit, which may move its next poll earlier.
@@ -171,8 +180,7 @@ impl Downloads {
         label: Label,
         change: impl FnOnce(&mut Download, &mut CircuitTable) -> Result<(), DropReason>,
     ) -> Result<(), DropReason> {
-        let download =
-            self.table.find_download(label).and_then(|hash| self.downloads.get_mut(&hash));
+        let download = self.table.find_download(label).and_then(|key| self.downloads.get_mut(&key));
         let download = download.ok_or(DropReason::UnknownCircuit)?;
         let result = change(download, &mut self.table);
         self.poll_at = self.poll_at.into_iter().chain([download.poll_at]).min();
@@ -180,8 +188,8 @@ impl Downloads {
     }
 
     /// Ends a download, and returns its sources.
-    pub(crate) fn remove(&mut self, context: &mut Context<'_>, hash: &ContentHash) -> Vec<Source> {
-        let download = self.downloads.remove(hash);
+    fn remove(&mut self, context: &mut Context<'_>, key: DownloadKey) -> Vec<Source> {
+        let download = self.downloads.remove(&key);
         download.map_or_else(Vec::new, |mut download| download.close(context, &mut self.table))
     }
 }

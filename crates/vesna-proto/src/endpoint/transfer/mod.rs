@@ -19,7 +19,7 @@ mod upload;
 
 pub(crate) use access_token::AccessToken;
 pub use download::Resume;
-pub(crate) use download::Source;
+pub(crate) use download::{Owner, Source};
 pub(crate) use downloads::Downloads;
 pub(crate) use upload::Uploads;
 

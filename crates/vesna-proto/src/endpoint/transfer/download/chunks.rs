@@ -81,7 +81,10 @@ impl Download {
         (circuit.is_proven, circuit.source.failure_count) = (true, 0);
         self.received_chunk_count += 1;
         if self.received_chunk_count == 1 {
-            context.events.push_back(Event::DownloadStarted { file: circuit.source.file.clone() });
+            self.owner.report_event(
+                context,
+                Event::DownloadStarted { file: circuit.source.file.clone() },
+            );
         }
         if self.is_complete() {
             self.poll_at = context.now;

@@ -43,13 +43,25 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_SLOW_SHARE: f64 = 0.1;
 
 /// For whom a file is downloaded.
-#[derive(Clone, Copy)]
-pub(super) enum Owner {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Owner {
     User,
     Mirror,
 }
 
+/// Identifies a download. Two owners fetch the same file independently.
+pub(crate) type DownloadKey = (Owner, ContentHash);
+
 impl Owner {
+    pub(super) const ALL: [Self; 2] = [Self::User, Self::Mirror];
+
+    /// Passes `event` to the node if it concerns a download of the user's.
+    pub(super) fn report_event(self, context: &mut Context<'_>, event: Event) {
+        if self == Self::User {
+            context.events.push_back(event);
+        }
+    }
+
     /// Returns the weight in queues that a download's circuits share. Zero is the lowest class.
     fn get_weight(self) -> f64 {
         match self {
@@ -63,7 +75,7 @@ pub(super) struct Download {
     pub(super) hash: ContentHash,
     pub(super) serial: u64,
     pub(super) poll_at: Time,
-    owner: Owner,
+    pub(super) owner: Owner,
     /// For each size that a circuit's hit claims. Only the true one remains once it is proved.
     progress_by_size: BTreeMap<u64, Progress>,
     circuits: Vec<Circuit>,
@@ -171,7 +183,8 @@ impl Download {
             self.update_circuits(context, table);
             let state = self.assess_sources(context, network_load);
             if let Some(error) = self.discovery.poll_error(now, state) {
-                context.events.push_back(Event::DownloadUnavailable { hash: self.hash, error });
+                self.owner
+                    .report_event(context, Event::DownloadUnavailable { hash: self.hash, error });
             }
             locator = self.discovery.find_due_locator(now, state, network_load, context.tuning);
         }
@@ -305,7 +318,7 @@ impl Download {
         self.schedule_retry(context, source, reason);
         (self.last_break, self.poll_at) = (Some(reason), context.now);
         let (hash, role) = (self.hash, Role::Downloader);
-        context.events.push_back(Event::CircuitBroken { hash, role, reason });
+        self.owner.report_event(context, Event::CircuitBroken { hash, role, reason });
     }
 
     fn close_circuit(

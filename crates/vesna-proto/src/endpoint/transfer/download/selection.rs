@@ -91,7 +91,7 @@ impl Download {
                 let chunk_count = count_chunks(circuit.source.file.size);
                 table.record_start(context.now, circuit.channel.label(), chunk_count);
             }
-            table.insert(circuit.channel.label(), self.hash);
+            table.insert(circuit.channel.label(), (self.owner, self.hash));
             self.circuits.push(circuit);
         }
     }

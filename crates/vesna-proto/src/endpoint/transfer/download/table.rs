@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::channel::Channel;
+use super::{DownloadKey, Owner};
 use crate::endpoint::Context;
 use crate::endpoint::transfer::DropReason;
 use crate::endpoint::transfer::liveness::BREAK_TIMEOUT;
 use crate::rate::MBIT;
 use crate::wire::frame::Frame;
 use crate::wire::{Cell, Kind, Label};
-use crate::{BreakReason, ContentHash, LinkId, StallReason, Time};
+use crate::{BreakReason, LinkId, StallReason, Time};
 
 /// A node has this many circuits as a downloader, or one for this much uplink if that is more.
 const MIN_CIRCUIT_LIMIT: usize = 32;
@@ -29,7 +30,7 @@ const MAX_CLOSED_COUNT: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct CircuitTable {
-    open: BTreeMap<Label, ContentHash>,
+    open: BTreeMap<Label, DownloadKey>,
     /// The first circuits of new downloads, oldest first: when each opened, and its chunks.
     starts: VecDeque<(Time, Label, u32)>,
     starting_chunk_count: u32,
@@ -41,8 +42,8 @@ pub(crate) struct CircuitTable {
 }
 
 impl CircuitTable {
-    pub(super) fn insert(&mut self, label: Label, hash: ContentHash) {
-        self.open.insert(label, hash);
+    pub(super) fn insert(&mut self, label: Label, key: DownloadKey) {
+        self.open.insert(label, key);
     }
 
     pub(super) fn record_start(&mut self, now: Time, label: Label, chunk_count: u32) {
@@ -113,16 +114,12 @@ impl CircuitTable {
         self.expiries.front().map(|&(expires_at, _)| expires_at)
     }
 
-    pub(crate) fn find_download(&self, label: Label) -> Option<ContentHash> {
+    pub(crate) fn find_download(&self, label: Label) -> Option<DownloadKey> {
         self.open.get(&label).copied()
     }
 
-    pub(crate) fn contains(&self, label: Label) -> bool {
-        self.open.contains_key(&label) || self.closed.contains_key(&label)
-    }
-
-    pub(crate) fn count_open(&self) -> usize {
-        self.open.len()
+    pub(crate) fn count_open(&self, owner: Owner) -> usize {
+        self.open.values().filter(|(other, _)| *other == owner).count()
     }
 
     /// Returns why a download cannot have its first circuit now.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::testbed::{LINK, Testbed};
+use crate::endpoint::transfer::Owner;
 use crate::endpoint::transfer::Source;
 use crate::tree::count_chunks;
 use crate::wire::{Kind, Marks, RouteError};
@@ -42,7 +43,9 @@ fn start_slow_download(testbed: &mut Testbed) -> FileInfo {
     testbed.is_delivered = |cell| cell.kind != Kind::Data || cell.counter % 3 != 1;
     add_source(testbed, &file, 1e5);
     testbed.start_download(file.hash);
-    testbed.wait_until(20.0, |it| it.downloads.get_status(&file.hash).unwrap().verified_bytes > 0);
+    testbed.wait_until(20.0, |it| {
+        it.downloads.get_status((Owner::User, file.hash)).unwrap().verified_bytes > 0
+    });
     file
 }
 
@@ -56,7 +59,7 @@ fn download_reports_a_missing_holder_once_and_goes_on_when_one_appears() {
     testbed.run_for(250.0);
     assert_eq!(list_errors(&testbed), [DownloadError::NotFound]);
     assert_eq!(
-        testbed.downloads.get_status(&file.hash).unwrap().stall,
+        testbed.downloads.get_status((Owner::User, file.hash)).unwrap().stall,
         Some(StallReason::NotFound)
     );
 
@@ -73,7 +76,7 @@ fn new_download_searches_at_once_beside_300_waiting_ones() {
         for index in 0..300 {
             let resume = Resume { size: 100_000, verified: ChunkSet::new(count_chunks(100_000)) };
             let context = &mut testbed.downloader.borrow_context();
-            testbed.downloads.start(context, create_hash(index), Some(resume));
+            testbed.downloads.start(context, (Owner::User, create_hash(index)), Some(resume));
         }
         testbed.run_for(0.5 + waited_s);
         assert!(testbed.locators.len() <= 320 + 4 * waited_s as usize);
@@ -91,7 +94,9 @@ fn hits_for_thousands_of_files_serve_their_downloads_without_a_locator() {
     files.iter().for_each(|file| testbed.start_download(file.hash));
     testbed.wait_until(60.0, |testbed| testbed.is_verified(files[3999].hash));
     testbed.run_for(5.0);
-    assert!(files.iter().all(|file| testbed.downloads.get_status(&file.hash).is_none()));
+    assert!(
+        files.iter().all(|file| testbed.downloads.get_status((Owner::User, file.hash)).is_none())
+    );
     assert_eq!(testbed.locators, []);
 }
 
@@ -158,7 +163,7 @@ fn renewed_token_reopens_a_circuit_after_the_hit_has_expired() {
     testbed.run_for(600.0);
     testbed.start_download(file.hash);
     testbed.run_for(20.0);
-    testbed.downloads.stop(&mut testbed.downloader.borrow_context(), &file.hash);
+    testbed.downloads.stop(&mut testbed.downloader.borrow_context(), (Owner::User, file.hash));
     testbed.run_for(120.0);
     testbed.start_download(file.hash);
     testbed.is_delivered = |_| true;
@@ -190,7 +195,11 @@ fn source_that_delivered_nothing_cannot_report_a_resumed_download_as_corrupt() {
     let file = testbed.share_file(1, 100_000);
     testbed.holder.resources.storage.files.get_mut(&file.hash).unwrap().1.fill(0xff);
     let resume = Resume { size: file.size, verified: ChunkSet::new(count_chunks(file.size)) };
-    testbed.downloads.start(&mut testbed.downloader.borrow_context(), file.hash, Some(resume));
+    testbed.downloads.start(
+        &mut testbed.downloader.borrow_context(),
+        (Owner::User, file.hash),
+        Some(resume),
+    );
     add_source(&mut testbed, &file, 1e6);
     testbed.run_for(60.0);
     assert_eq!(list_breaks(&testbed.downloader.resources.events), [BreakReason::CorruptData]);
@@ -252,7 +261,7 @@ fn forged_hits_with_many_huge_sizes_are_tried_four_at_a_time_and_after_a_small_o
         testbed.downloads.add_source(forger.create_source(&claim, 1e9));
     }
     testbed.run_for(10.0);
-    assert_eq!(testbed.downloads.count_circuits(), 4);
+    assert_eq!(testbed.downloads.count_circuits(Owner::User), 4);
     add_source(&mut testbed, &file, 2e5);
     testbed.wait_until(8.0, |testbed| testbed.is_verified(file.hash));
 }
@@ -279,7 +288,7 @@ fn very_slow_download_searches_for_routes_although_locators_fill_the_networks_bu
     add_source(&mut testbed, &file, 3e4);
     testbed.start_download(file.hash);
     testbed.wait_until(20.0, |testbed| !testbed.locators.is_empty());
-    assert_eq!(testbed.downloads.get_status(&file.hash).unwrap().stall, None);
+    assert_eq!(testbed.downloads.get_status((Owner::User, file.hash)).unwrap().stall, None);
 }
 
 /// Otherwise the sender of the error could time the true round trip to the downloader.

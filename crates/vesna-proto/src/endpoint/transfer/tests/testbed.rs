@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
+use crate::endpoint::transfer::Owner;
 use crate::endpoint::transfer::{AccessToken, Downloads, DropReason, Source, Uploads};
 use crate::endpoint::{Context, Path, Resources, Transit};
 use crate::route::{Domain, NextHop, Purpose, Router, VirtualHops};
@@ -123,7 +124,7 @@ impl Testbed {
     }
 
     pub(super) fn start_download(&mut self, hash: ContentHash) {
-        self.downloads.start(&mut self.downloader.borrow_context(), hash, None);
+        self.downloads.start(&mut self.downloader.borrow_context(), (Owner::User, hash), None);
     }
 
     pub(super) fn is_verified(&self, hash: ContentHash) -> bool {
