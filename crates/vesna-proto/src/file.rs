@@ -92,6 +92,13 @@ pub struct FileInfo {
     pub tags: Tags,
 }
 
+impl FileInfo {
+    /// Returns a description without any text, which only a locator finds.
+    pub fn new_unnamed(hash: ContentHash, size: u64) -> Self {
+        Self { hash, name: String::new(), directory: String::new(), size, tags: Tags::default() }
+    }
+}
+
 /// The audio tags of a file. An absent tag is empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]

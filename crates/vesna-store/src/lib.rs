@@ -5,6 +5,7 @@
 //! whatever it reads against a checksum or a content hash.
 
 mod collection;
+mod copy_store;
 mod directory;
 mod download;
 mod error;
@@ -21,6 +22,7 @@ pub use collection::{
     COLLECTION_MAGIC, COLLECTION_SUFFIX, Collection, CollectionClaim, CollectionError,
     CollectionMember, MAX_COLLECTION_SIZE, Publisher, PublisherKey, Publishers, SigningKey,
 };
+pub use copy_store::{CopyDescription, CopyStore, CopyUsage};
 pub use directory::{
     DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DocumentFormat, FRIENDS, IDENTITY,
     Migration, PUBLISHERS, REQUESTS, SHARES, add_passphrase, change_passphrase, check_passphrase,

@@ -90,6 +90,11 @@ impl Store {
         self.mirror.get_space()
     }
 
+    /// Returns whether the mirror has a complete copy of `hash`.
+    pub fn has_mirror_copy(&self, hash: &ContentHash) -> bool {
+        !self.mirror.list_copies(Region::new(hash.into(), Region::MAX_DEPTH)).is_empty()
+    }
+
     /// Sets where a download without an output path is saved.
     pub fn set_download_directory(&mut self, directory: &Path) {
         self.downloads.set_download_directory(directory);

@@ -21,6 +21,7 @@ impl Format {
     /// Reads the header of any document. Its `DocumentFormat` has the version that is written.
     pub(crate) const ANY_DOCUMENT: Self = Self::new(b'D', u8::MAX);
     pub(crate) const ARCHIVE: Self = Self::new(b'A', 1);
+    pub(crate) const COPY: Self = Self::new(b'M', 2);
     pub(crate) const INDEX: Self = Self::new(b'I', 2);
     pub(crate) const KEYS: Self = Self::new(b'K', 1);
     pub(crate) const MIRROR_COPY: Self = Self::new(b'M', 1);

@@ -32,5 +32,5 @@ pub use pace::{Limits, Traffic};
 pub use policy::{Action, Environment, Policy};
 pub use region::{Position, Region};
 pub use report::{CopyCounts, Report};
-pub use storage::{MirrorStorage, Space, StoredCopy, compute_footprint};
+pub use storage::{CopyState, MirrorStorage, Space, StoredCopy, compute_footprint};
 pub use survey::{Answer, MAX_ANSWERED_FILE_COUNT, SurveyId};

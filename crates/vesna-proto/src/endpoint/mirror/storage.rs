@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use super::{Position, Region};
 use crate::{ContentHash, FileInfo, WriteError};
 
@@ -38,6 +40,36 @@ pub struct Space {
     pub used_bytes: u64,
     /// The number of complete copies.
     pub copy_count: u64,
+}
+
+/// The state of a stored copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CopyState {
+    /// It is being written, and is not offered.
+    Partial,
+    /// It is complete, and is not offered.
+    Hidden,
+    /// It is complete and offered.
+    Offered,
+    /// It is complete and offered, and was stored in version 1 of the format, which has no state.
+    #[default]
+    Legacy,
+}
+
+impl CopyState {
+    /// Returns whether the node answers queries and requests for a copy in this state.
+    pub fn is_offered(self) -> bool {
+        matches!(self, Self::Offered | Self::Legacy)
+    }
+
+    /// Returns what a copy of `size` bytes in this state counts toward a quota: an upper bound on
+    /// the disk space for its content, proofs, padding and descriptions.
+    pub fn compute_footprint(self, size: u64) -> u64 {
+        // A legacy copy counts as it did when it was stored, so that no upgrade exceeds a quota.
+        let fixed_kib = if self == Self::Legacy { 8 } else { 28 };
+        size + size / 22 + fixed_kib * 1024
+    }
 }
 
 /// A complete copy.

@@ -1,0 +1,136 @@
+//! The copies of a store in memory, by hash and by search term.
+
+use std::collections::HashMap;
+
+use vesna_proto::mirror::CopyState;
+use vesna_proto::{ContentHash, FileInfo, Locator, Resume, Term};
+
+use super::copy_file::CopyId;
+use super::{CopyDescription, CopyUsage};
+use crate::library::term_index::{FileId, TermIndex};
+
+pub(super) struct CompleteCopy {
+    pub(super) id: CopyId,
+    pub(super) description: CopyDescription,
+}
+
+impl CompleteCopy {
+    pub(super) fn get_offered_file(&self) -> Option<&FileInfo> {
+        self.description.state.is_offered().then_some(&self.description.file)
+    }
+}
+
+pub(super) struct PartialCopy {
+    /// `None` until the first chunk creates the file.
+    pub(super) id: Option<CopyId>,
+    pub(super) resume: Resume,
+}
+
+#[derive(Default)]
+pub(super) struct Index {
+    /// By [`FileId`]. A deleted copy leaves `None` until the next compaction.
+    copies: Vec<Option<CompleteCopy>>,
+    by_locator: HashMap<Locator, FileId>,
+    by_term: TermIndex,
+    partials: HashMap<ContentHash, PartialCopy>,
+    used_bytes: u64,
+}
+
+impl Index {
+    /// Adds a copy with the distinct `terms`, instead of any other of its hash.
+    pub(super) fn insert_complete(
+        &mut self,
+        id: CopyId,
+        description: CopyDescription,
+        terms: Vec<Term>,
+    ) {
+        let FileInfo { hash, size, .. } = description.file;
+        self.remove(&hash);
+        let file_id = self.copies.len() as FileId;
+        self.by_locator.insert(hash.to_locator(), file_id);
+        self.by_term.insert(file_id, terms);
+        self.used_bytes += description.state.compute_footprint(size);
+        self.copies.push(Some(CompleteCopy { id, description }));
+    }
+
+    /// Adds a partial copy, instead of any other of `hash`.
+    pub(super) fn insert_partial(&mut self, hash: ContentHash, partial: PartialCopy) {
+        self.remove(&hash);
+        self.used_bytes += CopyState::Partial.compute_footprint(partial.resume.size);
+        self.partials.insert(hash, partial);
+    }
+
+    /// Removes the copy of `hash`, and returns the name of its file if it has one.
+    pub(super) fn remove(&mut self, hash: &ContentHash) -> Option<CopyId> {
+        if let Some(partial) = self.partials.remove(hash) {
+            self.used_bytes -= CopyState::Partial.compute_footprint(partial.resume.size);
+            return partial.id;
+        }
+        let file_id = self.by_locator.remove(&hash.to_locator())?;
+        let CompleteCopy { id, description } = self.copies[file_id as usize].take()?;
+        self.used_bytes -= description.state.compute_footprint(description.file.size);
+        if self.copies.len() > 2 * self.by_locator.len() {
+            self.compact();
+        }
+        Some(id)
+    }
+
+    fn compact(&mut self) {
+        let mut next_ids = 0..;
+        let new_ids: Vec<_> =
+            self.copies.iter().map(|copy| copy.as_ref().and_then(|_| next_ids.next())).collect();
+        self.by_term.renumber(&new_ids);
+        self.copies.retain(Option::is_some);
+        self.by_locator.retain(|_, id| new_ids[*id as usize].map(|new_id| *id = new_id).is_some());
+    }
+
+    pub(super) fn get_complete(&self, locator: &Locator) -> Option<&CompleteCopy> {
+        self.copies[*self.by_locator.get(locator)? as usize].as_ref()
+    }
+
+    pub(super) fn get_partial(&mut self, hash: &ContentHash) -> Option<&mut PartialCopy> {
+        self.partials.get_mut(hash)
+    }
+
+    pub(super) fn is_offered(&self, hash: &ContentHash) -> bool {
+        self.get_complete(&hash.to_locator()).and_then(CompleteCopy::get_offered_file).is_some()
+    }
+
+    /// Returns the name of the copy of `hash`, if it has `size` bytes and every chunk.
+    pub(super) fn find_fully_written(&self, hash: &ContentHash, size: u64) -> Option<CopyId> {
+        if let Some(PartialCopy { id, resume }) = self.partials.get(hash) {
+            return id.filter(|_| resume.size == size && resume.verified.count_absent() == 0);
+        }
+        let copy = self.get_complete(&hash.to_locator())?;
+        (copy.description.file.size == size).then_some(copy.id)
+    }
+
+    pub(super) fn get_description(&self, hash: &ContentHash) -> Option<CopyDescription> {
+        match self.partials.get(hash) {
+            Some(partial) => Some(CopyDescription::new_partial(*hash, partial.resume.size)),
+            None => Some(self.get_complete(&hash.to_locator())?.description.clone()),
+        }
+    }
+
+    pub(super) fn list_descriptions(&self) -> Vec<CopyDescription> {
+        let partials = (self.partials.iter())
+            .map(|(hash, partial)| CopyDescription::new_partial(*hash, partial.resume.size));
+        self.copies.iter().flatten().map(|copy| copy.description.clone()).chain(partials).collect()
+    }
+
+    pub(super) fn get_usage(&self) -> CopyUsage {
+        CopyUsage { copy_count: self.by_locator.len() as u64, used_bytes: self.used_bytes }
+    }
+
+    /// Returns the offered copies that have all of `terms`, from an index that `seed` selects.
+    pub(super) fn find_by_terms(
+        &self,
+        terms: &[Term],
+        seed: u64,
+    ) -> impl Iterator<Item = &FileInfo> {
+        let end = self.copies.len() as FileId;
+        let start = (seed % u64::from(end.max(1))) as FileId;
+        (self.by_term.intersect(terms, start..end).chain(self.by_term.intersect(terms, 0..start)))
+            .filter_map(|id| self.copies[id as usize].as_ref()?.get_offered_file())
+    }
+}
