@@ -29,3 +29,12 @@ A deleted `friends.vesna` looked like a node without friends, and a deleted iden
 documents at `init` does not cover old directories, where absence is legitimate. A manifest would be one more encrypted file to keep
 consistent, and could not vouch for the passphrase file. Each irreplaceable file now gets an empty marker when it is first written or
 read. A directory of 0.1.0 is protected from its first start on.
+
+## The second fixture
+
+`tests/fixtures/12702c6.tar.gz` (237 kB) has a publisher, a mirror and a listener. Encrypted copies and partial downloads do not compress,
+so the mirror copies only files of 20 kB, and downloads are paused after their first chunks.
+
+- Under a download limit of 400 kbit/s the mirror copied nothing in two minutes. The limit is now set only after the mirror has stopped.
+- The trees cannot show that nothing is hashed again. That release stores inode numbers, which extraction changes, so it hashes its own
+  fixture again too.

@@ -90,7 +90,7 @@ export async function mockApi(page, hits) {
   }
   await page.route("**/api/status", (route) => {
     const json = {
-      ...{ version: "0.1.0", listen: "[::]:21480", addresses: ["192.0.2.7:21480"] },
+      ...{ version: "0.2.0", listen: "[::]:21480", addresses: ["192.0.2.7:21480"] },
       ...{ friend_count: 3, online_friend_count: 2, active_download_count: 2 },
       ...{ shared_file_count: 6, sent_bytes: 81e7, received_bytes: 124e7 },
       ...{ entry_count: 2, entry_vacancy_count: 0, active_entry: "Boris", held_friend_count: 0 },

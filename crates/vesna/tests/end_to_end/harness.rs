@@ -147,9 +147,14 @@ impl Drop for TestNode {
     }
 }
 
+/// Returns the binary under test. `VESNA` may hold the absolute path of an earlier release.
+pub(crate) fn get_binary_path() -> PathBuf {
+    std::env::var_os("VESNA").unwrap_or(env!("CARGO_BIN_EXE_vesna").into()).into()
+}
+
 /// Returns a command for the binary that has no terminal and none of the caller's settings.
 pub(crate) fn build_binary_command() -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_vesna"));
+    let mut command = Command::new(get_binary_path());
     command.stdin(Stdio::null()).env_remove("VESNA_PASSPHRASE_FILE").env("VESNA_LOG_LEVEL", "warn");
     command
 }

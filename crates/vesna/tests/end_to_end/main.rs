@@ -18,3 +18,4 @@ mod series;
 #[cfg(unix)]
 mod sharing;
 mod upgrade;
+mod upgrade_12702c6;

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::process::{Command, Stdio};
 
-use crate::harness::{TestNode, send_signal, start_line, wait_until};
+use crate::harness::{TestNode, get_binary_path, send_signal, start_line, wait_until};
 use crate::upgrade::Fixture;
 
 const FIRST_PASSPHRASE: [&str; 2] = ["--passphrase-file", "first.txt"];
@@ -142,7 +142,7 @@ fn browser_gets_its_login_code_through_a_private_file() {
 fn run_in_terminal(node: &TestNode, arguments: &str, input: &str) -> String {
     let mut command = Command::new("script");
     command.args(["-qec", &format!("\"$VESNA\" --data-dir data {arguments}"), "/dev/null"]);
-    command.env("VESNA", env!("CARGO_BIN_EXE_vesna")).current_dir(node.resolve_path(""));
+    command.env("VESNA", get_binary_path()).current_dir(node.resolve_path(""));
     let mut process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     std::io::Write::write_all(process.stdin.as_mut().unwrap(), input.as_bytes()).unwrap();
     let output = process.wait_with_output().unwrap();

@@ -5,7 +5,7 @@ use std::process::Output;
 
 use serde_json::Value;
 
-use crate::harness::{TestNode, start_line, wait_until};
+use crate::harness::{TestNode, get_binary_path, start_line, wait_until};
 use crate::upgrade::Fixture;
 
 const TAGGED_M4A: &[u8] = include_bytes!("../../../vesna-store/tests/samples/disclosures/full.m4a");
@@ -75,7 +75,8 @@ fn terminal_shows_what_others_will_get_and_asks_first() {
                 r#""$VESNA" --data-dir data share add radio"#,
                 "/dev/null",
             ])
-            .envs([("VESNA", env!("CARGO_BIN_EXE_vesna")), ("SHELL", "/bin/sh")])
+            .env("VESNA", get_binary_path())
+            .env("SHELL", "/bin/sh")
             .current_dir(node.resolve_path(""))
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())

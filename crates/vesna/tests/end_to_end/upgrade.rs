@@ -1,4 +1,4 @@
-//! Data directories that release 0.1.0 wrote, by `tests/fixtures/generate`.
+//! Data directories that release 0.1.0 wrote, by `tests/fixtures/generate-0.1.0`.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -9,10 +9,8 @@ use serde_json::Value;
 
 use crate::harness::{TestNode, wait_until};
 
-/// The stored paths are absolute, so tests take turns at this one directory.
 const ROOT: &str = "/tmp/vesna-fixture";
-const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/0.1.0.tar.gz");
-const PASSPHRASE_OPTIONS: &[&str] = &["--passphrase-file", "../passphrase.txt"];
+pub(crate) const PASSPHRASE_OPTIONS: &[&str] = &["--passphrase-file", "../passphrase.txt"];
 
 /// Two friends. Each shares two recordings and `notes.txt`, has downloaded the other's short
 /// recording (download 1), and has paused the download of its long one (download 2).
@@ -25,13 +23,7 @@ pub(crate) struct Fixture {
 impl Fixture {
     /// Extracts the two stopped nodes.
     pub(crate) fn extract() -> Self {
-        let lock_file = File::create(format!("{ROOT}.lock")).unwrap();
-        lock_file.lock().unwrap();
-        let _ = fs::remove_dir_all(ROOT);
-        fs::create_dir(ROOT).unwrap();
-        assert!(
-            Command::new("tar").args(["-xzf", ARCHIVE, "-C", ROOT]).status().unwrap().success()
-        );
+        let lock_file = extract_archive("0.1.0", ROOT);
         let [plain, encrypted] =
             ["plain", "encrypted"].map(|name| TestNode::adopt(Path::new(ROOT).join(name)));
         Self { plain, encrypted, _lock_file: lock_file }
@@ -48,14 +40,26 @@ impl Fixture {
     }
 }
 
-/// Returns the objects that release 0.1.0 printed into `path`.
-fn read_objects(node: &TestNode, path: &str) -> Vec<Value> {
+/// Extracts the fixture of `release` into `root`, and returns a lock on that directory. The stored
+/// paths are absolute, so only one test can use a fixture at a time.
+pub(crate) fn extract_archive(release: &str, root: &str) -> File {
+    let archive = format!("{}/../../tests/fixtures/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let lock_file = File::create(format!("{root}.lock")).unwrap();
+    lock_file.lock().unwrap();
+    let _ = fs::remove_dir_all(root);
+    fs::create_dir(root).unwrap();
+    assert!(Command::new("tar").args(["-xzf", &archive, "-C", root]).status().unwrap().success());
+    lock_file
+}
+
+/// Returns the objects that the earlier release printed into `path`.
+pub(crate) fn read_objects(node: &TestNode, path: &str) -> Vec<Value> {
     let content = node.read_file(path);
     serde_json::Deserializer::from_slice(&content).into_iter().map(Result::unwrap).collect()
 }
 
 #[track_caller]
-fn assert_same_fields(actual: &[Value], expected: &[Value], fields: &[&str]) {
+pub(crate) fn assert_same_fields(actual: &[Value], expected: &[Value], fields: &[&str]) {
     let select_fields = |objects: &[Value]| -> Vec<Value> {
         objects.iter().flat_map(|object| fields.iter().map(|field| object[field].clone())).collect()
     };
