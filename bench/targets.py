@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 # Fetches are faster than the generator assumes, so 0.2 active downloads per node need more of them.
-PEAK_OPTIONS = "--nodes 500 --fetch-load 1.5"
+PEAK_OPTIONS = "--nodes 500"
 
 # The arguments of `vesna-testnet generate`, by scenario name.
 SCENARIOS = {

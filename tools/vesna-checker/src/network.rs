@@ -4,7 +4,9 @@ use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 
 use vesna_scenario::FaultAction::{CorruptFile, Cut, Kill, RotateKey, Stop, Wipe};
-use vesna_scenario::{Fault, FaultAction, FaultPhase, Graph, HistoryEvent, Id, NodeId, Scenario};
+use vesna_scenario::{
+    Fault, FaultAction, FaultPhase, Graph, HistoryEvent, Id, NodeId, Reachability, Scenario,
+};
 
 /// The distance within which a holder must be found.
 const MAX_HOP_COUNT: u8 = 7;
@@ -36,6 +38,7 @@ impl Incident {
 }
 
 pub(crate) struct Network {
+    /// Like `entries`, without the nodes that are offline for the whole run.
     graph: Graph,
     entries: Vec<Vec<NodeId>>,
     /// Sorted by their beginning.
@@ -70,7 +73,11 @@ impl Network {
                 incidents[index].span.end = t_s;
             }
         }
-        let (graph, entries) = (Graph::new(node_count, &scenario.links), scenario.list_entries());
+        let graph = Reachability::new(scenario).graph;
+        let mut entries = scenario.list_entries();
+        for (node, entries) in (0..).zip(&mut entries) {
+            entries.retain(|entry| graph.friends(node).contains(entry));
+        }
         Self { graph, entries, incidents, incident_indexes_by_node }
     }
 
@@ -91,7 +98,7 @@ impl Network {
     }
 
     /// Returns whether each node is within 7 hops of `origin` on links that no fault with
-    /// `is_blocking` affects.
+    /// `is_blocking` affects. An end whose entries are all `is_offline` is not.
     pub(crate) fn find_reachable(
         &self,
         origin: NodeId,
@@ -99,6 +106,9 @@ impl Network {
     ) -> Vec<bool> {
         let mut is_visited = vec![false; self.graph.node_count()];
         self.traverse(origin, MAX_HOP_COUNT.into(), &is_blocking, &mut is_visited, |_| ());
+        for (is_reachable, entries) in is_visited.iter_mut().zip(&self.entries) {
+            *is_reachable &= !entries.is_empty() && !self.entries[origin as usize].is_empty();
+        }
         is_visited
     }
 

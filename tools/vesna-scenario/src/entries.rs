@@ -6,8 +6,8 @@ use rand::seq::SliceRandom;
 
 use crate::{Graph, NodeId, Scenario};
 
-/// The number of entries that the rule gives a node with enough friends.
-pub(crate) const ENTRY_COUNT: usize = 2;
+/// The fewest entries that the rule gives a node with enough friends.
+pub(crate) const MIN_ENTRY_COUNT: usize = 2;
 
 /// Selects the trusted friends. It is fixed, so that every machine and tool derives the same ones.
 const TRUST_SEED: u64 = 1;
@@ -15,8 +15,8 @@ const TRUST_SEED: u64 = 1;
 impl Scenario {
     /// Returns the entries of each node.
     ///
-    /// A node without an `entries` field trusts a random half of its friends, but at least two,
-    /// and takes the two of those with the fastest uplinks, fastest first.
+    /// A node without an `entries` field trusts a random half of its friends, but at least two.
+    /// All of those are its entries, fastest uplink first.
     pub fn list_entries(&self) -> Vec<Vec<NodeId>> {
         let graph = Graph::new(self.lines.len(), &self.links);
         let get_up_kbit = |node: &NodeId| self.lines[*node as usize].up_kbit;
@@ -24,9 +24,8 @@ impl Scenario {
         let select_entries = |node| {
             let mut friends = graph.friends(node).to_vec();
             friends.shuffle(&mut rng);
-            friends.truncate(friends.len().div_ceil(2).max(ENTRY_COUNT));
+            friends.truncate(friends.len().div_ceil(2).max(MIN_ENTRY_COUNT));
             friends.sort_by(|left, right| get_up_kbit(right).total_cmp(&get_up_kbit(left)));
-            friends.truncate(ENTRY_COUNT);
             self.entries.get(&node).cloned().unwrap_or(friends)
         };
         (0..self.lines.len() as NodeId).map(select_entries).collect()
@@ -48,15 +47,17 @@ mod tests {
     use crate::generate::Peak;
 
     #[test]
-    fn rule_takes_fastest_two_of_half_and_explicit_entries_override_it() {
+    fn rule_takes_half_of_the_friends_and_explicit_entries_override_it() {
         let mut scenario = Peak { node_count: 1000, duration_s: 1.0, ..Peak::default() }.generate();
+        scenario.entries.clear();
         let graph = Graph::new(1000, &scenario.links);
         let get_up_kbit = |node: &NodeId| scenario.lines[*node as usize].up_kbit;
         let entries = scenario.list_entries();
         let mut fastest_friend_count = 0;
         for (node, entries) in (0..).zip(&entries) {
             let friends = graph.friends(node);
-            assert!(entries.len() == 2 && entries.iter().all(|entry| friends.contains(entry)));
+            assert_eq!(entries.len(), friends.len().div_ceil(2));
+            assert!(entries.iter().all(|entry| friends.contains(entry)));
             let count_faster =
                 |entry| friends.iter().filter(|it| get_up_kbit(it) > get_up_kbit(entry)).count();
             assert!(count_faster(&entries[0]) <= count_faster(&entries[1]));

@@ -52,6 +52,21 @@ impl Graph {
         distances
     }
 
+    /// Returns a label for each node. Two labels are equal if a path connects their nodes.
+    pub(crate) fn label_components(&self) -> Vec<NodeId> {
+        let mut labels = vec![None; self.node_count()];
+        for origin in 0..self.node_count() as NodeId {
+            let mut stack = vec![origin];
+            while let Some(node) = stack.pop() {
+                if labels[node as usize].is_none() {
+                    labels[node as usize] = Some(origin);
+                    stack.extend(self.friends(node));
+                }
+            }
+        }
+        labels.into_iter().flatten().collect()
+    }
+
     /// Returns the mean distance between connected nodes, from about 50 evenly spaced origins.
     pub fn estimate_mean_distance(&self) -> f64 {
         let (sum, pair_count) = (0..self.node_count() as NodeId)

@@ -1,7 +1,7 @@
 //! Scenarios and histories: what a test network does, and what its users saw.
 //!
 //! Nothing here depends on the protocol, so one scenario runs against any version, on real
-//! processes or in the simulator. `docs/testnet.md` defines both formats.
+//! processes or in the simulator. `docs/scenarios.md` defines both formats.
 
 mod content;
 mod entries;
@@ -10,6 +10,7 @@ mod graph;
 mod history;
 mod jsonl;
 mod parse;
+mod reachability;
 pub mod report;
 mod scenario;
 
@@ -17,6 +18,7 @@ pub use content::{hash_content, open_content};
 pub use graph::Graph;
 pub use history::{FaultPhase, HistoryEvent, NodeStats, read_history, write_history};
 pub use jsonl::{FormatError, read_records, write_records};
+pub use reachability::Reachability;
 pub use report::Report;
 pub use scenario::{
     Action, Fault, FaultAction, Fetch, File, Header, Id, Line, LineClass, Link, MAX_FETCH_SEARCHES,

@@ -5,6 +5,7 @@
 use std::borrow::Cow;
 use std::collections::HashSet;
 use std::io::{self, BufRead, Write};
+use std::ops::Not;
 
 use serde::{Deserialize, Serialize};
 
@@ -31,9 +32,18 @@ enum Record<'a> {
         entries: Option<Vec<NodeId>>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         mirror_bytes: Option<u64>,
+        #[serde(default, skip_serializing_if = "Not::not")]
+        is_offline: bool,
+        #[serde(default, skip_serializing_if = "Not::not")]
+        shares_downloads: bool,
     },
     Link(Link),
-    File(Cow<'a, File>),
+    File {
+        #[serde(flatten)]
+        file: Cow<'a, File>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        is_listed: Option<bool>,
+    },
     Search(Cow<'a, Search>),
     Fetch(Cow<'a, Fetch>),
     Fault(Cow<'a, Fault>),
@@ -66,9 +76,14 @@ impl Scenario {
                 line,
                 entries: self.entries.get(&id).cloned(),
                 mirror_bytes: self.mirror_bytes.get(&id).copied(),
+                is_offline: self.offline_nodes.contains(&id),
+                shares_downloads: self.download_sharers.contains(&id),
             }))
             .chain(self.links.iter().copied().map(Record::Link))
-            .chain(self.files.iter().map(|file| Record::File(Cow::Borrowed(file))))
+            .chain(self.files.iter().map(|file| Record::File {
+                file: Cow::Borrowed(file),
+                is_listed: self.unlisted_files.contains(&file.id).then_some(false),
+            }))
             .chain(self.actions.iter().map(|action| match action {
                 Action::Search(search) => Record::Search(Cow::Borrowed(search)),
                 Action::Fetch(fetch) => Record::Fetch(Cow::Borrowed(fetch)),
@@ -115,13 +130,20 @@ impl Parser {
     fn add_record(&mut self, record: Record<'_>) -> Result<(), String> {
         match record {
             Record::Scenario(_) => Err("only the first record may have type `scenario`".into()),
-            Record::Node { id, line, entries, mirror_bytes } => {
+            Record::Node { id, line, entries, mirror_bytes, is_offline, shares_downloads } => {
+                self.scenario.offline_nodes.extend(is_offline.then_some(id));
+                self.scenario.download_sharers.extend(shares_downloads.then_some(id));
                 self.scenario.entries.extend(entries.map(|entries| (id, entries)));
                 self.scenario.mirror_bytes.extend(mirror_bytes.map(|quota| (id, quota)));
                 self.add_node(id, line)
             }
             Record::Link(link) => self.add_link(link),
-            Record::File(file) => self.add_file(file.into_owned()),
+            Record::File { file, is_listed } => {
+                if is_listed == Some(false) {
+                    self.scenario.unlisted_files.insert(file.id.clone());
+                }
+                self.add_file(file.into_owned())
+            }
             Record::Search(search) => {
                 self.add_operation_id(&search.id)?;
                 check_range("timeout_s", search.timeout_s(), 0.0, MAX_TIME_S)?;
@@ -193,6 +215,9 @@ impl Parser {
     }
 
     fn add_action(&mut self, action: Action) -> Result<(), String> {
+        if self.scenario.offline_nodes.contains(&action.node()) {
+            return Err(format!("node {} has `is_offline`, so it cannot act", action.node()));
+        }
         self.check_node(action.node())?;
         let at_s = action.at_s();
         check_range("at_s", at_s, 0.0, MAX_TIME_S)?;

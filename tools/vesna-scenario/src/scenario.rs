@@ -1,6 +1,6 @@
 //! The records of a scenario.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -26,15 +26,26 @@ pub struct Scenario {
     pub entries: BTreeMap<NodeId, Vec<NodeId>>,
     /// The quota of each node that runs a mirror.
     pub mirror_bytes: BTreeMap<NodeId, u64>,
+    /// The nodes that run only before time 0.
+    pub offline_nodes: BTreeSet<NodeId>,
+    /// The nodes that serve their completed downloads.
+    pub download_sharers: BTreeSet<NodeId>,
     /// The friendships. None is listed twice.
     pub links: Vec<Link>,
     /// The shared files.
     pub files: Vec<File>,
+    /// The files that the mirrors' catalog does not list.
+    pub unlisted_files: BTreeSet<Id>,
     /// Searches, fetches and faults, sorted by time.
     pub actions: Vec<Action>,
 }
 
 impl Scenario {
+    /// Returns whether `node` runs at all. An offline node does so only while mirrors settle.
+    pub fn is_started(&self, node: NodeId) -> bool {
+        self.header.settle_s.is_some() || !self.offline_nodes.contains(&node)
+    }
+
     /// Returns the searches, sorted by time.
     pub fn searches(&self) -> impl Iterator<Item = &Search> {
         self.actions.iter().filter_map(|action| match action {
@@ -73,10 +84,10 @@ pub struct Header {
     /// The most time that mirrors get to replicate before time 0.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub settle_s: Option<f64>,
-    /// The number of holders among fast nodes that the generator gave every file, in place of
+    /// The mean number of holders among mirrors that the generator gave a file, in place of
     /// replication. It changes nothing in a run, and the report states it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub placed_copies: Option<usize>,
+    pub placed_copies: Option<f64>,
 }
 
 impl Header {

@@ -113,6 +113,7 @@ fn run_scenario(mut scenario: Scenario, tuning: &Tuning, seed: u64, progress: &P
     if let Some(settle_s) = scenario.header.settle_s {
         settle_mirrors(&mut network, &scenario, Duration::from_secs_f64(settle_s));
     }
+    scenario.offline_nodes.iter().for_each(|&node| network.take_offline(node));
     // The scenario's time 0 on the network's clock.
     let origin_s = network.now().as_secs_f64();
     for mut action in actions.iter().cloned() {

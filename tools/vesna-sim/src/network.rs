@@ -128,6 +128,14 @@ impl Network {
         self.node_mut(action.node()).schedule_action(action);
     }
 
+    /// Stops `node` for good, and closes its links at both ends at once.
+    pub fn take_offline(&mut self, node: NodeId) {
+        for friend in self.node(node).friends().collect::<Vec<_>>() {
+            self.node_mut(friend).close_link(node);
+        }
+        self.node_mut(node).go_offline();
+    }
+
     /// Sets every node's [`Traffic`](crate::Traffic) to zero, to exclude a warm-up.
     pub fn reset_traffic(&mut self) {
         self.nodes.iter_mut().for_each(Node::reset_traffic);
@@ -179,7 +187,9 @@ impl Network {
     /// Returns what the users have seen, closed as if the scenario ended now.
     pub fn collect_history(&self) -> Vec<HistoryEvent> {
         let mut history = Vec::new();
-        self.nodes.iter().for_each(|node| node.append_history(self.now, &mut history));
+        for node in self.nodes.iter().filter(|node| !node.is_offline()) {
+            node.append_history(self.now, &mut history);
+        }
         history.par_sort_by(|left, right| left.t_s().total_cmp(&right.t_s()));
         history
     }

@@ -51,7 +51,7 @@ impl Summary {
     /// Summarizes `network` at its current time.
     pub fn build(network: &Network) -> Self {
         let duration_s = network.get_traffic_duration().as_secs_f64();
-        let nodes: Vec<&Node> = network.nodes().iter().collect();
+        let nodes: Vec<&Node> = network.nodes().iter().filter(|node| !node.is_offline()).collect();
         let mut classes: BTreeMap<LineClass, Vec<&Node>> = BTreeMap::new();
         let mut counters = BTreeMap::new();
         for &node in &nodes {

@@ -37,7 +37,8 @@ impl DiskUsage {
             .collect();
         for file in &scenario.files {
             // The copies on one machine are hard links.
-            let mut indexes: Vec<usize> = file.holders.iter().copied().map(get_host).collect();
+            let holders = file.holders.iter().copied().filter(|&node| scenario.is_started(node));
+            let mut indexes: Vec<usize> = holders.map(get_host).collect();
             indexes.sort_unstable();
             indexes.dedup();
             indexes.into_iter().for_each(|index| hosts[index].share_bytes += sizes[&file.id]);

@@ -35,9 +35,13 @@ const SETTLING_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The time before time 0 in which offline nodes drain and close their links.
+const STOP_TIME: Duration = Duration::from_secs(4);
+
 pub(crate) struct NodeHandle {
     pub(crate) session: Arc<Session>,
     pub(crate) instructions: mpsc::UnboundedSender<Instruction>,
+    pub(crate) started_friend_count: usize,
 }
 
 enum Step<'a> {
@@ -102,6 +106,7 @@ impl<'a> Driver<'a> {
             let start = self.shard.start_time.map(to_instant);
             self.wait_until_ready(start).await;
             settling = self.wait_for_mirrors(start).await;
+            self.stop_offline_nodes().await;
             let time_zero = start.unwrap_or_else(Instant::now);
             sleep_until(time_zero).await;
             self.recorder.start_clock(time_zero);
@@ -136,9 +141,12 @@ impl<'a> Driver<'a> {
             if statuses.values().flatten().any(|status| status.is_indexing) {
                 link_deadline = Instant::now() + LINK_TIMEOUT;
             }
-            let is_ready =
-                |it: &Status| !it.is_indexing && it.online_friend_count == it.friend_count;
-            unready.retain(|node| !statuses[node].as_ref().is_some_and(is_ready));
+            unready.retain(|node| {
+                statuses[node].as_ref().is_none_or(|status| {
+                    status.is_indexing
+                        || status.online_friend_count < self.nodes[node].started_friend_count
+                })
+            });
         }
         if let Some(node) = unready.first() {
             let count = unready.len();
@@ -154,7 +162,8 @@ impl<'a> Driver<'a> {
     async fn wait_for_mirrors(&self, start: Option<Instant>) -> Option<Settling> {
         let began = Instant::now();
         let settle_time = Duration::from_secs_f64(self.scenario.header.settle_s?);
-        let deadline = start.map_or(began + settle_time, |start| start - STATUS_TIMEOUT);
+        let deadline =
+            start.map_or(began + settle_time, |start| start - STATUS_TIMEOUT - STOP_TIME);
         let mut poll_at = if start.is_some() { deadline } else { began };
         loop {
             sleep_until(poll_at).await;
@@ -165,6 +174,14 @@ impl<'a> Driver<'a> {
                 return Some(settling);
             }
             poll_at = deadline.min(Instant::now() + SETTLING_POLL_INTERVAL);
+        }
+    }
+
+    async fn stop_offline_nodes(&self) {
+        let nodes = &self.scenario.offline_nodes;
+        if !nodes.is_empty() {
+            nodes.iter().for_each(|&node| self.instruct(node, Instruction::GoOffline));
+            sleep(STOP_TIME).await;
         }
     }
 

@@ -16,6 +16,8 @@ use crate::merge::create_output;
 enum Preset {
     /// The reference peak on mixed lines
     Peak,
+    /// The peak with a random half of the nodes offline
+    Evening,
     /// Slow lines, with a fifth of the fetches
     SlowLines,
     /// The peak without fetches
@@ -60,7 +62,7 @@ enum MirrorMode {
     Off,
     /// They have a quota, and replicate by the protocol before time 0
     Replicated,
-    /// Every file gets three holders among them, and the report says so
+    /// The generator fills their quotas as a catalog would, and the report says so
     Placed,
 }
 
@@ -93,6 +95,21 @@ pub(crate) struct GenerateArgs {
     /// How half of the fiber nodes get copies, in those presets
     #[arg(long, value_enum, default_value_t = MirrorMode::Off)]
     mirrors: MirrorMode,
+    /// The share of the files to which `--mirrors placed` gives priority
+    #[arg(long, default_value_t = 0.0)]
+    priority_share: f64,
+    /// Keeps the mirror nodes online in the evening
+    #[arg(long)]
+    mirrors_stay_online: bool,
+    /// Makes the mirror nodes serve their completed downloads
+    #[arg(long)]
+    mirrors_share_downloads: bool,
+    /// Gives each fiber node this many more fiber friends, in those presets
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u8).range(..=12))]
+    extra_fiber_friends: u8,
+    /// Keeps only this many of each node's entries, the fastest, in those presets
+    #[arg(long, value_parser = value_parser!(u8).range(1..))]
+    max_entries: Option<u8>,
     /// The most time that `--mirrors replicated` gets before time 0
     #[arg(long, default_value_t = 600)]
     settle_s: u32,
@@ -118,6 +135,10 @@ impl GenerateArgs {
             "--load and --fetch-load must be between 0 and 16"
         );
         ensure!((0.0..=0.6).contains(&self.broad_share), "--broad-share must be between 0 and 0.6");
+        ensure!(
+            (0.0..=1.0).contains(&self.priority_share),
+            "--priority-share must be between 0 and 1"
+        );
         let scenario = self.build_scenario();
         match &self.output {
             Some(path) => scenario.write(create_output(path)?)?,
@@ -134,12 +155,16 @@ impl GenerateArgs {
             duration_s: self.duration_s.into(),
             measure_from_s: self.measure_from_s.into(),
             searches_per_s: reference.searches_per_s * self.load,
-            downloads_per_node: reference.downloads_per_node * self.load * self.fetch_load,
+            fetch_load: self.load * self.fetch_load,
+            keeps_mirrors_online: self.mirrors_stay_online,
+            mirrors_share_downloads: self.mirrors_share_downloads,
+            extra_fiber_friend_count: self.extra_fiber_friends.into(),
+            max_entry_count: self.max_entries.map_or(reference.max_entry_count, usize::from),
             broad_share: self.broad_share,
             mirrors: match self.mirrors {
                 MirrorMode::Off => Mirrors::Off,
                 MirrorMode::Replicated => Mirrors::Replicated { settle_s: self.settle_s.into() },
-                MirrorMode::Placed => Mirrors::Placed,
+                MirrorMode::Placed => Mirrors::Placed { priority_share: self.priority_share },
             },
             has_arbitrary_entries: self.arbitrary_entries,
             has_true_sizes: self.true_sizes,
@@ -153,19 +178,20 @@ impl GenerateArgs {
         };
         match self.preset {
             Preset::Peak => {}
+            Preset::Evening => peak.offline_share = 0.5,
             Preset::SlowLines => {
                 peak.line_mix = LineMix::Slow;
-                peak.downloads_per_node /= 5.0;
+                peak.fetch_load /= 5.0;
             }
-            Preset::SearchesOnly => peak.downloads_per_node = 0.0,
+            Preset::SearchesOnly => peak.fetch_load = 0.0,
             Preset::Churn => peak.churn_per_minute = 0.05,
             Preset::Faults => peak.faults_per_action = self.nodes.div_ceil(100),
             Preset::RollingRestart => peak.has_rolling_restart = true,
             Preset::Overload => peak.burst = Some(burst),
             Preset::Flooder => peak.burst = Some(Burst { is_from_one_node: true, ..burst }),
-            Preset::FlashCrowd => (peak.crowd_share, peak.downloads_per_node) = (0.3, 0.0),
+            Preset::FlashCrowd => (peak.crowd_share, peak.fetch_load) = (0.3, 0.0),
             Preset::Series => peak.has_series = true,
-            Preset::Bottleneck => (peak.has_bottleneck, peak.downloads_per_node) = (true, 0.0),
+            Preset::Bottleneck => (peak.has_bottleneck, peak.fetch_load) = (true, 0.0),
             Preset::EntryFailure => peak.outage = Some(Outage::ActiveEntries),
             Preset::BusiestLost => peak.outage = Some(Outage::BusiestNodes),
             Preset::IdleHops => return build_idle_hops(),

@@ -29,7 +29,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use clap::{Args, Parser, value_parser};
-use vesna_scenario::{Graph, Report, Scenario, read_history};
+use vesna_scenario::{Report, Scenario, read_history};
 
 use disk::DiskUsage;
 use generate::GenerateArgs;
@@ -163,8 +163,7 @@ fn run_scenario(args: &RunArgs) -> Result<()> {
 
 fn print_disk_usage(scenario_path: &Path, host_count: usize) -> Result<()> {
     let scenario = read_scenario(scenario_path)?;
-    let graph = Graph::new(scenario.lines.len(), &scenario.links);
-    let locations = place_nodes(&graph, &vec![Ipv4Addr::LOCALHOST.into(); host_count])?;
+    let locations = place_nodes(&scenario, &vec![Ipv4Addr::LOCALHOST.into(); host_count])?;
     let host_indexes: Vec<_> = locations.iter().map(|location| location.host_index).collect();
     let hosts = DiskUsage::estimate(&scenario, &host_indexes, false);
     let find_max_gb =

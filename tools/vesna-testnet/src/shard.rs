@@ -65,11 +65,13 @@ impl Shard<'_> {
         fs::create_dir_all(&log_directory)
             .with_context(|| format!("cannot create {}", log_directory.display()))?;
         let graph = Graph::new(scenario.lines.len(), &scenario.links);
-        let locations = place_nodes(&graph, self.hosts)?;
+        let locations = place_nodes(scenario, self.hosts)?;
         let nodes = self.describe_nodes(scenario, &graph, &locations)?;
         if !self.is_resumed {
             self.check_disk_space(scenario, &locations)?;
         }
+        let count_started_friends =
+            |id| graph.friends(id).iter().filter(|&&friend| scenario.is_started(friend)).count();
         let scenario = select_part(scenario, &nodes);
         let files = LocalFiles::new(&scenario, &nodes);
         let mut earlier_records = Vec::new();
@@ -96,7 +98,11 @@ impl Shard<'_> {
             let log_path = log_directory.join(format!("{id}.log"));
             let (instructions, receiver) = mpsc::unbounded_channel();
             supervisors.spawn(Supervisor::new(node, session.clone(), log_path)?.run(receiver));
-            driver.add_node(NodeHandle { session, instructions });
+            driver.add_node(NodeHandle {
+                session,
+                instructions,
+                started_friend_count: count_started_friends(id),
+            });
         }
         runtime.block_on(async {
             let outcome = tokio::select! {
@@ -150,7 +156,9 @@ impl Shard<'_> {
         };
         Ok((0..)
             .zip(locations)
-            .filter(|(_, location)| location.host_index == self.host_index)
+            .filter(|&(id, location)| {
+                location.host_index == self.host_index && scenario.is_started(id)
+            })
             .map(|(id, _)| (id, describe_node(id)))
             .collect())
     }
@@ -175,5 +183,7 @@ fn select_part(scenario: &Scenario, nodes: &HashMap<NodeId, LocalNode>) -> Scena
         .collect();
     let mut mirror_bytes = scenario.mirror_bytes.clone();
     mirror_bytes.retain(|node, _| nodes.contains_key(node));
-    Scenario { files, mirror_bytes, ..part }
+    let mut offline_nodes = scenario.offline_nodes.clone();
+    offline_nodes.retain(|node| nodes.contains_key(node));
+    Scenario { files, mirror_bytes, offline_nodes, ..part }
 }

@@ -35,6 +35,8 @@ pub(crate) enum Instruction {
     ResetUsage,
     /// Records the `node_stats` event.
     RecordUsage,
+    /// Stops the node for the rest of the run. It gets no `node_stats` event.
+    GoOffline,
     /// Begins a fault. A `corrupt_file` comes with the copy to damage.
     Begin(Fault, Option<FileCopy>),
     End(Fault),
@@ -55,6 +57,7 @@ pub(crate) struct Supervisor {
     /// Whether the process was told to end, or none has been started. A crashed node stays down.
     is_exit_expected: bool,
     is_wipe_pending: bool,
+    is_offline: bool,
     active_faults: Vec<Fault>,
     /// The usage of the current process, as last read.
     usage: ProcessUsage,
@@ -74,6 +77,7 @@ impl Supervisor {
             child: None,
             is_exit_expected: true,
             is_wipe_pending: false,
+            is_offline: false,
             active_faults: Vec::new(),
             usage: ProcessUsage::default(),
             earlier_usage: ProcessUsage::default(),
@@ -115,6 +119,11 @@ impl Supervisor {
                 self.earlier_usage.cpu_s = -self.usage.cpu_s;
                 self.control.reset_counters();
             }
+            Instruction::GoOffline => {
+                self.is_offline = true;
+                self.terminate(Signal::TERM)?;
+            }
+            Instruction::RecordUsage if self.is_offline => {}
             Instruction::RecordUsage => self.session.recorder.record_event(|t_s| {
                 HistoryEvent::NodeStats(NodeStats {
                     node: self.session.node,
@@ -176,7 +185,7 @@ impl Supervisor {
 
         use FaultAction::{Kill, Pause, Stop, Wipe};
         let is_held_down = [Stop, Kill, Wipe, Pause].into_iter().any(|it| self.is_active(it));
-        if self.child.is_some() || is_held_down || !self.is_exit_expected {
+        if self.child.is_some() || is_held_down || self.is_offline || !self.is_exit_expected {
             return Ok(());
         }
         if std::mem::take(&mut self.is_wipe_pending) {

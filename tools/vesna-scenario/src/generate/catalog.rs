@@ -25,6 +25,9 @@ const SINGLE_HOLDER_SHARE: f64 = 0.4;
 /// The number of holders grows with this power of a file's inverse rank.
 const REPLICATION_EXPONENT: f64 = 0.4;
 
+/// The spread of library sizes at which 1% of all nodes hold a quarter of the copies.
+const LIBRARY_SIGMA: f64 = 1.38;
+
 /// The size of a file that nobody fetches, in bytes.
 pub(super) const UNFETCHED_SIZE: u64 = 32;
 
@@ -42,7 +45,8 @@ impl Catalog {
         let mut sharers: Vec<NodeId> = (0..node_count).collect();
         sharers.shuffle(rng);
         sharers.truncate(node_count.div_ceil(2) as usize);
-        let libraries = WeightedIndex::new(sharers.iter().map(|_| draw_log_normal(rng, 1.0, 1.0)));
+        let libraries =
+            WeightedIndex::new(sharers.iter().map(|_| draw_log_normal(rng, 1.0, LIBRARY_SIGMA)));
 
         let file_count = node_count * FILES_PER_NODE;
         let popularity =

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 
 use super::{draw_arrivals, round_to_thousandths};
 use crate::{Fault, FaultAction, Fetch, File, Graph, Line, NodeId};
@@ -69,7 +69,8 @@ impl FaultPlan {
                 .collect();
             for _attempt in 0..20 {
                 let Some((fetch, file)) = recent.choose(rng) else { break };
-                let holder = *file.holders.choose(rng).unwrap_or(&fetch.node);
+                let online = file.holders.iter().filter(|&&node| !graph.friends(node).is_empty());
+                let holder = *online.choose(rng).unwrap_or(&fetch.node);
                 let end = if rng.random() { holder } else { fetch.node };
                 let friend = *graph.friends(end).choose(rng).unwrap_or(&end);
                 let mut fault = Fault::new(at_s, action, if rng.random() { end } else { friend });

@@ -1,17 +1,32 @@
-//! Mirrors, and copies that are placed on them without the protocol.
+//! Mirrors, and copies that are placed on them as a settled catalog would place them.
 
-use std::collections::{HashMap, HashSet};
+use std::cmp::Reverse;
+use std::collections::HashSet;
 
+use rand::RngExt;
 use rand::rngs::StdRng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::{SliceRandom, index};
 
-use crate::{Action, Id, Line, LineClass, NodeId, Scenario};
+use super::catalog::Catalog;
+use crate::{Fetch, Line, LineClass, NodeId};
 
-/// The quota of each mirror. Three copies of the archive need 36 GB on half of the fiber nodes.
-const QUOTA_BYTES: u64 = 50_000_000_000;
+/// The quota of each mirror.
+pub(super) const QUOTA_BYTES: u64 = 100_000_000_000;
 
-/// The number of holders among the mirror nodes that [`Mirrors::Placed`] gives each file.
-const PLACED_COPY_COUNT: usize = 3;
+/// The files in a shard of 2 GB.
+const SHARD_LEN: usize = 46;
+
+/// The shards in one quota, and those among them that are for priority shards and for repairs.
+const QUOTA_SHARD_COUNT: usize = 48;
+const PRIORITY_SHARD_COUNT: usize = 7;
+const REPAIR_SHARD_COUNT: usize = 12;
+
+/// The shards among which a repair chooses, and the days on which it counts their copies.
+const REPAIR_CANDIDATE_COUNT: usize = 32;
+const REPAIR_DAY_COUNT: usize = 4;
+
+/// The searches of the earlier day that sets the priorities, for each file of the archive.
+const EARLIER_SEARCHES_PER_FILE: usize = 2;
 
 /// How half of the fiber nodes get copies of the files.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -23,22 +38,12 @@ pub enum Mirrors {
         /// The most time that replication gets.
         settle_s: f64,
     },
-    /// The generator makes three of them holders of every file, whatever its size or popularity.
-    Placed,
-}
-
-impl Mirrors {
-    /// Adds the quotas or the copies of `mirror_nodes` to `scenario`.
-    pub(super) fn apply(self, rng: &mut StdRng, scenario: &mut Scenario, mirror_nodes: &[NodeId]) {
-        match self {
-            Self::Off => {}
-            Self::Replicated { settle_s } => {
-                scenario.header.settle_s = Some(settle_s);
-                scenario.mirror_bytes.extend(mirror_nodes.iter().map(|&node| (node, QUOTA_BYTES)));
-            }
-            Self::Placed => place_copies(rng, scenario, mirror_nodes),
-        }
-    }
+    /// The generator fills their quotas, and makes them holders.
+    Placed {
+        /// The share of the files that are in priority shards, because an earlier day's searches
+        /// asked for them most.
+        priority_share: f64,
+    },
 }
 
 /// Draws half of the fiber nodes.
@@ -51,28 +56,118 @@ pub(super) fn draw_mirror_nodes(rng: &mut StdRng, lines: &[Line]) -> Vec<NodeId>
     nodes
 }
 
+/// Adds `mirror_nodes` to the holders of their shards, and returns the mean copies of a file.
+///
 /// No copy goes to a node that fetches the file, so the fetches are those of the other settings.
-fn place_copies(rng: &mut StdRng, scenario: &mut Scenario, mirror_nodes: &[NodeId]) {
-    scenario.header.placed_copies = Some(PLACED_COPY_COUNT);
-    let fetched: HashSet<(Id, NodeId)> =
-        scenario.fetches().map(|fetch| (fetch.file.clone(), fetch.node)).collect();
-    for file in &mut scenario.files {
-        let is_mirror = |node: &&NodeId| mirror_nodes.binary_search(node).is_ok();
-        let missing_count =
-            PLACED_COPY_COUNT.saturating_sub(file.holders.iter().filter(is_mirror).count());
-        // The spare candidates replace those that hold or fetch the file.
-        let new_holders: Vec<NodeId> = (mirror_nodes.sample(rng, 4 * PLACED_COPY_COUNT).copied())
-            .filter(|&node| !file.holders.contains(&node))
-            .filter(|&node| !fetched.contains(&(file.id.clone(), node)))
-            .take(missing_count)
-            .collect();
-        file.holders.extend(new_holders);
-        file.holders.sort_unstable();
-    }
-    let holders: HashMap<_, _> = scenario.files.iter().map(|it| (&it.id, &it.holders)).collect();
-    for action in &mut scenario.actions {
-        if let Action::Search(search) = action {
-            search.expect.retain(|id| !holders[id].contains(&search.node));
+pub(super) fn place_copies(
+    rng: &mut StdRng,
+    catalog: &mut Catalog,
+    mirror_nodes: &[NodeId],
+    priority_share: f64,
+    fetches: &[Fetch],
+) -> f64 {
+    let file_count = catalog.files.len();
+    let priority_count = (priority_share * file_count as f64) as usize / SHARD_LEN;
+    let file_indexes = order_files(rng, catalog, priority_count * SHARD_LEN);
+    let shard_holders =
+        assign_shards(rng, mirror_nodes, file_count.div_ceil(SHARD_LEN), priority_count);
+
+    let fetched: HashSet<_> =
+        fetches.iter().map(|fetch| (fetch.file.clone(), fetch.node)).collect();
+    let mut copy_count = 0;
+    for (shard, holders) in file_indexes.chunks(SHARD_LEN).zip(shard_holders) {
+        copy_count += shard.len() * holders.len();
+        for &index in shard {
+            let file = &mut catalog.files[index];
+            let is_fetching = |node: NodeId| fetched.contains(&(file.id.clone(), node));
+            file.holders.extend(holders.iter().filter(|&&node| !is_fetching(node)));
+            file.holders.sort_unstable();
+            file.holders.dedup();
         }
+    }
+    copy_count as f64 / file_count as f64
+}
+
+/// Returns the file indexes: the `priority_len` most searched first, and both parts shuffled.
+fn order_files(rng: &mut StdRng, catalog: &Catalog, priority_len: usize) -> Vec<usize> {
+    let mut indexes: Vec<usize> = (0..catalog.files.len()).collect();
+    // An index is the true rank of popularity, which must not break ties.
+    indexes.shuffle(rng);
+    if priority_len > 0 {
+        let mut search_counts = vec![0u32; indexes.len()];
+        for _ in 0..EARLIER_SEARCHES_PER_FILE * indexes.len() {
+            search_counts[catalog.draw_file(rng)] += 1;
+        }
+        indexes.sort_by_cached_key(|&index| Reverse(search_counts[index]));
+        indexes[..priority_len].shuffle(rng);
+        indexes[priority_len..].shuffle(rng);
+    }
+    indexes
+}
+
+/// Returns the mirrors of each shard. The first `priority_count` shards have priority.
+fn assign_shards(
+    rng: &mut StdRng,
+    mirror_nodes: &[NodeId],
+    shard_count: usize,
+    priority_count: usize,
+) -> Vec<Vec<NodeId>> {
+    let mut holders = vec![Vec::new(); shard_count];
+    let priority_quota = PRIORITY_SHARD_COUNT.min(priority_count);
+    let base_quota = (QUOTA_SHARD_COUNT - REPAIR_SHARD_COUNT - priority_quota).min(shard_count);
+    for &node in mirror_nodes {
+        let base = index::sample(rng, shard_count, base_quota);
+        for shard in base.into_iter().chain(index::sample(rng, priority_count, priority_quota)) {
+            holders[shard].push(node);
+            holders[shard].dedup();
+        }
+    }
+    for &node in std::iter::repeat_n(mirror_nodes, REPAIR_SHARD_COUNT).flatten() {
+        let candidates = index::sample(rng, shard_count, REPAIR_CANDIDATE_COUNT.min(shard_count));
+        let missing = candidates.into_iter().filter(|&shard| !holders[shard].contains(&node));
+        // Each copy is online on half of the days.
+        let count_hits = |&shard: &usize| {
+            (0..REPAIR_DAY_COUNT * holders[shard].len()).filter(|_| rng.random()).count()
+        };
+        if let Some(shard) = missing.min_by_key(count_hits) {
+            holders[shard].push(node);
+        }
+    }
+    holders
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Scenario;
+    use crate::generate::Peak;
+
+    fn generate(mirrors: Mirrors) -> Scenario {
+        Peak { searches_per_s: 20.0, mirrors, ..Peak::default() }.generate()
+    }
+
+    #[test]
+    fn placed_copies_are_on_mirrors_and_keep_holders_and_fetches() {
+        let plain = generate(Mirrors::Off);
+        let replicated = generate(Mirrors::Replicated { settle_s: 9.0 });
+        let placed = generate(Mirrors::Placed { priority_share: 0.0 });
+        let mirrors = &replicated.mirror_bytes;
+        assert_eq!((mirrors.len(), replicated.header.settle_s), (45, Some(9.0)));
+        let is_fiber = |&node: &NodeId| plain.lines[node as usize].classify() == LineClass::Fiber;
+        assert!(mirrors.keys().all(is_fiber));
+        assert!((6.5..6.7).contains(&placed.header.placed_copies.unwrap()));
+        for (file, original) in placed.files.iter().zip(&plain.files) {
+            let mut added = file.holders.iter().filter(|node| !original.holders.contains(node));
+            assert!(added.clone().count() < 16 && added.all(|node| mirrors.contains_key(node)));
+            assert!(original.holders.iter().all(|holder| file.holders.contains(holder)));
+        }
+        assert!(placed.fetches().eq(plain.fetches()));
+    }
+
+    #[test]
+    fn priority_moves_copies_to_popular_files_within_the_quota() {
+        let scenario = generate(Mirrors::Placed { priority_share: 0.03 });
+        assert!(scenario.header.placed_copies.unwrap() < 6.7);
+        assert!(scenario.files[..50].iter().all(|file| file.holders.len() > 25));
     }
 }

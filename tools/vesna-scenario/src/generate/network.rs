@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
 use super::round_to_thousandths;
-use crate::{Graph, Line, Link, NodeId};
+use crate::{Graph, Line, LineClass, Link, NodeId};
 
 /// The most friends of a generated node.
 pub const MAX_FRIEND_COUNT: usize = 12;
@@ -69,7 +69,7 @@ pub fn generate_lines(rng: &mut StdRng, node_count: u32, mix: LineMix) -> Vec<Li
 
 /// Draws a connected graph of circles within regions. Both are ranges of consecutive nodes.
 pub fn generate_links(rng: &mut StdRng, node_count: u32) -> Vec<Link> {
-    let mut builder = GraphBuilder { graph: Graph::new(node_count as usize, &[]), links: vec![] };
+    let mut builder = GraphBuilder::new(node_count as usize, Vec::new(), MAX_FRIEND_COUNT);
     (1..node_count).for_each(|node| builder.try_link(node - 1, node));
 
     let mut circle_start = 0;
@@ -83,38 +83,69 @@ pub fn generate_links(rng: &mut StdRng, node_count: u32) -> Vec<Link> {
         circle_start = circle_end;
     }
 
-    let region_size = REGION_SIZE.min(node_count.div_ceil(4));
-    let mut national_ends = Vec::new();
-    for region_start in (0..node_count).step_by(region_size as usize) {
-        let mut regional_ends = Vec::new();
-        for node in region_start..node_count.min(region_start + region_size) {
-            for _ in builder.get_degree(node)..rng.random_range(DEGREE) {
-                match rng.random_bool(NATIONAL_SHARE) {
-                    true => national_ends.push(node),
-                    false => regional_ends.push(node),
-                }
-            }
-        }
-        builder.pair_ends(rng, regional_ends);
-    }
-    builder.pair_ends(rng, national_ends);
+    builder.link_circles(rng, |rng, _, degree| rng.random_range(DEGREE).saturating_sub(degree));
     builder.raise_to_min_degree(rng, 0..node_count);
+    builder.links
+}
+
+/// Returns `links` with `friend_count` more fiber friends for each fiber node.
+pub(super) fn add_fiber_links(
+    rng: &mut StdRng,
+    lines: &[Line],
+    links: Vec<Link>,
+    friend_count: usize,
+) -> Vec<Link> {
+    let mut builder = GraphBuilder::new(lines.len(), links, MAX_FRIEND_COUNT + friend_count);
+    builder.link_circles(rng, |_, node, _| match lines[node as usize].classify() {
+        LineClass::Fiber => friend_count,
+        _ => 0,
+    });
     builder.links
 }
 
 struct GraphBuilder {
     graph: Graph,
     links: Vec<Link>,
+    max_degree: usize,
 }
 
 impl GraphBuilder {
+    fn new(node_count: usize, links: Vec<Link>, max_degree: usize) -> Self {
+        Self { graph: Graph::new(node_count, &links), links, max_degree }
+    }
+
+    /// Adds random links, mostly within regions. `count_links` returns how many a node with a given
+    /// degree gets.
+    fn link_circles(
+        &mut self,
+        rng: &mut StdRng,
+        count_links: impl Fn(&mut StdRng, NodeId, usize) -> usize,
+    ) {
+        let node_count = self.graph.node_count() as NodeId;
+        let region_size = REGION_SIZE.min(node_count.div_ceil(4));
+        let mut national_ends = Vec::new();
+        for region_start in (0..node_count).step_by(region_size as usize) {
+            let mut regional_ends = Vec::new();
+            for node in region_start..node_count.min(region_start + region_size) {
+                for _ in 0..count_links(rng, node, self.get_degree(node)) {
+                    match rng.random_bool(NATIONAL_SHARE) {
+                        true => national_ends.push(node),
+                        false => regional_ends.push(node),
+                    }
+                }
+            }
+            self.pair_ends(rng, regional_ends);
+        }
+        self.pair_ends(rng, national_ends);
+    }
+
     fn get_degree(&self, node: NodeId) -> usize {
         self.graph.friends(node).len()
     }
 
     /// Adds the link unless it is a loop, exists, or exceeds a node's maximum degree.
     fn try_link(&mut self, a: NodeId, b: NodeId) {
-        let has_capacity = self.get_degree(a).max(self.get_degree(b)) < *DEGREE.end();
+        let has_capacity = self.get_degree(a).max(self.get_degree(b)) < self.max_degree;
         if a != b && has_capacity && !self.graph.friends(a).contains(&b) {
             self.graph.add_link(Link { a, b });
             self.links.push(Link { a, b });

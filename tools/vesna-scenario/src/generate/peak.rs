@@ -3,19 +3,20 @@
 use std::collections::HashSet;
 
 use rand::rngs::StdRng;
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
 use super::catalog::{Catalog, UNFETCHED_SIZE, draw_size};
 use super::faults::FaultPlan;
-use super::mirrors::draw_mirror_nodes;
+use super::mirrors::{QUOTA_BYTES, draw_mirror_nodes, place_copies};
 use super::names::{BROAD_QUERY, Subject};
+use super::network::add_fiber_links;
 use super::variants::{add_bottleneck, add_series, draw_arbitrary_entries, draw_true_sizes};
 use super::{
-    LineMix, Mirrors, Outage, draw_arrivals, draw_log_normal, finish_scenario, generate_lines,
-    generate_links, round_to_thousandths,
+    LineMix, Mirrors, Outage, draw_arrivals, finish_scenario, generate_lines, generate_links,
+    round_to_thousandths,
 };
-use crate::{Action, Fetch, File, Graph, Header, Id, Line, NodeId, Scenario, Search};
+use crate::{Action, Fetch, File, Graph, Header, Id, Line, NodeId, Reachability, Scenario, Search};
 
 /// The share of searches that match nothing.
 const ABSENT_SHARE: f64 = 1.0 / 3.0;
@@ -23,12 +24,8 @@ const ABSENT_SHARE: f64 = 1.0 / 3.0;
 /// The number of files that a broad search should find: a page of results.
 const BROAD_RESULT_COUNT: usize = 20;
 
-/// The median and the spread of the target fetch rates: 4 Mbit/s, and 1 Mbit/s for the slowest 5%.
-const TARGET_RATE_BITS_PER_S: f64 = 4e6;
-const TARGET_RATE_SIGMA: f64 = 0.843;
-
-/// The time over which the first fetches start.
-const RAMP_UP_S: f64 = 20.0;
+/// 75 fetches a second on 40,000 nodes.
+const FETCHES_PER_NODE_S: f64 = 75.0 / 40_000.0;
 
 /// No fetch starts this close to the end: the rate of an unfinished fetch would be mostly search.
 const MIN_FETCH_TIME_S: f64 = 20.0;
@@ -53,8 +50,18 @@ pub struct Peak {
     pub searches_per_s: f64,
     /// The share of the searches that match nearly every node that shares anything.
     pub broad_share: f64,
-    /// Active downloads per node if fetches run at the target rates of mixed lines.
-    pub downloads_per_node: f64,
+    /// The fetches of each online node, as a multiple of 75 a second on 40,000 nodes.
+    pub fetch_load: f64,
+    /// The share of the nodes that are offline. The evening has 0.5.
+    pub offline_share: f64,
+    /// Whether the mirror nodes among those stay online.
+    pub keeps_mirrors_online: bool,
+    /// The further friends on fiber that each node on fiber has.
+    pub extra_fiber_friend_count: usize,
+    /// The most entries of a node. It keeps its fastest ones.
+    pub max_entry_count: usize,
+    /// Whether the mirror nodes serve their completed downloads.
+    pub mirrors_share_downloads: bool,
     /// The share of the nodes that go offline each minute.
     pub churn_per_minute: f64,
     /// The number of faults of each of the eight actions, spread over the measured time.
@@ -103,7 +110,12 @@ impl Default for Peak {
             measure_from_s: 30.0,
             searches_per_s: 400.0,
             broad_share: 0.02,
-            downloads_per_node: 0.2,
+            fetch_load: 1.0,
+            offline_share: 0.0,
+            keeps_mirrors_online: false,
+            extra_fiber_friend_count: 0,
+            max_entry_count: usize::MAX,
+            mirrors_share_downloads: false,
             churn_per_minute: 0.0,
             faults_per_action: 0,
             has_rolling_restart: false,
@@ -125,44 +137,91 @@ impl Peak {
         // Separate streams keep the network and the files the same when the workload changes.
         let mut seeds = StdRng::seed_from_u64(self.seed);
         let mut fork_rng = || StdRng::from_rng(&mut seeds);
-        let mut lines = generate_lines(&mut fork_rng(), self.node_count, self.line_mix);
-        let links = generate_links(&mut fork_rng(), self.node_count);
+        let (mut scenario, mirror_nodes) = self.generate_network(&mut fork_rng());
+        let reachability = Reachability::new(&scenario);
+        let users: Vec<NodeId> =
+            (0..self.node_count).filter(|&node| reachability.has_entry(node)).collect();
         let mut catalog = Catalog::generate(&mut fork_rng(), self.node_count);
-        let mut fetches = self.generate_fetches(&mut fork_rng(), &mut catalog);
-        let graph = Graph::new(lines.len(), &links);
-        let plan = self.plan_faults(&mut fork_rng(), (&graph, &lines), &catalog, &fetches);
+        let online_count = scenario.lines.len() - scenario.offline_nodes.len();
+        let fetches_per_s = self.fetch_load * FETCHES_PER_NODE_S * online_count as f64;
+        let mut fetches =
+            self.generate_fetches(&mut fork_rng(), &mut catalog, &users, fetches_per_s);
 
-        let fetches_per_s = fetches.len() as f64 / self.duration_s;
-        let mut searches = self.generate_searches(&mut fork_rng(), &catalog, &lines, fetches_per_s);
-        let mut files = catalog.files;
-        if self.crowd_share > 0.0 {
-            fetches.extend(self.generate_crowd(&mut fork_rng(), &mut lines, &mut files));
+        let mirror_rng = &mut fork_rng();
+        match self.mirrors {
+            Mirrors::Off => {}
+            Mirrors::Replicated { settle_s } => {
+                scenario.header.settle_s = Some(settle_s);
+                scenario.mirror_bytes.extend(mirror_nodes.iter().map(|&node| (node, QUOTA_BYTES)));
+            }
+            Mirrors::Placed { priority_share } => {
+                let copy_count =
+                    place_copies(mirror_rng, &mut catalog, &mirror_nodes, priority_share, &fetches);
+                scenario.header.placed_copies = Some(round_to_thousandths(copy_count));
+            }
         }
+        let network = (&reachability.graph, &scenario.lines[..]);
+        let plan = self.plan_faults(&mut fork_rng(), network, &catalog, &fetches);
+        let searchers = (&users[..], &scenario.lines[..]);
+        let mut searches =
+            self.generate_searches(&mut fork_rng(), &catalog, searchers, fetches_per_s);
+        scenario.files = catalog.files;
+        fetches.extend(self.generate_crowd(&mut fork_rng(), &mut scenario, &users));
+
         // Nobody uses a node that is not running. Its searches move to the next one that is.
         for search in searches.iter_mut().filter(|it| !plan.is_running(it.node, it.at_s)) {
-            let next_node = (1..self.node_count).map(|step| (search.node + step) % self.node_count);
-            let mut running = next_node.filter(|&node| plan.is_running(node, search.at_s));
-            search.node = running.next().unwrap_or(search.node);
+            let (earlier, later) = users.split_at(users.partition_point(|&it| it < search.node));
+            let mut next_users = later.iter().chain(earlier).copied();
+            let running = next_users.find(|&node| plan.is_running(node, search.at_s));
+            search.node = running.unwrap_or(search.node);
         }
         for search in &mut searches {
-            search.expect.retain(|id| !get_file(&files, id).holders.contains(&search.node));
+            search
+                .expect
+                .retain(|id| !get_file(&scenario.files, id).holders.contains(&search.node));
         }
         fetches.retain(|fetch| plan.is_running(fetch.node, fetch.at_s));
-
-        let actions = (searches.into_iter().map(Action::Search))
+        scenario.actions = (searches.into_iter().map(Action::Search))
             .chain(fetches.into_iter().map(Action::Fetch))
             .chain(plan.into_faults().map(Action::Fault))
             .collect();
-        let name = format!("peak-{:?}-{}-seed-{}", self.line_mix, self.node_count, self.seed);
-        let header = Header::new(&name.to_lowercase(), self.duration_s, self.measure_from_s);
-        let mut scenario = Scenario { header, lines, links, files, actions, ..Scenario::default() };
-        self.apply_variants(&mut scenario, std::array::from_fn(|_| fork_rng()));
+        self.apply_variants(&mut scenario, &mirror_nodes, std::array::from_fn(|_| fork_rng()));
+        scenario.actions.retain(|action| !scenario.offline_nodes.contains(&action.node()));
         finish_scenario(scenario)
     }
 
+    /// Returns a scenario with only the nodes and their links, and the mirror nodes.
+    fn generate_network(&self, seeds: &mut StdRng) -> (Scenario, Vec<NodeId>) {
+        let mut fork_rng = || StdRng::from_rng(seeds);
+        let lines = generate_lines(&mut fork_rng(), self.node_count, self.line_mix);
+        let links = generate_links(&mut fork_rng(), self.node_count);
+        let links = add_fiber_links(&mut fork_rng(), &lines, links, self.extra_fiber_friend_count);
+        let mirror_nodes = draw_mirror_nodes(&mut fork_rng(), &lines);
+        let name = format!("peak-{:?}-{}-seed-{}", self.line_mix, self.node_count, self.seed);
+        let header = Header::new(&name.to_lowercase(), self.duration_s, self.measure_from_s);
+        let mut scenario = Scenario { header, lines, links, ..Scenario::default() };
+
+        let mut nodes: Vec<NodeId> = (0..self.node_count).collect();
+        nodes.shuffle(&mut fork_rng());
+        nodes.truncate((self.offline_share * f64::from(self.node_count)) as usize);
+        nodes
+            .retain(|node| !self.keeps_mirrors_online || mirror_nodes.binary_search(node).is_err());
+        scenario.offline_nodes.extend(nodes);
+        if self.mirrors_share_downloads {
+            scenario.download_sharers.extend(&mirror_nodes);
+        }
+        if self.has_arbitrary_entries {
+            draw_arbitrary_entries(&mut fork_rng(), &mut scenario);
+        }
+        // Explicit entries are the same for a version whose default rule differs.
+        scenario.entries = (0..).zip(scenario.list_entries()).collect();
+        scenario.entries.values_mut().for_each(|entries| entries.truncate(self.max_entry_count));
+        (scenario, mirror_nodes)
+    }
+
     /// Each variant has its own stream, so that it is the same whichever others are applied.
-    fn apply_variants(&self, scenario: &mut Scenario, rngs: [StdRng; 5]) {
-        let [mut graph_rng, mut series_rng, mut size_rng, mut entry_rng, mut mirror_rng] = rngs;
+    fn apply_variants(&self, scenario: &mut Scenario, mirror_nodes: &[NodeId], rngs: [StdRng; 3]) {
+        let [mut graph_rng, mut series_rng, mut size_rng] = rngs;
         if self.has_bottleneck {
             add_bottleneck(&mut graph_rng, scenario);
         }
@@ -172,44 +231,35 @@ impl Peak {
         if self.has_true_sizes {
             draw_true_sizes(&mut size_rng, scenario);
         }
-        if self.has_arbitrary_entries {
-            draw_arbitrary_entries(&mut entry_rng, scenario);
-        }
-        let mirror_nodes = draw_mirror_nodes(&mut mirror_rng, &scenario.lines);
-        self.mirrors.apply(&mut mirror_rng, scenario, &mirror_nodes);
         if let Some(outage) = self.outage {
             let at_s = self.measure_from_s + (self.duration_s - self.measure_from_s) / 3.0;
-            outage.apply(scenario, &mirror_nodes, round_to_thousandths(at_s));
+            outage.apply(scenario, mirror_nodes, round_to_thousandths(at_s));
         }
     }
 
-    /// Generates one sequence of fetches for each download that should be active. The next fetch
-    /// of a sequence starts when the previous one would end at a rate drawn from the targets.
-    ///
-    /// A constant arrival rate would reach the same load only after the longest download: an hour.
-    fn generate_fetches(&self, rng: &mut StdRng, catalog: &mut Catalog) -> Vec<Fetch> {
-        let sequence_count = (self.downloads_per_node * f64::from(self.node_count)).round() as u32;
+    /// Generates fetches of `users` that arrive as a Poisson process with `rate_per_s`.
+    fn generate_fetches(
+        &self,
+        rng: &mut StdRng,
+        catalog: &mut Catalog,
+        users: &[NodeId],
+        rate_per_s: f64,
+    ) -> Vec<Fetch> {
         let mut used_pairs = HashSet::new();
         let mut fetches = Vec::new();
-        for _ in 0..sequence_count {
-            let mut at_s = rng.random_range(0.0..RAMP_UP_S);
-            while at_s < self.duration_s - MIN_FETCH_TIME_S {
-                let (node, index) = (rng.random_range(0..self.node_count), catalog.draw_file(rng));
-                let file = &mut catalog.files[index];
-                if file.holders.contains(&node) || !used_pairs.insert((node, index)) {
-                    at_s += 0.001;
-                    continue;
-                }
-                if file.size == UNFETCHED_SIZE {
-                    file.size = draw_size(rng);
-                }
-                let rate = draw_log_normal(rng, TARGET_RATE_BITS_PER_S, TARGET_RATE_SIGMA);
-                let expected_s = file.size as f64 * 8.0 / rate;
-                let query = catalog.draw_query(rng, index);
-                let (id, file) = (Id::Number(0), index.into());
-                fetches.push(Fetch::new(id, round_to_thousandths(at_s), node, query, file));
-                at_s += expected_s;
+        for at_s in draw_arrivals(rng, rate_per_s, 0.0, self.duration_s - MIN_FETCH_TIME_S) {
+            let pairs = std::iter::from_fn(|| Some((*users.choose(rng)?, catalog.draw_file(rng))));
+            // A tiny network may have no file left that a user lacks.
+            let Some((node, index)) = pairs.take(100).find(|&(node, index)| {
+                !catalog.files[index].holders.contains(&node) && used_pairs.insert((node, index))
+            }) else {
+                continue;
+            };
+            if catalog.files[index].size == UNFETCHED_SIZE {
+                catalog.files[index].size = draw_size(rng);
             }
+            let query = catalog.draw_query(rng, index);
+            fetches.push(Fetch::new(Id::Number(0), at_s, node, query, index.into()));
         }
         fetches
     }
@@ -218,19 +268,19 @@ impl Peak {
         &self,
         rng: &mut StdRng,
         catalog: &Catalog,
-        lines: &[Line],
+        (users, lines): (&[NodeId], &[Line]),
         fetches_per_s: f64,
     ) -> Vec<Search> {
         let rate_per_s = (self.searches_per_s - fetches_per_s).max(0.0);
         let mut searches: Vec<Search> = draw_arrivals(rng, rate_per_s, 0.0, self.duration_s)
             .into_iter()
-            .map(|at_s| self.draw_search(rng, catalog, at_s))
+            .filter_map(|at_s| self.draw_search(rng, catalog, users, at_s))
             .collect();
         let Some(burst) = self.burst else { return searches };
-        let fastest = (0..).zip(lines).max_by(|(_, a), (_, b)| a.up_kbit.total_cmp(&b.up_kbit));
-        let flooder = fastest.map(|(node, _)| node).filter(|_| burst.is_from_one_node);
+        let fastest = users.iter().max_by_key(|&&node| lines[node as usize].up_kbit as u64);
+        let flooder = fastest.copied().filter(|_| burst.is_from_one_node);
         for at_s in draw_arrivals(rng, burst.searches_per_s, burst.from_s, burst.until_s) {
-            let search = self.draw_search(rng, catalog, at_s);
+            let Some(search) = self.draw_search(rng, catalog, users, at_s) else { break };
             searches.push(Search { node: flooder.unwrap_or(search.node), ..search });
         }
         for search in searches.iter_mut().filter(|search| Some(search.node) == flooder) {
@@ -239,7 +289,13 @@ impl Peak {
         searches
     }
 
-    fn draw_search(&self, rng: &mut StdRng, catalog: &Catalog, at_s: f64) -> Search {
+    fn draw_search(
+        &self,
+        rng: &mut StdRng,
+        catalog: &Catalog,
+        users: &[NodeId],
+        at_s: f64,
+    ) -> Option<Search> {
         let kind: f64 = rng.random();
         let is_broad = (ABSENT_SHARE..ABSENT_SHARE + self.broad_share).contains(&kind);
         let (query, expect) = if kind < ABSENT_SHARE {
@@ -251,11 +307,11 @@ impl Peak {
             let expect = catalog.find_matches(index).map(|file| file.id.clone()).collect();
             (catalog.draw_query(rng, index), expect)
         };
-        Search {
+        Some(Search {
             expect_count: is_broad.then_some(BROAD_RESULT_COUNT),
             group: is_broad.then(|| "broad".to_owned()),
-            ..Search::new(Id::Number(0), at_s, rng.random_range(0..self.node_count), query, expect)
-        }
+            ..Search::new(Id::Number(0), at_s, *users.choose(rng)?, query, expect)
+        })
     }
 
     fn plan_faults(
@@ -285,10 +341,15 @@ impl Peak {
     fn generate_crowd(
         &self,
         rng: &mut StdRng,
-        lines: &mut [Line],
-        files: &mut Vec<File>,
+        scenario: &mut Scenario,
+        users: &[NodeId],
     ) -> Vec<Fetch> {
-        let mut nodes: Vec<NodeId> = (0..self.node_count).collect();
+        let crowd_size = (self.crowd_share * users.len() as f64).round() as usize;
+        if crowd_size == 0 {
+            return Vec::new();
+        }
+        let Scenario { lines, files, .. } = scenario;
+        let mut nodes = users.to_vec();
         nodes.shuffle(rng);
         let (holder, file) = (nodes[0], Id::from(files.len()));
         lines[holder as usize] = Line {
@@ -301,7 +362,6 @@ impl Peak {
         };
         let name = "Срочный выпуск - прямое включение.mp3".to_owned();
         files.push(File { id: file.clone(), name, size: CROWD_FILE_SIZE, holders: vec![holder] });
-        let crowd_size = (self.crowd_share * f64::from(self.node_count)).round() as usize;
         (nodes.into_iter().skip(1).take(crowd_size))
             .map(|node| Fetch {
                 id: Id::Number(0),
@@ -333,27 +393,52 @@ mod tests {
 
     #[test]
     fn workload_matches_reference_peak() {
-        let scenario = Peak { node_count: 2000, ..Peak::default() }.generate();
+        let scenario = Peak { node_count: 2000, fetch_load: 3.0, ..Peak::default() }.generate();
         let files = &scenario.files;
         assert_eq!(files.len(), 150_000);
         assert!(get_share(files, |file| file.holders.len() == 1) > 0.9);
         let sharers: HashSet<_> = files.iter().flat_map(|file| &file.holders).collect();
-        assert_eq!(sharers.len(), 1000);
+        assert!((990..=1000).contains(&sharers.len()));
+        let mut library_lens = vec![0u32; 2000];
+        files
+            .iter()
+            .flat_map(|file| &file.holders)
+            .for_each(|&node| library_lens[node as usize] += 1);
+        library_lens.sort_unstable();
+        let count_copies = |lens: &[u32]| f64::from(lens.iter().sum::<u32>());
+        let top_share = count_copies(&library_lens[1980..]) / count_copies(&library_lens);
+        assert!((0.18..0.32).contains(&top_share), "{top_share}");
         let broad_sharers: HashSet<_> = (files.iter())
             .filter(|file| file.name.to_lowercase().contains(BROAD_QUERY))
             .flat_map(|file| &file.holders)
             .collect();
-        assert!(broad_sharers.len() > 970);
+        assert!(broad_sharers.len() > 900);
 
         let fetched: Vec<_> = scenario.fetches().map(|it| get_file(files, &it.file)).collect();
         assert!((0.36..0.45).contains(&get_share(&fetched, |file| file.holders.len() == 1)));
         assert!((0.75..0.95).contains(&get_share(&fetched, |file| file.size < 60_000_000)));
         assert!(fetched.iter().all(|file| (5_000_000..=2_000_000_000).contains(&file.size)));
 
+        for start_s in [0.0, 40.0, 80.0] {
+            let span = start_s..start_s + 40.0;
+            let fetch_count = scenario.fetches().filter(|fetch| span.contains(&fetch.at_s)).count();
+            assert!((390..510).contains(&fetch_count), "{fetch_count} fetches in {span:?}");
+        }
         assert!((395.0..405.0).contains(&(scenario.actions.len() as f64 / 150.0)));
         let searches: Vec<_> = scenario.searches().collect();
         assert!((0.34..0.37).contains(&get_share(&searches, |search| search.expect.is_empty())));
         assert!((0.017..0.023).contains(&get_share(&searches, |it| it.expect_count.is_some())));
+    }
+
+    #[test]
+    fn evening_keeps_network_and_searches_and_halves_fetches() {
+        let peak = Peak { node_count: 1000, fetch_load: 8.0, ..Peak::default() };
+        let (full, evening) = (peak.generate(), Peak { offline_share: 0.5, ..peak }.generate());
+        assert!(evening.links == full.links && evening.entries == full.entries);
+        assert_eq!(evening.offline_nodes.len(), 500);
+        assert!((395.0..405.0).contains(&(evening.actions.len() as f64 / 150.0)));
+        let fetch_share = evening.fetches().count() as f64 / full.fetches().count() as f64;
+        assert!((0.44..0.56).contains(&fetch_share), "{fetch_share}");
     }
 
     #[test]
@@ -383,6 +468,10 @@ mod tests {
             has_arbitrary_entries: true,
             has_true_sizes: true,
             has_series: true,
+            offline_share: 0.1,
+            fetch_load: 3.0,
+            extra_fiber_friend_count: 2,
+            mirrors_share_downloads: true,
             ..Peak::default()
         };
         let mut written = Vec::new();

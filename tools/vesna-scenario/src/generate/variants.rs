@@ -10,7 +10,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use super::catalog::{UNFETCHED_SIZE, draw_size};
 use super::presets::build_line;
 use super::{draw_arrivals, generate_links};
-use crate::entries::ENTRY_COUNT;
+use crate::entries::MIN_ENTRY_COUNT;
 use crate::{
     Action, Fault, FaultAction, File, Graph, Id, Link, NodeId, SEARCH_TIMEOUT_S, Scenario, Search,
 };
@@ -102,7 +102,7 @@ fn select_busiest_mirrors(scenario: &Scenario, mirror_nodes: &[NodeId]) -> Vec<N
 pub(super) fn draw_arbitrary_entries(rng: &mut StdRng, scenario: &mut Scenario) {
     let graph = Graph::new(scenario.lines.len(), &scenario.links);
     scenario.entries = (0..scenario.lines.len() as NodeId)
-        .map(|node| (node, graph.friends(node).sample(rng, ENTRY_COUNT).copied().collect()))
+        .map(|node| (node, graph.friends(node).sample(rng, MIN_ENTRY_COUNT).copied().collect()))
         .collect();
 }
 
@@ -148,6 +148,7 @@ pub(super) fn add_bottleneck(rng: &mut StdRng, scenario: &mut Scenario) {
     let Some((&relay, searchers @ [_, ..])) = others.split_first() else { return };
     scenario.lines[relay as usize] = build_line(20.0);
     scenario.links.clear();
+    scenario.entries.clear();
     for side in [&holders[..], searchers] {
         let relabel = |link: Link| Link { a: side[link.a as usize], b: side[link.b as usize] };
         scenario.links.extend(generate_links(rng, side.len() as u32).into_iter().map(relabel));
@@ -164,29 +165,10 @@ pub(super) fn add_bottleneck(rng: &mut StdRng, scenario: &mut Scenario) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::LineClass;
-    use crate::generate::{Mirrors, Peak};
+    use crate::generate::Peak;
 
     fn build_peak() -> Peak {
         Peak { searches_per_s: 20.0, ..Peak::default() }
-    }
-
-    #[test]
-    fn placed_copies_treat_every_file_alike_and_keep_fetches() {
-        let plain = build_peak().generate();
-        let replicated =
-            Peak { mirrors: Mirrors::Replicated { settle_s: 9.0 }, ..build_peak() }.generate();
-        let placed = Peak { mirrors: Mirrors::Placed, ..build_peak() }.generate();
-        let mirrors = &replicated.mirror_bytes;
-        assert_eq!((mirrors.len(), replicated.header.settle_s), (45, Some(9.0)));
-        assert!(mirrors.keys().all(|&it| plain.lines[it as usize].classify() == LineClass::Fiber));
-        for (file, original) in placed.files.iter().zip(&plain.files) {
-            let count_mirrors =
-                |file: &File| file.holders.iter().filter(|it| mirrors.contains_key(it)).count();
-            assert_eq!(count_mirrors(file), count_mirrors(original).max(3));
-            assert!(original.holders.iter().all(|holder| file.holders.contains(holder)));
-        }
-        assert!(placed.fetches().eq(plain.fetches()));
     }
 
     #[test]

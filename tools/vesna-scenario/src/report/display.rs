@@ -14,10 +14,12 @@ impl Display for Report {
         if let Some(count) = self.placed_copies {
             writeln!(
                 f,
-                "copies were placed by the generator: {count} fast holders for every file"
+                "copies were placed by the generator: {count:.1} for each file, on mirrors"
             )?;
         }
         if self.fetch.rate_mbit.count > 0 {
+            let (entry, copy) = (self.online_entry, self.fetch.online_copy);
+            writeln!(f, "users with an online entry {entry}; fetches with an online copy {copy}")?;
             self.fetch.fmt(f)?;
             writeln!(f, "breaks at downloaders {:?}", self.downloader_breaks)?;
             writeln!(f, "breaks at sources    {:?}", self.source_breaks)?;
@@ -61,6 +63,10 @@ impl Report {
         for rate in self.timeline.iter().map(|interval| interval.download_mbit) {
             write!(f, " {:>4}", Optional((rate.count > 0).then_some(rate.median)))?;
         }
+        write!(f, "\n      running fetches")?;
+        self.timeline
+            .iter()
+            .try_for_each(|interval| write!(f, " {:>4}", interval.running_count))?;
         writeln!(f)
     }
 }

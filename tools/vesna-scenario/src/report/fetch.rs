@@ -33,6 +33,9 @@ pub struct FetchReport {
     pub completion: Ratio,
     /// The same, for those whose downloader and one of whose holders had no fault meanwhile.
     pub reachable_completion: Ratio,
+    /// The fetches of users with an online entry that can reach an online copy. No other figure
+    /// counts the remaining ones.
+    pub online_copy: Ratio,
     /// The number of fetches that were still running at the end.
     pub unfinished_count: usize,
     /// The number of those that verified nothing in their last 30 s.
@@ -41,7 +44,7 @@ pub struct FetchReport {
     pub failures: BTreeMap<String, usize>,
     /// The fetches issued per second, from the end of the warm-up to the last of them.
     pub arrivals_per_s: f64,
-    /// The mean number of running fetches per node, including those issued during the warm-up.
+    /// The mean number of running fetches per online node, including those issued during the warm-up.
     pub active_per_node: f64,
     /// From `issued` to the result.
     pub search_s: Distribution,
@@ -92,10 +95,15 @@ pub enum FetchOutcome {
 
 impl FetchReport {
     pub(super) fn build(runs: &[Run<'_>]) -> Self {
-        let measured: Vec<_> = (runs.iter())
+        let mut measured: Vec<_> = (runs.iter())
             .flat_map(|run| run.get_fetches().map(move |(fetch, it)| (run, fetch, it)))
             .filter(|(run, fetch, _)| run.get_measured_span().contains(&fetch.at_s))
             .collect();
+        let online_copy = (measured.iter())
+            .filter(|(run, fetch, _)| run.reachability.has_entry(fetch.node))
+            .map(|(run, fetch, _)| !run.is_out_of_reach(fetch.node, &fetch.file))
+            .collect();
+        measured.retain(|(run, fetch, _)| !run.is_out_of_reach(fetch.node, &fetch.file));
         let mut samples: Vec<_> =
             measured.iter().map(|(run, fetch, it)| FetchSample::build(run, fetch, it)).collect();
         samples.sort_by(|left, right| left.rate_mbit.total_cmp(&right.rate_mbit));
@@ -122,6 +130,7 @@ impl FetchReport {
                 .filter(|(run, fetch, operation)| run.has_reachable_holder(fetch, operation))
                 .map(|(.., operation)| operation.outcome == FetchOutcome::Completed)
                 .collect(),
+            online_copy,
             unfinished_count: unfinished.len(),
             stalled_count: stalled().count(),
             failures,
@@ -196,5 +205,6 @@ fn compute_active(run: &Run<'_>) -> f64 {
     let active_s: f64 = (run.get_fetches())
         .map(|(_, it)| (it.ended_s.min(span.end) - it.issued_s.max(span.start)).max(0.0))
         .sum();
-    active_s / (span.end - span.start).max(1e-6) / run.scenario.lines.len() as f64
+    let online_count = run.scenario.lines.len() - run.scenario.offline_nodes.len();
+    active_s / (span.end - span.start).max(1e-6) / online_count.max(1) as f64
 }

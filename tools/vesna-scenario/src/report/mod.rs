@@ -22,7 +22,7 @@ pub use fetch::{FetchOutcome, FetchReport, FetchSample};
 pub use nodes::{NodeReport, NodeUsage};
 pub use search::SearchReport;
 
-use crate::{HistoryEvent, Scenario};
+use crate::{HistoryEvent, NodeId, Scenario};
 use run::Run;
 
 /// The length of an interval of the timeline.
@@ -35,8 +35,10 @@ pub struct Report {
     pub scenarios: Vec<String>,
     /// The number of nodes in the largest of them.
     pub node_count: usize,
-    /// The holders that the generator placed for every file, if replication did not make them.
-    pub placed_copies: Option<usize>,
+    /// The mean holders that the generator placed for a file, if replication did not make them.
+    pub placed_copies: Option<f64>,
+    /// The online nodes that have an online entry.
+    pub online_entry: Ratio,
     /// The main job.
     pub fetch: FetchReport,
     /// Recall and latency.
@@ -64,6 +66,8 @@ pub struct Interval {
     pub recall: Ratio,
     /// The rates within the interval of the fetches that were downloading throughout, in Mbit/s.
     pub download_mbit: Distribution,
+    /// The fetches that were running at the end of the interval. It is level in a settled run.
+    pub running_count: usize,
 }
 
 impl Report {
@@ -82,6 +86,9 @@ impl Report {
                     from_s: span.start,
                     recall: issued.filter(|it| it.hops.is_some()).map(|it| it.is_found).collect(),
                     download_mbit: rates.collect(),
+                    running_count: (runs.iter().flat_map(Run::get_fetches))
+                        .filter(|(_, fetch)| fetch.issued_s < span.end && span.end <= fetch.ended_s)
+                        .count(),
                 }
             })
             .collect();
@@ -97,6 +104,13 @@ impl Report {
             scenarios: runs.iter().map(|run| run.scenario.header.name.clone()).collect(),
             node_count: runs.iter().map(|run| run.scenario.lines.len()).max().unwrap_or(0),
             placed_copies: runs.iter().find_map(|run| run.scenario.header.placed_copies),
+            online_entry: (runs.iter())
+                .flat_map(|run| {
+                    (0..run.scenario.lines.len() as NodeId).map(move |node| (run, node))
+                })
+                .filter(|(run, node)| !run.scenario.offline_nodes.contains(node))
+                .map(|(run, node)| run.reachability.has_entry(node))
+                .collect(),
             fetch: FetchReport::build(&runs),
             search: SearchReport::build(&runs, &pairs),
             nodes: NodeReport::build(&runs),

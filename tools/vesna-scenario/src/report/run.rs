@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use super::bound::SourceUplinks;
 use super::{FetchOutcome, to_mbit};
-use crate::{Fault, FaultAction, Fetch, File, Graph, HistoryEvent, Id, NodeId, Scenario};
+use crate::{Fault, FaultAction, Fetch, File, HistoryEvent, Id, NodeId, Reachability, Scenario};
 
 pub(super) struct Run<'a> {
     pub(super) scenario: &'a Scenario,
     pub(super) history: &'a [HistoryEvent],
-    pub(super) graph: Graph,
+    pub(super) reachability: Reachability,
     pub(super) files: HashMap<&'a Id, &'a File>,
     pub(super) operations: HashMap<&'a Id, Operation<'a>>,
     pub(super) source_uplinks: SourceUplinks<'a>,
@@ -50,9 +50,9 @@ impl<'a> Run<'a> {
         }
         let mut faults: HashMap<_, Vec<_>> = HashMap::new();
         scenario.faults().for_each(|fault| faults.entry(fault.node).or_default().push(fault));
-        let graph = Graph::new(scenario.lines.len(), &scenario.links);
+        let reachability = Reachability::new(scenario);
         let source_uplinks = SourceUplinks::new(scenario);
-        Self { scenario, history, graph, files, operations, source_uplinks, faults }
+        Self { scenario, history, reachability, files, operations, source_uplinks, faults }
     }
 
     /// Returns the time after the warm-up.
@@ -63,6 +63,16 @@ impl<'a> Run<'a> {
     /// Returns the fetches that were issued.
     pub(super) fn get_fetches(&self) -> impl Iterator<Item = (&'a Fetch, &Operation<'a>)> {
         self.scenario.fetches().filter_map(|fetch| Some((fetch, self.operations.get(&fetch.id)?)))
+    }
+
+    /// Returns whether offline nodes keep `node` from every copy of `file`, including any that
+    /// mirrors may have made. The report counts such operations apart from rates and recall.
+    pub(super) fn is_out_of_reach(&self, node: NodeId, file: &Id) -> bool {
+        let Scenario { header, offline_nodes, mirror_bytes, .. } = self.scenario;
+        let mut mirrors = mirror_bytes.keys().filter(|_| header.settle_s.is_some());
+        !offline_nodes.is_empty()
+            && !self.reachability.has_holder(node, self.files[file])
+            && !mirrors.any(|&mirror| self.reachability.is_connected(node, mirror))
     }
 
     /// Returns the rate in Mbit/s within `span` of each fetch that was downloading throughout.

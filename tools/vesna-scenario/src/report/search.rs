@@ -106,15 +106,17 @@ pub(super) fn collect_pairs(run: &Run<'_>) -> Vec<Pair> {
         searches_by_node.entry(entry.0.node).or_default().push(entry);
     }
     let collect_for_node = |(node, searches): (NodeId, Vec<(&Search, &Operation<'_>)>)| {
-        let distances = run.graph.compute_distances(node);
+        let distances = run.reachability.graph.compute_distances(node);
         let mut pairs = Vec::new();
         for (search, operation) in searches {
             let span = operation.issued_s..operation.issued_s + search.timeout_s();
-            pairs.extend(search.expect.iter().map(|file| {
+            let files = search.expect.iter().filter(|file| !run.is_out_of_reach(node, file));
+            pairs.extend(files.map(|file| {
                 Pair {
                     issued_s: span.start,
                     is_found: operation.find_result(file).is_some_and(|t_s| t_s <= span.end),
                     hops: (run.files[file].holders.iter())
+                        .filter(|&&holder| run.reachability.has_entry(holder))
                         .filter(|&&holder| run.is_available(holder, file, &span))
                         .map(|&holder| distances[holder as usize])
                         .min()

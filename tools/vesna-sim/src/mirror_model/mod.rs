@@ -66,7 +66,7 @@ impl Arguments {
             seed: self.seed,
             node_count: self.nodes,
             searches_per_s: 0.0,
-            downloads_per_node: 0.0,
+            fetch_load: 0.0,
             has_true_sizes: true,
             mirrors: Mirrors::Replicated { settle_s: 0.0 },
             ..Peak::default()

@@ -66,6 +66,27 @@ impl Node {
         (0..self.links.len()).for_each(|link_index| self.send_heartbeat(link_index));
     }
 
+    /// Returns whether the node is offline for good, and so counts in no figure.
+    pub(crate) fn is_offline(&self) -> bool {
+        self.is_offline
+    }
+
+    pub(crate) fn go_offline(&mut self) {
+        self.kill();
+        self.is_offline = true;
+    }
+
+    /// Closes the connection to `friend` without a timeout.
+    pub(crate) fn close_link(&mut self, friend: NodeId) {
+        let Some(link_index) = self.links.iter().position(|link| link.friend == friend) else {
+            return;
+        };
+        if self.links[link_index].connection.is_up() {
+            self.links[link_index].connection.reset();
+            self.handle_link_down(link_index);
+        }
+    }
+
     /// Stops the node when its protocol has drained, and returns how long that takes.
     fn drain(&mut self) -> Duration {
         let protocol = self.protocol_mut();

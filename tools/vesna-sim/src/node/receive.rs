@@ -103,7 +103,7 @@ impl Node {
         }
     }
 
-    fn handle_link_down(&mut self, link_index: usize) {
+    pub(super) fn handle_link_down(&mut self, link_index: usize) {
         self.traffic.link_down_count += 1;
         self.uplink.retain_bulk(|transfer| transfer.link_index != link_index);
         let link = &mut self.links[link_index];

@@ -12,7 +12,8 @@ use crate::support::*;
 fn history_depends_on_the_seed_and_not_on_the_threads() {
     let peak =
         Peak { node_count: 70, searches_per_s: 5.0, faults_per_action: 1, ..Peak::default() };
-    let mut scenario = Peak { duration_s: 25.0, measure_from_s: 10.0, ..peak }.generate();
+    let mut scenario =
+        Peak { duration_s: 25.0, measure_from_s: 10.0, fetch_load: 8.0, ..peak }.generate();
     scenario.files.iter_mut().for_each(|file| file.size = file.size.min(2_000_000));
     let run = |scenario: &Scenario, thread_count, seed| {
         let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();

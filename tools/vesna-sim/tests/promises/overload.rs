@@ -27,7 +27,7 @@ fn build_overload(rng: &mut StdRng, extra_rate: f64, is_from_one_node: bool) -> 
         duration_s: 60.0,
         measure_from_s: 0.0,
         searches_per_s: PEAK_RATE,
-        downloads_per_node: 0.0,
+        fetch_load: 0.0,
         burst: Some(burst),
         ..Peak::default()
     };

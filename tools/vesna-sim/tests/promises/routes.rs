@@ -159,7 +159,7 @@ fn nothing_reaches_a_wrong_node_under_all_faults() {
             duration_s: 70.0,
             measure_from_s: 10.0,
             searches_per_s: 5.0,
-            downloads_per_node: 0.6,
+            fetch_load: 16.0,
             churn_per_minute: 0.2,
             faults_per_action: 4,
             ..Peak::default()
