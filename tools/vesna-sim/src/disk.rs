@@ -24,6 +24,8 @@ mod mirror;
 pub struct Disk {
     /// Whether writes of chunks fail with [`WriteError::DiskFull`].
     pub is_full: bool,
+    /// Whether completed downloads are offered.
+    pub shares_downloads: bool,
     /// The chunk index from which the node serves wrong data without noticing.
     pub lie_from_chunk: Option<u32>,
     /// The size that the node claims for every file, if it lies about that.
@@ -56,6 +58,7 @@ impl Disk {
     pub(crate) fn new(catalog: Arc<Catalog>, files: &[FileIndex]) -> Self {
         let mut disk = Self {
             is_full: false,
+            shares_downloads: false,
             lie_from_chunk: None,
             claimed_size: None,
             read_log: None,
@@ -105,14 +108,16 @@ impl Disk {
         self.partials.get(&file_index).map(|verified| Resume { size, verified: verified.clone() })
     }
 
-    /// Turns a partial download into a file that is offered by hash only, as on a real node. The
-    /// offer does not end. Panics if a chunk is missing.
+    /// Completes a partial download. With `shares_downloads`, it is offered by hash only, as on a
+    /// real node, and the offer does not end. Panics if a chunk is missing.
     pub(crate) fn publish_download(&mut self, hash: &ContentHash) {
         let file_index = self.catalog.find_index(hash).expect("a verified hash is known");
         let missing_count = self.partials.remove(&file_index).map(|set| set.count_absent());
         assert_eq!(missing_count, Some(0), "missing chunks of verified file {file_index}");
         let copy = SharedCopy { file_index, is_rotten: false, is_downloaded: true };
-        self.copies.entry(hash.to_locator()).or_insert(copy);
+        if self.shares_downloads {
+            self.copies.entry(hash.to_locator()).or_insert(copy);
+        }
     }
 
     fn share_files(&mut self, files: &[FileIndex], is_downloaded: bool) {

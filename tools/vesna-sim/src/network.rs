@@ -65,6 +65,7 @@ impl Network {
                 let (line, tuning) = (scenario.lines[index], get_tuning(id));
                 let mut node = Node::new(id, line, links, share, tuning, seeds[index]);
                 node.set_entries(&entries[index]);
+                node.disk_mut().shares_downloads = scenario.download_sharers.contains(&id);
                 node.disk_mut().mirror.quota_bytes =
                     scenario.mirror_bytes.get(&id).map_or(0, |&it| it);
                 node

@@ -45,6 +45,7 @@ pub(crate) struct NodeSettings {
     pub(crate) entries: Vec<NodeId>,
     /// 0 if the node runs no mirror.
     pub(crate) mirror_bytes: u64,
+    pub(crate) share_downloads: bool,
     pub(crate) mtu: usize,
 }
 
@@ -56,13 +57,17 @@ pub(crate) fn run_node_process(directory: &Path, harness_pid: i32) -> Result<()>
     logger.with_writer(std::io::stderr).init();
 
     let paths = NodePaths::new(directory.to_owned());
-    let NodeSettings { listen, line, friends, mtu, mirror_bytes, .. } =
+    let NodeSettings { listen, line, friends, mtu, mirror_bytes, share_downloads, .. } =
         serde_json::from_slice(&fs::read(&paths.settings)?)?;
     let control = LineControl::open(&paths.line_control, friends.len())?;
     let socket = UdpSocket::bind(listen).with_context(|| format!("cannot bind {listen}"))?;
     let addresses = friends.into_iter().map(|(_, address)| address).collect();
     let socket = EmulatedSocket::new(socket, line, control, addresses, mtu);
-    let config =
-        Config { listen, mirror_quota_bytes: mirror_bytes, ..Config::new(&paths.downloads) };
+    let config = Config {
+        listen,
+        mirror_quota_bytes: mirror_bytes,
+        share_downloads,
+        ..Config::new(&paths.downloads)
+    };
     vesna::run_node(&paths.data, || Node::start_with_socket(&paths.data, None, config, socket))
 }

@@ -151,6 +151,7 @@ impl Shard<'_> {
                     .collect(),
                 entries: entries[id as usize].clone(),
                 mirror_bytes: scenario.mirror_bytes.get(&id).copied().unwrap_or(0),
+                share_downloads: scenario.download_sharers.contains(&id),
                 mtu: self.mtu,
             },
         };
