@@ -78,6 +78,7 @@ fn crowd_on_one_weak_holder_makes_new_holders_early() {
     check_seeds(4, |rng| {
         let mut scenario = build_star(rng, 1 + CROWD_SIZE, &[1], 4_000_000);
         scenario.lines[1].up_kbit = 2000.0;
+        scenario.download_sharers.extend(2..2 + CROWD_SIZE);
         let mut network = start_network(rng, &scenario);
         network.run_for(to_duration(2.0));
         (2..2 + CROWD_SIZE).for_each(|node| start_fetch(&mut network, node));
