@@ -162,7 +162,7 @@ test("a damaged file is reported, and offered only after it is accepted", async 
   await writeHomeFile("Radio/Автор/Книга/02.wav", createWave(1, 700));
   await utimes(resolvePath("Radio/Автор/Книга/02.wav"), 1e9, 1e9);
   await page.getByText("Changed or damaged: 1").waitFor();
-  await page.getByText("Not offered while one of its files is unavailable").waitFor();
+  await page.getByText("It still lists a file that is gone").waitFor();
   await findRow(page, "02.wav").waitFor({ state: "detached" });
   await checkLayout(page, "library-faults");
   await clickButton(page, "4 left out");
@@ -173,7 +173,7 @@ test("a damaged file is reported, and offered only after it is accepted", async 
   await findRow(dialog, "02.wav").waitFor({ state: "detached" });
   await clickButton(dialog.first(), "Close");
   await findRow(page, "02.wav").waitFor();
-  await page.getByText("was changed, renamed or withdrawn").waitFor();
+  await page.getByText("It still lists a file that is gone").waitFor();
 });
 
 test("a directory is withdrawn from one of its rows, and shared again from the omissions", async () => {

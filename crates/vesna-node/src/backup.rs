@@ -20,7 +20,7 @@ use crate::friends::format::{self, StoredFriends};
 struct Backup {
     identity: Identity,
     friends: StoredFriends,
-    /// The publishing key and the known publishers, as version 1 of that document.
+    /// The publishing key and the known publishers, as any version of that document.
     publishers: Option<serde_json::Value>,
 }
 
@@ -34,7 +34,7 @@ pub fn export_backup(
     let identity = read_document(data_directory, IDENTITY.into(), passphrase)?
         .ok_or_else(|| vesna_store::Error::NotInitialized { path: data_directory.to_owned() })?;
     let friends = read_document(data_directory, format::FORMAT, passphrase)?.unwrap_or_default();
-    let publishers = read_document(data_directory, PUBLISHERS.into(), passphrase)?;
+    let publishers = read_document(data_directory, PUBLISHERS, passphrase)?;
     let json = serde_json::to_vec(&Backup { identity, friends, publishers })
         .map_err(|error| SystemError::from_failure("encode the backup", error))?;
     Ok(vesna_store::seal_archive(&Zeroizing::new(json), backup_passphrase, data_directory)?)

@@ -3,6 +3,7 @@
 use crate::channel::{Publisher, Responder};
 use crate::context::Context;
 use crate::downloads::Downloads;
+use crate::editions::Editions;
 use crate::friends::Friends;
 use crate::inbox::InboxSender;
 use crate::library::Library;
@@ -20,6 +21,7 @@ pub(crate) enum Command {
     Library(Call<Library>),
     Searches(Call<Searches>),
     Downloads(Call<Downloads>),
+    Editions(Call<Editions>),
     CreateInvite(FriendName, Responder<Invite>),
     StartDownloads(Vec<NewRequest>, Responder<Vec<Download>>),
     GetStatus(Responder<Status>),

@@ -1,7 +1,10 @@
 //! `vesna:` links, and the one parser that finds them in pasted text.
 //!
-//! A link is `vesna:HASH`, with an optional `?name=NAME`. Messengers and mail programs put headers,
-//! signatures, quote marks and punctuation around it, and break it into lines.
+//! A link is `vesna:HASH`, with an optional `?name=NAME`, or else `vesna:KEY/TITLE`. Messengers and
+//! mail programs put headers, signatures, quote marks and punctuation around it, and break it into
+//! lines.
+
+mod stable;
 
 use std::fmt;
 use std::str::FromStr;
@@ -10,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use vesna_link::{Invite, InviteError};
 use vesna_proto::ContentHash;
 
-use crate::{Cause, ErrorKind};
+use crate::{Cause, ErrorKind, PublisherKey, StableLink};
 
 const SCHEME: &str = "vesna:";
 const HASH_DIGIT_COUNT: usize = 64;
@@ -32,6 +35,15 @@ const DELIMITERS: &[char] =
 /// A line break can leave a start of these that looks like a whole extension.
 const LONG_EXTENSIONS: &[&str] = &["aiff", "flac", "opus", "webm", "vesna-collection"];
 
+/// A link of either kind.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Link {
+    /// It names one content for ever.
+    Content(ContentLink),
+    /// It names a publisher's newest edition.
+    Stable(StableLink),
+}
+
 /// A link to a recording or a collection.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ContentLink {
@@ -50,6 +62,12 @@ pub enum LinkError {
     NoLink,
     #[error("the link is incomplete or mistyped: a hash has 64 hexadecimal digits; copy it again")]
     DamagedLink,
+    #[error("the link is incomplete or mistyped: expected vesna:KEY/TITLE; copy it again")]
+    DamagedStableLink,
+    #[error("expected the link of one file, vesna:HASH, and not a stable link")]
+    UnexpectedStableLink,
+    #[error("expected a stable link, vesna:KEY/TITLE, which only a signed collection has")]
+    NoStableLink,
     #[error("the text has {link_count} links, and one is expected")]
     SeveralLinks { link_count: usize },
     #[error("the text has an invite code, or a damaged one; `vesna friend accept` takes invites")]
@@ -64,7 +82,7 @@ impl Cause for LinkError {
     }
 }
 
-impl ContentLink {
+impl Link {
     /// Returns the distinct links in `text`, or its bare hashes if it has no link.
     ///
     /// A text of only words gives none. One with a damaged link or an invite is an error.
@@ -78,8 +96,32 @@ impl ContentLink {
             check_no_code(&text)?;
         }
         let mut seen = std::collections::HashSet::new();
-        links.retain(|link| seen.insert(link.hash));
+        links.retain(|link| match link {
+            Self::Content(link) => seen.insert(link.hash.to_string()),
+            Self::Stable(link) => seen.insert(link.to_string()),
+        });
         Ok(links)
+    }
+
+    /// Returns this link if it is a stable one.
+    pub fn into_stable(self) -> Result<StableLink, LinkError> {
+        match self {
+            Self::Stable(link) => Ok(link),
+            Self::Content(_) => Err(LinkError::NoStableLink),
+        }
+    }
+}
+
+/// Finds the one link or hash in a text.
+impl FromStr for Link {
+    type Err = LinkError;
+
+    fn from_str(text: &str) -> Result<Self, LinkError> {
+        let mut links = Self::find_all(text)?;
+        match links.len() {
+            0 | 1 => links.pop().ok_or(LinkError::NoLink),
+            link_count => Err(LinkError::SeveralLinks { link_count }),
+        }
     }
 }
 
@@ -94,10 +136,9 @@ impl FromStr for ContentLink {
     type Err = LinkError;
 
     fn from_str(text: &str) -> Result<Self, LinkError> {
-        let mut links = Self::find_all(text)?;
-        match links.len() {
-            0 | 1 => links.pop().ok_or(LinkError::NoLink),
-            link_count => Err(LinkError::SeveralLinks { link_count }),
+        match text.parse()? {
+            Link::Content(link) => Ok(link),
+            Link::Stable(_) => Err(LinkError::UnexpectedStableLink),
         }
     }
 }
@@ -111,12 +152,23 @@ impl fmt::Display for ContentLink {
     }
 }
 
-fn find_prefixed_links(text: &str) -> Result<Vec<ContentLink>, LinkError> {
-    let mut links = Vec::new();
-    for (offset, _) in text.to_ascii_lowercase().match_indices(SCHEME) {
-        let rest = text[offset + SCHEME.len()..].trim_start_matches('/');
-        match read_hash(rest.trim_start_matches(is_line_decoration)) {
-            Some((hash, rest)) => links.push(ContentLink { hash, name: read_name(rest) }),
+fn find_prefixed_links(text: &str) -> Result<Vec<Link>, LinkError> {
+    let (mut links, lowercase_text) = (Vec::new(), text.to_ascii_lowercase());
+    let mut offsets = lowercase_text.match_indices(SCHEME).map(|(offset, _)| offset).peekable();
+    while let Some(offset) = offsets.next() {
+        let end = offsets.peek().copied().unwrap_or(text.len());
+        let rest = text[offset + SCHEME.len()..end].trim_start_matches('/');
+        let body = rest.trim_start_matches(is_line_decoration);
+        if let Some((prefix, digits)) = body.split_at_checked(PublisherKey::PREFIX.len())
+            && prefix.eq_ignore_ascii_case(PublisherKey::PREFIX)
+        {
+            links.push(Link::Stable(stable::read_stable_link(digits)?));
+            continue;
+        }
+        match read_hash(body) {
+            Some((hash, rest)) => {
+                links.push(Link::Content(ContentLink { hash, name: read_name(rest) }))
+            }
             None if count_digits(rest) >= MIN_DAMAGED_DIGIT_COUNT => {
                 return Err(LinkError::DamagedLink);
             }
@@ -126,7 +178,7 @@ fn find_prefixed_links(text: &str) -> Result<Vec<ContentLink>, LinkError> {
     Ok(links)
 }
 
-fn find_bare_hashes(text: &str) -> Vec<ContentLink> {
+fn find_bare_hashes(text: &str) -> Vec<Link> {
     let mut links = Vec::new();
     let mut offset = 0;
     while let Some(skipped_len) = text[offset..].find(|first: char| first.is_ascii_hexdigit()) {
@@ -135,7 +187,7 @@ fn find_bare_hashes(text: &str) -> Vec<ContentLink> {
         let is_attached = before.ends_with(|last: char| last.is_alphanumeric() || last == '/')
             || before.strip_suffix(':').is_some_and(|scheme| scheme.ends_with("http"));
         let found = read_hash(rest).filter(|_| !is_attached);
-        links.extend(found.map(|(hash, _)| ContentLink::from(hash)));
+        links.extend(found.map(|(hash, _)| Link::Content(hash.into())));
         offset =
             found.map_or(before.len() + count_digits(rest), |(_, rest)| text.len() - rest.len());
     }
@@ -353,8 +405,44 @@ mod tests {
         let other = ContentLink::from(ContentHash([0xab; 32]));
         let link = create_link(Some("a.mp3"));
         let text = format!("1. {link}\n2. {other},{link}");
-        assert_eq!(ContentLink::find_all(&text), Ok(vec![link, other]));
+        assert_eq!(Link::find_all(&text), Ok([link, other].map(Link::Content).into()));
         assert_eq!(text.parse::<ContentLink>(), Err(LinkError::SeveralLinks { link_count: 2 }));
+    }
+
+    fn create_stable_link(title: &str) -> StableLink {
+        StableLink::new(vesna_store::SigningKey::from_seed(&[1; 32]).public_key(), title)
+    }
+
+    #[test]
+    fn stable_link_is_found_in_a_message_and_across_lines() {
+        for title in ["Вечерний эфир (1/2) 100%?", "The news."] {
+            let link = create_stable_link(title);
+            for (before, after) in SURROUNDINGS {
+                let text = format!("{before}{link}{after}");
+                assert_eq!(text.parse(), Ok(Link::Stable(link.clone())), "{text:?}");
+            }
+        }
+        let link = create_stable_link("Вечерний эфир");
+        let characters: Vec<char> = link.to_string().chars().collect();
+        for width in 20..100 {
+            let lines: Vec<String> = characters.chunks(width).map(String::from_iter).collect();
+            let text = format!("{}\nBest wishes", lines.join("\r\n> "));
+            assert_eq!(text.parse(), Ok(Link::Stable(link.clone())), "{text:?}");
+        }
+        for title in ["Эфир", "News"] {
+            let text =
+                format!("(VESNA://{}/{title}). Listen!", link.key.to_string().to_uppercase());
+            assert_eq!(text.parse(), Ok(Link::Stable(create_stable_link(title))));
+        }
+    }
+
+    #[test]
+    fn damaged_stable_link_is_refused() {
+        let text = create_stable_link("Эфир").to_string();
+        let mistyped = text.replacen("key-8", "key-9", 1);
+        for text in [&text[..40], &text[..88], &text[..89], &text[..92], &mistyped] {
+            assert_eq!(text.parse::<Link>(), Err(LinkError::DamagedStableLink), "{text:?}");
+        }
     }
 
     #[test]
@@ -367,10 +455,10 @@ mod tests {
             (DIGITS[1..].to_owned(), LinkError::DamagedLink),
             ("x7k2m9qw4tz8r5v3n6jp".repeat(3), LinkError::UnexpectedInvite),
         ] {
-            assert_eq!(ContentLink::find_all(&text), Err(expected), "{text:?}");
+            assert_eq!(Link::find_all(&text), Err(expected), "{text:?}");
         }
         for text in ["", "Vesna: интервью 1975", "RadioSvoboda19680821part1", "face 1234"] {
-            assert_eq!(ContentLink::find_all(text), Ok(Vec::new()), "{text:?}");
+            assert_eq!(Link::find_all(text), Ok(Vec::new()), "{text:?}");
         }
     }
 }

@@ -10,6 +10,7 @@ use vesna_store::Store;
 
 use crate::channel::Publishers;
 use crate::documents::{Document, Documents};
+use crate::editions::Resolver;
 use crate::error::system::SystemError;
 use crate::{Error, Event};
 
@@ -20,6 +21,7 @@ pub(crate) struct Context {
     pub(crate) time: Time,
     pub(crate) rng: StdRng,
     pub(crate) protocol: Protocol<Store>,
+    pub(crate) resolver: Resolver,
     pub(crate) links: Links,
     pub(crate) documents: Documents,
     pub(crate) events: Publishers<Event>,

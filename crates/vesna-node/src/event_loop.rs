@@ -22,6 +22,7 @@ use crate::command::Command;
 use crate::context::{Context, get_unix_time};
 use crate::documents::Document;
 use crate::downloads::Downloads;
+use crate::editions::Editions;
 use crate::error::system::SystemError;
 use crate::friends::Friends;
 use crate::inbox::Inbox;
@@ -48,6 +49,7 @@ pub(crate) struct EventLoop {
     library: Library,
     searches: Searches,
     downloads: Downloads,
+    editions: Editions,
     traffic: TrafficHistory,
     quota: Quota,
     recent_breaks: RecentBreaks,
@@ -103,6 +105,7 @@ impl EventLoop {
         self.run_friend_actions();
 
         self.reachability.send_due_beacons(&mut self.context, &self.friends);
+        self.editions.handle_timeout(&mut self.context);
         self.downloads.handle_timeout(&mut self.context);
         self.context.protocol.handle_timeout(time);
         self.handle_protocol_events();
@@ -182,6 +185,7 @@ impl EventLoop {
         let (query_deadline, download_time) = self.downloads.poll_timeouts();
         let deadlines = [
             self.context.protocol.poll_timeout().map(to_instant),
+            self.context.resolver.poll_timeout().map(to_instant),
             // With no link, nothing else ends the wait when a new month begins or a save may work.
             self.friends.has_suspended_link().then_some(self.housekeeping_time),
             self.stop_time,

@@ -2,6 +2,7 @@
 
 mod collections;
 mod downloads;
+mod editions;
 mod friends;
 mod library;
 mod mirror;

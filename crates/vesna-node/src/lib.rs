@@ -14,6 +14,7 @@ mod content_link;
 mod context;
 mod documents;
 mod downloads;
+mod editions;
 mod error;
 mod event;
 mod event_loop;
@@ -36,8 +37,9 @@ mod worker;
 pub use backup::{export_backup, import_backup};
 pub use channel::{Reply, Subscription};
 pub use config::{Config, DEFAULT_PORT};
-pub use content_link::{ContentLink, LinkError};
+pub use content_link::{ContentLink, Link, LinkError};
 pub use downloads::REQUESTS;
+pub use editions::Resolved;
 pub use error::{Cause, Error, ErrorKind};
 pub use event::{CircuitBreak, Event, ShareProgress};
 pub use friends::{ConnectionProblem, EntryList, Friend, FriendName, FriendSummary, Invite};
@@ -56,6 +58,7 @@ pub use vesna_downloads::{
 pub use vesna_link::Transport;
 pub use vesna_proto::terms::Rank;
 pub use vesna_proto::{BreakReason, ContentHash, DownloadError, FileInfo, Role, StallReason, Tags};
+pub use vesna_store::{Announcement, EditionStatus, Resolution, StableLink};
 pub use vesna_store::{
     CollectionClaim, CollectionState, ContentReader, Disclosure, DisclosureKind,
     LocalFile as LibraryFile, Offer, Omission, OmissionPage, OmissionReason, OwnCollection,

@@ -21,7 +21,7 @@ pub use self::updates::{
 use crate::channel::{Publisher, Subscription, create_subscription};
 use crate::context::Context;
 use crate::error::search::QueryError;
-use crate::{ContentLink, Error, Label, LinkError};
+use crate::{Error, Label, Link, LinkError};
 
 /// How long a search without a timeout waits for slow routes, even if its list seems complete.
 const MIN_DURATION: Duration = Duration::from_secs(10);
@@ -251,7 +251,7 @@ impl Searches {
 impl Search {
     fn start(context: &mut Context, text: String) -> Result<Self, Error> {
         // A query is not secret, so a link in one would tell every node what the user fetches.
-        if !ContentLink::find_all(&text)?.is_empty() {
+        if !Link::find_all(&text)?.is_empty() {
             return Err(LinkError::UnexpectedLink.into());
         }
         let id = context.protocol.start_search(context.time, &text).map_err(QueryError::from)?;

@@ -3,7 +3,9 @@
 //! A collection comes from a stranger. [`Collection::parse`] accepts only what is safe to save, and
 //! checks each limit before it does any work in proportion to the input.
 //!
-//! | Field | Bytes |
+//! An unsigned collection has format 1. A signed one of that format is still read, as serial 0.
+//!
+//! | Field of format 1 | Bytes |
 //! | --- | --- |
 //! | [`COLLECTION_MAGIC`], then the version, 1 | 16 + 1 |
 //! | the number of files | 4 |
@@ -12,23 +14,34 @@
 //! | for each file: its hash, its size, the length of its path, and the path | 32 + 8 + 2 + length |
 //! | with a key, the signature of all that comes before | 64 |
 //!
+//! A signed collection is an [`Edition`], which is format 2. Its body has the same files, each
+//! followed by its generation in 4 bytes, and then the signature of all that comes before.
+//!
 //! Integers are big-endian, texts are UTF-8, and `/` separates the names in a path.
 
 mod announcement;
+mod edition;
 mod keys;
 mod publishers;
+mod resolution;
+mod stable_link;
 
 use std::collections::{HashMap, HashSet};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use vesna_proto::wire::{DecodeError, Reader};
 use vesna_proto::{ContentHash, MAX_FILE_SIZE};
 
-pub use self::announcement::CollectionClaim;
-pub(crate) use self::announcement::build_announcement;
+pub(crate) use self::announcement::describe_unsigned;
+pub use self::announcement::{Announcement, CollectionClaim};
+use self::edition::Header;
+pub use self::edition::{Edition, EditionKind, EditionTotals};
 use self::keys::SIGNATURE_LEN;
 pub use self::keys::{PublisherKey, SigningKey};
-pub use self::publishers::{Publisher, Publishers};
+pub(crate) use self::publishers::Signer;
+pub use self::publishers::{PUBLISHERS, Publisher, PublisherError, Publishers};
+pub use self::resolution::{EditionStatus, Resolution};
+pub use self::stable_link::StableLink;
 
 /// The first bytes of every collection, of any version.
 pub const COLLECTION_MAGIC: &[u8; 16] = b"vesna-collection";
@@ -55,12 +68,16 @@ pub struct Collection {
     pub title: String,
     /// The key whose signature is valid, if the collection is signed.
     pub publisher_key: Option<PublisherKey>,
+    /// Orders the editions with one key and title. It is 0 in format 1.
+    pub serial: u64,
     /// The files, in order. There is at least one.
     pub members: Vec<CollectionMember>,
+    /// One element for each member. A member that a later edition added has a greater one.
+    pub generations: Vec<u32>,
 }
 
 /// One file of a [`Collection`].
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CollectionMember {
     /// A relative path that no other member has or lies below. No name in it is empty, `.` or `..`.
     pub path: String,
@@ -113,28 +130,29 @@ impl Collection {
     /// Decodes and validates `bytes`, and verifies the signature if there is one.
     pub fn parse(bytes: &[u8]) -> Result<Self, CollectionError> {
         Self::check_size(bytes.len() as u64)?;
-        let body =
-            bytes.strip_prefix(COLLECTION_MAGIC).ok_or(CollectionError::CollectionMalformed)?;
-        let mut reader = Reader::new(body);
-        match reader.read_u8()? {
-            VERSION => {}
-            0 => return Err(CollectionError::CollectionMalformed),
-            version => return Err(CollectionError::CollectionTooNew { version }),
-        }
-        let member_count = reader.read_u32()? as usize;
-        check_member_count(member_count)?;
-        let publisher_key = match reader.read_u8()? {
-            0 => None,
-            1 => Some(PublisherKey(reader.read_array()?)),
-            _ => return Err(CollectionError::CollectionMalformed),
+        let mut reader = Reader::new(bytes);
+        let version = read_version(&mut reader)?;
+        let (member_count, publisher_key, serial, title) = if version == VERSION {
+            let member_count = check_member_count(reader.read_u32()? as usize)?;
+            let publisher_key = match reader.read_u8()? {
+                0 => None,
+                1 => Some(PublisherKey(reader.read_array()?)),
+                _ => return Err(CollectionError::CollectionMalformed),
+            };
+            (member_count, publisher_key, 0, read_text(&mut reader)?)
+        } else {
+            let Header { kind, serial, key, totals, title } = Header::decode(&mut reader)?;
+            if kind != EditionKind::Files {
+                return Err(CollectionError::CollectionMalformed);
+            }
+            (check_member_count(totals.file_count as usize)?, Some(key), serial, title)
         };
-        let title = read_text(&mut reader)?;
-        let read_member = |_| {
+        let (mut members, mut generations) = (Vec::new(), Vec::new());
+        for _ in 0..member_count {
             let (hash, size) = (ContentHash(reader.read_array()?), reader.read_u64()?);
-            Ok(CollectionMember { path: read_text(&mut reader)?, size, hash })
-        };
-        let members: Vec<_> =
-            (0..member_count).map(read_member).collect::<Result<_, CollectionError>>()?;
+            members.push(CollectionMember { path: read_text(&mut reader)?, size, hash });
+            generations.push(if version == VERSION { 0 } else { reader.read_u32()? });
+        }
         let signature = publisher_key.map(|_| reader.read_array()).transpose()?;
         reader.finish()?;
         if let Some((key, signature)) = publisher_key.zip(signature)
@@ -143,38 +161,49 @@ impl Collection {
             return Err(CollectionError::CollectionForged);
         }
         check_content(&title, &members)?;
-        Ok(Self { title, publisher_key, members })
+        Ok(Self { title, publisher_key, serial, members, generations })
     }
 
-    /// Returns the collection of `members`, signed with `signing_key` if there is one.
+    /// Returns the unsigned collection of `members`.
     ///
     /// The result has no time or nonce, so the same files always give the same link.
-    pub fn encode(
-        title: &str,
-        members: &[CollectionMember],
-        signing_key: Option<&SigningKey>,
-    ) -> Result<Vec<u8>, CollectionError> {
-        check_member_count(members.len())?;
+    pub fn encode(title: &str, members: &[CollectionMember]) -> Result<Vec<u8>, CollectionError> {
         check_content(title, members)?;
         let mut output = [&COLLECTION_MAGIC[..], &[VERSION]].concat();
         output.extend((members.len() as u32).to_be_bytes());
-        output.push(signing_key.is_some().into());
-        output.extend(signing_key.iter().flat_map(|key| key.public_key().0));
+        output.push(0);
         write_text(title, &mut output);
-        for member in members {
-            output.extend(member.hash.0);
-            output.extend(member.size.to_be_bytes());
-            write_text(&member.path, &mut output);
-        }
-        if let Some(key) = signing_key {
-            output.extend(key.sign(&output));
-        }
+        members.iter().for_each(|member| member.encode(&mut output));
         Self::check_size(output.len() as u64).map(|()| output)
     }
 
-    /// Returns the sum of the members' claimed sizes, in bytes.
-    pub fn total_size(&self) -> u64 {
-        self.members.iter().map(|member| member.size).sum()
+    /// Returns the link that names every edition of this collection, if it is signed.
+    pub fn to_stable_link(&self) -> Option<StableLink> {
+        self.publisher_key.map(|key| StableLink::new(key, &self.title))
+    }
+
+    /// Returns the members, those of the latest edition first, and otherwise in reverse order.
+    pub fn list_newest_first(&self) -> Vec<CollectionMember> {
+        let mut members: Vec<_> = self.generations.iter().zip(&self.members).collect();
+        members.sort_by_key(|&(generation, _)| generation);
+        members.into_iter().rev().map(|(_, member)| member.clone()).collect()
+    }
+}
+
+impl CollectionMember {
+    fn encode(&self, output: &mut Vec<u8>) {
+        output.extend(self.hash.0);
+        output.extend(self.size.to_be_bytes());
+        write_text(&self.path, output);
+    }
+}
+
+/// Reads the magic, and returns the supported version after it.
+fn read_version(reader: &mut Reader<'_>) -> Result<u8, CollectionError> {
+    match (&reader.read_array()?, reader.read_u8()?) {
+        (COLLECTION_MAGIC, version @ VERSION..=edition::VERSION) => Ok(version),
+        (COLLECTION_MAGIC, version @ 1..) => Err(CollectionError::CollectionTooNew { version }),
+        _ => Err(CollectionError::CollectionMalformed),
     }
 }
 
@@ -189,17 +218,23 @@ fn write_text(text: &str, output: &mut Vec<u8>) {
     output.extend(text.bytes());
 }
 
-fn check_member_count(count: usize) -> Result<(), CollectionError> {
+fn check_member_count(count: usize) -> Result<usize, CollectionError> {
     match count {
-        1..=MAX_MEMBER_COUNT => Ok(()),
+        1..=MAX_MEMBER_COUNT => Ok(count),
         _ => Err(CollectionError::CollectionFileCount { count, max_count: MAX_MEMBER_COUNT }),
     }
 }
 
-fn check_content(title: &str, members: &[CollectionMember]) -> Result<(), CollectionError> {
+fn check_title(title: &str) -> Result<(), CollectionError> {
     if title.trim().is_empty() || title.len() > MAX_TITLE_LEN || title.contains(char::is_control) {
         return Err(CollectionError::CollectionTitle { max_len: MAX_TITLE_LEN });
     }
+    Ok(())
+}
+
+fn check_content(title: &str, members: &[CollectionMember]) -> Result<(), CollectionError> {
+    check_member_count(members.len())?;
+    check_title(title)?;
     // A message must stay short whatever the input.
     let shorten_path = |path: &str| path[..path.floor_char_boundary(200)].to_owned();
     let mut paths = HashSet::new();

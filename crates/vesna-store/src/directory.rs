@@ -10,6 +10,7 @@ mod format;
 mod key_file;
 mod lock;
 mod passphrase;
+mod shared_document;
 mod temporary;
 mod wipe;
 
@@ -31,6 +32,7 @@ use self::lock::LockFile;
 pub use self::passphrase::{
     change_passphrase, check_passphrase, has_passphrase, seal_archive, unseal_archive,
 };
+pub(crate) use self::shared_document::SharedDocument;
 pub use self::wipe::{destroy_keys, discard_volatile_state, wipe};
 use crate::error::IoResultExt;
 use crate::{Error, platform};
@@ -42,7 +44,7 @@ pub const FRIENDS: &str = "friends";
 /// The name of the document with the shared paths.
 pub const SHARES: &str = "shares";
 /// The name of the document with the user's publishing key and the known publishers.
-pub const PUBLISHERS: &str = "publishers";
+pub(crate) const PUBLISHERS: &str = "publishers";
 /// The name of the document with the downloads, without which their partial data is deleted.
 pub const REQUESTS: &str = "requests";
 

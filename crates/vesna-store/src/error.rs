@@ -64,14 +64,8 @@ pub enum Error {
     CollectionNeedsDirectoryNames { path: PathBuf },
     #[error("{path:?} has no collection")]
     NoCollection { path: PathBuf },
-    #[error("expected exactly one publisher's key: `vesna-key-` and 64 hexadecimal digits")]
-    InvalidPublisherKey,
-    #[error("a publisher's name must have 1 to {max_len} characters and no control character")]
-    InvalidPublisherName { max_len: usize },
-    #[error("the publisher {name:?} already has this name or this key")]
-    PublisherExists { name: String },
-    #[error("there is no publisher {name:?}")]
-    UnknownPublisher { name: String },
+    #[error("the signed collection of {path:?} has this title, and so this link; choose another")]
+    CollectionTitleTaken { path: PathBuf },
     #[error("{path:?} already exists and has other content")]
     DestinationExists { path: PathBuf },
     #[error("{path:?} holds the node's keys and other state; choose another directory")]
@@ -86,6 +80,9 @@ pub enum Error {
     #[error(transparent)]
     #[serde(untagged)]
     Collection(#[from] crate::CollectionError),
+    #[error(transparent)]
+    #[serde(untagged)]
+    Publisher(#[from] crate::PublisherError),
 }
 
 /// The class of an [`Error`].
@@ -133,11 +130,10 @@ impl Error {
             Self::DownloadChanged { .. } => ErrorKind::Conflict,
             Self::Collection(_)
             | Self::CollectionNotInShare { .. }
-            | Self::CollectionNeedsDirectoryNames { .. }
-            | Self::InvalidPublisherKey
-            | Self::InvalidPublisherName { .. } => ErrorKind::InvalidInput,
-            Self::NoCollection { .. } | Self::UnknownPublisher { .. } => ErrorKind::NotFound,
-            Self::ShareIsIndexing { .. } | Self::PublisherExists { .. } => ErrorKind::Conflict,
+            | Self::CollectionNeedsDirectoryNames { .. } => ErrorKind::InvalidInput,
+            Self::NoCollection { .. } => ErrorKind::NotFound,
+            Self::ShareIsIndexing { .. } | Self::CollectionTitleTaken { .. } => ErrorKind::Conflict,
+            Self::Publisher(error) => error.kind(),
             Self::ContentMismatch => ErrorKind::Corrupt,
             Self::Io { cause, .. } if is_disk_full(cause) => ErrorKind::DiskFull,
             Self::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound => {

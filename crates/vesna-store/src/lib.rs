@@ -19,15 +19,16 @@ mod store;
 mod tree_file;
 
 pub use collection::{
-    COLLECTION_MAGIC, COLLECTION_SUFFIX, Collection, CollectionClaim, CollectionError,
-    CollectionMember, MAX_COLLECTION_SIZE, Publisher, PublisherKey, Publishers, SigningKey,
+    Announcement, COLLECTION_MAGIC, COLLECTION_SUFFIX, Collection, CollectionClaim,
+    CollectionError, CollectionMember, Edition, EditionKind, EditionStatus, EditionTotals,
+    MAX_COLLECTION_SIZE, PUBLISHERS, Publisher, PublisherError, PublisherKey, Publishers,
+    Resolution, SigningKey, StableLink,
 };
 pub use copy_store::{CopyDescription, CopyStore, CopyUsage};
 pub use directory::{
     DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DocumentFormat, FRIENDS, IDENTITY,
-    Migration, PUBLISHERS, REQUESTS, SHARES, add_passphrase, change_passphrase, check_passphrase,
-    destroy_keys, discard_volatile_state, has_passphrase, is_initialized, seal_archive,
-    unseal_archive, wipe,
+    Migration, REQUESTS, SHARES, add_passphrase, change_passphrase, check_passphrase, destroy_keys,
+    discard_volatile_state, has_passphrase, is_initialized, seal_archive, unseal_archive, wipe,
 };
 pub use download::{
     DownloadEvent, OutputKind, check_download_directory, delete_saved_file, expects_collection,
@@ -36,7 +37,7 @@ pub use download::{
 pub use error::{Error, ErrorKind};
 pub use event::{Event, Progress};
 pub use library::{
-    AlteredDownloads, CollectionState, ContentReader, Disclosure, DisclosureKind, Library,
+    AlteredDownloads, CollectionState, ContentReader, Disclosure, DisclosureKind, Follow, Library,
     LocalFile, Offer, Omission, OmissionPage, OmissionReason, OwnCollection, Page, Preview,
     PreviewFile, PreviewItem, Share, ShareOptions, ShareRemoval, Totals, provision_shares,
 };

@@ -6,8 +6,8 @@
 //! The index is only a hint. A file's stamp is checked before it is offered, and every chunk is
 //! verified before it is served, so a change that no scan has seen yet gives no wrong answer.
 //!
-//! Locks are taken in this order: `collections_lock`, `policy_lock`, `open_files`, the schedule,
-//! the index's writer, `collections`, the catalog.
+//! Locks are taken in this order: the collections' writer, `policy_lock`, `open_files`, the schedule,
+//! the index's writer, the catalog.
 
 mod altered;
 mod catalog;
@@ -50,8 +50,8 @@ use parking_lot::{Mutex, RwLock};
 
 pub use self::altered::AlteredDownloads;
 pub use self::catalog::Totals;
-use self::collections::Offering;
-pub use self::collections::{CollectionState, OwnCollection};
+use self::collections::Collections;
+pub use self::collections::{CollectionState, Follow, OwnCollection};
 pub use self::content::ContentReader;
 use self::index::Index;
 pub use self::listing::{LocalFile, Page};
@@ -66,7 +66,7 @@ pub use self::tags::{Disclosure, DisclosureKind};
 use crate::error::IoResultExt;
 use crate::event::EventQueue;
 use crate::lru::Lru;
-use crate::{DataDirectory, Error, Event, Publishers};
+use crate::{DataDirectory, Error, Event};
 
 /// A node's shares and completed downloads. Any thread may call any method.
 pub struct Library {
@@ -76,10 +76,7 @@ pub struct Library {
     policy_lock: Mutex<()>,
     /// The files that are being served, and the catalog's revision when they were opened.
     open_files: Mutex<(Lru<OpenFile>, u64)>,
-    /// Held while the collections are read, changed and saved.
-    collections_lock: Mutex<()>,
-    collections: Mutex<Vec<Offering>>,
-    publishers: Publishers,
+    collections: Collections,
     schedule: Arc<Schedule>,
     share_downloads: AtomicBool,
     clock: RwLock<fn() -> SystemTime>,
@@ -98,9 +95,7 @@ impl Library {
             events,
             policy_lock: Mutex::new(()),
             open_files: Mutex::new((Lru::new(), 0)),
-            collections_lock: Mutex::new(()),
-            collections: Mutex::new(Offering::load_all(&directory)?),
-            publishers: Publishers::load(directory.clone())?,
+            collections: Collections::load(&directory)?,
             schedule: Arc::new(Schedule::new(policy)),
             share_downloads: AtomicBool::new(share_downloads),
             clock: RwLock::new(SystemTime::now),

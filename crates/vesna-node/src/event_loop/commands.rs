@@ -23,6 +23,7 @@ impl EventLoop {
             Command::Library(call) => call(&mut self.library, context),
             Command::Searches(call) => call(&mut self.searches, context),
             Command::Downloads(call) => call(&mut self.downloads, context),
+            Command::Editions(call) => call(&mut self.editions, context),
             Command::CreateInvite(name, responder) => {
                 self.reachability.refresh_local_addresses(context, &self.friends);
                 let addresses = self.reachability.list_own_addresses(&context.links);

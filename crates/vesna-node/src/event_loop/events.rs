@@ -67,9 +67,11 @@ impl EventLoop {
                     self.key_save_failed_at = Some(context.now);
                 }
                 ProtocolEvent::SearchProgress { search, state } => {
+                    context.resolver.handle_search_progress(search, state);
                     self.searches.handle_search_progress(context, search, state);
                 }
                 ProtocolEvent::SearchResult { search, file, source_count } => {
+                    context.resolver.handle_search_result(search, &file);
                     self.searches.handle_search_result(context, search, file, source_count);
                 }
                 ProtocolEvent::DownloadStarted { file } => {

@@ -18,6 +18,7 @@ use crate::command::Command;
 use crate::context::{Context, create_rng, get_unix_time};
 use crate::documents::{Document, Documents};
 use crate::downloads::Downloads;
+use crate::editions::{Editions, Resolver};
 use crate::error::system::SystemError;
 use crate::friends::Friends;
 use crate::inbox::Inbox;
@@ -68,7 +69,8 @@ impl EventLoop {
         }
         let documents = Documents::new(directory, waker.clone());
         let events = Publishers::new();
-        let mut context = Context { now, time, rng, protocol, links, documents, events };
+        let resolver = Resolver::default();
+        let mut context = Context { now, time, rng, protocol, resolver, links, documents, events };
         let downloads = Downloads::load(&mut context, requests, waker.clone());
 
         let mut node = Self {
@@ -80,6 +82,7 @@ impl EventLoop {
             library: Library::default(),
             searches: Searches::default(),
             downloads,
+            editions: Editions::default(),
             traffic: TrafficHistory::new(),
             recent_breaks: RecentBreaks::default(),
             quota: Quota::new(now, usage),

@@ -1,18 +1,54 @@
-//! The description under which a collection is found.
+//! The description under which a collection or an edition is found.
 //!
-//! A searcher must tell the original from a forgery before it fetches either. So the description
-//! has a signature of its own, which binds the name and the totals to the collection's hash. It
-//! travels in the album tag, and relays and mirrors pass it on like any other file's.
+//! A searcher must tell the original from a forgery, and the newest edition from a replayed one,
+//! before it fetches any. So the description has a signature of its own. It travels in the album
+//! tag, and the words that a stable link searches for are in the title tag. A node that stores the
+//! description and the content like any other file's therefore serves the link, without the key.
+//!
+//! ```text
+//! album, in Base64: file count (4) | total size (8) | key (32) | signature (64) | serial (8) | kind
+//! ```
+//!
+//! An unsigned collection's ends after the total size, and one of format 1 after the signature.
 
 use data_encoding::BASE64_NOPAD;
 use serde::{Deserialize, Serialize};
 use vesna_proto::wire::Reader;
 use vesna_proto::{ContentHash, FileInfo, Tags};
 
-use super::{COLLECTION_SUFFIX, Collection, PublisherKey, SigningKey};
+use super::edition::Header;
+use super::keys::SIGNATURE_LEN;
+use super::stable_link::to_file_stem;
+use super::{
+    COLLECTION_SUFFIX, Collection, CollectionError, EditionKind, EditionStatus, EditionTotals,
+    PublisherKey, SigningKey, StableLink, check_title,
+};
 
-/// Keeps this signature and that of a collection's content apart.
-const SIGNATURE_CONTEXT: &[u8] = b"vesna 1 collection announcement";
+/// These keep an announcement's signature and that of a collection's content apart.
+const SIGNATURE_CONTEXT: &[u8] = b"vesna 2 edition announcement";
+const FORMAT_1_SIGNATURE_CONTEXT: &[u8] = b"vesna 1 collection announcement";
+
+/// The description of an edition, whose signature is verified. Serialized as its [`FileInfo`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "FileInfo", try_from = "FileInfo")]
+pub struct Announcement {
+    /// The hash of the edition's content.
+    pub hash: ContentHash,
+    /// The length of that content, in bytes.
+    pub size: u64,
+    /// The key that has signed it.
+    pub key: PublisherKey,
+    /// The title, with `-` for `/`. Untrusted text.
+    pub title: String,
+    /// The greatest one wins among the editions of a link, and among the redirects of a key.
+    pub serial: u64,
+    /// What the edition says.
+    pub kind: EditionKind,
+    /// The files that it lists.
+    pub totals: EditionTotals,
+    is_format_1: bool,
+    signature: [u8; SIGNATURE_LEN],
+}
 
 /// What a search result says about the collection that it names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,8 +57,112 @@ pub struct CollectionClaim {
     pub file_count: u32,
     /// Their size, in bytes.
     pub total_size: u64,
-    /// The key that has signed the name, the hash and these totals, if one has.
+    /// The key that has signed the name, the hash, the serial and these totals, if one has.
     pub publisher_key: Option<PublisherKey>,
+    /// The link that names the newest edition, if this one is signed.
+    pub stable_link: Option<StableLink>,
+    /// The serial of this edition, or 0.
+    pub serial: u64,
+    /// Whether this node knows of a newer edition or of a revocation.
+    pub edition_status: EditionStatus,
+}
+
+impl Announcement {
+    /// Returns the announcement in `file`, if it has one with a valid signature.
+    pub fn from_file(file: &FileInfo) -> Option<Self> {
+        let bytes = BASE64_NOPAD.decode(file.tags.album.as_bytes()).ok()?;
+        let mut reader = Reader::new(&bytes);
+        let totals = EditionTotals::decode(&mut reader).ok()?;
+        let (key, signature) = (PublisherKey(reader.read_array().ok()?), reader.read_array().ok()?);
+        let rest = reader.into_rest();
+        let (is_format_1, mut reader) = (rest.is_empty(), Reader::new(rest));
+        let (serial, kind) = match is_format_1 {
+            true => (0, EditionKind::Files),
+            false => (reader.read_u64().ok()?, EditionKind::decode(&mut reader).ok()?),
+        };
+        let title = file.name.strip_suffix(get_suffix(kind))?.to_owned();
+        check_title(&title).ok()?;
+        let FileInfo { hash, size, .. } = *file;
+        let announcement =
+            Self { hash, size, key, title, serial, kind, totals, is_format_1, signature };
+        key.verify(&announcement.build_message(), &signature).then_some(announcement)
+    }
+
+    /// Returns the description under which the edition is offered.
+    pub fn to_file_info(&self) -> FileInfo {
+        let mut bytes = [&self.totals.encode()[..], &self.key.0, &self.signature].concat();
+        if !self.is_format_1 {
+            bytes.extend(self.serial.to_be_bytes());
+            self.kind.encode(&mut bytes);
+        }
+        let search_text = match self.kind.is_statement() {
+            true => self.key.to_search_text(),
+            false => self.to_stable_link().to_search_text(),
+        };
+        FileInfo {
+            hash: self.hash,
+            name: self.build_name(),
+            directory: String::new(),
+            size: self.size,
+            tags: Tags {
+                title: search_text,
+                album: BASE64_NOPAD.encode(&bytes),
+                ..Tags::default()
+            },
+        }
+    }
+
+    /// Returns the link of this edition's key and title.
+    pub fn to_stable_link(&self) -> StableLink {
+        StableLink::new(self.key, &self.title)
+    }
+
+    pub(super) fn sign(signing_key: &SigningKey, header: Header, content: &[u8]) -> Self {
+        let unsigned = Self {
+            hash: ContentHash(blake3::hash(content).into()),
+            size: content.len() as u64,
+            key: header.key,
+            title: to_file_stem(&header.title),
+            serial: header.serial,
+            kind: header.kind,
+            totals: header.totals,
+            is_format_1: false,
+            signature: [0; SIGNATURE_LEN],
+        };
+        Self { signature: signing_key.sign(&unsigned.build_message()), ..unsigned }
+    }
+
+    pub(super) fn to_header(&self) -> Header {
+        let Self { kind, serial, key, totals, .. } = *self;
+        Header { kind, serial, key, totals, title: self.title.clone() }
+    }
+
+    fn build_name(&self) -> String {
+        self.title.clone() + get_suffix(self.kind)
+    }
+
+    fn build_message(&self) -> Vec<u8> {
+        if self.is_format_1 {
+            let (totals, name) = (self.totals.encode(), self.build_name());
+            return [FORMAT_1_SIGNATURE_CONTEXT, &self.hash.0, &totals, name.as_bytes()].concat();
+        }
+        let header = self.to_header().encode();
+        [SIGNATURE_CONTEXT, &self.hash.0, &self.size.to_be_bytes(), &header].concat()
+    }
+}
+
+impl From<Announcement> for FileInfo {
+    fn from(announcement: Announcement) -> Self {
+        announcement.to_file_info()
+    }
+}
+
+impl TryFrom<FileInfo> for Announcement {
+    type Error = CollectionError;
+
+    fn try_from(file: FileInfo) -> Result<Self, CollectionError> {
+        Self::from_file(&file).ok_or(CollectionError::CollectionForged)
+    }
 }
 
 impl CollectionClaim {
@@ -33,38 +173,38 @@ impl CollectionClaim {
             return None;
         }
         let bytes = BASE64_NOPAD.decode(file.tags.album.as_bytes()).ok()?;
-        let mut reader = Reader::new(&bytes);
-        let (file_count, total_size) = (reader.read_u32().ok()?, reader.read_u64().ok()?);
-        let message = build_message(&file.hash, &file.name, &encode_totals(file_count, total_size));
-        let signed = reader.read_array().ok().map(PublisherKey).zip(reader.read_array().ok());
-        let signed = signed.filter(|(key, signature)| key.verify(&message, signature));
+        let totals = EditionTotals::decode(&mut Reader::new(&bytes)).ok()?;
+        let announcement = Announcement::from_file(file);
         // Nothing else is signed, so nothing else may be shown beside the publisher's name.
         (file.tags, file.directory) = Default::default();
-        Some(Self { file_count, total_size, publisher_key: signed.map(|(key, _)| key) })
+        Some(Self {
+            file_count: totals.file_count,
+            total_size: totals.total_size,
+            publisher_key: announcement.as_ref().map(|announcement| announcement.key),
+            stable_link: announcement.as_ref().map(Announcement::to_stable_link),
+            serial: announcement.map_or(0, |announcement| announcement.serial),
+            edition_status: EditionStatus::Current,
+        })
     }
 }
 
-/// Returns the description of `collection`, whose encoding is `content`.
-pub(crate) fn build_announcement(
-    collection: &Collection,
-    content: &[u8],
-    signing_key: Option<&SigningKey>,
-) -> FileInfo {
-    let hash = ContentHash(blake3::hash(content).into());
-    let name = collection.title.replace('/', "-") + COLLECTION_SUFFIX;
-    let mut claim = encode_totals(collection.members.len() as u32, collection.total_size());
-    if let Some(key) = signing_key {
-        let signature = key.sign(&build_message(&hash, &name, &claim));
-        claim.extend(key.public_key().0.into_iter().chain(signature));
+/// Returns a description without a signature of `collection`, whose encoding is `content`.
+pub(crate) fn describe_unsigned(collection: &Collection, content: &[u8]) -> FileInfo {
+    let totals = EditionTotals::from_members(&collection.members);
+    FileInfo {
+        hash: ContentHash(blake3::hash(content).into()),
+        name: to_file_stem(&collection.title) + COLLECTION_SUFFIX,
+        directory: String::new(),
+        size: content.len() as u64,
+        tags: Tags { album: BASE64_NOPAD.encode(&totals.encode()), ..Tags::default() },
     }
-    let tags = Tags { album: BASE64_NOPAD.encode(&claim), ..Tags::default() };
-    FileInfo { hash, name, directory: String::new(), size: content.len() as u64, tags }
 }
 
-fn encode_totals(file_count: u32, total_size: u64) -> Vec<u8> {
-    [&file_count.to_be_bytes()[..], &total_size.to_be_bytes()].concat()
-}
-
-fn build_message(hash: &ContentHash, name: &str, totals: &[u8]) -> Vec<u8> {
-    [SIGNATURE_CONTEXT, &hash.0, totals, name.as_bytes()].concat()
+fn get_suffix(kind: EditionKind) -> &'static str {
+    match kind {
+        EditionKind::Files => COLLECTION_SUFFIX,
+        EditionKind::Catalog => ".vesna-catalog",
+        EditionKind::Redirect { .. } => ".vesna-redirect",
+        EditionKind::Revocation => ".vesna-revocation",
+    }
 }

@@ -3,21 +3,58 @@
 use std::fmt;
 use std::str::FromStr;
 
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::Error;
+use super::PublisherError;
 
 pub(super) const SIGNATURE_LEN: usize = 64;
 
-/// Tells a key from a content hash, which has the same number of digits.
-const KEY_PREFIX: &str = "vesna-key-";
+const KEY_DIGIT_COUNT: usize = 64;
+const CHECKSUM_DIGIT_COUNT: usize = 8;
 
-/// The public key of a publisher. Displayed and serialized as `vesna-key-` and 64 hexadecimal digits.
+/// The public key of a publisher.
+///
+/// Displayed and serialized as `vesna-key-`, 64 hexadecimal digits, and 8 more for a checksum.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct PublisherKey(pub(super) [u8; 32]);
 
 impl PublisherKey {
+    /// The start of every key's text, which tells it from a content hash.
+    pub const PREFIX: &str = "vesna-key-";
+
+    /// Reads the digits of a key, which may be broken into quoted lines, from the start of `text`.
+    /// Returns the key and the text after it, or `None` if a digit is wrong or missing.
+    ///
+    /// A key without a checksum is accepted if it is a point of the curve's prime-order subgroup,
+    /// which refuses 15 of 16 mistyped ones.
+    pub fn read_digits(mut text: &str) -> Option<(Self, &str)> {
+        let (mut digits, mut unchecked_rest) = (String::new(), None);
+        while digits.len() < KEY_DIGIT_COUNT + CHECKSUM_DIGIT_COUNT {
+            let line = text.trim_start_matches(|mark: char| mark.is_whitespace() || mark == '>');
+            let (piece, rest) =
+                line.split_at(line.bytes().take_while(u8::is_ascii_alphanumeric).count());
+            if piece.is_empty() || !piece.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+                break;
+            }
+            (digits, text) = (digits + piece, rest);
+            unchecked_rest = unchecked_rest.or((digits.len() == KEY_DIGIT_COUNT).then_some(rest));
+        }
+        let (key_digits, checksum) = digits.split_at_checked(KEY_DIGIT_COUNT)?;
+        let key = Self(hex::FromHex::from_hex(key_digits).ok()?);
+        if checksum.len() == CHECKSUM_DIGIT_COUNT {
+            return checksum.eq_ignore_ascii_case(&key.compute_checksum()).then_some((key, text));
+        }
+        let point = CompressedEdwardsY(key.0).decompress()?;
+        point.is_torsion_free().then_some((key, unchecked_rest?))
+    }
+
+    fn compute_checksum(&self) -> String {
+        let digest = blake3::derive_key("vesna 2 publisher key checksum", &self.0);
+        hex::encode(&digest[..CHECKSUM_DIGIT_COUNT / 2])
+    }
+
     pub(super) fn verify(&self, message: &[u8], signature: &[u8; SIGNATURE_LEN]) -> bool {
         UnparsedPublicKey::new(&ED25519, self.0).verify(message, signature).is_ok()
     }
@@ -25,7 +62,7 @@ impl PublisherKey {
 
 impl fmt::Display for PublisherKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{KEY_PREFIX}{}", hex::encode(self.0))
+        write!(formatter, "{}{}{}", Self::PREFIX, hex::encode(self.0), self.compute_checksum())
     }
 }
 
@@ -36,17 +73,17 @@ impl fmt::Debug for PublisherKey {
 }
 
 impl FromStr for PublisherKey {
-    type Err = Error;
+    type Err = PublisherError;
 
     /// Finds the one key in `text`, which may be a whole message.
-    fn from_str(text: &str) -> Result<Self, Error> {
-        let text = text.to_ascii_lowercase();
-        let mut keys = text.split(KEY_PREFIX).skip(1).map(|rest| {
-            let digits = rest.split(|character: char| !character.is_ascii_hexdigit()).next()?;
-            hex::FromHex::from_hex(digits).ok().map(Self)
+    fn from_str(text: &str) -> Result<Self, PublisherError> {
+        // Messengers put soft hyphens and zero-width spaces into long words.
+        let text = text.to_ascii_lowercase().replace(['\u{ad}', '\u{200b}'], "");
+        let mut keys = text.split(Self::PREFIX).skip(1).map(|rest| {
+            Self::read_digits(rest).map(|(key, _)| key).ok_or(PublisherError::MistypedPublisherKey)
         });
-        let key = keys.next().flatten();
-        key.filter(|_| keys.all(|other| other == key)).ok_or(Error::InvalidPublisherKey)
+        let key = keys.next().ok_or(PublisherError::InvalidPublisherKey)??;
+        keys.all(|other| other == Ok(key)).then_some(key).ok_or(PublisherError::InvalidPublisherKey)
     }
 }
 
@@ -56,9 +93,14 @@ impl Serialize for PublisherKey {
     }
 }
 
+/// Ignores the checksum: a document may have a mistyped key from before there were checksums.
 impl<'de> Deserialize<'de> for PublisherKey {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
+        let text = String::deserialize(deserializer)?;
+        (text.strip_prefix(Self::PREFIX))
+            .and_then(|digits| hex::FromHex::from_hex(digits.get(..KEY_DIGIT_COUNT)?).ok())
+            .map(Self)
+            .ok_or_else(|| serde::de::Error::custom(PublisherError::InvalidPublisherKey))
     }
 }
 

@@ -1,16 +1,33 @@
-//! The user's own publishing key, and the keys of the publishers that the user knows.
+//! The user's own publishing key with its serials, and the keys of the publishers that the user
+//! knows.
+//!
+//! A serial must not show when its publisher was online, and must grow although the publisher may
+//! be restored from an old backup. So it counts up from the start of the current day, in
+//! milliseconds since 1970. Only the first one after the key has moved to another directory is the
+//! exact time, which outranks whatever the former directory signed on that day.
 
-use parking_lot::Mutex;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
 use super::{PublisherKey, SigningKey};
-use crate::directory::generate_bytes;
+use crate::directory::{self, SharedDocument, generate_bytes};
 use crate::error::IoResultExt;
-use crate::{DataDirectory, Error, PUBLISHERS};
+use crate::{DataDirectory, DocumentFormat, Error, ErrorKind, IDENTITY};
+
+/// The document with the user's publishing key and the known publishers. Version 1 has no serial,
+/// and its keys have no checksum.
+pub const PUBLISHERS: DocumentFormat = DocumentFormat::new(directory::PUBLISHERS, &[Some]);
 
 /// In characters.
 const MAX_NAME_LEN: usize = 64;
+
+const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+
+/// Precedes the seed in the plaintext of a key file, which is sealed like a backup.
+const KEY_FILE_HEADER: &[u8] = b"vesna publishing key 1";
 
 /// A publisher whose collections are marked as verified.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,10 +38,74 @@ pub struct Publisher {
     pub key: PublisherKey,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+/// Why an operation on a publisher's key or on a followed link failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[serde(tag = "reason", rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the messages describe the variants")]
+pub enum PublisherError {
+    #[error("expected exactly one publisher's key: `vesna-key-` and 72 hexadecimal digits")]
+    InvalidPublisherKey,
+    #[error("the publisher's key is incomplete or mistyped; copy it again")]
+    MistypedPublisherKey,
+    #[error("a publisher's name must have 1 to {max_len} characters and no control character")]
+    InvalidPublisherName { max_len: usize },
+    #[error("the publisher {name:?} already has this name or this key")]
+    PublisherExists { name: String },
+    #[error("there is no publisher {name:?}")]
+    UnknownPublisher { name: String },
+    #[error("you have no publishing key; `vesna collection create PATH --sign` creates one")]
+    NoPublishingKey,
+    #[error("this node has another publishing key; export that one, and then give --replace")]
+    PublishingKeyExists,
+    #[error("a new key would erase the only copy of yours; run `vesna publisher export` first")]
+    KeyNotExported,
+    #[error("the file is not from `vesna publisher export`")]
+    InvalidKeyFile,
+    #[error("the file is not from `vesna publisher revoke --output`")]
+    InvalidRevocation,
+    #[error("{key} is revoked, so nothing that it signs is valid")]
+    KeyRevoked { key: PublisherKey },
+    #[error("your key is redirected to {target}, so only that key's editions are valid")]
+    KeyRedirected { target: PublisherKey },
+    #[error("this link is not followed")]
+    NotFollowed,
+    #[error("{max_count} links are followed, which is the limit")]
+    TooManyFollows { max_count: usize },
+}
+
+impl PublisherError {
+    pub(crate) fn kind(&self) -> ErrorKind {
+        match self {
+            Self::UnknownPublisher { .. } | Self::NoPublishingKey | Self::NotFollowed => {
+                ErrorKind::NotFound
+            }
+            Self::PublisherExists { .. }
+            | Self::PublishingKeyExists
+            | Self::KeyNotExported
+            | Self::KeyRevoked { .. }
+            | Self::KeyRedirected { .. } => ErrorKind::Conflict,
+            Self::InvalidPublisherKey
+            | Self::MistypedPublisherKey
+            | Self::InvalidPublisherName { .. }
+            | Self::InvalidKeyFile
+            | Self::InvalidRevocation
+            | Self::TooManyFollows { .. } => ErrorKind::InvalidInput,
+        }
+    }
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Document {
-    /// Drawn when the user first signs a collection.
+    /// Drawn when the user first signs.
     own_seed: Option<[u8; 32]>,
+    /// Whether `own_seed` is also in a key file.
+    #[serde(default)]
+    is_exported: bool,
+    #[serde(default)]
+    last_serial: u64,
+    /// When the identity's file was created in the directory that signed `last_serial`. A restored
+    /// or copied directory has another time.
+    directory_created_at: Option<SystemTime>,
     known: Vec<Publisher>,
 }
 
@@ -34,26 +115,32 @@ impl Drop for Document {
     }
 }
 
+/// The user's key, and a serial that it has never signed.
+pub(crate) struct Signer {
+    pub(crate) key: SigningKey,
+    pub(crate) serial: u64,
+}
+
 /// The stored keys. Every change is durable before its method returns.
 pub struct Publishers {
-    directory: DataDirectory,
-    document: Mutex<Document>,
+    identity_path: PathBuf,
+    document: SharedDocument<Document>,
 }
 
 impl Publishers {
-    pub(crate) fn load(directory: DataDirectory) -> Result<Self, Error> {
-        let document = Mutex::new(directory.load(PUBLISHERS)?.unwrap_or_default());
-        Ok(Self { directory, document })
+    pub(crate) fn load(directory: &DataDirectory) -> Result<Self, Error> {
+        let document = SharedDocument::load(directory, PUBLISHERS)?;
+        Ok(Self { identity_path: directory.get_file_path(IDENTITY), document })
     }
 
     /// Returns the known publishers, in the order in which they were added.
     pub fn list_known(&self) -> Vec<Publisher> {
-        self.document.lock().known.clone()
+        self.document.get_snapshot().known.clone()
     }
 
     /// Returns the name under which the user knows `key`.
     pub fn find_name(&self, key: &PublisherKey) -> Option<String> {
-        let document = self.document.lock();
+        let document = self.document.get_snapshot();
         Some(document.known.iter().find(|publisher| publisher.key == *key)?.name.clone())
     }
 
@@ -62,15 +149,17 @@ impl Publishers {
         let publisher = Publisher { name: name.trim().to_owned(), key: key_text.parse()? };
         let name_len = publisher.name.chars().count();
         if !(1..=MAX_NAME_LEN).contains(&name_len) || publisher.name.contains(char::is_control) {
-            return Err(Error::InvalidPublisherName { max_len: MAX_NAME_LEN });
+            return Err(PublisherError::InvalidPublisherName { max_len: MAX_NAME_LEN }.into());
         }
-        self.update_document(|document| {
+        self.document.update(|document| {
             let is_similar =
                 |known: &&Publisher| known.name == publisher.name || known.key == publisher.key;
-            match document.known.iter().find(is_similar) {
+            match document.known.iter().find(is_similar).cloned() {
                 None => document.known.push(publisher.clone()),
-                Some(known) if *known == publisher => {}
-                Some(known) => return Err(Error::PublisherExists { name: known.name.clone() }),
+                Some(known) if known == publisher => {}
+                Some(Publisher { name, .. }) => {
+                    return Err(PublisherError::PublisherExists { name }.into());
+                }
             }
             Ok(publisher)
         })
@@ -78,37 +167,96 @@ impl Publishers {
 
     /// Forgets the publisher `name`.
     pub fn remove_known(&self, name: &str) -> Result<(), Error> {
-        self.update_document(|document| {
-            let index = document.known.iter().position(|known| known.name == name.trim());
-            document
-                .known
-                .remove(index.ok_or_else(|| Error::UnknownPublisher { name: name.to_owned() })?);
+        self.document.update(|document| {
+            let index = (document.known.iter().position(|known| known.name == name.trim()))
+                .ok_or_else(|| PublisherError::UnknownPublisher { name: name.to_owned() })?;
+            document.known.remove(index);
             Ok(())
         })
     }
 
-    /// Returns the user's own key, if the user has ever signed a collection.
+    /// Returns the user's own key, if the user has one.
     pub fn get_own_key(&self) -> Option<PublisherKey> {
-        self.document.lock().own_seed.as_ref().map(|seed| SigningKey::from_seed(seed).public_key())
+        self.get_signing_key().ok().map(|key| key.public_key())
     }
 
-    /// Returns the user's secret key, and draws it if there is none yet.
-    pub(crate) fn get_or_create_signing_key(&self) -> Result<SigningKey, Error> {
-        let new_seed = generate_bytes().add_context("create a key in", self.directory.path())?;
-        self.update_document(|document| {
-            Ok(SigningKey::from_seed(document.own_seed.get_or_insert(new_seed)))
+    /// Returns a file with the user's secret key alone, encrypted under `passphrase`.
+    pub fn export_key(&self, passphrase: &str) -> Result<Vec<u8>, Error> {
+        self.document.update(|document| {
+            let seed = document.own_seed.as_ref().ok_or(PublisherError::NoPublishingKey)?;
+            let plaintext = zeroize::Zeroizing::new([KEY_FILE_HEADER, seed].concat());
+            document.is_exported = true;
+            crate::seal_archive(&plaintext, passphrase, &self.identity_path)
         })
     }
 
-    fn update_document<T>(
+    /// Makes the key in the file `content` the user's own. Another one is erased only if
+    /// `replaces_key` is set.
+    pub fn import_key(
         &self,
-        change: impl FnOnce(&mut Document) -> Result<T, Error>,
-    ) -> Result<T, Error> {
-        let mut current = self.document.lock();
-        let mut changed = current.clone();
-        let result = change(&mut changed)?;
-        self.directory.save(PUBLISHERS, &changed)?;
-        *current = changed;
-        Ok(result)
+        content: &[u8],
+        passphrase: &str,
+        replaces_key: bool,
+    ) -> Result<PublisherKey, Error> {
+        let plaintext = match crate::unseal_archive(content, passphrase, Path::new("")) {
+            Err(Error::Damaged { .. }) => return Err(PublisherError::InvalidKeyFile.into()),
+            result => result?,
+        };
+        let seed: &[u8; 32] = (plaintext.strip_prefix(KEY_FILE_HEADER))
+            .and_then(|seed| seed.try_into().ok())
+            .ok_or(PublisherError::InvalidKeyFile)?;
+        self.document.update(|document| {
+            if document.own_seed.replace(*seed).is_some_and(|old| old != *seed) && !replaces_key {
+                return Err(PublisherError::PublishingKeyExists.into());
+            }
+            (document.is_exported, document.directory_created_at) = (true, None);
+            Ok(SigningKey::from_seed(seed).public_key())
+        })
+    }
+
+    pub(crate) fn get_signing_key(&self) -> Result<SigningKey, PublisherError> {
+        let document = self.document.get_snapshot();
+        document.own_seed.as_ref().map(SigningKey::from_seed).ok_or(PublisherError::NoPublishingKey)
+    }
+
+    pub(crate) fn is_key_exported(&self) -> bool {
+        self.document.get_snapshot().is_exported
+    }
+
+    /// Returns whether another directory may have signed with the key since this one last did.
+    pub(crate) fn has_key_moved(&self) -> bool {
+        self.document.get_snapshot().directory_created_at != self.read_creation_time()
+    }
+
+    /// Erases the user's key. The next signature draws a new one.
+    pub(crate) fn erase_key(&self) -> Result<(), Error> {
+        self.document.update(|document| {
+            document.own_seed.zeroize();
+            // A serial that continued the old key's would link the two.
+            (document.is_exported, document.last_serial) = (false, 0);
+            Ok(())
+        })
+    }
+
+    /// Returns the user's key, which it draws if there is none, and a new serial above `min_serial`.
+    pub(crate) fn reserve_serial(&self, now: SystemTime, min_serial: u64) -> Result<Signer, Error> {
+        let new_seed = generate_bytes().add_context("create a key beside", &self.identity_path)?;
+        let now_ms =
+            now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        self.document.update(|document| {
+            let clock_serial = match document.own_seed.is_some() && self.has_key_moved() {
+                true => now_ms,
+                false => now_ms - now_ms % DAY_MS,
+            };
+            document.last_serial = document.last_serial.saturating_add(1).max(clock_serial);
+            document.directory_created_at = self.read_creation_time();
+            let key = SigningKey::from_seed(document.own_seed.get_or_insert(new_seed));
+            Ok(Signer { key, serial: document.last_serial.max(min_serial.saturating_add(1)) })
+        })
+    }
+
+    fn read_creation_time(&self) -> Option<SystemTime> {
+        let metadata = self.identity_path.metadata().ok()?;
+        metadata.created().or_else(|_| metadata.modified()).ok()
     }
 }

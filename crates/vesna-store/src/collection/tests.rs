@@ -1,4 +1,6 @@
+use data_encoding::BASE64_NOPAD;
 use proptest::prelude::*;
+use vesna_proto::{FileInfo, terms};
 
 use super::CollectionError::*;
 use super::*;
@@ -23,19 +25,47 @@ fn encode_unchecked(members: &[CollectionMember]) -> Vec<u8> {
     bytes
 }
 
-fn encode_signed(seed: u8) -> (SigningKey, Vec<u8>) {
-    let key = SigningKey::from_seed(&[seed; 32]);
+fn create_key(seed: u8) -> SigningKey {
+    SigningKey::from_seed(&[seed; 32])
+}
+
+fn sign_edition(seed: u8, serial: u64, title: &str) -> Edition {
     let members = [build_member("Книга/01.mp3", 5), build_member("02.mp3", 7)];
-    let bytes = Collection::encode("Эфиры", &members, Some(&key)).unwrap();
-    (key, bytes)
+    Edition::sign_files(&create_key(seed), serial, title, &members, None).unwrap()
+}
+
+fn announce_edition(seed: u8, serial: u64) -> Announcement {
+    sign_edition(seed, serial, "Эфиры").announcement
+}
+
+fn announce_redirect(seed: u8, serial: u64, target_seed: u8) -> Announcement {
+    let target = create_key(target_seed).public_key();
+    Edition::sign_redirect(&create_key(seed), serial, target).announcement
+}
+
+fn announce_revocation(seed: u8) -> Announcement {
+    Edition::sign_revocation(&create_key(seed)).announcement
+}
+
+/// Resolves the link of key 1.
+fn resolve_link(announcements: &[Announcement]) -> Resolution {
+    let mut resolution = Resolution::new(StableLink::new(create_key(1).public_key(), "Эфиры"));
+    resolution.merge(announcements);
+    resolution
 }
 
 #[test]
 fn encoding_has_the_documented_layout() {
     let members = vec![build_member("a/b: c.mp3", 5), build_member("..b.mp3", MAX_FILE_SIZE)];
     let bytes = encode_unchecked(&members);
-    assert_eq!(Collection::encode("T", &members, None).unwrap(), bytes);
-    let expected = Collection { title: "T".into(), publisher_key: None, members };
+    assert_eq!(Collection::encode("T", &members).unwrap(), bytes);
+    let expected = Collection {
+        title: "T".into(),
+        publisher_key: None,
+        serial: 0,
+        members,
+        generations: vec![0; 2],
+    };
     assert_eq!(Collection::parse(&bytes), Ok(expected));
 }
 
@@ -87,12 +117,12 @@ fn limits_are_checked_before_the_members_are_read() {
         assert_eq!(Collection::parse(&header), Err(expected));
     }
     assert!(matches!(Collection::parse(&vec![0; 9 << 20]), Err(CollectionTooLarge { .. })));
-    assert_eq!(Collection::parse(b"vesna-collection\x02"), Err(CollectionTooNew { version: 2 }));
+    assert_eq!(Collection::parse(b"vesna-collection\x03"), Err(CollectionTooNew { version: 3 }));
 }
 
 #[test]
 fn no_change_to_a_signed_collection_is_accepted() {
-    let (key, bytes) = encode_signed(1);
+    let (key, bytes) = (create_key(1), sign_edition(1, 7, "Эфиры").content.to_vec());
     assert_eq!(Collection::parse(&bytes).unwrap().publisher_key, Some(key.public_key()));
     for index in 0..bytes.len() {
         let mut changed = bytes.clone();
@@ -104,29 +134,169 @@ fn no_change_to_a_signed_collection_is_accepted() {
 }
 
 #[test]
-fn announcement_cannot_be_moved_to_another_hash_or_name() {
-    let (key, bytes) = encode_signed(1);
-    let original = build_announcement(&Collection::parse(&bytes).unwrap(), &bytes, Some(&key));
-    let expected =
-        CollectionClaim { file_count: 2, total_size: 12, publisher_key: Some(key.public_key()) };
-    assert_eq!(CollectionClaim::extract(&mut original.clone()), Some(expected));
-    let other_hash = vesna_proto::FileInfo { hash: ContentHash([0; 32]), ..original.clone() };
-    let other_name = vesna_proto::FileInfo { name: format!("x{}", original.name), ..original };
-    for mut forgery in [other_hash, other_name] {
-        assert_eq!(CollectionClaim::extract(&mut forgery).unwrap().publisher_key, None);
+fn no_change_to_an_announcement_is_accepted() {
+    for original in [announce_edition(1, 7), announce_redirect(1, 7, 2), announce_revocation(1)] {
+        let file = original.to_file_info();
+        assert_eq!(Announcement::from_file(&file), Some(original));
+        let mut forgeries = vec![
+            FileInfo { hash: ContentHash([0; 32]), ..file.clone() },
+            FileInfo { name: format!("x{}", file.name), ..file.clone() },
+            FileInfo { size: file.size + 1, ..file.clone() },
+        ];
+        let bytes = BASE64_NOPAD.decode(file.tags.album.as_bytes()).unwrap();
+        for index in 0..bytes.len() {
+            let mut changed = bytes.clone();
+            changed[index] ^= 1;
+            for album in [&changed[..], &bytes[..index]] {
+                let mut forgery = file.clone();
+                forgery.tags.album = BASE64_NOPAD.encode(album);
+                forgeries.push(forgery);
+            }
+        }
+        for mut forgery in forgeries {
+            assert_eq!(Announcement::from_file(&forgery), None, "{forgery:?}");
+            assert_eq!(
+                CollectionClaim::extract(&mut forgery).and_then(|claim| claim.publisher_key),
+                None
+            );
+        }
     }
 }
 
 #[test]
-fn key_is_found_in_a_message() {
-    let [key, other] = [1, 2].map(|seed| encode_signed(seed).0.public_key());
-    assert_eq!(format!("Мой ключ: «{key}».").to_uppercase().parse().ok(), Some(key));
+fn announcement_fits_into_a_hit_and_has_the_terms_of_its_link() {
+    let edition = sign_edition(1, u64::MAX, &"я/".repeat(MAX_TITLE_LEN / 3)).announcement;
+    let texts = Resolution::new(edition.to_stable_link()).list_search_texts();
+    for (announcement, text) in [(announce_redirect(1, 1, 2), &texts[0]), (edition, &texts[1])] {
+        let file = announcement.to_file_info();
+        let lens = [&file.name, &file.tags.title, &file.tags.album].map(String::len);
+        assert!(lens.iter().sum::<usize>() < 400 && lens.iter().all(|&len| len < 250), "{lens:?}");
+        let (terms, file_terms) = (terms::extract_terms(text), terms::extract_file_terms(&file));
+        assert!(terms.len() == 2 && terms.iter().all(|term| file_terms.contains(term)));
+    }
+}
+
+#[test]
+fn catalog_has_its_body_and_statement_needs_no_fetch() {
+    let totals = EditionTotals { file_count: 3_000_000, total_size: 1 << 47 };
+    let catalog = Edition::sign_catalog(&create_key(1), 1, "Архив", totals, b"shards").unwrap();
+    assert_eq!(catalog.body(), b"shards");
+    assert_eq!(Collection::parse(&catalog.content), Err(CollectionMalformed));
+    assert_eq!(Edition::new(catalog.announcement, &b"other"[..]), Err(CollectionForged));
+    let redirect = Edition::sign_redirect(&create_key(1), 1, create_key(2).public_key());
+    assert_eq!(Edition::from_statement(redirect.announcement.clone()), Ok(redirect));
+}
+
+#[test]
+fn latest_addition_is_first_and_a_correction_or_a_rename_is_no_addition() {
+    let corrected = CollectionMember { path: "c".into(), ..build_member("corrected", 1) };
+    let renamed = CollectionMember { path: "e".into(), ..build_member("d", 1) };
+    let [a, b, c, d] = ["a", "b", "c", "d"].map(|path| build_member(path, 1));
+    let editions =
+        [vec![c.clone(), d.clone()], vec![b.clone(), c, d], vec![a, b, corrected, renamed]];
+    let newest = editions.iter().fold(None, |previous, members| {
+        let edition = Edition::sign_files(&create_key(1), 1, "T", members, previous.as_ref());
+        Collection::parse(&edition.unwrap().content).ok()
+    });
+    let paths = newest.unwrap().list_newest_first().into_iter().map(|member| member.path);
+    assert_eq!(Vec::from_iter(paths), ["a", "b", "e", "c"]);
+}
+
+#[test]
+fn seized_working_key_loses_the_link_at_the_next_redirect() {
+    let mut announcements = vec![announce_redirect(1, 1, 2), announce_edition(2, u64::MAX)];
+    assert_eq!(resolve_link(&announcements).edition, Some(announce_edition(2, u64::MAX)));
+    announcements.extend([announce_redirect(2, u64::MAX, 9), announce_edition(9, 1)]);
+    announcements.extend([announce_revocation(2), announce_redirect(1, 2, 3)]);
+    // While the new key's edition is withheld, none of the seized key's takes its place.
+    assert_eq!(resolve_link(&announcements).edition, None);
+    announcements.push(announce_edition(3, 1));
+    let resolution = resolve_link(&announcements);
+    assert_eq!(resolution.edition, Some(announce_edition(3, 1)));
+    let seized_key = create_key(2).public_key();
+    assert_eq!(resolution.get_status(seized_key, u64::MAX), EditionStatus::Superseded);
+}
+
+#[test]
+fn seized_key_cannot_undo_its_revocation() {
+    let mut resolution = resolve_link(&[announce_edition(1, 1), announce_revocation(1)]);
+    resolution.merge(&[
+        announce_edition(1, u64::MAX),
+        announce_redirect(1, u64::MAX, 1),
+        announce_redirect(1, u64::MAX, 2),
+        announce_edition(2, 1),
+    ]);
+    let key = create_key(1).public_key();
+    assert_eq!(resolution.get_status(key, 1), EditionStatus::Revoked);
+    assert_eq!((resolution.find_revoked_key(), resolution.edition), (Some(key), None));
+}
+
+#[test]
+fn redirects_end_at_a_cycle_and_at_the_limit() {
+    let editions = Vec::from_iter((1..=5).map(|seed| announce_edition(seed, 1)));
+    for (targets, expected_seed) in
+        [(&[1][..], Some(1)), (&[2, 1], None), (&[2, 3, 4], Some(4)), (&[2, 3, 4, 5], None)]
+    {
+        let redirects =
+            (1..).zip(targets).map(|(seed, &target)| announce_redirect(seed, 1, target));
+        let resolution = resolve_link(&Vec::from_iter(redirects.chain(editions.clone())));
+        assert_eq!(resolution.edition, expected_seed.map(|seed| announce_edition(seed, 1)));
+    }
+}
+
+#[test]
+fn key_is_found_in_a_message_and_across_lines() {
+    let [key, other] = [1, 2].map(|seed| create_key(seed).public_key());
+    let text = key.to_string();
+    assert_eq!(format!("Мой ключ: «{key}».").to_uppercase().parse(), Ok(key));
+    for index in PublisherKey::PREFIX.len()..text.len() {
+        let message = format!("> {}\r\n> {}\n2027 Anna", &text[..index], &text[index..]);
+        assert_eq!(message.parse(), Ok(key), "{message}");
+    }
+    let without_checksum = &text[..text.len() - 8];
+    assert_eq!(format!("{without_checksum}\n2027").parse(), Ok(key));
     for text in [hex::encode(key.0), format!("{key}0"), format!("{key} {other}"), String::new()] {
         assert!(text.parse::<PublisherKey>().is_err(), "{text}");
     }
 }
 
+#[test]
+fn key_with_any_wrong_digit_is_refused() {
+    let text = create_key(1).public_key().to_string();
+    for index in PublisherKey::PREFIX.len()..text.len() {
+        for digit in "0123456789abcdef".chars().filter(|&digit| !text[index..].starts_with(digit)) {
+            let mistyped = format!("{}{digit}{}", &text[..index], &text[index + 1..]);
+            assert_eq!(mistyped.parse::<PublisherKey>(), Err(PublisherError::MistypedPublisherKey));
+        }
+    }
+}
+
 proptest! {
+    #[test]
+    fn member_without_the_key_changes_no_resolution(
+        indexes in prop::collection::vec(any::<prop::sample::Index>(), 1..20),
+    ) {
+        let expected = resolve_link(&[announce_redirect(1, 5, 3), announce_edition(3, 5)]);
+        // Replays of what the publisher has signed, and whatever the member's own key 9 can sign.
+        let announcements = [
+            announce_edition(1, 9),
+            announce_edition(2, 9),
+            announce_edition(3, 4),
+            sign_edition(3, 9, "Other").announcement,
+            announce_redirect(1, 4, 2),
+            announce_revocation(2),
+            announce_edition(9, u64::MAX),
+            announce_redirect(9, u64::MAX, 1),
+            announce_revocation(9),
+        ];
+        let mut resolution = expected.clone();
+        for index in indexes {
+            resolution.merge([index.get(&announcements)]);
+            prop_assert_eq!(&resolution, &expected);
+        }
+        prop_assert_eq!(resolution.edition, Some(announce_edition(3, 5)));
+    }
+
     #[test]
     fn mutated_collection_is_refused_or_encodes_to_the_same_bytes(
         changes in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..4),
@@ -136,7 +306,7 @@ proptest! {
             *index.get_mut(&mut bytes) = byte;
         }
         if let Ok(collection) = Collection::parse(&bytes) {
-            prop_assert_eq!(Collection::encode(&collection.title, &collection.members, None), Ok(bytes));
+            prop_assert_eq!(Collection::encode(&collection.title, &collection.members), Ok(bytes));
         }
     }
 }

@@ -163,6 +163,10 @@ impl Catalog {
         self.last_offer_end_unix_s
     }
 
+    pub(super) fn policy(&self) -> &Policy {
+        &self.policy
+    }
+
     pub(super) fn revision(&self) -> u64 {
         self.revision
     }

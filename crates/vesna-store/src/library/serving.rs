@@ -20,7 +20,9 @@ impl Library {
     /// Returns whether any file may be offered. It can stay `true` for an hour after the last was.
     pub fn has_files(&self) -> bool {
         let catalog = self.index.catalog.read();
-        catalog.totals().file_count > 0 || catalog.last_offer_end_unix_s() > self.get_unix_time()
+        catalog.totals().file_count > 0
+            || self.has_standalone_editions()
+            || catalog.last_offer_end_unix_s() > self.get_unix_time()
     }
 
     pub(crate) fn find_by_locator(&self, locator: &Locator) -> Option<FileInfo> {

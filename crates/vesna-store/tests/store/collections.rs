@@ -4,7 +4,8 @@ use std::fs;
 
 use vesna_proto::{ReadError, Storage, terms};
 use vesna_store::{
-    Collection, CollectionClaim, CollectionState, Error, OwnCollection, ShareOptions, SigningKey,
+    Collection, CollectionClaim, CollectionState, Error, OwnCollection, PublisherError,
+    ShareOptions, SigningKey,
 };
 
 use crate::fixture::{Fixture, list_files};
@@ -51,7 +52,8 @@ fn collection_lists_the_offered_files_in_order_and_survives_a_restart() {
 
     let matches = fixture.store.find_by_terms(&terms::extract_terms("книга"), 1, 0);
     let claim = CollectionClaim::extract(&mut matches.files[0].clone());
-    assert_eq!(claim, Some(CollectionClaim { file_count: 3, total_size: 30, publisher_key }));
+    assert_eq!((own.claim.file_count, own.claim.total_size), (3, 30));
+    assert_eq!((claim.as_ref(), own.claim.publisher_key), (Some(&own.claim), publisher_key));
 
     fixture.library().remove_collection(&own.path).unwrap();
     assert_eq!(fetch_collection(&mut fixture, &own), Err(ReadError::Unavailable));
@@ -59,27 +61,50 @@ fn collection_lists_the_offered_files_in_order_and_survives_a_restart() {
 }
 
 #[test]
-fn collection_is_not_offered_after_one_of_its_files_stops_being() {
-    let changes: [fn(&Fixture, &std::path::Path); 4] = [
-        |fixture, path| _ = fixture.library().remove_share(path).unwrap(),
-        |_, path| fs::rename(path, path.with_file_name("2.ogg")).unwrap(),
-        |_, path| fs::write(path, "new content").unwrap(),
-        |_, path| fs::remove_file(path).unwrap(),
+fn collection_that_names_a_withdrawn_file_is_erased() {
+    let mut fixture = share_series();
+    let own = create_collection(&fixture, false).unwrap();
+    fixture.library().remove_share(&own.path.join(EPISODES[0])).unwrap();
+    assert!(fetch_collection(&mut fixture, &own).is_err());
+    fixture.index_share("share");
+    assert!(fetch_collection(&mut fixture, &own).is_err());
+    assert_eq!(fixture.library().list_collections()[0].state, CollectionState::Outdated);
+    let stored = fs::read(fixture.get_path("data/collections.vesna")).unwrap();
+    assert!(!String::from_utf8_lossy(&stored).contains(&hex::encode("samizdat")));
+
+    let updated = create_collection(&fixture, false).unwrap();
+    assert_eq!(fetch_collection(&mut fixture, &updated).unwrap().members.len(), 2);
+}
+
+#[test]
+fn collection_stays_offered_when_one_file_is_renamed_changed_or_deleted() {
+    let changes: [fn(&std::path::Path); 3] = [
+        |path| fs::rename(path, path.with_file_name("2.ogg")).unwrap(),
+        |path| fs::write(path, "new content").unwrap(),
+        |path| fs::remove_file(path).unwrap(),
     ];
     for (index, change) in changes.into_iter().enumerate() {
         let mut fixture = share_series();
         let own = create_collection(&fixture, false).unwrap();
-        change(&fixture, &own.path.join(EPISODES[0]));
-        assert!(index > 0 || fetch_collection(&mut fixture, &own).is_err());
+        change(&own.path.join(EPISODES[0]));
         fixture.index_share("share");
-        assert!(fetch_collection(&mut fixture, &own).is_err(), "change {index}");
-        assert_eq!(fixture.library().list_collections()[0].state, CollectionState::Outdated);
-        let stored = fs::read(fixture.get_path("data/collections.vesna")).unwrap();
-        assert!(!String::from_utf8_lossy(&stored).contains(&hex::encode("samizdat")));
+        assert!(fetch_collection(&mut fixture, &own).is_ok(), "change {index}");
+        assert_eq!(fixture.library().list_collections()[0].state, CollectionState::Incomplete);
 
         let updated = create_collection(&fixture, false).unwrap();
         assert!(updated.hash != own.hash && fetch_collection(&mut fixture, &updated).is_ok());
+        assert_eq!(fixture.store.find_by_locator(&own.hash.to_locator()), None);
     }
+}
+
+#[test]
+fn next_edition_has_a_file_that_was_just_copied_and_stays_signed() {
+    let fixture = share_series();
+    let first = create_collection(&fixture, true).unwrap().claim;
+    fixture.write_recording("share/Автор/Книга/11.ogg", 10);
+    let second = create_collection(&fixture, false).unwrap().claim;
+    assert_eq!((second.file_count, &second.stable_link), (4, &first.stable_link));
+    assert!(second.stable_link.is_some() && second.serial > first.serial);
 }
 
 #[test]
@@ -127,7 +152,7 @@ fn publisher_has_one_name_and_one_key() {
     let publishers = fixture.library().publishers();
     for (name, key) in [("Архив", other_key), ("Other", key)] {
         let result = publishers.add_known(name, &key.to_string());
-        assert!(matches!(result, Err(Error::PublisherExists { .. })));
+        assert!(matches!(result, Err(Error::Publisher(PublisherError::PublisherExists { .. }))));
     }
     assert_eq!(
         [key, other_key].map(|key| publishers.find_name(&key)),

@@ -6,10 +6,11 @@ use std::path::PathBuf;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use vesna_node::{ContentLink, OwnCollection, Publisher, PublisherKey};
+use vesna_node::{ContentLink, Link, OwnCollection, Publisher, PublisherKey};
 
+use super::error::ApiError;
 use super::routes::{App, AppRouter, Input, JsonResult, resolve_path};
-use super::types::{NameRequest, PathRequest};
+use super::types::{DownloadItem, NameRequest, PathRequest};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -58,6 +59,24 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/publishers", get(list_publishers))
         .route("/api/publishers/add", post(add_publisher))
         .route("/api/publishers/remove", post(remove_publisher))
+}
+
+/// Replaces each stable link in `items` by the link of its newest edition.
+pub(super) async fn resolve_stable_links(
+    app: &App,
+    items: &mut [DownloadItem],
+) -> Result<(), ApiError> {
+    let mut resolutions = Vec::new();
+    for item in items {
+        if let Link::Stable(link) = item.hash.parse()? {
+            resolutions.push((item, app.node.resolve_link(link)));
+        }
+    }
+    for (item, resolution) in resolutions {
+        let file = resolution.await?.require_collection()?.to_file_info();
+        (item.hash, item.name) = (file.hash.to_string(), Some(file.name));
+    }
+    Ok(())
 }
 
 async fn list_collections(app: App) -> JsonResult<CollectionList> {

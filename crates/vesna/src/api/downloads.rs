@@ -9,6 +9,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use vesna_node::{ContentLink, Download, Label, NewRequest, Removal};
 
+use super::collections::resolve_stable_links;
 use super::error::ApiError;
 use super::routes::{App, AppRouter, Input, JsonResult, resolve_path};
 
@@ -90,13 +91,21 @@ async fn list_downloads(app: App) -> JsonResult<DownloadList> {
     Ok(Json(DownloadList { downloads: app.node.list_downloads().await? }))
 }
 
-async fn start_download(app: App, Input(request): Input<DownloadRequest>) -> JsonResult<Download> {
+async fn start_download(
+    app: App,
+    Input(mut request): Input<DownloadRequest>,
+) -> JsonResult<Download> {
+    resolve_stable_links(&app, std::slice::from_mut(&mut request.item)).await?;
     let request = request.item.into_request(resolve_output(request.output)?)?;
     Ok(Json(app.node.start_downloads(vec![request]).await?.remove(0)))
 }
 
 /// The `output` of several items is a directory, whether it exists or not.
-async fn start_downloads(app: App, Input(batch): Input<DownloadBatch>) -> JsonResult<DownloadList> {
+async fn start_downloads(
+    app: App,
+    Input(mut batch): Input<DownloadBatch>,
+) -> JsonResult<DownloadList> {
+    resolve_stable_links(&app, &mut batch.items).await?;
     let has_several_items = batch.items.len() > 1;
     let output_path = resolve_output(batch.output)?
         .map(|path| if has_several_items { path.join("") } else { path });

@@ -9,7 +9,7 @@ use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use vesna_node::{ContentLink, LinkError};
+use vesna_node::{Link, LinkError};
 
 use super::error::ApiError;
 use super::guard::Guard;
@@ -45,7 +45,7 @@ async fn create_login_code(
     Input(request): Input<LoginCodeRequest>,
 ) -> JsonResult<LoginCode> {
     if let Some(text) = &request.link
-        && ContentLink::find_all(text)?.is_empty()
+        && Link::find_all(text)?.is_empty()
     {
         return Err(LinkError::NoLink.into());
     }

@@ -8,7 +8,7 @@ use axum::response::Response;
 use axum::routing::post;
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use vesna_node::{ContentLink, SearchOptions};
+use vesna_node::{ContentLink, Link, SearchOptions, StableLink};
 
 use super::error::ApiError;
 use super::routes::{App, AppRouter, Input, JsonResult, stream_lines};
@@ -32,9 +32,11 @@ pub struct PastedText {
     pub text: String,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct LinkList {
     pub links: Vec<ContentLink>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stable_links: Vec<StableLink>,
 }
 
 pub(super) fn build_router() -> AppRouter {
@@ -42,7 +44,14 @@ pub(super) fn build_router() -> AppRouter {
 }
 
 async fn find_links(Input(pasted): Input<PastedText>) -> JsonResult<LinkList> {
-    Ok(Json(LinkList { links: ContentLink::find_all(&pasted.text)? }))
+    let mut list = LinkList::default();
+    for link in Link::find_all(&pasted.text)? {
+        match link {
+            Link::Content(link) => list.links.push(link),
+            Link::Stable(link) => list.stable_links.push(link),
+        }
+    }
+    Ok(Json(list))
 }
 
 async fn start_search(app: App, Input(search): Input<SearchRequest>) -> Result<Response, ApiError> {

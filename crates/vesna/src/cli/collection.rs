@@ -95,9 +95,10 @@ fn describe_collection(OwnCollection { title, claim, state, .. }: &OwnCollection
     let signature = if claim.publisher_key.is_some() { ", signed" } else { "" };
     let state = match state {
         CollectionState::Offered => "",
-        CollectionState::Suspended => "; not offered while one of its files is unavailable",
+        CollectionState::Incomplete => "; it lists a file that is gone or renamed: create it again",
+        CollectionState::Suspended => "; not offered while its files are unavailable",
         CollectionState::Outdated => {
-            "; not offered, because its files have changed: create it again"
+            "; not offered, since it named a withdrawn file: create it again"
         }
     };
     format!("\"{title}\": {files}, {size}{signature}{state}")

@@ -10,7 +10,7 @@ use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use vesna_node::{ContentHash, ContentLink, Download, LinkError, SearchResult};
+use vesna_node::{ContentHash, Download, Link, LinkError, SearchResult};
 
 use self::watcher::Watcher;
 use super::download::{describe_name, describe_offer_time};
@@ -150,7 +150,7 @@ fn parse_lines(text: &str) -> Result<Vec<DownloadItem>> {
             true => serde_json::from_str(line)?,
             false => create_item(read_hash(line).map_or(line.to_owned(), |hash| hash.to_string())),
         };
-        item.hash.parse::<ContentLink>()?;
+        item.hash.parse::<Link>()?;
         anyhow::Ok(item)
     };
     lines.map(|(line, number)| parse_line(line).with_context(|| format!("line {number}"))).collect()
@@ -158,9 +158,13 @@ fn parse_lines(text: &str) -> Result<Vec<DownloadItem>> {
 
 /// Returns an item for each link in `text`, which must have one.
 fn find_items(text: &str) -> Result<Vec<DownloadItem>, LinkError> {
-    let to_item =
-        |link: ContentLink| DownloadItem { name: link.name, ..create_item(link.hash.to_string()) };
-    let items: Vec<_> = ContentLink::find_all(text)?.into_iter().map(to_item).collect();
+    let to_item = |link| match link {
+        Link::Content(link) => {
+            DownloadItem { name: link.name, ..create_item(link.hash.to_string()) }
+        }
+        Link::Stable(link) => create_item(link.to_string()),
+    };
+    let items: Vec<_> = Link::find_all(text)?.into_iter().map(to_item).collect();
     if items.is_empty() { Err(LinkError::NoLink) } else { Ok(items) }
 }
 

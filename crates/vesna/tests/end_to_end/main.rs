@@ -6,6 +6,7 @@ mod backup;
 mod commands;
 mod demo;
 mod downloads;
+mod editions;
 mod entries;
 mod fetch;
 mod harness;

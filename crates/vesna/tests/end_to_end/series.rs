@@ -34,7 +34,7 @@ fn share_collection(source: &TestNode, bytes: &[u8]) -> String {
 }
 
 fn share_listing(source: &TestNode, title: &str, members: &[CollectionMember]) -> String {
-    share_collection(source, &Collection::encode(title, members, None).unwrap())
+    share_collection(source, &Collection::encode(title, members).unwrap())
 }
 
 #[track_caller]
@@ -123,8 +123,7 @@ fn hostile_collection_is_refused_with_the_cause_and_leaves_nothing() {
     let [downloader, source] = &start_line();
     let content = generate_content(3_000_000);
     source.share_file("large.mp3", &content);
-    let honest =
-        Collection::encode("Series", &[create_member("xx/a.mp3", &content)], None).unwrap();
+    let honest = Collection::encode("Series", &[create_member("xx/a.mp3", &content)]).unwrap();
     let mut escaping = honest.clone();
     let path_start = honest.len() - "xx/a.mp3".len();
     escaping[path_start..][..2].copy_from_slice(b"..");
@@ -136,7 +135,7 @@ fn hostile_collection_is_refused_with_the_cause_and_leaves_nothing() {
         (million, "has 1000000 files"),
         ([&honest[..], &generate_content(9 << 20)].concat(), "the limit is 8388608"),
         (b"not a collection".to_vec(), "is not a collection"),
-        (Collection::encode("Series", &[small], None).unwrap(), "lists 1000 bytes"),
+        (Collection::encode("Series", &[small]).unwrap(), "lists 1000 bytes"),
     ] {
         let link = share_collection(source, &bytes);
         let output = downloader.build_command(&["get", &link]).output().unwrap();
@@ -151,7 +150,7 @@ fn hostile_collection_is_refused_with_the_cause_and_leaves_nothing() {
 fn collection_is_opened_only_if_the_user_may_expect_one() {
     let [downloader, source] = &start_line();
     let members = share_episodes(source, 0..1);
-    let bytes = Collection::encode("Series", &members, None).unwrap();
+    let bytes = Collection::encode("Series", &members).unwrap();
     let hash = source.share_file("song.mp3", &bytes);
     let path = downloader.expect_success(&["get", &hash]);
     assert!(path.ends_with("song.mp3\n") && downloader.read_file(path.trim_end()) == bytes);

@@ -134,7 +134,7 @@ fn upgrade_narrows_the_offer_and_says_so_once() {
 }
 
 #[test]
-fn collection_is_offered_until_one_of_its_files_is_renamed() {
+fn collection_is_listed_as_incomplete_after_one_of_its_files_is_renamed() {
     let node = TestNode::start();
     node.expect_failure(&["publisher", "key"], "no publishing key");
     node.share_file("Цикл/1.mp3", b"one");
@@ -147,7 +147,7 @@ fn collection_is_offered_until_one_of_its_files_is_renamed() {
     );
     fs::rename(node.resolve_path("radio/Цикл/1.mp3"), node.resolve_path("radio/Цикл/2.mp3"))
         .unwrap();
-    wait_until(|| get_collection()["state"] == "outdated");
+    wait_until(|| get_collection()["state"] == "incomplete");
     node.expect_success(&["collection", "remove", "radio/Цикл"]);
     assert_eq!(node.expect_success(&["collection", "list"]), "");
 }

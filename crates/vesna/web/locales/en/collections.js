@@ -11,9 +11,10 @@ export const COLLECTIONS = {
   "collections.submit": "Make the collection",
   "collections.created": "Others can find it by its title, or open this link:",
   "collections.signed": "signed",
-  "collections.suspended": "Not offered while one of its files is unavailable.",
+  "collections.incomplete": "It still lists a file that is gone, renamed or changed. Update it.",
+  "collections.suspended": "Not offered while its files are unavailable.",
   "collections.outdated":
-    "Not offered, because one of its files was changed, renamed or withdrawn. Update it.",
+    "Not offered, because it named a file that you have withdrawn. Update it.",
   "collections.update": "Update the collection",
   "collections.remove": "Remove the collection",
   "collections.removeTitle": "Remove the collection “{title}”?",
@@ -52,4 +53,24 @@ export const COLLECTIONS = {
   "error.invalid_publisher_name": "Type a name of at most {max_len} characters.",
   "error.publisher_exists": "The publisher “{name}” already has this name or this key.",
   "error.unknown_publisher": "There is no publisher “{name}”.",
+  "error.collection_title_taken":
+    "The signed collection of “{path}” has this title. Choose another.",
+  "error.mistyped_publisher_key": "The key is incomplete or mistyped. Copy it again.",
+  "error.no_publishing_key": "You have no publishing key yet. Signing a collection creates one.",
+  "error.publishing_key_exists": "This computer already has another publishing key.",
+  "error.key_not_exported": "Export your key first: this computer has its only copy.",
+  "error.invalid_key_file": "This file is not an exported publishing key.",
+  "error.invalid_revocation": "This file is not a revocation.",
+  "error.key_revoked":
+    "The publisher has revoked this key, so nothing that it signs can be trusted.",
+  "error.key_redirected": "Your key is redirected, so only the new key can sign editions.",
+  "error.not_followed": "You do not follow this link.",
+  "error.too_many_follows": "You can follow at most {max_count} links.",
+  "error.edition_not_found":
+    "Nobody who is online has “{title}”. Check the link, or try again later.",
+  "error.edition_offline": "No entry friend is online, so the link cannot be opened.",
+  "error.unexpected_catalog": "This is the link of a catalog. It is meant for a mirror.",
+  "error.damaged_stable_link": "The link is incomplete or mistyped. Copy it again.",
+  "error.unexpected_stable_link": "This is a permanent link. The link of one file is needed here.",
+  "error.no_stable_link": "This is not a permanent link. Only a signed collection has one.",
 };

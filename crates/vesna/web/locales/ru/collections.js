@@ -11,9 +11,10 @@ export const COLLECTIONS = {
   "collections.submit": "Создать",
   "collections.created": "Её можно найти по названию или открыть по ссылке:",
   "collections.signed": "подписана",
-  "collections.suspended": "Не раздаётся, пока один из её файлов недоступен.",
-  "collections.outdated":
-    "Не раздаётся: один из её файлов изменён, переименован или закрыт. Обновите её.",
+  "collections.incomplete":
+    "В ней указан файл, который удалён, переименован или изменён. Обновите её.",
+  "collections.suspended": "Не раздаётся, пока её файлы недоступны.",
+  "collections.outdated": "Не раздаётся: в ней был указан файл, который вы закрыли. Обновите её.",
   "collections.update": "Обновить подборку",
   "collections.remove": "Удалить подборку",
   "collections.removeTitle": "Удалить подборку «{title}»?",
@@ -52,4 +53,25 @@ export const COLLECTIONS = {
   "error.invalid_publisher_name": "Введите имя не длиннее {max_len} символов.",
   "error.publisher_exists": "Это имя или этот ключ уже есть у издателя «{name}».",
   "error.unknown_publisher": "Издателя «{name}» нет.",
+  "error.collection_title_taken":
+    "Так уже называется подписанная подборка папки «{path}». Выберите другое название.",
+  "error.mistyped_publisher_key": "Ключ неполный или с опечаткой. Скопируйте его ещё раз.",
+  "error.no_publishing_key":
+    "У вас ещё нет ключа издателя. Он появится, когда вы подпишете подборку.",
+  "error.publishing_key_exists": "На этом компьютере уже есть другой ключ издателя.",
+  "error.key_not_exported":
+    "Сначала сохраните ключ в файл: его единственная копия — на этом компьютере.",
+  "error.invalid_key_file": "В этом файле нет ключа издателя.",
+  "error.invalid_revocation": "В этом файле нет отзыва ключа.",
+  "error.key_revoked": "Издатель отозвал этот ключ. Тому, что им подписано, доверять нельзя.",
+  "error.key_redirected": "Ваш ключ перенаправлен: выпуски может подписывать только новый ключ.",
+  "error.not_followed": "Вы не следите за этой ссылкой.",
+  "error.too_many_follows": "Нельзя следить более чем за {max_count} ссылками.",
+  "error.edition_not_found":
+    "«{title}» нет ни у кого в сети. Проверьте ссылку или повторите позже.",
+  "error.edition_offline": "Ни одного входного друга нет в сети, поэтому ссылку не открыть.",
+  "error.unexpected_catalog": "Это ссылка на каталог. Она нужна для зеркала.",
+  "error.damaged_stable_link": "Ссылка неполная или с опечаткой. Скопируйте её ещё раз.",
+  "error.unexpected_stable_link": "Это постоянная ссылка, а здесь нужна ссылка на один файл.",
+  "error.no_stable_link": "Это не постоянная ссылка. Такая есть только у подписанной подборки.",
 };

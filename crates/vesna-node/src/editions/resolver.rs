@@ -1,0 +1,137 @@
+//! Resolves stable links to their newest valid editions, through ordinary searches.
+//!
+//! A resolution goes in rounds. Each floods the searches that the known statements call for, and
+//! another follows if it has found a redirect. A round has a fixed duration: if the first hit ended
+//! it, a neighbour could win with a replayed edition, and learn its distance from the next query.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use vesna_proto::{FileInfo, Protocol, SearchId, SearchState, Time};
+use vesna_store::{Announcement, Resolution, Store};
+
+/// With half of the network offline, 95% of the hits take less than 5.5 s.
+const ROUND_DURATION: Duration = Duration::from_secs(8);
+
+/// One for each key of the longest chain.
+const MAX_ROUND_COUNT: usize = 4;
+
+/// Identifies a resolution until its result is taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ResolutionId(u64);
+
+/// The result of a resolution.
+#[derive(Clone, Debug)]
+pub struct Resolved {
+    /// What was known before, and what the searches have added.
+    pub resolution: Resolution,
+    /// Whether a holder has answered with the resolution's edition.
+    pub is_offered: bool,
+    /// Whether an entry was online, so that the searches were sent.
+    pub is_online: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Resolver {
+    running: BTreeMap<ResolutionId, Task>,
+    finished: BTreeMap<ResolutionId, Resolved>,
+    started_count: u64,
+}
+
+struct Task {
+    resolved: Resolved,
+    searches: Vec<Search>,
+    round_count: usize,
+    round_end: Time,
+}
+
+struct Search {
+    id: SearchId,
+    text: String,
+    /// Whether a holder has more editions than one answer carries.
+    is_paging: bool,
+}
+
+impl Resolver {
+    /// Starts to look for what outranks `previous`. The caller must take the result.
+    pub(crate) fn start(
+        &mut self,
+        protocol: &mut Protocol<Store>,
+        now: Time,
+        previous: Resolution,
+    ) -> ResolutionId {
+        let resolved = Resolved { resolution: previous, is_offered: false, is_online: false };
+        let mut task = Task { resolved, searches: Vec::new(), round_count: 0, round_end: now };
+        // This node's own editions are not searchable while a custodian serves them.
+        let link = task.resolved.resolution.link.clone();
+        let known = protocol.storage().library().get_resolution(link);
+        task.resolved.resolution.merge(known.iter_announcements());
+        task.try_start_round(protocol, now);
+        self.started_count += 1;
+        self.running.insert(ResolutionId(self.started_count), task);
+        ResolutionId(self.started_count)
+    }
+
+    /// Returns the result of `id`, once, when it has finished.
+    pub(crate) fn take_result(&mut self, id: ResolutionId) -> Option<Resolved> {
+        self.finished.remove(&id)
+    }
+
+    pub(crate) fn handle_search_result(&mut self, id: SearchId, file: &FileInfo) {
+        let has_search = |task: &&mut Task| task.searches.iter().any(|search| search.id == id);
+        if let Some(Task { resolved, .. }) = self.running.values_mut().find(has_search)
+            && let Some(announcement) = Announcement::from_file(file)
+        {
+            let previous_edition = resolved.resolution.edition.clone();
+            resolved.resolution.merge([&announcement]);
+            let edition = &resolved.resolution.edition;
+            resolved.is_offered = (resolved.is_offered && *edition == previous_edition)
+                || *edition == Some(announcement);
+        }
+    }
+
+    pub(crate) fn handle_search_progress(&mut self, id: SearchId, state: SearchState) {
+        let mut searches = self.running.values_mut().flat_map(|task| &mut task.searches);
+        if let Some(search) = searches.find(|search| search.id == id) {
+            search.is_paging = state == SearchState::Paging;
+        }
+    }
+
+    pub(crate) fn handle_timeout(&mut self, protocol: &mut Protocol<Store>, now: Time) {
+        let is_finished =
+            |_: &_, task: &mut Task| task.round_end <= now && !task.try_start_round(protocol, now);
+        for (id, task) in Vec::from_iter(self.running.extract_if(.., is_finished)) {
+            task.searches.iter().for_each(|search| protocol.stop_search(search.id));
+            self.finished.insert(id, task.resolved);
+        }
+    }
+
+    pub(crate) fn poll_timeout(&self) -> Option<Time> {
+        self.running.values().map(|task| task.round_end).min()
+    }
+}
+
+impl Task {
+    /// Starts another round if there is a search to send or to wait for, and returns whether it did.
+    fn try_start_round(&mut self, protocol: &mut Protocol<Store>, now: Time) -> bool {
+        if self.round_count == MAX_ROUND_COUNT {
+            return false;
+        }
+        let search_count = self.searches.len();
+        for text in self.resolved.resolution.list_search_texts() {
+            if self.searches.iter().all(|search| search.text != text)
+                && let Ok(id) = protocol.start_search(now, &text)
+            {
+                self.searches.push(Search { id, text, is_paging: false });
+            }
+        }
+        let is_online = protocol.get_active_entry().is_some();
+        // The searches have waited for the entry, and so have had less than a round.
+        let has_come_online = is_online && !self.resolved.is_online;
+        self.resolved.is_online |= is_online;
+        (self.round_count, self.round_end) = (self.round_count + 1, now + ROUND_DURATION);
+        has_come_online
+            || self.searches.len() > search_count
+            || self.searches.iter().any(|search| search.is_paging)
+    }
+}

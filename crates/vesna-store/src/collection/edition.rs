@@ -1,0 +1,249 @@
+//! Editions: what a publisher's key signs.
+//!
+//! | Field | Bytes |
+//! | --- | --- |
+//! | [`COLLECTION_MAGIC`], then the version, 2 | 16 + 1 |
+//! | the kind: 0 files, 1 catalog, 2 redirect and its target key, 3 revocation | 1, or 1 + 32 |
+//! | the serial | 8 |
+//! | the publisher's key | 32 |
+//! | the number of files, and their size | 4 + 8 |
+//! | the length of the title, and the title | 2 + length |
+//! | the body | the rest |
+//!
+//! The [`Announcement`] signs the hash of these bytes. A redirect or a revocation is a *statement*:
+//! it applies to every title of its key, and has no body, so its announcement says all of it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use vesna_proto::wire::{DecodeError, Reader};
+
+use super::{
+    Announcement, COLLECTION_MAGIC, Collection, CollectionError, CollectionMember, PublisherKey,
+    SigningKey, check_content, check_title, read_text, read_version, write_text,
+};
+
+pub(super) const VERSION: u8 = 2;
+
+/// The title of every statement.
+const STATEMENT_TITLE: &str = "key";
+
+/// A signed file, with the announcement under which any node can offer it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Edition {
+    /// The description, which has the hash of `content`.
+    pub announcement: Announcement,
+    /// The bytes that are served.
+    pub content: Arc<[u8]>,
+}
+
+/// What an [`Edition`] says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EditionKind {
+    /// The content is a [`Collection`].
+    Files,
+    /// The body lists the shards that mirrors store.
+    Catalog,
+    /// The links of the signing key now name the editions of another.
+    Redirect {
+        /// That key. The signing key itself cancels an earlier redirect.
+        target: PublisherKey,
+    },
+    /// Nothing that the key has signed, or will sign, is valid.
+    Revocation,
+}
+
+/// The number and the size of the files that an edition lists.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EditionTotals {
+    /// The number of files.
+    pub file_count: u32,
+    /// Their size, in bytes.
+    pub total_size: u64,
+}
+
+/// The fields between the version and the body.
+pub(super) struct Header {
+    pub(super) kind: EditionKind,
+    pub(super) serial: u64,
+    pub(super) key: PublisherKey,
+    pub(super) totals: EditionTotals,
+    pub(super) title: String,
+}
+
+impl Edition {
+    /// Joins `announcement` and the `content` that was fetched for it.
+    pub fn new(
+        announcement: Announcement,
+        content: impl Into<Arc<[u8]>>,
+    ) -> Result<Self, CollectionError> {
+        let content = content.into();
+        Collection::check_size(content.len() as u64)?;
+        match blake3::hash(&content) == announcement.hash.0 {
+            true => Ok(Self { announcement, content }),
+            false => Err(CollectionError::CollectionForged),
+        }
+    }
+
+    /// Signs the collection of `members`. Those that `previous` lists by path or by hash keep their
+    /// generation, so that a corrected or renamed episode does not become the newest.
+    pub fn sign_files(
+        key: &SigningKey,
+        serial: u64,
+        title: &str,
+        members: &[CollectionMember],
+        previous: Option<&Collection>,
+    ) -> Result<Self, CollectionError> {
+        check_content(title, members)?;
+        let (mut by_path, mut by_hash, mut next_generation) = (HashMap::new(), HashMap::new(), 0);
+        for (member, &generation) in
+            previous.iter().flat_map(|previous| previous.members.iter().zip(&previous.generations))
+        {
+            by_path.insert(&member.path, generation);
+            by_hash.insert(member.hash, generation);
+            next_generation = generation.saturating_add(1).max(next_generation);
+        }
+        let totals = EditionTotals::from_members(members);
+        let header = Header::new(key, EditionKind::Files, serial, title, totals);
+        let mut content = header.encode();
+        for member in members {
+            member.encode(&mut content);
+            let generation = by_hash.get(&member.hash).or(by_path.get(&member.path));
+            content.extend(generation.unwrap_or(&next_generation).to_be_bytes());
+        }
+        // A collection that is fetched by its hash comes without its announcement.
+        content.extend(key.sign(&content));
+        Self::sign_content(key, header, content)
+    }
+
+    /// Signs a catalog, whose `body` lists files with `totals`.
+    pub fn sign_catalog(
+        key: &SigningKey,
+        serial: u64,
+        title: &str,
+        totals: EditionTotals,
+        body: &[u8],
+    ) -> Result<Self, CollectionError> {
+        check_title(title)?;
+        let header = Header::new(key, EditionKind::Catalog, serial, title, totals);
+        let content = [&header.encode(), body].concat();
+        Self::sign_content(key, header, content)
+    }
+
+    /// Signs the statement that the links of `key` name the editions of `target`.
+    pub fn sign_redirect(key: &SigningKey, serial: u64, target: PublisherKey) -> Self {
+        Self::sign_statement(key, EditionKind::Redirect { target }, serial)
+    }
+
+    /// Signs the revocation of `key`. It outranks every serial, so it can be signed in advance.
+    pub fn sign_revocation(key: &SigningKey) -> Self {
+        Self::sign_statement(key, EditionKind::Revocation, 0)
+    }
+
+    /// Returns the redirect or the revocation that `announcement` describes, without a fetch.
+    pub fn from_statement(announcement: Announcement) -> Result<Self, CollectionError> {
+        let content = announcement.to_header().encode();
+        Self::new(announcement, content)
+    }
+
+    /// Returns what follows the header. A collection of format 1 has no body.
+    pub fn body(&self) -> &[u8] {
+        let mut reader = Reader::new(&self.content);
+        match read_version(&mut reader) == Ok(VERSION) && Header::decode(&mut reader).is_ok() {
+            true => reader.into_rest(),
+            false => &[],
+        }
+    }
+
+    fn sign_statement(key: &SigningKey, kind: EditionKind, serial: u64) -> Self {
+        let header = Header::new(key, kind, serial, STATEMENT_TITLE, EditionTotals::default());
+        let content = header.encode();
+        Self { announcement: Announcement::sign(key, header, &content), content: content.into() }
+    }
+
+    fn sign_content(
+        key: &SigningKey,
+        header: Header,
+        content: Vec<u8>,
+    ) -> Result<Self, CollectionError> {
+        Collection::check_size(content.len() as u64)?;
+        Ok(Self {
+            announcement: Announcement::sign(key, header, &content),
+            content: content.into(),
+        })
+    }
+}
+
+impl EditionKind {
+    /// Returns whether this is a redirect or a revocation.
+    pub fn is_statement(self) -> bool {
+        matches!(self, Self::Redirect { .. } | Self::Revocation)
+    }
+
+    pub(super) fn encode(self, output: &mut Vec<u8>) {
+        match self {
+            Self::Files => output.push(0),
+            Self::Catalog => output.push(1),
+            Self::Redirect { target } => output.extend([2].into_iter().chain(target.0)),
+            Self::Revocation => output.push(3),
+        }
+    }
+
+    pub(super) fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        match reader.read_u8()? {
+            0 => Ok(Self::Files),
+            1 => Ok(Self::Catalog),
+            2 => Ok(Self::Redirect { target: PublisherKey(reader.read_array()?) }),
+            3 => Ok(Self::Revocation),
+            _ => Err(DecodeError::InvalidField("kind")),
+        }
+    }
+}
+
+impl EditionTotals {
+    pub(super) fn from_members(members: &[CollectionMember]) -> Self {
+        let total_size = members.iter().map(|member| member.size).sum();
+        Self { file_count: members.len() as u32, total_size }
+    }
+
+    pub(super) fn encode(self) -> Vec<u8> {
+        [&self.file_count.to_be_bytes()[..], &self.total_size.to_be_bytes()].concat()
+    }
+
+    pub(super) fn decode(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        Ok(Self { file_count: reader.read_u32()?, total_size: reader.read_u64()? })
+    }
+}
+
+impl Header {
+    fn new(
+        key: &SigningKey,
+        kind: EditionKind,
+        serial: u64,
+        title: &str,
+        totals: EditionTotals,
+    ) -> Self {
+        Self { kind, serial, key: key.public_key(), totals, title: title.to_owned() }
+    }
+
+    /// Returns the bytes before the body, from the magic on.
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let mut output = [&COLLECTION_MAGIC[..], &[VERSION]].concat();
+        self.kind.encode(&mut output);
+        output.extend(self.serial.to_be_bytes());
+        output.extend(self.key.0);
+        output.extend(self.totals.encode());
+        write_text(&self.title, &mut output);
+        output
+    }
+
+    pub(super) fn decode(reader: &mut Reader<'_>) -> Result<Self, CollectionError> {
+        Ok(Self {
+            kind: EditionKind::decode(reader)?,
+            serial: reader.read_u64()?,
+            key: PublisherKey(reader.read_array()?),
+            totals: EditionTotals::decode(reader)?,
+            title: read_text(reader)?,
+        })
+    }
+}

@@ -1,0 +1,144 @@
+//! Makes the collection of a shared directory.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use super::OwnCollection;
+use super::offering::{Offering, Record, decode_name, name_member};
+use crate::collection::{MAX_TITLE_LEN, Signer, describe_unsigned};
+use crate::library::{Library, Offer};
+use crate::{Collection, CollectionMember, Edition, EditionStatus, Error, StableLink};
+
+/// How long one call waits for the directory to be indexed. A client of the API waits for 60 s.
+const INDEXING_TIMEOUT: Duration = Duration::from_secs(45);
+const INDEXING_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+impl Library {
+    /// Scans the directory `path`, and then makes and offers the collection of its offered files,
+    /// durably. It replaces any earlier one of that directory, and is signed if that was.
+    ///
+    /// The default `title` is that of [`Self::get_default_title`].
+    pub fn create_collection(
+        &self,
+        path: &Path,
+        title: Option<&str>,
+        is_signed: bool,
+    ) -> Result<OwnCollection, Error> {
+        let root = self.resolve_known_path(path);
+        self.scan_and_wait(&root)?;
+        let title = title.map_or_else(|| self.get_default_title(&root), |text| text.trim().into());
+        let created = self.update_offerings(|offerings| {
+            let members = self.list_members(&root)?;
+            let content = Collection::encode(&title, &members)?;
+            let previous =
+                offerings.extract_if(.., |offering| offering.path() == Some(&root)).last();
+            let was_signed = (previous.iter())
+                .any(|previous| previous.announcement.is_some() && !previous.record.is_fetched);
+            let created = if is_signed || was_signed {
+                self.release_title(offerings, &title)?;
+                self.sign_collection(&root, &title, &members, previous)?
+            } else {
+                let file = describe_unsigned(&Collection::parse(&content)?, &content);
+                Arc::new(Record::new(Some(&root), &title, file, &content).into())
+            };
+            offerings.push(created.clone());
+            Ok(created)
+        })?;
+        self.describe_collection(&created).ok_or(Error::NotShared { path: root })
+    }
+
+    /// Returns the title of the collection of the directory `path`. Without one, that is made of
+    /// the directory names that its files are sent with, or else is its own name.
+    pub fn get_default_title(&self, path: &Path) -> String {
+        let root = self.resolve_known_path(path);
+        let offerings = self.collections.offerings.get_snapshot();
+        if let Some(previous) = offerings.iter().find(|offering| offering.path() == Some(&root)) {
+            return previous.record.title.clone();
+        }
+        let depth = self.get_policy().get_directory_depth(&root.join("file")).max(1);
+        let mut names: Vec<String> =
+            root.iter().rev().take(depth.into()).map(decode_name).collect();
+        names.reverse();
+        let title = names.join(" - ");
+        title[title.ceil_char_boundary(title.len().saturating_sub(MAX_TITLE_LEN))..].to_owned()
+    }
+
+    /// Returns the next edition, or `previous` if that says the same and is known to be the newest.
+    fn sign_collection(
+        &self,
+        root: &Path,
+        title: &str,
+        members: &[CollectionMember],
+        previous: Option<Arc<Offering>>,
+    ) -> Result<Arc<Offering>, Error> {
+        let own_key = self.publishers().get_own_key();
+        let listed = previous.as_ref().and_then(|previous| previous.collection.as_ref());
+        if let Some(((previous, listed), key)) = previous.as_ref().zip(listed).zip(own_key)
+            && (listed.publisher_key, &*listed.title, &*listed.members) == (own_key, title, members)
+            && !previous.record.is_fetched
+            && !self.publishers().has_key_moved()
+            && self.get_edition_status(&StableLink::new(key, title), listed.serial)
+                == EditionStatus::Current
+        {
+            return Ok(previous.clone());
+        }
+        let Signer { key, serial } = self.reserve_edition(title)?;
+        let Edition { announcement, content } =
+            Edition::sign_files(&key, serial, title, members, listed)?;
+        Ok(Arc::new(Record::new(Some(root), title, announcement.to_file_info(), &content).into()))
+    }
+
+    /// Returns when the files that are in `root` now have been indexed, without a quiet period.
+    fn scan_and_wait(&self, root: &Path) -> Result<(), Error> {
+        let (path, deadline) = (root.to_owned(), Instant::now() + INDEXING_TIMEOUT);
+        if self.get_policy().find_share(root).is_none() || !root.is_dir() {
+            return Err(Error::CollectionNotInShare { path });
+        }
+        if root.to_str().is_none() {
+            return Err(Error::ShareNotUnicode { path });
+        }
+        let wait_until_indexed = || {
+            while (self.schedule.lock().shares.iter())
+                .any(|share| root.starts_with(&share.root) && share.is_indexing())
+            {
+                if self.schedule.lock().is_stopping || deadline <= Instant::now() {
+                    return Err(Error::ShareIsIndexing { path: path.clone() });
+                }
+                thread::sleep(INDEXING_POLL_INTERVAL);
+            }
+            Ok(())
+        };
+        // A restart would discard what the running scan has hashed of a large file.
+        wait_until_indexed()?;
+        self.schedule.restart_scan(|control| {
+            let shares = control.shares.iter_mut().filter(|share| root.starts_with(&share.root));
+            shares.for_each(|share| share.is_pending = true);
+        });
+        wait_until_indexed()
+    }
+
+    /// Returns the offered files below `root`, with the numbers in their names in order.
+    fn list_members(&self, root: &Path) -> Result<Vec<CollectionMember>, Error> {
+        let (mut members, mut names_private_directory) = (Vec::new(), false);
+        self.index.visit_slots(&[], |slot, _| {
+            if slot.current_offer() == Offer::ByName
+                && let Some(path) = name_member(root, slot.entry.path())
+            {
+                names_private_directory |=
+                    path.matches('/').count() > slot.entry.directory_depth.into();
+                members.push(CollectionMember {
+                    path,
+                    size: slot.entry.stamp.size,
+                    hash: slot.entry.hash(),
+                });
+            }
+        });
+        if names_private_directory {
+            return Err(Error::CollectionNeedsDirectoryNames { path: root.to_owned() });
+        }
+        members.sort_by(|left, right| natord::compare_ignore_case(&left.path, &right.path));
+        Ok(members)
+    }
+}

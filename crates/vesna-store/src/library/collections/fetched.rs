@@ -1,0 +1,66 @@
+//! Keeps fetched collections, so that sharing their files also serves their links.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use super::offering::Record;
+use crate::collection::describe_unsigned;
+use crate::library::Library;
+use crate::{Announcement, Collection, Error};
+
+impl Library {
+    /// Stores the collection `content`, whose files are being saved in `directory`. It is offered
+    /// only once the user shares them.
+    ///
+    /// It does not replace the user's own collection of that directory, or a newer edition.
+    pub fn keep_fetched_collection(
+        &self,
+        directory: &Path,
+        content: &[u8],
+        announcement: Option<&Announcement>,
+    ) -> Result<(), Error> {
+        let (root, collection) = (self.resolve_known_path(directory), Collection::parse(content)?);
+        let unsigned = describe_unsigned(&collection, content);
+        let is_authentic = |found: &&Announcement| {
+            found.hash == unsigned.hash && Some(found.key) == collection.publisher_key
+        };
+        let signed = announcement.filter(is_authentic).map(Announcement::to_file_info);
+        self.update_offerings(|offerings| {
+            let old = offerings.extract_if(.., |offering| offering.path() == Some(&root)).last();
+            let mut record = match old {
+                Some(old)
+                    if !old.record.is_fetched
+                        || (old.record.file.hash == unsigned.hash && signed.is_none())
+                        || old.collection.as_ref().is_some_and(|old| {
+                            old.publisher_key == collection.publisher_key
+                                && old.serial > collection.serial
+                        }) =>
+                {
+                    old.record.clone()
+                }
+                _ => {
+                    let file = signed.unwrap_or(unsigned);
+                    let record = Record::new(Some(&root), &collection.title, file, content);
+                    Record { is_fetched: true, ..record }
+                }
+            };
+            record.is_in_downloads = record.is_fetched;
+            offerings.push(Arc::new(record.into()));
+            Ok(())
+        })
+    }
+
+    /// Records that the collection in `directory` has left the list of downloads. It is erased,
+    /// unless its files are shared.
+    pub fn release_fetched_collection(&self, directory: &Path) -> Result<(), Error> {
+        let root = self.resolve_known_path(directory);
+        self.update_offerings(|offerings| {
+            for offering in offerings.iter_mut().filter(|offering| offering.path() == Some(&root)) {
+                let record = Record { is_in_downloads: false, ..offering.record.clone() };
+                *offering = Arc::new(record.into());
+            }
+            Ok(())
+        })?;
+        self.prune_collections()
+    }
+}

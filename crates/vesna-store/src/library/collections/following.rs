@@ -1,0 +1,276 @@
+//! The links that the user follows, and the newest announcements that this node has verified.
+//!
+//! An announcement is stored only while the disk shows the user's interest in it anyway: its link
+//! is followed or has a collection here, or it is a statement of a known publisher. A link that was
+//! only opened leaves no record.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::{ContentHash, FileInfo};
+
+use super::offering::Record;
+use crate::library::Library;
+use crate::{
+    Announcement, Collection, CollectionClaim, CollectionMember, DocumentFormat, EditionStatus,
+    Error, PublisherError, PublisherKey, Resolution, StableLink,
+};
+
+pub(super) const FORMAT: DocumentFormat = DocumentFormat::new("editions", &[]);
+
+/// Each followed link costs the network two or three floods every 6 hours.
+const MAX_FOLLOW_COUNT: usize = 100;
+
+/// The retracted files that are remembered for one link. A programme may drop one every day.
+const MAX_RETRACTED_COUNT: usize = 100;
+
+/// A link that the user follows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Follow {
+    /// The link.
+    pub link: StableLink,
+    /// The edition that `members` is from, once one was fetched.
+    pub edition: Option<Announcement>,
+    /// Its files, the newest first.
+    pub members: Vec<CollectionMember>,
+    /// The files that were added or corrected since the user last opened the link.
+    pub new_hashes: HashSet<ContentHash>,
+    /// The files of earlier editions that this one no longer lists, the latest first.
+    pub retracted: Vec<CollectionMember>,
+    /// When a holder last offered `edition`, in seconds since the Unix epoch.
+    pub checked_unix_s: Option<u64>,
+    /// When `edition` was first seen.
+    pub updated_unix_s: Option<u64>,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct KnownEditions {
+    announcements: Vec<Announcement>,
+    follows: Vec<Arc<Follow>>,
+}
+
+impl Library {
+    /// Returns what this node knows about `link`, without a search.
+    pub fn get_resolution(&self, link: StableLink) -> Resolution {
+        let (known, offerings) =
+            (self.get_known_editions(), self.collections.offerings.get_snapshot());
+        let mut resolution = Resolution::new(link);
+        let held = offerings
+            .iter()
+            .flat_map(|held| held.record.statements.iter().chain(&held.announcement));
+        resolution.merge(held.chain(&known.announcements));
+        resolution
+    }
+
+    /// Returns the status of the edition of `link` with `serial`.
+    pub fn get_edition_status(&self, link: &StableLink, serial: u64) -> EditionStatus {
+        self.get_resolution(link.clone()).get_status(link.key, serial)
+    }
+
+    /// Like [`CollectionClaim::extract`], but with the edition's status.
+    pub fn extract_claim(&self, file: &mut FileInfo) -> Option<CollectionClaim> {
+        let mut claim = CollectionClaim::extract(file)?;
+        if let Some(link) = &claim.stable_link {
+            claim.edition_status = self.get_edition_status(link, claim.serial);
+        }
+        Some(claim)
+    }
+
+    /// Returns the name of the known publisher for whom `key` signs now: it is that publisher's key
+    /// or the target of its redirects, and is neither redirected nor revoked.
+    pub fn find_publisher_name(&self, key: PublisherKey) -> Option<String> {
+        let publisher = self.publishers().list_known().into_iter().find(|publisher| {
+            let resolution = self.get_resolution(to_statement_link(publisher.key));
+            resolution.get_status(key, 0) == EditionStatus::Current
+        })?;
+        // Any publisher can redirect to a key, so the name that the user gave it comes first.
+        Some(self.publishers().find_name(&key).unwrap_or(publisher.name))
+    }
+
+    /// Returns `resolution` with all that this node knows, and stores what is kept of it.
+    pub fn record_resolution(&self, resolution: &Resolution) -> Resolution {
+        let mut merged = self.get_resolution(resolution.link.clone());
+        merged.merge(resolution.iter_announcements());
+        // A full disk must not hide a new edition or a revocation.
+        if let Err(error) = self.save_resolution(&merged) {
+            tracing::warn!(cause = ?error.kind(), "cannot save the newest editions");
+        }
+        merged
+    }
+
+    fn save_resolution(&self, resolution: &Resolution) -> Result<(), Error> {
+        self.update_known_editions(|known| {
+            known.announcements.extend(resolution.iter_announcements().cloned());
+            Ok(())
+        })?;
+        let keys: HashSet<_> = resolution.iter_announcements().map(|found| found.key).collect();
+        self.update_offerings(|offerings| {
+            for offering in offerings.iter_mut().filter(|offering| offering.record.is_fetched) {
+                let key = offering.collection.as_ref().and_then(|listed| listed.publisher_key);
+                if key.is_some_and(|key| keys.contains(&key)) {
+                    *offering =
+                        Arc::new(add_announcements(&offering.record, key, resolution).into());
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Returns the followed links, in the order in which they were added.
+    pub fn list_follows(&self) -> Vec<Arc<Follow>> {
+        self.get_known_editions().follows.clone()
+    }
+
+    /// Follows `link`, durably, unless it is followed.
+    pub fn add_follow(&self, link: &StableLink) -> Result<(), Error> {
+        self.update_known_editions(|known| {
+            if known.find_follow(link).is_some() {
+                return Ok(());
+            }
+            if known.follows.len() == MAX_FOLLOW_COUNT {
+                return Err(PublisherError::TooManyFollows { max_count: MAX_FOLLOW_COUNT }.into());
+            }
+            known.follows.push(Arc::new(Follow {
+                link: link.clone(),
+                edition: None,
+                members: Vec::new(),
+                new_hashes: HashSet::new(),
+                retracted: Vec::new(),
+                checked_unix_s: None,
+                updated_unix_s: None,
+            }));
+            Ok(())
+        })
+    }
+
+    /// Stops following `link`, and erases its record.
+    pub fn remove_follow(&self, link: &StableLink) -> Result<(), Error> {
+        self.update_known_editions(|known| {
+            let removed = known.follows.extract_if(.., |follow| follow.link == *link).last();
+            removed.map(drop).ok_or(PublisherError::NotFollowed.into())
+        })
+    }
+
+    /// Records that a holder offers `edition` as the newest of `link`, if that is followed.
+    /// `collection` is its content, which is needed unless the edition is the stored one.
+    pub fn update_follow(
+        &self,
+        link: &StableLink,
+        edition: &Announcement,
+        collection: Option<&Collection>,
+    ) -> Result<(), Error> {
+        let now_unix_s = Some(self.get_unix_time());
+        self.update_known_editions(|known| {
+            // A poll that started later may have ended earlier.
+            let status = self.get_resolution(link.clone()).get_status(edition.key, edition.serial);
+            let Some(follow) = known.find_follow(link).filter(|_| status == EditionStatus::Current)
+            else {
+                return Ok(());
+            };
+            follow.checked_unix_s = now_unix_s;
+            if let Some(collection) =
+                collection.filter(|_| follow.edition.as_ref() != Some(edition))
+            {
+                follow.replace_members(collection.list_newest_first());
+                (follow.edition, follow.updated_unix_s) = (Some(edition.clone()), now_unix_s);
+            }
+            Ok(())
+        })
+    }
+
+    /// Records that the user has seen the new files of `link`, if that is followed.
+    pub fn mark_follow_seen(&self, link: &StableLink) -> Result<(), Error> {
+        self.update_known_editions(|known| {
+            known.find_follow(link).into_iter().for_each(|follow| follow.new_hashes.clear());
+            Ok(())
+        })
+    }
+
+    /// Returns the winning statement of `key`.
+    pub(super) fn find_statement(&self, key: PublisherKey) -> Option<Announcement> {
+        self.get_resolution(to_statement_link(key)).statements.into_iter().next()
+    }
+
+    /// Applies `change`, and then keeps only the announcements that win for a link of interest.
+    pub(super) fn update_known_editions(
+        &self,
+        change: impl FnOnce(&mut KnownEditions) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.collections.known_editions.update(|known| {
+            change(known)?;
+            let (offerings, own_key) =
+                (self.collections.offerings.get_snapshot(), self.publishers().get_own_key());
+            let own = known.announcements.iter().filter(|found| Some(found.key) == own_key);
+            let publishers = self.publishers().list_known();
+            let links = (known.follows.iter().map(|follow| follow.link.clone()))
+                .chain(
+                    offerings.iter().filter_map(|held| held.collection.as_ref()?.to_stable_link()),
+                )
+                .chain(publishers.iter().map(|publisher| to_statement_link(publisher.key)))
+                .chain(own.map(Announcement::to_stable_link));
+            let mut kept_hashes = HashSet::new();
+            for mut resolution in links.map(Resolution::new) {
+                resolution.merge(&known.announcements);
+                kept_hashes
+                    .extend(resolution.iter_announcements().map(|kept| (kept.key, kept.hash)));
+            }
+            known.announcements.retain(|found| kept_hashes.remove(&(found.key, found.hash)));
+            Ok(())
+        })
+    }
+
+    fn get_known_editions(&self) -> Arc<KnownEditions> {
+        self.collections.known_editions.get_snapshot()
+    }
+}
+
+impl KnownEditions {
+    fn find_follow(&mut self, link: &StableLink) -> Option<&mut Follow> {
+        self.follows.iter_mut().find(|follow| follow.link == *link).map(Arc::make_mut)
+    }
+}
+
+impl Follow {
+    fn replace_members(&mut self, members: Vec<CollectionMember>) {
+        let list_hashes = |members: &[CollectionMember]| -> HashSet<ContentHash> {
+            members.iter().map(|member| member.hash).collect()
+        };
+        let (old_hashes, hashes) = (list_hashes(&self.members), list_hashes(&members));
+        // Nothing in the first edition is new, since the user has just chosen it.
+        if self.edition.is_some() {
+            self.new_hashes.extend(hashes.difference(&old_hashes));
+        }
+        self.new_hashes.retain(|hash| hashes.contains(hash));
+        let old_members = std::mem::replace(&mut self.members, members);
+        self.retracted = (old_members.into_iter().chain(self.retracted.drain(..)))
+            .filter(|member| !hashes.contains(&member.hash))
+            .take(MAX_RETRACTED_COUNT)
+            .collect();
+    }
+}
+
+/// Returns a link that no edition has, so that it resolves to the statements of `key` alone.
+fn to_statement_link(key: PublisherKey) -> StableLink {
+    StableLink::new(key, "")
+}
+
+/// Returns the fetched `record`, which `key` has signed, with the statements of `resolution`, and
+/// with its announcement if that is the record's own.
+fn add_announcements(
+    record: &Record,
+    key: Option<PublisherKey>,
+    resolution: &Resolution,
+) -> Record {
+    let mut record = record.clone();
+    for statement in &resolution.statements {
+        record.statements.retain(|old| old.key != statement.key);
+        record.statements.push(statement.clone());
+    }
+    if let Some(edition) = &resolution.edition
+        && (edition.hash, Some(edition.key)) == (record.file.hash, key)
+    {
+        record.file = edition.to_file_info();
+    }
+    record
+}

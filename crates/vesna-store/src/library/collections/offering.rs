@@ -1,0 +1,189 @@
+//! One stored collection or edition, with what is derived from it to answer queries.
+
+use std::ffi::OsStr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize, Serializer};
+use vesna_proto::tree::Tree;
+use vesna_proto::{FileInfo, Locator, Tags, Term, terms};
+
+use super::CollectionState;
+use crate::collection::is_forbidden_in_path;
+use crate::library::catalog::Catalog;
+use crate::library::{Library, Offer, rules, tags};
+use crate::{Announcement, Collection, CollectionMember, Edition};
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Record {
+    /// The directory of a collection.
+    pub(super) path: Option<PathBuf>,
+    pub(super) title: String,
+    pub(super) file: FileInfo,
+    /// Empty once the collection is outdated.
+    #[serde(with = "hex")]
+    pub(super) content: Vec<u8>,
+    #[serde(default)]
+    pub(super) is_fetched: bool,
+    /// Whether the list of downloads has the collection, so that the user may still share it.
+    #[serde(default)]
+    pub(super) is_in_downloads: bool,
+    /// The redirects and the revocation of a fetched collection's key, which are offered with it.
+    #[serde(default)]
+    pub(super) statements: Vec<Announcement>,
+}
+
+#[derive(Deserialize)]
+#[serde(from = "Record")]
+pub(super) struct Offering {
+    pub(super) record: Record,
+    pub(super) announcement: Option<Announcement>,
+    pub(super) collection: Option<Collection>,
+    /// The record's own file, and then its statements.
+    pub(super) files: Vec<Arc<ServedFile>>,
+    /// The state, and the catalog's revision when that was found.
+    cached_state: Mutex<Option<(CollectionState, u64)>>,
+}
+
+pub(super) struct ServedFile {
+    pub(super) file: FileInfo,
+    pub(super) content: Arc<[u8]>,
+    pub(super) tree: Tree,
+    pub(super) locator: Locator,
+    pub(super) terms: Vec<Term>,
+}
+
+impl Record {
+    pub(super) fn new(path: Option<&Path>, title: &str, file: FileInfo, content: &[u8]) -> Self {
+        Self {
+            path: path.map(Path::to_owned),
+            title: title.to_owned(),
+            file,
+            content: content.to_vec(),
+            is_fetched: false,
+            is_in_downloads: false,
+            statements: Vec::new(),
+        }
+    }
+
+    /// Returns the record of a catalog or a statement.
+    pub(super) fn from_standalone(Edition { announcement, content }: &Edition) -> Self {
+        Self::new(None, &announcement.title, announcement.to_file_info(), content)
+    }
+}
+
+impl Offering {
+    pub(super) fn path(&self) -> Option<&Path> {
+        self.record.path.as_deref()
+    }
+
+    pub(super) fn is_offered(&self, library: &Library) -> bool {
+        matches!(self.get_state(library), CollectionState::Offered | CollectionState::Incomplete)
+    }
+
+    /// The state is cached under the catalog's revision, so a withdrawal needs no scan to take effect.
+    pub(super) fn get_state(&self, library: &Library) -> CollectionState {
+        let Some(root) = self.path() else { return CollectionState::Offered };
+        let (catalog, mut cached) = (library.index.catalog.read(), self.cached_state.lock());
+        cached.take_if(|(_, revision)| *revision != catalog.revision());
+        cached.get_or_insert_with(|| (self.compute_state(root, &catalog), catalog.revision())).0
+    }
+
+    /// Returns whether the index has one of the members in the directory, even on an absent disk.
+    pub(super) fn has_indexed_member(&self, library: &Library) -> bool {
+        let catalog = library.index.catalog.read();
+        let mut slots = self.members().iter().flat_map(|member| catalog.find_by_hash(&member.hash));
+        slots.any(|slot| self.path().is_some_and(|root| slot.entry.path().starts_with(root)))
+    }
+
+    fn members(&self) -> &[CollectionMember] {
+        self.collection.as_ref().map_or(&[], |collection| &collection.members)
+    }
+
+    fn compute_state(&self, root: &Path, catalog: &Catalog) -> CollectionState {
+        let is_withdrawn = |member: &CollectionMember| {
+            let copies = catalog.find_by_hash(&member.hash).map(|slot| slot.entry.path());
+            let listed_path = root.join(&member.path);
+            let mut paths = copies.filter(|path| path.starts_with(root)).chain([&*listed_path]);
+            paths.any(|path| catalog.policy().find_share(path).is_none())
+        };
+        // The list of a fetched collection is public already, and says nothing about this user.
+        if self.members().is_empty()
+            || (!self.record.is_fetched && self.members().iter().any(is_withdrawn))
+        {
+            return CollectionState::Outdated;
+        }
+        let iter_offered_paths = |member: &CollectionMember| {
+            let slots = catalog.find_by_locator(member.hash.to_locator());
+            (slots.filter(|slot| slot.current_offer() == Offer::ByName))
+                .filter_map(|slot| name_member(root, slot.entry.path()))
+        };
+        let mut members = self.members().iter();
+        if members.clone().all(|member| iter_offered_paths(member).any(|path| path == member.path))
+        {
+            CollectionState::Offered
+        } else if members.any(|member| iter_offered_paths(member).next().is_some()) {
+            CollectionState::Incomplete
+        } else {
+            CollectionState::Suspended
+        }
+    }
+}
+
+impl From<Record> for Offering {
+    fn from(record: Record) -> Self {
+        let announcement = Announcement::from_file(&record.file);
+        // A stored description of format 1 lacks the words of its stable link.
+        let file = announcement.as_ref().map_or(record.file.clone(), Announcement::to_file_info);
+        let statements = (record.statements.iter())
+            .filter_map(|statement| Edition::from_statement(statement.clone()).ok())
+            .map(|edition| (edition.announcement.to_file_info(), edition.content));
+        let files = [(file, record.content[..].into())].into_iter().chain(statements);
+        Self {
+            announcement,
+            collection: Collection::parse(&record.content).ok(),
+            files: files.map(|(file, content)| Arc::new(ServedFile::new(file, content))).collect(),
+            cached_state: Mutex::new(None),
+            record,
+        }
+    }
+}
+
+impl PartialEq for Offering {
+    fn eq(&self, other: &Self) -> bool {
+        std::ptr::eq(self, other) || self.record == other.record
+    }
+}
+
+impl Serialize for Offering {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.record.serialize(serializer)
+    }
+}
+
+impl ServedFile {
+    fn new(file: FileInfo, content: Arc<[u8]>) -> Self {
+        // Format 1 does not sign the size.
+        let file = FileInfo { size: content.len() as u64, ..file };
+        let tags = Tags { album: String::new(), ..file.tags.clone() };
+        Self {
+            tree: Tree::build(&content),
+            locator: file.hash.to_locator(),
+            terms: terms::extract_file_terms(&FileInfo { tags, ..file.clone() }),
+            file,
+            content,
+        }
+    }
+}
+
+/// Returns the path of the file at `path` in the collection of `root`, if it belongs there.
+pub(super) fn name_member(root: &Path, path: &Path) -> Option<String> {
+    let relative_path =
+        path.strip_prefix(root).ok().filter(|_| rules::is_visible_below(root, path))?;
+    Some(relative_path.iter().map(decode_name).collect::<Vec<_>>().join("/"))
+}
+
+pub(super) fn decode_name(name: &OsStr) -> String {
+    tags::decode_names(name.as_ref()).collect::<String>().replace(is_forbidden_in_path, "_")
+}

@@ -1,0 +1,182 @@
+//! What the user's key signs besides collections: catalogs, redirects and its revocation.
+
+use std::sync::Arc;
+
+use super::offering::{Offering, Record};
+use crate::collection::Signer;
+use crate::library::Library;
+use crate::{
+    Announcement, Edition, EditionKind, EditionTotals, Error, PublisherError, PublisherKey,
+    StableLink,
+};
+
+impl Library {
+    /// Signs `body` as the next edition of the catalog `title`, and offers that instead of the
+    /// last, durably.
+    pub fn publish_catalog(
+        &self,
+        title: &str,
+        totals: EditionTotals,
+        body: &[u8],
+    ) -> Result<Edition, Error> {
+        self.update_offerings(|offerings| {
+            offerings
+                .retain(|offering| offering.path().is_some() || !offering.is_edition_of(title));
+            self.release_title(offerings, title)?;
+            let Signer { key, serial } = self.reserve_edition(title)?;
+            let edition = Edition::sign_catalog(&key, serial, title, totals, body)?;
+            offerings.push(Arc::new(Record::from_standalone(&edition).into()));
+            Ok(edition)
+        })
+    }
+
+    /// Returns the edition that the user last signed under `title`.
+    pub fn find_own_edition(&self, title: &str) -> Option<Edition> {
+        let offerings = self.collections.offerings.get_snapshot();
+        offerings.iter().find(|offering| offering.is_edition_of(title))?.to_edition()
+    }
+
+    /// Returns the link to give to others for `link`: that of the first key whose redirects, as
+    /// this node offers them, lead to `link.key`.
+    pub fn find_root_link(&self, mut link: StableLink) -> StableLink {
+        // A later redirect is stored after the one that leads to its key.
+        let offerings = self.collections.offerings.get_snapshot();
+        for announcement in offerings.iter().rev().flat_map(|offering| &offering.announcement) {
+            if announcement.kind == (EditionKind::Redirect { target: link.key }) {
+                link.key = announcement.key;
+            }
+        }
+        link
+    }
+
+    /// Offers a redirect from the user's key to `target`, durably, and returns it.
+    ///
+    /// Without a `target`, that is a new key, which replaces the user's and signs the user's
+    /// editions again. The old key then exists only where the user has exported it.
+    pub fn redirect_key(&self, target: Option<PublisherKey>) -> Result<Announcement, Error> {
+        self.update_offerings(|offerings| {
+            let publishers = self.publishers();
+            let statement = self.find_statement(publishers.get_signing_key()?.public_key());
+            if let Some(Announcement { kind: EditionKind::Revocation, key, .. }) = statement {
+                return Err(PublisherError::KeyRevoked { key }.into());
+            }
+            if target.is_none() && !publishers.is_key_exported() {
+                return Err(PublisherError::KeyNotExported.into());
+            }
+            let (now, min_serial) = (self.clock.read()(), statement.map_or(0, |old| old.serial));
+            let old_signer = publishers.reserve_serial(now, min_serial)?;
+            let target = match target {
+                Some(target) => target,
+                None => {
+                    publishers.erase_key()?;
+                    let signer = publishers.reserve_serial(now, 0)?;
+                    for offering in offerings.iter_mut() {
+                        if let Some(record) = offering.sign_again(&signer) {
+                            *offering = Arc::new(record.into());
+                        }
+                    }
+                    signer.key.public_key()
+                }
+            };
+            let redirect = Edition::sign_redirect(&old_signer.key, old_signer.serial, target);
+            Ok(offer_statement(offerings, redirect))
+        })
+    }
+
+    /// Returns the revocation of the user's key, which has no effect until it is published.
+    pub fn sign_revocation(&self) -> Result<Announcement, Error> {
+        Ok(Edition::sign_revocation(&self.publishers().get_signing_key()?).announcement)
+    }
+
+    /// Offers `revocation` durably. If it is of the user's key, that key and its editions are erased.
+    pub fn publish_revocation(&self, revocation: Announcement) -> Result<(), Error> {
+        let key = revocation.key;
+        let revocation = Edition::from_statement(revocation)
+            .ok()
+            .filter(|edition| edition.announcement.kind == EditionKind::Revocation)
+            .ok_or(PublisherError::InvalidRevocation)?;
+        self.update_offerings(|offerings| {
+            offerings.retain(|offering| offering.get_own().is_none_or(|own| own.key != key));
+            Ok(offer_statement(offerings, revocation))
+        })?;
+        match self.publishers().get_own_key() == Some(key) {
+            true => self.publishers().erase_key(),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns the user's key, and a serial above every known edition of `title`.
+    pub(super) fn reserve_edition(&self, title: &str) -> Result<Signer, Error> {
+        let mut min_serial = 0;
+        if let Some(key) = self.publishers().get_own_key() {
+            match self.find_statement(key).map(|statement| statement.kind) {
+                Some(EditionKind::Revocation) => {
+                    return Err(PublisherError::KeyRevoked { key }.into());
+                }
+                Some(EditionKind::Redirect { target }) if target != key => {
+                    return Err(PublisherError::KeyRedirected { target }.into());
+                }
+                _ => {}
+            }
+            let newest = self.get_resolution(StableLink::new(key, title)).edition;
+            min_serial = newest.map_or(0, |edition| edition.serial);
+        }
+        self.publishers().reserve_serial(self.clock.read()(), min_serial)
+    }
+
+    /// Removes the user's edition of `title` if it is not offered, as when its directory has moved.
+    pub(super) fn release_title(
+        &self,
+        offerings: &mut Vec<Arc<Offering>>,
+        title: &str,
+    ) -> Result<(), Error> {
+        let mut others = offerings.extract_if(.., |offering| offering.is_edition_of(title));
+        others.find(|other| other.is_offered(self)).map_or(Ok(()), |other| {
+            let path = other.path().unwrap_or(other.record.file.name.as_ref()).to_owned();
+            Err(Error::CollectionTitleTaken { path })
+        })
+    }
+}
+
+impl Offering {
+    /// Returns the announcement, unless this is a fetched collection.
+    fn get_own(&self) -> Option<&Announcement> {
+        self.announcement.as_ref().filter(|_| !self.record.is_fetched)
+    }
+
+    /// Returns whether this is the user's signed collection or catalog with the link of `title`.
+    fn is_edition_of(&self, title: &str) -> bool {
+        self.get_own().is_some_and(|own| {
+            !own.kind.is_statement() && own.to_stable_link() == StableLink::new(own.key, title)
+        })
+    }
+
+    fn to_edition(&self) -> Option<Edition> {
+        Edition::new(self.get_own()?.clone(), &self.record.content[..]).ok()
+    }
+
+    /// Returns this record under the key of `signer`, if it is an edition of the user's.
+    fn sign_again(&self, Signer { key, serial }: &Signer) -> Option<Record> {
+        let (old, title) = (self.to_edition()?, &self.record.title);
+        let edition = match (&self.collection, old.announcement.kind) {
+            (Some(listed), _) => {
+                Edition::sign_files(key, *serial, title, &listed.members, Some(listed))
+            }
+            (None, EditionKind::Catalog) => {
+                Edition::sign_catalog(key, *serial, title, old.announcement.totals, old.body())
+            }
+            (None, _) => return None,
+        };
+        let Edition { announcement, content } = edition.ok()?;
+        Some(Record::new(self.path(), title, announcement.to_file_info(), &content))
+    }
+}
+
+/// Replaces the statement of the key of `statement`, and returns the new one's announcement.
+fn offer_statement(offerings: &mut Vec<Arc<Offering>>, statement: Edition) -> Announcement {
+    let is_replaced =
+        |old: &Announcement| old.kind.is_statement() && old.key == statement.announcement.key;
+    offerings.retain(|offering| !offering.announcement.as_ref().is_some_and(is_replaced));
+    offerings.push(Arc::new(Record::from_standalone(&statement).into()));
+    statement.announcement
+}
