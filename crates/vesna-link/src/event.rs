@@ -37,8 +37,9 @@ pub enum Event {
     FriendChanged {
         /// The new record.
         friend: Box<Friend>,
-        /// Whether its keys changed. If so, it must be on disk before the next call to
-        /// [`Links::transmit`](crate::Links::transmit); otherwise a second later will do.
+        /// Whether its keys changed. If so, it must be on disk before the link sends again, for
+        /// which there is [`Links::set_paused`](crate::Links::set_paused). Otherwise a second later
+        /// will do.
         is_urgent: bool,
     },
     /// A friend is about to be dialed by name. Resolve it off the loop and pass the result to

@@ -1,16 +1,33 @@
 //! What a [`crate::Handle`] asks of the loop.
 
+use std::sync::{Arc, Weak};
+
+use vesna_store::EventQueue;
+
 use crate::channel::{Publisher, Responder};
 use crate::context::Context;
 use crate::downloads::Downloads;
 use crate::editions::Editions;
 use crate::friends::Friends;
-use crate::inbox::InboxSender;
 use crate::library::Library;
 use crate::searches::Searches;
 use crate::{Config, Download, Event, FriendName, Invite, NewRequest, Status, TrafficSample};
 
-pub(crate) type CommandSender = InboxSender<Command>;
+/// Queues commands. Once the loop has ended, it drops them, which fails their replies.
+#[derive(Clone)]
+pub(crate) struct CommandSender(Weak<EventQueue<Command>>);
+
+impl CommandSender {
+    pub(crate) fn new(commands: &Arc<EventQueue<Command>>) -> Self {
+        Self(Arc::downgrade(commands))
+    }
+
+    pub(crate) fn send(&self, command: Command) {
+        if let Some(commands) = self.0.upgrade() {
+            commands.push(command);
+        }
+    }
+}
 
 /// A method call on the component `C`, which can reach no other component.
 pub(crate) type Call<C> = Box<dyn FnOnce(&mut C, &mut Context) + Send>;

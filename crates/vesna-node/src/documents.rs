@@ -3,16 +3,15 @@
 //! Each document has at most one write in flight. Changes made in the meantime share the next
 //! write, so a burst of commands costs two flushes and not one each.
 
+use std::sync::Arc;
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use vesna_store::{DataDirectory, DocumentFormat};
+use vesna_store::{DataDirectory, DocumentFormat, EventQueue, JobQueue};
 
 use crate::Error;
 use crate::channel::Responder;
-use crate::inbox::Inbox;
-use crate::worker::Worker;
 
 /// How long a change that nobody waits for may stay unsaved, to share a flush with others.
 const LAZY_SAVE_DELAY: Duration = Duration::from_secs(1);
@@ -47,9 +46,9 @@ type Waiter = Box<dyn FnOnce(Result<(), Error>) + Send>;
 
 pub(crate) struct Documents {
     directory: DataDirectory,
-    worker: Worker,
+    jobs: JobQueue,
     /// Each write that has ended, and whether it failed.
-    ended_writes: Inbox<(Document, bool)>,
+    ended_writes: Arc<EventQueue<(Document, bool)>>,
     slots: [Slot; Document::ALL.len()],
 }
 
@@ -73,8 +72,8 @@ impl Slot {
 
 impl Documents {
     pub(crate) fn new(directory: DataDirectory, waker: Waker) -> Self {
-        let ended_writes = Inbox::new(waker);
-        Self { directory, worker: Worker::default(), ended_writes, slots: Default::default() }
+        let ended_writes = EventQueue::from_waker(waker);
+        Self { directory, jobs: JobQueue::new("save", 1), ended_writes, slots: Default::default() }
     }
 
     pub(crate) fn save_later(&mut self, now: Instant, document: Document) {
@@ -114,7 +113,7 @@ impl Documents {
 
     /// Returns a document that the caller must pass to [`Self::write_snapshot`].
     pub(crate) fn poll_due(&mut self, now: Instant) -> Option<Document> {
-        while let Some((document, has_failed)) = self.ended_writes.poll_item() {
+        while let Some((document, has_failed)) = self.ended_writes.pop() {
             let slot = &mut self.slots[document as usize];
             slot.running_write_count -= 1;
             if has_failed {
@@ -142,21 +141,21 @@ impl Documents {
         slot.due_at = None;
         slot.running_write_count += 1;
         let waiters = std::mem::take(&mut slot.waiters);
-        let (directory, ended_writes) = (self.directory.clone(), self.ended_writes.create_sender());
-        self.worker.run(move || {
+        let (directory, ended_writes) = (self.directory.clone(), self.ended_writes.clone());
+        self.jobs.submit((), move || {
             let result = directory.save(document.get_format(), &snapshot).map_err(|cause| {
                 tracing::warn!(?document, cause = ?cause.kind(), "cannot save a document");
                 let mut error = Error::from(cause);
                 error.message += "; the change is in effect, and the node keeps trying to save it";
                 error
             });
-            ended_writes.send((document, result.is_err()));
+            ended_writes.push((document, result.is_err()));
             waiters.into_iter().for_each(|waiter| waiter(result.clone()));
         });
     }
 
     /// Blocks until every write has ended.
     pub(crate) fn wait_for_writes(&mut self) {
-        self.worker.join();
+        self.jobs.wait_until_idle();
     }
 }

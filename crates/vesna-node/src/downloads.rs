@@ -7,26 +7,26 @@ mod format;
 mod queries;
 
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::task::Waker;
 use std::time::Instant;
 
 use vesna_downloads::{NewRequest, Removal, StoredRequests, Target};
 use vesna_proto::{ContentHash, DownloadError, FileInfo, StallReason, Time};
-use vesna_store::Offer;
+use vesna_store::{EventQueue, Offer};
 
 pub use self::format::REQUESTS;
 use self::queries::Queries;
 use crate::channel::Responder;
 use crate::context::Context;
 use crate::documents::Document;
-use crate::inbox::Inbox;
 use crate::{Download, DownloadState, Error};
 
 pub(crate) struct Downloads {
     machine: vesna_downloads::Downloads,
     queries: Queries,
     /// The files, with their sizes, whose publication has waited for the list to be stored.
-    ready_publications: Inbox<(Target, u64)>,
+    ready_publications: Arc<EventQueue<(Target, u64)>>,
     removals: Vec<PendingRemoval>,
     /// The hashes that have left the list since [`Self::take_removed_hashes`].
     removed_hashes: HashSet<ContentHash>,
@@ -49,7 +49,7 @@ impl Downloads {
         Self {
             machine,
             queries: Queries::new(context.now, altered_downloads, waker.clone()),
-            ready_publications: Inbox::new(waker),
+            ready_publications: EventQueue::from_waker(waker),
             removals: Vec::new(),
             removed_hashes: HashSet::new(),
         }
@@ -179,7 +179,7 @@ impl Downloads {
 
     /// Runs what is due, and what other threads have made possible.
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
-        while let Some((target, size)) = self.ready_publications.poll_item() {
+        while let Some((target, size)) = self.ready_publications.pop() {
             context.protocol.storage_mut().publish_download(target, size);
         }
         self.handle_file_checks(context.time);

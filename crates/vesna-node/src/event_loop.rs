@@ -11,10 +11,12 @@ mod events;
 mod persistence;
 
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use vesna_link::Socket;
-use vesna_proto::Time;
+use vesna_proto::{LinkId, Time};
+use vesna_store::EventQueue;
 
 use crate::breaks::RecentBreaks;
 use crate::clock::{ProtocolClock, convert_deadline, has_slept};
@@ -24,11 +26,11 @@ use crate::documents::Document;
 use crate::downloads::Downloads;
 use crate::editions::Editions;
 use crate::error::system::SystemError;
-use crate::friends::Friends;
-use crate::inbox::Inbox;
+use crate::friends::{Friends, LinkUpdate};
 use crate::library::Library;
 use crate::quota::{Quota, QuotaState};
 use crate::reachability::Reachability;
+use crate::route_keys::RouteKeys;
 use crate::searches::Searches;
 use crate::traffic::TrafficHistory;
 use crate::{Config, Error, TrafficSample};
@@ -42,9 +44,11 @@ const MAX_COMMAND_COUNT: usize = 64;
 pub(crate) struct EventLoop {
     context: Context,
     config: Config,
-    commands: Inbox<Command>,
+    commands: Arc<EventQueue<Command>>,
 
     friends: Friends,
+    /// The friendships whose new keys have been written, and whether that succeeded.
+    saved_links: Arc<EventQueue<(LinkId, LinkUpdate, bool)>>,
     reachability: Reachability,
     library: Library,
     searches: Searches,
@@ -52,6 +56,7 @@ pub(crate) struct EventLoop {
     editions: Editions,
     traffic: TrafficHistory,
     quota: Quota,
+    route_keys: RouteKeys,
     recent_breaks: RecentBreaks,
 
     started_at: Instant,
@@ -59,7 +64,6 @@ pub(crate) struct EventLoop {
     housekeeping_time: Instant,
     /// The stored uplink rate, and when it was stored.
     saved_uplink: (u64, Instant),
-    key_save_failed_at: Option<Instant>,
     iteration_count: u64,
     /// When the loop ends, once it has been told to.
     stop_time: Option<Instant>,
@@ -95,6 +99,7 @@ impl EventLoop {
         if self.housekeeping_time <= now {
             self.run_housekeeping();
         }
+        self.resume_saved_links();
         self.context.links.receive(now, socket)?;
         self.handle_link_events();
         // A command must not find a download running that the protocol has just ended.
@@ -116,6 +121,7 @@ impl EventLoop {
         self.handle_link_events();
         self.handle_protocol_events();
 
+        self.route_keys.advance_rotations(&mut self.context);
         self.searches.handle_timeout(&mut self.context);
         self.recent_breaks.forget_hashes(&self.downloads.take_removed_hashes());
         self.count_traffic();
@@ -174,7 +180,7 @@ impl EventLoop {
 
     fn run_commands(&mut self) {
         for _ in 0..MAX_COMMAND_COUNT {
-            let Some(command) = self.commands.poll_item() else { return };
+            let Some(command) = self.commands.pop() else { return };
             self.run_command(command);
         }
         self.commands.wake_loop();

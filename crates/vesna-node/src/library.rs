@@ -4,21 +4,25 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use vesna_proto::ContentHash;
-use vesna_store::Progress;
+use vesna_store::{JobQueue, Progress};
 
 use crate::channel::{Publisher, Responder, Subscription, create_subscription};
 use crate::context::Context;
 use crate::error::check_path;
 use crate::error::downloads::DownloadCommandError;
-use crate::worker::Worker;
 use crate::{Error, LibraryFile, ShareOptions, ShareProgress, ShareRemoval};
 
-#[derive(Default)]
 pub(crate) struct Library {
     /// The subscribers to the progress of each share that is being indexed.
     share_publishers: Vec<(PathBuf, Publisher<ShareProgress>)>,
     /// Runs the queries that read the disk, or all of the library.
-    worker: Worker,
+    jobs: JobQueue,
+}
+
+impl Default for Library {
+    fn default() -> Self {
+        Self { share_publishers: Vec::new(), jobs: JobQueue::new("library", 1) }
+    }
 }
 
 impl Library {
@@ -68,7 +72,7 @@ impl Library {
         query: impl FnOnce(&Arc<vesna_store::Library>) -> Result<T, Error> + Send + 'static,
     ) {
         let library = context.protocol.storage().library().clone();
-        self.worker.run(move || responder.send(query(&library)));
+        self.jobs.submit((), move || responder.send(query(&library)));
     }
 
     pub(crate) fn find_file(

@@ -4,13 +4,13 @@ use std::path::Path;
 use std::thread::{self, JoinHandle};
 
 use vesna_link::{Identity, Socket, UdpTcpSocket};
-use vesna_store::DataDirectory;
+use vesna_store::{DataDirectory, EventQueue};
 
 use crate::channel::create_reply;
+use crate::command::CommandSender;
 use crate::context::create_rng;
 use crate::error::system::SystemError;
 use crate::event_loop::EventLoop;
-use crate::inbox::Inbox;
 use crate::{Config, Error, Handle};
 
 /// Creates a data directory with a new identity, encrypted if there is a `passphrase`.
@@ -72,9 +72,9 @@ impl Node {
         socket: impl Socket + Send + 'static,
     ) -> Result<Self, Error> {
         let waker = socket.create_waker();
-        let commands = Inbox::new(waker.clone());
+        let commands = EventQueue::from_waker(waker.clone());
         let (exit_sender, exit_receiver) = flume::bounded(0);
-        let handle = Handle::new(commands.create_sender(), exit_receiver);
+        let handle = Handle::new(CommandSender::new(&commands), exit_receiver);
         let (responder, start_reply) = create_reply();
         let run_loop = move || {
             let _exit_sender = exit_sender;

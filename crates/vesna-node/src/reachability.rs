@@ -2,18 +2,19 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
 use std::task::Waker;
 use std::thread;
 use std::time::Instant;
 
 use vesna_link::{Address, Links, OfflineReason};
 use vesna_proto::{Beacon, LinkId};
+use vesna_store::EventQueue;
 
 use crate::beacons::{BeaconSchedule, QueryTotals, Trigger};
 use crate::context::Context;
 use crate::error::system::SystemError;
 use crate::friends::Friends;
-use crate::inbox::Inbox;
 use crate::interfaces::list_interface_addresses;
 use crate::port_mapping::PortMapper;
 use crate::{Config, Error, PortMapping};
@@ -32,7 +33,7 @@ pub(crate) struct Reachability {
     own_ips: BTreeSet<IpAddr>,
     /// The running look-ups. A resolver that hangs costs one thread for each.
     lookups: HashSet<(LinkId, String)>,
-    reports: Inbox<Report>,
+    reports: Arc<EventQueue<Report>>,
     sent_beacon_count: u64,
 }
 
@@ -54,7 +55,7 @@ impl Reachability {
             locator_count: 0,
             own_ips: BTreeSet::new(),
             lookups: HashSet::new(),
-            reports: Inbox::new(waker),
+            reports: EventQueue::from_waker(waker),
             sent_beacon_count: 0,
         }
     }
@@ -131,8 +132,8 @@ impl Reachability {
         if !is_enabled {
             (self.port_mapper, self.port_mapping) = (None, PortMapping::Disabled);
         } else if self.port_mapper.is_none() {
-            let reports = self.reports.create_sender();
-            let report = move |port_mapping| reports.send(Report::PortMapping(port_mapping));
+            let reports = self.reports.clone();
+            let report = move |port_mapping| reports.push(Report::PortMapping(port_mapping));
             self.port_mapping = PortMapping::Pending;
             self.port_mapper = Some(PortMapper::start(self.listen.port(), report));
         }
@@ -150,16 +151,16 @@ impl Reachability {
         if !self.lookups.insert((link, host.clone())) {
             return;
         }
-        let reports = self.reports.create_sender();
+        let reports = self.reports.clone();
         thread::spawn(move || {
             let addresses = (host.as_str(), port).to_socket_addrs().into_iter().flatten().collect();
-            reports.send(Report::Lookup { link, host, addresses });
+            reports.push(Report::Lookup { link, host, addresses });
         });
     }
 
     /// Applies the results of look-ups and of port mapping.
     pub(crate) fn handle_reports(&mut self, context: &mut Context, friends: &mut Friends) {
-        while let Some(report) = self.reports.poll_item() {
+        while let Some(report) = self.reports.pop() {
             match report {
                 Report::PortMapping(_) if self.port_mapper.is_none() => {}
                 Report::PortMapping(port_mapping) => {

@@ -58,7 +58,7 @@ pub enum Event {
     /// A beacon arrived, which may be a friend's.
     Beacon(Beacon),
     /// The route keys could not be stored. Until they are, a restart may break routes.
-    KeySaveFailed,
+    KeySaveFailed(std::io::ErrorKind),
 }
 
 /// Whether a search has found all that matches.

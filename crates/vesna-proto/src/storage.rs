@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::task::Poll;
 
 use crate::mirror::{MirrorStorage, Region};
 use crate::{ContentHash, FileInfo, Locator};
@@ -12,7 +13,9 @@ pub struct Term(pub std::num::NonZeroU32);
 
 /// A node's shared files, partial downloads and key file.
 ///
-/// Calls are synchronous and run on the event loop. Only [`Self::save_keys`] may wait for a flush.
+/// Calls run on the event loop, so none may wait for a disk. A storage that has answered
+/// [`ReadError::Pending`] or [`Poll::Pending`] has [`crate::Protocol::handle_timeout`] called when
+/// that may have changed. The provided methods suit a storage in memory.
 ///
 /// An *encoded chunk* is a chunk's proof followed by its data, as the `tree` module defines it.
 pub trait Storage {
@@ -36,7 +39,7 @@ pub trait Storage {
     /// Returns the mirror. Its complete copies count as shared files in the other methods.
     fn mirror(&mut self) -> &mut dyn MirrorStorage;
 
-    /// Announces that `chunks` of a shared file will be read within a few seconds.
+    /// Announces that `chunks` of a shared file will probably be read within a second.
     fn prefetch_chunks(&mut self, hash: &ContentHash, chunks: Range<u32>);
 
     /// Appends the encoded chunk `index` of a shared file to `output`, after verifying it.
@@ -47,7 +50,7 @@ pub trait Storage {
         output: &mut Vec<u8>,
     ) -> Result<(), ReadError>;
 
-    /// Stores an encoded chunk of a download. The chunk is verified, and `size` is proved.
+    /// Stores or queues an encoded chunk of a download. The chunk is verified, and `size` is proved.
     fn write_chunk(
         &mut self,
         hash: &ContentHash,
@@ -56,8 +59,29 @@ pub trait Storage {
         encoded_chunk: &[u8],
     ) -> Result<(), WriteError>;
 
-    /// Replaces the stored route keys, and returns when they would survive a power loss.
+    /// Returns what has become of the chunks of `hash` that [`Self::write_chunk`] has queued.
+    fn poll_writes(&mut self, _hash: &ContentHash) -> WriteStatus {
+        WriteStatus::default()
+    }
+
+    /// Starts to replace the stored route keys. The previous save has ended.
     fn save_keys(&mut self, encoded_keys: &[u8]) -> io::Result<()>;
+
+    /// Takes the result of [`Self::save_keys`]. After a success, the keys survive a power loss.
+    fn poll_saved_keys(&mut self) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+}
+
+/// The result of [`Storage::poll_writes`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct WriteStatus {
+    /// The chunks that are still queued.
+    pub pending_count: u32,
+    /// Whether the disk is so far behind that no further chunk should be requested.
+    pub is_congested: bool,
+    /// The index and the error of each chunk that has failed since the last call.
+    pub failures: Vec<(u32, WriteError)>,
 }
 
 /// The result of [`Storage::find_by_terms`].
@@ -78,6 +102,9 @@ pub enum ReadError {
     /// The content no longer matches the hash. The storage stops offering it under that hash.
     #[error("the file's content does not match its hash")]
     Corrupt,
+    /// The chunk is being read. The caller tries again.
+    #[error("the chunk has not been read yet")]
+    Pending,
 }
 
 /// Why a chunk was not stored. The download pauses and tries again.
@@ -86,6 +113,9 @@ pub enum WriteError {
     /// The disk or the user's quota is full.
     #[error("the disk is full")]
     DiskFull,
+    /// The queue of unwritten chunks is full. The chunk is requested again, without a pause.
+    #[error("the disk is too slow")]
+    Busy,
     /// Any other failure.
     #[error("the partial download cannot be written")]
     Failed,

@@ -3,16 +3,24 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::task::Poll;
 
 use crate::mirror::{MemoryMirror, MirrorStorage, Region};
 use crate::tree::{Tree, count_chunks};
-use crate::{ContentHash, FileInfo, Locator, Matches, ReadError, Storage, Term, WriteError};
+use crate::{
+    ContentHash, FileInfo, Locator, Matches, ReadError, Storage, Term, WriteError, WriteStatus,
+};
 
 /// The disk of a node that finds no file, and discards the chunks that it downloads.
 #[derive(Default)]
 pub(crate) struct MemoryStorage {
     pub(crate) keys: Vec<u8>,
     pub(crate) is_full: bool,
+    /// While set, no read, write or save ends.
+    pub(crate) is_stalled: bool,
+    /// The chunks that have not been polled since they were queued, and those that are written.
+    pub(crate) queued_indexes: Vec<u32>,
+    pub(crate) written_indexes: Vec<u32>,
     /// The files that it serves.
     pub(crate) files: BTreeMap<ContentHash, (Tree, Vec<u8>)>,
     pub(crate) mirror: MemoryMirror,
@@ -43,14 +51,42 @@ impl Storage for MemoryStorage {
         index: u32,
         output: &mut Vec<u8>,
     ) -> Result<(), ReadError> {
+        if self.is_stalled {
+            return Err(ReadError::Pending);
+        }
         let file = self.files.get(hash).filter(|(tree, _)| index < count_chunks(tree.size()));
         let (tree, content) = file.ok_or(ReadError::Unavailable)?;
         tree.append_chunk(content, index, output);
         Ok(())
     }
 
-    fn write_chunk(&mut self, _: &ContentHash, _: u64, _: u32, _: &[u8]) -> Result<(), WriteError> {
+    fn write_chunk(
+        &mut self,
+        _: &ContentHash,
+        _: u64,
+        index: u32,
+        _: &[u8],
+    ) -> Result<(), WriteError> {
+        self.queued_indexes.push(index);
         Ok(())
+    }
+
+    fn poll_writes(&mut self, _: &ContentHash) -> WriteStatus {
+        let mut status = WriteStatus::default();
+        if self.is_stalled {
+            status.pending_count = self.queued_indexes.len() as u32;
+            status.is_congested = status.pending_count > 0;
+        } else if self.is_full {
+            let indexes = self.queued_indexes.drain(..);
+            status.failures.extend(indexes.map(|index| (index, WriteError::DiskFull)));
+        } else {
+            self.written_indexes.append(&mut self.queued_indexes);
+        }
+        status
+    }
+
+    fn poll_saved_keys(&mut self) -> Poll<io::Result<()>> {
+        if self.is_stalled { Poll::Pending } else { Poll::Ready(Ok(())) }
     }
 
     fn save_keys(&mut self, encoded_keys: &[u8]) -> io::Result<()> {

@@ -226,7 +226,9 @@ fn measure_large_files(root: &Path) -> Result {
         let mut chunk = Vec::new();
         for &index in &indexes {
             chunk.clear();
-            add_time(&mut read_time, || source.store.read_chunk(&file.hash, index, &mut chunk))?;
+            add_time(&mut read_time, || {
+                source.store.read_chunk_blocking(&file.hash, index, &mut chunk)
+            })?;
             add_time(&mut verify_time, || {
                 tree::verify_chunk(&file.hash, file.size, index, &chunk)
             })?;
@@ -234,7 +236,12 @@ fn measure_large_files(root: &Path) -> Result {
             let data = &chunk[tree::get_proof_len(file.size, index)..];
             add_time(&mut plain_time, || plain_file.write_all_at(offset, data))?;
             add_time(&mut write_time, || {
-                downloader.store.write_chunk(&file.hash, file.size, index, &chunk)
+                loop {
+                    match downloader.store.write_chunk(&file.hash, file.size, index, &chunk) {
+                        Err(vesna_proto::WriteError::Busy) => std::thread::yield_now(),
+                        result => return result,
+                    }
+                }
             })?;
         }
         let [read_time, verify_time, write_time, plain_time] =

@@ -63,7 +63,7 @@ fn measure_throughput(store: &mut Store) -> Result<(), Box<dyn Error>> {
     let (started_at, mut output) = (Instant::now(), Vec::new());
     for index in 0..tree::count_chunks(file.size) {
         output.clear();
-        store.read_chunk(&file.hash, index, &mut output)?;
+        store.read_chunk_blocking(&file.hash, index, &mut output)?;
     }
     println!("served at {:.0} MB/s", LARGE_SIZE as f64 / 1e6 / started_at.elapsed().as_secs_f64());
     Ok(())

@@ -3,7 +3,6 @@
 mod collection;
 pub(crate) mod content_file;
 mod destination;
-mod jobs;
 mod name;
 mod operations;
 mod partial;
@@ -12,38 +11,39 @@ mod saved;
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use vesna_downloads::{Recovery, SavedFile, Target};
-use vesna_proto::{ContentHash, WriteError};
+use vesna_proto::{ContentHash, WriteError, WriteStatus};
 
 pub use self::collection::expects_collection;
 use self::destination::Destination;
 pub use self::destination::{OutputKind, check_download_directory};
-use self::jobs::JobQueue;
 use self::operations::Operations;
-use self::partial::{Partial, PartialPaths};
+use self::partial::{OpenPartials, PartialPaths};
 pub use self::saved::{delete_saved_file, is_file_present};
+use crate::chunk_io::ChunkWriter;
 use crate::directory::{PARTIAL_DIRECTORY, list_content_files};
-use crate::error::is_disk_full;
 use crate::event::EventQueue;
 use crate::library::Library;
-use crate::lru::Lru;
 use crate::mirror::CopyFile;
-use crate::{Collection, DataDirectory, Error, Event};
+use crate::{Collection, DataDirectory, Error, Event, JobQueue};
 
 /// Bounds what a power loss costs a running download. One flush of each file in this time is
 /// negligible even on a hard disk.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(5);
 
+/// Enough that flushing a large file does not hold up the small ones.
+const MAX_THREAD_COUNT: usize = 4;
+
 pub(crate) struct Downloads {
     operations: Arc<Operations>,
     /// Where a target without an output path is saved.
     download_directory: PathBuf,
-    open_partials: Lru<Partial>,
-    jobs: Arc<JobQueue>,
+    writer: ChunkWriter<OpenPartials>,
+    jobs: JobQueue<ContentHash>,
     /// The downloads that were written since `flushed_at`.
     unflushed: HashSet<ContentHash>,
     flushed_at: Instant,
@@ -90,13 +90,14 @@ impl Downloads {
         library: Arc<Library>,
         events: Arc<EventQueue>,
     ) -> Self {
+        let writer = ChunkWriter::new(OpenPartials::new(directory.clone()));
         let operations =
             Arc::new(Operations { directory, library, events, is_stopping: false.into() });
         Self {
             operations,
             download_directory: PathBuf::new(),
-            open_partials: Lru::new(),
-            jobs: Arc::default(),
+            writer,
+            jobs: JobQueue::new("download", MAX_THREAD_COUNT),
             unflushed: HashSet::new(),
             flushed_at: Instant::now(),
         }
@@ -109,18 +110,16 @@ impl Downloads {
         index: u32,
         encoded_chunk: &[u8],
     ) -> Result<(), WriteError> {
-        (self
-            .open_partials
-            .get_or_open(hash, || Partial::open(&self.operations.directory, hash, size)))
-        .and_then(|partial| partial.write_chunk(index, encoded_chunk))
-        .map_err(
-            |error| if is_disk_full(&error) { WriteError::DiskFull } else { WriteError::Failed },
-        )?;
+        self.writer.write_chunk(hash, size, index, encoded_chunk)?;
         self.unflushed.insert(*hash);
         if self.flushed_at.elapsed() >= FLUSH_INTERVAL {
             self.flush_partials();
         }
         Ok(())
+    }
+
+    pub(crate) fn poll_writes(&mut self, hash: &ContentHash) -> WriteStatus {
+        self.writer.poll_writes(hash)
     }
 
     /// Starts to flush the written downloads, but for those whose last flush is still running.
@@ -154,6 +153,8 @@ impl Downloads {
     /// Answers at once if nothing needs hashing, so that a new download waits for no other.
     pub(crate) fn recover(&mut self, mut target: Target) {
         let (hash, operations) = (target.hash, &self.operations);
+        // The failures of an earlier attempt must not pause this one.
+        self.writer.poll_writes(&hash);
         target.output_path.get_or_insert_with(|| self.download_directory.clone());
         let is_new = || {
             let PartialPaths { content, tree } = PartialPaths::new(&operations.directory, &hash);
@@ -169,7 +170,7 @@ impl Downloads {
                 .find_held_copy(&target)
                 .or_else(|| is_new().then_some(Recovery::Partial(None)))
         {
-            self.open_partials.remove(&hash);
+            self.writer.submit(move |partials| partials.close_partial(&hash));
             return operations.report(DownloadEvent::Recovered { hash, recovery });
         }
         self.submit_job(hash, move |operations| {
@@ -247,10 +248,18 @@ impl Downloads {
         }
     }
 
+    /// Runs `job` when the queued chunks of `hash` are written, and its files are closed.
     fn submit_job(&mut self, hash: ContentHash, job: impl FnOnce(&Operations) + Send + 'static) {
-        self.open_partials.remove(&hash);
-        let operations = self.operations.clone();
-        self.jobs.submit(hash, move || job(&operations));
+        let (operations, (closed_sender, closed)) =
+            (self.operations.clone(), mpsc::channel::<()>());
+        self.writer.submit(move |partials| {
+            partials.close_partial(&hash);
+            drop(closed_sender);
+        });
+        self.jobs.submit(hash, move || {
+            let _ = closed.recv();
+            job(&operations);
+        });
     }
 }
 

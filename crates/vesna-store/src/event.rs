@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::task::Waker;
 
 use parking_lot::Mutex;
 
@@ -40,27 +42,39 @@ pub struct Progress {
     pub skipped_file_count: u64,
 }
 
-/// Events that wait for the event loop.
-pub(crate) struct EventQueue {
-    events: Mutex<VecDeque<Event>>,
+/// The queue through which other threads reach the event loop, which polls it in each iteration.
+pub struct EventQueue<T = Event> {
+    events: Mutex<VecDeque<T>>,
     wake: Box<dyn Fn() + Send + Sync>,
 }
 
-impl EventQueue {
+impl<T> EventQueue<T> {
     pub(crate) fn new(wake: impl Fn() + Send + Sync + 'static) -> Self {
         Self { events: Mutex::default(), wake: Box::new(wake) }
     }
 
-    pub(crate) fn push(&self, event: Event) {
-        self.events.lock().push_back(event);
-        (self.wake)();
+    /// Creates a queue for the loop that `waker` wakes.
+    pub fn from_waker(waker: Waker) -> Arc<Self> {
+        Arc::new(Self::new(move || waker.wake_by_ref()))
     }
 
-    pub(crate) fn pop(&self) -> Option<Event> {
+    /// Adds `event`, and wakes the loop.
+    pub fn push(&self, event: T) {
+        self.events.lock().push_back(event);
+        self.wake_loop();
+    }
+
+    /// Removes the oldest event.
+    pub fn pop(&self) -> Option<T> {
         self.events.lock().pop_front()
     }
 
-    pub(crate) fn retain(&self, predicate: impl FnMut(&Event) -> bool) {
+    /// Makes the loop run another iteration without waiting.
+    pub fn wake_loop(&self) {
+        (self.wake)();
+    }
+
+    pub(crate) fn retain(&self, predicate: impl FnMut(&T) -> bool) {
         self.events.lock().retain(predicate);
     }
 }

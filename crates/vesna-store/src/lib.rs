@@ -4,12 +4,14 @@
 //! [`Store`] holds what can be computed or fetched again. It flushes little, and instead verifies
 //! whatever it reads against a checksum or a content hash.
 
+mod chunk_io;
 mod collection;
 mod copy_store;
 mod directory;
 mod download;
 mod error;
 mod event;
+mod jobs;
 mod library;
 mod lru;
 mod mirror;
@@ -35,7 +37,8 @@ pub use download::{
     is_file_present,
 };
 pub use error::{Error, ErrorKind};
-pub use event::{Event, Progress};
+pub use event::{Event, EventQueue, Progress};
+pub use jobs::JobQueue;
 pub use library::{
     AlteredDownloads, CollectionState, ContentReader, Disclosure, DisclosureKind, Follow, Library,
     LocalFile, Offer, Omission, OmissionPage, OmissionReason, OwnCollection, Page, Preview,

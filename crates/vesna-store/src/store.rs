@@ -4,17 +4,22 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::task::Poll;
 use std::thread::JoinHandle;
+use std::time::Instant;
 
 use vesna_downloads::{SavedFile, Target};
 use vesna_proto::mirror::{MirrorStorage, Region, Space};
-use vesna_proto::{ContentHash, FileInfo, Locator, Matches, ReadError, Storage, Term, WriteError};
+use vesna_proto::{
+    ContentHash, FileInfo, Locator, Matches, ReadError, Storage, Term, WriteError, WriteStatus,
+};
 
+use crate::chunk_io::ChunkReader;
 use crate::download::Downloads;
 use crate::event::EventQueue;
 use crate::library::Library;
 use crate::mirror::Mirror;
-use crate::{DataDirectory, Error, Event, LocalFile, OutputKind, Totals};
+use crate::{DataDirectory, Error, Event, JobQueue, LocalFile, OutputKind, Totals};
 
 /// A node's library, partial downloads and mirror.
 ///
@@ -25,6 +30,9 @@ pub struct Store {
     library: Arc<Library>,
     downloads: Downloads,
     mirror: Mirror,
+    reader: ChunkReader,
+    key_jobs: JobQueue,
+    key_results: Arc<EventQueue<io::Result<()>>>,
     events: Arc<EventQueue>,
     indexer: Option<JoinHandle<()>>,
 }
@@ -42,12 +50,49 @@ impl Store {
         let mirror = Mirror::new(directory.clone())?;
         let (library, indexer) = Library::open(directory.clone(), share_downloads, events.clone())?;
         let downloads = Downloads::new(directory.clone(), library.clone(), events.clone());
-        Ok(Self { directory, library, downloads, mirror, events, indexer: Some(indexer) })
+        let source = library.clone();
+        let read_chunk =
+            move |hash: &_, index, output: &mut _| source.read_chunk(hash, index, output);
+        let key_events = events.clone();
+        Ok(Self {
+            directory,
+            library,
+            downloads,
+            mirror,
+            reader: ChunkReader::new(events.clone(), Box::new(read_chunk)),
+            key_jobs: JobQueue::new("keys", 1),
+            key_results: EventQueue::new(move || key_events.wake_loop()).into(),
+            events,
+            indexer: Some(indexer),
+        })
     }
 
     /// Returns the next result of background work.
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.events.pop()
+        self.reader.remove_expired(Instant::now());
+        let event = self.events.pop()?;
+        if matches!(event, Event::LibraryChanged) {
+            self.reader.discard_chunks();
+        }
+        Some(event)
+    }
+
+    /// Like [`Storage::read_chunk`], but waits for the disk. Not for the event loop.
+    pub fn read_chunk_blocking(
+        &mut self,
+        hash: &ContentHash,
+        index: u32,
+        output: &mut Vec<u8>,
+    ) -> Result<(), ReadError> {
+        match self.reader.read_chunk_blocking(hash, index, output) {
+            Err(ReadError::Unavailable) => self.mirror.read_chunk(hash, index, output),
+            result => result,
+        }
+    }
+
+    /// Blocks until [`Storage::poll_saved_keys`] is ready. For a node that starts or stops.
+    pub fn wait_for_keys(&self) {
+        self.key_jobs.wait_until_idle();
     }
 
     /// Returns the library, whose commands and lists are meant for another thread.
@@ -185,7 +230,7 @@ impl Storage for Store {
     }
 
     fn prefetch_chunks(&mut self, hash: &ContentHash, chunks: Range<u32>) {
-        self.library.prefetch_chunks(hash, chunks.clone());
+        self.reader.prefetch_chunks(hash, chunks.clone());
         self.mirror.prefetch_chunks(hash, chunks);
     }
 
@@ -195,7 +240,7 @@ impl Storage for Store {
         index: u32,
         output: &mut Vec<u8>,
     ) -> Result<(), ReadError> {
-        match self.library.read_chunk(hash, index, output) {
+        match self.reader.take_chunk(hash, index, output) {
             Err(ReadError::Unavailable) => self.mirror.read_chunk(hash, index, output),
             result => result,
         }
@@ -211,8 +256,19 @@ impl Storage for Store {
         self.downloads.write_chunk(hash, size, index, encoded_chunk)
     }
 
+    fn poll_writes(&mut self, hash: &ContentHash) -> WriteStatus {
+        self.downloads.poll_writes(hash)
+    }
+
     fn save_keys(&mut self, encoded_keys: &[u8]) -> io::Result<()> {
-        self.directory.save_keys(encoded_keys)
+        let (directory, results) = (self.directory.clone(), self.key_results.clone());
+        let encoded_keys = zeroize::Zeroizing::new(encoded_keys.to_vec());
+        self.key_jobs.submit((), move || results.push(directory.save_keys(&encoded_keys)));
+        Ok(())
+    }
+
+    fn poll_saved_keys(&mut self) -> Poll<io::Result<()>> {
+        self.key_results.pop().map_or(Poll::Pending, Poll::Ready)
     }
 }
 

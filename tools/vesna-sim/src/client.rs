@@ -195,7 +195,7 @@ impl Client {
                     self.history.push(HistoryEvent::CircuitBroken { op, node, t_s, reason });
                 }
             }
-            Event::SearchProgress { .. } | Event::Beacon(_) | Event::KeySaveFailed => return,
+            Event::SearchProgress { .. } | Event::Beacon(_) | Event::KeySaveFailed(_) => return,
         }
         self.run_actions(session);
     }

@@ -44,6 +44,7 @@ pub struct Links {
     local_addresses: Vec<SocketAddr>,
     mapped_address: Option<SocketAddr>,
     trusted_links: Vec<LinkId>,
+    paused_links: Vec<LinkId>,
     /// In IP bytes per second.
     download_limit: Option<f64>,
     read_schedule: ReadSchedule,
@@ -84,6 +85,7 @@ impl Links {
             local_addresses: Vec::new(),
             mapped_address: None,
             trusted_links: Vec::new(),
+            paused_links: Vec::new(),
             download_limit: None,
             read_schedule: ReadSchedule::new(now),
             resume_time: None,
@@ -110,6 +112,14 @@ impl Links {
         self.disconnect(now, link, OfflineReason::Closed);
         self.peers.retain(|peer| peer.link != link);
         self.context.events.retain(|event| event.get_link() != Some(link));
+    }
+
+    /// Pauses `link` while its new keys are being stored: it sends nothing and reports no event.
+    /// The pause outlasts [`Self::remove_friend`].
+    pub fn set_paused(&mut self, link: LinkId, is_paused: bool) {
+        self.paused_links.retain(|&other| other != link);
+        self.paused_links.extend(is_paused.then_some(link));
+        self.context.is_iteration_due = true;
     }
 
     /// Closes the connection after a malformed message, and drops its later messages. The friend is
@@ -235,7 +245,7 @@ impl Links {
         socket: &mut impl Socket,
         deadline: Option<Instant>,
     ) -> io::Result<()> {
-        if self.context.is_iteration_due || !self.context.events.is_empty() {
+        if self.context.is_iteration_due || self.find_next_event().is_some() {
             return socket.wait(Some(now), false);
         }
         let iteration_time = self.read_schedule.iteration_time;
@@ -254,7 +264,7 @@ impl Links {
 
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.context.events.pop_front()
+        self.context.events.remove(self.find_next_event()?)
     }
 
     /// Returns the state of `link`, or `None` if it is unknown.
@@ -274,6 +284,11 @@ impl Links {
         }
     }
 
+    fn find_next_event(&self) -> Option<usize> {
+        let is_paused = |link| self.paused_links.contains(&link);
+        self.context.events.iter().position(|event| !event.get_link().is_some_and(is_paused))
+    }
+
     fn has_bulk(&self, now: Instant) -> bool {
         self.context.last_bulk_time.is_some_and(|time| now < time + BULK_LINGER)
     }
@@ -286,13 +301,19 @@ impl Links {
                 peer.get_dial_timeout(&self.context),
             ]
         };
-        self.peers
-            .iter_mut()
+        iter_unpaused(&mut self.peers, &self.paused_links)
             .flat_map(get_timeouts)
             .flatten()
             .chain(self.listener.get_timeout())
             .min()
     }
+}
+
+fn iter_unpaused<'a>(
+    peers: &'a mut [Peer],
+    paused_links: &[LinkId],
+) -> impl Iterator<Item = &'a mut Peer> {
+    peers.iter_mut().filter(|peer| !paused_links.contains(&peer.link))
 }
 
 fn find_peer(peers: &mut [Peer], link: LinkId) -> Option<&mut Peer> {

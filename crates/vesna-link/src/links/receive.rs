@@ -4,7 +4,7 @@ use std::io;
 use std::net::Ipv4Addr;
 use std::time::Instant;
 
-use super::Links;
+use super::{Links, iter_unpaused};
 use crate::congestion::rate::EPOCH;
 use crate::event::Event;
 use crate::io::socket::{ReceivedBatch, Socket};
@@ -37,7 +37,7 @@ impl Links {
         }
         self.read_schedule.record_iteration(now, batch_count, len);
         self.advance_listener(now, socket);
-        for peer in &mut self.peers {
+        for peer in iter_unpaused(&mut self.peers, &self.paused_links) {
             peer.advance(now, socket, &mut self.context);
         }
         let is_topology_changed = std::mem::take(&mut self.context.is_topology_changed);

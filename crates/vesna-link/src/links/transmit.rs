@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use vesna_proto::Lane;
 
-use super::{Links, MessageSource};
+use super::{Links, MessageSource, iter_unpaused};
 use crate::io::socket::Socket;
 use crate::transport::carrier::Class;
 use crate::transport::connection::{Connection, MAX_SEND_QUOTA};
@@ -25,7 +25,7 @@ impl Links {
         self.flush_closed_sessions(now, socket);
         let context = &mut self.context;
         let mut connections = Vec::with_capacity(self.peers.len());
-        for peer in &mut self.peers {
+        for peer in iter_unpaused(&mut self.peers, &self.paused_links) {
             peer.flush_handshakes(now, socket, context);
             connections.extend(peer.connection.as_deref_mut());
         }

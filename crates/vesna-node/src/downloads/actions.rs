@@ -33,8 +33,8 @@ impl Downloads {
             }
             Action::Publish { target, size, needs_stored_list: true } => {
                 // If the list cannot be stored, the file is still saved.
-                let ready_publications = self.ready_publications.create_sender();
-                let publish = move |_| ready_publications.send((target, size));
+                let ready_publications = self.ready_publications.clone();
+                let publish = move |_| ready_publications.push((target, size));
                 context.documents.run_after_save(context.now, Document::Downloads, publish);
             }
             Action::DiscardPartial(hash) => store.discard_download(hash),

@@ -5,17 +5,16 @@
 //! the list are older than those that clients saw before it.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use vesna_downloads::SavedFile;
 use vesna_proto::Time;
-use vesna_store::{AlteredDownloads, is_file_present};
+use vesna_store::{AlteredDownloads, EventQueue, JobQueue, is_file_present};
 
 use super::Downloads;
 use crate::context::Context;
-use crate::inbox::Inbox;
-use crate::worker::Worker;
 
 /// The longest wait of a query. That is enough to verify several gigabytes; beyond it, a stale
 /// answer is better than none.
@@ -26,10 +25,10 @@ type Answer = Box<dyn FnOnce(&Downloads, &Context)>;
 pub(super) struct Queries {
     waiting: VecDeque<Query>,
     /// Runs the checks, since a disk that is failing can block one for minutes.
-    worker: Worker,
+    jobs: JobQueue,
     altered_downloads: AlteredDownloads,
     /// For each check, the IDs of the requests and whether their files are present.
-    checks: Inbox<Vec<(u64, bool)>>,
+    checks: Arc<EventQueue<Vec<(u64, bool)>>>,
     started_check_count: u64,
     ended_check_count: u64,
     start_time: Instant,
@@ -46,9 +45,9 @@ impl Queries {
     pub(super) fn new(now: Instant, altered_downloads: AlteredDownloads, waker: Waker) -> Self {
         Self {
             waiting: VecDeque::new(),
-            worker: Worker::default(),
+            jobs: JobQueue::new("check", 1),
             altered_downloads,
-            checks: Inbox::new(waker),
+            checks: EventQueue::from_waker(waker),
             started_check_count: 0,
             ended_check_count: 0,
             start_time: now,
@@ -86,19 +85,19 @@ impl Downloads {
         if files.is_empty() {
             return 0;
         }
-        let checks = self.queries.checks.create_sender();
+        let checks = self.queries.checks.clone();
         let altered = self.queries.altered_downloads.clone();
         let is_present =
             move |file: &SavedFile| is_file_present(file) && !altered.contains(&file.path);
-        self.queries.worker.run(move || {
-            checks.send(files.iter().map(|(id, file)| (*id, is_present(file))).collect());
+        self.queries.jobs.submit((), move || {
+            checks.push(files.iter().map(|(id, file)| (*id, is_present(file))).collect());
         });
         self.queries.started_check_count += 1;
         self.queries.started_check_count
     }
 
     pub(super) fn handle_file_checks(&mut self, now: Time) {
-        while let Some(results) = self.queries.checks.poll_item() {
+        while let Some(results) = self.queries.checks.pop() {
             self.queries.ended_check_count += 1;
             for (id, is_present) in results {
                 self.machine.handle_file_check(now, id, is_present);

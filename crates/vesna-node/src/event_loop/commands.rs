@@ -1,19 +1,14 @@
 //! Dispatches commands, and runs those that concern several components.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use vesna_link::RateLimits;
 
 use super::EventLoop;
-use super::persistence::create_key_error;
 use crate::command::Command;
 use crate::documents::Document;
 use crate::error::check_path;
 use crate::{Config, Error, Status};
-
-/// Longer than the interval at which the protocol tries to save its keys again.
-const KEY_SAVE_WARNING_DURATION: Duration = Duration::from_secs(30);
 
 impl EventLoop {
     pub(super) fn run_command(&mut self, command: Command) {
@@ -47,9 +42,7 @@ impl EventLoop {
             Command::GetTraffic(responder) => responder.send(Ok(self.traffic.get_samples())),
             Command::GetConfig(responder) => responder.send(Ok(self.config.clone())),
             Command::SetConfig(config, responder) => responder.send(self.set_config(config)),
-            Command::RotateKey(responder) => {
-                responder.send(context.protocol.rotate_key(context.time).map_err(create_key_error));
-            }
+            Command::RotateKey(responder) => self.route_keys.request_rotation(responder),
             Command::Subscribe(publisher) => context.events.add(publisher),
             Command::ShutDown => self.stop_time = Some(self.context.now),
             Command::Drain => {
@@ -115,9 +108,7 @@ impl EventLoop {
             received_bytes: link_stats.received_bytes,
             month_bytes: self.quota.used_bytes(),
             quota_state: self.quota.get_state(),
-            is_key_save_failing: self
-                .key_save_failed_at
-                .is_some_and(|time| context.now < time + KEY_SAVE_WARNING_DURATION),
+            is_key_save_failing: self.route_keys.is_save_failing(context.now),
             recent_breaks: self.recent_breaks.list_breaks(),
             counters,
         }

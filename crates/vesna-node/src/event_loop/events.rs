@@ -14,6 +14,13 @@ impl EventLoop {
         }
     }
 
+    pub(super) fn resume_saved_links(&mut self) {
+        while let Some((link, update, is_saved)) = self.saved_links.pop() {
+            self.friends.finish_update(&mut self.context, update, is_saved);
+            self.context.links.set_paused(link, false);
+        }
+    }
+
     fn handle_link_event(&mut self, event: vesna_link::Event) {
         use vesna_link::Event as LinkEvent;
         let Self { context, friends, reachability, .. } = self;
@@ -41,11 +48,19 @@ impl EventLoop {
                 context.protocol.set_link_rate(link, bits_per_s);
             }
             LinkEvent::FriendChanged { friend, is_urgent } => {
+                let link = friend.get_link();
                 let Some(update) = friends.update_link(*friend) else { return };
                 // New keys must be stored before they are sent, which is once per friendship.
                 if is_urgent {
-                    let is_saved = self.save_blocking(Document::Friends).is_ok();
-                    self.friends.finish_update(&mut self.context, update, is_saved);
+                    context.links.set_paused(link, true);
+                    let saved_links = self.saved_links.clone();
+                    context.documents.run_after_save(
+                        context.now,
+                        Document::Friends,
+                        move |result| {
+                            saved_links.push((link, update, result.is_ok()));
+                        },
+                    );
                 } else {
                     context.save_later(Document::Friends);
                 }
@@ -62,9 +77,8 @@ impl EventLoop {
         while let Some(event) = context.protocol.poll_event() {
             match event {
                 ProtocolEvent::Beacon(beacon) => self.reachability.handle_beacon(context, &beacon),
-                ProtocolEvent::KeySaveFailed => {
-                    tracing::warn!("cannot save the route keys");
-                    self.key_save_failed_at = Some(context.now);
+                ProtocolEvent::KeySaveFailed(cause) => {
+                    self.route_keys.handle_failure(context.now, cause)
                 }
                 ProtocolEvent::SearchProgress { search, state } => {
                     context.resolver.handle_search_progress(search, state);

@@ -1,30 +1,29 @@
 //! Loads the components from the data directory, and saves them to it.
 
-use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::task::Waker;
 use std::time::{Duration, Instant, SystemTime};
 
 use rand::RngExt;
 use vesna_link::{Identity, Links};
 use vesna_proto::{KeyRing, Protocol, Tuning};
-use vesna_store::{DataDirectory, Store};
+use vesna_store::{DataDirectory, EventQueue, Store};
 
 use super::EventLoop;
 use crate::breaks::RecentBreaks;
-use crate::channel::{Publishers, create_reply};
+use crate::channel::Publishers;
 use crate::clock::ProtocolClock;
 use crate::command::Command;
 use crate::context::{Context, create_rng, get_unix_time};
 use crate::documents::{Document, Documents};
 use crate::downloads::Downloads;
 use crate::editions::{Editions, Resolver};
-use crate::error::system::SystemError;
 use crate::friends::Friends;
-use crate::inbox::Inbox;
 use crate::library::Library;
 use crate::quota::Quota;
 use crate::reachability::Reachability;
+use crate::route_keys::{RouteKeys, create_key_error, wait_for_keys};
 use crate::searches::Searches;
 use crate::traffic::TrafficHistory;
 use crate::{Config, Error};
@@ -42,7 +41,7 @@ impl EventLoop {
         config: Config,
         listen: SocketAddr,
         waker: Waker,
-        commands: Inbox<Command>,
+        commands: Arc<EventQueue<Command>>,
     ) -> Result<Self, Error> {
         let mut rng = create_rng()?;
         let identity: Identity = directory.load(vesna_store::IDENTITY)?.ok_or_else(|| {
@@ -61,8 +60,9 @@ impl EventLoop {
         let wake_loop = move || store_waker.wake_by_ref();
         let store = Store::open(directory.clone(), config.share_downloads, wake_loop)?;
         let (now, time) = (Instant::now(), keys.uptime());
-        let protocol = Protocol::new(keys, store, rng.random(), Tuning::default())
+        let mut protocol = Protocol::new(keys, store, rng.random(), Tuning::default())
             .map_err(create_key_error)?;
+        wait_for_keys(&mut protocol, time)?;
         let mut links = Links::new(&identity, rng.random(), now, SystemTime::now());
         if let Some(bits_per_s) = uplink_rate {
             links.set_initial_uplink_rate(bits_per_s);
@@ -78,6 +78,7 @@ impl EventLoop {
             config: config.clone(),
             commands,
             friends: Friends::new(now, identity, friends),
+            saved_links: EventQueue::from_waker(waker.clone()),
             reachability: Reachability::new(listen, waker),
             library: Library::default(),
             searches: Searches::default(),
@@ -86,11 +87,11 @@ impl EventLoop {
             traffic: TrafficHistory::new(),
             recent_breaks: RecentBreaks::default(),
             quota: Quota::new(now, usage),
+            route_keys: RouteKeys::default(),
             started_at: now,
             clock: ProtocolClock::new(time),
             housekeeping_time: now,
             saved_uplink: (0, now),
-            key_save_failed_at: None,
             iteration_count: 0,
             stop_time: None,
         };
@@ -115,15 +116,11 @@ impl EventLoop {
             self.start_save(document);
         }
         self.context.documents.wait_for_writes();
-        self.context.protocol.save_keys(self.context.time).map_err(create_key_error)
-    }
-
-    /// Saves `document`, and blocks the loop until that has ended.
-    pub(super) fn save_blocking(&mut self, document: Document) -> Result<(), Error> {
-        let (responder, reply) = create_reply();
-        self.context.documents.reply_after_save(self.context.now, document, responder, Ok(()));
-        self.start_save(document);
-        reply.wait()
+        let Context { protocol, time, .. } = &mut self.context;
+        // The last save replaces the running one, whatever its result.
+        let _ = wait_for_keys(protocol, *time);
+        protocol.save_keys(*time).map_err(create_key_error)?;
+        wait_for_keys(protocol, *time)
     }
 
     pub(super) fn save_due_documents(&mut self) {
@@ -161,8 +158,4 @@ impl EventLoop {
             }
         }
     }
-}
-
-pub(super) fn create_key_error(error: io::Error) -> Error {
-    SystemError::from_failure("save the route keys", error).into()
 }

@@ -79,7 +79,9 @@ impl Handle {
     pub fn open_content(&self, hash: ContentHash) -> Reply<ContentReader> {
         self.query_library(move |library| {
             library.open_content(&hash).map_err(|error| match error {
-                ReadError::Unavailable => DownloadCommandError::FileNotHeld.into(),
+                ReadError::Unavailable | ReadError::Pending => {
+                    DownloadCommandError::FileNotHeld.into()
+                }
                 ReadError::Corrupt => vesna_store::Error::ContentMismatch.into(),
             })
         })

@@ -1,6 +1,7 @@
 //! When the route keys are rotated, erased and stored.
 
 use std::io;
+use std::task::Poll;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -12,26 +13,33 @@ use crate::{Storage, Time};
 const SAVE_INTERVAL: Duration = Duration::from_secs(4 * 60);
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
+/// A slower save is repeated. The previous key's retention counts from the start of the save, and
+/// must still cover the routes that it has sealed until the end.
+const MAX_SAVE_DURATION: Duration = Duration::from_secs(30);
+
 pub(crate) struct KeySchedule {
     ring: KeyRing,
+    /// The keys that are being stored. They replace `ring` once they are.
+    unsaved_ring: Option<KeyRing>,
     save_at: Time,
     rng: StdRng,
 }
 
 impl KeySchedule {
     pub(crate) fn new(ring: KeyRing, rng: StdRng) -> Self {
-        Self { save_at: ring.uptime, ring, rng }
+        Self { save_at: ring.uptime, ring, unsaved_ring: None, rng }
     }
 
     pub(crate) fn ring(&self) -> &KeyRing {
         &self.ring
     }
 
-    /// Stores the keys, after adding one if `is_rotating` or if that is due.
+    /// Starts to store the keys, after adding one if `is_rotating` or if that is due.
     ///
     /// A key is stored before its first use, so that a restart breaks no route. But if the disk
-    /// keeps failing, the keys rotate and expire without it: an old key would open old routes.
-    pub(crate) fn save(
+    /// keeps failing or hangs, the keys rotate and expire without it: an old key would open old
+    /// routes.
+    pub(crate) fn start_save(
         &mut self,
         now: Time,
         is_rotating: bool,
@@ -39,6 +47,12 @@ impl KeySchedule {
     ) -> io::Result<()> {
         self.save_at = now + SAVE_RETRY_INTERVAL;
         self.ring.advance(now);
+        if now - self.ring.get_rotation_time() >= RETENTION {
+            self.ring.add_key(&mut self.rng);
+        }
+        if self.is_saving() {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
         let mut ring = self.ring.clone();
         if is_rotating || ring.get_rotation_time() <= now {
             if ring.keys.len() == MAX_KEY_COUNT {
@@ -47,18 +61,36 @@ impl KeySchedule {
             }
             ring.add_key(&mut self.rng);
         }
-        let result = storage.save_keys(&ring.encode());
-        if result.is_ok() {
-            let next_change = ring.get_erase_time().into_iter().chain([ring.get_rotation_time()]);
-            self.save_at = next_change.fold(now + SAVE_INTERVAL, Time::min);
-        }
-        if result.is_ok() || now - self.ring.get_rotation_time() >= RETENTION {
-            self.ring = ring;
-        }
-        result
+        storage.save_keys(&ring.encode())?;
+        self.unsaved_ring = Some(ring);
+        Ok(())
     }
 
-    /// Returns when [`Self::save`] is next due.
+    /// Returns the result of a save that has just ended, and starts using its keys.
+    pub(crate) fn poll_save(
+        &mut self,
+        now: Time,
+        storage: &mut dyn Storage,
+    ) -> Option<io::Result<()>> {
+        self.unsaved_ring.as_ref()?;
+        let Poll::Ready(result) = storage.poll_saved_keys() else { return None };
+        let ring = self.unsaved_ring.take()?;
+        if now - ring.uptime > MAX_SAVE_DURATION {
+            return Some(Err(io::ErrorKind::TimedOut.into()));
+        }
+        if result.is_ok() {
+            let next_change = ring.get_erase_time().into_iter().chain([ring.get_rotation_time()]);
+            self.save_at = next_change.fold(ring.uptime + SAVE_INTERVAL, Time::min);
+            self.ring = ring;
+        }
+        Some(result)
+    }
+
+    pub(crate) fn is_saving(&self) -> bool {
+        self.unsaved_ring.is_some()
+    }
+
+    /// Returns when [`Self::start_save`] is next due.
     pub(crate) fn get_save_time(&self) -> Time {
         self.save_at
     }

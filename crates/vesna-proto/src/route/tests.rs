@@ -23,7 +23,8 @@ struct Node {
 
 impl Node {
     fn save_keys(&mut self, now: Time, is_rotating: bool) -> std::io::Result<()> {
-        let result = self.keys.save(now, is_rotating, &mut self.storage);
+        let result = self.keys.start_save(now, is_rotating, &mut self.storage);
+        self.keys.poll_save(now, &mut self.storage);
         self.router.set_keys(self.keys.ring());
         result
     }
@@ -195,4 +196,27 @@ fn route_is_bound_to_its_subject() {
     let NextHop::Local(origin) = next else { panic!("expected a local route, got {next:?}") };
     assert!(router.is_issued_for(&origin, SUBJECT));
     assert!(!router.is_issued_for(&origin, b"another file"));
+}
+
+#[test]
+fn new_key_is_used_once_it_is_stored_or_when_the_disk_has_hung_for_too_long() {
+    let node = &mut Line::new(1, 1).nodes[0];
+    let get_sealing_key = |node: &Node| *node.keys.ring().keys[0].secret;
+    let first_key = get_sealing_key(node);
+    node.storage.is_stalled = true;
+    node.save_keys(Time::ZERO, true).unwrap();
+    assert_eq!(get_sealing_key(node), first_key);
+    node.storage.is_stalled = false;
+    node.keys.poll_save(at_seconds(9), &mut node.storage).unwrap().unwrap();
+    let second_key = get_sealing_key(node);
+    assert_ne!(second_key, first_key);
+
+    node.storage.is_stalled = true;
+    node.save_keys(at_seconds(10), false).unwrap();
+    for seconds in (20..3600).step_by(10) {
+        assert!(node.save_keys(at_seconds(seconds), false).is_err());
+    }
+    node.storage.is_stalled = false;
+    node.keys.poll_save(at_seconds(3600), &mut node.storage);
+    assert!(node.keys.ring().keys.iter().all(|key| ![first_key, second_key].contains(&key.secret)));
 }

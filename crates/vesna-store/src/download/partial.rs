@@ -1,11 +1,11 @@
 //! An unfinished download: a file with the content, and its tree.
 //!
 //! There is no list of stored chunks that could disagree with them. A chunk is stored if its data
-//! and its proof are on disk and verify. Writes go straight to the kernel, so a killed process
-//! loses nothing, and after a power loss only the chunks that reached the disk verify.
+//! and its proof are on disk and verify. A killed process loses only the chunks in the writer's
+//! queue, and after a power loss only the chunks that reached the disk verify.
 //!
 //! The last chunk arrives first, to prove the size. Written at its offset, it would make a file
-//! system without sparse files (exFAT, HFS+, NTFS) write zeros up to there, on the event loop. So
+//! system without sparse files (exFAT, HFS+, NTFS) write zeros up to there before any other. So
 //! it waits in the tree's file until the download is saved. The other chunks arrive nearly in order.
 
 use std::fs::{self, File};
@@ -17,7 +17,9 @@ use positioned_io::ReadAt;
 use vesna_proto::{ChunkSet, ContentHash, tree};
 
 use super::content_file::{self, ContentFile};
+use crate::chunk_io::ChunkSink;
 use crate::directory::PARTIAL_DIRECTORY;
+use crate::lru::Lru;
 use crate::mirror::CopyFile;
 use crate::tree_file::TreeFile;
 use crate::{DataDirectory, platform};
@@ -53,6 +55,35 @@ impl PartialPaths {
         for path in [&self.content, &self.tree] {
             let _ = fs::remove_file(path);
         }
+    }
+}
+
+/// The unfinished downloads that are being written.
+pub(super) struct OpenPartials {
+    directory: DataDirectory,
+    partials: Lru<Partial>,
+}
+
+impl OpenPartials {
+    pub(super) fn new(directory: DataDirectory) -> Self {
+        Self { directory, partials: Lru::new() }
+    }
+
+    pub(super) fn close_partial(&mut self, hash: &ContentHash) {
+        self.partials.remove(hash);
+    }
+}
+
+impl ChunkSink for OpenPartials {
+    fn write_chunk(
+        &mut self,
+        hash: &ContentHash,
+        size: u64,
+        index: u32,
+        encoded_chunk: &[u8],
+    ) -> io::Result<()> {
+        let open_partial = || Partial::open(&self.directory, hash, size);
+        self.partials.get_or_open(hash, open_partial)?.write_chunk(index, encoded_chunk)
     }
 }
 

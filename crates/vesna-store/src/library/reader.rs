@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::io::Read;
-use std::ops::Range;
 
 use vesna_proto::tree::{self, Tree};
 use vesna_proto::{ContentHash, ReadError};
@@ -10,11 +9,7 @@ use vesna_proto::{ContentHash, ReadError};
 use super::entry::Entry;
 use super::index::Index;
 use super::open::open_regular_file;
-use crate::platform;
 use crate::tree_file::TreeFile;
-
-/// The most chunks that one announcement reads ahead, so that a peer cannot order gigabytes.
-const MAX_PREFETCH_CHUNK_COUNT: u32 = 256;
 
 pub(super) struct OpenFile {
     pub(super) entry: Entry,
@@ -62,16 +57,6 @@ impl OpenFile {
             Content::OnDisk(file, tree) => {
                 tree.read_chunk(file, &ContentHash(self.entry.hash), index, output)
             }
-        }
-    }
-
-    pub(super) fn prefetch_chunks(&self, chunks: Range<u32>) {
-        if let Content::OnDisk(file, _) = &self.content {
-            let end = chunks.end.min(chunks.start.saturating_add(MAX_PREFETCH_CHUNK_COUNT));
-            platform::prefetch_bytes(
-                file,
-                tree::get_chunk_offset(chunks.start)..tree::get_chunk_offset(end),
-            );
         }
     }
 

@@ -1,7 +1,6 @@
-//! Answers queries and reads chunks, on the event loop.
+//! Answers queries on the event loop, and reads chunks on the reader's thread.
 
 use std::collections::HashSet;
-use std::ops::Range;
 use std::path::Path;
 
 use vesna_proto::mirror::Region;
@@ -104,13 +103,6 @@ impl Library {
         if let Some(entry) = self.index.get_entry(path.as_os_str()) {
             self.suspend_entry(&entry, State::Unverified);
         }
-    }
-
-    pub(crate) fn prefetch_chunks(&self, hash: &ContentHash, chunks: Range<u32>) {
-        let _ = self.use_file(hash, |file| {
-            file.prefetch_chunks(chunks.clone());
-            Ok(())
-        });
     }
 
     pub(crate) fn read_chunk(

@@ -29,7 +29,7 @@ fn create_collection(fixture: &Fixture, is_signed: bool) -> Result<OwnCollection
 fn fetch_collection(fixture: &mut Fixture, own: &OwnCollection) -> Result<Collection, ReadError> {
     let is_found = fixture.search("автор книга").contains(&own.name);
     let mut content = Vec::new();
-    let result = fixture.store.read_chunk(&own.hash, 0, &mut content);
+    let result = fixture.read_chunk(&own.hash, 0, &mut content);
     let is_located = fixture.store.find_by_locator(&own.hash.to_locator()).is_some();
     assert_eq!((is_found, is_located), (result.is_ok(), result.is_ok()));
     result.map(|()| Collection::parse(&content).unwrap())

@@ -85,6 +85,7 @@ fn check_encryption(mut fixture: Fixture, set_passphrase: impl FnOnce(&Path)) {
     fixture.index_share("share");
     fixture.write_chunks(&partial, [91, 5]);
     fixture.store.save_keys(b"secret keys").unwrap();
+    fixture.store.wait_for_keys();
 
     fixture.passphrase = Some("тайный");
     let mut fixture = fixture.restart(|root| {
@@ -173,6 +174,7 @@ fn node_with_only_its_identity_and_shares_indexes_again() {
     let recording = fixture.write_recording("share/a.ogg", LARGE_SIZE);
     fixture.index_share("share");
     fixture.store.save_keys(b"keys").unwrap();
+    fixture.store.wait_for_keys();
     let mut fixture = fixture.restart(|root| {
         let data = root.join("data");
         discard_volatile_state(&data).unwrap();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use vesna_downloads::{Recovery, SavedFile, Target, TargetKind};
 use vesna_proto::tree::{self, Tree};
-use vesna_proto::{ChunkSet, ContentHash, FileInfo, ReadError, Storage, Tags, terms};
+use vesna_proto::{ChunkSet, ContentHash, FileInfo, ReadError, Storage, Tags, WriteStatus, terms};
 use vesna_store::{
     DataDirectory, DownloadEvent, Error, Event, IDENTITY, Library, Progress, ShareOptions, Store,
 };
@@ -166,11 +166,26 @@ impl Fixture {
         names
     }
 
+    /// Reads a chunk as the event loop does.
+    pub(crate) fn read_chunk(
+        &mut self,
+        hash: &ContentHash,
+        index: u32,
+        output: &mut Vec<u8>,
+    ) -> Result<(), ReadError> {
+        loop {
+            match self.store.read_chunk(hash, index, output) {
+                Err(ReadError::Pending) => self.wake_ups.recv_timeout(EVENT_TIMEOUT).unwrap(),
+                result => return result,
+            }
+        }
+    }
+
     /// Reads every chunk of `recording`, and asserts that whatever is served is right.
     pub(crate) fn serve(&mut self, recording: &Recording) -> Result<(), ReadError> {
         (0..recording.count_chunks()).try_for_each(|index| {
             let mut output = b"header".to_vec();
-            let result = self.store.read_chunk(&recording.info.hash, index, &mut output);
+            let result = self.read_chunk(&recording.info.hash, index, &mut output);
             let expected = if result.is_ok() { recording.encode_chunk(index) } else { Vec::new() };
             assert!(output.strip_prefix(b"header") == Some(&expected), "chunk {index} is wrong");
             result
@@ -185,6 +200,18 @@ impl Fixture {
         let FileInfo { hash, size, .. } = recording.info;
         for index in indexes {
             self.store.write_chunk(&hash, size, index, &recording.encode_chunk(index)).unwrap();
+            self.wait_for_writes(|store| store.poll_writes(&hash));
+        }
+    }
+
+    pub(crate) fn wait_for_writes(&mut self, poll_writes: impl Fn(&mut Store) -> WriteStatus) {
+        loop {
+            let status = poll_writes(&mut self.store);
+            assert_eq!(status.failures, []);
+            if status.pending_count == 0 {
+                return;
+            }
+            std::thread::yield_now();
         }
     }
 

@@ -29,7 +29,7 @@ fn files_of_every_size_are_found_and_served() {
             fixture.store.find_by_locator(&hash.to_locator()).as_ref(),
             Some(&recording.info)
         );
-        let result = fixture.store.read_chunk(&hash, recording.count_chunks(), &mut Vec::new());
+        let result = fixture.read_chunk(&hash, recording.count_chunks(), &mut Vec::new());
         assert_eq!(result, Err(ReadError::Unavailable));
         fixture.store.prefetch_chunks(&hash, 0..u32::MAX);
         assert_eq!(fixture.serve(recording), Ok(()));

@@ -54,8 +54,7 @@ fn copy_is_found_and_served_after_a_restart_but_never_listed() {
                 Some(&recording.info)
             );
             assert_eq!(fixture.serve(recording), Ok(()));
-            let past_end =
-                fixture.store.read_chunk(&hash, recording.count_chunks(), &mut Vec::new());
+            let past_end = fixture.read_chunk(&hash, recording.count_chunks(), &mut Vec::new());
             assert_eq!(past_end, Err(ReadError::Unavailable));
             assert!(fixture.store.find_file(&hash).is_none());
         }
@@ -165,7 +164,7 @@ fn lease_is_renewed_only_by_serving_the_whole_size() {
     let mut fixture = fixture.restart(age_copy).start_mirror();
     let get_idle_time =
         |fixture: &mut Fixture| fixture.store.mirror().list_copies(Region::ALL)[0].idle_time;
-    fixture.store.read_chunk(&recording.info.hash, 0, &mut Vec::new()).unwrap();
+    fixture.read_chunk(&recording.info.hash, 0, &mut Vec::new()).unwrap();
     assert!(get_idle_time(&mut fixture) > WEEK);
     fixture.serve(&recording).unwrap();
     assert!(get_idle_time(&mut fixture.restart(|_| {}).start_mirror()) < WEEK);

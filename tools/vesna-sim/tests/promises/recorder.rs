@@ -91,7 +91,7 @@ impl Interceptor for Recorder {
             Event::DownloadStarted { .. }
             | Event::SearchProgress { .. }
             | Event::Beacon(_)
-            | Event::KeySaveFailed => {}
+            | Event::KeySaveFailed(_) => {}
         }
     }
 }

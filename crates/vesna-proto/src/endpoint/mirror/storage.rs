@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Position, Region};
-use crate::{ContentHash, FileInfo, WriteError};
+use crate::{ContentHash, FileInfo, WriteError, WriteStatus};
 
 /// The copies of a mirror. A complete one is also found and read through [`crate::Storage`].
 pub trait MirrorStorage {
@@ -23,6 +23,11 @@ pub trait MirrorStorage {
         index: u32,
         encoded_chunk: &[u8],
     ) -> Result<(), WriteError>;
+
+    /// Returns what has become of the chunks of `hash` that [`Self::write_copy_chunk`] has queued.
+    fn poll_copy_writes(&mut self, _hash: &ContentHash) -> WriteStatus {
+        WriteStatus::default()
+    }
 
     /// Starts to offer a copy, all of whose chunks are stored, under the description `file`.
     fn commit_copy(&mut self, file: FileInfo);

@@ -124,9 +124,11 @@ impl Downloads {
         }
         let network_load =
             (context.network.locator_rate / context.tuning.max_locators_per_s).min(1.0);
-        let due = self.downloads.values_mut().filter(|download| download.poll_at <= now);
+        let mut due: Vec<_> =
+            self.downloads.values_mut().filter(|download| download.poll_at <= now).collect();
+        due.iter_mut().for_each(|download| download.poll_writes(context, &mut self.table));
         let (mut complete, mut running): (Vec<_>, Vec<_>) =
-            due.partition(|download| download.is_complete());
+            due.into_iter().partition(|download| download.is_stored());
         running.sort_by_key(|download| download.serial);
         complete.sort_by_key(|download| download.serial);
         let verified_keys: Vec<_> =

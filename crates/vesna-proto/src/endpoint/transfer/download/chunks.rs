@@ -7,7 +7,7 @@ use super::selection::MAX_SIZE_COUNT;
 use super::{CircuitTable, Download, Owner, get_progress};
 use crate::endpoint::Context;
 use crate::tree::verify_chunk;
-use crate::{BreakReason, Event};
+use crate::{BreakReason, Event, WriteError};
 
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -42,7 +42,7 @@ impl Download {
         }
         let early_chunks = progress.take_early_chunks();
         let early_chunks = early_chunks.iter().map(|(index, bytes)| (*index, &bytes[..]));
-        self.write_error = None;
+        let mut write_error = None;
         for (chunk_index, bytes) in [(chunk_index, encoded_chunk)].into_iter().chain(early_chunks) {
             if !progress.is_verified(chunk_index) {
                 let (storage, hash) = (&mut *context.storage, &self.hash);
@@ -54,24 +54,57 @@ impl Download {
                 };
                 match result {
                     Ok(()) => progress.mark_verified(chunk_index, bytes),
+                    Err(WriteError::Busy) => progress.release(chunk_index),
                     Err(error) => {
                         progress.release(chunk_index);
-                        self.write_error = Some(error);
+                        write_error = Some(error);
                     }
                 }
             }
         }
-        match self.write_error {
+        match write_error {
             None => self.record_progress(context, index),
-            Some(_) => {
-                self.paused_until = context.now + WRITE_RETRY_INTERVAL;
-                self.sources = self.close(context, table);
-                self.sources.iter_mut().for_each(|source| source.rate = MIN_RATE);
-            }
+            Some(error) => self.pause_after_write_error(context, table, error),
         }
         if is_proof {
             self.remove_false_sizes(context, table, size);
         }
+    }
+
+    /// Applies what has become of the chunks that the storage has queued.
+    pub(in super::super) fn poll_writes(
+        &mut self,
+        context: &mut Context<'_>,
+        table: &mut CircuitTable,
+    ) {
+        let status = match self.owner {
+            Owner::User => context.storage.poll_writes(&self.hash),
+            Owner::Mirror => context.storage.mirror().poll_copy_writes(&self.hash),
+        };
+        self.is_disk_congested = status.is_congested;
+        if status.is_congested {
+            self.advanced_at = context.now;
+        }
+        let mut progresses = self.progress_by_size.values_mut();
+        let Some(progress) = progresses.find(|progress| progress.is_size_proved) else { return };
+        let stored_bytes = progress.stored_bytes();
+        progress.record_writes(&status);
+        if let Some(&(_, error)) = status.failures.first() {
+            self.pause_after_write_error(context, table, error);
+        } else if progress.stored_bytes() > stored_bytes && context.now >= self.paused_until {
+            self.write_error = None;
+        }
+    }
+
+    fn pause_after_write_error(
+        &mut self,
+        context: &mut Context<'_>,
+        table: &mut CircuitTable,
+        error: WriteError,
+    ) {
+        (self.write_error, self.paused_until) = (Some(error), context.now + WRITE_RETRY_INTERVAL);
+        self.sources = self.close(context, table);
+        self.sources.iter_mut().for_each(|source| source.rate = MIN_RATE);
     }
 
     fn record_progress(&mut self, context: &mut Context<'_>, index: usize) {

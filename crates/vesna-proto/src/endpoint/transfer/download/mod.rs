@@ -38,6 +38,9 @@ const CHUNK_TIMEOUT: Duration = Duration::from_secs(25);
 /// The longest interval between two checks of the timers.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The shortest interval between two checks whether the last chunks are written.
+const MIN_WRITE_WAIT: Duration = Duration::from_millis(2);
+
 /// The share of the slow rate that remains when the network's locators are at their budget. Without
 /// it, one member's locators would stop every download from searching for further routes.
 const MIN_SLOW_SHARE: f64 = 0.1;
@@ -88,6 +91,8 @@ pub(super) struct Download {
     advanced_at: Time,
     last_break: Option<BreakReason>,
     write_error: Option<WriteError>,
+    /// Whether requests wait for the disk.
+    is_disk_congested: bool,
     /// No circuit opens before this time.
     paused_until: Time,
     /// The reason if the node, and not the download, lacks the means for a circuit.
@@ -117,6 +122,7 @@ impl Download {
             advanced_at: context.now,
             last_break: None,
             write_error: None,
+            is_disk_congested: false,
             paused_until: context.now,
             stall_reason: None,
         }
@@ -176,6 +182,12 @@ impl Download {
         network_load: f64,
     ) -> Option<DueLocator> {
         let now = context.now;
+        if self.is_complete() {
+            self.sources = self.close(context, table);
+            self.poll_at =
+                now + ((now - self.advanced_at) / 4).clamp(MIN_WRITE_WAIT, POLL_INTERVAL);
+            return None;
+        }
         self.check_timers(context, table);
         let mut locator = None;
         self.stall_reason = table.find_stall_reason(context).filter(|_| self.circuits.is_empty());
@@ -221,7 +233,7 @@ impl Download {
         let circuit_count = self.count_proven_circuits();
         let stall = match (self.write_error, self.stall_reason, self.last_break) {
             (Some(WriteError::DiskFull), ..) => Some(StallReason::DiskFull),
-            (Some(WriteError::Failed), ..) => Some(StallReason::WriteFailed),
+            (Some(_), ..) => Some(StallReason::WriteFailed),
             _ if circuit_count > 0 => None,
             (_, Some(StallReason::Offline), Some(reason)) => Some(StallReason::Broken(reason)),
             (_, Some(reason), _) => Some(reason),
@@ -237,13 +249,18 @@ impl Download {
         };
         DownloadStatus {
             size: progress.map(|progress| progress.size),
-            verified_bytes: progress.map_or(0, Progress::get_verified_bytes),
+            verified_bytes: progress.map_or(0, Progress::stored_bytes),
             circuit_count,
             stall,
         }
     }
 
-    pub(super) fn is_complete(&self) -> bool {
+    /// Returns whether every chunk is verified and written.
+    pub(super) fn is_stored(&self) -> bool {
+        self.find_proved_progress().is_some_and(Progress::is_stored)
+    }
+
+    fn is_complete(&self) -> bool {
         self.find_proved_progress().is_some_and(Progress::is_complete)
     }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::proofs::SharedProofs;
 use crate::tree::{count_chunks, get_chunk_len};
 use crate::wire::frame::GROUP_LEN;
-use crate::{CHUNK_LEN, ChunkSet};
+use crate::{CHUNK_LEN, ChunkSet, WriteStatus};
 
 /// The most chunks that wait in memory for the proof of the size: one full request.
 const MAX_EARLY_CHUNK_COUNT: usize = 64;
@@ -28,6 +28,8 @@ pub(super) struct Progress {
     pub(super) is_size_proved: bool,
     pub(super) proofs: SharedProofs,
     verified: ChunkSet,
+    /// How many of the verified chunks the storage has reported as written.
+    stored_count: u32,
     /// The chunks that are verified or requested.
     claimed: ChunkSet,
     /// No earlier chunk is unclaimed.
@@ -50,6 +52,7 @@ impl Progress {
             size,
             is_size_proved: true,
             claimed: verified.clone(),
+            stored_count: verified.len(),
             verified,
             cursor: 0,
             lookahead_cursor: 0,
@@ -114,6 +117,19 @@ impl Progress {
         }
     }
 
+    /// Makes the chunks whose write has failed missing again, and counts the written ones.
+    pub(super) fn record_writes(&mut self, status: &WriteStatus) {
+        for &(index, _) in &status.failures {
+            self.verified.remove(index);
+            self.release(index);
+        }
+        self.stored_count = self.verified.len().saturating_sub(status.pending_count);
+    }
+
+    pub(super) fn is_stored(&self) -> bool {
+        self.stored_count == count_chunks(self.size)
+    }
+
     pub(super) fn is_verified(&self, index: u32) -> bool {
         self.verified.contains(index)
     }
@@ -130,12 +146,12 @@ impl Progress {
         self.claimed.count_absent()
     }
 
-    pub(super) fn get_verified_bytes(&self) -> u64 {
+    pub(super) fn stored_bytes(&self) -> u64 {
         let last_index = self.get_last_index();
         let shortfall = match self.is_verified(last_index) {
             true => CHUNK_LEN - get_chunk_len(self.size, last_index),
             false => 0,
         };
-        u64::from(self.verified.len()) * CHUNK_LEN as u64 - shortfall as u64
+        (u64::from(self.stored_count) * CHUNK_LEN as u64).saturating_sub(shortfall as u64)
     }
 }

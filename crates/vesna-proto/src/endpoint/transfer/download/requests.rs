@@ -31,6 +31,7 @@ impl Download {
     pub(super) fn send_requests(&mut self, context: &mut Context<'_>, index: usize) {
         loop {
             let allowance = self.circuits[index].get_allowance(context);
+            let allowance = if self.is_disk_congested { 0 } else { allowance };
             let (runs, is_duplicated) = self.assign_chunks(context.now, index, allowance);
             let is_done = runs.is_empty();
             let weight = self.owner.get_weight() * self.compute_share(index).max(MIN_SHARE);

@@ -1,5 +1,6 @@
 //! Both ends of circuits, with honest and with forged input.
 
+mod disks;
 mod downloads;
 mod locators;
 mod testbed;

@@ -166,6 +166,7 @@ impl Testbed {
                     .extend(self.uploads.handle_cell(context, LINK, &origin, cell).err());
             }
         }
+        self.uploads.retry_reads(now);
         while self.uploads.apply_next_input(&mut self.holder.borrow_context()) {}
         while let Some(mut cell) = self.holder.poll_cell() {
             self.replies.extend(self.is_recording.then(|| cell.clone()));

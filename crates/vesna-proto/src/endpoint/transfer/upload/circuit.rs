@@ -1,6 +1,6 @@
 //! One circuit at its source.
 
-use std::iter::repeat;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -17,7 +17,9 @@ use crate::wire::frame::{
     Ticket,
 };
 use crate::wire::{Body, Cell, Kind, Label, Marks};
-use crate::{BreakReason, CHUNK_LEN, ContentHash, Event, LinkId, ReadError, Role, Time};
+use crate::{
+    BreakReason, CHUNK_LEN, ContentHash, Event, LinkId, MAX_QUEUE_DELAY, ReadError, Role, Time,
+};
 
 /// How long a closed circuit is kept after its last cell, so that opens under way do not start it
 /// again.
@@ -31,6 +33,7 @@ pub(super) enum Input {
     Cell { counter: u32, ack: u32, marks: Marks, path: Box<Path>, command: Command },
     Error { counter: u32, reason: BreakReason },
     Timer,
+    ReadRetry,
 }
 
 pub(super) enum Command {
@@ -53,6 +56,15 @@ enum State {
     },
 }
 
+/// A chunk whose request has passed the virtual hops.
+struct RequestedChunk {
+    /// The counter of the request.
+    counter: u32,
+    index: u32,
+    omitted_node_count: u8,
+    requested_at: Time,
+}
+
 pub(super) struct Upload {
     pub(super) hash: ContentHash,
     /// The subject of the circuit's routes. A route of another hit or circuit opens nothing here.
@@ -72,6 +84,8 @@ pub(super) struct Upload {
     /// Those of the newest request, for relays and for the own queue.
     halving_counts: [u8; 2],
     has_fast_uplink: bool,
+    /// The chunks that wait for the storage, in the order of their requests.
+    backlog: VecDeque<RequestedChunk>,
     sent: RateMeter,
     liveness: Liveness,
     /// The newest counter that has arrived, and the newest that has passed the virtual hops.
@@ -106,6 +120,7 @@ impl Upload {
             weight: 1.0,
             has_fast_uplink: false,
             halving_counts: [0; 2],
+            backlog: VecDeque::new(),
             sent: RateMeter::new(KEEPALIVE_INTERVAL / 2),
             liveness: Liveness::new(context.now),
             arrived_counter: 0,
@@ -260,28 +275,54 @@ impl Upload {
         if self.state == State::Opening {
             self.state = State::Open { since: context.now };
         }
-        // Chunks that the queue would drop are not read. The downloader sees the same loss.
+        let (counter, requested_at) = (self.received_counter, context.now);
+        let chunks = runs.into_iter().flat_map(|Run { chunks, omitted_node_count }| {
+            chunks.map(move |index| RequestedChunk {
+                counter,
+                index,
+                omitted_node_count,
+                requested_at,
+            })
+        });
+        self.backlog.extend(chunks);
+        self.send_backlog(context);
+    }
+
+    /// Sends the requested chunks in order, up to the first that the storage has not read yet.
+    pub(super) fn send_backlog(&mut self, context: &mut Context<'_>) {
+        // Chunks that the queue would drop are not sealed. The downloader sees the same loss.
         let room = context.scheduler.get_bulk_room(context.now, self.path.link, self.label);
-        let mut indexes =
-            runs.into_iter().flat_map(|run| run.chunks.zip(repeat(run.omitted_node_count)));
-        for (index, omitted_node_count) in indexes.by_ref().take(room.div_ceil(CELL_LEN as usize)) {
-            let mut body = self.start_body(&Frame::Data { index, padded_chunk: &[] });
+        let requested_count = self.backlog.len();
+        self.backlog.retain(|chunk| context.now - chunk.requested_at < MAX_QUEUE_DELAY);
+        self.backlog.truncate(room.div_ceil(CELL_LEN as usize));
+        let dropped_count = requested_count - self.backlog.len();
+        while let Some(&RequestedChunk { counter, index, omitted_node_count, .. }) =
+            self.backlog.front()
+        {
+            let mut body = self.start_body(counter, &Frame::Data { index, padded_chunk: &[] });
             let offset = body.as_output().len();
             if let Err(error) = context.storage.read_chunk(&self.hash, index, body.as_output()) {
                 let reason = Some(match error {
+                    ReadError::Pending => break,
                     ReadError::Unavailable => BreakReason::SourceUnavailable,
                     ReadError::Corrupt => BreakReason::CorruptData,
                 });
                 self.send_close(context, reason);
                 return self.close(context, reason);
             }
+            self.backlog.pop_front();
             pad_chunk(body.as_output(), offset, omitted_node_count);
             self.send_body(context, Kind::Data, body, self.ticket);
         }
         // A relay's drops leave gaps in the counter, so a friend must see gaps for these too.
-        for _ in indexes {
+        for _ in 0..dropped_count {
             self.liveness.record_sent(context.now);
         }
+    }
+
+    /// Returns whether chunks wait for the storage.
+    pub(super) fn has_backlog(&self) -> bool {
+        self.is_open() && !self.backlog.is_empty()
     }
 
     /// Tells the downloader that the source is busy, which is no break at this end.
@@ -298,15 +339,20 @@ impl Upload {
 
     fn send_frame(&mut self, context: &mut Context<'_>, frame: &Frame<'_>) {
         let subject = if let Frame::Renewal(token) = frame { token.ticket } else { self.ticket };
-        self.send_body(context, Kind::Status, self.start_body(frame), subject);
+        self.send_body(
+            context,
+            Kind::Status,
+            self.start_body(self.received_counter, frame),
+            subject,
+        );
     }
 
-    fn start_body(&self, frame: &Frame<'_>) -> Body {
+    fn start_body(&self, ack: u32, frame: &Frame<'_>) -> Body {
         let is_data = matches!(frame, Frame::Data { .. });
         let mut body =
             Body::with_capacity(if is_data { DATA_OVERHEAD + LONG_CHUNK_LEN } else { 128 });
         body.as_output().extend(self.nonce);
-        frame.encode(self.received_counter, body.as_output());
+        frame.encode(ack, body.as_output());
         body
     }
 

@@ -1,12 +1,12 @@
 //! The source's end of circuits.
 //!
 //! Whatever arrives takes effect only after the round trip of the virtual hops: requests, errors,
-//! acknowledgements and newer routes alike. Delaying the input and not the output keeps no chunk in
-//! memory, and gives the disk that time to read ahead.
+//! acknowledgements and newer routes alike. Delaying the input and not the output gives the disk
+//! that time to read the chunks.
 //!
 //! No value that a downloader chooses selects state that the circuits of two files share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use self::admission::{CircuitLoad, decide_service};
 use self::circuit::{Input, Upload};
@@ -32,11 +32,13 @@ const MAX_CIRCUITS_PER_TICKET: usize = 4;
 pub(crate) struct Uploads {
     uploads: BTreeMap<CircuitId, Upload>,
     inputs: DelayQueue<(CircuitId, Input)>,
+    /// The circuits whose chunks wait for the storage.
+    blocked: BTreeSet<CircuitId>,
 }
 
 impl Uploads {
     pub(crate) fn new() -> Self {
-        Self { uploads: BTreeMap::new(), inputs: DelayQueue::new() }
+        Self { uploads: BTreeMap::new(), inputs: DelayQueue::new(), blocked: BTreeSet::new() }
     }
 
     /// Handles an open or request cell.
@@ -103,6 +105,13 @@ impl Uploads {
         Ok(())
     }
 
+    /// Lets the circuits that wait for the storage try again, with the next inputs.
+    pub(crate) fn retry_reads(&mut self, now: Time) {
+        for id in std::mem::take(&mut self.blocked) {
+            self.inputs.push(now, (id, Input::ReadRetry));
+        }
+    }
+
     /// Applies the next input that is due, and returns whether there was one.
     pub(crate) fn apply_next_input(&mut self, context: &mut Context<'_>) -> bool {
         let Some((id, input)) = self.inputs.pop_due(context.now) else { return false };
@@ -118,12 +127,15 @@ impl Uploads {
                 Some(timer_at) => self.inputs.push(timer_at, (id, Input::Timer)),
                 None => return true,
             },
+            Input::ReadRetry if upload.has_backlog() => upload.send_backlog(context),
+            Input::ReadRetry => {}
             Input::Error { counter, reason } => upload.handle_error(context, counter, reason),
             Input::Cell { counter, ack, marks, path, command } => {
                 upload.record_cell(counter, ack, marks, *path);
                 upload.handle_command(context, command);
             }
         }
+        self.blocked.extend(upload.has_backlog().then_some(id));
         self.uploads.insert(id, upload);
         true
     }
