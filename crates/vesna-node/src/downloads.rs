@@ -45,10 +45,10 @@ impl Downloads {
     pub(crate) fn load(context: &mut Context, stored: StoredRequests, waker: Waker) -> Self {
         let machine = vesna_downloads::Downloads::new(context.time, stored);
         context.protocol.storage_mut().discard_downloads_except(machine.iter_unfinished_hashes());
-        let altered_downloads = context.protocol.storage().library().altered_downloads().clone();
+        let library = context.protocol.storage().library().clone();
         Self {
             machine,
-            queries: Queries::new(context.now, altered_downloads, waker.clone()),
+            queries: Queries::new(context.now, library, waker.clone()),
             ready_publications: EventQueue::from_waker(waker),
             removals: Vec::new(),
             removed_hashes: HashSet::new(),
@@ -138,8 +138,12 @@ impl Downloads {
         if download.state == DownloadState::Completed {
             let library = context.protocol.storage().library();
             let files = self.machine.list_saved_files(Some(download.id));
-            let offers: Vec<Offer> =
-                files.iter().map(|(_, it)| library.get_offer(&it.path)).collect();
+            let offers: Vec<Offer> = files
+                .iter()
+                .map(|(_, file)| {
+                    library.get_download(&file.path).map_or(Offer::None, |saved| saved.offer)
+                })
+                .collect();
             let get_end = |offer: &Offer| match *offer {
                 Offer::ByHash { until_unix_s } => Some(until_unix_s),
                 Offer::ByName | Offer::None => None,

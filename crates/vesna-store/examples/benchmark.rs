@@ -54,15 +54,12 @@ impl Node {
     /// Returns the time to index `share` and the number of bytes that were hashed.
     fn index_share(&mut self, share: &Path) -> Result<(Duration, u64)> {
         let started_at = Instant::now();
-        self.store.library().add_share(share, Default::default())?;
-        match self
-            .wait_for_event(|event| matches!(event, Event::ShareProgress { is_done: true, .. }))?
-        {
-            Event::ShareProgress { progress, .. } => {
-                Ok((started_at.elapsed(), progress.hashed_bytes))
-            }
-            _ => unreachable!("the event was selected"),
-        }
+        let path = self.store.library().add_share(share, Default::default())?;
+        let (sender, receiver) = mpsc::channel();
+        let observer = move |progress, is_done: bool| !is_done || sender.send(progress).is_ok();
+        self.store.library().observe_share(&path, observer);
+        let hashed_bytes = receiver.recv()?.hashed_bytes;
+        Ok((started_at.elapsed(), hashed_bytes))
     }
 }
 

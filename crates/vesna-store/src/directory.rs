@@ -51,11 +51,15 @@ pub const REQUESTS: &str = "requests";
 /// The name of the document with the key of everything in [`MIRROR_DIRECTORY`].
 pub(crate) const MIRROR_KEY: &str = "mirror-key";
 
+/// The name of the log of the downloads and of what the user left out.
+pub(crate) const RESTRICTIONS: &str = "restrictions";
+
 const PASSPHRASE: &str = "passphrase";
 
 /// The files that cannot be computed or fetched again. Each gets an empty marker file once it
 /// exists, so that its loss is an error and not an empty list.
-const IRREPLACEABLE: [&str; 6] = [PASSPHRASE, IDENTITY, FRIENDS, SHARES, PUBLISHERS, REQUESTS];
+const IRREPLACEABLE: [&str; 7] =
+    [PASSPHRASE, IDENTITY, FRIENDS, SHARES, RESTRICTIONS, PUBLISHERS, REQUESTS];
 
 /// The default download directory of a node whose data directory the user has named.
 pub const DOWNLOAD_DIRECTORY: &str = "downloads";
@@ -150,10 +154,14 @@ impl DataDirectory {
         is_durable: bool,
         write_content: impl FnOnce(&mut File) -> io::Result<()>,
     ) -> io::Result<()> {
-        if self.0.lock_file.has_wipe_mark() {
+        if self.has_wipe_mark() {
             return Ok(());
         }
         replace_file_with(self.path(), name, is_durable, write_content)
+    }
+
+    pub(crate) fn has_wipe_mark(&self) -> bool {
+        self.0.lock_file.has_wipe_mark()
     }
 
     pub(crate) fn get_file_path(&self, name: &str) -> PathBuf {
@@ -200,7 +208,7 @@ fn create_marker(directory: &Path, name: &str) {
 }
 
 /// Returns the content of the file `name`, or `None` if it has never existed.
-fn read_file(directory: &Path, name: &str) -> Result<Option<Zeroizing<Vec<u8>>>, Error> {
+pub(crate) fn read_file(directory: &Path, name: &str) -> Result<Option<Zeroizing<Vec<u8>>>, Error> {
     let (path, marker_path) =
         (build_file_path(directory, name), build_marker_path(directory, name));
     match fs::read(&path).allow_missing().add_context("read", &path)? {

@@ -195,11 +195,7 @@ impl Downloads {
                 }
                 result => result.and_then(|_| operations.publish(&target, size)),
             };
-            let is_published = result.is_ok();
             operations.report(DownloadEvent::Published { id, result });
-            if is_published && let Err(error) = operations.library.flush() {
-                tracing::warn!(cause = %error.kind(), "cannot flush the library index");
-            }
         });
     }
 

@@ -50,9 +50,11 @@ pub enum Error {
     ShareTooLarge { path: PathBuf },
     #[error("{path:?} cannot be left out: it is not a file or a directory inside the share")]
     ExclusionNotInShare { path: PathBuf },
+    #[error("{path:?} cannot be included: it is not a file or a directory of the share")]
+    InclusionNotInShare { path: PathBuf },
     #[error("{path:?} is not shared")]
     NotShared { path: PathBuf },
-    #[error("{path:?} has no changed file that waits to be accepted")]
+    #[error("{path:?} has no file that waits to be accepted")]
     NotWithheld { path: PathBuf },
     #[error("{path:?} is not a directory in a share; share it first")]
     CollectionNotInShare { path: PathBuf },
@@ -112,6 +114,7 @@ impl Error {
             | Self::ShareContainsHome { .. }
             | Self::ShareInRecycleBin { .. }
             | Self::ExclusionNotInShare { .. }
+            | Self::InclusionNotInShare { .. }
             | Self::ShareNotUnicode { .. }
             | Self::ShareIsSpecialFile { .. }
             | Self::ShareIsHidden { .. }

@@ -7,19 +7,17 @@ use std::task::Waker;
 
 use parking_lot::Mutex;
 
-use crate::DownloadEvent;
+use crate::{DownloadEvent, SavedDownload};
 
 /// The result of work that ran off the event loop.
 #[derive(Debug)]
 pub enum Event {
-    /// The indexing of a share that was added, or loaded at start, has advanced.
-    ShareProgress {
-        /// The canonical path of the share.
+    /// The file of a download was altered, renamed, found missing or found again.
+    DownloadChanged {
+        /// The path that the download had.
         path: PathBuf,
-        /// The counts so far.
-        progress: Progress,
-        /// Whether the share is searchable and this is its last report.
-        is_done: bool,
+        /// What it is now, or `None` if its record has expired.
+        download: Option<SavedDownload>,
     },
     /// The set of shared files changed.
     LibraryChanged,
@@ -72,9 +70,5 @@ impl<T> EventQueue<T> {
     /// Makes the loop run another iteration without waiting.
     pub fn wake_loop(&self) {
         (self.wake)();
-    }
-
-    pub(crate) fn retain(&self, predicate: impl FnMut(&T) -> bool) {
-        self.events.lock().retain(predicate);
     }
 }

@@ -40,9 +40,10 @@ pub use error::{Error, ErrorKind};
 pub use event::{Event, EventQueue, Progress};
 pub use jobs::JobQueue;
 pub use library::{
-    AlteredDownloads, CollectionState, ContentReader, Disclosure, DisclosureKind, Follow, Library,
-    LocalFile, Offer, Omission, OmissionPage, OmissionReason, OwnCollection, Page, Preview,
-    PreviewFile, PreviewItem, Share, ShareOptions, ShareRemoval, Totals, provision_shares,
+    CollectionState, ContentReader, DetachedDownloads, Disclosure, DisclosureKind, Follow, Library,
+    LocalFile, Offer, Omission, OmissionPage, OmissionReason, OwnCollection, Page, Presence,
+    Preview, PreviewFile, PreviewItem, SavedDownload, Share, ShareOptions, ShareRemoval, Totals,
+    provision_shares,
 };
 pub use panic::install_panic_hook;
 pub use store::Store;

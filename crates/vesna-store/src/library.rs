@@ -3,28 +3,33 @@
 //! [`policy`] alone decides how a file is offered. The catalog caches that decision for each file,
 //! and the lists, the totals and the answers to queries all read it there.
 //!
-//! The index is only a hint. A file's stamp is checked before it is offered, and every chunk is
+//! [`restrictions`] is the one record of downloads and of what the user left out.
+//! The index is only a cache. A file's stamp is checked before it is offered, and every chunk is
 //! verified before it is served, so a change that no scan has seen yet gives no wrong answer.
 //!
-//! Locks are taken in this order: the collections' writer, `policy_lock`, `open_files`, the schedule,
-//! the index's writer, the catalog.
+//! Locks are taken in this order: the collections' writer, a transaction, `open_files`, the schedule,
+//! the index's writer, the restrictions, the catalog.
 
-mod altered;
 mod catalog;
 mod collections;
 mod content;
 mod downloads;
+mod draft;
 mod entry;
+mod fingerprint;
 mod hashing;
 mod index;
 mod indexer;
 mod job;
 mod listing;
 mod log;
+mod migration;
 mod omission;
 mod open;
 mod paths;
+mod persistence;
 mod policy;
+mod presence;
 mod preview;
 mod reader;
 mod report;
@@ -48,16 +53,17 @@ use std::time::SystemTime;
 
 use parking_lot::{Mutex, RwLock};
 
-pub use self::altered::AlteredDownloads;
 pub use self::catalog::Totals;
 use self::collections::Collections;
 pub use self::collections::{CollectionState, Follow, OwnCollection};
 pub use self::content::ContentReader;
+pub use self::downloads::{DetachedDownloads, SavedDownload};
 use self::index::Index;
 pub use self::listing::{LocalFile, Page};
 pub use self::omission::{Omission, OmissionPage, OmissionReason};
-use self::policy::Policy;
+use self::policy::Rules;
 pub use self::policy::{Offer, ShareOptions, provision_shares};
+pub use self::presence::Presence;
 pub use self::preview::{Preview, PreviewFile, PreviewItem};
 use self::reader::OpenFile;
 use self::schedule::Schedule;
@@ -72,8 +78,8 @@ use crate::{DataDirectory, Error, Event};
 pub struct Library {
     index: Index,
     events: Arc<EventQueue>,
-    /// Held while the policy is read, changed and saved.
-    policy_lock: Mutex<()>,
+    /// Locked for a [`persistence::Transaction`].
+    has_unsaved_rules: Mutex<bool>,
     /// The files that are being served, and the catalog's revision when they were opened.
     open_files: Mutex<(Lru<OpenFile>, u64)>,
     collections: Collections,
@@ -89,37 +95,29 @@ impl Library {
         share_downloads: bool,
         events: Arc<EventQueue>,
     ) -> Result<(Arc<Self>, JoinHandle<()>), Error> {
-        let policy = Arc::new(Policy::load(&directory)?);
+        let rules = Rules::load(&directory)?;
+        let has_unsaved_rules = Mutex::new(rules.withdrawals.is_some());
+        let (index, policy) = Index::load(directory.clone(), rules)?;
         let library = Arc::new(Self {
-            index: Index::load(directory.clone(), policy.clone()),
+            index,
             events,
-            policy_lock: Mutex::new(()),
+            has_unsaved_rules,
             open_files: Mutex::new((Lru::new(), 0)),
             collections: Collections::load(&directory)?,
             schedule: Arc::new(Schedule::new(policy)),
             share_downloads: AtomicBool::new(share_downloads),
             clock: RwLock::new(SystemTime::now),
         });
-        library.upgrade_index();
         let indexer = library.clone();
         let thread = thread::Builder::new().name("index".into()).spawn(|| indexer.run_indexer());
         Ok((library, thread.add_context("start indexing in", directory.path())?))
     }
 
-    /// Rewrites an index of version 1, whose downloads were offered for ever.
-    fn upgrade_index(&self) {
-        if !self.index.is_outdated() {
-            return;
-        }
-        // A full disk must not stop the node. The indexer tries the rewrite again.
-        if self.index.iter_entries().any(|entry| entry.download.is_some()) {
-            let _ = self.update_rules(|_, rules| rules.has_upgrade_notice = true);
-        }
-        let _ = self.index.collect_garbage();
-    }
-
     pub(crate) fn stop_indexer(&self) {
-        self.schedule.restart_scan(|control| control.is_stopping = true);
+        self.schedule.restart_scan(|control| {
+            control.is_stopping = true;
+            control.shares.iter_mut().for_each(|share| share.remove_observers());
+        });
     }
 
     pub(crate) fn set_share_downloads(&self, share_downloads: bool) {

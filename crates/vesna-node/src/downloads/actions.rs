@@ -7,7 +7,7 @@ use vesna_store::DownloadEvent;
 use super::Downloads;
 use crate::context::Context;
 use crate::documents::Document;
-use crate::{Download, DownloadState, Error, Event};
+use crate::{Download, Error, Event};
 
 impl Downloads {
     pub(super) fn run_actions(&mut self, context: &mut Context) {
@@ -45,11 +45,6 @@ impl Downloads {
             Action::Notify(change, download) => {
                 if change == Change::Removed {
                     self.removed_hashes.insert(download.hash);
-                }
-                if let (Change::State, DownloadState::Missing, Some(path)) =
-                    (change, download.state, &download.path)
-                {
-                    store.library().report_missing_download(path);
                 }
                 let download = self.annotate_download(context, *download);
                 context.events.publish(create_event(change, download));

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use vesna_downloads::SavedFile;
 use vesna_proto::Time;
-use vesna_store::{AlteredDownloads, EventQueue, JobQueue, is_file_present};
+use vesna_store::{EventQueue, JobQueue, Library, Presence, is_file_present};
 
 use super::Downloads;
 use crate::context::Context;
@@ -26,7 +26,7 @@ pub(super) struct Queries {
     waiting: VecDeque<Query>,
     /// Runs the checks, since a disk that is failing can block one for minutes.
     jobs: JobQueue,
-    altered_downloads: AlteredDownloads,
+    library: Arc<Library>,
     /// For each check, the IDs of the requests and whether their files are present.
     checks: Arc<EventQueue<Vec<(u64, bool)>>>,
     started_check_count: u64,
@@ -42,11 +42,11 @@ struct Query {
 }
 
 impl Queries {
-    pub(super) fn new(now: Instant, altered_downloads: AlteredDownloads, waker: Waker) -> Self {
+    pub(super) fn new(now: Instant, library: Arc<Library>, waker: Waker) -> Self {
         Self {
             waiting: VecDeque::new(),
             jobs: JobQueue::new("check", 1),
-            altered_downloads,
+            library,
             checks: EventQueue::from_waker(waker),
             started_check_count: 0,
             ended_check_count: 0,
@@ -86,10 +86,13 @@ impl Downloads {
             return 0;
         }
         let checks = self.queries.checks.clone();
-        let altered = self.queries.altered_downloads.clone();
-        let is_present =
-            move |file: &SavedFile| is_file_present(file) && !altered.contains(&file.path);
+        let library = self.queries.library.clone();
         self.queries.jobs.submit((), move || {
+            library.check_downloads();
+            let is_present = |file: &SavedFile| match library.get_download(&file.path) {
+                Some(download) => download.presence == Presence::Present,
+                None => is_file_present(file),
+            };
             checks.push(files.iter().map(|(id, file)| (*id, is_present(file))).collect());
         });
         self.queries.started_check_count += 1;

@@ -111,9 +111,7 @@ impl EventLoop {
         let context = &mut self.context;
         while let Some(event) = context.protocol.storage_mut().poll_event() {
             match event {
-                StoreEvent::ShareProgress { path, progress, is_done } => {
-                    self.library.handle_share_progress(&path, progress, is_done);
-                }
+                StoreEvent::DownloadChanged { .. } => self.downloads.check_all_files(),
                 StoreEvent::LibraryChanged => context.events.publish(Event::LibraryChanged),
                 StoreEvent::Download(event) => self.downloads.handle_store_event(context, event),
             }

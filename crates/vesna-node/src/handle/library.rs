@@ -8,6 +8,8 @@ use vesna_store::Library;
 
 use crate::command::Command;
 use crate::error::check_path;
+use crate::error::downloads::DownloadCommandError;
+use crate::library::subscribe_to_share;
 use crate::{
     Error, Handle, LibraryFile, LibraryPage, OmissionPage, Preview, Reply, Share, ShareOptions,
     ShareProgress, ShareRemoval, Subscription,
@@ -17,7 +19,7 @@ use crate::{
 const MAX_PAGE_LEN: usize = 10_000;
 
 impl Handle {
-    /// Shares the absolute `path`, or scans it again. Downloads in it join the library.
+    /// Shares the absolute `path`, or scans it again.
     ///
     /// Indexing goes on if the stream is dropped.
     pub fn add_share(
@@ -25,8 +27,9 @@ impl Handle {
         path: PathBuf,
         options: ShareOptions,
     ) -> Reply<Subscription<ShareProgress>> {
-        self.call(Command::Library, move |library, context| {
-            library.add_share(context, &path, options)
+        self.change_library(move |library| {
+            check_path(&path, "share")?;
+            Ok(subscribe_to_share(library, library.add_share(&path, options)?))
         })
     }
 
@@ -43,14 +46,20 @@ impl Handle {
         self.query_library(|library| Ok(library.get_revision()))
     }
 
-    /// Offers the changed files at and below the absolute `path` with their new content.
+    /// Offers the changed and the unreviewed files at and below the absolute `path`.
     pub fn accept_changes(&self, path: PathBuf) -> Reply<Subscription<ShareProgress>> {
-        self.call(Command::Library, move |library, context| library.accept_changes(context, &path))
+        self.change_library(move |library| {
+            check_path(&path, "share")?;
+            Ok(subscribe_to_share(library, library.accept_changes(&path)?))
+        })
     }
 
     /// Stops offering everything at and below the absolute `path`. The files stay on disk.
     pub fn remove_share(&self, path: PathBuf) -> Reply<ShareRemoval> {
-        self.call(Command::Library, move |library, context| library.remove_share(context, &path))
+        self.change_library(move |library| {
+            check_path(&path, "share")?;
+            Ok(library.remove_share(&path)?)
+        })
     }
 
     /// Returns the shares.
@@ -88,6 +97,18 @@ impl Handle {
         self.query_library(|library| Ok(library.dismiss_upgrade_notice()?))
     }
 
+    /// Runs `command` on the library, off the loop and after all earlier commands.
+    fn change_library<T: Send>(
+        &self,
+        command: impl FnOnce(&Library) -> Result<T, Error> + Send + 'static,
+    ) -> Reply<T> {
+        self.request(|responder| {
+            Command::Library(Box::new(|library, context| {
+                library.run_command(context, responder, command)
+            }))
+        })
+    }
+
     /// Runs `query` on the library, off the loop.
     pub(crate) fn query_library<T: Send>(
         &self,
@@ -102,6 +123,8 @@ impl Handle {
 
     /// Returns the shared file or completed download with `hash`. Never a partial download.
     pub fn find_file(&self, hash: ContentHash) -> Reply<LibraryFile> {
-        self.call(Command::Library, move |library, context| library.find_file(context, &hash))
+        self.query_library(move |library| {
+            library.find_file(&hash).ok_or_else(|| DownloadCommandError::FileNotHeld.into())
+        })
     }
 }

@@ -148,10 +148,21 @@ impl DetachedDocument {
 
     /// Returns the document in its current version.
     pub fn decode<T: DeserializeOwned>(&self, passphrase: Option<&str>) -> Result<T, Error> {
+        self.decode_with(passphrase, |content, cipher, path| {
+            self.format.decode_file(content, cipher, path)
+        })
+    }
+
+    /// Passes `decode` the content of the file, the cipher of its directory, and its path.
+    pub(crate) fn decode_with<T>(
+        &self,
+        passphrase: Option<&str>,
+        decode: impl FnOnce(&[u8], &Cipher, PathBuf) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let sealed_key = self.sealed_key.as_deref().map(Vec::as_slice);
         let cipher = decode_master_key(&self.directory, sealed_key, passphrase)?;
         let path = build_file_path(&self.directory, self.format.name);
-        self.format.decode_file(&self.content, &cipher, path)
+        decode(&self.content, &cipher, path)
     }
 }
 

@@ -12,7 +12,6 @@ use super::name;
 use super::partial::{self, PartialPaths};
 use super::publish::Publication;
 use super::saved::delete_saved_file;
-use crate::error::IoResultExt;
 use crate::event::EventQueue;
 use crate::library::Library;
 use crate::{DataDirectory, Error};
@@ -69,11 +68,12 @@ impl Operations {
             Some(path) => (path, None),
             None => self.write_file(target, &publication, &partial)?,
         };
-        if let Err(error) = self.library.add_download(&path, target.hash, tree_path) {
+        let file = SavedFile { path, size, directory_count: destination.directory_count };
+        if let Err(error) = self.library.add_download(&file, target.hash, tree_path, true) {
             tracing::warn!(cause = %error.kind(), "cannot add a download to the library");
         }
         partial.delete_files();
-        Ok((SavedFile { path, size, directory_count: destination.directory_count }, is_new))
+        Ok((file, is_new))
     }
 
     /// Moves the partial download if that is complete, or else copies a file of the library.
@@ -100,18 +100,15 @@ impl Operations {
         Err(Error::ContentMismatch)
     }
 
-    /// Ends the offer of `file`, erases the library's record of it, and perhaps deletes it.
+    /// Ends the offer of `file`, and perhaps deletes it with the library's record of it.
     pub(super) fn remove(&self, file: &SavedFile, deletes_file: bool) -> Result<(), Error> {
         if deletes_file {
             delete_saved_file(file)?;
-            // The user may have added a collection's directory to the library.
-            let directories = file.path.ancestors().skip(1).take(file.directory_count);
-            for directory in directories.take_while(|directory| !directory.exists()) {
-                self.library.forget_download(directory)?;
-            }
+            self.library.forget_download(&file.path)?;
+        } else {
+            self.library.end_download_offer(&file.path);
         }
-        self.library.forget_download(&file.path)?;
-        self.library.flush().add_context("write in", self.directory.path())
+        self.library.flush()
     }
 
     fn create_publication<'a>(
@@ -121,7 +118,14 @@ impl Operations {
         destination: &'a Destination,
     ) -> Publication<'a> {
         let (directory, is_cancelled) = (&self.directory, &self.is_stopping);
-        Publication { directory, hash: target.hash, size, destination, is_cancelled }
+        Publication {
+            directory,
+            library: &self.library,
+            hash: target.hash,
+            size,
+            destination,
+            is_cancelled,
+        }
     }
 }
 

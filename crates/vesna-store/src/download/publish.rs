@@ -9,19 +9,21 @@ use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use vesna_downloads::SavedFile;
 use vesna_proto::ContentHash;
 
 use super::content_file::{self, ContentFile};
 use super::destination::Destination;
 use super::partial;
 use crate::error::IoResultExt;
-use crate::{DataDirectory, Error, platform};
+use crate::{DataDirectory, Error, Library, platform};
 
 const BUFFER_LEN: usize = 128 * 1024;
 
 /// One attempt to save the content of `hash`.
 pub(super) struct Publication<'a> {
     pub(super) directory: &'a DataDirectory,
+    pub(super) library: &'a Library,
     pub(super) hash: ContentHash,
     /// The content's size. Only [`Self::find_saved_copy`] works without it.
     pub(super) size: Option<u64>,
@@ -99,7 +101,11 @@ impl Publication<'_> {
     fn rename_to_destination(&self, source: &Path) -> Result<PathBuf, Error> {
         let mut last_path = PathBuf::new();
         for path in self.destination.iter_paths() {
-            match platform::rename_without_replacing(source, &path) {
+            let (size, directory_count) =
+                (self.size.unwrap_or(0), self.destination.directory_count);
+            let file = SavedFile { path: path.clone(), size, directory_count };
+            let rename = || platform::rename_without_replacing(source, &path);
+            match self.library.record_download(&file, self.hash, rename) {
                 Ok(()) => {
                     return platform::sync_parent(&path).add_context("flush", &path).map(|()| path);
                 }

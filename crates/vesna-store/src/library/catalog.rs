@@ -11,8 +11,10 @@ use std::sync::Arc;
 use vesna_proto::mirror::{Position, Region};
 use vesna_proto::{ContentHash, Locator, Term};
 
+use super::OmissionReason;
 use super::entry::Entry;
 use super::policy::{Offer, Policy};
+use super::restrictions::Restrictions;
 use super::term_index::{FileId, FileTerms, TermIndex};
 
 /// The number and the size of a set of files.
@@ -39,9 +41,24 @@ pub(super) struct Slot {
     pub(super) state: State,
     /// How the file is offered while it is present.
     pub(super) offer: Offer,
+    /// Why the file is not offered by name even if a share takes its path.
+    pub(super) reason: Option<OmissionReason>,
+    /// Whether a download was saved at its path.
+    pub(super) is_download: bool,
 }
 
 impl Slot {
+    fn decide_offer(&mut self, policy: &Policy, restrictions: &Restrictions) {
+        self.reason = restrictions.find_reason(&self.entry);
+        self.is_download = restrictions.get_download(&self.entry.path).is_some();
+        self.offer = policy.decide_offer(&self.entry, self.reason, restrictions);
+    }
+
+    /// Returns whether the entry has all the tags and terms that it needs in a share.
+    pub(super) fn is_described(&self) -> bool {
+        self.entry.has_current_tags() || self.reason == Some(OmissionReason::Download)
+    }
+
     pub(super) fn current_offer(&self) -> Offer {
         if self.state == State::Present { self.offer } else { Offer::None }
     }
@@ -66,17 +83,32 @@ pub(super) struct Catalog {
 
 impl Catalog {
     /// Decides anew how each entry is offered.
-    pub(super) fn set_policy(&mut self, policy: Arc<Policy>) {
-        self.share_totals = vec![Totals::default(); policy.shares().len()];
-        (self.policy, self.totals) = (policy, Totals::default());
-        self.revision += 1;
-        for id in 0..self.next_id() {
-            if let Some(slot) = &mut self.slots[id as usize] {
-                let offer = self.policy.decide_offer(&slot.entry);
-                slot.offer = Offer::None;
-                self.update(id, |slot| slot.offer = offer);
-            }
+    pub(super) fn set_policy(&mut self, policy: Arc<Policy>, restrictions: &Restrictions) {
+        if policy != self.policy {
+            self.share_totals = vec![Totals::default(); policy.shares().len()];
+            (self.policy, self.totals) = (policy, Totals::default());
+            self.revision += 1;
+            self.slots.iter_mut().flatten().for_each(|slot| slot.offer = Offer::None);
         }
+        (0..self.next_id()).for_each(|id| self.decide_offer(id, restrictions));
+    }
+
+    /// Decides anew how the entry at `path` and the entries with `hash` are offered.
+    pub(super) fn decide_offers(
+        &mut self,
+        path: &OsStr,
+        hash: Option<ContentHash>,
+        restrictions: &Restrictions,
+    ) {
+        let copies = hash.into_iter().flat_map(|hash| self.find_ids(&hash.to_locator()));
+        for id in Vec::from_iter(copies.chain(self.by_path.get(path).copied())) {
+            self.decide_offer(id, restrictions);
+        }
+    }
+
+    fn decide_offer(&mut self, id: FileId, restrictions: &Restrictions) {
+        let policy = self.policy.clone();
+        self.update(id, |slot| slot.decide_offer(&policy, restrictions));
     }
 
     /// Adds a present file, and returns the entry that it replaces.
@@ -84,15 +116,16 @@ impl Catalog {
         &mut self,
         entry: Entry,
         terms: impl IntoIterator<Item = Term>,
+        restrictions: &Restrictions,
     ) -> Option<Entry> {
         let replaced = self.remove(&entry.path);
         let id = self.next_id();
         self.by_path.insert(entry.path.clone(), id);
         self.by_locator.insert((get_prefix(&entry.hash().to_locator()), id));
         self.by_term.insert(id, terms);
-        let offer = self.policy.decide_offer(&entry);
-        self.slots.push(Some(Slot { entry, state: State::Missing, offer }));
-        self.update(id, |slot| slot.state = State::Present);
+        let (state, offer) = (State::Present, Offer::None);
+        self.slots.push(Some(Slot { entry, state, offer, reason: None, is_download: false }));
+        self.decide_offer(id, restrictions);
         replaced
     }
 
@@ -180,10 +213,14 @@ impl Catalog {
         Some((id, self.get(id)?))
     }
 
+    /// Returns the entries whose locators have the same prefix as `locator`.
+    fn find_ids(&self, locator: &Locator) -> impl Iterator<Item = FileId> + use<'_> {
+        let prefix = get_prefix(locator);
+        self.by_locator.range((prefix, 0)..=(prefix, FileId::MAX)).map(|&(_, id)| id)
+    }
+
     pub(super) fn find_by_locator(&self, locator: Locator) -> impl Iterator<Item = &Slot> {
-        let prefix = get_prefix(&locator);
-        (self.by_locator.range((prefix, 0)..=(prefix, FileId::MAX)))
-            .filter_map(|&(_, id)| self.get(id))
+        (self.find_ids(&locator).filter_map(|id| self.get(id)))
             .filter(move |slot| slot.entry.hash().to_locator() == locator)
     }
 

@@ -1,97 +1,323 @@
 //! The library's records of completed downloads.
+//!
+//! A record is durable before its file has a name, and is erased only after the file is gone. So
+//! no scan takes a download for a file of the user's, and Delete and the wipe find every one.
 
+use std::ffi::OsStr;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use vesna_downloads::SavedFile;
 use vesna_proto::ContentHash;
 
 use super::catalog::State;
-use super::entry::{Download, Entry, Stamp};
-use super::log::Record;
-use super::paths::resolve_path;
+use super::entry::{Entry, Record, Stamp};
+use super::fingerprint::{Fingerprint, Subject};
 use super::policy::DOWNLOAD_OFFER_DURATION_S;
-use super::{AlteredDownloads, Library, Offer};
-use crate::directory::generate_bytes;
-use crate::{Error, Event};
+use super::restrictions::{DownloadRecord, Verdict, decode_restrictions};
+use super::{Library, LocalFile, Offer, OmissionReason, Presence};
+use crate::directory::{RESTRICTIONS, generate_bytes};
+use crate::{DetachedDocument, Error, Event};
+
+/// A file that a download has saved, whether or not the list of downloads still has it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SavedDownload {
+    /// Where it is.
+    pub file: SavedFile,
+    /// What the library last found there.
+    pub presence: Presence,
+    /// How other nodes can get it.
+    pub offer: Offer,
+    /// In seconds since the Unix epoch.
+    pub saved_at_unix_s: u64,
+    /// Whether the user has added it to the library.
+    pub is_shared: bool,
+}
 
 impl Library {
-    /// Records the completed download at `path`, and offers it by hash for 20 to 60 minutes.
+    /// Durably records that `file` has `hash`, and then calls `rename`, which creates the file.
+    pub(crate) fn record_download(
+        &self,
+        file: &SavedFile,
+        hash: ContentHash,
+        rename: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let _transaction = self.begin_transaction();
+        let (path, device) = resolve_free_path(&file.path)?;
+        self.insert_record(&path, file, hash, device, false);
+        self.index.flush().and_then(|()| rename()).inspect_err(|_| self.erase_record(&path))
+    }
+
+    fn insert_record(
+        &self,
+        path: &Path,
+        file: &SavedFile,
+        hash: ContentHash,
+        device: u64,
+        is_shared: bool,
+    ) {
+        // A download must not withdraw the same content from the user's own share.
+        let is_own_content = !self.list_own_paths(&hash).is_empty();
+        self.index.update_restrictions(path.as_os_str(), Some(hash), |restrictions| {
+            let content = restrictions.compute_fingerprint(Subject::Content(hash));
+            let record = DownloadRecord::new(file, content, device, self.get_unix_time());
+            restrictions
+                .set_download(path.as_os_str(), Some(DownloadRecord { is_shared, ..record }));
+            if !is_own_content {
+                let id = restrictions.create_decision(Verdict::Downloaded);
+                restrictions.mark_content(id, hash, file.size);
+            }
+        });
+    }
+
+    fn erase_record(&self, path: &Path) {
+        self.index.update_restrictions(path.as_os_str(), None, |restrictions| {
+            restrictions.erase_download(path);
+        });
+    }
+
+    /// Returns the paths at which the shares have `hash` other than as a download.
+    fn list_own_paths(&self, hash: &ContentHash) -> Vec<PathBuf> {
+        let policy = self.get_policy();
+        (self.index.catalog.read().find_by_hash(hash))
+            .filter(|slot| matches!(slot.reason, None | Some(OmissionReason::Unreviewed)))
+            .filter(|slot| policy.is_shared(slot.entry.path()))
+            .map(|slot| slot.entry.path().to_owned())
+            .collect()
+    }
+
+    /// Makes sure that `file`, which was saved with `hash`, has a record. It need not exist now.
+    ///
+    /// Earlier releases recorded neither its directories nor a download in the library.
+    pub fn import_download(&self, file: &SavedFile, hash: ContentHash) {
+        let path = super::paths::resolve_path(&file.path);
+        if self.index.restrictions.read().get_download(path.as_os_str()).is_none() {
+            let device = Stamp::read(&path).map_or(0, |stamp| stamp.device);
+            let is_shared = self.list_own_paths(&hash).contains(&path);
+            self.insert_record(&path, file, hash, device, is_shared);
+        }
+        self.update_record(path.as_os_str(), |record| record.set_file(file));
+    }
+
+    /// Indexes the download `file`, which has just been verified. If `is_offered`, it is offered by
+    /// hash for 20 to 60 minutes.
     ///
     /// `tree_path` is its tree, which is moved, or `None` if the file was copied or found there.
     pub(crate) fn add_download(
         &self,
-        path: &Path,
+        file: &SavedFile,
         hash: ContentHash,
         tree_path: Option<&Path>,
+        is_offered: bool,
     ) -> io::Result<()> {
-        let path = path.canonicalize()?;
-        let is_known = self.index.get_entry(path.as_os_str()).is_some_and(|entry| {
-            entry.hash() == hash && !entry.is_withheld && entry.is_unchanged_on_disk()
-        });
-        // The destination was the held copy itself, whose offer must neither shrink nor restart.
-        if is_known && tree_path.is_none() {
-            return Ok(());
-        }
+        let path = file.path.canonicalize()?;
         let stamp = Stamp::read(&path).ok_or(io::ErrorKind::NotFound)?;
+        let is_indexed = (self.index.get_entry(path.as_os_str()))
+            .is_some_and(|entry| entry.hash() == hash && entry.is_unchanged_on_disk());
+        let restrictions = self.index.restrictions.read();
+        let content = restrictions.compute_fingerprint(Subject::Content(hash));
+        let has_record = restrictions
+            .get_download(path.as_os_str())
+            .is_some_and(|record| record.content == content);
+        drop(restrictions);
+        if !has_record {
+            let is_shared = is_indexed && self.list_own_paths(&hash).contains(&path);
+            self.insert_record(&path, file, hash, stamp.device, is_shared);
+            self.index.flush()?;
+        }
+        // If the destination was the held copy itself, its offer neither shrinks nor restarts.
+        let is_new = !is_indexed || tree_path.is_some();
+        let offer_end_unix_s = (is_offered && is_new).then(|| self.draw_offer_end()).transpose()?;
+        self.update_record(path.as_os_str(), |record| {
+            record.presence = Presence::Present;
+            record.offered_until_unix_s = offer_end_unix_s.or(record.offered_until_unix_s);
+        });
+        if is_new {
+            let entry = Entry::new(path.into_os_string().into(), hash, stamp);
+            self.index.commit_download(entry.clone(), tree_path)?;
+            if stamp.has_stored_tree() && !self.index.get_tree_path(&hash).exists() {
+                self.suspend_entry(&entry, State::Unverified);
+            }
+            self.events.push(Event::LibraryChanged);
+        }
+        Ok(())
+    }
+
+    fn draw_offer_end(&self) -> io::Result<u64> {
         let (shortest_s, longest_s) = DOWNLOAD_OFFER_DURATION_S.into_inner();
         let extra_s = u64::from_le_bytes(generate_bytes()?) % (longest_s - shortest_s);
-        let download =
-            Download { offered_until_unix_s: self.get_unix_time() + shortest_s + extra_s };
-        let entry = Entry::new(path.into_os_string().into(), hash, stamp);
-        let entry = Entry { download: Some(download), ..entry };
-        self.index.commit_download(entry.clone(), tree_path)?;
-        if stamp.has_stored_tree() && !self.index.get_tree_path(&hash).exists() {
-            self.suspend_entry(&entry, State::Unverified);
+        Ok(self.get_unix_time() + shortest_s + extra_s)
+    }
+
+    pub(super) fn update_record(&self, path: &OsStr, change: impl FnOnce(&mut DownloadRecord)) {
+        (self.index).update_restrictions(path, None, |restrictions| {
+            restrictions.update_download(path, change)
+        });
+    }
+
+    /// Calls `rename`, which moves the download at `old_path` to `file`, and moves its record.
+    pub fn move_download(
+        &self,
+        old_path: &Path,
+        file: &SavedFile,
+        rename: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let _transaction = self.begin_transaction();
+        let (path, _) = resolve_free_path(&file.path)?;
+        let Some((old_path, mut record)) = self.find_record(old_path) else { return rename() };
+        record.set_file(file);
+        self.index.set_download(path.as_os_str(), Some(record));
+        (self.index.flush().and_then(|()| rename()))
+            .inspect_err(|_| self.index.set_download(path.as_os_str(), None))?;
+        if let Some((entry, stamp)) = self.index.get_entry(&old_path).zip(Stamp::read(&path)) {
+            let is_same_file = stamp.identity() == entry.stamp.identity();
+            let moved =
+                is_same_file.then(|| Entry::new(path.as_os_str().into(), entry.hash(), stamp));
+            self.index.commit(
+                moved.map(Record::from_entry).into_iter().chain([Record::Remove(entry.path)]),
+            );
         }
+        self.index.set_download(&old_path, None);
+        self.schedule.report_change();
         self.events.push(Event::LibraryChanged);
         Ok(())
     }
 
-    /// Returns how the file at `path` is offered now, without reading the disk if it is canonical.
-    pub fn get_offer(&self, path: &Path) -> Offer {
-        let find_offer = |path: &Path| {
-            Some(self.index.catalog.read().find_by_path(path.as_os_str())?.1.current_offer())
-        };
-        let offer = find_offer(path).or_else(|| find_offer(&path.canonicalize().ok()?));
-        self.resolve_offer(offer.unwrap_or_default())
-    }
-
-    /// Returns the list to which scans add each download that no longer has its hash.
-    pub fn altered_downloads(&self) -> &AlteredDownloads {
-        &self.index.altered_downloads
-    }
-
-    /// Has the download at `path`, which seems to be gone, examined now and not at the next scan.
-    pub fn report_missing_download(&self, path: &Path) {
-        if let Some(entry) = self.index.get_entry(resolve_path(path).as_os_str()) {
-            self.suspend_entry(&entry, State::Missing);
+    /// Ends the offer by hash of the download at `path`. Its record stays.
+    pub(crate) fn end_download_offer(&self, path: &Path) {
+        if let Some((path, _)) = self.find_record(path) {
+            self.update_record(&path, |record| record.offered_until_unix_s = None);
+            self.events.push(Event::LibraryChanged);
         }
     }
 
-    /// Ends the offer of the download at `path` at once, and has every record of it purged.
-    ///
-    /// A file that still lies in a share keeps its entry, without which a scan would offer it.
+    /// Erases every record of the download at `path`, whose file has been deleted.
     pub(crate) fn forget_download(&self, path: &Path) -> Result<(), Error> {
-        let path = resolve_path(path);
-        let exists = path.exists();
-        if exists && self.get_policy().find_rule(&path).is_some() {
-            self.index.update_entry(path.as_os_str(), |entry| {
-                entry.download = entry.download.map(|_| Download::NOT_OFFERED);
-            });
-        } else {
-            self.index.commit([Record::Remove(path.as_os_str().into())]);
-        }
+        let mut transaction = self.begin_transaction();
+        let Some((path, record)) = self.find_record(path) else { return Ok(()) };
+        self.index.commit([Record::Remove(path.clone())]);
+        self.erase_record(Path::new(&path));
         self.close_files();
         self.schedule.restart_scan(|control| control.is_purge_requested = true);
         self.events.push(Event::LibraryChanged);
-        self.update_rules(|_, rules| {
-            rules.shares.retain(|share| exists || share.path != path);
-            rules.withdrawals.retain(|withdrawal| exists || withdrawal.path != path);
-        })
+
+        // The user may have added the file, or its collection's directory, to the library.
+        let own_paths = Path::new(&path).ancestors().take(1 + record.directory_count);
+        let is_deleted = |root: &Path| own_paths.clone().any(|own| own == root) && !root.exists();
+        if !self.get_policy().shares().iter().any(|share| is_deleted(&share.path)) {
+            return Ok(());
+        }
+        let mut draft = self.create_draft();
+        draft.rules.shares.retain(|share| !is_deleted(&share.path));
+        transaction.apply_draft(draft);
+        transaction.save_choices()
     }
 
-    /// Makes the recorded downloads survive a power loss. No scan would find them again.
-    pub(crate) fn flush(&self) -> io::Result<()> {
-        self.index.flush()
+    /// Makes the changes to the records so far survive a power loss.
+    pub(crate) fn flush(&self) -> Result<(), Error> {
+        self.begin_transaction().save_choices()
+    }
+
+    fn find_record(&self, path: &Path) -> Option<(Arc<OsStr>, DownloadRecord)> {
+        self.index.restrictions.read().find_download(path.as_os_str())
+    }
+
+    /// Returns the download that was saved as `path`. It does not read the disk.
+    pub fn get_download(&self, path: &Path) -> Option<SavedDownload> {
+        self.find_record(path).map(|(path, record)| self.describe_download(&path, &record))
+    }
+
+    /// Returns every recorded download. It does not read the disk.
+    pub fn list_downloads(&self) -> Vec<SavedDownload> {
+        let records = self.index.restrictions.read().list_downloads();
+        records.iter().map(|(path, record)| self.describe_download(path, record)).collect()
+    }
+
+    fn describe_download(&self, path: &OsStr, record: &DownloadRecord) -> SavedDownload {
+        let offer =
+            self.index.catalog.read().find_by_path(path).map(|(_, slot)| slot.current_offer());
+        SavedDownload {
+            file: record.to_saved_file(),
+            presence: record.presence,
+            offer: self.resolve_offer(offer.unwrap_or_default()),
+            saved_at_unix_s: record.saved_at_unix_s,
+            is_shared: record.is_shared,
+        }
+    }
+
+    /// Returns every indexed file with `hash`, offered or not. It does not read the disk.
+    pub fn list_copies(&self, hash: &ContentHash) -> Vec<LocalFile> {
+        (self.index.catalog.read().find_by_hash(hash))
+            .map(|slot| LocalFile::new(&slot.entry, self.resolve_offer(slot.current_offer())))
+            .collect()
+    }
+}
+
+/// Returns the canonical form of `path` and its device, or fails if the path is taken.
+fn resolve_free_path(path: &Path) -> io::Result<(PathBuf, u64)> {
+    let (parent, name) = path.parent().zip(path.file_name()).ok_or(io::ErrorKind::InvalidInput)?;
+    match path.symlink_metadata() {
+        Ok(_) => Err(io::ErrorKind::AlreadyExists.into()),
+        Err(_) => Ok((parent.canonicalize()?.join(name), Stamp::new(&parent.metadata()?).device)),
+    }
+}
+
+impl DownloadRecord {
+    pub(super) fn new(
+        file: &SavedFile,
+        content: Fingerprint,
+        device: u64,
+        now_unix_s: u64,
+    ) -> Self {
+        Self {
+            saved_path: file.path.as_os_str().into(),
+            content,
+            size: file.size,
+            directory_count: file.directory_count,
+            device,
+            saved_at_unix_s: now_unix_s,
+            offered_until_unix_s: None,
+            is_shared: false,
+            presence: Presence::Present,
+            presence_since_unix_s: now_unix_s,
+        }
+    }
+
+    fn set_file(&mut self, file: &SavedFile) {
+        self.saved_path = file.path.as_os_str().into();
+        self.directory_count = file.directory_count;
+    }
+
+    fn to_saved_file(&self) -> SavedFile {
+        let Self { size, directory_count, .. } = *self;
+        SavedFile { path: (&*self.saved_path).into(), size, directory_count }
+    }
+
+    /// Returns the directory that the user chose for the download at `path`.
+    pub(super) fn get_output_directory<'a>(&self, path: &'a Path) -> &'a Path {
+        path.ancestors().take(2 + self.directory_count).last().unwrap_or(path)
+    }
+}
+
+/// The records of the downloads in memory, to be decoded after a wipe has destroyed their file.
+pub struct DetachedDownloads(Option<DetachedDocument>);
+
+impl DetachedDownloads {
+    /// Reads the records without the lock of `data_directory`.
+    pub fn read(data_directory: &Path) -> Result<Self, Error> {
+        DetachedDocument::read(data_directory, RESTRICTIONS).map(Self)
+    }
+
+    /// Returns the saved files. There are none if only an earlier release has run in the directory.
+    pub fn decode(&self, passphrase: Option<&str>) -> Result<Vec<SavedFile>, Error> {
+        let Some(document) = &self.0 else { return Ok(Vec::new()) };
+        document.decode_with(passphrase, |content, cipher, path| {
+            if super::migration::is_old_index(content, &path) {
+                return Ok(Vec::new());
+            }
+            let records = decode_restrictions(content, cipher, &path)?.0.list_downloads();
+            Ok(records.iter().map(|(_, record)| record.to_saved_file()).collect())
+        })
     }
 }

@@ -2,6 +2,7 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, Metadata};
+use std::num::NonZeroU32;
 #[cfg(unix)]
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -9,9 +10,9 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
-use vesna_proto::{CHUNK_LEN, ContentHash, FileInfo, Tags};
+use vesna_proto::{CHUNK_LEN, ContentHash, FileInfo, Tags, terms};
 
-use super::{OmissionReason, tags};
+use super::tags;
 use crate::platform;
 
 /// Raise this with every change of how tags are read or terms are derived. The next scan then
@@ -34,20 +35,26 @@ pub(super) struct Entry {
     pub(super) description_version: u16,
     /// How many of the directories above the file are part of its description.
     pub(super) directory_depth: u16,
-    /// Present for a completed download that the user has not added to the library.
-    pub(super) download: Option<Download>,
-    /// Whether the content no longer has `hash`, and the user has not accepted the change.
-    pub(super) is_withheld: bool,
+    /// Whether the content may have metadata that the user must accept before it is offered.
+    pub(super) needs_review: bool,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Download {
-    /// In seconds since the Unix epoch.
-    pub(super) offered_until_unix_s: u64,
+/// A record of the index's log.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Record {
+    /// The terms are stored because extracting them would dominate the time to start.
+    Insert(Entry, Vec<NonZeroU32>),
+    Remove(Arc<OsStr>),
 }
 
-impl Download {
-    pub(super) const NOT_OFFERED: Self = Self { offered_until_unix_s: 0 };
+impl Record {
+    pub(super) fn from_entry(entry: Entry) -> Self {
+        let terms = match entry.has_current_tags() {
+            true => terms::extract_file_terms(&entry.to_file_info()),
+            false => Vec::new(),
+        };
+        Self::Insert(entry, terms.into_iter().map(|term| term.0).collect())
+    }
 }
 
 impl Entry {
@@ -60,8 +67,7 @@ impl Entry {
             tags: None,
             description_version: 0,
             directory_depth: 0,
-            download: None,
-            is_withheld: false,
+            needs_review: true,
         }
     }
 
@@ -75,24 +81,6 @@ impl Entry {
 
     pub(super) fn has_current_tags(&self) -> bool {
         self.description_version == DESCRIPTION_VERSION
-    }
-
-    /// Returns whether the entry has all the tags and terms that it needs.
-    pub(super) fn is_described(&self) -> bool {
-        self.has_current_tags() || self.is_restricted()
-    }
-
-    /// Returns whether the file is not offered by name even in a share.
-    pub(super) fn is_restricted(&self) -> bool {
-        self.get_omission_reason().is_some()
-    }
-
-    /// Returns why the file is not offered by name even in a share.
-    pub(super) fn get_omission_reason(&self) -> Option<OmissionReason> {
-        match self.is_withheld {
-            true => Some(OmissionReason::Changed),
-            false => self.download.map(|_| OmissionReason::Download),
-        }
     }
 
     /// Returns the description under which the file is offered by name.
@@ -143,6 +131,16 @@ impl Stamp {
         Self { size: metadata.len(), modified_ns, file_id, device, changed_ns }
     }
 
+    pub(super) fn from_version_1(
+        (size, modified_ns, file_id, device): (u64, u64, u64, u64),
+    ) -> Self {
+        Self { size, modified_ns, file_id, device, changed_ns: 0 }
+    }
+
+    pub(super) fn modified_unix_s(&self) -> u64 {
+        self.modified_ns / 1_000_000_000
+    }
+
     /// Returns the stamp of `path`, if that is a regular file.
     pub(super) fn read(path: &Path) -> Option<Self> {
         fs::symlink_metadata(path).ok().filter(Metadata::is_file).as_ref().map(Self::new)
@@ -191,21 +189,9 @@ fn convert_to_nanos(time: SystemTime) -> u64 {
     }
 }
 
-/// An [`Entry`] in version 1 of the index.
-#[derive(Deserialize)]
-pub(super) struct EntryV1 {
-    path: Arc<OsStr>,
-    hash: [u8; 32],
-    stamp: (u64, u64, u64, u64),
-    _tags: Option<(String, String, String, String, u32)>,
-    download_name: Option<String>,
-}
-
-impl From<EntryV1> for Entry {
-    fn from(old: EntryV1) -> Self {
-        let (size, modified_ns, file_id, device) = old.stamp;
-        let stamp = Stamp { size, modified_ns, file_id, device, changed_ns: 0 };
-        let download = old.download_name.map(|_| Download::NOT_OFFERED);
-        Self { download, ..Self::new(old.path, ContentHash(old.hash), stamp) }
-    }
+/// Returns the nearest existing ancestor of the absent `path`, if that is not on `device`.
+pub(super) fn find_absent_mount_point(path: &Path, device: u64) -> Option<&Path> {
+    let (ancestor, metadata) =
+        path.ancestors().find_map(|ancestor| Some((ancestor, fs::metadata(ancestor).ok()?)))?;
+    (Stamp::new(&metadata).device != device).then_some(ancestor)
 }

@@ -11,10 +11,10 @@ use parking_lot::Mutex;
 use vesna_proto::tree::TreeBuilder;
 use vesna_proto::{CHUNK_LEN, ContentHash};
 
-use super::entry::Entry;
+use super::entry::{Entry, Record};
 use super::index::Index;
 use super::job::{Job, Work};
-use super::log::{MAX_BATCH_LEN, Record};
+use super::log::MAX_BATCH_LEN;
 use super::open::open_regular_file;
 use super::reader::OpenFile;
 use super::report::Reporter;
@@ -37,8 +37,8 @@ const BUFFER_LEN: usize = 16 * CHUNK_LEN;
 /// file takes longer.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Runs a job with a thread's buffer, and returns its result for the index.
-type RunJob<'a> = dyn Fn(Job, &mut Vec<u8>) -> Option<Record> + Sync + 'a;
+/// Runs a job with a thread's buffer. Returns its entry, and the job if that is its final result.
+type RunJob<'a> = dyn Fn(Job, &mut Vec<u8>) -> Option<(Entry, Option<Job>)> + Sync + 'a;
 
 pub(super) struct Hashing<'a> {
     pub(super) index: &'a Index,
@@ -49,34 +49,42 @@ pub(super) struct Hashing<'a> {
 impl Hashing<'_> {
     /// Returns when all `jobs` are done or `is_cancelled` is set.
     pub(super) fn run_jobs(&self, mut jobs: Vec<Job>) {
-        // Known files come first, because each takes far less time to be offered again.
+        // No new file is offered before all withdrawn content is known.
+        let withdrawn = jobs.extract_if(.., |job| matches!(job.work, Work::Withdraw(_))).collect();
+        self.run_in_parallel(withdrawn, &|job, buffer| {
+            if let Err(error) = self.withdraw_file(&job, buffer) {
+                self.reporter.classify_error(&error);
+            }
+            None
+        });
+        // After a failure, the changes stay queued, and the end of the scan reports it.
+        let _ = self.index.flush();
+        // Known files are next, because each takes far less time to be offered again.
         let sampled = jobs.extract_if(.., |job| job.work != Work::Hash).collect();
         jobs.shrink_to_fit();
         let (hashed, verified) = (Mutex::new(jobs), Mutex::new(Vec::new()));
-        self.run_in_parallel(sampled, &|mut job, _| {
-            let entry = self.sample_file(&job);
-            match (&entry, job.work) {
-                (Some(entry), Work::Sample) => {
-                    self.reporter.report_result(&job, Ok(entry.get_omission_reason()));
-                }
-                (Some(_), _) => verified.lock().push(job),
-                (None, _) => {
-                    let extra_len = job.stamp.size - job.count_bytes_to_hash();
-                    self.reporter
-                        .report_progress(&job, &|progress| progress.total_bytes += extra_len);
-                    job.work = Work::Hash;
-                    hashed.lock().push(job);
-                }
+        self.run_in_parallel(sampled, &|mut job, _| match self.sample_file(&job) {
+            Some(entry) if job.work == Work::Sample => Some((entry, Some(job))),
+            Some(entry) => {
+                verified.lock().push(job);
+                Some((entry, None))
             }
-            entry.map(Record::from_entry)
+            None => {
+                let extra_len = job.stamp.size - job.count_bytes_to_hash();
+                self.reporter.report_progress(&job, &|progress| progress.total_bytes += extra_len);
+                job.work = Work::Hash;
+                hashed.lock().push(job);
+                None
+            }
         });
         let mut jobs = hashed.into_inner();
         jobs.extend(verified.into_inner());
-        self.run_in_parallel(jobs, &|job, buffer| {
-            let result = self.index_file(&job, buffer);
-            let reason = result.as_ref().map(|entry| entry.as_ref()?.get_omission_reason());
-            self.reporter.report_result(&job, reason);
-            Some(result.ok()?.map_or(Record::Remove(job.path), Record::from_entry))
+        self.run_in_parallel(jobs, &|job, buffer| match self.index_file(&job, buffer) {
+            Ok(entry) => Some((entry, Some(job))),
+            Err(error) => {
+                self.reporter.report_result(&job, Some(self.reporter.classify_error(&error)));
+                None
+            }
         });
     }
 
@@ -104,11 +112,35 @@ impl Hashing<'_> {
         for job in jobs.take_while(|_| !self.is_cancelled.load(Ordering::Relaxed)) {
             batch.extend(run_job(job, &mut buffer));
             if batch.len() == MAX_BATCH_LEN || committed_at.elapsed() >= COMMIT_INTERVAL {
-                self.index.commit_results(std::mem::take(&mut batch));
+                self.commit_results(std::mem::take(&mut batch));
                 committed_at = Instant::now();
             }
         }
-        self.index.commit_results(batch);
+        self.commit_results(batch);
+    }
+
+    fn commit_results(&self, results: Vec<(Entry, Option<Job>)>) {
+        let (records, jobs): (Vec<_>, Vec<_>) =
+            results.into_iter().map(|(entry, job)| (Record::from_entry(entry), job)).unzip();
+        self.index.commit_results(records);
+        for job in jobs.iter().flatten() {
+            let reason =
+                self.index.catalog.read().find_by_path(&job.path).and_then(|(_, slot)| slot.reason);
+            self.reporter.report_result(job, reason);
+        }
+    }
+
+    fn withdraw_file(&self, job: &Job, buffer: &mut Vec<u8>) -> io::Result<()> {
+        let Work::Withdraw(id) = job.work else { return Ok(()) };
+        let file = open_regular_file(job.path())?;
+        let hash = self.hash_file(&file, job, None, buffer)?;
+        self.index.update_restrictions(&job.path, Some(hash), |restrictions| {
+            // The user may have named the file again while it was hashed.
+            if !self.is_cancelled.load(Ordering::Relaxed) {
+                restrictions.withdraw_content(id, hash, job.stamp);
+            }
+        });
+        job.check_stamp(&file)
     }
 
     /// Returns the new entry for a file whose sample and tags agree with its old entry.
@@ -116,13 +148,15 @@ impl Hashing<'_> {
         let previous = self.index.get_entry(&job.path)?;
         let file = open_regular_file(job.path()).ok()?;
         let is_intact = OpenFile::open(previous.clone(), self.index).ok()?.verify_sample();
-        let entry = job.describe_file(&file, previous.hash(), Some(&previous));
-        let has_same_tags = !previous.has_current_tags() || previous.tags == entry.tags;
+        let entry = job.describe_file(&file, previous.hash(), self.index);
+        let has_same_tags = !previous.has_current_tags()
+            || !entry.has_current_tags()
+            || previous.tags == entry.tags;
         (is_intact && has_same_tags && job.check_stamp(&file).is_ok()).then_some(entry)
     }
 
-    /// Hashes the file of `job`, and returns its entry, or `None` if it must have none.
-    fn index_file(&self, job: &Job, buffer: &mut Vec<u8>) -> io::Result<Option<Entry>> {
+    /// Hashes the file of `job`, and returns its entry.
+    fn index_file(&self, job: &Job, buffer: &mut Vec<u8>) -> io::Result<Entry> {
         let file = open_regular_file(job.path())?;
         job.check_stamp(&file)?;
         let temporary_path = match job.stamp.has_stored_tree() {
@@ -133,30 +167,10 @@ impl Hashing<'_> {
         let hash = self.hash_file(&file, job, temporary_path.as_deref(), buffer);
         job.check_stamp(&file)?;
         let hash = hash?;
-
-        let previous = self.index.get_entry(&job.path);
-        if previous.as_ref().is_some_and(|old| old.download.is_some() && old.hash() != hash) {
-            self.index.altered_downloads.insert(job.stamp);
+        if let Some(temporary_path) = temporary_path {
+            self.index.install_tree(&temporary_path, &hash)?;
         }
-        // An ordinary edit gives a shared file a new time. Any other change needs consent.
-        let is_suspect = |previous: &&Entry| {
-            previous.hash() != hash
-                && (previous.stamp.version() == job.stamp.version()
-                    || previous.get_omission_reason().is_some())
-        };
-        match previous.as_ref().filter(is_suspect) {
-            Some(_) if job.share_index.is_none() => Ok(None),
-            Some(old) => {
-                let entry = job.build_entry(old.hash());
-                Ok(Some(Entry { is_withheld: true, download: old.download, ..entry }))
-            }
-            None => {
-                if let Some(temporary_path) = temporary_path {
-                    self.index.install_tree(&temporary_path, &hash)?;
-                }
-                Ok(Some(job.describe_file(&file, hash, previous.as_ref())))
-            }
-        }
+        Ok(job.describe_file(&file, hash, self.index))
     }
 
     /// Returns the hash of `file`, and writes its tree to `tree_path`.
@@ -181,10 +195,10 @@ impl Hashing<'_> {
             let chunks = buffer.chunks(CHUNK_LEN).chain((size == 0).then_some(&[][..]));
             let hash = chunks.filter_map(|chunk| builder.push_chunk(chunk, &mut nodes)).last();
             self.reporter.report_progress(job, &|progress| progress.hashed_bytes += block_len);
-            if let Some(tree) = &mut tree
-                && (hash.is_some() || size_of_val(nodes.as_slice()) >= BUFFER_LEN / 4)
-            {
-                tree.write_nodes(written_node_count, &mut nodes)?;
+            if hash.is_some() || size_of_val(nodes.as_slice()) >= BUFFER_LEN / 4 {
+                if let Some(tree) = &mut tree {
+                    tree.write_nodes(written_node_count, &mut nodes)?;
+                }
                 written_node_count += nodes.len() as u32;
                 nodes.clear();
             }

@@ -1,76 +1,126 @@
-//! Changes to the library, applied to the log, the catalog and the stored trees together.
+//! Changes to the library, applied to the restrictions, the log, the catalog and the trees together.
 //!
-//! Writers take turns on one mutex, which they hold during disk I/O. The catalog's own lock is held
+//! The index is a cache. Loading stops at its first damaged batch, and the next scan hashes whatever
+//! that loses. It is never written ahead of the restrictions, which it depends on.
+//!
+//! Writers hold one mutex during disk I/O. The locks of the restrictions and of the catalog are held
 //! for one batch in memory at most, so the event loop never waits for the disk here.
 
 use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
-use std::fs;
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use vesna_proto::{ContentHash, Term};
 
-use super::AlteredDownloads;
 use super::catalog::{Catalog, Slot, State};
-use super::entry::Entry;
-use super::log::{Log, MAX_BATCH_LEN, Record};
-use super::policy::Policy;
-use super::restrictions::Restrictions;
-use crate::DataDirectory;
-use crate::directory::{TREE_DIRECTORY, list_content_files};
+use super::entry::{Entry, Record};
+use super::fingerprint::FingerprintKey;
+use super::log::{Extent, Log, MAX_BATCH_LEN, read_batches};
+use super::migration::{OldIndex, is_old_index};
+use super::policy::{Policy, Rules};
+use super::restrictions::{
+    Change, DownloadRecord, RestrictionLog, Restrictions, decode_restrictions,
+};
+use crate::directory::{
+    Format, HEADER_LEN, RESTRICTIONS, TREE_DIRECTORY, generate_bytes, list_content_files, read_file,
+};
+use crate::error::IoResultExt;
 use crate::tree_file::TreeFile;
+use crate::{DataDirectory, Error};
+
+pub(super) const INDEX: &str = "index";
 
 pub(super) struct Index {
     pub(super) directory: DataDirectory,
+    /// Only this module takes the write lock.
+    pub(super) restrictions: RwLock<Restrictions>,
     pub(super) catalog: RwLock<Catalog>,
-    pub(super) altered_downloads: AlteredDownloads,
     writer: Mutex<Writer>,
 }
 
 struct Writer {
     log: Log,
-    restrictions: Restrictions,
+    restriction_log: RestrictionLog,
     /// The hashes of removed entries. Their trees outlive them until the end of the scan, in case
     /// the files were only moved.
     removed_hashes: Vec<ContentHash>,
 }
 
 impl Index {
-    pub(super) fn load(directory: DataDirectory, policy: Arc<Policy>) -> Self {
+    /// Loads the restrictions and the entries, and returns the policy that they make with `rules`.
+    pub(super) fn load(
+        directory: DataDirectory,
+        mut rules: Rules,
+    ) -> Result<(Self, Arc<Policy>), Error> {
+        let old_index = OldIndex::load(&directory);
+        let (restrictions, extent) = load_restrictions(&directory, &mut rules, &old_index)?;
+        let restriction_log = RestrictionLog::new(directory.clone(), extent);
+        let policy = Arc::new(Policy::new(Rules { withdrawals: None, ..rules }, &restrictions));
         let mut catalog = Catalog::default();
-        catalog.set_policy(policy);
-        let log = Log::load(directory.clone(), "index", |record| {
-            drop(apply_record(&mut catalog, record))
-        });
-        let restrictions = Restrictions::load(directory.clone());
-        let writer = Mutex::new(Writer { log, restrictions, removed_hashes: Vec::new() });
-        let index = Self {
-            directory,
-            catalog: RwLock::new(catalog),
-            altered_downloads: AlteredDownloads::default(),
-            writer,
+        catalog.set_policy(policy.clone(), &restrictions);
+
+        let mut apply = |record| drop(apply_record(&mut catalog, record, &restrictions));
+        let extent = match open_index(&directory, INDEX) {
+            Some((version, reader)) if version == Format::INDEX.version => {
+                Some(read_batches(reader, INDEX, directory.cipher(), apply))
+            }
+            _ => (old_index.into_records().map(&mut apply).count() == 0).then(Extent::default),
         };
-        index.repair_restrictions();
-        index
+        let log = Log::new(directory.clone(), INDEX, Format::INDEX.build_header().into(), extent);
+        let writer = Mutex::new(Writer { log, restriction_log, removed_hashes: Vec::new() });
+        let (restrictions, catalog) = (RwLock::new(restrictions), RwLock::new(catalog));
+        Ok((Self { directory, restrictions, catalog, writer }, policy))
     }
 
-    /// Commits again each restricted entry that only one of the two logs has.
-    fn repair_restrictions(&self) {
-        let writer = self.writer.lock();
-        let is_lost =
-            |entry: &&Entry| !self.get_entry(&entry.path).is_some_and(|it| it.is_restricted());
-        let mut entries =
-            Vec::from_iter(writer.restrictions.iter_entries().filter(is_lost).cloned());
-        self.visit_slots(&[], |Slot { entry, .. }, _| {
-            if entry.is_restricted() && !writer.restrictions.has_entry(&entry.path) {
-                entries.push(entry.clone());
-            }
+    /// Decides anew how each entry is offered.
+    pub(super) fn set_policy(&self, policy: Arc<Policy>) {
+        let restrictions = self.restrictions.read();
+        self.catalog.write().set_policy(policy, &restrictions);
+    }
+
+    /// Stores the `changes` of a draft durably, and then applies them.
+    pub(super) fn commit_changes(&self, changes: Vec<Change>) -> io::Result<()> {
+        let mut writer = self.writer.lock();
+        writer.restriction_log.flush_changes(&self.restrictions, &changes)?;
+        changes.into_iter().for_each(|change| self.restrictions.write().apply_change(change));
+        Ok(())
+    }
+
+    /// Applies the `changes` of a draft. [`Self::flush`] stores them.
+    pub(super) fn apply_changes(&self, changes: Vec<Change>) {
+        let mut writer = self.writer.lock();
+        changes.iter().for_each(|change| self.restrictions.write().apply_change(change.clone()));
+        writer.restriction_log.queue_changes(changes);
+    }
+
+    /// Applies `update`, which concerns only `path` and `hash`. [`Self::flush`] stores it.
+    pub(super) fn update_restrictions(
+        &self,
+        path: &OsStr,
+        hash: Option<ContentHash>,
+        update: impl FnOnce(&mut Restrictions),
+    ) {
+        let mut writer = self.writer.lock();
+        let mut restrictions = self.restrictions.write();
+        update(&mut restrictions);
+        self.catalog.write().decide_offers(path, hash, &restrictions);
+        writer.restriction_log.queue_changes(restrictions.take_changes());
+    }
+
+    /// Replaces or removes the record of the download at the canonical `path`.
+    pub(super) fn set_download(&self, path: &OsStr, record: Option<DownloadRecord>) {
+        self.update_restrictions(path, None, |restrictions| {
+            restrictions.set_download(path, record)
         });
-        drop(writer);
-        self.commit(entries.into_iter().map(Record::from_entry));
+    }
+
+    /// Makes the restrictions survive a power loss.
+    pub(super) fn flush(&self) -> io::Result<()> {
+        self.commit_changes(Vec::new())
     }
 
     pub(super) fn commit(&self, records: impl IntoIterator<Item = Record>) {
@@ -91,58 +141,42 @@ impl Index {
         Ok(())
     }
 
-    /// Commits the results of at most [`MAX_BATCH_LEN`] jobs.
-    pub(super) fn commit_results(&self, mut batch: Vec<Record>) {
+    /// Commits the entries of at most [`MAX_BATCH_LEN`] files that have just been read.
+    pub(super) fn commit_results(&self, batch: Vec<Record>) {
         if batch.is_empty() {
             return;
         }
-        let mut writer = self.writer.lock();
-        // While a job ran, its file may have been recorded as a download, or its offer ended.
-        for record in &mut batch {
-            if let Record::Insert(entry, _) = record
-                && let Some(current) = self.get_entry(&entry.path)
-                && current.hash == entry.hash
-            {
-                entry.download = current.download;
+        let (mut writer, mut needs_flush) = (self.writer.lock(), false);
+        for record in &batch {
+            let Record::Insert(entry, _) = record else { continue };
+            let previous = self.get_entry(&entry.path);
+            let mut restrictions = self.restrictions.write();
+            needs_flush |= restrictions.restrict_edit(entry, previous.as_ref());
+            restrictions.apply_consents(entry);
+            let changes = restrictions.take_changes();
+            if changes.iter().any(Change::may_affect_offers) {
+                self.catalog.write().decide_offers(&entry.path, Some(entry.hash()), &restrictions);
             }
+            writer.restriction_log.queue_changes(changes);
+        }
+        if needs_flush && writer.restriction_log.flush_changes(&self.restrictions, &[]).is_err() {
+            writer.log.invalidate();
         }
         self.commit_batch(&mut writer, batch);
     }
 
-    /// Applies `change` to the entry at `path`, if there is one.
-    pub(super) fn update_entry(&self, path: &OsStr, change: impl FnOnce(&mut Entry)) {
-        let mut writer = self.writer.lock();
-        if let Some(mut entry) = self.get_entry(path) {
-            change(&mut entry);
-            self.commit_batch(&mut writer, vec![Record::from_entry(entry)]);
-        }
-    }
-
     fn commit_batch(&self, writer: &mut Writer, batch: Vec<Record>) {
-        writer.restrictions.copy_records(&batch);
-        writer.log.append(&batch);
+        let result = writer.restriction_log.write_changes(&self.restrictions);
+        if let Err(error) = result.and_then(|()| writer.log.append(&batch)) {
+            tracing::warn!(cause = %error.kind(), "cannot write the library index");
+            writer.log.invalidate();
+        }
+        let restrictions = self.restrictions.read();
         let mut catalog = self.catalog.write();
-        let removed = batch.into_iter().filter_map(|record| apply_record(&mut catalog, record));
-        let removed = removed.filter(|entry| entry.stamp.has_stored_tree());
+        let removed = (batch.into_iter())
+            .filter_map(|record| apply_record(&mut catalog, record, &restrictions))
+            .filter(|entry| entry.stamp.has_stored_tree());
         writer.removed_hashes.extend(removed.map(|entry| entry.hash()));
-    }
-
-    /// Makes the records so far survive a power loss.
-    pub(super) fn flush(&self) -> io::Result<()> {
-        let writer = self.writer.lock();
-        let files = [writer.restrictions.log.open_file()?, writer.log.open_file()?];
-        drop(writer);
-        files.iter().try_for_each(fs::File::sync_data)
-    }
-
-    pub(super) fn is_outdated(&self) -> bool {
-        self.writer.lock().log.is_outdated()
-    }
-
-    pub(super) fn request_rewrite(&self) {
-        let mut writer = self.writer.lock();
-        writer.restrictions.log.request_rewrite();
-        writer.log.request_rewrite();
     }
 
     pub(super) fn get_tree_path(&self, hash: &ContentHash) -> PathBuf {
@@ -155,8 +189,8 @@ impl Index {
     }
 
     /// Frees what removed entries leave behind. Only the scanning thread may call this, because
-    /// it changes the catalog's identifiers.
-    pub(super) fn collect_garbage(&self) -> io::Result<()> {
+    /// it changes the catalog's identifiers. If `is_urgent`, no obsolete record stays in a log.
+    pub(super) fn collect_garbage(&self, is_urgent: bool) -> io::Result<()> {
         let mut writer = self.writer.lock();
         for hash in std::mem::take(&mut writer.removed_hashes) {
             if self.catalog.read().find_by_hash(&hash).next().is_none() {
@@ -164,9 +198,9 @@ impl Index {
             }
         }
         self.catalog.write().compact();
-        writer.restrictions.collect_garbage()?;
+        writer.restriction_log.collect_garbage(&self.restrictions, is_urgent)?;
         let entry_count = self.catalog.read().len();
-        if !writer.log.is_rewrite_due(entry_count) {
+        if !writer.log.is_rewrite_due(entry_count, is_urgent) {
             return Ok(());
         }
         let terms = self.catalog.read().list_file_terms();
@@ -174,7 +208,7 @@ impl Index {
         let records = ids.filter_map(|id| {
             Some(Record::Insert(self.catalog.read().get(id)?.entry.clone(), terms.get(id).to_vec()))
         });
-        writer.log.rewrite(entry_count, records)
+        writer.log.rewrite(records)
     }
 
     /// Deletes the trees that a crash left without an entry, and distrusts the entries that it left
@@ -185,9 +219,7 @@ impl Index {
         let mut is_used: HashMap<OsString, bool> = list_content_files(&tree_directory)
             .filter_map(|path| Some((path.file_name()?.to_owned(), false)))
             .collect();
-        for entry in
-            self.iter_entries().filter(|entry| entry.stamp.has_stored_tree() && !entry.is_withheld)
-        {
+        for entry in self.iter_entries().filter(|entry| entry.stamp.has_stored_tree()) {
             let path = self.get_tree_path(&entry.hash());
             let expected_len = TreeFile::get_complete_len(entry.stamp.size);
             match path.file_name().and_then(|name| is_used.get_mut(name)) {
@@ -243,9 +275,49 @@ impl Index {
     }
 }
 
-fn apply_record(catalog: &mut Catalog, record: Record) -> Option<Entry> {
+fn apply_record(
+    catalog: &mut Catalog,
+    record: Record,
+    restrictions: &Restrictions,
+) -> Option<Entry> {
     match record {
-        Record::Insert(entry, terms) => catalog.insert(entry, terms.into_iter().map(Term)),
+        Record::Insert(entry, terms) => {
+            catalog.insert(entry, terms.into_iter().map(Term), restrictions)
+        }
         Record::Remove(path) => catalog.remove(&path),
     }
+}
+
+/// Returns the version of the file `name` and a reader of its batches, if it is an index.
+pub(super) fn open_index(directory: &DataDirectory, name: &str) -> Option<(u8, BufReader<File>)> {
+    let path = directory.get_file_path(name);
+    let (mut reader, mut header) = (BufReader::new(File::open(&path).ok()?), [0; HEADER_LEN]);
+    reader.read_exact(&mut header).ok()?;
+    Some((Format::INDEX.split_header(&header, &path).ok()?.0, reader))
+}
+
+/// Returns the restrictions, and the extent of their log if that exists in the current format.
+fn load_restrictions(
+    directory: &DataDirectory,
+    rules: &mut Rules,
+    old_index: &OldIndex,
+) -> Result<(Restrictions, Option<Extent>), Error> {
+    let (path, are_expected) = (directory.get_file_path(RESTRICTIONS), rules.withdrawals.is_none());
+    if let Some(content) = read_file(directory.path(), RESTRICTIONS)?
+        && (are_expected || !is_old_index(&content, &path))
+    {
+        let (restrictions, extent) = decode_restrictions(&content, directory.cipher(), &path)?;
+        return Ok((restrictions, Some(extent)));
+    }
+    if are_expected {
+        tracing::warn!("the record of what was left out is lost, so all shares are removed");
+        *rules = Rules::default();
+        rules.save(directory)?;
+    }
+    let key = FingerprintKey(generate_bytes().add_context("create", &path)?);
+    let mut restrictions = Restrictions::new(key);
+    old_index.import_restrictions(rules, &mut restrictions);
+    // The first write stores the whole state.
+    restrictions.take_changes();
+    Ok((restrictions, None))
 }

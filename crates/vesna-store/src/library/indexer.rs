@@ -3,16 +3,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use super::entry::Entry;
 use super::hashing::Hashing;
 use super::job::Job;
-use super::log::Record;
 use super::policy::Policy;
 use super::report::Reporter;
 use super::scan::Scan;
-use super::schedule::{Consent, ShareState, Task};
+use super::schedule::{ShareState, Task};
 use super::watcher::Watcher;
-use super::withdrawals::WithdrawalTracker;
 use super::writers::Writers;
 use super::{Library, OmissionReason};
 use crate::Event;
@@ -38,12 +35,14 @@ const PERIODIC_PAUSE_FACTOR: u32 = 500;
 /// Open files are closed this often, so that a disk can be unmounted and deleted files free space.
 const CLOSE_INTERVAL: Duration = Duration::from_secs(10);
 
+/// The time between checks of the downloads, whose directories are not watched.
+const DOWNLOAD_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+
 /// What the indexer thread remembers between scans.
 struct Indexer<'a> {
     library: &'a Library,
     watcher: Watcher,
     writers: Writers,
-    withdrawals: WithdrawalTracker,
     /// The catalog's revision at the last [`Event::LibraryChanged`].
     revision: u64,
     earliest_at: Instant,
@@ -57,20 +56,18 @@ impl Library {
             library: &self,
             watcher: Watcher::new(self.index.directory.path().to_owned(), self.schedule.clone()),
             writers: Writers::default(),
-            withdrawals: WithdrawalTracker::default(),
             revision: self.index.catalog.read().revision(),
             earliest_at: Instant::now(),
             periodic_at: Instant::now(),
         };
         self.index.check_trees();
-        let mut closed_at = Instant::now();
+        // This stores what an upgrade has migrated, before a scan that may take hours.
+        indexer.collect_index_garbage();
+        let (mut closed_at, mut checked_at) = (Instant::now(), Instant::now());
         while let Some(task) = self.schedule.wait_for_task(indexer.earliest_at, indexer.periodic_at)
         {
             match task {
-                Task::Scan { policy, consents } => {
-                    consents.iter().for_each(|consent| self.apply_consent(&policy, consent));
-                    indexer.run_scan(&policy);
-                }
+                Task::Scan(policy) => _ = indexer.run_scan(&policy),
                 Task::Poll if indexer.watcher.has_target_moved() => self.schedule.report_change(),
                 Task::Poll => {}
             }
@@ -78,22 +75,13 @@ impl Library {
                 self.close_files();
                 closed_at = Instant::now();
             }
+            if checked_at.elapsed() >= DOWNLOAD_CHECK_INTERVAL {
+                self.check_downloads();
+                checked_at = Instant::now();
+            }
         }
         // A name that the user has withdrawn or deleted must not outlast a quick shutdown.
         indexer.collect_garbage();
-    }
-
-    fn apply_consent(&self, policy: &Policy, consent: &Consent) {
-        let entries = self.index.iter_entries();
-        let entries = entries.filter(|entry| entry.path().starts_with(consent.path()));
-        self.index.commit(entries.filter_map(|entry| match consent {
-            Consent::ShareDownloads(_) => {
-                (entry.download.is_some() && policy.is_shared(entry.path())).then(|| {
-                    Record::from_entry(Entry { download: None, description_version: 0, ..entry })
-                })
-            }
-            Consent::AcceptChanges(_) => entry.is_withheld.then_some(Record::Remove(entry.path)),
-        }));
     }
 }
 
@@ -103,9 +91,9 @@ impl Indexer<'_> {
         let Library { index, schedule, .. } = self.library;
         self.watcher.watch_roots(policy.shares().iter().map(|share| share.path.clone()).collect());
         let started_at = Instant::now();
-        let mut scan = Scan::run(index, policy, &schedule.is_cancelled)?;
+        let mut scan = Scan::run(self.library, policy)?;
         self.watcher.set_mount_points(std::mem::take(&mut scan.mount_points));
-        self.withdrawals.update_rules(self.library, policy, &scan.withdrawals, started_at);
+        self.library.update_restrictions(policy, &mut scan)?;
         self.postpone_unfinished_files(policy, &mut scan)?;
         let walk_duration = started_at.elapsed();
 
@@ -114,6 +102,7 @@ impl Indexer<'_> {
         schedule.update_shares(|control| reporter.start(control, &jobs))?;
         self.announce_changes();
         Hashing { index, is_cancelled: &schedule.is_cancelled, reporter: &reporter }.run_jobs(jobs);
+        self.library.check_downloads();
         let is_collected = self.collect_garbage();
         self.announce_changes();
         schedule.update_shares(|control| reporter.finish(control))?;
@@ -121,7 +110,7 @@ impl Indexer<'_> {
         let periodic_pause = (walk_duration * PERIODIC_PAUSE_FACTOR).min(6 * WATCHED_SCAN_INTERVAL);
         let pause = if needs_retry || reporter.needs_retry() || !is_collected {
             RETRY_INTERVAL.max(walk_duration * RETRY_PAUSE_FACTOR)
-        } else if self.watcher.is_incomplete() || self.withdrawals.has_absent_paths() {
+        } else if self.watcher.is_incomplete() {
             UNWATCHED_SCAN_INTERVAL.max(periodic_pause)
         } else {
             WATCHED_SCAN_INTERVAL.max(periodic_pause)
@@ -148,18 +137,27 @@ impl Indexer<'_> {
         Some(())
     }
 
-    /// Returns whether the log and the collections are in order.
+    /// Returns whether the logs, the shares and the collections are in order on disk.
     fn collect_garbage(&self) -> bool {
-        let index = &self.library.index;
-        if std::mem::take(&mut self.library.schedule.lock().is_purge_requested) {
-            index.request_rewrite();
-        }
-        let result = index.collect_garbage();
-        if let Err(error) = &result {
-            tracing::warn!(cause = %error.kind(), "cannot rewrite the library index");
-        }
+        let is_collected = self.collect_index_garbage();
         let is_pruned = self.library.prune_collections().is_ok();
-        result.is_ok() && is_pruned
+        is_collected && is_pruned
+    }
+
+    fn collect_index_garbage(&self) -> bool {
+        let Library { index, schedule, .. } = self.library;
+        let is_urgent = std::mem::take(&mut schedule.lock().is_purge_requested);
+        let is_saved = self.library.begin_transaction().try_saving().is_ok();
+        match index.collect_garbage(is_urgent) {
+            Ok(()) if is_saved => self.library.reserve_space(),
+            Ok(()) => {}
+            Err(error) => {
+                tracing::warn!(cause = %error.kind(), "cannot rewrite the library index");
+                schedule.lock().is_purge_requested |= is_urgent;
+                return false;
+            }
+        }
+        is_saved
     }
 
     fn announce_changes(&mut self) {

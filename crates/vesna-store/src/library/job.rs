@@ -9,6 +9,8 @@ use std::sync::Arc;
 use vesna_proto::ContentHash;
 
 use super::entry::{DESCRIPTION_VERSION, Entry, Stamp};
+use super::index::Index;
+use super::restrictions::DecisionId;
 use super::tags;
 
 pub(super) struct Job {
@@ -30,6 +32,8 @@ pub(super) enum Work {
     /// The same, so that the file is offered at once. It is hashed after all other jobs.
     SampleThenHash,
     Hash,
+    /// The file is hashed only for this decision to withdraw its content. It gets no entry.
+    Withdraw(DecisionId),
 }
 
 impl Job {
@@ -59,27 +63,22 @@ impl Job {
         }
     }
 
-    /// Returns an entry without tags.
-    pub(super) fn build_entry(&self, hash: ContentHash) -> Entry {
-        let entry = Entry::new(self.path.clone(), hash, self.stamp);
-        Entry { directory_depth: self.directory_depth, ..entry }
-    }
-
     /// Returns the entry for `file`, whose content has `hash`.
-    pub(super) fn describe_file(
-        &self,
-        file: &File,
-        hash: ContentHash,
-        previous: Option<&Entry>,
-    ) -> Entry {
-        match previous.and_then(|previous| previous.download) {
-            // The tag parser reads a stranger's file only when the user shares it.
-            download @ Some(_) => Entry { download, ..self.build_entry(hash) },
-            None => Entry {
-                tags: tags::read_tags(file, self.path()),
-                description_version: DESCRIPTION_VERSION,
-                ..self.build_entry(hash)
-            },
+    pub(super) fn describe_file(&self, file: &File, hash: ContentHash, index: &Index) -> Entry {
+        let entry = Entry::new(self.path.clone(), hash, self.stamp);
+        let entry = Entry { directory_depth: self.directory_depth, ..entry };
+        // The tag parser reads a stranger's file only when the user shares it.
+        if self.share_index.is_none() || index.restrictions.read().is_unshared_download(&entry) {
+            return entry;
+        }
+        let previous = index.get_entry(&self.path).filter(|previous| previous.hash() == hash);
+        Entry {
+            tags: tags::read_tags(file, self.path()),
+            description_version: DESCRIPTION_VERSION,
+            needs_review: previous.is_none_or(|previous| previous.needs_review)
+                && (tags::read_disclosures(file, self.path()).iter())
+                    .any(|disclosure| disclosure.kind.needs_review()),
+            ..entry
         }
     }
 }

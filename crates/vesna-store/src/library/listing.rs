@@ -106,9 +106,7 @@ impl Library {
     }
 
     pub(super) fn find_held_copy(&self, hash: &ContentHash) -> Option<(Entry, Offer)> {
-        self.find_copy(hash.to_locator(), |slot, offer| {
-            offer != Offer::None || slot.entry.download.is_some()
-        })
+        self.find_copy(hash.to_locator(), |slot, offer| offer != Offer::None || slot.is_download)
     }
 }
 

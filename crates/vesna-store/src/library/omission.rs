@@ -21,6 +21,10 @@ const MAX_LISTED_COUNT: u64 = 2000;
 pub enum OmissionReason {
     /// Its content changed in a way that suggests damage. The user has to accept the new content.
     Changed,
+    /// It appeared in the share with a location, a comment, an owner's name or a picture in it.
+    Unreviewed,
+    /// It has the content of a file that the user withdrew, or is an edit of that.
+    WithdrawnCopy,
     /// The disk that it was on is absent.
     DiskAbsent,
     /// The disk of the data directory has no room for its tree.
@@ -33,7 +37,7 @@ pub enum OmissionReason {
     BeingWritten,
     /// The user withdrew it.
     Withdrawn,
-    /// It is a download that the user has not added to the library.
+    /// It is a download, or a copy of one, that the user has not added to the library.
     Download,
     /// It is a symbolic link.
     SymbolicLink,

@@ -1,25 +1,27 @@
 //! The one place that decides how a file is offered.
 //!
-//! The user's choices are rules on paths, and the rule with the longest path decides. A completed
-//! download is offered by hash only, wherever it lies, until the user shares it.
+//! Shares and withdrawals are rules on paths, and the rule with the longest path decides. A file
+//! that a share takes is offered unless its content is restricted.
 
-use std::collections::{BTreeSet, HashMap};
-use std::ffi::{OsStr, OsString};
+use std::collections::{HashMap, HashSet};
+use std::ffi::OsStr;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf, is_separator};
 
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
 
-use super::entry::{Entry, Stamp};
-use super::rules;
+use super::entry::Entry;
+use super::fingerprint::{Fingerprint, FingerprintKey, Subject};
+use super::migration::{WithdrawalV2, migrate_list_of_paths};
+use super::restrictions::Restrictions;
+use super::{OmissionReason, rules};
 use crate::{DataDirectory, DocumentFormat, Error, SHARES};
 
 /// For how long a completed download is offered, in seconds. The time is drawn at random, so that
 /// the end of the offer does not give away when the download completed.
 pub(super) const DOWNLOAD_OFFER_DURATION_S: RangeInclusive<u64> = 20 * 60..=60 * 60;
 
-const FORMAT: DocumentFormat = DocumentFormat::new(SHARES, &[migrate_list_of_paths]);
+const FORMAT: DocumentFormat = DocumentFormat::new(SHARES, &[migrate_list_of_paths, Some]);
 
 /// How other nodes can get a file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +60,11 @@ pub struct ShareOptions {
     pub directory_names: Option<bool>,
     /// Files and directories in the share that are withdrawn before anything is offered.
     pub exclude: Vec<PathBuf>,
+    /// Files and directories in the share that are offered although they were left out, withdrawn,
+    /// downloaded or not yet accepted.
+    pub include: Vec<PathBuf>,
+    /// Whether the downloads that are now in the share join the library.
+    pub downloads: bool,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,23 +84,32 @@ impl ShareRule {
     }
 }
 
-/// A file or directory inside a share that is not offered.
+/// The shares, as they are stored.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Withdrawal {
-    /// An `OsString` serializes when it is not valid Unicode.
-    pub(super) path: OsString,
-    /// Identifies it after a rename, which must not offer it again.
-    pub(super) file_id: Option<u64>,
-}
-
-/// The user's choices, as they are stored.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Rules {
     /// In the order in which they were added.
     pub(super) shares: Vec<ShareRule>,
-    pub(super) withdrawals: Vec<Withdrawal>,
+    /// Present until the restrictions are first stored, which then take these over.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) withdrawals: Option<Vec<WithdrawalV2>>,
     /// Whether the user has yet to be told that an upgrade narrowed what is offered.
     pub(super) has_upgrade_notice: bool,
+}
+
+impl Default for Rules {
+    fn default() -> Self {
+        Self { shares: Vec::new(), withdrawals: Some(Vec::new()), has_upgrade_notice: false }
+    }
+}
+
+impl Rules {
+    pub(super) fn load(directory: &DataDirectory) -> Result<Self, Error> {
+        Ok(directory.load(FORMAT)?.unwrap_or_default())
+    }
+
+    pub(super) fn save(&self, directory: &DataDirectory) -> Result<(), Error> {
+        directory.save(FORMAT, self)
+    }
 }
 
 /// What a rule says about the paths at and below its own.
@@ -104,33 +120,25 @@ pub(super) enum Rule {
     Withdrawn,
 }
 
-#[derive(Default)]
+#[derive(Default, PartialEq, Eq)]
 pub(super) struct Policy {
     rules: Rules,
-    by_path: HashMap<Vec<u8>, Rule>,
-    /// The distinct lengths of those paths, the longest first.
+    share_indexes: HashMap<Vec<u8>, usize>,
+    /// The lengths of the shares' paths, sorted.
     path_lens: Vec<usize>,
+    key: FingerprintKey,
+    /// The withdrawn paths and file identifiers.
+    withdrawn: HashSet<Fingerprint>,
 }
 
 impl Policy {
-    pub(super) fn new(rules: Rules) -> Self {
-        let shares = (rules.shares.iter().enumerate())
-            .map(|(index, share)| (share.path.as_os_str(), Rule::Share(index)));
-        let withdrawals = rules.withdrawals.iter().map(|rule| (&*rule.path, Rule::Withdrawn));
-        let by_path: HashMap<Vec<u8>, Rule> = shares
-            .chain(withdrawals)
-            .map(|(path, rule)| (path.as_encoded_bytes().to_vec(), rule))
-            .collect();
-        let path_lens: BTreeSet<usize> = by_path.keys().map(Vec::len).collect();
-        Self { rules, by_path, path_lens: path_lens.into_iter().rev().collect() }
-    }
-
-    pub(super) fn load(directory: &DataDirectory) -> Result<Self, Error> {
-        Ok(Self::new(directory.load(FORMAT)?.unwrap_or_default()))
-    }
-
-    pub(super) fn save(&self, directory: &DataDirectory) -> Result<(), Error> {
-        directory.save(FORMAT, &self.rules)
+    pub(super) fn new(rules: Rules, restrictions: &Restrictions) -> Self {
+        let paths = rules.shares.iter().map(|share| share.path.as_os_str().as_encoded_bytes());
+        let share_indexes: HashMap<Vec<u8>, usize> = paths.map(Vec::from).zip(0..).collect();
+        let mut path_lens: Vec<usize> = share_indexes.keys().map(Vec::len).collect();
+        path_lens.sort_unstable();
+        let (key, withdrawn) = (restrictions.key(), restrictions.list_withdrawn_identifiers());
+        Self { rules, share_indexes, path_lens, key, withdrawn }
     }
 
     pub(super) fn rules(&self) -> &Rules {
@@ -141,15 +149,25 @@ impl Policy {
         &self.rules.shares
     }
 
-    /// Returns how `entry` is offered while its file is unchanged.
-    pub(super) fn decide_offer(&self, entry: &Entry) -> Offer {
+    /// Returns how `entry` is offered while its file is unchanged. `reason` is its restriction.
+    pub(super) fn decide_offer(
+        &self,
+        entry: &Entry,
+        reason: Option<OmissionReason>,
+        restrictions: &Restrictions,
+    ) -> Offer {
         let path = entry.path();
-        if entry.is_withheld || self.find_rule(path) == Some(Rule::Withdrawn) {
-            return Offer::None;
-        }
-        match entry.download {
-            Some(_) if path.file_name().is_some_and(rules::is_hidden) => Offer::None,
-            Some(download) => Offer::ByHash { until_unix_s: download.offered_until_unix_s },
+        match reason {
+            Some(OmissionReason::Download)
+                if self.find_rule(path) != Some(Rule::Withdrawn)
+                    && !path.file_name().is_some_and(rules::is_hidden) =>
+            {
+                let content = restrictions.compute_fingerprint(Subject::Content(entry.hash()));
+                (restrictions.get_download(&entry.path))
+                    .filter(|record| record.content == content)
+                    .and_then(|record| record.offered_until_unix_s)
+                    .map_or(Offer::None, |until_unix_s| Offer::ByHash { until_unix_s })
+            }
             // A description that another rule or version produced may say too much.
             None if self.is_shared(path)
                 && entry.has_current_tags()
@@ -157,26 +175,40 @@ impl Policy {
             {
                 Offer::ByName
             }
-            None => Offer::None,
+            _ => Offer::None,
         }
     }
 
     /// Returns the rule for exactly `path`.
     pub(super) fn get_rule(&self, path: &OsStr) -> Option<Rule> {
-        self.by_path.get(path.as_encoded_bytes()).copied()
+        self.get_rule_by_bytes(path.as_encoded_bytes())
+    }
+
+    /// This runs for every ancestor of every file at start, so it hashes `path` only if it must.
+    fn get_rule_by_bytes(&self, path: &[u8]) -> Option<Rule> {
+        if self.is_withdrawn(Subject::Path(path)) {
+            return Some(Rule::Withdrawn);
+        }
+        self.path_lens.binary_search(&path.len()).ok()?;
+        self.share_indexes.get(path).copied().map(Rule::Share)
+    }
+
+    /// Returns whether `subject`, a path or a file identifier, is itself withdrawn.
+    pub(super) fn is_withdrawn(&self, subject: Subject<'_>) -> bool {
+        !self.withdrawn.is_empty()
+            && self.withdrawn.contains(&self.key.compute_fingerprint(subject))
     }
 
     /// Returns the rules at and above `path`, the deciding one first.
-    ///
-    /// This runs for every file at start, so it looks up only the ancestors that a rule is as long as.
     fn iter_rules<'a>(&'a self, path: &'a Path) -> impl Iterator<Item = Rule> + 'a {
         let bytes = path.as_os_str().as_encoded_bytes();
-        self.path_lens.iter().filter_map(move |&len| {
-            let (ancestor, rest) = bytes.split_at_checked(len)?;
+        (1..=bytes.len()).rev().filter_map(move |len| {
+            let (ancestor, rest) = bytes.split_at(len);
             let is_separator = |byte: &u8| is_separator(char::from(*byte));
-            let is_boundary =
-                rest.first().is_none_or(is_separator) || ancestor.last().is_some_and(is_separator);
-            is_boundary.then(|| self.by_path.get(ancestor).copied())?
+            // Only the root of a drive ends in a separator.
+            let is_boundary = rest.first().is_none_or(is_separator)
+                || (ancestor.last().is_some_and(is_separator) && self.path_lens.contains(&len));
+            is_boundary.then(|| self.get_rule_by_bytes(ancestor))?
         })
     }
 
@@ -220,71 +252,6 @@ impl Policy {
         let name_count = root.map_or(0, |share| rules::iter_names_below(&share.path, path).count());
         name_count.saturating_sub(1).try_into().unwrap_or(u16::MAX)
     }
-
-    /// Returns a policy that decides as [`Self::add_share`] would, and has a share at `root`.
-    pub(super) fn preview_share(&self, root: &Path, options: ShareOptions) -> Self {
-        let (rules, share_path) = self.add_share(root, &options);
-        let share = rules.shares.iter().find(|share| share.path == share_path);
-        let options = ShareOptions {
-            all_files: share.map(|share| share.all_files),
-            directory_names: share.map(|share| share.directory_names),
-            ..options
-        };
-        Self::new(self.add_share(root, &options).0)
-    }
-
-    /// Returns the rules with `root` shared, and the path of the share that then covers it.
-    pub(super) fn add_share(&self, root: &Path, options: &ShareOptions) -> (Rules, PathBuf) {
-        let is_file = root.is_file();
-        let mut rules = self.rules.clone();
-        rules.withdrawals.retain(|withdrawal| withdrawal.path != root);
-        let was_withdrawn = rules.withdrawals.len() < self.rules.withdrawals.len();
-        let restored = Self::new(rules);
-        let current = restored.find_share(root).map(|index| restored.shares()[index].clone());
-        let share = ShareRule {
-            path: root.to_owned(),
-            is_file,
-            // Naming a file asks for it, whatever its extension.
-            all_files: (options.all_files).unwrap_or(
-                is_file || current.as_ref().is_some_and(|share| share.all_files && !share.is_file),
-            ),
-            directory_names: (options.directory_names)
-                .unwrap_or(current.as_ref().is_none_or(|share| share.directory_names)),
-        };
-        let is_covered = match is_file {
-            true => restored.is_shared(root),
-            false => was_withdrawn,
-        };
-        let mut rules = restored.rules;
-        let has_options = options.all_files.is_some() || options.directory_names.is_some();
-        let outer = current.filter(|_| is_covered && !has_options);
-        match rules.shares.iter_mut().find(|existing| existing.path == root) {
-            _ if outer.is_some() => {}
-            Some(existing) => *existing = share,
-            None => rules.shares.push(share),
-        }
-        options.exclude.iter().for_each(|path| rules.withdraw(path));
-        (rules, outer.map_or_else(|| root.to_owned(), |outer| outer.path))
-    }
-}
-
-impl Rules {
-    /// Removes the shares at and below `path`, and withdraws it from any share above it.
-    pub(super) fn withdraw(&mut self, path: &Path) {
-        self.shares.retain(|share| !share.path.starts_with(path));
-        let is_in_share = self.shares.iter().any(|share| path.starts_with(&share.path));
-        // What was withdrawn from a directory stays withdrawn when the directory is offered again.
-        self.withdrawals.retain(|old| {
-            old.path != path && (is_in_share || !Path::new(&old.path).starts_with(path))
-        });
-        if is_in_share {
-            let stamp = path.symlink_metadata().ok().as_ref().map(Stamp::new);
-            self.withdrawals.push(Withdrawal {
-                path: path.into(),
-                file_id: stamp.and_then(|stamp| stamp.file_id()),
-            });
-        }
-    }
 }
 
 /// Stores the canonical `paths` as the shares of a test node, with all files and without a flush.
@@ -293,12 +260,4 @@ pub fn provision_shares(directory: &DataDirectory, paths: Vec<PathBuf>) -> Resul
         |path| ShareRule { path, all_files: true, directory_names: true, is_file: false };
     let rules = Rules { shares: paths.into_iter().map(build_rule).collect(), ..Rules::default() };
     directory.save_unsynced(FORMAT, &rules)
-}
-
-/// Version 1 was a list of paths. Its user never agreed to send directory names, and was never
-/// asked about files that are not recordings.
-fn migrate_list_of_paths(paths: Value) -> Option<Value> {
-    let build_rule = |path| json!({ "path": path, "all_files": false, "directory_names": false });
-    let shares: Vec<Value> = paths.as_array()?.iter().map(build_rule).collect();
-    Some(json!({ "has_upgrade_notice": !shares.is_empty(), "shares": shares, "withdrawals": [] }))
 }

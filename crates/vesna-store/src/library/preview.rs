@@ -1,7 +1,8 @@
 //! Shows what a share would offer, before anything is offered.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::ffi::OsStr;
+use std::fs::File;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,18 +11,23 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, FileInfo, Tags};
 
 use super::entry::{Entry, Stamp};
+use super::fingerprint::Subject;
 use super::open::open_regular_file;
 use super::paths::serialize_path_lossily;
-use super::policy::Policy;
-use super::walk::{Item, Walk};
+use super::policy::{Policy, ShareRule};
+use super::restrictions::Restrictions;
+use super::walk::{Item, walk_tree};
 use super::{Disclosure, Library, Omission, OmissionReason, ShareOptions, tags};
 use crate::Error;
 
-/// The rules that [`Library::add_share`] would store. It holds no lock and changes nothing.
+/// What [`Library::add_share`] would store. It holds no lock and changes nothing.
 pub struct Preview {
     policy: Policy,
+    restrictions: Restrictions,
     root: PathBuf,
-    withheld_paths: HashSet<Arc<OsStr>>,
+    share: ShareRule,
+    /// The entries below `root`, without their tags.
+    entries: HashMap<Arc<OsStr>, Entry>,
 }
 
 /// A line of a [`Preview`]. In JSON, the field `item` names the variant.
@@ -43,7 +49,13 @@ pub enum PreviewItem {
     /// A file that would be offered.
     File(PreviewFile),
     /// A file or a directory that would not.
-    Omission(Omission),
+    Omission {
+        /// The path and the cause.
+        #[serde(flatten)]
+        omission: Omission,
+        /// What a file would show if it were in [`ShareOptions::include`], if that would offer it.
+        file: Option<PreviewFile>,
+    },
     /// The last item, without which the preview is incomplete.
     End,
 }
@@ -70,13 +82,22 @@ pub struct PreviewFile {
 impl Library {
     /// Prepares the preview of [`Self::add_share`], and refuses the paths that it refuses.
     pub fn preview_share(&self, path: &Path, options: ShareOptions) -> Result<Preview, Error> {
-        let (root, options) = self.check_request(path, options)?;
-        let policy = self.get_policy().preview_share(&root, options);
-        let mut withheld_paths = HashSet::new();
+        let (draft, root, share) = self.draft_share(path, options)?;
+        let mut entries = HashMap::new();
         self.index.visit_slots(&[], |slot, _| {
-            withheld_paths.extend(slot.entry.is_withheld.then(|| slot.entry.path.clone()));
+            let Entry { ref path, stamp, needs_review, .. } = slot.entry;
+            if slot.entry.path().starts_with(&root) {
+                let entry = Entry::new(path.clone(), slot.entry.hash(), stamp);
+                entries.insert(path.clone(), Entry { needs_review, ..entry });
+            }
         });
-        Ok(Preview { policy, root, withheld_paths })
+        Ok(Preview {
+            policy: draft.build_policy(),
+            restrictions: draft.restrictions,
+            root,
+            share,
+            entries,
+        })
     }
 }
 
@@ -86,33 +107,57 @@ impl Preview {
         &self,
         mut visit: impl FnMut(PreviewItem) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
-        let shares = self.policy.shares();
-        for share in shares.iter().filter(|share| share.path == self.root) {
-            let (all_files, directory_names) = (share.all_files, share.directory_names);
-            let (path, is_directory) = (share.path.clone(), share.path.is_dir());
-            visit(PreviewItem::Start { path, is_directory, all_files, directory_names })?;
-        }
-        (0..shares.len())
-            .filter(|&index| shares[index].path.starts_with(&self.root))
-            .flat_map(|index| Walk::new(&self.policy, index))
-            .try_for_each(|item| visit(self.convert_item(item)))?;
+        let ShareRule { all_files, directory_names, .. } = self.share;
+        let (path, is_directory) = (self.root.clone(), self.root.is_dir());
+        visit(PreviewItem::Start { path, is_directory, all_files, directory_names })?;
+        let mut restrictions = self.restrictions.clone();
+        walk_tree(&self.policy, &self.root)
+            .try_for_each(|item| visit(self.convert_item(item, &mut restrictions)))?;
         visit(PreviewItem::End)
     }
 
-    fn convert_item(&self, item: Item) -> PreviewItem {
-        let (path, reason) = match item {
-            Item::File(path, _) if self.withheld_paths.contains(path.as_os_str()) => {
-                (path, OmissionReason::Changed)
-            }
-            Item::File(path, stamp) => match self.describe_file(&path, stamp) {
-                Some(file) => return PreviewItem::File(file),
-                None => (path, OmissionReason::Unreadable),
+    fn convert_item(&self, item: Item, restrictions: &mut Restrictions) -> PreviewItem {
+        let (path, reason, file) = match item {
+            Item::File(path, stamp) => match self.examine_file(&path, stamp, restrictions) {
+                Some((file, None)) => return PreviewItem::File(file),
+                Some((_, Some(OmissionReason::Changed))) => (path, OmissionReason::Changed, None),
+                Some((file, Some(reason))) => (path, reason, Some(file)),
+                None => (path, OmissionReason::Unreadable, None),
             },
-            Item::Omitted(path, reason) => (path, reason),
-            Item::Withdrawn(path, ..) => (path, OmissionReason::Withdrawn),
-            Item::Unreadable(path, _) => (path, OmissionReason::Unreadable),
+            Item::Omitted(path, reason) => (path, reason, None),
+            Item::Withdrawn(path, stamp) => {
+                let file = self.describe_file(&path, stamp);
+                (path, OmissionReason::Withdrawn, file)
+            }
+            Item::Unreadable(path, _) => (path, OmissionReason::Unreadable, None),
         };
-        PreviewItem::Omission(Omission { reason, path })
+        PreviewItem::Omission { omission: Omission { reason, path }, file }
+    }
+
+    /// Describes a file, and returns the reason for which a scan would withhold it.
+    fn examine_file(
+        &self,
+        path: &Path,
+        stamp: Stamp,
+        restrictions: &mut Restrictions,
+    ) -> Option<(PreviewFile, Option<OmissionReason>)> {
+        let file = self.describe_file(path, stamp)?;
+        let previous = self.entries.get(path.as_os_str());
+        let entry = match previous.filter(|previous| previous.stamp.state() == stamp.state()) {
+            Some(entry) => entry.clone(),
+            None => {
+                let needs_review = file.disclosures.iter().any(|found| found.kind.needs_review());
+                // Only these files are hashed, because nothing depends on the content of the others.
+                let needs_hash = previous.is_some()
+                    || (needs_review && !restrictions.has_consent(stamp))
+                    || !restrictions.find_restrictions(Subject::Size(stamp.size)).is_empty();
+                let hash = if needs_hash { hash_file(path)? } else { ContentHash([0; 32]) };
+                Entry { needs_review, ..Entry::new(path.as_os_str().into(), hash, stamp) }
+            }
+        };
+        restrictions.restrict_edit(&entry, previous);
+        restrictions.apply_consents(&entry);
+        Some((file, restrictions.find_reason(&entry)))
     }
 
     fn describe_file(&self, path: &Path, stamp: Stamp) -> Option<PreviewFile> {
@@ -126,4 +171,9 @@ impl Preview {
         let disclosures = tags::read_disclosures(&file, path);
         Some(PreviewFile { path: path.to_owned(), name, directory, size, tags, disclosures })
     }
+}
+
+fn hash_file(path: &Path) -> Option<ContentHash> {
+    let file: File = open_regular_file(path).ok()?;
+    Some(ContentHash(blake3::Hasher::new().update_reader(file).ok()?.finalize().into()))
 }

@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::job::Job;
+use super::job::{Job, Work};
 use super::omission::is_transient;
 use super::scan::ShareReport;
-use super::schedule::{Control, ShareState};
+use super::schedule::Control;
 use super::{Library, OmissionReason};
 use crate::{Event, Progress};
 
@@ -32,13 +32,6 @@ impl<'a> Reporter<'a> {
         self.needs_retry.load(Ordering::Relaxed)
     }
 
-    fn send_progress(&self, share: &ShareState, progress: Progress, is_done: bool) {
-        if share.is_pending {
-            let path = share.root.clone();
-            self.library.events.push(Event::ShareProgress { path, progress, is_done });
-        }
-    }
-
     pub(super) fn start(&self, control: &mut Control, jobs: &[Job]) {
         let reports = &self.reports.lock();
         control.shares.iter_mut().for_each(|share| share.progress = Some(Progress::default()));
@@ -52,7 +45,7 @@ impl<'a> Reporter<'a> {
         }
         for (job, index) in jobs.iter().filter_map(|job| Some((job, job.share_index?))) {
             update_progress(control, index, &|progress| {
-                progress.total_file_count += 1;
+                progress.total_file_count += u64::from(!matches!(job.work, Work::Withdraw(_)));
                 progress.total_bytes += job.count_bytes_to_hash();
             });
         }
@@ -74,11 +67,7 @@ impl<'a> Reporter<'a> {
         if has_changed {
             self.library.events.push(Event::LibraryChanged);
         }
-        for share in &mut control.shares {
-            let progress = share.progress.take().unwrap_or_default();
-            self.send_progress(share, progress, true);
-            share.is_pending = false;
-        }
+        control.shares.iter_mut().for_each(|share| share.finish_scan());
     }
 
     pub(super) fn report_progress(&self, job: &Job, change: &dyn Fn(&mut Progress)) {
@@ -87,28 +76,24 @@ impl<'a> Reporter<'a> {
             update_progress(control, index, change);
             if control.reported_at.is_none_or(|time| time.elapsed() >= PROGRESS_INTERVAL) {
                 control.reported_at = Some(Instant::now());
-                for share in &control.shares {
-                    self.send_progress(share, share.progress.unwrap_or_default(), false);
-                }
+                control.shares.iter_mut().for_each(|share| share.send_progress());
             }
         });
     }
 
-    pub(super) fn report_result(
-        &self,
-        job: &Job,
-        result: Result<Option<OmissionReason>, &io::Error>,
-    ) {
-        let reason = result.unwrap_or_else(|error| {
-            tracing::debug!(cause = %error.kind(), "cannot index a file");
-            let has_changed = error.kind() == io::ErrorKind::ResourceBusy;
-            self.needs_retry.fetch_or(has_changed || is_transient(error), Ordering::Relaxed);
-            Some(match crate::error::is_disk_full(error) {
-                true => OmissionReason::DataDiskFull,
-                false if has_changed => OmissionReason::BeingWritten,
-                false => OmissionReason::Unreadable,
-            })
-        });
+    /// Returns the reason that `error` gives to leave a file out, and notes whether to try again.
+    pub(super) fn classify_error(&self, error: &io::Error) -> OmissionReason {
+        tracing::debug!(cause = %error.kind(), "cannot index a file");
+        let has_changed = error.kind() == io::ErrorKind::ResourceBusy;
+        self.needs_retry.fetch_or(has_changed || is_transient(error), Ordering::Relaxed);
+        match crate::error::is_disk_full(error) {
+            true => OmissionReason::DataDiskFull,
+            false if has_changed => OmissionReason::BeingWritten,
+            false => OmissionReason::Unreadable,
+        }
+    }
+
+    pub(super) fn report_result(&self, job: &Job, reason: Option<OmissionReason>) {
         if let Some((index, reason)) = job.share_index.zip(reason) {
             self.reports.lock()[index].omissions.add(job.path(), reason);
         }

@@ -1,63 +1,331 @@
-//! A second copy of the entries that must not be offered by name: downloads and withheld files.
+//! The one record of what must not be offered, and of where the downloads are.
 //!
-//! The rest of the index can be computed from the shares. These cannot: without its entry, a scan
-//! takes such a file for one that the user has shared.
+//! A *decision* has a verdict, and *marks* the fingerprints of the files that it applies to. Marks
+//! on content make it hold for every copy, under any name. Only a download is stored with its
+//! path, which Delete and the wipe need.
+//!
+//! Every method changes memory only, and lists its [`Change`]s for the log.
 
-use std::collections::HashMap;
+mod admission;
+mod expiry;
+mod log;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ffi::OsStr;
-use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
+use serde::{Deserialize, Serialize};
+use vesna_proto::ContentHash;
+
+pub(super) use self::expiry::RETENTION_S;
+pub(super) use self::log::{RestrictionLog, decode_restrictions};
 use super::entry::Entry;
-use super::log::{Log, Record};
-use crate::DataDirectory;
+use super::fingerprint::{Fingerprint, FingerprintKey, Subject};
+use super::{OmissionReason, Presence};
 
+pub(super) type DecisionId = u32;
+
+#[derive(Clone, Default)]
 pub(super) struct Restrictions {
-    pub(super) log: Log,
-    entries: HashMap<Arc<OsStr>, Entry>,
+    key: FingerprintKey,
+    decisions: HashMap<DecisionId, Decision>,
+    /// The one decision with [`Verdict::Accepted`].
+    acceptance_id: Option<DecisionId>,
+    marks: BTreeSet<(Fingerprint, DecisionId)>,
+    /// Keyed by the canonical path.
+    downloads: BTreeMap<Arc<OsStr>, DownloadRecord>,
+    /// The canonical path for each [`DownloadRecord::saved_path`] that differs from it.
+    canonical_paths: HashMap<Arc<OsStr>, Arc<OsStr>>,
+    /// Clones share it, so that the changes of a clone apply to the original.
+    next_id: Arc<AtomicU32>,
+    changes: Vec<Change>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Decision {
+    verdict: Verdict,
+    /// When a scan first found nothing that the decision marks.
+    unused_since_unix_s: Option<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Verdict {
+    /// The user left out or withdrew a file or a directory.
+    Withdrawn,
+    Downloaded,
+    /// The content changed while the size and the modification time did not.
+    Changed,
+    /// The user accepted the metadata in this content.
+    Accepted,
+    /// Waits on the states of files until their content is known.
+    Consent(Consent),
+    /// The options that a removed share had.
+    FormerShare {
+        all_files: bool,
+        directory_names: bool,
+    },
+}
+
+/// What the user has allowed for a file. Each variant also accepts its metadata.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum Consent {
+    Metadata,
+    Change,
+    Download,
+    /// The user named the directory that this decision withdrew.
+    Directory(DecisionId),
+    /// The user named the file.
+    File,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct DownloadRecord {
+    /// The path as the list of downloads has it.
+    pub(super) saved_path: Arc<OsStr>,
+    pub(super) content: Fingerprint,
+    pub(super) size: u64,
+    /// The number of directories above the file that were named by its request.
+    pub(super) directory_count: usize,
+    /// The device on which the file was last found.
+    pub(super) device: u64,
+    pub(super) saved_at_unix_s: u64,
+    pub(super) offered_until_unix_s: Option<u64>,
+    /// Whether the user has added the file to the library.
+    pub(super) is_shared: bool,
+    pub(super) presence: Presence,
+    pub(super) presence_since_unix_s: u64,
+}
+
+impl DownloadRecord {
+    fn is_stored(&self) -> bool {
+        self.presence != Presence::Gone
+    }
+}
+
+/// A record of the log. `None` and `false` are removals.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Change {
+    Key(Box<FingerprintKey>),
+    Decision(DecisionId, Option<Box<Decision>>),
+    Mark(Fingerprint, DecisionId, bool),
+    Download(Arc<OsStr>, Option<Box<DownloadRecord>>),
+}
+
+impl Change {
+    /// Returns the change as the log stores it. The name of a deleted file stays in memory only.
+    fn into_stored(self) -> Self {
+        match self {
+            Self::Download(path, record) => {
+                Self::Download(path, record.filter(|record| record.is_stored()))
+            }
+            change => change,
+        }
+    }
+
+    pub(super) fn may_affect_offers(&self) -> bool {
+        !matches!(self, Self::Mark(fingerprint, ..) if fingerprint.is_state())
+    }
 }
 
 impl Restrictions {
-    pub(super) fn load(directory: DataDirectory) -> Self {
-        let mut entries = HashMap::new();
-        let log = Log::load(directory, "restrictions", |record| match record {
-            Record::Insert(entry, _) => drop(entries.insert(entry.path.clone(), entry)),
-            Record::Remove(path) => drop(entries.remove(&path)),
-        });
-        Self { log, entries }
+    pub(super) fn new(key: FingerprintKey) -> Self {
+        Self { key, ..Self::default() }
     }
 
-    pub(super) fn iter_entries(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.values()
-    }
-
-    pub(super) fn has_entry(&self, path: &OsStr) -> bool {
-        self.entries.contains_key(path)
-    }
-
-    /// Stores the records of `batch` that begin, change or end a restriction.
-    pub(super) fn copy_records(&mut self, batch: &[Record]) {
-        let changes = batch.iter().filter_map(|record| match record {
-            Record::Insert(entry, _) if entry.is_restricted() => {
-                self.entries.insert(entry.path.clone(), entry.clone());
-                Some(Record::Insert(entry.clone(), Vec::new()))
+    /// Applies a `change` that was loaded, or that a clone has made.
+    pub(super) fn apply_change(&mut self, change: Change) {
+        match change {
+            Change::Key(key) => self.key = *key,
+            Change::Decision(id, Some(decision)) => {
+                self.next_id.fetch_max(id + 1, Ordering::Relaxed);
+                if decision.verdict == Verdict::Accepted {
+                    self.acceptance_id = Some(id);
+                }
+                self.decisions.insert(id, *decision);
             }
-            Record::Insert(Entry { path, .. }, _) | Record::Remove(path) => {
-                self.entries.remove(path).map(|entry| Record::Remove(entry.path))
+            Change::Decision(id, None) => {
+                self.acceptance_id.take_if(|acceptance_id| *acceptance_id == id);
+                self.decisions.remove(&id);
             }
-        });
-        let changes = Vec::from_iter(changes);
-        if !changes.is_empty() {
-            self.log.append(&changes);
+            Change::Mark(fingerprint, id, true) => _ = self.marks.insert((fingerprint, id)),
+            Change::Mark(fingerprint, id, false) => _ = self.marks.remove(&(fingerprint, id)),
+            Change::Download(path, record) => {
+                if let Some(previous) = self.downloads.remove(&path) {
+                    self.canonical_paths.remove(&previous.saved_path);
+                }
+                let Some(record) = record else { return };
+                if record.saved_path != path {
+                    self.canonical_paths.insert(record.saved_path.clone(), path.clone());
+                }
+                self.downloads.insert(path, *record);
+            }
         }
     }
 
-    /// Drops the obsolete records, if that is due.
-    pub(super) fn collect_garbage(&mut self) -> io::Result<()> {
-        if !self.log.is_rewrite_due(self.entries.len()) {
-            return Ok(());
+    fn make_change(&mut self, change: Change) {
+        self.changes.push(change.clone());
+        self.apply_change(change);
+    }
+
+    /// Returns the changes since the last call.
+    pub(super) fn take_changes(&mut self) -> Vec<Change> {
+        std::mem::take(&mut self.changes)
+    }
+
+    /// Returns the [`Self::count_records`] changes that rebuild the current state.
+    fn iter_snapshot(&self) -> impl Iterator<Item = Change> {
+        let decisions = (self.decisions.iter())
+            .map(|(&id, &decision)| Change::Decision(id, Some(Box::new(decision))));
+        let marks = self.marks.iter().map(|&(fingerprint, id)| Change::Mark(fingerprint, id, true));
+        let downloads = (self.downloads.iter().filter(|(_, record)| record.is_stored()))
+            .map(|(path, record)| Change::Download(path.clone(), Some(Box::new(record.clone()))));
+        [Change::Key(Box::new(self.key))].into_iter().chain(decisions).chain(marks).chain(downloads)
+    }
+
+    fn count_records(&self) -> usize {
+        let download_count = self.downloads.values().filter(|record| record.is_stored()).count();
+        1 + self.decisions.len() + self.marks.len() + download_count
+    }
+
+    pub(super) fn key(&self) -> FingerprintKey {
+        self.key
+    }
+
+    pub(super) fn compute_fingerprint(&self, subject: Subject<'_>) -> Fingerprint {
+        self.key.compute_fingerprint(subject)
+    }
+
+    pub(super) fn create_decision(&mut self, verdict: Verdict) -> DecisionId {
+        let id = self.next_id.fetch_add(1, Ordering::Relaxed);
+        self.set_decision(id, Decision { verdict, unused_since_unix_s: None });
+        id
+    }
+
+    fn set_decision(&mut self, id: DecisionId, decision: Decision) {
+        if self.decisions.get(&id) != Some(&decision) {
+            self.make_change(Change::Decision(id, Some(Box::new(decision))));
         }
-        let records = self.entries.values().map(|entry| Record::Insert(entry.clone(), Vec::new()));
-        self.log.rewrite(self.entries.len(), records)
+    }
+
+    pub(super) fn add_mark(&mut self, id: DecisionId, subject: Subject<'_>) {
+        self.set_mark(id, self.compute_fingerprint(subject), true);
+    }
+
+    pub(super) fn remove_mark(&mut self, id: DecisionId, subject: Subject<'_>) {
+        self.set_mark(id, self.compute_fingerprint(subject), false);
+    }
+
+    fn set_mark(&mut self, id: DecisionId, fingerprint: Fingerprint, is_marked: bool) {
+        if self.marks.contains(&(fingerprint, id)) != is_marked {
+            self.make_change(Change::Mark(fingerprint, id, is_marked));
+        }
+    }
+
+    pub(super) fn has_mark(&self, id: DecisionId, subject: Subject<'_>) -> bool {
+        self.marks.contains(&(self.compute_fingerprint(subject), id))
+    }
+
+    pub(super) fn is_marked(&self, fingerprint: Fingerprint) -> bool {
+        !self.find_by_fingerprint(fingerprint).is_empty()
+    }
+
+    pub(super) fn has_decisions(&self) -> bool {
+        !self.decisions.is_empty()
+    }
+
+    pub(super) fn has_former_shares(&self) -> bool {
+        self.decisions
+            .values()
+            .any(|decision| matches!(decision.verdict, Verdict::FormerShare { .. }))
+    }
+
+    pub(super) fn mark_content(&mut self, id: DecisionId, hash: ContentHash, size: u64) {
+        self.add_mark(id, Subject::Content(hash));
+        self.add_mark(id, Subject::Size(size));
+    }
+
+    /// Returns the decisions that mark `subject`.
+    pub(super) fn find_decisions(&self, subject: Subject<'_>) -> Vec<(DecisionId, Verdict)> {
+        match self.marks.is_empty() {
+            true => Vec::new(),
+            false => self.find_by_fingerprint(self.compute_fingerprint(subject)),
+        }
+    }
+
+    fn find_by_fingerprint(&self, fingerprint: Fingerprint) -> Vec<(DecisionId, Verdict)> {
+        let marks = self.marks.range((fingerprint, 0)..=(fingerprint, DecisionId::MAX));
+        marks.filter_map(|&(_, id)| Some((id, self.decisions.get(&id)?.verdict))).collect()
+    }
+
+    /// Returns the decisions with `verdict` that mark any of `subjects`.
+    pub(super) fn find_ids<'a>(
+        &self,
+        verdict: Verdict,
+        subjects: impl IntoIterator<Item = Subject<'a>>,
+    ) -> BTreeSet<DecisionId> {
+        let decisions = subjects.into_iter().flat_map(|subject| self.find_decisions(subject));
+        decisions.filter(|&(_, found)| found == verdict).map(|(id, _)| id).collect()
+    }
+
+    /// Returns the fingerprints of the withdrawn paths and file identifiers.
+    pub(super) fn list_withdrawn_identifiers(&self) -> HashSet<Fingerprint> {
+        let is_withdrawal =
+            |id| self.decisions.get(id).is_some_and(|found| found.verdict == Verdict::Withdrawn);
+        (self.marks.iter())
+            .filter(|(fingerprint, id)| fingerprint.is_identifier() && is_withdrawal(id))
+            .map(|&(fingerprint, _)| fingerprint)
+            .collect()
+    }
+
+    /// Returns why the file of `entry` is not offered by name even if a share takes its path.
+    pub(super) fn find_reason(&self, entry: &Entry) -> Option<OmissionReason> {
+        let decisions = self.find_decisions(Subject::Content(entry.hash()));
+        let has_verdict = |verdict| decisions.iter().any(|&(_, found)| found == verdict);
+        let is_download = self.get_download(&entry.path).is_some_and(|record| !record.is_shared);
+        if has_verdict(Verdict::Withdrawn) {
+            Some(OmissionReason::WithdrawnCopy)
+        } else if has_verdict(Verdict::Changed) {
+            Some(OmissionReason::Changed)
+        } else if is_download || has_verdict(Verdict::Downloaded) {
+            Some(OmissionReason::Download)
+        } else if entry.needs_review && !has_verdict(Verdict::Accepted) {
+            Some(OmissionReason::Unreviewed)
+        } else {
+            None
+        }
+    }
+
+    /// Returns the download at the canonical `path`.
+    pub(super) fn get_download(&self, path: &OsStr) -> Option<&DownloadRecord> {
+        self.downloads.get(path)
+    }
+
+    /// Returns the canonical path and the record of the download that was saved as `path`.
+    pub(super) fn find_download(&self, path: &OsStr) -> Option<(Arc<OsStr>, DownloadRecord)> {
+        let path = self.canonical_paths.get(path).map_or(path, |canonical| canonical);
+        self.downloads.get_key_value(path).map(|(path, record)| (path.clone(), record.clone()))
+    }
+
+    pub(super) fn list_downloads(&self) -> Vec<(Arc<OsStr>, DownloadRecord)> {
+        self.downloads.iter().map(|(path, record)| (path.clone(), record.clone())).collect()
+    }
+
+    pub(super) fn set_download(&mut self, path: &OsStr, record: Option<DownloadRecord>) {
+        if self.get_download(path) != record.as_ref() {
+            self.make_change(Change::Download(path.into(), record.map(Box::new)));
+        }
+    }
+
+    /// Applies `change` to the download at the canonical `path`, if there is one.
+    pub(super) fn update_download(
+        &mut self,
+        path: &OsStr,
+        change: impl FnOnce(&mut DownloadRecord),
+    ) {
+        if let Some(mut record) = self.get_download(path).cloned() {
+            change(&mut record);
+            self.set_download(path, Some(record));
+        }
     }
 }

@@ -7,22 +7,23 @@ mod moves;
 
 use std::collections::{BTreeSet, HashSet};
 use std::ffi::OsStr;
-use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::RwLockUpgradableReadGuard;
+use walkdir::WalkDir;
 
-use super::catalog::{Slot, State};
-use super::entry::{Entry, Stamp};
+use super::catalog::State;
+use super::entry::{Entry, Record, Stamp, find_absent_mount_point};
 use super::index::Index;
 use super::job::Job;
-use super::log::Record;
 use super::omission::Omissions;
-use super::policy::{Policy, Withdrawal};
+use super::policy::Policy;
 use super::term_index::FileId;
 use super::walk::{Item, Walk};
-use super::{OmissionReason, rules};
+use super::withdrawals::Withdrawal;
+use super::{Library, OmissionReason, rules};
 
 /// The most mount points that are polled.
 const MAX_MOUNT_POINT_COUNT: usize = 32;
@@ -38,6 +39,7 @@ pub(super) struct ShareReport {
 }
 
 pub(super) struct Scan<'a> {
+    library: &'a Library,
     index: &'a Index,
     policy: &'a Policy,
     /// Whether each entry that existed at the start was found unchanged.
@@ -48,8 +50,7 @@ pub(super) struct Scan<'a> {
     pub(super) jobs: Vec<Job>,
     /// One element for each share.
     pub(super) reports: Vec<ShareReport>,
-    /// The withdrawals that were found, as they are now, with their indexes in the policy.
-    pub(super) withdrawals: Vec<(usize, Withdrawal)>,
+    pub(super) withdrawals: Vec<Withdrawal>,
     /// The directories below which the files of an absent disk were.
     pub(super) mount_points: BTreeSet<PathBuf>,
     /// Whether something was left out for a reason that may pass without a notification.
@@ -57,13 +58,11 @@ pub(super) struct Scan<'a> {
 }
 
 impl<'a> Scan<'a> {
-    /// Applies all moves and deletions to `index`. Returns `None` if `is_cancelled` was set.
-    pub(super) fn run(
-        index: &'a Index,
-        policy: &'a Policy,
-        is_cancelled: &AtomicBool,
-    ) -> Option<Self> {
+    /// Applies all moves and deletions to the index. Returns `None` if the scan was cancelled.
+    pub(super) fn run(library: &'a Library, policy: &'a Policy) -> Option<Self> {
+        let index = &library.index;
         let mut scan = Self {
+            library,
             index,
             policy,
             is_seen: vec![false; index.catalog.read().next_id() as usize],
@@ -78,7 +77,7 @@ impl<'a> Scan<'a> {
         // The share that was added last is the one that the user is waiting for.
         for share_index in (0..policy.shares().len()).rev() {
             for item in Walk::new(policy, share_index) {
-                if is_cancelled.load(Ordering::Relaxed) {
+                if library.schedule.is_cancelled.load(Ordering::Relaxed) {
                     return None;
                 }
                 scan.visit_item(item, share_index);
@@ -93,14 +92,21 @@ impl<'a> Scan<'a> {
         Some(scan)
     }
 
+    /// Returns whether every file of every share is in the index.
+    pub(super) fn is_complete(&self) -> bool {
+        self.jobs.is_empty()
+            && self.unreadable_paths.is_empty()
+            && self.mount_points.is_empty()
+            && self.reports.iter().all(|report| report.has_items)
+    }
+
     fn visit_item(&mut self, item: Item, share_index: usize) {
         self.reports[share_index].has_items = true;
         let (path, reason) = match item {
             Item::File(path, stamp) => return self.visit_file(&path, stamp, Some(share_index)),
             Item::Omitted(path, reason) => (path, reason),
-            Item::Withdrawn(path, stamp, index) => {
-                let file_id = stamp.file_id();
-                self.withdrawals.push((index, Withdrawal { path: path.clone().into(), file_id }));
+            Item::Withdrawn(path, stamp) => {
+                self.withdrawals.push(Withdrawal::read(self.policy, &path, stamp, share_index));
                 (path, OmissionReason::Withdrawn)
             }
             Item::Unreadable(path, is_transient) => {
@@ -112,7 +118,7 @@ impl<'a> Scan<'a> {
         // Its entry is kept, so that asking for all files later hashes nothing.
         if reason == OmissionReason::NotRecording
             && let Some((id, slot)) = self.index.catalog.read().find_by_path(path.as_os_str())
-            && slot.entry.download.is_none()
+            && !slot.is_download
             && let Some(is_seen) = self.is_seen.get_mut(id as usize)
         {
             *is_seen = true;
@@ -120,26 +126,54 @@ impl<'a> Scan<'a> {
         self.reports[share_index].omissions.add(&path, reason);
     }
 
-    /// Visits the downloads that no share has taken.
+    /// Visits the downloads that no share has taken, under their own names or new ones.
     fn visit_downloads(&mut self) {
-        let visited: HashSet<&OsStr> = self.jobs.iter().map(|job| &*job.path).collect();
-        let downloads: Vec<_> = (self.iter_unseen(|slot| slot.entry.download.is_some()))
-            .filter(|(_, entry)| !visited.contains(&*entry.path))
-            .collect();
-        for (_, entry) in downloads {
-            if let Some(stamp) = Stamp::read(entry.path()) {
-                self.visit_file(entry.path(), stamp, None);
+        let mut visited: HashSet<Arc<OsStr>> =
+            self.jobs.iter().map(|job| job.path.clone()).collect();
+        let (mut missing_identities, mut directories) = (HashSet::new(), BTreeSet::new());
+        let records = self.index.restrictions.read().list_downloads();
+        for (path, record) in &records {
+            if self.is_path_seen(path) || !visited.insert(path.clone()) {
+                continue;
+            }
+            if let Some(stamp) = Stamp::read(Path::new(path)) {
+                self.visit_file(Path::new(path), stamp, None);
+            } else if let Some(entry) = self.index.get_entry(path) {
+                missing_identities.insert(entry.stamp.identity());
+                directories
+                    .insert((record.get_output_directory(Path::new(path)), record.directory_count));
+            }
+        }
+        for (directory, directory_count) in directories {
+            for entry in
+                WalkDir::new(directory).max_depth(1 + directory_count).into_iter().flatten()
+            {
+                if let Some(stamp) = Stamp::read(entry.path())
+                    && missing_identities.contains(&stamp.identity())
+                    && !self.is_path_seen(entry.path().as_os_str())
+                    && visited.insert(entry.path().as_os_str().into())
+                {
+                    self.visit_file(entry.path(), stamp, None);
+                }
             }
         }
     }
 
+    /// Returns whether the entry at `path` was found unchanged, or is newer than the scan.
+    fn is_path_seen(&self, path: &OsStr) -> bool {
+        let id = self.index.catalog.read().find_by_path(path).map(|(id, _)| id);
+        id.is_some_and(|id| self.is_seen.get(id as usize).is_none_or(|&is_seen| is_seen))
+    }
+
     fn visit_file(&mut self, path: &Path, stamp: Stamp, share_index: Option<usize>) {
         let directory_depth = self.policy.get_directory_depth(path);
+        let restrictions = self.index.restrictions.read();
         let catalog = self.index.catalog.upgradable_read();
         let known = catalog.find_by_path(path.as_os_str()).filter(|(_, slot)| {
             slot.state != State::Unverified
                 && slot.entry.stamp.state() == stamp.state()
-                && slot.entry.is_described()
+                && (slot.is_described() || share_index.is_none())
+                && !(slot.reason.is_some() && restrictions.has_consent(stamp))
         });
         let Some((id, slot)) = known else {
             return self.jobs.push(Job::new(path, stamp, share_index, directory_depth));
@@ -148,7 +182,7 @@ impl<'a> Scan<'a> {
             *is_seen = true;
         }
         if let Some(share_index) = share_index {
-            self.reports[share_index].add_unchanged(&slot.entry);
+            self.reports[share_index].add_unchanged(path, slot.reason);
             if slot.entry.directory_depth != directory_depth {
                 self.redescribed.push(Entry { directory_depth, stamp, ..slot.entry.clone() });
             }
@@ -163,7 +197,7 @@ impl<'a> Scan<'a> {
     fn apply_deletions(&mut self) {
         let pending_paths: HashSet<&OsStr> = self.jobs.iter().map(|job| &*job.path).collect();
         let mut absent_paths = BTreeSet::new();
-        let deleted = self.iter_unseen(|_| true).filter_map(|(_, entry)| {
+        let deleted = self.iter_unseen().filter_map(|(_, entry)| {
             if !pending_paths.contains(&*entry.path) && !self.is_unreadable(entry.path()) {
                 let Some(mount_point) = self.find_absent_disk(&entry) else {
                     return Some(Record::Remove(entry.path));
@@ -195,7 +229,8 @@ impl<'a> Scan<'a> {
     /// If the absence of `entry` may be that of its disk, returns where that disk would return.
     fn find_absent_disk(&self, entry: &Entry) -> Option<PathBuf> {
         let path = entry.path();
-        if !self.policy.is_shared(path) && entry.download.is_none() {
+        let record = self.index.restrictions.read().get_download(&entry.path).cloned();
+        if !self.policy.is_shared(path) && record.is_none() {
             return None;
         }
         if let Some(share_index) = self.policy.find_share(path)
@@ -207,24 +242,20 @@ impl<'a> Scan<'a> {
                 return Some(root.clone());
             }
         }
-        let (ancestor, metadata) =
-            path.ancestors().find_map(|ancestor| Some((ancestor, fs::metadata(ancestor).ok()?)))?;
-        (Stamp::new(&metadata).device != entry.stamp.device).then(|| ancestor.to_owned())
+        find_absent_mount_point(path, entry.stamp.device).map(Path::to_owned)
     }
 
-    /// Returns copies of the selected entries that were not found unchanged.
-    fn iter_unseen(&self, is_selected: fn(&Slot) -> bool) -> impl Iterator<Item = (FileId, Entry)> {
-        (0..).zip(&self.is_seen).filter(|(_, is_seen)| !**is_seen).filter_map(move |(id, _)| {
-            let catalog = self.index.catalog.read();
-            Some((id, catalog.get(id).filter(|slot| is_selected(slot))?.entry.clone()))
-        })
+    /// Returns copies of the entries that were not found unchanged.
+    fn iter_unseen(&self) -> impl Iterator<Item = (FileId, Entry)> {
+        let ids = (0..).zip(&self.is_seen).filter(|(_, is_seen)| !**is_seen);
+        ids.filter_map(|(id, _)| Some((id, self.index.catalog.read().get(id)?.entry.clone())))
     }
 }
 
 impl ShareReport {
-    fn add_unchanged(&mut self, entry: &Entry) {
-        match entry.get_omission_reason() {
-            Some(reason) => self.omissions.add(entry.path(), reason),
+    fn add_unchanged(&mut self, path: &Path, reason: Option<OmissionReason>) {
+        match reason {
+            Some(reason) => self.omissions.add(path, reason),
             None => self.unchanged_count += 1,
         }
     }

@@ -1,7 +1,7 @@
 //! When the indexer thread works, and the state that it shares with the other threads.
 
 use std::collections::HashMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -30,26 +30,9 @@ pub(super) struct Schedule {
 
 /// What the indexer does next.
 pub(super) enum Task {
-    Scan {
-        policy: Arc<Policy>,
-        consents: Vec<Consent>,
-    },
+    Scan(Arc<Policy>),
     /// Looks for what no notification reports, such as a mount.
     Poll,
-}
-
-/// A decision of the user's that changes the entries at and below a path. The indexer applies it
-/// between scans, so that no job that began earlier can undo it.
-pub(super) enum Consent {
-    ShareDownloads(PathBuf),
-    AcceptChanges(PathBuf),
-}
-
-impl Consent {
-    pub(super) fn path(&self) -> &Path {
-        let (Self::ShareDownloads(path) | Self::AcceptChanges(path)) = self;
-        path
-    }
 }
 
 impl Schedule {
@@ -107,8 +90,7 @@ impl Schedule {
             if control.is_scan_requested || scan_at <= now {
                 (control.is_scan_requested, control.changed_at) = (false, None);
                 self.is_cancelled.store(false, Ordering::Relaxed);
-                let consents = std::mem::take(&mut control.consents);
-                return Some(Task::Scan { policy: control.policy.clone(), consents });
+                return Some(Task::Scan(control.policy.clone()));
             }
             if poll_at <= now {
                 return Some(Task::Poll);
@@ -125,7 +107,6 @@ pub(super) struct Control {
     pub(super) policy: Arc<Policy>,
     /// One element for each share of `policy`.
     pub(super) shares: Vec<ShareState>,
-    pub(super) consents: Vec<Consent>,
     /// A scan starts at once.
     is_scan_requested: bool,
     /// A file was withdrawn or forgotten, and its name must leave the log.
@@ -140,16 +121,46 @@ pub(super) struct Control {
 #[derive(Default)]
 pub(super) struct ShareState {
     pub(super) root: PathBuf,
-    /// Whether the share waits for its last [`crate::Event::ShareProgress`].
+    /// Whether the share has not been scanned since it was added or loaded.
     pub(super) is_pending: bool,
     /// Present while files are being hashed. It includes the shares inside this one.
     pub(super) progress: Option<Progress>,
     /// As of the last scan, without those of the shares inside this one.
     pub(super) omissions: Omissions,
     pub(super) is_missing: bool,
+    /// The counts at the end of the last scan for which the share was pending.
+    final_progress: Progress,
+    observers: Vec<Box<Observer>>,
 }
 
+/// Takes the progress of a share and whether it is final, and returns whether to send more.
+pub(super) type Observer = dyn FnMut(Progress, bool) -> bool + Send;
+
 impl ShareState {
+    pub(super) fn add_observer(&mut self, mut observer: Box<Observer>) {
+        match self.is_pending {
+            true => self.observers.push(observer),
+            false => _ = observer(self.final_progress, true),
+        }
+    }
+
+    pub(super) fn remove_observers(&mut self) {
+        self.observers.clear();
+    }
+
+    pub(super) fn send_progress(&mut self) {
+        let progress = self.progress.unwrap_or_default();
+        self.observers.retain_mut(|observer| observer(progress, false));
+    }
+
+    pub(super) fn finish_scan(&mut self) {
+        let progress = self.progress.take().unwrap_or_default();
+        if std::mem::take(&mut self.is_pending) {
+            self.final_progress = progress;
+            self.observers.drain(..).for_each(|mut observer| _ = observer(progress, true));
+        }
+    }
+
     pub(super) fn is_indexing(&self) -> bool {
         self.is_pending || self.progress.is_some()
     }

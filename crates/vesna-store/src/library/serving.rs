@@ -77,7 +77,7 @@ impl Library {
         let find_next = || {
             let catalog = self.index.catalog.read();
             (catalog.find_by_locator(locator))
-                .filter(|slot| slot.state == State::Present && !slot.entry.is_withheld)
+                .filter(|slot| slot.state == State::Present)
                 .map(|slot| (slot, self.resolve_offer(slot.offer)))
                 .filter(|&(slot, offer)| is_eligible(slot, offer))
                 .min_by_key(|&(_, offer)| (offer != Offer::ByName, offer == Offer::None))
@@ -159,12 +159,10 @@ impl Library {
         Err(last_error)
     }
 
-    /// Returns whether `entry` is a download whose offer ended while it was open.
+    /// Returns whether the offer of `entry` ended while it was open, as a download's does.
     fn has_offer_ended(&self, entry: &Entry) -> bool {
-        entry.download.is_some_and(|download| {
-            let offer = Offer::ByHash { until_unix_s: download.offered_until_unix_s };
-            self.resolve_offer(offer) == Offer::None
-        })
+        let offer = self.index.catalog.read().find_by_path(&entry.path).map(|(_, slot)| slot.offer);
+        self.resolve_offer(offer.unwrap_or_default()) == Offer::None
     }
 
     pub(super) fn close_files(&self) {

@@ -5,14 +5,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use vesna_proto::ContentHash;
 
-use super::entry::{Download, Entry};
+use super::draft::Draft;
+use super::fingerprint::Subject;
 use super::paths::resolve_path;
-use super::policy::{Policy, Rules};
-use super::schedule::Consent;
+use super::policy::{Policy, ShareRule};
+use super::restrictions::{Consent, Verdict};
 use super::{Library, LocalFile, Offer, OmissionReason, ShareOptions, rules};
-use crate::error::IoResultExt;
-use crate::{Error, Event};
+use crate::{Error, Event, Progress};
 
 /// The most copies that a [`ShareRemoval`] lists.
 const MAX_LISTED_COPY_COUNT: usize = 100;
@@ -47,99 +48,153 @@ pub struct ShareRemoval {
     pub copy_count: u64,
     /// The first 100 of those.
     pub copies: Vec<LocalFile>,
+    /// The number of files elsewhere that have the same content, and were withdrawn with it.
+    pub withdrawn_copy_count: u64,
+    /// Whether the removal survives a restart. If not, it is stored as soon as the disk allows.
+    pub is_saved: bool,
 }
 
 impl Library {
-    /// Shares a directory or a file durably, or scans it again. Downloads in it join the library.
+    /// Shares a directory or a file durably, or scans it again.
     ///
-    /// Returns the canonical path of the share that covers `path`. [`Event::ShareProgress`] follows
-    /// for it until it is indexed or removed.
+    /// Returns the canonical path of the share that covers `path`, for [`Self::observe_share`].
     pub fn add_share(&self, path: &Path, options: ShareOptions) -> Result<PathBuf, Error> {
-        let (root, options) = self.check_request(path, options)?;
-        let mut share_path = PathBuf::new();
-        self.update_rules(|policy, rules| {
-            (*rules, share_path) = policy.add_share(&root, &options)
-        })?;
-        self.request_scan(&share_path, Consent::ShareDownloads(root));
-        Ok(share_path)
+        let mut transaction = self.begin_transaction();
+        let (draft, _, share) = self.draft_share(path, options)?;
+        transaction.commit_draft(draft)?;
+        self.request_scan(&share.path);
+        Ok(share.path)
     }
 
-    /// Offers the withheld files at and below `path` with their new content.
+    /// Returns the draft that shares `path`, the canonical path, and the share that covers it.
+    pub(super) fn draft_share(
+        &self,
+        path: &Path,
+        mut options: ShareOptions,
+    ) -> Result<(Draft, PathBuf, ShareRule), Error> {
+        let root =
+            rules::check_share(&if path.exists() { path.to_owned() } else { resolve_path(path) })?;
+        let resolve_inner_path = |path: &Path| {
+            Some(resolve_path(path))
+                .filter(|resolved| resolved.exists() && resolved.starts_with(&root))
+        };
+        for path in &mut options.exclude {
+            *path = (resolve_inner_path(path).filter(|resolved| *resolved != root))
+                .ok_or_else(|| Error::ExclusionNotInShare { path: path.clone() })?;
+        }
+        for path in &mut options.include {
+            *path = resolve_inner_path(path)
+                .ok_or_else(|| Error::InclusionNotInShare { path: path.clone() })?;
+        }
+        let mut draft = self.create_draft();
+        let share = draft.add_share(&self.index, &root, &options);
+        // A share's own path is stored as text. A path in another share can be offered again.
+        match share.path.to_str() {
+            Some(_) => Ok((draft, root, share)),
+            None => Err(Error::ShareNotUnicode { path: path.to_owned() }),
+        }
+    }
+
+    /// Offers the files at and below `path` that are withheld as changed or unreviewed.
     ///
     /// Returns the path of the share, as [`Self::add_share`] does.
     pub fn accept_changes(&self, path: &Path) -> Result<PathBuf, Error> {
         let target = self.resolve_known_path(path);
-        let mut is_withheld = false;
+        let mut transaction = self.begin_transaction();
+        let (mut draft, mut is_withheld) = (self.create_draft(), false);
+        let id = draft.restrictions.create_decision(Verdict::Consent(Consent::Change));
         self.index.visit_slots(&[], |slot, _| {
-            is_withheld |= slot.entry.is_withheld && slot.entry.path().starts_with(&target);
+            if matches!(slot.reason, Some(OmissionReason::Changed | OmissionReason::Unreviewed))
+                && slot.entry.path().starts_with(&target)
+            {
+                draft.restrictions.add_mark(id, Subject::State(slot.entry.stamp));
+                is_withheld = true;
+            }
         });
         let policy = self.get_policy();
         let share_index = (policy.find_share(&target).filter(|_| is_withheld))
             .ok_or_else(|| Error::NotWithheld { path: path.to_owned() })?;
         let share_path = policy.shares()[share_index].path.clone();
-        self.request_scan(&share_path, Consent::AcceptChanges(target));
+        transaction.commit_draft(draft)?;
+        self.request_scan(&share_path);
         Ok(share_path)
     }
 
-    fn request_scan(&self, share_path: &Path, consent: Consent) {
+    pub(super) fn request_scan(&self, share_path: &Path) {
         self.schedule.restart_scan(|control| {
-            control.consents.push(consent);
             if let Some(share) = control.shares.iter_mut().find(|share| share.root == share_path) {
                 share.is_pending = true;
             }
-            // The caller must not take the end of an earlier scan for the end of this one.
-            self.events.retain(
-                |event| !matches!(event, Event::ShareProgress { path, .. } if path == share_path),
-            );
         });
     }
 
-    /// Stops offering everything at and below `path`, durably and at once. The files stay on disk.
+    /// Passes `observer` the progress of the share that was last added or loaded at `share_path`,
+    /// and whether it is indexed. It is dropped then, when it returns `false`, or with the share.
+    pub fn observe_share(
+        &self,
+        share_path: &Path,
+        observer: impl FnMut(Progress, bool) -> bool + Send + 'static,
+    ) {
+        let mut control = self.schedule.lock();
+        if !control.is_stopping
+            && let Some(share) = control.shares.iter_mut().find(|share| share.root == share_path)
+        {
+            share.add_observer(Box::new(observer));
+        }
+    }
+
+    /// Stops offering everything at and below `path` at once, even if the disk is full. The files
+    /// stay on disk.
     pub fn remove_share(&self, path: &Path) -> Result<ShareRemoval, Error> {
         let target = self.resolve_known_path(path);
-        let (mut removal, mut hashes, mut downloads) =
-            (ShareRemoval::default(), HashSet::new(), Vec::new());
+        let mut transaction = self.begin_transaction();
+        let (mut removal, mut hashes) = (ShareRemoval::default(), HashSet::new());
         let (policy, mut has_entries) = (self.get_policy(), false);
         self.index.visit_slots(&[], |slot, _| {
             if slot.entry.path().starts_with(&target) {
-                has_entries |= slot.entry.download.is_some() || policy.is_shared(slot.entry.path());
-                downloads.extend(slot.entry.download.map(|_| slot.entry.path.clone()));
+                has_entries |= slot.is_download || policy.is_shared(slot.entry.path());
                 if self.resolve_offer(slot.current_offer()) != Offer::None {
                     removal.file_count += 1;
-                    hashes.insert(slot.entry.hash);
+                    hashes.insert(slot.entry.hash());
                 }
             }
         });
         // A mistyped name inside a share must not look like a success.
-        let is_known = (target.exists() && policy.find_rule(&target).is_some())
+        let is_known = (target.exists() && policy.iter_shares(&target).next().is_some())
             || policy.shares().iter().any(|share| share.path.starts_with(&target))
             || has_entries;
         if !is_known {
             return Err(Error::NotShared { path: path.to_owned() });
         }
+        let list_offered_copies = || -> Vec<LocalFile> {
+            (hashes.iter().flat_map(|hash| self.list_copies(hash)))
+                .filter(|copy| copy.offer != Offer::None && !copy.path.starts_with(&target))
+                .collect()
+        };
+        let old_copy_count = list_offered_copies().len();
 
-        self.update_rules(|_, rules| rules.withdraw(&target))?;
-        self.schedule.restart_scan(|control| {
-            control.is_purge_requested = true;
-            control.consents.retain(|consent| !consent.path().starts_with(&target));
-        });
-        if !downloads.is_empty() {
-            let end_offer = |entry: &mut Entry| entry.download = Some(Download::NOT_OFFERED);
-            downloads.iter().for_each(|path| self.index.update_entry(path, end_offer));
-            self.index.flush().add_context("write", self.index.directory.path())?;
-        }
+        let mut draft = self.create_draft();
+        draft.withdraw_paths(&self.index, std::slice::from_ref(&target));
+        transaction.apply_draft(draft);
+        self.schedule.restart_scan(|control| control.is_purge_requested = true);
         self.events.push(Event::LibraryChanged);
+        removal.is_saved = transaction.save_choices().is_ok();
 
-        self.index.visit_slots(&[], |slot, _| {
-            let offer = self.resolve_offer(slot.current_offer());
-            if offer != Offer::None && hashes.contains(&slot.entry.hash) {
-                removal.copy_count += 1;
-                if removal.copies.len() < MAX_LISTED_COPY_COUNT {
-                    removal.copies.push(LocalFile::new(&slot.entry, offer));
-                }
-            }
-        });
+        removal.copies = list_offered_copies();
+        removal.copy_count = removal.copies.len() as u64;
+        removal.withdrawn_copy_count = old_copy_count.saturating_sub(removal.copies.len()) as u64;
+        removal.copies.sort_unstable_by(|left, right| left.path.cmp(&right.path));
+        removal.copies.truncate(MAX_LISTED_COPY_COUNT);
         Ok(removal)
+    }
+
+    /// Returns whether a share takes the canonical `path`, and the user has not withdrawn `hash`.
+    /// The file may be absent or changed. It does not read the disk.
+    pub fn is_still_shared(&self, path: &Path, hash: &ContentHash) -> bool {
+        self.get_policy().is_shared(path)
+            && (self.index.restrictions.read())
+                .find_ids(Verdict::Withdrawn, [Subject::Content(*hash)])
+                .is_empty()
     }
 
     /// Returns the path that the rules and the index use for what the user calls `path`.
@@ -152,53 +207,8 @@ impl Library {
         }
     }
 
-    /// Returns the canonical form of `path` and of the paths that `options` exclude from it.
-    pub(super) fn check_request(
-        &self,
-        path: &Path,
-        options: ShareOptions,
-    ) -> Result<(PathBuf, ShareOptions), Error> {
-        let root =
-            rules::check_share(&if path.exists() { path.to_owned() } else { resolve_path(path) })?;
-        let check_excluded_path = |path: PathBuf| {
-            let resolved = resolve_path(&path);
-            let is_valid = resolved.exists() && resolved.starts_with(&root) && resolved != root;
-            if is_valid { Ok(resolved) } else { Err(Error::ExclusionNotInShare { path }) }
-        };
-        let exclude =
-            options.exclude.into_iter().map(check_excluded_path).collect::<Result<_, _>>()?;
-        let options = ShareOptions { exclude, ..options };
-        // A share's own path is stored as text. A path in another share can be offered again.
-        if self.get_policy().add_share(&root, &options).1.to_str().is_none() {
-            return Err(Error::ShareNotUnicode { path: path.to_owned() });
-        }
-        Ok((root, options))
-    }
-
     pub(super) fn get_policy(&self) -> Arc<Policy> {
         self.schedule.lock().policy.clone()
-    }
-
-    /// Saves what `change` makes of the current rules, and then applies it.
-    pub(super) fn update_rules(
-        &self,
-        change: impl FnOnce(&Policy, &mut Rules),
-    ) -> Result<(), Error> {
-        let _guard = self.policy_lock.lock();
-        let current = self.get_policy();
-        let mut rules = current.rules().clone();
-        change(&current, &mut rules);
-        if rules == *current.rules() {
-            return Ok(());
-        }
-        let policy = Arc::new(Policy::new(rules));
-        policy.save(&self.index.directory)?;
-        self.schedule.restart_scan(|control| {
-            self.index.catalog.write().set_policy(policy.clone());
-            control.set_policy(policy);
-        });
-        self.events.push(Event::LibraryChanged);
-        Ok(())
     }
 
     /// Returns the shares, in the order in which they were added.
@@ -245,6 +255,9 @@ impl Library {
 
     /// Records that the user has seen the notice of [`Self::has_upgrade_notice`].
     pub fn dismiss_upgrade_notice(&self) -> Result<(), Error> {
-        self.update_rules(|_, rules| rules.has_upgrade_notice = false)
+        let mut transaction = self.begin_transaction();
+        let mut draft = self.create_draft();
+        draft.rules.has_upgrade_notice = false;
+        transaction.commit_draft(draft)
     }
 }

@@ -1,6 +1,5 @@
 //! Lists what one share takes and what it leaves out. The scan and the preview both use it.
 
-use std::collections::HashMap;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -8,6 +7,7 @@ use vesna_proto::MAX_FILE_SIZE;
 use walkdir::{DirEntry, WalkDir};
 
 use super::entry::Stamp;
+use super::fingerprint::Subject;
 use super::omission::is_transient;
 use super::policy::{Policy, Rule};
 use super::{OmissionReason, rules};
@@ -16,8 +16,8 @@ use crate::platform;
 pub(super) enum Item {
     File(PathBuf, Stamp),
     Omitted(PathBuf, OmissionReason),
-    /// A path with the identity of the withdrawal at this index, under its own name or a new one.
-    Withdrawn(PathBuf, Stamp, usize),
+    /// A withdrawn file or directory, under its own name or a new one.
+    Withdrawn(PathBuf, Stamp),
     /// A path that cannot be read, and whether that may pass by itself.
     Unreadable(PathBuf, bool),
 }
@@ -29,19 +29,27 @@ pub(super) struct Walk<'a> {
     root: &'a Path,
     /// `None` if the root is absent or leads elsewhere.
     entries: Option<walkdir::IntoIter>,
-    withdrawals_by_id: HashMap<u64, usize>,
+}
+
+/// Walks `root`, which is a share or lies in one, and then each share inside it.
+pub(super) fn walk_tree<'a>(policy: &'a Policy, root: &'a Path) -> impl Iterator<Item = Item> + 'a {
+    let inner_shares = (policy.shares().iter().enumerate())
+        .filter(move |(_, share)| share.path != root && share.path.starts_with(root))
+        .map(|(index, _)| Walk::new(policy, index));
+    let walk = policy.find_share(root).map(|index| Walk::start_at(policy, index, root));
+    walk.into_iter().chain(inner_shares).flatten()
 }
 
 impl<'a> Walk<'a> {
     pub(super) fn new(policy: &'a Policy, share_index: usize) -> Self {
+        Self::start_at(policy, share_index, &policy.shares()[share_index].path)
+    }
+
+    fn start_at(policy: &'a Policy, share_index: usize, root: &'a Path) -> Self {
         let share = &policy.shares()[share_index];
-        let entries = share
-            .is_present()
-            .then(|| WalkDir::new(&share.path).follow_root_links(false).into_iter());
-        let withdrawals_by_id = (policy.rules().withdrawals.iter().enumerate())
-            .filter_map(|(index, withdrawal)| Some((withdrawal.file_id?, index)))
-            .collect();
-        Self { policy, all_files: share.all_files, root: &share.path, entries, withdrawals_by_id }
+        let entries =
+            share.is_present().then(|| WalkDir::new(root).follow_root_links(false).into_iter());
+        Self { policy, all_files: share.all_files, root, entries }
     }
 
     /// Returns the item for `entry`, or `None` for a directory that is entered.
@@ -52,19 +60,15 @@ impl<'a> Walk<'a> {
             return Ok(Some(Item::Omitted(path.into(), reason)));
         }
         let stamp = Stamp::new(&entry.metadata()?);
-        let withdrawals = &self.policy.rules().withdrawals;
-        let withdrawal_index = match is_withdrawn {
-            true => withdrawals.iter().position(|withdrawal| withdrawal.path == path),
-            false if entry.depth() == 0 => None,
-            false => stamp.file_id().and_then(|id| self.withdrawals_by_id.get(&id).copied()),
-        };
-        Ok(match withdrawal_index {
-            Some(index) => Some(Item::Withdrawn(path.into(), stamp, index)),
-            None if entry.file_type().is_dir() => None,
-            None if stamp.size > MAX_FILE_SIZE => {
-                Some(Item::Omitted(path.into(), OmissionReason::TooLarge))
-            }
-            None => Some(Item::File(path.into(), stamp)),
+        let is_renamed = |file_id| self.policy.is_withdrawn(Subject::FileId(file_id));
+        Ok(if is_withdrawn || (entry.depth() > 0 && stamp.file_id().is_some_and(is_renamed)) {
+            Some(Item::Withdrawn(path.into(), stamp))
+        } else if entry.file_type().is_dir() {
+            None
+        } else if stamp.size > MAX_FILE_SIZE {
+            Some(Item::Omitted(path.into(), OmissionReason::TooLarge))
+        } else {
+            Some(Item::File(path.into(), stamp))
         })
     }
 

@@ -1,84 +1,102 @@
-//! Keeps a withdrawal on its file through renames, and forgets it when the file is deleted.
+//! Keeps the restrictions on their files after each walk, and expires those that have none.
 
-use std::collections::HashMap;
-use std::ffi::OsString;
-use std::path::Path;
-use std::time::{Duration, Instant};
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
 
-use super::Library;
-use super::policy::{Policy, Withdrawal};
+use walkdir::WalkDir;
 
-/// For how long a withdrawn path must be absent before its name is forgotten. An editor may delete
-/// or rename a file and then write it again.
-const RETENTION: Duration = Duration::from_secs(60);
+use super::entry::Stamp;
+use super::fingerprint::{Fingerprint, Subject};
+use super::job::{Job, Work};
+use super::policy::{Policy, Rule};
+use super::restrictions::{Restrictions, Verdict};
+use super::scan::Scan;
+use super::{Library, rules};
 
-#[derive(Default)]
-pub(super) struct WithdrawalTracker {
-    /// When each withdrawn path was first found absent.
-    absent_since: HashMap<OsString, Instant>,
+/// A withdrawn file or directory, as a walk has found it.
+pub(super) struct Withdrawal {
+    path: PathBuf,
+    file_id: Option<u64>,
+    share_index: usize,
+    /// The files at and below `path` of which the share would take a copy.
+    files: Vec<(PathBuf, Stamp)>,
 }
 
-impl WithdrawalTracker {
-    pub(super) fn has_absent_paths(&self) -> bool {
-        !self.absent_since.is_empty()
+impl Withdrawal {
+    pub(super) fn read(policy: &Policy, path: &Path, stamp: Stamp, share_index: usize) -> Self {
+        let all_files = policy.shares().iter().any(|share| share.all_files && !share.is_file);
+        let is_included = |entry: &walkdir::DirEntry| {
+            !matches!(policy.get_rule(entry.path().as_os_str()), Some(Rule::Share(_)))
+                && match entry.file_type().is_dir() {
+                    true => !rules::is_data_directory(entry.path()),
+                    false => entry.depth() == 0 || all_files || rules::is_recording(entry.path()),
+                }
+        };
+        let entries = WalkDir::new(path).follow_root_links(false).into_iter();
+        let files = (entries.filter_entry(is_included).flatten())
+            .filter_map(|entry| Some((Stamp::read(entry.path())?, entry.into_path())))
+            .filter(|(stamp, _)| (1..=vesna_proto::MAX_FILE_SIZE).contains(&stamp.size))
+            .map(|(stamp, path)| (path, stamp));
+        Self { path: path.into(), file_id: stamp.file_id(), share_index, files: files.collect() }
     }
 
-    /// Stores what a scan under `policy` has `found`: each withdrawn path as it is now, with the
-    /// index of the withdrawal that it matched.
-    pub(super) fn update_rules(
-        &mut self,
-        library: &Library,
-        policy: &Policy,
-        found: &[(usize, Withdrawal)],
-        now: Instant,
-    ) {
-        let previous = std::mem::take(&mut self.absent_since);
-        let mut successors: Vec<Vec<Withdrawal>> =
-            vec![Vec::new(); policy.rules().withdrawals.len()];
-        for (index, withdrawal) in found {
-            successors[*index].push(withdrawal.clone());
-        }
-        let mut replacements = Vec::new();
-        for (old, mut current) in policy.rules().withdrawals.iter().zip(successors) {
-            if current.iter().all(|withdrawal| withdrawal.path != old.path) {
-                let is_expired = is_deleted(policy, old) && {
-                    let absent_at = previous.get(&old.path).copied().unwrap_or(now);
-                    self.absent_since.insert(old.path.clone(), absent_at);
-                    now - absent_at >= RETENTION
-                };
-                let file_id = old.file_id.filter(|_| current.is_empty());
-                current
-                    .extend((!is_expired).then(|| Withdrawal { path: old.path.clone(), file_id }));
-            }
-            if current != std::slice::from_ref(old) {
-                replacements.push((old, current));
-            }
-        }
-        if replacements.is_empty() {
-            return;
-        }
-        // The user may have changed the rules since the scan began.
-        let result = library.update_rules(|_, rules| {
-            for (old, current) in replacements {
-                if let Some(index) = rules.withdrawals.iter().position(|rule| rule == old) {
-                    rules.withdrawals.splice(index..=index, current);
+    /// Marks the current path and identifier, and adds a job for each file that is not hashed yet.
+    fn update_marks(&self, policy: &Policy, restrictions: &mut Restrictions, jobs: &mut Vec<Job>) {
+        let identifiers = || Subject::iter_identifiers(&self.path, self.file_id);
+        for id in restrictions.find_ids(Verdict::Withdrawn, identifiers()) {
+            identifiers().for_each(|subject| restrictions.add_mark(id, subject));
+            restrictions.add_mark(id, Subject::Share(&policy.shares()[self.share_index].path));
+            for &(ref path, stamp) in &self.files {
+                if !restrictions.has_mark(id, Subject::State(stamp)) {
+                    let job = Job::new(path, stamp, Some(self.share_index), 0);
+                    jobs.push(Job { work: Work::Withdraw(id), is_new_content: false, ..job });
                 }
             }
-        });
-        if result.is_err() {
-            tracing::warn!("cannot save the new name of a withdrawn file");
         }
     }
 }
 
-/// Returns whether the path of `withdrawal` is absent for another reason than an absent disk, which
-/// leaves its share absent or its mount point empty.
-fn is_deleted(policy: &Policy, withdrawal: &Withdrawal) -> bool {
-    let path = Path::new(&withdrawal.path);
-    let mut ancestors = path.ancestors().skip(1);
-    let siblings = ancestors.find_map(|ancestor| Some((ancestor, ancestor.read_dir().ok()?)));
-    path.try_exists().is_ok_and(|exists| !exists)
-        && siblings.is_some_and(|(directory, mut siblings)| {
-            policy.iter_shares(directory).next().is_some() && siblings.next().is_some()
-        })
+impl Library {
+    /// Applies the findings of `scan` to the restrictions. Returns `None` if the scan is outdated.
+    pub(super) fn update_restrictions(&self, policy: &Policy, scan: &mut Scan<'_>) -> Option<()> {
+        let mut transaction = self.begin_transaction();
+        // A command since the start of the scan may have marked what the walk has not seen.
+        if self.schedule.is_cancelled.load(Ordering::Relaxed) {
+            return None;
+        }
+        let mut draft = self.create_draft();
+        if draft.restrictions.has_decisions() {
+            for withdrawal in &scan.withdrawals {
+                withdrawal.update_marks(policy, &mut draft.restrictions, &mut scan.jobs);
+            }
+            let seen = self.list_seen_fingerprints(policy, scan, &draft.restrictions);
+            draft.restrictions.expire_decisions(&seen, scan.is_complete(), self.get_unix_time());
+            transaction.apply_draft(draft);
+        }
+        Some(())
+    }
+
+    fn list_seen_fingerprints(
+        &self,
+        policy: &Policy,
+        scan: &Scan<'_>,
+        restrictions: &Restrictions,
+    ) -> HashSet<Fingerprint> {
+        let shares = policy.shares().iter().map(|share| Subject::Share(&share.path));
+        let withdrawals = scan.withdrawals.iter().flat_map(|withdrawal| {
+            let states = withdrawal.files.iter().map(|&(_, stamp)| Subject::State(stamp));
+            Subject::iter_identifiers(&withdrawal.path, withdrawal.file_id).chain(states)
+        });
+        let unread_files = scan.jobs.iter().flat_map(|&Job { stamp, .. }| {
+            let subjects = [Subject::State(stamp), Subject::Size(stamp.size)];
+            subjects.into_iter().chain(stamp.file_id().map(Subject::FileId))
+        });
+        let contents = self.index.iter_entries().map(|entry| Subject::Content(entry.hash()));
+        (shares.chain(withdrawals).chain(unread_files).chain(contents))
+            .map(|subject| restrictions.compute_fingerprint(subject))
+            .chain(restrictions.list_downloads().into_iter().map(|(_, record)| record.content))
+            .filter(|&fingerprint| restrictions.is_marked(fingerprint))
+            .collect()
+    }
 }

@@ -178,7 +178,8 @@ fn node_with_only_its_identity_and_shares_indexes_again() {
     let mut fixture = fixture.restart(|root| {
         let data = root.join("data");
         discard_volatile_state(&data).unwrap();
-        let expected = ["identity.vesna", "shares.vesna", "vesna.lock"].map(|name| data.join(name));
+        let expected = ["identity.vesna", "restrictions.vesna", "shares.vesna", "vesna.lock"]
+            .map(|name| data.join(name));
         assert_eq!(list_files(&data), expected);
     });
     assert_eq!(fixture.wait_for_share(&fixture.get_path("share")).hashed_bytes, LARGE_SIZE as u64);

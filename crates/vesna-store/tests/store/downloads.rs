@@ -178,9 +178,9 @@ fn deleted_download_leaves_no_name_in_the_index() {
     fixture.index_share("share");
     fixture.restart(|root| {
         assert!(list_files(&root.join("data/trees")).is_empty());
-        for path in ["data/index.vesna", "data/restrictions.vesna"] {
-            assert_eq!(fs::read(root.join(path)).unwrap(), b"vesna-I\x02", "{path}");
-        }
+        assert_eq!(fs::read(root.join("data/index.vesna")).unwrap(), b"vesna-I\x03");
+        let restrictions = fs::read(root.join("data/restrictions.vesna")).unwrap();
+        assert!(!restrictions.windows(8).any(|window| window == b"samizdat"));
     });
 }
 

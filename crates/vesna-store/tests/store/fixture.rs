@@ -137,12 +137,10 @@ impl Fixture {
     }
 
     pub(crate) fn wait_for_share(&mut self, expected_path: &Path) -> Progress {
-        self.wait_for_event(|event| match event {
-            Event::ShareProgress { path, progress, is_done: true } if path == expected_path => {
-                Some(progress)
-            }
-            _ => None,
-        })
+        let (sender, receiver) = mpsc::channel();
+        let observer = move |progress, is_done: bool| !is_done || sender.send(progress).is_ok();
+        self.library().observe_share(expected_path, observer);
+        receiver.recv_timeout(EVENT_TIMEOUT).unwrap()
     }
 
     pub(crate) fn index_share(&mut self, relative_path: &str) -> Progress {

@@ -9,5 +9,6 @@ mod fixture;
 mod library;
 mod mirror;
 mod preview;
+mod restrictions;
 mod saving;
 mod sharing;

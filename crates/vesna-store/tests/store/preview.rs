@@ -20,7 +20,7 @@ fn preview_share(
     let _ = preview.visit_items(|item| {
         match item {
             PreviewItem::File(file) => files.push(file),
-            PreviewItem::Omission(omission) => omissions.push(omission),
+            PreviewItem::Omission { omission, .. } => omissions.push(omission),
             PreviewItem::Start { .. } | PreviewItem::End => {}
         }
         ControlFlow::Continue(())

@@ -13,8 +13,13 @@ use vesna_store::{Error, Event, Offer, OmissionReason, ShareOptions};
 use crate::fixture::{Fixture, LARGE_SIZE, Recording, damage_file, flip_middle_byte};
 
 const NO_NAMES: [&str; 0] = [];
-const ALL_FILES: ShareOptions =
-    ShareOptions { all_files: Some(true), directory_names: None, exclude: Vec::new() };
+const ALL_FILES: ShareOptions = ShareOptions {
+    all_files: Some(true),
+    directory_names: None,
+    exclude: Vec::new(),
+    include: Vec::new(),
+    downloads: false,
+};
 
 impl Fixture {
     /// Returns the omissions, with their paths below `share`.
@@ -28,20 +33,20 @@ impl Fixture {
     }
 
     #[track_caller]
-    fn assert_omissions(&self, expected: &[(OmissionReason, &str)]) {
+    pub(crate) fn assert_omissions(&self, expected: &[(OmissionReason, &str)]) {
         let omissions = self.list_omissions();
         let found: Vec<_> =
             omissions.iter().map(|(reason, path)| (*reason, path.as_str())).collect();
         assert_eq!(found, expected);
     }
 
-    fn wait_for_omission(&mut self, reason: OmissionReason, path: &str) {
+    pub(crate) fn wait_for_omission(&mut self, reason: OmissionReason, path: &str) {
         self.wait_until(|fixture| fixture.list_omissions().contains(&(reason, path.to_owned())));
     }
 
     /// Returns whether `recording` is offered, and asserts that every view agrees.
     #[track_caller]
-    fn is_offered(&mut self, recording: &Recording) -> bool {
+    pub(crate) fn is_offered(&mut self, recording: &Recording) -> bool {
         let hash = recording.info.hash;
         let is_located = self.store.find_by_locator(&hash.to_locator()).is_some();
         let files = self.library().list_files("", 0, 1000).files;
@@ -50,7 +55,7 @@ impl Fixture {
         is_located
     }
 
-    fn restart_and_scan(self, while_stopped: impl FnOnce(&std::path::Path)) -> Self {
+    pub(crate) fn restart_and_scan(self, while_stopped: impl FnOnce(&std::path::Path)) -> Self {
         let mut fixture = self.restart(while_stopped);
         fixture.wait_until(|fixture| !fixture.store.is_indexing());
         fixture
@@ -200,7 +205,7 @@ fn excluded_paths_are_never_offered() {
     }
     let options =
         build_options(&fixture, &["share/a.ogg", "share/directory/b.ogg", "share/directory"]);
-    assert_eq!(fixture.index_share_with("share", options).total_bytes, 10);
+    assert_eq!(fixture.index_share_with("share", options).indexed_file_count, 1);
     assert_eq!(fixture.search("ogg"), ["kept.ogg"]);
     fixture.index_share("share/directory");
     assert_eq!(fixture.search("ogg"), ["c.ogg", "kept.ogg"]);
@@ -230,15 +235,21 @@ fn path_in_a_legacy_encoding_is_withdrawn_and_restored_under_its_decoded_name() 
 }
 
 #[test]
-fn withdrawal_reports_the_copies_that_are_still_offered() {
+fn withdrawal_takes_the_copies_and_removal_of_a_share_reports_them() {
     let mut fixture = Fixture::new();
-    fixture.write_recording("share/a.ogg", 10);
-    fixture.write_recording("share/copy/a.ogg", 10);
+    let recording = fixture.write_recording("share/a.ogg", 10);
+    fixture.write_recording("other/a.ogg", 10);
     fixture.index_share("share");
+    fixture.index_share("other");
     let removal = fixture.library().remove_share(&fixture.get_path("share/a.ogg")).unwrap();
+    assert_eq!((removal.file_count, removal.withdrawn_copy_count, removal.copy_count), (1, 1, 0));
+    assert!(!fixture.is_offered(&recording));
+
+    fixture.index_share("share/a.ogg");
+    let removal = fixture.library().remove_share(&fixture.get_path("share")).unwrap();
     assert_eq!(
         (removal.copy_count, &removal.copies[0].path),
-        (1, &fixture.get_path("share/copy/a.ogg"))
+        (1, &fixture.get_path("other/a.ogg"))
     );
 }
 
@@ -369,7 +380,10 @@ fn download_is_offered_by_hash_only_and_for_at_most_an_hour() {
     let path = fixture.publish(&recording, fixture.get_path("share/")).unwrap();
 
     let mut fixture = fixture.restart_and_scan(|_| {});
-    let Offer::ByHash { until_unix_s } = fixture.library().get_offer(&path) else { panic!() };
+    let Offer::ByHash { until_unix_s } = fixture.library().get_download(&path).unwrap().offer
+    else {
+        panic!()
+    };
     assert!((started_at + 20 * 60..=get_unix_time() + 60 * 60).contains(&until_unix_s));
     let unnamed = FileInfo { name: String::new(), tags: Tags::default(), ..recording.info.clone() };
     assert_eq!(fixture.store.find_by_locator(&recording.info.hash.to_locator()), Some(unnamed));
@@ -454,17 +468,13 @@ fn lost_index_offers_no_download_and_no_withheld_file_by_name() {
     fixture.publish(&download, fixture.get_path("share/")).unwrap();
 
     let delete_file = |name| move |root: &Path| fs::remove_file(root.join(name)).unwrap();
-    // Each file is restored from the other, so the losses may follow each other.
-    for name in ["data/index.vesna", "data/restrictions.vesna", "data/index.vesna"] {
-        fixture = fixture.restart_and_scan(delete_file(name));
-        assert_eq!(fixture.search("ogg"), ["shared.ogg"], "{name}");
-    }
+    fixture = fixture.restart_and_scan(delete_file("data/index.vesna"));
+    assert_eq!(fixture.search("ogg"), ["shared.ogg"]);
     fixture = fixture
         .restart_and_scan(|root| damage_file(&root.join("data/index.vesna"), |it| it[20] ^= 1));
     assert_eq!(fixture.search("ogg"), ["shared.ogg"]);
 
-    // Sharing the download ends its restriction in both files.
-    fixture.index_share("share");
+    fixture.index_share("share/download.ogg");
     fixture = fixture.restart_and_scan(delete_file("data/index.vesna"));
     assert_eq!(fixture.search("ogg"), ["download.ogg", "shared.ogg"]);
 }

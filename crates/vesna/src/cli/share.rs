@@ -28,6 +28,9 @@ const METADATA_NOTICE: &str = "Others get the files' names, the directory names 
     and all that is inside the files: audio tags, comments, locations and pictures. \
     `vesna share preview PATH` shows them. Mirrors make copies that you cannot take back.";
 
+const UNSAVED_NOTICE: &str = "Warning: this could not be stored in the data directory, so a restart \
+    would undo it. Make room on that disk; the running node then stores it by itself.";
+
 #[derive(Subcommand)]
 pub(super) enum ShareCommand {
     /// Share the recordings in a directory, or one file, and wait until they are indexed
@@ -52,9 +55,9 @@ pub(super) enum ShareCommand {
         /// List only what is in this directory
         path: Option<PathBuf>,
     },
-    /// Offer files that were withheld because their content changed
+    /// Offer files that were withheld because of their metadata or a suspect change
     Accept {
-        /// A changed file, or a directory with changed files
+        /// A withheld file, or a directory with such files
         path: PathBuf,
     },
     /// Stop offering a share, or any directory, file or download; nothing is deleted
@@ -83,6 +86,12 @@ pub(super) struct ShareArguments {
     /// Leave out a file or a directory of the share; may be repeated
     #[arg(long, value_name = "PATH")]
     exclude: Vec<PathBuf>,
+    /// Offer a file or a directory of the share that was left out or withheld; may be repeated
+    #[arg(long, value_name = "PATH")]
+    include: Vec<PathBuf>,
+    /// Also share the downloads that are in the directory now
+    #[arg(long)]
+    downloads: bool,
 }
 
 impl ShareArguments {
@@ -92,6 +101,8 @@ impl ShareArguments {
             all_files: merge_flags(self.all_files, self.recordings_only),
             directory_names: merge_flags(self.directory_names, self.no_directory_names),
             exclude: self.exclude.iter().map(|path| make_absolute(path)).collect::<Result<_>>()?,
+            include: self.include.iter().map(|path| make_absolute(path)).collect::<Result<_>>()?,
+            downloads: self.downloads,
         };
         Ok(ShareRequest { path: make_absolute(&self.path)?, options })
     }
@@ -200,6 +211,15 @@ fn remove_share(client: &Client, path: &Path, format: Format) -> Result<()> {
     let removal: ShareRemoval = client.post("shares/remove", &PathRequest { path: path.into() })?;
     let files = format_count(removal.file_count, "file");
     format.print_outcome(&removal, format_args!("Stopped offering {files}."))?;
+    if removal.withdrawn_copy_count > 0 {
+        let files = format_count(removal.withdrawn_copy_count, "file");
+        print_notice(format_args!(
+            "Also stopped offering {files} with the same content, which `vesna share omitted` lists."
+        ));
+    }
+    if !removal.is_saved {
+        print_notice(UNSAVED_NOTICE);
+    }
     if removal.copy_count > 0 {
         let files = format_count(removal.copy_count, "file");
         print_notice(format_args!("Others can still get the same content from {files}:"));

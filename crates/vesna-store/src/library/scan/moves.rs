@@ -6,10 +6,11 @@ use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
 
 use super::Scan;
-use crate::library::catalog::State;
-use crate::library::entry::{Entry, Stamp};
+use crate::library::OmissionReason;
+use crate::library::catalog::{Slot, State};
+use crate::library::entry::{Entry, Record, Stamp};
+use crate::library::fingerprint::Subject;
 use crate::library::job::{Job, Work};
-use crate::library::log::Record;
 
 impl Scan<'_> {
     /// Moves the entries whose files were renamed, and sets the work that each job still needs.
@@ -24,73 +25,92 @@ impl Scan<'_> {
             hasher.hash_one((stamp.version(), Path::new(path).file_name()))
         };
         let (mut by_identity, mut by_version) = (HashMap::new(), HashMap::new());
-        for (id, entry) in self.iter_unseen(|_| true) {
+        for (id, entry) in self.iter_unseen() {
             by_identity.insert(digest_identity(&entry.stamp), id);
             by_version.insert(digest_version(&entry.stamp, &entry.path), id);
         }
         let (mut old_paths, mut kept_paths) = (Vec::new(), HashSet::new());
+        let mut moved_downloads = Vec::new();
         let mut jobs = std::mem::take(&mut self.jobs);
         jobs.retain_mut(|job| {
             let catalog = self.index.catalog.read();
             let in_place = catalog.find_by_path(&job.path).map(|(_, slot)| slot);
-            // Outside the shares, a path stays in the library only while it holds its download.
-            let get_moved =
-                |id: Option<&_>| catalog.get(*id?).filter(|_| job.share_index.is_some());
+            let get_moved = |id: Option<&_>| catalog.get(*id?);
             let known = (in_place
                 .filter(|slot| slot.entry.stamp.identity() == job.stamp.identity()))
             .or_else(|| get_moved(by_identity.get(&digest_identity(&job.stamp))))
             .or(in_place.filter(|slot| slot.entry.stamp.version() == job.stamp.version()))
             .or_else(|| get_moved(by_version.get(&digest_version(&job.stamp, &job.path))));
-            let Some((old, state)) = known.map(|slot| (slot.entry.clone(), slot.state)) else {
-                return true;
-            };
+            let Some(slot) = known else { return true };
+            job.work = choose_work(job, slot);
+            let (old, is_download) = (slot.entry.clone(), slot.is_download);
+            // Renaming a directory touches none of the files in it.
+            let is_done = old.stamp.state() == job.stamp.state()
+                && slot.state != State::Unverified
+                && slot.reason.is_none()
+                && slot.is_described();
             drop(catalog);
-            job.work = choose_work(job, &old, state);
             job.is_new_content = false;
             if old.path == job.path {
                 kept_paths.insert(old.path);
                 return true;
             }
             old_paths.push(old.path.clone());
-            self.move_entry(old, job)
+            moved_downloads.extend(is_download.then(|| (old.path.clone(), job.path.clone())));
+            self.move_entry(old, job, is_done);
+            !is_done
         });
         self.jobs = jobs;
         // A new hard link has the identity of a file that is still there.
         old_paths.retain(|path| !kept_paths.contains(path));
+        moved_downloads.retain(|(path, _)| !kept_paths.contains(path));
         self.index.commit(old_paths.into_iter().map(Record::Remove));
+        self.library.follow_downloads(&moved_downloads);
+        self.restrict_renamed_edits();
     }
 
-    /// Gives `old` the path of `job`, and returns whether the file must still be read.
-    fn move_entry(&mut self, old: Entry, job: &Job) -> bool {
-        // Renaming a directory touches none of the files in it.
-        let is_untouched = old.stamp.state() == job.stamp.state() && old.is_described();
-        let mut entry = Entry {
+    /// Gives `old` the path of `job`. Unless `is_done`, it is not offered before the job has run.
+    fn move_entry(&mut self, old: Entry, job: &Job, is_done: bool) {
+        if let Some(share_index) = job.share_index.filter(|_| is_done) {
+            self.reports[share_index].add_unchanged(job.path(), None);
+        }
+        self.redescribed.push(Entry {
             path: job.path.clone(),
             stamp: job.stamp,
             directory_depth: job.directory_depth,
-            // Moving a download into a share is the user's way of adding it to the library.
-            download: old.download.filter(|_| self.policy.find_rule(old.path()).is_some()),
+            description_version: if is_done { old.description_version } else { 0 },
             ..old
-        };
-        let is_done = is_untouched && entry.is_described();
-        match job.share_index {
-            Some(share_index) if is_done => self.reports[share_index].add_unchanged(&entry),
-            _ => entry.description_version = 0,
+        });
+    }
+
+    /// Marks each restricted file that has both a new name and new content, as after a tag editor.
+    fn restrict_renamed_edits(&self) {
+        let new_jobs = self.jobs.iter().filter(|job| job.is_new_content);
+        let file_ids: HashSet<u64> = new_jobs.filter_map(|job| job.stamp.file_id()).collect();
+        for (_, entry) in self.iter_unseen() {
+            let Some(file_id) = entry.stamp.file_id().filter(|id| file_ids.contains(id)) else {
+                continue;
+            };
+            self.index.update_restrictions(&entry.path, None, |restrictions| {
+                for id in restrictions.find_restrictions(Subject::Content(entry.hash())) {
+                    restrictions.add_mark(id, Subject::FileId(file_id));
+                }
+            });
         }
-        self.redescribed.push(entry);
-        !is_done
     }
 }
 
 /// Returns the work for a file that has the size and the modification time of `old`.
-fn choose_work(job: &Job, old: &Entry, state: State) -> Work {
-    // A rename explains a new change time. Without one, the file may have been written to.
-    let may_be_rewritten = old.path == job.path && old.stamp.was_touched(&job.stamp);
-    if state == State::Unverified || old.is_withheld {
+fn choose_work(job: &Job, old: &Slot) -> Work {
+    let was_touched = old.entry.stamp.was_touched(&job.stamp);
+    if old.state == State::Unverified
+        || (was_touched && old.reason == Some(OmissionReason::Changed))
+    {
         Work::Hash
-    } else if !may_be_rewritten {
+    } else if !was_touched || old.entry.path != job.path {
+        // A rename explains a new change time. Without one, the file may have been written to.
         Work::Sample
-    } else if old.download.is_some() {
+    } else if old.reason.is_some() {
         Work::Hash
     } else {
         Work::SampleThenHash

@@ -44,6 +44,11 @@ pub enum DisclosureKind {
 }
 
 impl DisclosureKind {
+    /// Returns whether a file that appears in a share with this is withheld until it is accepted.
+    pub fn needs_review(self) -> bool {
+        self <= Self::Picture
+    }
+
     /// Recognizes the keys of all tag formats. `key` is in upper case, without `_` and spaces.
     pub(super) fn from_key(key: &str) -> Option<Self> {
         let contains_any = |parts: &[&str]| parts.iter().any(|part| key.contains(part));

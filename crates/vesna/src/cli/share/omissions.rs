@@ -18,13 +18,20 @@ pub(super) fn describe_reason(reason: OmissionReason) -> &'static str {
         OmissionReason::Changed => {
             "changed or damaged (`vesna share accept` offers the new content)"
         }
+        OmissionReason::Unreviewed => {
+            "new, with a location, comment, name or picture in it (`vesna share preview` shows \
+             that, and `vesna share accept` offers it)"
+        }
+        OmissionReason::WithdrawnCopy => {
+            "a copy of a file that you left out (`vesna share add FILE` offers it)"
+        }
         OmissionReason::DiskAbsent => "on a disk that is absent",
         OmissionReason::DataDiskFull => "not indexed, because the data directory's disk is full",
         OmissionReason::Unreadable => "unreadable",
         OmissionReason::TooLarge => "larger than 64 GiB",
         OmissionReason::BeingWritten => "still being written",
         OmissionReason::Withdrawn => "withdrawn (`vesna share add` offers it again)",
-        OmissionReason::Download => "a download (`vesna share add` puts it in the library)",
+        OmissionReason::Download => "a download (`vesna share add FILE` or --downloads shares it)",
         OmissionReason::SymbolicLink => "a symbolic link",
         OmissionReason::SpecialFile => "a pipe, socket or device",
         OmissionReason::DataDirectory => "a node's data directory",

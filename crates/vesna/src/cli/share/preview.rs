@@ -56,11 +56,11 @@ pub(super) fn print_preview(client: &Client, request: &ShareRequest, format: For
     read_preview(client, request, |item| match &item {
         _ if format == Format::Json => format.print_result(&item, ""),
         PreviewItem::File(file) => describe_file(file).try_for_each(print_line),
-        PreviewItem::Omission(Omission { reason, path }) => print_line(format_args!(
-            "left out: {}  {}",
-            path.display(),
-            omissions::describe_reason(*reason)
-        )),
+        PreviewItem::Omission { omission: Omission { reason, path }, file } => {
+            let reason = omissions::describe_reason(*reason);
+            print_line(format_args!("left out: {}  {reason}", path.display()))?;
+            file.iter().flat_map(|file| describe_file(file).skip(1)).try_for_each(print_line)
+        }
         PreviewItem::Start { .. } | PreviewItem::End => Ok(()),
     })
 }
@@ -89,7 +89,7 @@ impl Summary {
         match item {
             PreviewItem::Start { path, .. } => self.root = path,
             PreviewItem::File(file) => self.add_file(file),
-            PreviewItem::Omission(omission) => {
+            PreviewItem::Omission { omission, .. } => {
                 *self.omission_counts.entry(omission.reason).or_default() += 1;
                 self.omissions.push(omission);
             }
@@ -100,15 +100,12 @@ impl Summary {
     fn add_file(&mut self, file: PreviewFile) {
         self.file_count += 1;
         self.size += file.size;
-        self.flagged_count += u64::from(!file.disclosures.is_empty());
-        for disclosure in &file.disclosures {
+        let is_flagged = file.disclosures.iter().any(is_warning);
+        self.flagged_count += u64::from(is_flagged);
+        for disclosure in file.disclosures.iter().filter(|disclosure| is_warning(disclosure)) {
             *self.kind_counts.entry(disclosure.kind).or_default() += 1;
         }
-        let files = if file.disclosures.is_empty() {
-            &mut self.plain_files
-        } else {
-            &mut self.flagged_files
-        };
+        let files = if is_flagged { &mut self.flagged_files } else { &mut self.plain_files };
         files.push(file);
         files.sort_by_cached_key(|file| {
             (file.disclosures.first().map(|first| first.kind), file.path.clone())
@@ -160,11 +157,17 @@ fn describe_file(file: &PreviewFile) -> impl Iterator<Item = String> {
     if !texts.is_empty() {
         line += &format!("  [{}]", texts.join(", "));
     }
-    let disclosures = file.disclosures.iter().map(|Disclosure { kind, text }| {
+    let disclosures = file.disclosures.iter().map(|disclosure @ Disclosure { kind, text }| {
+        let mark = if is_warning(disclosure) { '!' } else { ' ' };
         let separator = if text.is_empty() { "" } else { ": " };
-        format!("  ! {}{separator}{text}", describe_kind(*kind))
+        format!("  {mark} {}{separator}{text}", describe_kind(*kind))
     });
     std::iter::once(line).chain(disclosures)
+}
+
+/// Nearly every file names its encoder, so a warning for that would hide the others.
+fn is_warning(disclosure: &Disclosure) -> bool {
+    disclosure.kind != DisclosureKind::Encoder
 }
 
 fn describe_kind(kind: DisclosureKind) -> &'static str {

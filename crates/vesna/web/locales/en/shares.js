@@ -70,6 +70,8 @@ export const SHARES = {
     "This file changed in a way that often means disk damage. If you did not change it, restore it from a copy instead. The new content gets a new link.",
 
   "omission.changed": "Changed or damaged",
+  "omission.unreviewed": "New, with a location, comment, name or picture that you have not accepted",
+  "omission.withdrawn_copy": "A copy of a file that you left out",
   "omission.disk_absent": "On a disk that is not connected",
   "omission.data_disk_full": "No space on Vesna’s disk to index it",
   "omission.unreadable": "Cannot be read",
@@ -104,7 +106,8 @@ export const SHARES = {
   "error.share_is_hidden": "“{path}” cannot be shared: it is a hidden file.",
   "error.share_is_partial": "“{path}” cannot be shared: it is a temporary file.",
   "error.share_too_large": "“{path}” cannot be shared: it is larger than 64 GiB.",
-  "error.not_withheld": "“{path}” has no changed file that waits to be accepted.",
+  "error.not_withheld": "“{path}” has no file that waits to be accepted.",
   "error.exclusion_not_in_share": "“{path}” cannot be left out: it is no longer in this folder.",
+  "error.inclusion_not_in_share": "“{path}” cannot be shared: it is no longer in this folder.",
   "error.not_shared": "“{path}” is not shared.",
 };

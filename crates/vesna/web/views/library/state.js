@@ -4,7 +4,8 @@ import { sendRequest } from "../../lib/api.js";
 import { Resource, downloads, status } from "../../lib/resources.js";
 
 /**
- * @typedef {"changed" | "disk_absent" | "data_disk_full" | "unreadable" | "too_large" |
+ * @typedef {"changed" | "unreviewed" | "withdrawn_copy" |
+ *   "disk_absent" | "data_disk_full" | "unreadable" | "too_large" |
  *   "being_written" | "withdrawn" | "download" | "symbolic_link" | "special_file" |
  *   "data_directory" | "hidden" | "recycle_bin" | "temporary" | "not_recording"} OmissionReason
  */

@@ -1,0 +1,235 @@
+//! Turns a command into changes of the shares and the restrictions.
+//!
+//! A draft works on copies, so it may read the disk without a lock, and a preview is simply a
+//! draft that is never committed.
+
+use std::collections::{BTreeSet, HashMap};
+use std::path::{Path, PathBuf};
+
+use walkdir::WalkDir;
+
+use super::entry::Stamp;
+use super::fingerprint::Subject;
+use super::index::Index;
+use super::policy::{Policy, Rules, ShareRule};
+use super::restrictions::{Consent, DecisionId, Restrictions, Verdict};
+use super::walk::{Item, walk_tree};
+use super::{Library, ShareOptions, rules};
+
+pub(super) struct Draft {
+    pub(super) rules: Rules,
+    pub(super) restrictions: Restrictions,
+}
+
+impl Library {
+    pub(super) fn create_draft(&self) -> Draft {
+        let rules = self.get_policy().rules().clone();
+        Draft { rules, restrictions: self.index.restrictions.read().clone() }
+    }
+}
+
+impl Draft {
+    pub(super) fn build_policy(&self) -> Policy {
+        Policy::new(self.rules.clone(), &self.restrictions)
+    }
+
+    /// Shares the canonical `root`, and returns the share that then covers it.
+    pub(super) fn add_share(
+        &mut self,
+        index: &Index,
+        root: &Path,
+        options: &ShareOptions,
+    ) -> ShareRule {
+        let old_shares = self.rules.shares.iter().map(|share| share.path.clone());
+        let old_roots: Vec<PathBuf> = old_shares.filter(|path| path.starts_with(root)).collect();
+        let mut named_paths: HashMap<&Path, Vec<Consent>> = HashMap::new();
+        let withdrawal_ids = self.restore_path(root);
+        let share = self.insert_rule(root, options, !withdrawal_ids.is_empty());
+        let consents = withdrawal_ids.into_iter().map(Consent::Directory);
+        let consents = consents.chain(root.is_file().then_some(Consent::File));
+        named_paths
+            .insert(root, consents.chain(options.downloads.then_some(Consent::Download)).collect());
+        for path in &options.include {
+            let (ids, consents) = (self.restore_path(path), named_paths.entry(path).or_default());
+            consents.extend((ids.is_empty() || path.is_file()).then_some(Consent::File));
+            consents.extend(ids.into_iter().map(Consent::Directory));
+        }
+        self.restore_inner_shares(root);
+        self.withdraw_paths(index, &options.exclude);
+        self.record_consents(root, &old_roots, &named_paths);
+        share
+    }
+
+    /// Ends the withdrawal of exactly `path`, and returns the decisions that made it. Their marks
+    /// on content remain until a consent removes them.
+    fn restore_path(&mut self, path: &Path) -> BTreeSet<DecisionId> {
+        let subjects = Vec::from_iter(Subject::iter_identifiers(path, read_file_id(path)));
+        let ids = self.restrictions.find_ids(Verdict::Withdrawn, subjects.clone());
+        for &id in &ids {
+            subjects.iter().for_each(|&subject| self.restrictions.remove_mark(id, subject));
+        }
+        ids
+    }
+
+    /// Makes `root` a share, unless one above it takes it as `options` ask.
+    fn insert_rule(
+        &mut self,
+        root: &Path,
+        options: &ShareOptions,
+        was_withdrawn: bool,
+    ) -> ShareRule {
+        let (policy, is_file) = (self.build_policy(), root.is_file());
+        let current = policy.find_share(root).map(|index| policy.shares()[index].clone());
+        let former = self.take_former_share(root);
+        let has_options =
+            options.all_files.is_some() || options.directory_names.is_some() || former.is_some();
+        if let Some(outer) = current.as_ref().filter(|_| !has_options)
+            && match is_file {
+                true => policy.is_shared(root),
+                false => was_withdrawn && rules::is_visible_below(&outer.path, root),
+            }
+        {
+            return outer.clone();
+        }
+        let previous = former.or(current);
+        let sends_names =
+            |path| self.find_former_share(path).is_none_or(|(_, share)| share.directory_names);
+        let share = ShareRule {
+            path: root.to_owned(),
+            is_file,
+            // Naming a file asks for it, whatever its extension.
+            all_files: options.all_files.unwrap_or(
+                is_file || previous.as_ref().is_some_and(|share| share.all_files && !share.is_file),
+            ),
+            directory_names: (options.directory_names)
+                .or(previous.map(|share| share.directory_names))
+                .unwrap_or_else(|| root.ancestors().all(sends_names)),
+        };
+        match self.rules.shares.iter_mut().find(|existing| existing.path == root) {
+            Some(existing) => *existing = share.clone(),
+            None => self.rules.shares.push(share.clone()),
+        }
+        share
+    }
+
+    fn find_former_share(&self, path: &Path) -> Option<(DecisionId, ShareRule)> {
+        let mut decisions = self.restrictions.find_decisions(Subject::Share(path)).into_iter();
+        decisions.find_map(|(id, verdict)| match verdict {
+            Verdict::FormerShare { all_files, directory_names } => Some((
+                id,
+                ShareRule { path: path.into(), all_files, directory_names, is_file: false },
+            )),
+            _ => None,
+        })
+    }
+
+    fn take_former_share(&mut self, path: &Path) -> Option<ShareRule> {
+        let (id, share) = self.find_former_share(path)?;
+        self.restrictions.remove_mark(id, Subject::Share(path));
+        Some(share)
+    }
+
+    /// Restores the removed shares below `root` that hid their directory names.
+    fn restore_inner_shares(&mut self, root: &Path) {
+        if !self.restrictions.has_former_shares() {
+            return;
+        }
+        let policy = self.build_policy();
+        let is_entered = |entry: &walkdir::DirEntry| {
+            entry.file_type().is_dir()
+                && rules::is_visible_below(root, entry.path())
+                && policy.find_share(entry.path()).is_some()
+        };
+        for entry in WalkDir::new(root).min_depth(1).into_iter().filter_entry(is_entered).flatten()
+        {
+            if self.find_former_share(entry.path()).is_some_and(|(_, share)| !share.directory_names)
+            {
+                let share = self.take_former_share(entry.path());
+                self.rules.shares.extend(share);
+            }
+        }
+    }
+
+    /// Records what the command allows for each file that is now at or below `root`.
+    ///
+    /// Outside `old_roots`, which were shares before, that includes the files' metadata.
+    fn record_consents(
+        &mut self,
+        root: &Path,
+        old_roots: &[PathBuf],
+        named_paths: &HashMap<&Path, Vec<Consent>>,
+    ) {
+        let (policy, mut ids) = (self.build_policy(), HashMap::new());
+        for item in walk_tree(&policy, root) {
+            let Item::File(path, stamp) = item else { continue };
+            let named = path.ancestors().filter_map(|ancestor| named_paths.get(ancestor));
+            let mut consents: Vec<Consent> = named.flatten().copied().collect();
+            if !old_roots.iter().any(|old_root| path.starts_with(old_root)) {
+                // A directory that came with a download, such as a collection's, stands for it.
+                let directory_count = (self.restrictions.get_download(path.as_os_str()))
+                    .map_or(0, |record| record.directory_count);
+                let is_named = path.ancestors().take(1 + directory_count).any(|own| own == root);
+                consents.push(if is_named { Consent::Download } else { Consent::Metadata });
+            }
+            for consent in consents {
+                let create_decision =
+                    || self.restrictions.create_decision(Verdict::Consent(consent));
+                let id = *ids.entry(consent).or_insert_with(create_decision);
+                self.restrictions.add_mark(id, Subject::State(stamp));
+            }
+        }
+    }
+
+    /// Stops offering everything at and below `paths`. A scan marks the content of the files that
+    /// are not in `index`.
+    pub(super) fn withdraw_paths(&mut self, index: &Index, paths: &[PathBuf]) {
+        if paths.is_empty() {
+            return;
+        }
+        let ids: HashMap<&Path, Option<DecisionId>> =
+            paths.iter().map(|path| (path.as_path(), self.withdraw_path(path))).collect();
+        for (path, _) in self.restrictions.list_downloads() {
+            if Path::new(&path).ancestors().any(|ancestor| ids.contains_key(ancestor)) {
+                self.restrictions
+                    .update_download(&path, |record| record.offered_until_unix_s = None);
+            }
+        }
+        index.visit_slots(&[], |slot, _| {
+            for id in slot.entry.path().ancestors().filter_map(|ancestor| *ids.get(ancestor)?) {
+                self.restrictions.withdraw_content(id, slot.entry.hash(), slot.entry.stamp);
+            }
+        });
+    }
+
+    /// Removes the shares at and below `path`. Returns the decision that withdraws it, if it is a
+    /// shared file or lies in another share.
+    fn withdraw_path(&mut self, path: &Path) -> Option<DecisionId> {
+        let Self { rules, restrictions } = self;
+        let mut is_shared_file = false;
+        for share in rules.shares.extract_if(.., |share| share.path.starts_with(path)) {
+            let ShareRule { all_files, directory_names, is_file, .. } = share;
+            is_shared_file |= is_file && share.path == path;
+            if !is_file && (all_files || !directory_names) {
+                let verdict = Verdict::FormerShare { all_files, directory_names };
+                let id = restrictions.create_decision(verdict);
+                restrictions.add_mark(id, Subject::Share(&share.path));
+            }
+        }
+        let outer_shares = rules.shares.iter().filter(|share| path.starts_with(&share.path));
+        if !is_shared_file && outer_shares.clone().next().is_none() {
+            return None;
+        }
+        let id =
+            (restrictions.find_ids(Verdict::Withdrawn, [Subject::from_path(path)]).pop_first())
+                .unwrap_or_else(|| restrictions.create_decision(Verdict::Withdrawn));
+        // The marks on the shares keep the decision for as long as one of them exists.
+        (Subject::iter_identifiers(path, read_file_id(path)))
+            .chain(outer_shares.map(|share| Subject::Share(&share.path)))
+            .for_each(|subject| restrictions.add_mark(id, subject));
+        Some(id)
+    }
+}
+
+fn read_file_id(path: &Path) -> Option<u64> {
+    Stamp::new(&path.symlink_metadata().ok()?).file_id()
+}

@@ -1,0 +1,92 @@
+//! Keyed hashes, by which the library recognizes a file without storing its name or its link.
+
+use std::ffi::OsStr;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::ContentHash;
+
+use super::entry::Stamp;
+
+const FILE_ID_TAG: u8 = b'i';
+const PATH_TAG: u8 = b'p';
+const STATE_TAG: u8 = b's';
+
+/// A property of a file or of a directory.
+#[derive(Clone, Copy)]
+pub(super) enum Subject<'a> {
+    Content(ContentHash),
+    /// The content that a damaged file had before.
+    OriginalContent(ContentHash),
+    /// The size of a content, which selects the unread files that may have that content.
+    Size(u64),
+    /// The encoded bytes of a canonical path.
+    Path(&'a [u8]),
+    /// The path of a share.
+    Share(&'a Path),
+    /// See [`Stamp::file_id`].
+    FileId(u64),
+    /// See [`Stamp::state`].
+    State(Stamp),
+}
+
+impl<'a> Subject<'a> {
+    pub(super) fn from_path(path: &'a (impl AsRef<OsStr> + ?Sized)) -> Self {
+        Self::Path(path.as_ref().as_encoded_bytes())
+    }
+
+    /// Returns the subjects that identify a file or a directory whatever its content.
+    pub(super) fn iter_identifiers(
+        path: &'a Path,
+        file_id: Option<u64>,
+    ) -> impl Iterator<Item = Self> {
+        std::iter::once(Self::from_path(path)).chain(file_id.map(Self::FileId))
+    }
+}
+
+/// A tag for the kind of a [`Subject`], and 120 bits of its keyed hash.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(super) struct Fingerprint([u8; 16]);
+
+impl Fingerprint {
+    pub(super) fn is_file_id(self) -> bool {
+        self.0[0] == FILE_ID_TAG
+    }
+
+    pub(super) fn is_state(self) -> bool {
+        self.0[0] == STATE_TAG
+    }
+
+    /// Returns whether the subject is one of [`Subject::iter_identifiers`].
+    pub(super) fn is_identifier(self) -> bool {
+        matches!(self.0[0], PATH_TAG | FILE_ID_TAG)
+    }
+}
+
+/// The random key of one data directory's fingerprints.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct FingerprintKey(pub(super) [u8; 32]);
+
+impl FingerprintKey {
+    pub(super) fn compute_fingerprint(&self, subject: Subject<'_>) -> Fingerprint {
+        let compute = |tag: u8, bytes: &[u8]| {
+            let digest = blake3::keyed_hash(&self.0, bytes);
+            let mut fingerprint = [tag; 16];
+            fingerprint[1..].copy_from_slice(&digest.as_bytes()[..15]);
+            Fingerprint(fingerprint)
+        };
+        match subject {
+            Subject::Content(hash) => compute(b'c', &hash.0),
+            Subject::OriginalContent(hash) => compute(b'o', &hash.0),
+            Subject::Size(size) => compute(b'z', &size.to_le_bytes()),
+            Subject::Path(bytes) => compute(PATH_TAG, bytes),
+            Subject::Share(path) => compute(b'r', path.as_os_str().as_encoded_bytes()),
+            Subject::FileId(file_id) => compute(FILE_ID_TAG, &file_id.to_le_bytes()),
+            Subject::State(stamp) => {
+                let ((size, modified_ns, file_id), changed_ns) = stamp.state();
+                let fields = [size, modified_ns, file_id, changed_ns].map(u64::to_le_bytes);
+                compute(STATE_TAG, fields.as_flattened())
+            }
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Detects that the file of a download is altered, moved or missing. No other module does.
+
+use std::ffi::OsStr;
+use std::path::Path;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::Library;
+use super::catalog::State;
+use super::entry::{Stamp, find_absent_mount_point};
+use super::fingerprint::Subject;
+use super::restrictions::{DownloadRecord, RETENTION_S};
+use crate::Event;
+
+/// For how long the path of a deleted download stays in memory, in seconds. Its content stays
+/// restricted.
+const GONE_RETENTION_S: u64 = 2 * 60;
+
+/// What is at the path of a download.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Presence {
+    /// The downloaded content.
+    Present,
+    /// A file with other content, as after its tags were edited.
+    Altered,
+    /// Nothing can be said, because its disk or its output directory is absent or unreadable.
+    DiskAbsent,
+    /// No file.
+    Gone,
+}
+
+impl Library {
+    /// Looks at the file of every download, and queues an [`Event::DownloadChanged`] for each
+    /// change. An edit that keeps the size is reported later, when a scan has hashed the file.
+    pub fn check_downloads(&self) {
+        let records = self.index.restrictions.read().list_downloads();
+        for (path, record) in records {
+            if self.examine_download(&path, &record).as_ref() == Some(&record) {
+                continue;
+            }
+            // The node itself may be saving, moving or deleting the file.
+            let _transaction = self.begin_transaction();
+            let record = self.index.restrictions.read().get_download(&path).cloned();
+            let Some(record) = record else { continue };
+            let updated = self.examine_download(&path, &record);
+            let presence = updated.as_ref().map(|updated| updated.presence);
+            self.index.set_download(&path, updated);
+            if matches!(presence, None | Some(Presence::Gone)) {
+                self.schedule.restart_scan(|control| control.is_purge_requested = true);
+            }
+            if presence != Some(record.presence) {
+                self.report_download(&record.saved_path, &path);
+            }
+        }
+    }
+
+    /// Returns what `record` should be now, or `None` if it has expired.
+    fn examine_download(&self, path: &OsStr, record: &DownloadRecord) -> Option<DownloadRecord> {
+        let stamp = Stamp::read(Path::new(path));
+        let slot = (self.index.catalog.read().find_by_path(path))
+            .map(|(_, slot)| (slot.entry.clone(), slot.state));
+        let indexed = slot.as_ref().filter(|(_, state)| *state != State::Missing);
+        if indexed.map(|(entry, _)| entry.stamp.state()) != stamp.map(|stamp| stamp.state()) {
+            indexed.inspect(|(entry, _)| self.index.set_state(entry, State::Missing));
+            self.schedule.report_change();
+        }
+        let content = slot.map(|(entry, _)| {
+            self.index.restrictions.read().compute_fingerprint(Subject::Content(entry.hash()))
+        });
+        let presence = match stamp {
+            Some(stamp) if stamp.size != record.size => Presence::Altered,
+            Some(_) if content.is_some_and(|content| content != record.content) => {
+                Presence::Altered
+            }
+            Some(_) => Presence::Present,
+            None if record.is_disk_absent(Path::new(path)) => Presence::DiskAbsent,
+            None => Presence::Gone,
+        };
+        let now_unix_s = self.get_unix_time();
+        let presence_since_unix_s =
+            if presence == record.presence { record.presence_since_unix_s } else { now_unix_s };
+        let is_expired = match presence {
+            Presence::Present | Presence::Altered => false,
+            Presence::DiskAbsent => presence_since_unix_s + RETENTION_S <= now_unix_s,
+            Presence::Gone => presence_since_unix_s + GONE_RETENTION_S <= now_unix_s,
+        };
+        let device = stamp.map_or(record.device, |stamp| stamp.device);
+        (!is_expired).then(|| DownloadRecord {
+            presence,
+            presence_since_unix_s,
+            device,
+            ..record.clone()
+        })
+    }
+
+    /// Moves the records of the downloads that the user has renamed, each from the first path of a
+    /// pair in `moves` to the second.
+    pub(super) fn follow_downloads(&self, moves: &[(Arc<OsStr>, Arc<OsStr>)]) {
+        let _transaction = self.begin_transaction();
+        // All are taken first, because two files may have swapped their names.
+        let take_record = |path: &OsStr| {
+            let record = self.index.restrictions.read().get_download(path).cloned()?;
+            self.index.set_download(path, None);
+            Some(record)
+        };
+        let records = Vec::from_iter(moves.iter().map(|(old_path, _)| take_record(old_path)));
+        for ((old_path, path), record) in moves.iter().zip(records) {
+            let Some(mut record) = record else { continue };
+            let [old_directory, directory] =
+                [old_path, path].map(|path| record.get_output_directory(Path::new(path)));
+            if old_directory != directory {
+                record.directory_count = 0;
+            }
+            let old_saved_path = std::mem::replace(&mut record.saved_path, path.clone());
+            record.presence = Presence::Present;
+            self.index.set_download(path, Some(record));
+            self.report_download(&old_saved_path, path);
+        }
+    }
+
+    /// Reports the state of the download that was known as `saved_path`, and is now at `path`.
+    fn report_download(&self, saved_path: &OsStr, path: &OsStr) {
+        let download = self.get_download(Path::new(path));
+        self.events.push(Event::DownloadChanged { path: saved_path.into(), download });
+    }
+}
+
+impl DownloadRecord {
+    /// Returns whether the absence of the download at `path` may be that of its disk.
+    pub(super) fn is_disk_absent(&self, path: &Path) -> bool {
+        path.try_exists().is_err()
+            || !self.get_output_directory(path).exists()
+            || find_absent_mount_point(path, self.device).is_some()
+    }
+}
