@@ -1,9 +1,18 @@
-//! The commands that wait for the network on behalf of a stable link.
+//! The steps of the commands on collections that wait for the network or for the indexer.
 
+mod listing;
+mod polling;
 mod resolver;
 
-use serde::Serialize;
+use std::collections::HashMap;
+use std::time::Duration;
 
+use serde::Serialize;
+use vesna_proto::{ContentHash, StallReason, Time};
+use vesna_store::{Collection, JobQueue, Library, PublisherError};
+
+pub use self::listing::{EditionListing, FollowStatus, ListedFile};
+pub(crate) use self::polling::poll_follows;
 pub(crate) use self::resolver::ResolutionId;
 pub use self::resolver::Resolved;
 pub(crate) use self::resolver::Resolver;
@@ -11,12 +20,17 @@ use crate::channel::Responder;
 use crate::context::Context;
 use crate::{Announcement, Cause, Error, ErrorKind, Resolution, StableLink};
 
+/// The time in which the slowest lines fetch the largest collection.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(180);
+
 /// Why a link has no edition to show or to fetch.
 #[derive(Debug, Serialize, thiserror::Error)]
 #[serde(tag = "reason", rename_all = "snake_case")]
 pub(crate) enum EditionError {
     #[error("no reachable node has an edition of {title:?}; check the link, or try again later")]
     EditionNotFound { title: String },
+    #[error("no reachable node has this collection; try again later")]
+    CollectionNotFound,
     #[error("no entry friend is online, so the link cannot be looked up")]
     EditionOffline,
     #[error("the link is that of a catalog, which `vesna mirror follow` takes")]
@@ -26,18 +40,39 @@ pub(crate) enum EditionError {
 impl Cause for EditionError {
     fn kind(&self) -> ErrorKind {
         match self {
-            Self::EditionNotFound { .. } | Self::EditionOffline => ErrorKind::NotFound,
+            Self::EditionNotFound { .. } | Self::CollectionNotFound | Self::EditionOffline => {
+                ErrorKind::NotFound
+            }
             Self::UnexpectedCatalog => ErrorKind::InvalidInput,
         }
     }
 }
 
-#[derive(Default)]
+impl From<PublisherError> for Error {
+    fn from(error: PublisherError) -> Self {
+        vesna_store::Error::from(error).into()
+    }
+}
+
 pub(crate) struct Editions {
     resolutions: Vec<(ResolutionId, Responder<Resolved>)>,
+    fetches: HashMap<ContentHash, Fetch>,
+    /// Runs what may wait for the indexer, so that the library's other commands do not.
+    jobs: JobQueue,
+}
+
+/// A file that is being fetched into memory.
+struct Fetch {
+    deadline: Time,
+    responders: Vec<Responder<Vec<u8>>>,
 }
 
 impl Editions {
+    pub(crate) fn new() -> Self {
+        let jobs = JobQueue::new("edition", 1);
+ Self { resolutions: Vec::new(), fetches: HashMap::new(), jobs }
+    }
+
     pub(crate) fn resolve_link(
         &mut self,
         context: &mut Context,
@@ -48,7 +83,43 @@ impl Editions {
         self.resolutions.push((id, responder));
     }
 
+    pub(crate) fn fetch_content(
+        &mut self,
+        context: &mut Context,
+        hash: ContentHash,
+        responder: Responder<Vec<u8>>,
+    ) {
+        if let Some(content) = context.protocol.storage().library().read_collection(&hash) {
+            return responder.send(Ok(content));
+        }
+        context.protocol.start_fetch(context.time, hash);
+        let fetch = Fetch { deadline: context.time + FETCH_TIMEOUT, responders: Vec::new() };
+        self.fetches.entry(hash).or_insert(fetch).responders.push(responder);
+    }
+
+    /// Runs `job` off the loop, after all earlier ones.
+    pub(crate) fn run_job(
+        &mut self,
+        context: &Context,
+        job: impl FnOnce(&Library) + Send + 'static,
+    ) {
+        let library = context.protocol.storage().library().clone();
+        self.jobs.submit((), move || job(&library));
+    }
+
+    pub(crate) fn finish_fetch(&mut self, hash: ContentHash, result: &Result<Vec<u8>, Error>) {
+        let responders = self.fetches.remove(&hash).into_iter().flat_map(|fetch| fetch.responders);
+        responders.for_each(|responder| responder.send(result.clone()));
+    }
+
+    /// A running fetch wakes the loop four times a second, so it needs no timer here.
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
+        let failures = (self.fetches.iter())
+            .filter_map(|(&hash, fetch)| Some((hash, fetch.find_failure(context, hash)?)));
+        for (hash, error) in Vec::from_iter(failures) {
+            context.protocol.stop_fetch(context.time, hash);
+            self.finish_fetch(hash, &Err(error));
+        }
         context.resolver.handle_timeout(&mut context.protocol, context.time);
         for (id, responder) in std::mem::take(&mut self.resolutions) {
             match context.resolver.take_result(id) {
@@ -59,14 +130,26 @@ impl Editions {
     }
 }
 
+impl Fetch {
+    fn find_failure(&self, context: &Context, hash: ContentHash) -> Option<Error> {
+        let status = context.protocol.get_fetch_status(hash)?;
+        if let Some(Err(error)) = status.size.map(Collection::check_size) {
+            return Some(vesna_store::Error::from(error).into());
+        }
+        match status.stall {
+            Some(StallReason::Offline) => Some(EditionError::EditionOffline.into()),
+            Some(StallReason::NotFound) => Some(EditionError::CollectionNotFound.into()),
+            _ => (self.deadline <= context.time).then(|| EditionError::CollectionNotFound.into()),
+        }
+    }
+}
+
 impl Resolved {
     /// Returns the newest edition, or why there is none.
     pub fn require_edition(&self) -> Result<&Announcement, Error> {
         let Self { resolution, is_online, .. } = self;
         resolution.edition.as_ref().ok_or_else(|| match resolution.find_revoked_key() {
-            Some(key) => {
-                vesna_store::Error::from(vesna_store::PublisherError::KeyRevoked { key }).into()
-            }
+            Some(key) => PublisherError::KeyRevoked { key }.into(),
             None if !is_online => EditionError::EditionOffline.into(),
             None => EditionError::EditionNotFound { title: resolution.link.title.clone() }.into(),
         })

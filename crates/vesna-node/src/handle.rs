@@ -8,6 +8,7 @@ mod library;
 mod mirror;
 mod searches;
 
+pub use self::editions::FetchedCollection;
 use crate::channel::{Responder, create_reply, create_subscription};
 use crate::command::{Call, Command, CommandSender};
 use crate::context::Context;
@@ -78,6 +79,11 @@ impl Handle {
     /// Resolves when the loop has ended, for any reason.
     pub fn wait_until_stopped(&self) -> Reply<()> {
         Reply::new(self.exit_receiver.clone(), || Ok(()))
+    }
+
+    /// Blocks for `timeout` or until the loop has ended, and returns whether it has.
+    pub(crate) fn wait_for_stop(&self, timeout: std::time::Duration) -> bool {
+        !matches!(self.exit_receiver.recv_timeout(timeout), Err(flume::RecvTimeoutError::Timeout))
     }
 
     /// Sends the command that `create_command` builds around the responder of the reply.

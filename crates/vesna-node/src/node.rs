@@ -88,7 +88,12 @@ impl Node {
             .spawn(run_loop)
             .map_err(|error| SystemError::from_failure("start the event loop's thread", error))?;
         let node = Self { handle, thread: Some(thread) };
-        start_reply.wait().map(|()| node)
+        start_reply.wait()?;
+        let (handle, rng) = (node.handle.clone(), create_rng()?);
+        (thread::Builder::new().name("follow".into()))
+            .spawn(move || crate::editions::poll_follows(&handle, rng))
+            .map_err(|error| SystemError::from_failure("start the polling thread", error))?;
+        Ok(node)
     }
 
     fn join_thread(&mut self) -> Result<(), Error> {

@@ -46,6 +46,13 @@ pub enum Event {
         /// The cause.
         error: DownloadError,
     },
+    /// A file of [`crate::Protocol::start_fetch`] is verified.
+    ContentFetched {
+        /// The fetch, which no longer exists.
+        hash: ContentHash,
+        /// The whole file.
+        content: Vec<u8>,
+    },
     /// A circuit with an end at this node stopped working.
     CircuitBroken {
         /// The file that the circuit carried.

@@ -11,6 +11,9 @@ pub const CHUNK_LEN: usize = 16 * 1024;
 /// The largest file that can be shared, in bytes: 64 GiB.
 pub const MAX_FILE_SIZE: u64 = 1 << 36;
 
+/// The largest file that is fetched into memory, in bytes: 8 MiB.
+pub const MAX_FETCHED_SIZE: u64 = 8 << 20;
+
 /// The plain BLAKE3 hash of a file. Displayed and serialized as `b3sum` prints it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ContentHash(pub [u8; 32]);

@@ -50,7 +50,7 @@ pub const COLLECTION_MAGIC: &[u8; 16] = b"vesna-collection";
 pub const COLLECTION_SUFFIX: &str = ".vesna-collection";
 
 /// The size of the largest collection, in bytes.
-pub const MAX_COLLECTION_SIZE: u64 = 8 << 20;
+pub const MAX_COLLECTION_SIZE: u64 = vesna_proto::MAX_FETCHED_SIZE;
 
 pub(crate) const MAX_MEMBER_COUNT: usize = 10_000;
 

@@ -195,7 +195,10 @@ impl Client {
                     self.history.push(HistoryEvent::CircuitBroken { op, node, t_s, reason });
                 }
             }
-            Event::SearchProgress { .. } | Event::Beacon(_) | Event::KeySaveFailed(_) => return,
+            Event::SearchProgress { .. }
+            | Event::Beacon(_)
+            | Event::ContentFetched { .. }
+            | Event::KeySaveFailed(_) => return,
         }
         self.run_actions(session);
     }

@@ -97,6 +97,9 @@ impl EventLoop {
                 ProtocolEvent::DownloadUnavailable { hash, error } => {
                     self.downloads.handle_unavailable(context, hash, error);
                 }
+                ProtocolEvent::ContentFetched { hash, content } => {
+                    self.editions.finish_fetch(hash, &Ok(content));
+                }
                 ProtocolEvent::CircuitBroken { hash, role, reason } => {
                     let report = CircuitBreak { hash, role, reason, at_unix_s: get_unix_time() };
                     self.recent_breaks.record_break(context.now, report.clone());

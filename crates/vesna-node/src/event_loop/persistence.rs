@@ -83,7 +83,7 @@ impl EventLoop {
             library: Library::default(),
             searches: Searches::default(),
             downloads,
-            editions: Editions::default(),
+            editions: Editions::new(),
             traffic: TrafficHistory::new(),
             recent_breaks: RecentBreaks::default(),
             quota: Quota::new(now, usage),

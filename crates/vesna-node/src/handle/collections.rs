@@ -2,8 +2,10 @@
 
 use std::path::PathBuf;
 
+use zeroize::Zeroizing;
+
 use crate::error::check_path;
-use crate::{Handle, OwnCollection, Publisher, PublisherKey, Reply};
+use crate::{Announcement, Handle, OwnCollection, Publisher, PublisherKey, Reply};
 
 impl Handle {
     /// Makes and offers the collection of the shared directory at the absolute `path`.
@@ -13,13 +15,21 @@ impl Handle {
         title: Option<String>,
         is_signed: bool,
     ) -> Reply<OwnCollection> {
-        self.query_library(move |library| {
-            check_path(&path, "directory")?;
-            Ok(library.create_collection(&path, title.as_deref(), is_signed)?)
+        self.call_editions(move |editions, context, responder| {
+            editions.run_job(context, move |library| {
+                responder.send(check_path(&path, "directory").and_then(|()| {
+                    Ok(library.create_collection(&path, title.as_deref(), is_signed)?)
+                }));
+            });
         })
     }
 
-    /// Returns the user's own collections, the newest last.
+    /// Returns the title that the collection of the directory `path` gets if none is given.
+    pub fn get_default_title(&self, path: PathBuf) -> Reply<String> {
+        self.query_library(move |library| Ok(library.get_default_title(&path)))
+    }
+
+    /// Returns the collections of the shared directories, the newest last.
     pub fn list_collections(&self) -> Reply<Vec<OwnCollection>> {
         self.query_library(|library| Ok(library.list_collections()))
     }
@@ -44,5 +54,41 @@ impl Handle {
     /// Forgets the publisher `name`.
     pub fn remove_publisher(&self, name: String) -> Reply<()> {
         self.query_library(move |library| Ok(library.publishers().remove_known(&name)?))
+    }
+
+    /// Returns a file with the user's secret publishing key, encrypted under `passphrase`.
+    pub fn export_publishing_key(&self, passphrase: Zeroizing<String>) -> Reply<Vec<u8>> {
+        self.query_library(move |library| Ok(library.publishers().export_key(&passphrase)?))
+    }
+
+    /// Makes the key in the file `content` the user's own, and returns it. Another one is erased
+    /// only if `replaces_key` is set.
+    pub fn import_publishing_key(
+        &self,
+        content: Vec<u8>,
+        passphrase: Zeroizing<String>,
+        replaces_key: bool,
+    ) -> Reply<PublisherKey> {
+        self.query_library(move |library| {
+            Ok(library.publishers().import_key(&content, &passphrase, replaces_key)?)
+        })
+    }
+
+    /// Passes the links of the user's key to the key in `target_text`, or else to a new key that
+    /// replaces it. Returns the target.
+    pub fn redirect_publishing_key(&self, target_text: Option<String>) -> Reply<PublisherKey> {
+        self.query_library(move |library| {
+            Ok(library.redirect_key(target_text.map(|text| text.parse()).transpose()?)?)
+        })
+    }
+
+    /// Returns the revocation of the user's key, which has no effect until it is published.
+    pub fn sign_revocation(&self) -> Reply<Announcement> {
+        self.query_library(|library| Ok(library.sign_revocation()?))
+    }
+
+    /// Offers `revocation`. If it is of the user's key, that key and its editions are erased.
+    pub fn publish_revocation(&self, revocation: Announcement) -> Reply<()> {
+        self.query_library(|library| Ok(library.publish_revocation(revocation)?))
     }
 }

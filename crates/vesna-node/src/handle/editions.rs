@@ -1,36 +1,226 @@
-//! The commands on stable links.
+//! The commands that open and follow links.
+//!
+//! Each takes several steps on the network and on the disk. It is written as a blocking procedure,
+//! on a thread of its own, that waits for one command of the loop after another.
 
+use vesna_store::{Collection, PublisherError};
+
+use crate::channel::{Responder, create_reply};
 use crate::command::Command;
-use crate::{Handle, Reply, Resolved, StableLink};
+use crate::context::Context;
+use crate::editions::{EditionError, Editions};
+use crate::{
+    ContentHash, EditionListing, Error, ErrorKind, FollowStatus, Handle, Link, Reply, Resolution,
+    Resolved, StableLink,
+};
+
+/// A collection that was fetched into memory.
+#[derive(Clone, Debug)]
+pub struct FetchedCollection {
+    /// The hash of `content`.
+    pub hash: ContentHash,
+    /// The bytes of the collection's own file.
+    pub content: Vec<u8>,
+    /// What they say.
+    pub collection: Collection,
+    /// If the collection is signed, the announcements of its link. Its edition may be a newer one.
+    pub resolution: Option<Resolution>,
+}
 
 impl Handle {
     /// Searches for the newest valid edition of `link`. That takes 8 s, and as long again for each
     /// redirect that this node did not know.
     pub fn resolve_link(&self, link: StableLink) -> Reply<Resolved> {
         self.run_procedure(|handle| {
-            let resolved = (handle.request(|responder| {
-                Command::Editions(Box::new(|editions, context| {
-                    editions.resolve_link(context, link, responder);
-                }))
+            let resolved = (handle.call_editions(|editions, context, responder| {
+                editions.resolve_link(context, link, responder);
             }))
             .wait()?;
             (handle.query_library(move |library| {
-                Ok(Resolved {
-                    resolution: library.record_resolution(&resolved.resolution),
-                    ..resolved
-                })
+                let resolution = library.record_resolution(&resolved.resolution);
+                Ok(Resolved { resolution, ..resolved })
             }))
             .wait()
+        })
+    }
+
+    /// Fetches a file of at most 8 MiB into memory. It leaves no record, and is not a download.
+    pub fn fetch_content(&self, hash: ContentHash) -> Reply<Vec<u8>> {
+        self.call_editions(move |editions, context, responder| {
+            editions.fetch_content(context, hash, responder);
+        })
+    }
+
+    /// Fetches the collection that `link` names into memory, and resolves its stable link.
+    pub fn fetch_collection(&self, link: Link) -> Reply<FetchedCollection> {
+        self.run_procedure(|handle| {
+            let (hash, mut resolution) = match link {
+                Link::Content(link) => (link.hash, None),
+                Link::Stable(link) => {
+                    let resolved = handle.resolve_link(link).wait()?;
+                    (resolved.require_collection()?.hash, Some(resolved.resolution))
+                }
+            };
+            let content = handle.fetch_content(hash).wait()?;
+            let collection = parse_collection(&content)?;
+            if let Some(link) = collection.to_stable_link().filter(|_| resolution.is_none()) {
+                resolution = Some(handle.resolve_link(link).wait()?.resolution);
+            }
+            Ok(FetchedCollection { hash, content, collection, resolution })
+        })
+    }
+
+    /// Returns the files of the collection that `link` names, without fetching any of them.
+    pub fn show_collection(&self, link: Link) -> Reply<EditionListing> {
+        self.run_procedure(|handle| {
+            if let Link::Stable(link) = &link
+                && handle.is_followed(link)?
+            {
+                let result = handle.poll_follow(link);
+                return match (result, handle.get_followed_listing(link.clone()).wait()) {
+                    (Err(error), listing) if listing.is_err() || !is_unreachable(&error) => {
+                        Err(error)
+                    }
+                    (_, listing) => listing,
+                };
+            }
+            let FetchedCollection { hash, collection, resolution, .. } =
+                handle.fetch_collection(link).wait()?;
+            let newest = (resolution.as_ref().and_then(|resolution| resolution.edition.as_ref()))
+                .filter(|edition| {
+                    Some(edition.key) != collection.publisher_key
+                        || edition.serial > collection.serial
+                })
+                .and_then(|edition| {
+                    parse_collection(&handle.fetch_content(edition.hash).wait().ok()?).ok()
+                });
+            (handle.query_library(move |library| {
+                let fetched = (hash, &collection);
+                Ok(EditionListing::from_collection(library, fetched, resolution, newest.as_ref()))
+            }))
+            .wait()
+        })
+    }
+
+    /// Returns the files of the followed `link` as of its last poll, without a search.
+    pub fn get_followed_listing(&self, link: StableLink) -> Reply<EditionListing> {
+        self.query_library(|library| {
+            let follow = library.find_follow(&link).ok_or(PublisherError::NotFollowed)?;
+            let listing = EditionListing::from_follow(library, &follow);
+            Ok(listing.ok_or(EditionError::EditionNotFound { title: link.title })?)
+        })
+    }
+
+    /// Follows `link` and polls it once. It stays followed if no holder is online.
+    pub fn add_follow(&self, link: StableLink) -> Reply<FollowStatus> {
+        self.run_procedure(|handle| {
+            let added = link.clone();
+            let is_new =
+                handle.query_library(move |library| Ok(library.add_follow(&added)?)).wait()?;
+            if let Err(error) = handle.poll_follow(&link)
+                && is_new
+                && !is_unreachable(&error)
+            {
+                return handle.remove_follow(link).wait().and(Err(error));
+            }
+            Ok(handle.select_follows(Some(&link))?.remove(0))
+        })
+    }
+
+    /// Returns the followed links as of their last polls, in the order in which they were added.
+    pub fn list_follows(&self) -> Reply<Vec<FollowStatus>> {
+        self.query_library(|library| {
+            let follows = library.list_follows();
+            Ok(follows.iter().map(|follow| FollowStatus::new(library, follow)).collect())
+        })
+    }
+
+    /// Polls the followed `link`, or else all of them, and returns their new states.
+    pub fn refresh_follows(&self, link: Option<StableLink>) -> Reply<Vec<FollowStatus>> {
+        self.run_procedure(move |handle| {
+            let start_poll = |follow: FollowStatus| {
+                handle.run_procedure(move |handle| handle.poll_follow(&follow.link))
+            };
+            let polls =
+                Vec::from_iter(handle.select_follows(link.as_ref())?.into_iter().map(start_poll));
+            for result in Vec::from_iter(polls.into_iter().map(Reply::wait)) {
+                // The states show the other failures: an old check, or a revocation.
+                result.or_else(
+                    |error| if error.kind == ErrorKind::Io { Err(error) } else { Ok(()) },
+                )?;
+            }
+            handle.select_follows(link.as_ref())
+        })
+    }
+
+    /// Records that the user has seen the new files of `link`, if that is followed.
+    pub fn mark_follow_seen(&self, link: StableLink) -> Reply<()> {
+        self.query_library(move |library| Ok(library.mark_follow_seen(&link)?))
+    }
+
+    /// Stops following `link`, and erases its record.
+    pub fn remove_follow(&self, link: StableLink) -> Reply<()> {
+        self.query_library(move |library| Ok(library.remove_follow(&link)?))
+    }
+
+    /// Resolves the followed `link`, and stores its list of files if there is a new edition.
+    fn poll_follow(&self, link: &StableLink) -> Result<(), Error> {
+        let resolved = self.resolve_link(link.clone()).wait()?;
+        let (edition, link) = (resolved.require_collection()?.clone(), link.clone());
+        let follow = self.query_library(move |library| Ok(library.find_follow(&link))).wait()?;
+        let collection = match follow {
+            Some(follow) if follow.edition.as_ref() != Some(&edition) => {
+                Some(parse_collection(&self.fetch_content(edition.hash).wait()?)?)
+            }
+            Some(_) if resolved.is_offered => None,
+            _ => return Ok(()),
+        };
+        (self.query_library(move |library| {
+            Ok(library.update_follow(&resolved.resolution.link, &edition, collection.as_ref())?)
+        }))
+        .wait()
+    }
+
+    fn is_followed(&self, link: &StableLink) -> Result<bool, Error> {
+        let link = link.clone();
+        self.query_library(move |library| Ok(library.find_follow(&link).is_some())).wait()
+    }
+
+    /// Returns the state of `link`, which must be followed, or else of all followed links.
+    fn select_follows(&self, link: Option<&StableLink>) -> Result<Vec<FollowStatus>, Error> {
+        let mut follows = self.list_follows().wait()?;
+        follows.retain(|follow| link.is_none_or(|link| follow.link == *link));
+        match link.is_some() && follows.is_empty() {
+            true => Err(PublisherError::NotFollowed.into()),
+            false => Ok(follows),
+        }
+    }
+
+    pub(super) fn call_editions<T: Send>(
+        &self,
+        method: impl FnOnce(&mut Editions, &mut Context, Responder<T>) + Send + 'static,
+    ) -> Reply<T> {
+        self.request(|responder| {
+            Command::Editions(Box::new(|editions, context| method(editions, context, responder)))
         })
     }
 
     /// Runs `procedure`, which waits for other commands, on a thread of its own.
     fn run_procedure<T: Send>(
         &self,
-        procedure: impl FnOnce(&Self) -> Result<T, crate::Error> + Send + 'static,
+        procedure: impl FnOnce(&Self) -> Result<T, Error> + Send + 'static,
     ) -> Reply<T> {
-        let (handle, (responder, reply)) = (self.clone(), crate::channel::create_reply());
+        let (handle, (responder, reply)) = (self.clone(), create_reply());
         std::thread::spawn(move || responder.send(procedure(&handle)));
         reply
     }
+}
+
+fn parse_collection(content: &[u8]) -> Result<Collection, Error> {
+    Ok(Collection::parse(content).map_err(vesna_store::Error::from)?)
+}
+
+/// Returns whether `error` says only that no holder has answered.
+fn is_unreachable(error: &Error) -> bool {
+    error.kind == ErrorKind::NotFound
 }

@@ -19,12 +19,14 @@ use vesna_proto::{ContentHash, FileInfo, Locator, ReadError, Term};
 pub use self::following::Follow;
 use self::following::KnownEditions;
 use self::offering::{Offering, Record, ServedFile};
-use super::Library;
+use super::{Library, Omission, OmissionReason};
 use crate::directory::SharedDocument;
 use crate::{CollectionClaim, DataDirectory, DocumentFormat, Error, Event, Publishers};
 
 /// Version 1 has only collections that the user made.
 const FORMAT: DocumentFormat = DocumentFormat::new("collections", &[Some]);
+
+const MAX_OMISSION_COUNT: usize = 10;
 
 /// A collection of a shared directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +46,8 @@ pub struct OwnCollection {
     pub state: CollectionState,
     /// Whether somebody else made it, and the user has fetched and shared it.
     pub is_fetched: bool,
+    /// The first files in the directory that it cannot list until the user or the disk acts.
+    pub omissions: Vec<Omission>,
 }
 
 /// Whether an [`OwnCollection`] is offered.
@@ -189,6 +193,8 @@ impl Library {
         let mut claim = self.extract_claim(&mut file)?;
         claim.stable_link = claim.stable_link.map(|link| self.find_root_link(link));
         let (state, is_fetched) = (offering.get_state(self), offering.record.is_fetched);
+        let mut omissions = self.list_omissions(Some(&path), 0, MAX_OMISSION_COUNT).omissions;
+        omissions.retain(|omission| omission.reason < OmissionReason::Withdrawn);
         Some(OwnCollection {
             path,
             title,
@@ -197,6 +203,7 @@ impl Library {
             claim,
             state,
             is_fetched,
+            omissions,
         })
     }
 

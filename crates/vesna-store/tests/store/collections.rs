@@ -1,6 +1,7 @@
 //! The user's own collections, and publishers' keys.
 
 use std::fs;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use vesna_proto::{ReadError, Storage, terms};
 use vesna_store::{
@@ -105,6 +106,42 @@ fn next_edition_has_a_file_that_was_just_copied_and_stays_signed() {
     let second = create_collection(&fixture, false).unwrap().claim;
     assert_eq!((second.file_count, &second.stable_link), (4, &first.stable_link));
     assert!(second.stable_link.is_some() && second.serial > first.serial);
+}
+
+#[test]
+fn serial_shows_the_day_but_not_the_time_and_outlasts_a_wrong_clock() {
+    const DAY_MS: u64 = 86_400_000;
+    let fixture = share_series();
+    let clocks: [fn() -> SystemTime; 4] = [
+        || UNIX_EPOCH + Duration::from_millis(7 * DAY_MS + 1234),
+        || UNIX_EPOCH + Duration::from_millis(7 * DAY_MS + 5678),
+        || UNIX_EPOCH,
+        || UNIX_EPOCH + Duration::from_millis(8 * DAY_MS + 1234),
+    ];
+    let serials = clocks.into_iter().enumerate().map(|(index, clock)| {
+        fixture.library().set_clock(clock);
+        fixture.write_recording(&format!("share/Автор/Книга/new {index}.ogg"), 10);
+        create_collection(&fixture, true).unwrap().claim.serial
+    });
+    assert!(serials.eq([7 * DAY_MS, 7 * DAY_MS + 1, 7 * DAY_MS + 2, 8 * DAY_MS]));
+}
+
+#[test]
+fn one_link_has_one_directory_and_a_redirected_or_revoked_key_signs_nothing() {
+    let mut fixture = share_series();
+    let (own, library) = (create_collection(&fixture, true).unwrap(), fixture.library());
+    let result = library.create_collection(&own.path.join("extra"), Some(&own.title), true);
+    assert!(matches!(result, Err(Error::CollectionTitleTaken { .. })));
+
+    library.redirect_key(Some(SigningKey::from_seed(&[1; 32]).public_key())).unwrap();
+    let result = create_collection(&fixture, true);
+    assert!(matches!(result, Err(Error::Publisher(PublisherError::KeyRedirected { .. }))));
+    library.redirect_key(own.claim.publisher_key).unwrap();
+    assert_eq!(create_collection(&fixture, true).unwrap(), own);
+
+    library.publish_revocation(library.sign_revocation().unwrap()).unwrap();
+    assert_eq!(library.publishers().get_own_key(), None);
+    assert!(fetch_collection(&mut fixture, &own).is_err());
 }
 
 #[test]

@@ -6,11 +6,12 @@ use std::path::PathBuf;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use vesna_node::{ContentLink, Link, OwnCollection, Publisher, PublisherKey};
+use vesna_node::{Announcement, ContentLink, OwnCollection, Publisher, PublisherKey};
+use zeroize::Zeroizing;
 
-use super::error::ApiError;
 use super::routes::{App, AppRouter, Input, JsonResult, resolve_path};
-use super::types::{DownloadItem, NameRequest, PathRequest};
+use super::secrets::run_to_completion;
+use super::types::{Backup, NameRequest, PassphraseRequest, PathRequest};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -45,6 +46,32 @@ pub struct PublisherList {
     pub own_key: Option<PublisherKey>,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct DefaultTitle {
+    pub title: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeyImport {
+    #[serde(with = "hex")]
+    pub content: Vec<u8>,
+    pub passphrase: Zeroizing<String>,
+    #[serde(default)]
+    pub replace: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RedirectRequest {
+    pub key: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct KeyResponse {
+    pub key: PublisherKey,
+}
+
 impl From<OwnCollection> for CollectionResponse {
     fn from(collection: OwnCollection) -> Self {
         Self { link: ContentLink::from(collection.hash).to_string(), collection }
@@ -54,34 +81,30 @@ impl From<OwnCollection> for CollectionResponse {
 pub(super) fn build_router() -> AppRouter {
     Router::new()
         .route("/api/collections", get(list_collections))
+        .route("/api/collections/title", post(get_default_title))
         .route("/api/collections/create", post(create_collection))
         .route("/api/collections/remove", post(remove_collection))
         .route("/api/publishers", get(list_publishers))
         .route("/api/publishers/add", post(add_publisher))
         .route("/api/publishers/remove", post(remove_publisher))
-}
-
-/// Replaces each stable link in `items` by the link of its newest edition.
-pub(super) async fn resolve_stable_links(
-    app: &App,
-    items: &mut [DownloadItem],
-) -> Result<(), ApiError> {
-    let mut resolutions = Vec::new();
-    for item in items {
-        if let Link::Stable(link) = item.hash.parse()? {
-            resolutions.push((item, app.node.resolve_link(link)));
-        }
-    }
-    for (item, resolution) in resolutions {
-        let file = resolution.await?.require_collection()?.to_file_info();
-        (item.hash, item.name) = (file.hash.to_string(), Some(file.name));
-    }
-    Ok(())
+        .route("/api/publishers/export", post(export_key))
+        .route("/api/publishers/import", post(import_key))
+        .route("/api/publishers/redirect", post(redirect_key))
+        .route("/api/publishers/revocation", get(sign_revocation))
+        .route("/api/publishers/revoke", post(publish_revocation))
 }
 
 async fn list_collections(app: App) -> JsonResult<CollectionList> {
     let collections = app.node.list_collections().await?;
     Ok(Json(CollectionList { collections: collections.into_iter().map(Into::into).collect() }))
+}
+
+async fn get_default_title(
+    app: App,
+    Input(request): Input<PathRequest>,
+) -> JsonResult<DefaultTitle> {
+    let title = app.node.get_default_title(resolve_path("path", &request.path)?).await?;
+    Ok(Json(DefaultTitle { title }))
 }
 
 async fn create_collection(
@@ -107,4 +130,34 @@ async fn add_publisher(app: App, Input(request): Input<PublisherRequest>) -> Jso
 
 async fn remove_publisher(app: App, Input(request): Input<NameRequest>) -> JsonResult<()> {
     Ok(Json(app.node.remove_publisher(request.name).await?))
+}
+
+/// `request.new` is the passphrase of the key file.
+async fn export_key(app: App, Input(request): Input<PassphraseRequest>) -> JsonResult<Backup> {
+    run_to_completion(move || {
+        let current = request.current.as_deref().map(String::as_str);
+        vesna_store::check_passphrase(&app.data_directory.blocking_lock(), current)
+            .map_err(vesna_node::Error::from)?;
+        Ok(Backup { content: app.node.export_publishing_key(request.new).wait()? })
+    })
+    .await
+}
+
+async fn import_key(app: App, Input(request): Input<KeyImport>) -> JsonResult<KeyResponse> {
+    let KeyImport { content, passphrase, replace } = request;
+    Ok(Json(KeyResponse {
+        key: app.node.import_publishing_key(content, passphrase, replace).await?,
+    }))
+}
+
+async fn redirect_key(app: App, Input(request): Input<RedirectRequest>) -> JsonResult<KeyResponse> {
+    Ok(Json(KeyResponse { key: app.node.redirect_publishing_key(request.key).await? }))
+}
+
+async fn sign_revocation(app: App) -> JsonResult<Announcement> {
+    Ok(Json(app.node.sign_revocation().await?))
+}
+
+async fn publish_revocation(app: App, Input(revocation): Input<Announcement>) -> JsonResult<()> {
+    Ok(Json(app.node.publish_revocation(revocation).await?))
 }

@@ -9,8 +9,8 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use vesna_node::{ContentLink, Download, Label, NewRequest, Removal};
 
-use super::collections::resolve_stable_links;
 use super::error::ApiError;
+use super::follows::resolve_stable_links;
 use super::routes::{App, AppRouter, Input, JsonResult, resolve_path};
 
 /// The longest body of a route for many downloads, in bytes: 20,000 items of 800 bytes.

@@ -12,6 +12,7 @@ mod downloads;
 mod endpoint;
 mod entries;
 mod error;
+mod follows;
 mod friends;
 mod guard;
 mod login;

@@ -40,6 +40,7 @@ pub(super) fn build_router(state: Arc<AppState>, guard: Arc<Guard>) -> Router {
         .merge(super::directories::build_router())
         .merge(super::downloads::build_router())
         .merge(super::entries::build_router())
+        .merge(super::follows::build_router())
         .merge(super::friends::build_router())
         .merge(super::mirror::build_router())
         .merge(super::search::build_router())

@@ -4,6 +4,7 @@ pub use super::collections::*;
 pub use super::directories::*;
 pub use super::downloads::*;
 pub use super::error::*;
+pub use super::follows::*;
 pub use super::friends::*;
 pub use super::login::*;
 pub use super::search::*;

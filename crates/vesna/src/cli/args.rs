@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use clap::{Parser, Subcommand, ValueHint};
 
 use super::{
-    backup, collection, download, entry, friend, get, lifecycle, mirror, passphrase, search, share,
-    start, web, wipe,
+    backup, collection, download, entry, follow, friend, get, lifecycle, mirror, passphrase,
+    publisher, search, share, start, web, wipe,
 };
 
 /// Search and share recordings anonymously, connected only to friends
@@ -45,12 +45,15 @@ pub(super) enum Command {
     /// Choose what this node shares
     #[command(subcommand)]
     Share(share::ShareCommand),
-    /// Offer a whole directory under one link
+    /// Offer a whole directory under one link, or list the files behind one
     #[command(subcommand)]
     Collection(collection::CollectionCommand),
-    /// Name the keys whose collections are marked as verified
+    /// Be told of a programme's new episodes
     #[command(subcommand)]
-    Publisher(collection::PublisherCommand),
+    Follow(follow::FollowCommand),
+    /// Name the keys whose collections are marked as verified, and manage your own
+    #[command(subcommand)]
+    Publisher(publisher::PublisherCommand),
     /// Search the network, and print results as they arrive
     Search(search::SearchArguments),
     /// Download files or collections, or resume their downloads, and print their paths

@@ -1,19 +1,19 @@
-//! The `collection` and `publisher` commands.
+//! The `collection` commands.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
-use serde_json::json;
-use vesna_node::{CollectionState, OwnCollection, Publisher};
+use vesna_node::{CollectionState, EditionListing, EditionStatus, OwnCollection};
 
 use super::make_absolute;
-use super::output::{Format, format_count, format_size, print_notice};
-use crate::api::Client;
+use super::output::{Format, confirm_action, format_count, format_size, print_notice};
+use super::passphrase::can_prompt;
 use crate::api::types::{
-    CollectionList, CollectionRequest, CollectionResponse, NameRequest, PathRequest, PublisherList,
-    PublisherRequest,
+    CollectionLinkRequest, CollectionList, CollectionRequest, CollectionResponse, DefaultTitle,
+    PathRequest,
 };
+use crate::api::{Client, ClientError};
 
 #[derive(Subcommand)]
 pub(super) enum CollectionCommand {
@@ -21,12 +21,17 @@ pub(super) enum CollectionCommand {
     Create {
         /// A share, or a directory in one
         path: PathBuf,
-        /// Sign it with your publishing key, which is created on first use
+        /// Sign it with your publishing key, which is created on first use, and give it a stable link
         #[arg(long)]
         sign: bool,
-        /// The title by which it is found [default: the directory's name]
+        /// The title by which it is found [default: its last title, or the directory's name]
         #[arg(long)]
         title: Option<String>,
+    },
+    /// List the files of any collection, the newest first, without downloading them
+    Show {
+        /// A stable link, for the newest edition, or the link of one collection
+        link: String,
     },
     /// List your collections, with their links
     List,
@@ -37,56 +42,101 @@ pub(super) enum CollectionCommand {
     },
 }
 
-#[derive(Subcommand)]
-pub(super) enum PublisherCommand {
-    /// Mark the collections that a key has signed as verified
-    Add {
-        /// Your name for the publisher
-        name: String,
-        /// The key, `vesna-key-…`, from a source that you trust
-        key: String,
-    },
-    /// List the known publishers
-    List,
-    /// Forget a publisher
-    Remove {
-        /// The name in `publisher list`
-        name: String,
-    },
-    /// Print your own publishing key, for others to add
-    Key,
-}
-
-pub(super) fn run_collection_command(
+pub(super) fn run_command(
     client: &Client,
     command: CollectionCommand,
     format: Format,
 ) -> Result<()> {
     match command {
         CollectionCommand::Create { path, sign, title } => {
-            let request = CollectionRequest { path: make_absolute(&path)?, title, sign };
-            let response: CollectionResponse = client.post("collections/create", &request)?;
-            format.print_result(&response, &response.link)?;
-            print_notice(format_args!("Offering {}.", describe_collection(&response.collection)));
-            print_notice(
-                "Anyone who finds it sees the title, and that these files belong together.",
-            );
-            if let Some(key) = response.collection.claim.publisher_key {
-                print_notice(format_args!("Signed with {key}, which links all that you sign."));
+            let path = make_absolute(&path)?;
+            if title.is_none() && can_prompt() {
+                confirm_default_title(client, &path)?;
             }
-            Ok(())
+            create_collection(client, &CollectionRequest { path, title, sign }, format)
         }
+        CollectionCommand::Show { link } => show_collection(client, link, format),
         CollectionCommand::List => {
             let CollectionList { collections } = client.get("collections")?;
             collections.iter().try_for_each(|response @ CollectionResponse { link, collection }| {
                 let (path, facts) = (collection.path.display(), describe_collection(collection));
-                format.print_result(response, format_args!("{link}  {path}  {facts}"))
+                let stable_link = collection.claim.stable_link.as_ref();
+                let stable_link = stable_link.map_or(String::new(), |link| format!("  {link}"));
+                format.print_result(response, format_args!("{link}  {path}  {facts}{stable_link}"))
             })
         }
         CollectionCommand::Remove { path } => {
             Ok(client.post("collections/remove", &PathRequest { path: make_absolute(&path)? })?)
         }
     }
+}
+
+/// Asks before a directory's name, which may be private, becomes public as a title.
+fn confirm_default_title(client: &Client, path: &Path) -> Result<()> {
+    let DefaultTitle { title } =
+        client.post("collections/title", &PathRequest { path: path.into() })?;
+    let CollectionList { collections } = client.get("collections")?;
+    let is_public = collections.iter().any(|listed| listed.collection.title == title);
+    ensure!(
+        is_public || confirm_action(&format!("Anyone will see the title {title:?}. Use it?"))?,
+        "no collection was made; choose its title with --title"
+    );
+    Ok(())
+}
+
+fn create_collection(client: &Client, request: &CollectionRequest, format: Format) -> Result<()> {
+    let response: CollectionResponse = loop {
+        match client.post("collections/create", request) {
+            Err(ClientError::Rejected(error)) if error.reason == "share_is_indexing" => {
+                print_notice("The new files are still being read.");
+            }
+            result => break result?,
+        }
+    };
+    let OwnCollection { claim, omissions, .. } = &response.collection;
+    format.print_result(&response, &response.link)?;
+    print_notice(format_args!("Offering {}.", describe_collection(&response.collection)));
+    print_notice("Anyone who finds it sees the title, and that these files belong together.");
+    if let Some((key, link)) = claim.publisher_key.zip(claim.stable_link.as_ref()) {
+        print_notice(format_args!("Signed with {key}, which links all that you sign."));
+        print_notice(format_args!("This link always gives the newest edition: {link}"));
+    }
+    // A nightly script must not take an edition without its episode for a success.
+    if let Some(omission) = omissions.first() {
+        bail!("{:?} is not in the collection; `vesna share omitted` says why", omission.path);
+    }
+    Ok(())
+}
+
+fn show_collection(client: &Client, link: String, format: Format) -> Result<()> {
+    let listing: EditionListing =
+        client.post("collections/show", &CollectionLinkRequest { link })?;
+    let status = match (listing.edition_status, &listing.publisher, listing.publisher_key) {
+        (EditionStatus::Revoked, ..) => {
+            "Signed with a revoked key, so anyone may have made it".into()
+        }
+        (EditionStatus::Superseded, ..) => "Superseded by a newer edition".into(),
+        (_, Some(name), _) => format!("Verified, signed by {name}"),
+        (_, None, Some(_)) => "Signed by an unknown key".into(),
+        (_, None, None) => "Not signed".to_owned(),
+    };
+    print_notice(format_args!("{status}: {:?}", listing.title));
+    for file in &listing.files {
+        let mark = match (file.is_retracted, file.is_new) {
+            (true, _) => "retracted",
+            (false, true) => "new",
+            (false, false) => "",
+        };
+        let (hash, size, path) =
+            (file.member.hash, format_size(file.member.size), &file.member.path);
+        format.print_result(file, format_args!("vesna:{hash}  {mark:9}  {size:>9}  {path}"))?;
+    }
+    let Some(link) = listing.stable_link.map(|link| link.to_string()) else { return Ok(()) };
+    print_notice(format_args!("The newest edition is always at {link}"));
+    if listing.files.iter().any(|file| file.is_new) {
+        client.post::<()>("follows/seen", &CollectionLinkRequest { link })?;
+    }
+    Ok(())
 }
 
 fn describe_collection(OwnCollection { title, claim, state, .. }: &OwnCollection) -> String {
@@ -102,38 +152,4 @@ fn describe_collection(OwnCollection { title, claim, state, .. }: &OwnCollection
         }
     };
     format!("\"{title}\": {files}, {size}{signature}{state}")
-}
-
-pub(super) fn run_publisher_command(
-    client: &Client,
-    command: PublisherCommand,
-    format: Format,
-) -> Result<()> {
-    match command {
-        PublisherCommand::Add { name, key } => {
-            let publisher: Publisher =
-                client.post("publishers/add", &PublisherRequest { name, key })?;
-            let text = format_args!(
-                "Collections signed by {} are now marked as verified.",
-                publisher.name
-            );
-            format.print_outcome(&publisher, text)
-        }
-        PublisherCommand::List => {
-            let PublisherList { publishers, .. } = client.get("publishers")?;
-            publishers.iter().try_for_each(|publisher| {
-                format
-                    .print_result(publisher, format_args!("{}  {}", publisher.key, publisher.name))
-            })
-        }
-        PublisherCommand::Remove { name } => {
-            Ok(client.post("publishers/remove", &NameRequest { name })?)
-        }
-        PublisherCommand::Key => {
-            let key = client.get::<PublisherList>("publishers")?.own_key.context(
-                "you have no publishing key; `vesna collection create PATH --sign` creates one",
-            )?;
-            format.print_result(&json!({ "key": key }), key)
-        }
-    }
 }

@@ -8,12 +8,15 @@ mod backup;
 mod collection;
 mod download;
 mod entry;
+mod files;
+mod follow;
 pub(crate) mod friend;
 pub(crate) mod get;
 mod lifecycle;
 mod mirror;
 pub(crate) mod output;
 pub(crate) mod passphrase;
+mod publisher;
 mod search;
 pub(crate) mod share;
 mod start;
@@ -103,11 +106,10 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
             backup::import_backup(&find_directory()?, data_directory.is_none(), arguments)
         }
         Command::Share(command) => share::run_command(&connect()?, command, format),
-        Command::Collection(command) => {
-            collection::run_collection_command(&connect()?, command, format)
-        }
+        Command::Collection(command) => collection::run_command(&connect()?, command, format),
+        Command::Follow(command) => follow::run_command(&connect()?, command, format),
         Command::Publisher(command) => {
-            collection::run_publisher_command(&connect()?, command, format)
+            publisher::run_command(&connect()?, &find_directory()?, command, format)
         }
         Command::Search(arguments) => search::run_search(&connect_to_network()?, arguments, format),
         Command::Get(arguments) => get::run_get(&connect_to_network()?, arguments, format),

@@ -110,6 +110,19 @@ pub(super) fn require_new(path: Option<&Path>, option: &str, prompt: &str) -> Re
     prompt_new_passphrase(prompt)?.context("the passphrase is empty")
 }
 
+/// Returns the passphrase in the file at `path`, which `option` names, or else asks for it once.
+pub(super) fn require_existing(
+    path: Option<&Path>,
+    option: &str,
+    prompt: &str,
+) -> Result<Passphrase> {
+    if let Some(path) = path {
+        return read_passphrase(path);
+    }
+    ensure!(can_prompt(), "a passphrase is needed; run in a terminal, or give {option}");
+    prompt_passphrase(prompt)
+}
+
 /// Asks for a passphrase twice. Returns `None` for an empty one.
 fn prompt_new_passphrase(prompt: &str) -> Result<Option<Passphrase>> {
     print_notice("Use five or more random words. A forgotten passphrase cannot be recovered.");

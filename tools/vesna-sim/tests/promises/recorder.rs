@@ -91,6 +91,7 @@ impl Interceptor for Recorder {
             Event::DownloadStarted { .. }
             | Event::SearchProgress { .. }
             | Event::Beacon(_)
+            | Event::ContentFetched { .. }
             | Event::KeySaveFailed(_) => {}
         }
     }

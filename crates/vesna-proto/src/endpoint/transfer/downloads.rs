@@ -151,8 +151,13 @@ impl Downloads {
             }
         }
         for key @ (owner, hash) in verified_keys {
+            let content =
+                self.downloads.get_mut(&key).map(|done| std::mem::take(&mut done.content));
             self.remove(context, key);
             match owner {
+                Owner::Memory => context
+                    .events
+                    .extend(content.map(|content| Event::ContentFetched { hash, content })),
                 Owner::User => context.events.push_back(Event::DownloadVerified { hash }),
                 Owner::Mirror => self.verified_copies.push(hash),
             }

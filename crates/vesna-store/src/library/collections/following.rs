@@ -122,11 +122,16 @@ impl Library {
         self.get_known_editions().follows.clone()
     }
 
-    /// Follows `link`, durably, unless it is followed.
-    pub fn add_follow(&self, link: &StableLink) -> Result<(), Error> {
+    /// Returns the record of `link`, if that is followed.
+    pub fn find_follow(&self, link: &StableLink) -> Option<Arc<Follow>> {
+        self.list_follows().into_iter().find(|follow| follow.link == *link)
+    }
+
+    /// Follows `link`, durably. Returns `false` if it was followed already.
+    pub fn add_follow(&self, link: &StableLink) -> Result<bool, Error> {
         self.update_known_editions(|known| {
             if known.find_follow(link).is_some() {
-                return Ok(());
+                return Ok(false);
             }
             if known.follows.len() == MAX_FOLLOW_COUNT {
                 return Err(PublisherError::TooManyFollows { max_count: MAX_FOLLOW_COUNT }.into());
@@ -140,7 +145,7 @@ impl Library {
                 checked_unix_s: None,
                 updated_unix_s: None,
             }));
-            Ok(())
+            Ok(true)
         })
     }
 
@@ -193,12 +198,12 @@ impl Library {
     }
 
     /// Applies `change`, and then keeps only the announcements that win for a link of interest.
-    pub(super) fn update_known_editions(
+    pub(super) fn update_known_editions<T>(
         &self,
-        change: impl FnOnce(&mut KnownEditions) -> Result<(), Error>,
-    ) -> Result<(), Error> {
+        change: impl FnOnce(&mut KnownEditions) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         self.collections.known_editions.update(|known| {
-            change(known)?;
+            let result = change(known)?;
             let (offerings, own_key) =
                 (self.collections.offerings.get_snapshot(), self.publishers().get_own_key());
             let own = known.announcements.iter().filter(|found| Some(found.key) == own_key);
@@ -216,7 +221,7 @@ impl Library {
                     .extend(resolution.iter_announcements().map(|kept| (kept.key, kept.hash)));
             }
             known.announcements.retain(|found| kept_hashes.remove(&(found.key, found.hash)));
-            Ok(())
+            Ok(result)
         })
     }
 

@@ -49,11 +49,11 @@ impl Library {
         link
     }
 
-    /// Offers a redirect from the user's key to `target`, durably, and returns it.
+    /// Offers a redirect from the user's key to `target`, durably, and returns the target.
     ///
     /// Without a `target`, that is a new key, which replaces the user's and signs the user's
     /// editions again. The old key then exists only where the user has exported it.
-    pub fn redirect_key(&self, target: Option<PublisherKey>) -> Result<Announcement, Error> {
+    pub fn redirect_key(&self, target: Option<PublisherKey>) -> Result<PublisherKey, Error> {
         self.update_offerings(|offerings| {
             let publishers = self.publishers();
             let statement = self.find_statement(publishers.get_signing_key()?.public_key());
@@ -79,7 +79,8 @@ impl Library {
                 }
             };
             let redirect = Edition::sign_redirect(&old_signer.key, old_signer.serial, target);
-            Ok(offer_statement(offerings, redirect))
+            offer_statement(offerings, &redirect);
+            Ok(target)
         })
     }
 
@@ -97,7 +98,8 @@ impl Library {
             .ok_or(PublisherError::InvalidRevocation)?;
         self.update_offerings(|offerings| {
             offerings.retain(|offering| offering.get_own().is_none_or(|own| own.key != key));
-            Ok(offer_statement(offerings, revocation))
+            offer_statement(offerings, &revocation);
+            Ok(())
         })?;
         match self.publishers().get_own_key() == Some(key) {
             true => self.publishers().erase_key(),
@@ -172,11 +174,10 @@ impl Offering {
     }
 }
 
-/// Replaces the statement of the key of `statement`, and returns the new one's announcement.
-fn offer_statement(offerings: &mut Vec<Arc<Offering>>, statement: Edition) -> Announcement {
+/// Offers `statement` instead of any other of its key.
+fn offer_statement(offerings: &mut Vec<Arc<Offering>>, statement: &Edition) {
     let is_replaced =
         |old: &Announcement| old.kind.is_statement() && old.key == statement.announcement.key;
     offerings.retain(|offering| !offering.announcement.as_ref().is_some_and(is_replaced));
-    offerings.push(Arc::new(Record::from_standalone(&statement).into()));
-    statement.announcement
+    offerings.push(Arc::new(Record::from_standalone(statement).into()));
 }

@@ -68,6 +68,7 @@ export const COLLECTIONS = {
   "error.too_many_follows": "You can follow at most {max_count} links.",
   "error.edition_not_found":
     "Nobody who is online has “{title}”. Check the link, or try again later.",
+  "error.collection_not_found": "Nobody who is online has this collection. Try again later.",
   "error.edition_offline": "No entry friend is online, so the link cannot be opened.",
   "error.unexpected_catalog": "This is the link of a catalog. It is meant for a mirror.",
   "error.damaged_stable_link": "The link is incomplete or mistyped. Copy it again.",

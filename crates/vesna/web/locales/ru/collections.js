@@ -69,6 +69,7 @@ export const COLLECTIONS = {
   "error.too_many_follows": "Нельзя следить более чем за {max_count} ссылками.",
   "error.edition_not_found":
     "«{title}» нет ни у кого в сети. Проверьте ссылку или повторите позже.",
+  "error.collection_not_found": "Этой подборки нет ни у кого в сети. Повторите позже.",
   "error.edition_offline": "Ни одного входного друга нет в сети, поэтому ссылку не открыть.",
   "error.unexpected_catalog": "Это ссылка на каталог. Она нужна для зеркала.",
   "error.damaged_stable_link": "Ссылка неполная или с опечаткой. Скопируйте её ещё раз.",

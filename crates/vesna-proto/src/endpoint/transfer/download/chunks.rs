@@ -6,8 +6,8 @@ use super::controller::MIN_RATE;
 use super::selection::MAX_SIZE_COUNT;
 use super::{CircuitTable, Download, Owner, get_progress};
 use crate::endpoint::Context;
-use crate::tree::verify_chunk;
-use crate::{BreakReason, Event, WriteError};
+use crate::tree::{get_chunk_len, get_chunk_offset, verify_chunk};
+use crate::{BreakReason, Event, MAX_FETCHED_SIZE, WriteError};
 
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -48,6 +48,7 @@ impl Download {
                 let (storage, hash) = (&mut *context.storage, &self.hash);
                 let result = match self.owner {
                     Owner::User => storage.write_chunk(hash, size, chunk_index, bytes),
+                    Owner::Memory => write_to_memory(&mut self.content, size, chunk_index, bytes),
                     Owner::Mirror => {
                         storage.mirror().write_copy_chunk(hash, size, chunk_index, bytes)
                     }
@@ -135,4 +136,20 @@ impl Download {
         }
         self.sources.retain(|source| source.file.size == size);
     }
+}
+
+/// Copies the data of a verified chunk into `content`, which is that of a file of `size` bytes.
+fn write_to_memory(
+    content: &mut Vec<u8>,
+    size: u64,
+    index: u32,
+    encoded_chunk: &[u8],
+) -> Result<(), WriteError> {
+    if size > MAX_FETCHED_SIZE {
+        return Err(WriteError::Failed);
+    }
+    content.resize(size as usize, 0);
+    let data = &encoded_chunk[encoded_chunk.len() - get_chunk_len(size, index)..];
+    content[get_chunk_offset(index) as usize..][..data.len()].copy_from_slice(data);
+    Ok(())
 }

@@ -49,6 +49,8 @@ const MIN_SLOW_SHARE: f64 = 0.1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Owner {
     User,
+    /// The node itself, which reads a small file such as a collection without storing it.
+    Memory,
     Mirror,
 }
 
@@ -56,7 +58,7 @@ pub(crate) enum Owner {
 pub(crate) type DownloadKey = (Owner, ContentHash);
 
 impl Owner {
-    pub(super) const ALL: [Self; 2] = [Self::User, Self::Mirror];
+    pub(super) const ALL: [Self; 3] = [Self::User, Self::Memory, Self::Mirror];
 
     /// Passes `event` to the node if it concerns a download of the user's.
     pub(super) fn report_event(self, context: &mut Context<'_>, event: Event) {
@@ -68,7 +70,7 @@ impl Owner {
     /// Returns the weight in queues that a download's circuits share. Zero is the lowest class.
     fn get_weight(self) -> f64 {
         match self {
-            Self::User => 1.0,
+            Self::User | Self::Memory => 1.0,
             Self::Mirror => 0.0,
         }
     }
@@ -79,6 +81,8 @@ pub(super) struct Download {
     pub(super) serial: u64,
     pub(super) poll_at: Time,
     pub(super) owner: Owner,
+    /// The verified chunks of [`Owner::Memory`].
+    pub(super) content: Vec<u8>,
     /// For each size that a circuit's hit claims. Only the true one remains once it is proved.
     progress_by_size: BTreeMap<u64, Progress>,
     circuits: Vec<Circuit>,
@@ -113,6 +117,7 @@ impl Download {
             hash,
             serial,
             owner,
+            content: Vec::new(),
             poll_at: context.now,
             discovery,
             progress_by_size: progress.into_iter().collect(),

@@ -95,7 +95,7 @@ impl Download {
     fn count_local_halvings(&self, index: usize) -> u8 {
         let progress = self.progress_by_size.get(&self.circuits[index].source.file.size);
         let missing_count = match (self.owner, progress) {
-            (Owner::User, Some(progress)) => progress.count_missing(),
+            (Owner::User | Owner::Memory, Some(progress)) => progress.count_missing(),
             _ => u32::MAX,
         };
         let ratio = f64::from(missing_count) / FULL_LOCAL_WEIGHT_CHUNK_COUNT;

@@ -1,0 +1,95 @@
+//! The routes that open and follow other people's collections.
+#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+use vesna_node::{EditionListing, FollowStatus, Link, LinkError, StableLink};
+
+use super::error::ApiError;
+use super::routes::{App, AppRouter, Input, JsonResult};
+use super::types::DownloadItem;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CollectionLinkRequest {
+    pub link: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RefreshRequest {
+    pub link: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct FollowList {
+    pub follows: Vec<FollowStatus>,
+}
+
+type LinkInput = Input<CollectionLinkRequest>;
+
+pub(super) fn build_router() -> AppRouter {
+    Router::new()
+        .route("/api/collections/show", post(show_collection))
+        .route("/api/follows", get(list_follows))
+        .route("/api/follows/add", post(add_follow))
+        .route("/api/follows/refresh", post(refresh_follows))
+        .route("/api/follows/show", post(show_follow))
+        .route("/api/follows/seen", post(mark_follow_seen))
+        .route("/api/follows/remove", post(remove_follow))
+}
+
+/// Replaces each stable link in `items` by the link of its newest edition.
+pub(super) async fn resolve_stable_links(
+    app: &App,
+    items: &mut [DownloadItem],
+) -> Result<(), ApiError> {
+    let mut resolutions = Vec::new();
+    for item in items {
+        if let Link::Stable(link) = item.hash.parse()? {
+            resolutions.push((item, app.node.resolve_link(link)));
+        }
+    }
+    for (item, resolution) in resolutions {
+        let file = resolution.await?.require_collection()?.to_file_info();
+        (item.hash, item.name) = (file.hash.to_string(), Some(file.name));
+    }
+    Ok(())
+}
+
+fn parse_stable_link(text: &str) -> Result<StableLink, LinkError> {
+    text.parse::<Link>()?.into_stable()
+}
+
+async fn show_collection(app: App, Input(request): LinkInput) -> JsonResult<EditionListing> {
+    Ok(Json(app.node.show_collection(request.link.parse()?).await?))
+}
+
+async fn list_follows(app: App) -> JsonResult<FollowList> {
+    Ok(Json(FollowList { follows: app.node.list_follows().await? }))
+}
+
+async fn add_follow(app: App, Input(request): LinkInput) -> JsonResult<FollowStatus> {
+    Ok(Json(app.node.add_follow(parse_stable_link(&request.link)?).await?))
+}
+
+async fn refresh_follows(
+    app: App,
+    Input(request): Input<RefreshRequest>,
+) -> JsonResult<FollowList> {
+    let link = request.link.as_deref().map(parse_stable_link).transpose()?;
+    Ok(Json(FollowList { follows: app.node.refresh_follows(link).await? }))
+}
+
+async fn show_follow(app: App, Input(request): LinkInput) -> JsonResult<EditionListing> {
+    Ok(Json(app.node.get_followed_listing(parse_stable_link(&request.link)?).await?))
+}
+
+async fn mark_follow_seen(app: App, Input(request): LinkInput) -> JsonResult<()> {
+    Ok(Json(app.node.mark_follow_seen(parse_stable_link(&request.link)?).await?))
+}
+
+async fn remove_follow(app: App, Input(request): LinkInput) -> JsonResult<()> {
+    Ok(Json(app.node.remove_follow(parse_stable_link(&request.link)?).await?))
+}

@@ -1,0 +1,47 @@
+//! The small files that commands export and import: backups, keys and revocations.
+
+use std::fs::File;
+use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use tempfile::NamedTempFile;
+
+use super::make_absolute;
+use crate::paths::stage_file;
+
+/// Far above the size of a backup with the most friends that a node can have.
+const MAX_FILE_LEN: u64 = 16 * 1024 * 1024;
+
+/// A file that appears under its name only when it is complete, and replaces no other.
+pub(super) struct NewFile {
+    path: PathBuf,
+    staged: NamedTempFile,
+}
+
+impl NewFile {
+    /// Fails if `path` exists or cannot be written, before the command has changed anything.
+    pub(super) fn create(path: &Path) -> Result<Self> {
+        let path = make_absolute(path)?;
+        ensure!(!path.exists(), "{} already exists; name a new file", path.display());
+        let staged = stage_file(path.parent().unwrap_or(&path), &[])
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(Self { path, staged })
+    }
+
+    /// Returns when `content` is on disk under the file's name.
+    pub(super) fn save(self, content: &[u8]) -> Result<()> {
+        let Self { path, mut staged } = self;
+        (staged.write_all(content).and_then(|()| staged.as_file().sync_all()))
+            .and_then(|()| Ok(staged.persist_noclobber(&path).map(drop)?))
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+pub(super) fn read_small_file(path: &Path) -> Result<Vec<u8>> {
+    let (path, mut content) = (make_absolute(path)?, Vec::new());
+    File::open(&path)
+        .and_then(|file| file.take(MAX_FILE_LEN).read_to_end(&mut content))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(content)
+}
