@@ -440,7 +440,7 @@ mod tests {
     fn damaged_stable_link_is_refused() {
         let text = create_stable_link("Эфир").to_string();
         let mistyped = text.replacen("key-8", "key-9", 1);
-        for text in [&text[..40], &text[..88], &text[..89], &text[..92], &mistyped] {
+        for text in [&text[..40], &text[..80], &text[..81], &text[..84], &mistyped] {
             assert_eq!(text.parse::<Link>(), Err(LinkError::DamagedStableLink), "{text:?}");
         }
     }

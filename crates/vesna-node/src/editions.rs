@@ -70,7 +70,7 @@ struct Fetch {
 impl Editions {
     pub(crate) fn new() -> Self {
         let jobs = JobQueue::new("edition", 1);
- Self { resolutions: Vec::new(), fetches: HashMap::new(), jobs }
+        Self { resolutions: Vec::new(), fetches: HashMap::new(), jobs }
     }
 
     pub(crate) fn resolve_link(

@@ -14,9 +14,14 @@ pub(super) const SIGNATURE_LEN: usize = 64;
 const KEY_DIGIT_COUNT: usize = 64;
 const CHECKSUM_DIGIT_COUNT: usize = 8;
 
+/// The zero bits in a key's digest that give its text a checksum. Finding such a key takes 0.1 s.
+const MARKER_BIT_COUNT: u32 = 12;
+
 /// The public key of a publisher.
 ///
-/// Displayed and serialized as `vesna-key-`, 64 hexadecimal digits, and 8 more for a checksum.
+/// Displayed and serialized as `vesna-key-` and 64 hexadecimal digits. A key from
+/// [`SigningKey::derive_seed`] has 8 more for a checksum. An earlier one keeps the text that its
+/// listeners know.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct PublisherKey(pub(super) [u8; 32]);
 
@@ -44,15 +49,19 @@ impl PublisherKey {
         let (key_digits, checksum) = digits.split_at_checked(KEY_DIGIT_COUNT)?;
         let key = Self(hex::FromHex::from_hex(key_digits).ok()?);
         if checksum.len() == CHECKSUM_DIGIT_COUNT {
-            return checksum.eq_ignore_ascii_case(&key.compute_checksum()).then_some((key, text));
+            return (u32::from_str_radix(checksum, 16).ok()? == key.compute_checksum()?)
+                .then_some((key, text));
         }
         let point = CompressedEdwardsY(key.0).decompress()?;
         point.is_torsion_free().then_some((key, unchecked_rest?))
     }
 
-    fn compute_checksum(&self) -> String {
+    /// Returns the checksum, if this key's text has one.
+    fn compute_checksum(&self) -> Option<u32> {
         let digest = blake3::derive_key("vesna 2 publisher key checksum", &self.0);
-        hex::encode(&digest[..CHECKSUM_DIGIT_COUNT / 2])
+        let [marker, checksum] =
+            [0, 1].map(|index| u32::from_be_bytes(digest.as_chunks().0[index]));
+        (marker.leading_zeros() >= MARKER_BIT_COUNT).then_some(checksum)
     }
 
     pub(super) fn verify(&self, message: &[u8], signature: &[u8; SIGNATURE_LEN]) -> bool {
@@ -62,7 +71,8 @@ impl PublisherKey {
 
 impl fmt::Display for PublisherKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}{}{}", Self::PREFIX, hex::encode(self.0), self.compute_checksum())
+        write!(formatter, "{}{}", Self::PREFIX, hex::encode(self.0))?;
+        self.compute_checksum().map_or(Ok(()), |checksum| write!(formatter, "{checksum:08x}"))
     }
 }
 
@@ -111,6 +121,14 @@ impl SigningKey {
     /// Derives the key from a secret random `seed`.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
         Self(Ed25519KeyPair::from_seed_unchecked(seed).expect("the seed has 32 bytes"))
+    }
+
+    /// Derives from a secret random `seed` that of a key whose text has a checksum.
+    pub fn derive_seed(mut seed: [u8; 32]) -> [u8; 32] {
+        while Self::from_seed(&seed).public_key().compute_checksum().is_none() {
+            seed = blake3::derive_key("vesna 2 publisher key candidate", &seed);
+        }
+        seed
     }
 
     /// Returns the key that verifies this one's signatures.

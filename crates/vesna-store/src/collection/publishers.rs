@@ -43,7 +43,7 @@ pub struct Publisher {
 #[serde(tag = "reason", rename_all = "snake_case")]
 #[expect(missing_docs, reason = "the messages describe the variants")]
 pub enum PublisherError {
-    #[error("expected exactly one publisher's key: `vesna-key-` and 72 hexadecimal digits")]
+    #[error("expected exactly one publisher's key: `vesna-key-` and 64 or 72 hexadecimal digits")]
     InvalidPublisherKey,
     #[error("the publisher's key is incomplete or mistyped; copy it again")]
     MistypedPublisherKey,
@@ -250,7 +250,8 @@ impl Publishers {
             };
             document.last_serial = document.last_serial.saturating_add(1).max(clock_serial);
             document.directory_created_at = self.read_creation_time();
-            let key = SigningKey::from_seed(document.own_seed.get_or_insert(new_seed));
+            let seed = document.own_seed.get_or_insert_with(|| SigningKey::derive_seed(new_seed));
+            let key = SigningKey::from_seed(seed);
             Ok(Signer { key, serial: document.last_serial.max(min_serial.saturating_add(1)) })
         })
     }

@@ -29,6 +29,10 @@ fn create_key(seed: u8) -> SigningKey {
     SigningKey::from_seed(&[seed; 32])
 }
 
+fn create_checked_key() -> PublisherKey {
+    SigningKey::from_seed(&SigningKey::derive_seed([1; 32])).public_key()
+}
+
 fn sign_edition(seed: u8, serial: u64, title: &str) -> Edition {
     let members = [build_member("Книга/01.mp3", 5), build_member("02.mp3", 7)];
     Edition::sign_files(&create_key(seed), serial, title, &members, None).unwrap()
@@ -246,28 +250,30 @@ fn redirects_end_at_a_cycle_and_at_the_limit() {
 
 #[test]
 fn key_is_found_in_a_message_and_across_lines() {
-    let [key, other] = [1, 2].map(|seed| create_key(seed).public_key());
+    let [key, other] = [create_checked_key(), create_key(2).public_key()];
     let text = key.to_string();
     assert_eq!(format!("Мой ключ: «{key}».").to_uppercase().parse(), Ok(key));
     for index in PublisherKey::PREFIX.len()..text.len() {
         let message = format!("> {}\r\n> {}\n2027 Anna", &text[..index], &text[index..]);
         assert_eq!(message.parse(), Ok(key), "{message}");
     }
-    let without_checksum = &text[..text.len() - 8];
-    assert_eq!(format!("{without_checksum}\n2027").parse(), Ok(key));
+    assert_eq!(format!("{other}\n2027").parse(), Ok(other));
     for text in [hex::encode(key.0), format!("{key}0"), format!("{key} {other}"), String::new()] {
         assert!(text.parse::<PublisherKey>().is_err(), "{text}");
     }
 }
 
 #[test]
-fn key_with_any_wrong_digit_is_refused() {
-    let text = create_key(1).public_key().to_string();
-    for index in PublisherKey::PREFIX.len()..text.len() {
-        for digit in "0123456789abcdef".chars().filter(|&digit| !text[index..].starts_with(digit)) {
-            let mistyped = format!("{}{digit}{}", &text[..index], &text[index + 1..]);
-            assert_eq!(mistyped.parse::<PublisherKey>(), Err(PublisherError::MistypedPublisherKey));
-        }
+fn wrong_digit_is_always_noticed_with_a_checksum_and_mostly_without() {
+    for (key, max_accepted_count) in [(create_checked_key(), 0), (create_key(1).public_key(), 80)] {
+        let text = &key.to_string();
+        let variants = (PublisherKey::PREFIX.len()..text.len()).flat_map(|index| {
+            (0..16).map(move |digit| format!("{}{digit:x}{}", &text[..index], &text[index + 1..]))
+        });
+        let is_accepted =
+            |variant: &String| variant != text && variant.parse::<PublisherKey>().is_ok();
+        let accepted_count = variants.filter(is_accepted).count();
+        assert!(accepted_count <= max_accepted_count, "{accepted_count} variants of {text}");
     }
 }
 

@@ -7,7 +7,7 @@ use super::selection::MAX_SIZE_COUNT;
 use super::{CircuitTable, Download, Owner, get_progress};
 use crate::endpoint::Context;
 use crate::tree::{get_chunk_len, get_chunk_offset, verify_chunk};
-use crate::{BreakReason, Event, MAX_FETCHED_SIZE, WriteError};
+use crate::{BreakReason, Event, MAX_FETCHED_SIZE, WriteError, WriteStatus};
 
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -80,6 +80,7 @@ impl Download {
     ) {
         let status = match self.owner {
             Owner::User => context.storage.poll_writes(&self.hash),
+            Owner::Memory => WriteStatus::default(),
             Owner::Mirror => context.storage.mirror().poll_copy_writes(&self.hash),
         };
         self.is_disk_congested = status.is_congested;
