@@ -78,6 +78,8 @@ pub(super) struct Discovery {
     priority: Priority,
     /// The locators since the last chunk that were sent without any route.
     failed_locator_count: u32,
+    /// When the oldest locator was sent that no hit or chunk has followed.
+    unanswered_since: Option<Time>,
     /// The locators that were sent for more speed since the last that brought some.
     extra_count: u32,
     /// The highest rate at which such a locator was sent.
@@ -97,6 +99,7 @@ impl Discovery {
             delivered_at: now,
             priority: if is_resumed { Priority::Resume } else { Priority::Start },
             failed_locator_count: 0,
+            unanswered_since: None,
             extra_count: 0,
             extra_rate: 0.0,
             jitter: rng.random_range(0.5..1.5),
@@ -108,6 +111,17 @@ impl Discovery {
     pub(super) fn record_chunk(&mut self, now: Time) {
         (self.delivered_at, self.priority) = (now, Priority::Resume);
         (self.failed_locator_count, self.is_reported) = (0, false);
+        self.reset_answer_timeout();
+    }
+
+    pub(super) fn reset_answer_timeout(&mut self) {
+        self.unanswered_since = None;
+    }
+
+    /// Returns whether locators have long brought no hit. Broken routes are retried until they
+    /// expire, so having some does not show that a holder is online.
+    pub(super) fn has_answer_timed_out(&self, now: Time) -> bool {
+        self.unanswered_since.is_some_and(|at| now - at >= HIT_TIMEOUT * MAX_FAILED_LOCATOR_COUNT)
     }
 
     pub(super) fn hold_locators(&mut self, until: Time) {
@@ -169,6 +183,7 @@ impl Discovery {
             self.extra_rate = self.extra_rate.max(rate);
         } else {
             self.failed_locator_count += u32::from(locator.state == SourceState::Empty);
+            self.unanswered_since.get_or_insert(now);
             self.priority = Priority::Repeat;
         }
     }

@@ -99,7 +99,7 @@ pub(super) struct Download {
     is_disk_congested: bool,
     /// No circuit opens before this time.
     paused_until: Time,
-    /// The reason if the node, and not the download, lacks the means for a circuit.
+    /// The reason if the node lacks the means for a circuit, or no holder answers.
     stall_reason: Option<StallReason>,
 }
 
@@ -204,6 +204,11 @@ impl Download {
                     .report_event(context, Event::DownloadUnavailable { hash: self.hash, error });
             }
             locator = self.discovery.find_due_locator(now, state, network_load, context.tuning);
+            if self.discovery.has_answer_timed_out(now) {
+                self.stall_reason = Some(StallReason::NotFound);
+            }
+        } else {
+            self.discovery.reset_answer_timeout();
         }
         for index in 0..self.circuits.len() {
             self.send_requests(context, index);

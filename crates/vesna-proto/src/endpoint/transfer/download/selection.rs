@@ -56,6 +56,9 @@ impl Download {
         {
             return;
         }
+        if source.failure_count == 0 {
+            self.discovery.reset_answer_timeout();
+        }
         self.poll_at = self.poll_at.min(source.retry_at);
         // New sources come first, so that broken ones with a high old rate cannot displace them.
         let index = self.sources.partition_point(|other| {

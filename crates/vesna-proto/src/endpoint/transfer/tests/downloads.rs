@@ -70,6 +70,20 @@ fn download_reports_a_missing_holder_once_and_goes_on_when_one_appears() {
 }
 
 #[test]
+fn holder_that_stops_after_its_hit_is_reported_as_missing_while_its_route_is_retried() {
+    let mut testbed = Testbed::new(1);
+    let file = testbed.share_file(1, 100_000);
+    testbed.is_delivered = |_| false;
+    add_source(&mut testbed, &file, 1e6);
+    testbed.start_download(file.hash);
+    testbed.wait_until(45.0, |testbed| {
+        testbed.downloads.get_status(&file.hash).unwrap().stall == Some(StallReason::NotFound)
+    });
+    testbed.is_delivered = |_| true;
+    testbed.wait_until(30.0, |testbed| testbed.is_verified(file.hash));
+}
+
+#[test]
 fn new_download_searches_at_once_beside_300_waiting_ones() {
     for waited_s in [0.0, 120.0] {
         let mut testbed = Testbed::new(2);
