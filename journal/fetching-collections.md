@@ -31,7 +31,9 @@ A member without a holder leaves the window and widens it by one. A fixed window
 | A collection, 4 hops, window of 32 MiB | 18.4 s |
 | `get --search` on nine holders, 2 to 4 hops, including the search | 21.9 s |
 
-## Updates
+## Updates, as first built
+
+`collection-directories.md` says why this was replaced.
 
 An update is recognized by what is on disk, not by a record: every member first looks for its content at its destination. That
 works after the list was cleared, and repairs a damaged episode. It hashes the old episodes again, so they bypass the window.

@@ -49,3 +49,14 @@ timeout 13 s later. Both ends now keep a closed circuit for a few seconds and an
 Under replication some timeouts remained: 17 of 962 breaks at sources, on 60 overloaded nodes. A link that was shedding data also shed
 the requests and `Close` cells of circuits whose data flowed the other way, while their sources' keepalives passed. A request now meets
 only the threshold of the link that its data takes. That run then had none of 1,044 at sources, and 1 of 17 at downloaders.
+
+## Two stranger's claims that decided too much
+
+**A hit counted as a holder for 10 minutes.** Failed locators were counted only while a download had no route, and a broken route is
+retried until it expires. So after its only holder had stopped, `get` waited for 11 minutes, and so did the rest of a collection.
+Dropping the route sooner would cost the retries that carry a download through a relay's restart. Counting three locators beside
+broken routes is slow for a series: repeats get 4 a second, so 300 files would need 150 s (calculated). The stall is now `not_found`
+once no hit has followed a locator for 24 s. The route is still retried, and nothing changes on the wire.
+
+**One bad chunk failed a download** that waited for an absent holder, because "every copy is corrupt" was inferred from the copies
+that had answered. Anyone can answer. The failure no longer exists; `get` still ends after 25 s without a usable source.

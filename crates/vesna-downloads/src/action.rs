@@ -1,10 +1,11 @@
 //! What the state machine asks of its caller, and the caller's answers.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use vesna_proto::{ContentHash, Resume};
 
-use crate::{Download, DownloadFailure};
+use crate::{Download, DownloadFailure, Origin};
 
 /// Work for the caller. Actions on the storage for one hash must run in order.
 #[derive(Debug, PartialEq)]
@@ -44,8 +45,17 @@ pub enum Action {
         /// Whether to delete `file` too.
         deletes_file: bool,
     },
+    /// Move files of one collection, and answer with `handle_moved`.
+    MoveFiles(Vec<FileMove>),
+    /// Save nothing in this directory but the members of its collection.
+    ReserveDirectory(PathBuf),
+    /// End the reservation of this directory.
+    ReleaseDirectory(PathBuf),
     /// Store the list of requests soon.
-    StoreList,
+    StoreList {
+        /// How much longer than usual this change may stay unstored.
+        extra_delay: Duration,
+    },
     /// Tell the user.
     Notify(Change, Box<Download>),
 }
@@ -65,6 +75,8 @@ pub struct Target {
     pub name: String,
     /// What is known of the content.
     pub kind: TargetKind,
+    /// For a member, the file of another member of its collection that has the same content.
+    pub sibling_path: Option<PathBuf>,
 }
 
 /// Whether the content of a [`Target`] is a collection.
@@ -75,7 +87,19 @@ pub enum TargetKind {
     /// It was read as a collection before.
     Collection,
     /// It is a file of a collection, and is saved whatever it is.
-    Member,
+    Member(Origin),
+}
+
+impl TargetKind {
+    /// Returns whether a copy that the node holds elsewhere may take the place of the transfer.
+    pub fn allows_local_copy(self) -> bool {
+        !matches!(self, Self::Member(Origin::Stranger | Origin::KnownPublisher))
+    }
+
+    /// Returns whether the fetched file may be offered to other nodes.
+    pub fn allows_offer(self) -> bool {
+        self != Self::Member(Origin::Stranger)
+    }
 }
 
 /// The file of a completed request.
@@ -87,6 +111,18 @@ pub struct SavedFile {
     pub size: u64,
     /// The number of directories above `path` that have their names from the request.
     pub directory_count: usize,
+}
+
+/// The file of a member that a new edition has renamed or retracted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FileMove {
+    /// Where the file is.
+    pub file: SavedFile,
+    /// A destination outside the collection's directory. Every file of an [`Action::MoveFiles`]
+    /// goes there first, so that two can exchange their names.
+    pub retracted_target: Target,
+    /// The destination in the collection's directory, unless the file is retracted.
+    pub target: Option<Target>,
 }
 
 /// What happened to a request.

@@ -1,22 +1,20 @@
-//! Turns a collection into requests for its files, starts them in order, and sums them up.
+//! Accepts a collection, and gives it a directory.
+//!
+//! A directory belongs to one collection and its later editions, for as long as a file of theirs is
+//! in it. The storage saves nothing else there, so no stranger's file passes for a signed one.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use vesna_proto::{ContentHash, StallReason, Time};
+use serde::{Deserialize, Serialize};
+use vesna_proto::{ContentHash, Time};
 
-use crate::machine::to_output_directory;
-use crate::request::{Activity, Collection, Request, RequestList};
+use crate::edition::Fingerprint;
+use crate::request::Request;
 use crate::{
-    Change, CollectionSummary, DownloadFailure, DownloadState, Downloads, FailureCause, Label,
-    MAX_UNFINISHED_COUNT, Membership, Target,
+    Action, Change, DownloadFailure, Downloads, FailureCause, Label, MAX_UNFINISHED_COUNT,
+    Selection, Target,
 };
-
-/// A collection's members start in order, while fewer than this many are running or the running
-/// ones lack fewer than [`WINDOW_BYTES`]. The first episodes are so the first to be playable, and
-/// the next member's search overlaps the current members' transfers.
-const MIN_WINDOW_FILE_COUNT: usize = 4;
-const WINDOW_BYTES: u64 = 32 << 20;
 
 /// How often a collection may list one file, as it may a cover in each episode's directory. The
 /// work on a hash grows with the square of its requests.
@@ -29,6 +27,10 @@ pub struct CollectionListing {
     pub title: String,
     /// The key whose signature is valid, if the collection is signed.
     pub publisher_key: Option<String>,
+    /// Orders the editions that have one key and one title.
+    pub serial: u64,
+    /// Who has chosen the files.
+    pub origin: Origin,
     /// The files, in order.
     pub members: Vec<Member>,
 }
@@ -42,61 +44,79 @@ pub struct Member {
     pub label: Label,
 }
 
-impl Downloads {
-    /// Returns whether `listing` may be saved in `directory` for the request `id`.
-    ///
-    /// A directory belongs to one collection and its updates. These have the same publisher, or
-    /// else, if unsigned, a file in common. A forgery so never lands among the original's files.
-    pub fn is_directory_available(
-        &self,
-        id: u64,
-        listing: &CollectionListing,
-        directory: &Path,
-    ) -> bool {
-        let hashes: HashSet<ContentHash> = listing.members.iter().map(|it| it.hash).collect();
-        self.requests.iter().filter(|request| request.id != id).all(|request| {
-            request.collection.as_ref().filter(|it| it.directory == directory).is_none_or(|old| {
-                old.publisher_key == listing.publisher_key
-                    && (old.publisher_key.is_some()
-                        || self
-                            .requests
-                            .iter_members(request.id)
-                            .any(|it| hashes.contains(&it.hash)))
-            })
-        })
-    }
+/// Who has chosen the files of a collection, and so might use it to test which the node holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Origin {
+    /// Anyone. Its members are fetched even if the node holds them elsewhere, and are not offered.
+    #[default]
+    Stranger,
+    /// A publisher whom the user knows. Its members are offered like any other download.
+    KnownPublisher,
+    /// The node serves the collection itself. Its members may also be copied from the node's files.
+    Local,
+}
 
-    /// Handles the answer to [`crate::Action::Publish`] if the content of `id` is a collection.
+/// What a request for a collection stores once the collection has been read.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Collection {
+    pub(crate) directory: PathBuf,
+    pub(crate) publisher_key: Option<String>,
+    pub(crate) serial: u64,
+    pub(crate) origin: Origin,
+    /// Whether the node has opened an edition with a higher serial.
+    pub(crate) is_superseded: bool,
+    /// The number of files that the collection lists. Not all of them need be members.
+    pub(crate) listed_file_count: usize,
+    /// Of every path and every hash that the collection lists.
+    pub(crate) fingerprints: BTreeSet<Fingerprint>,
+    /// Whether the collection is being fetched again, to request more of its files.
+    pub(crate) is_reloading: bool,
+}
+
+impl Downloads {
+    /// Handles the answer to [`Action::Publish`] if the content of `id` is a collection, and
+    /// returns the collection's directory unless it is refused.
     ///
-    /// A file that an earlier version of the collection has put in `directory` keeps its request.
+    /// The storage has reserved `vacant_directory`, for the case that no earlier edition has one.
     pub fn handle_collection(
         &mut self,
         now: Time,
         id: u64,
         listing: CollectionListing,
-        directory: PathBuf,
-    ) {
-        let Some(request) = self.requests.get(id) else { return };
-        let (hash, is_removed) = (request.hash, request.removal.is_some());
-        match self.check_listing(&listing, &directory) {
-            _ if is_removed => {}
-            Ok(()) => self.expand_request(now, id, listing, directory),
-            Err(failure) => self.fail_request(id, failure),
+        vacant_directory: PathBuf,
+    ) -> Option<PathBuf> {
+        let request = self.requests.get(id)?;
+        let hash = request.hash;
+        let directory = self.find_directory(request, &listing, &vacant_directory).to_owned();
+        let is_accepted = request.needs_content()
+            && (self.check_listing(request, &listing, &directory))
+                .map_err(|failure| self.fail_request(id, failure))
+                .is_ok();
+        if is_accepted {
+            self.open_edition(now, id, listing, &directory);
+            self.mark_superseded_editions(id);
+        }
+        if !is_accepted || directory != vacant_directory {
+            self.actions.push_back(Action::ReleaseDirectory(vacant_directory));
         }
         self.end_publication(now, hash);
         self.refresh_collections(now);
+        is_accepted.then_some(directory)
     }
 
-    /// Returns the key that has signed the collection that `id` is or belongs to.
+    /// Returns the key that has signed the collection that `id` is or belongs to, unless a later
+    /// edition has withdrawn that signature.
     pub fn find_publisher_key(&self, id: u64) -> Option<&str> {
-        let collection_id = self.requests.get(id)?.member_of.map_or(id, |member| member.id);
-        self.requests.get(collection_id)?.collection.as_ref()?.publisher_key.as_deref()
+        let request = self.requests.get(id).filter(|request| !request.is_retracted)?;
+        self.find_collection(request).filter(|it| !it.is_superseded)?.publisher_key.as_deref()
     }
 
     /// Returns the targets of the requests that the transfer of `hash` serves.
     pub fn list_targets(&self, hash: ContentHash) -> Vec<Target> {
         let requests = self.requests.iter_by_hash(hash).filter(|request| request.is_active());
-        requests.map(Request::to_target).collect()
+        requests.map(|request| self.build_target(request)).collect()
     }
 
     /// Fails the request `id`, whose content is not an acceptable collection.
@@ -106,8 +126,56 @@ impl Downloads {
         self.advance_transfer(now, hash);
     }
 
+    /// Returns the collection that `request` is or belongs to.
+    pub(crate) fn find_collection(&self, request: &Request) -> Option<&Collection> {
+        let id = request.member_of.map_or(request.id, |membership| membership.id);
+        self.requests.get(id)?.collection.as_deref()
+    }
+
+    pub(crate) fn iter_collections(&self) -> impl Iterator<Item = (&Request, &Collection)> {
+        let requests = self.requests.iter_top_level();
+        requests.filter_map(|request| Some((request, request.collection.as_deref()?)))
+    }
+
+    pub(crate) fn update_collection(&mut self, id: u64, change: impl FnOnce(&mut Collection)) {
+        self.requests.update(id, |request| request.collection.as_deref_mut().map(change));
+    }
+
+    /// Returns the directory of the edition that `listing` follows, or else `vacant_directory`.
+    ///
+    /// Editions have one title and one key. Anyone can make an unsigned collection, so those must
+    /// also have a file in common.
+    fn find_directory<'a>(
+        &'a self,
+        request: &'a Request,
+        listing: &CollectionListing,
+        vacant_directory: &'a Path,
+    ) -> &'a Path {
+        let is_signed = listing.publisher_key.is_some();
+        let earlier_editions = self.iter_collections().filter(|&(old_request, old)| {
+            let may_be_elsewhere =
+                is_signed && request.output_path.is_none() && request.hash != old_request.hash;
+            let is_common = |member: &Member| self.has_member(&old.directory, member.hash);
+            old_request.label.name == listing.title
+                && old.publisher_key == listing.publisher_key
+                && old.serial <= listing.serial
+                && (may_be_elsewhere || old.directory.parent() == vacant_directory.parent())
+                && (is_signed || listing.members.iter().any(is_common))
+        });
+        (request.collection.as_deref())
+            .or_else(|| earlier_editions.map(|(_, old)| old).max_by_key(|old| old.serial))
+            .map_or(vacant_directory, |collection| &collection.directory)
+    }
+
+    /// Returns whether the collection in `directory` has a member with `hash`.
+    pub(crate) fn has_member(&self, directory: &Path, hash: ContentHash) -> bool {
+        let members = self.requests.iter_by_hash(hash).filter(|it| it.member_of.is_some());
+        members.filter_map(|it| self.find_collection(it)).any(|it| it.directory == directory)
+    }
+
     fn check_listing(
         &self,
+        request: &Request,
         listing: &CollectionListing,
         directory: &Path,
     ) -> Result<(), DownloadFailure> {
@@ -116,159 +184,32 @@ impl Downloads {
         if hashes.chunk_by(PartialEq::eq).any(|copies| copies.len() > MAX_COPY_COUNT) {
             return Err(DownloadFailure::RepeatedFile { max_count: MAX_COPY_COUNT });
         }
-        let output_path = to_output_directory(directory);
-        let is_new = |member: &&Member| self.find_member(member, &output_path).is_none();
+        let selection = request.selection.as_ref().unwrap_or(&Selection::All);
+        let labels = listing.members.iter().map(|member| &member.label);
+        if let Some(path) = selection.find_unmatched_path(labels) {
+            return Err(DownloadFailure::UnknownMember { path: path.to_owned() });
+        }
+        let is_new = |member: &&Member| {
+            selection.contains(&member.label) && !self.has_member(directory, member.hash)
+        };
         self.check_capacity(listing.members.iter().filter(is_new).count())
             .map_err(|_| DownloadFailure::TooManyDownloads { max_count: MAX_UNFINISHED_COUNT })
     }
 
-    fn expand_request(
-        &mut self,
-        now: Time,
-        id: u64,
-        listing: CollectionListing,
-        directory: PathBuf,
-    ) {
-        let Some(request) = self.requests.get_mut(id) else { return };
-        let CollectionListing { title, publisher_key, members } = listing;
-        let (state, listed_file_count) = (request.state, members.len());
-        let output_path = to_output_directory(&directory);
-        request.label = Label { name: title, ..Label::default() };
-        request.collection =
-            Some(Collection { directory, publisher_key, listed_file_count, is_reloading: false });
-        for (index, member) in members.into_iter().enumerate() {
-            let member_id = self.find_member(&member, &output_path).unwrap_or_else(|| {
-                self.requests.add(member.hash, Some(output_path.clone()), member.label)
-            });
-            let old_collection = self.requests.get(member_id).and_then(|it| it.member_of);
-            self.stale_collections.extend(old_collection.map(|membership| membership.id));
-            self.requests.set_membership(member_id, Some(Membership { id, index }));
-            match self.requests.get(member_id).map(|member| member.state) {
-                Some(old_state) if state == DownloadState::Running && old_state != state => {
-                    self.change_state(now, member_id, state);
-                }
-                _ => self.report_change(member_id, Change::State),
-            }
+    /// Marks all but the newest among the editions of the collection `id`.
+    fn mark_superseded_editions(&mut self, id: u64) {
+        let Some(request) = self.requests.get(id) else { return };
+        let key = request.collection.as_ref().map(|collection| &collection.publisher_key);
+        let editions: Vec<(u64, u64)> = (self.iter_collections())
+            .filter(|(other, collection)| {
+                other.label.name == request.label.name && Some(&collection.publisher_key) == key
+            })
+            .map(|(other, collection)| (collection.serial, other.id))
+            .collect();
+        let max_serial = editions.iter().map(|&(serial, _)| serial).max();
+        for (_, id) in editions.into_iter().filter(|&(serial, _)| Some(serial) < max_serial) {
+            self.update_collection(id, |collection| collection.is_superseded = true);
+            self.report_change(id, Change::State);
         }
-        self.stale_collections.insert(id);
-    }
-
-    fn find_member(&self, member: &Member, output_path: &Path) -> Option<u64> {
-        let is_same = |request: &&Request| {
-            request.output_path.as_deref() == Some(output_path)
-                && request.label == member.label
-                && request.removal.is_none()
-                && request.collection.is_none()
-        };
-        self.requests.iter_by_hash(member.hash).find(is_same).map(|request| request.id)
-    }
-
-    /// Fetches the collection `id` again if some of its members have left the list.
-    pub(crate) fn reload_incomplete_collection(&mut self, now: Time, id: u64) {
-        let member_count = self.requests.iter_members(id).count();
-        let Some(request) = self.requests.get_mut(id).filter(|it| it.is_expanded()) else { return };
-        if let Some(collection) = &mut request.collection
-            && member_count < collection.listed_file_count
-        {
-            collection.is_reloading = true;
-            (request.label.size, request.verified_bytes) = (None, 0);
-            self.change_state(now, id, DownloadState::Running);
-        }
-    }
-
-    /// Starts the next members of each collection that has changed, and updates its figures.
-    pub(crate) fn refresh_collections(&mut self, now: Time) {
-        while let Some(&id) = self.stale_collections.first() {
-            self.start_next_members(now, id);
-            self.stale_collections.remove(&id);
-            if self.requests.get(id).is_some_and(|it| it.is_expanded() && it.removal.is_none()) {
-                self.sum_members(now, id);
-            }
-        }
-    }
-
-    fn start_next_members(&mut self, now: Time, id: u64) {
-        let (mut file_count, mut byte_count) = (0, 0);
-        let mut max_file_count = MIN_WINDOW_FILE_COUNT;
-        let mut deferred = Vec::new();
-        for member in self.requests.iter_members(id) {
-            let remaining_bytes = member.count_remaining_bytes().unwrap_or(0);
-            if member.activity.is_deferred {
-                deferred.push((member.id, member.hash, remaining_bytes));
-            } else if member.activity.stall == Some(StallReason::NotFound) {
-                // The window doubles with each round of searches that finds nothing.
-                max_file_count += 1;
-            } else if member.is_active() && remaining_bytes > 0 {
-                (file_count, byte_count) = (file_count + 1, byte_count + remaining_bytes);
-            }
-        }
-        for (member_id, hash, remaining_bytes) in deferred {
-            // A member that was completed is only verified, which takes no share of the line.
-            if remaining_bytes > 0 {
-                if file_count >= max_file_count && byte_count >= WINDOW_BYTES {
-                    continue;
-                }
-                (file_count, byte_count) = (file_count + 1, byte_count + remaining_bytes);
-            }
-            if let Some(member) = self.requests.get_mut(member_id) {
-                member.activity = Activity::default();
-            }
-            self.advance_transfer(now, hash);
-        }
-    }
-
-    fn sum_members(&mut self, now: Time, id: u64) {
-        let members: Vec<&Request> = self.requests.iter_members(id).collect();
-        // The state of the first kind that a member has is the collection's.
-        let get_rank = |member: &&&Request| match (member.state, member.activity.stall) {
-            (DownloadState::Running, None) => 0,
-            (DownloadState::Running, Some(StallReason::NotFound)) => 3,
-            (DownloadState::Running, _) if member.activity.is_deferred => 2,
-            (DownloadState::Running, _) => 1,
-            (DownloadState::Paused, _) => 4,
-            (DownloadState::Failed, _) => 5,
-            (DownloadState::Completed, _) => 6,
-            (DownloadState::Missing, _) => 7,
-        };
-        let Some(first) = members.iter().min_by_key(get_rank) else {
-            return self.drop_request(now, id);
-        };
-        let (state, failure) = (first.state, first.failure.clone());
-        let activity = Activity {
-            bytes_per_s: members.iter().map(|member| member.activity.bytes_per_s).sum(),
-            circuit_count: members.iter().map(|member| member.activity.circuit_count).sum(),
-            stall: first.activity.stall,
-            is_deferred: false,
-        };
-        let size = members.iter().filter_map(|member| member.label.size).sum();
-        let verified_bytes = members.iter().map(|member| member.verified_bytes).sum();
-
-        let Some(request) = self.requests.get_mut(id) else { return };
-        let change = match state {
-            _ if request.state == state => Change::Progress,
-            DownloadState::Completed => Change::Completed,
-            DownloadState::Failed => Change::Failed,
-            _ => Change::State,
-        };
-        let figures = (activity, Some(size), verified_bytes);
-        if change != Change::Progress
-            || figures != (request.activity, request.label.size, request.verified_bytes)
-        {
-            (request.activity, request.label.size, request.verified_bytes) = figures;
-            (request.state, request.failure) = (state, failure);
-            self.report_change(id, change);
-        }
-    }
-}
-
-impl RequestList {
-    pub(crate) fn summarize_collection(&self, request: &Request) -> Option<CollectionSummary> {
-        let publisher_key = request.collection.as_ref()?.publisher_key.clone();
-        let mut summary = CollectionSummary { publisher_key, ..CollectionSummary::default() };
-        for member in self.iter_members(request.id) {
-            summary.file_count += 1;
-            summary.completed_file_count += usize::from(member.state == DownloadState::Completed);
-        }
-        Some(summary)
     }
 }

@@ -38,6 +38,8 @@ pub struct Download {
     pub collection: Option<CollectionSummary>,
     /// Present if the download is a file of a collection.
     pub member_of: Option<Membership>,
+    /// Whether the file is only in an earlier edition of its collection.
+    pub is_retracted: bool,
     /// Until when, in seconds since the Unix epoch, others can fetch the completed file by its hash.
     ///
     /// The state machine leaves this field and those below it to its caller.
@@ -56,6 +58,8 @@ pub enum DownloadState {
     Running,
     /// Stopped by the user.
     Paused,
+    /// A collection, or a member, that the user has stopped. Its partial data is deleted.
+    Cancelled,
     /// Verified and on disk under its name.
     Completed,
     /// Stopped by a cause that waiting cannot end. It can be resumed.
@@ -76,8 +80,6 @@ impl DownloadState {
 #[serde(tag = "reason", rename_all = "snake_case")]
 #[expect(missing_docs, reason = "the messages describe the variants")]
 pub enum DownloadFailure {
-    #[error("no reachable copy matches the hash")]
-    CorruptData,
     #[error("the file cannot be saved: {}", .0.message)]
     SaveFailed(FailureCause),
     #[error("the verified data keeps changing on disk; check the disk of the data directory")]
@@ -90,6 +92,8 @@ pub enum DownloadFailure {
     RepeatedFile { max_count: usize },
     #[error("the collection lists {listed_size} bytes for a file that has {size} bytes")]
     FalseSize { listed_size: u64, size: u64 },
+    #[error("the collection has no file or directory {path:?}")]
+    UnknownMember { path: String },
 }
 
 /// The error behind a [`DownloadFailure`].
@@ -107,12 +111,20 @@ pub struct FailureCause {
 /// What a collection's request adds to a [`Download`], whose figures are the sums of its members'.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CollectionSummary {
-    /// The number of members in the list of downloads.
+    /// The number of files that the collection lists.
     pub file_count: usize,
-    /// The number of members that are completed.
+    /// The number of those files that have a download. The others were not chosen, or deleted.
+    pub requested_file_count: usize,
+    /// The number of those downloads that are completed.
     pub completed_file_count: usize,
+    /// The number of further members, which only an earlier edition lists.
+    pub retracted_file_count: usize,
     /// The key whose signature of the collection is valid, if it is signed.
     pub publisher_key: Option<String>,
+    /// Orders the editions that have one key and one title.
+    pub serial: u64,
+    /// Whether the node has opened an edition with a higher serial.
+    pub is_superseded: bool,
 }
 
 /// The position of a file in a collection.

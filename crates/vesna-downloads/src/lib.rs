@@ -10,18 +10,25 @@
 mod action;
 mod collection;
 mod download;
+mod edition;
+mod list;
 mod machine;
+mod members;
+mod moves;
 mod presence;
 mod progress;
 mod removal;
 mod request;
+mod selection;
 mod transfer;
 
-pub use action::{Action, Change, Recovery, SaveError, SavedFile, Target, TargetKind};
-pub use collection::{CollectionListing, Member};
+pub use action::{Action, Change, FileMove, Recovery, SaveError, SavedFile, Target, TargetKind};
+pub use collection::{CollectionListing, Member, Origin};
 pub use download::{
     CollectionSummary, Download, DownloadFailure, DownloadState, FailureCause, Membership,
 };
+pub use list::StoredRequests;
 pub use machine::{Downloads, MAX_UNFINISHED_COUNT, RequestError};
 pub use removal::Removal;
-pub use request::{Label, NewRequest, StoredRequests};
+pub use request::{Label, NewRequest};
+pub use selection::Selection;

@@ -1,17 +1,27 @@
 //! The state machine, and the commands that start, pause and resume requests.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::time::Duration;
 
 use serde::Serialize;
 use vesna_proto::{ContentHash, StallReason, Time};
 
-use crate::request::{Activity, Request, RequestList};
+use crate::list::RequestList;
+use crate::request::{Activity, Request};
 use crate::transfer::Transfer;
-use crate::{Action, Change, Download, DownloadFailure, DownloadState, NewRequest, StoredRequests};
+use crate::{
+    Action, Change, Download, DownloadFailure, DownloadState, NewRequest, Selection,
+    StoredRequests, Target, TargetKind,
+};
 
 /// The most requests that are not completed. Every change rewrites the whole stored list.
 pub const MAX_UNFINISHED_COUNT: usize = 20_000;
+
+/// How long progress may stay unstored, for each request that storing the list must write: a minute
+/// for 10,000. So the rate of writes does not grow with the list. After a crash, a request finds its
+/// chunks and its completed file on disk.
+const STORE_DELAY_PER_REQUEST: Duration = Duration::from_millis(6);
 
 /// Why a command was refused. It changed nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
@@ -29,8 +39,10 @@ pub struct Downloads {
     pub(crate) requests: RequestList,
     pub(crate) transfers: BTreeMap<ContentHash, Transfer>,
     pub(crate) actions: VecDeque<Action>,
-    /// The collections of which a member has changed since [`Self::refresh_collections`].
-    pub(crate) stale_collections: BTreeSet<u64>,
+    /// The members whose files the storage is moving.
+    pub(crate) moving_ids: BTreeSet<u64>,
+    /// When each request that has gone missing is removed, by its ID.
+    pub(crate) expiry_times: BTreeMap<u64, Time>,
     /// The time of the next progress report, while a request is running or missing.
     pub(crate) report_time: Option<Time>,
 }
@@ -42,18 +54,19 @@ impl Downloads {
             requests: RequestList::restore(stored),
             transfers: BTreeMap::new(),
             actions: VecDeque::new(),
-            stale_collections: BTreeSet::new(),
+            moving_ids: BTreeSet::new(),
+            expiry_times: BTreeMap::new(),
             report_time: None,
         };
-        let ids: Vec<u64> = downloads.requests.iter().map(|request| request.id).collect();
-        for id in ids {
-            let Some(request) = downloads.requests.get(id) else { continue };
-            if request.is_expanded() {
-                downloads.stale_collections.insert(id);
-            } else if request.state == DownloadState::Running {
-                downloads.run_request(now, id);
-            }
+        let collections = downloads.iter_collections();
+        let directories: Vec<_> =
+            collections.map(|(request, it)| (request.id, it.directory.clone())).collect();
+        for (id, directory) in directories {
+            downloads.actions.push_back(Action::ReserveDirectory(directory));
+            downloads.requests.stale_collections.insert(id);
         }
+        let running_ids: Vec<u64> = downloads.iter_running().map(|request| request.id).collect();
+        running_ids.into_iter().for_each(|id| downloads.run_request(now, id));
         downloads.refresh_collections(now);
         downloads
     }
@@ -70,18 +83,22 @@ impl Downloads {
 
     /// Returns the request `id`.
     pub fn get_download(&self, id: u64) -> Result<Download, RequestError> {
-        Ok(self.requests.describe(self.get_request(id)?))
+        Ok(self.describe_request(self.get_request(id)?))
     }
 
     /// Returns all requests, oldest first.
     pub fn list_downloads(&self) -> Vec<Download> {
-        self.requests.iter().map(|request| self.requests.describe(request)).collect()
+        let requests = self.requests.iter().filter(|request| !request.is_hidden);
+        requests.map(|request| self.describe_request(request)).collect()
     }
 
     /// Returns the number of running requests for files.
     pub fn count_running(&self) -> usize {
-        let is_running = |it: &&Request| it.state == DownloadState::Running && !it.is_expanded();
-        self.requests.iter().filter(is_running).count()
+        self.iter_running().count()
+    }
+
+    fn iter_running(&self) -> impl Iterator<Item = &Request> {
+        self.requests.iter().filter(|it| it.state == DownloadState::Running && !it.is_expanded())
     }
 
     /// Returns the hashes whose partial downloads must be kept.
@@ -112,59 +129,79 @@ impl Downloads {
         new_requests: Vec<NewRequest>,
     ) -> Result<Vec<u64>, RequestError> {
         self.check_capacity(new_requests.iter().filter(|new| !self.is_requested(new)).count())?;
-        let ids: Vec<u64> = new_requests.into_iter().map(|new| self.add_request(new)).collect();
-        for &id in &ids {
-            self.reload_incomplete_collection(now, id);
+        let mut ids = Vec::new();
+        for new in new_requests {
+            let selection = new.selection.clone().unwrap_or(Selection::All);
+            let id = self.add_request(new);
+            for shown_id in [id].into_iter().chain(self.requests.list_member_ids(id)) {
+                self.set_hidden(shown_id, false);
+            }
+            self.reload_collection(now, id, &selection);
+            for selected_id in [id].into_iter().chain(self.list_selected_members(id, &selection)) {
+                self.resume_request(now, selected_id);
+            }
+            ids.push(id);
         }
-        self.change_states(now, &ids, DownloadState::Running, |_| true)?;
+        self.refresh_collections(now);
         Ok(ids)
     }
 
     /// Pauses the running requests among `ids` and their members.
     pub fn pause_requests(&mut self, now: Time, ids: &[u64]) -> Result<(), RequestError> {
-        self.change_states(now, ids, DownloadState::Paused, |old| old == DownloadState::Running)
-    }
-
-    /// Resumes the paused, failed and missing requests among `ids` and their members.
-    ///
-    /// A request that waits for a holder searches at once.
-    pub fn resume_requests(&mut self, now: Time, ids: &[u64]) -> Result<(), RequestError> {
-        self.change_states(now, ids, DownloadState::Running, |old| old != DownloadState::Completed)
-    }
-
-    fn change_states(
-        &mut self,
-        now: Time,
-        ids: &[u64],
-        state: DownloadState,
-        is_eligible: fn(DownloadState) -> bool,
-    ) -> Result<(), RequestError> {
-        for id in self.add_members(ids)? {
-            let request = self.get_request(id)?;
-            let (hash, is_waiting) =
-                (request.hash, request.activity.stall == Some(StallReason::NotFound));
-            if request.is_expanded() || !is_eligible(request.state) {
-                continue;
-            }
-            if request.state != state {
-                self.change_state(now, id, state);
-            } else if is_waiting {
-                self.stop_receiving(hash);
-                self.change_state(now, id, state);
-                self.advance_transfer(now, hash);
-            }
+        let is_running = |it: &Request| it.state == DownloadState::Running && !it.is_expanded();
+        for id in self.list_with_members(ids, is_running)? {
+            self.change_state(now, id, DownloadState::Paused);
         }
         self.refresh_collections(now);
         Ok(())
     }
 
-    pub(crate) fn change_state(&mut self, now: Time, id: u64, state: DownloadState) {
-        let Some(request) = self.requests.get_mut(id) else { return };
-        if request.state == DownloadState::Missing {
-            request.verified_bytes = 0;
+    /// Resumes the requests among `ids` and their members that are not completed.
+    ///
+    /// A request that waits for a holder searches at once. A completed collection requests the
+    /// files that it has no member for.
+    pub fn resume_requests(&mut self, now: Time, ids: &[u64]) -> Result<(), RequestError> {
+        let is_completed = |request: &Request| request.state == DownloadState::Completed;
+        let resumed_ids = self.list_with_members(ids, |request| !is_completed(request))?;
+        for &id in ids {
+            if self.requests.get(id).is_some_and(is_completed) {
+                self.reload_collection(now, id, &Selection::All);
+            }
         }
-        request.set_state(state);
+        resumed_ids.into_iter().for_each(|id| self.resume_request(now, id));
+        self.refresh_collections(now);
+        Ok(())
+    }
+
+    /// Runs the request `id`. If it was completed, its file is verified again.
+    pub(crate) fn resume_request(&mut self, now: Time, id: u64) {
+        let Some(request) = self.requests.get(id).filter(|it| !it.is_expanded()) else { return };
         let hash = request.hash;
+        match (request.state, request.activity.stall) {
+            (DownloadState::Failed, _) if request.needs_move => {
+                self.change_state(now, id, DownloadState::Completed);
+            }
+            _ if request.is_retracted => {}
+            (DownloadState::Running, Some(StallReason::NotFound)) => {
+                self.stop_receiving(hash);
+                self.change_state(now, id, DownloadState::Running);
+                self.advance_transfer(now, hash);
+            }
+            (DownloadState::Running, _) => {}
+            _ => self.change_state(now, id, DownloadState::Running),
+        }
+    }
+
+    pub(crate) fn change_state(&mut self, now: Time, id: u64, state: DownloadState) {
+        let Some(hash) = self.requests.update(id, |request| {
+            if request.state == DownloadState::Missing || state == DownloadState::Cancelled {
+                request.verified_bytes = 0;
+            }
+            request.set_state(state);
+            request.hash
+        }) else {
+            return;
+        };
         match state {
             DownloadState::Running => self.run_request(now, id),
             _ => self.advance_transfer(now, hash),
@@ -174,23 +211,24 @@ impl Downloads {
 
     /// Gives the running request `id` a transfer, or its position in its collection's queue.
     fn run_request(&mut self, now: Time, id: u64) {
-        let Some(request) = self.requests.get_mut(id) else { return };
-        let hash = request.hash;
+        let Some(request) = self.requests.get(id) else { return };
         match request.member_of {
-            Some(membership) => {
-                request.activity = Activity::DEFERRED;
-                self.stale_collections.insert(membership.id);
-            }
-            None => self.advance_transfer(now, hash),
+            Some(_) => _ = self.requests.update(id, |member| member.activity = Activity::DEFERRED),
+            None => self.advance_transfer(now, request.hash),
         }
     }
 
-    /// Returns `ids` and the members of those that are collections, or an error for an unknown ID.
-    pub(crate) fn add_members(&self, ids: &[u64]) -> Result<Vec<u64>, RequestError> {
-        let mut all_ids = Vec::new();
-        for &id in ids {
-            all_ids.push(self.get_request(id)?.id);
-            all_ids.extend(self.requests.list_member_ids(id));
+    /// Returns those of `ids` and of their members that satisfy `predicate`, or an error for an
+    /// unknown ID.
+    pub(crate) fn list_with_members(
+        &self,
+        ids: &[u64],
+        predicate: impl Fn(&Request) -> bool,
+    ) -> Result<BTreeSet<u64>, RequestError> {
+        let mut all_ids = BTreeSet::new();
+        for &id in ids.iter().collect::<BTreeSet<_>>() {
+            let requests = self.requests.iter_members(id).chain([self.get_request(id)?]);
+            all_ids.extend(requests.filter(|it| predicate(it)).map(|request| request.id));
         }
         Ok(all_ids)
     }
@@ -206,14 +244,20 @@ impl Downloads {
     /// Returns the ID of the request that `new` repeats, or of a new paused one.
     fn add_request(&mut self, new: NewRequest) -> u64 {
         let same_id = self.find_same_request(&new);
-        let Some(request) = same_id.and_then(|id| self.requests.get_mut(id)) else {
-            let label = new.label.or(new.default_label).unwrap_or_default();
-            return self.requests.add(new.hash, new.output_path, label);
-        };
-        if let Some(label) = new.label.filter(|_| request.is_renamable()) {
-            (request.label.name, request.label.directory) = (label.name, label.directory);
-        }
-        request.id
+        let NewRequest { hash, output_path, label, default_label, selection } = new;
+        let id = same_id.unwrap_or_else(|| {
+            let label = label.clone().or(default_label).unwrap_or_default();
+            self.requests.add(hash, output_path, label)
+        });
+        self.requests.update(id, |request| {
+            if request.is_renamable() {
+                request.add_selection(selection);
+                if let Some(label) = label {
+                    (request.label.name, request.label.directory) = (label.name, label.directory);
+                }
+            }
+        });
+        id
     }
 
     /// A file that is saved under another name than the chosen one does not satisfy `new`.
@@ -235,23 +279,81 @@ impl Downloads {
     }
 
     pub(crate) fn get_request(&self, id: u64) -> Result<&Request, RequestError> {
-        self.requests.get(id).ok_or(RequestError::UnknownDownload { id })
+        let request = self.requests.get(id).filter(|request| !request.is_hidden);
+        request.ok_or(RequestError::UnknownDownload { id })
     }
 
     pub(crate) fn fail_request(&mut self, id: u64, failure: DownloadFailure) {
-        let Some(request) = self.requests.get_mut(id) else { return };
-        request.set_state(DownloadState::Failed);
-        request.failure = Some(failure);
+        self.requests.update(id, |request| {
+            request.set_state(DownloadState::Failed);
+            request.failure = Some(failure);
+        });
         self.report_change(id, Change::Failed);
     }
 
-    /// Notifies the user of `change`, and schedules what depends on the request `id`.
+    /// Notifies the user of `change` to the request `id`, and has it stored.
     pub(crate) fn report_change(&mut self, id: u64, change: Change) {
         let Some(request) = self.requests.get(id) else { return };
-        self.stale_collections.extend(request.member_of.map(|member| member.id));
-        self.actions.push_back(Action::Notify(change, self.requests.describe(request).into()));
-        if change != Change::Progress {
-            self.actions.push_back(Action::StoreList);
+        if !request.is_hidden {
+            self.actions.push_back(Action::Notify(change, self.describe_request(request).into()));
+        }
+        let extra_delay = match change {
+            Change::Progress => return,
+            Change::Started | Change::Completed | Change::Failed if self.transfers.len() > 1 => {
+                STORE_DELAY_PER_REQUEST * self.requests.len() as u32
+            }
+            _ => Duration::ZERO,
+        };
+        self.actions.push_back(Action::StoreList { extra_delay });
+    }
+
+    pub(crate) fn build_target(&self, request: &Request) -> Target {
+        let is_sibling = |other: &&Request| {
+            let memberships = request.member_of.zip(other.member_of);
+            other.state == DownloadState::Completed
+                && memberships.is_some_and(|(own, other)| own.id == other.id)
+        };
+        let sibling = self.requests.iter_by_hash(request.hash).find(is_sibling);
+        Target {
+            id: request.id,
+            hash: request.hash,
+            output_path: request.output_path.clone(),
+            directory: request.label.directory.clone(),
+            name: request.label.name.clone(),
+            kind: match (self.find_collection(request), request.member_of) {
+                (Some(collection), Some(_)) => TargetKind::Member(collection.origin),
+                (Some(_), None) => TargetKind::Collection,
+                (None, _) => TargetKind::Unknown,
+            },
+            sibling_path: sibling.and_then(Request::saved_path).map(Into::into),
+        }
+    }
+
+    fn describe_request(&self, request: &Request) -> Download {
+        let Activity { bytes_per_s, circuit_count, stall, .. } = request.activity;
+        let directory = request.collection.as_ref().map(|collection| &*collection.directory);
+        let saved_path = request.saved_path().filter(|_| request.state.is_finished());
+        Download {
+            id: request.id,
+            hash: request.hash,
+            name: Some(request.label.name.clone()).filter(|name| !name.is_empty()),
+            directory: request.label.directory.clone(),
+            size: request.label.size,
+            path: directory.or(saved_path).or(request.output_path.as_deref()).map(Into::into),
+            state: request.state,
+            verified_bytes: request.verified_bytes,
+            bytes_per_s,
+            remaining_s: (request.count_remaining_bytes())
+                .and_then(|byte_count| byte_count.checked_div(bytes_per_s)),
+            circuit_count,
+            stall,
+            failure: request.failure.clone(),
+            collection: self.summarize_collection(request),
+            member_of: request.member_of,
+            is_retracted: request.is_retracted,
+            offered_until_unix_s: None,
+            is_in_library: false,
+            publisher_name: None,
         }
     }
 }
@@ -260,9 +362,4 @@ impl Request {
     fn is_renamable(&self) -> bool {
         self.file.is_none() && self.collection.is_none() && self.member_of.is_none()
     }
-}
-
-/// Returns `directory` with a trailing separator, which marks an output path as a directory.
-pub(crate) fn to_output_directory(directory: &Path) -> PathBuf {
-    directory.join("")
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use vesna_proto::Time;
+use vesna_proto::{ContentHash, Time};
 
 use crate::request::Request;
 use crate::{Change, DownloadState, Downloads, Removal, SavedFile};
@@ -28,45 +28,40 @@ impl Downloads {
 
     /// Handles the finding that the file of `id` exists and seems unchanged, or the opposite.
     pub fn handle_file_check(&mut self, now: Time, id: u64, is_present: bool) {
-        let Some(request) = self.requests.get_mut(id) else { return };
-        match (request.state, is_present) {
-            (DownloadState::Completed, false) => {
-                request.set_state(DownloadState::Missing);
-                request.expiry_time = Some(now + MISSING_LIFETIME);
-                self.schedule_report(now);
+        match (self.requests.get(id).map(|request| request.state), is_present) {
+            (Some(DownloadState::Completed), false) => self.set_missing(now, id, MISSING_LIFETIME),
+            (Some(DownloadState::Missing), true) => {
+                self.requests.update(id, |request| request.set_state(DownloadState::Completed));
+                self.report_change(id, Change::State);
             }
-            (DownloadState::Missing, true) => request.set_state(DownloadState::Completed),
-            _ => return,
+            _ => {}
         }
+    }
+
+    fn set_missing(&mut self, now: Time, id: u64, lifetime: Duration) {
+        self.requests.update(id, |request| request.set_state(DownloadState::Missing));
+        self.expiry_times.insert(id, now + lifetime);
+        self.schedule_report(now);
         self.report_change(id, Change::State);
     }
 
-    /// Removes the missing requests that have expired, and returns whether any other is missing.
-    pub(crate) fn forget_missing(&mut self, now: Time) -> bool {
-        let missing = self.requests.iter().filter_map(|it| Some((it.id, it.expiry_time?)));
-        let (expired, waiting): (Vec<_>, Vec<_>) = missing.partition(|&(_, time)| time <= now);
-        let ids: Vec<u64> = expired.into_iter().map(|(id, _)| id).collect();
-        // Every ID is listed.
-        let _ = self.remove_requests(now, &ids, Removal::KeepFile);
-        !waiting.is_empty()
+    /// Removes the missing requests that have expired.
+    pub(crate) fn remove_missing(&mut self, now: Time) {
+        let is_missing = |request: &Request| request.state == DownloadState::Missing;
+        self.expiry_times.retain(|&id, _| self.requests.get(id).is_some_and(is_missing));
+        let expired = self.expiry_times.extract_if(.., |_, time| *time <= now);
+        let ids = expired.map(|(id, _)| id).collect();
+        self.start_removals(now, &ids, Removal::KeepFile);
     }
 
-    /// Takes `path`, where the file of `id` now is, from the requests for other content. Their file
-    /// was deleted by hand, and deleting them must not delete this one.
-    pub(crate) fn release_path(&mut self, id: u64, path: &Path) {
-        let Some(hash) = self.requests.get(id).map(|request| request.hash) else { return };
-        let is_replaced = |request: &&Request| {
-            request.saved_path().is_some_and(|saved| saved.as_os_str() == path.as_os_str())
-                && request.hash != hash
-        };
-        let ids: Vec<u64> = self.requests.iter().filter(is_replaced).map(|it| it.id).collect();
-        for id in ids {
-            let Some(request) = self.requests.get_mut(id) else { continue };
-            request.file = None;
-            if request.state.is_finished() {
-                request.set_state(DownloadState::Missing);
-                request.expiry_time = Some(Time::ZERO);
-                self.report_change(id, Change::State);
+    /// Takes `path`, where the content `hash` now is, from the requests for other content. Their
+    /// file was deleted by hand, and deleting them must not delete this one.
+    pub(crate) fn release_path(&mut self, now: Time, hash: ContentHash, path: &Path) {
+        let replaced = self.requests.iter_by_path(path).filter(|request| request.hash != hash);
+        for (id, state) in replaced.map(|it| (it.id, it.state)).collect::<Vec<_>>() {
+            self.requests.update(id, |request| (request.file, request.needs_move) = (None, false));
+            if state.is_finished() {
+                self.set_missing(now, id, Duration::ZERO);
             }
         }
     }

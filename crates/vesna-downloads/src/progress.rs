@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use vesna_proto::{ContentHash, DownloadStatus, Time};
+use vesna_proto::{ContentHash, DownloadStatus, StallReason, Time};
 
 use crate::request::{Activity, Request};
 use crate::transfer::{Stage, Transfer};
@@ -13,16 +13,22 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// The time constant of the displayed rate: a few round trips of a circuit.
 const RATE_TIME_CONSTANT_S: f64 = 4.0;
 
+/// The time without a chunk after which a transfer whose circuits break counts as blocked. A route
+/// through a relay that restarts, or a new one, takes less.
+const BLOCK_TIMEOUT: Duration = Duration::from_secs(15);
+
 /// The smoothed rate of one transfer.
 pub(crate) struct RateMeter {
     sample_time: Time,
+    /// When the transfer started, or a sample last had new bytes.
+    progress_time: Time,
     verified_bytes: Option<u64>,
     bytes_per_s: f64,
 }
 
 impl RateMeter {
     pub(crate) fn new(now: Time) -> Self {
-        Self { sample_time: now, verified_bytes: None, bytes_per_s: 0.0 }
+        Self { sample_time: now, progress_time: now, verified_bytes: None, bytes_per_s: 0.0 }
     }
 
     /// Returns the rate in bytes per second. Samples closer than half a report are skipped.
@@ -34,6 +40,9 @@ impl RateMeter {
                 let is_first_sample = self.bytes_per_s < 1.0;
                 let weight = if is_first_sample { 1.0 } else { elapsed_s / RATE_TIME_CONSTANT_S };
                 self.bytes_per_s += (sample - self.bytes_per_s) * weight.min(1.0);
+                if sample > 0.0 {
+                    self.progress_time = now;
+                }
             }
             (self.sample_time, self.verified_bytes) = (now, Some(status.verified_bytes));
         }
@@ -44,7 +53,7 @@ impl RateMeter {
 impl Downloads {
     /// Returns when [`Self::handle_timeout`] has work.
     pub fn poll_timeout(&self) -> Option<Time> {
-        if self.stale_collections.is_empty() { self.report_time } else { Some(Time::ZERO) }
+        if self.requests.stale_collections.is_empty() { self.report_time } else { Some(Time::ZERO) }
     }
 
     /// Runs what is due. `get_status` returns the status of one of the protocol's downloads.
@@ -57,8 +66,9 @@ impl Downloads {
             for hash in self.transfers.keys().copied().collect::<Vec<_>>() {
                 self.report_transfer(now, hash, get_status(&hash));
             }
-            self.forget_oldest_completed(now);
-            if self.forget_missing(now) || !self.transfers.is_empty() {
+            self.remove_oldest_completed(now);
+            self.remove_missing(now);
+            if !self.expiry_times.is_empty() || !self.transfers.is_empty() {
                 self.schedule_report(now);
             }
         }
@@ -94,14 +104,13 @@ impl Downloads {
         let activity = match self.transfers.get_mut(&hash) {
             Some(Transfer { stage: Stage::Receiving { meter, .. }, .. }) => {
                 let bytes_per_s = meter.record_status(now, &status);
-                Activity { bytes_per_s, circuit_count, stall, is_deferred: false }
+                let is_blocked = matches!(stall, Some(StallReason::Broken(_)))
+                    && now - meter.progress_time >= BLOCK_TIMEOUT;
+                Activity { bytes_per_s, circuit_count, stall, is_blocked, is_deferred: false }
             }
             _ => Activity::default(),
         };
-        let mut ids = self.requests.list_ids(hash, Request::needs_content);
-        ids.retain(|&id| {
-            let Some(request) = self.requests.get_mut(id) else { return false };
-            self.stale_collections.extend(request.member_of.map(|member| member.id));
+        let update_request = |request: &mut Request| {
             let old_bytes = std::mem::replace(&mut request.verified_bytes, verified_bytes);
             if request.member_of.is_none() {
                 request.label.size = status.size.or(request.label.size);
@@ -109,7 +118,9 @@ impl Downloads {
             request.is_active()
                 && (std::mem::replace(&mut request.activity, activity), old_bytes)
                     != (activity, verified_bytes)
-        });
+        };
+        let mut ids = self.requests.list_ids(hash, Request::needs_content);
+        ids.retain(|&id| self.requests.update(id, update_request) == Some(true));
         ids
     }
 }

@@ -1,13 +1,13 @@
-//! Takes requests off the list.
+//! Cancels requests, and takes them off the list.
 //!
 //! A request leaves the list last, after the storage has erased its data. So a crash or a failure
-//! never leaves a file behind that the list no longer shows.
+//! never leaves a file behind that the list no longer shows. A collection goes with its last member.
 
-use std::collections::{BTreeSet, HashSet};
-use std::path::Path;
+use std::collections::BTreeSet;
 
 use vesna_proto::{ContentHash, Time};
 
+use crate::members::Members;
 use crate::request::Request;
 use crate::{Action, Change, DownloadState, Downloads, RequestError};
 
@@ -15,10 +15,16 @@ use crate::{Action, Change, DownloadState, Downloads, RequestError};
 const MAX_COMPLETED_COUNT: usize = 10_000;
 
 /// What a removal does with the file of a completed request. Partial data is always deleted.
+///
+/// Unless its files are deleted, a collection that has completed some of them but not all stays
+/// listed in the state [`DownloadState::Cancelled`], until it is removed again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Removal {
     /// The file stays on disk.
     KeepFile,
+    /// The user has seen the request unfinished. If it has created its file since, that is deleted.
+    /// The files of a collection stay.
+    DeleteIfNew,
     /// The file is deleted.
     DeleteFile,
 }
@@ -30,110 +36,172 @@ pub(crate) struct RemovalStage {
     is_started: bool,
 }
 
-impl RemovalStage {
-    /// The user has cancelled an unfinished request, and so expects no file to appear for it.
-    pub(crate) fn handle_late_file(&mut self, is_new: bool) {
-        if is_new {
-            self.removal = Removal::DeleteFile;
-        }
-    }
-}
-
 impl Downloads {
-    /// Starts to remove `ids` and their members, and returns every ID that this concerns.
+    /// Starts to remove `ids` and their members, and returns the IDs for which
+    /// [`Self::handle_removed`] is due.
     pub fn remove_requests(
         &mut self,
         now: Time,
         ids: &[u64],
         removal: Removal,
     ) -> Result<Vec<u64>, RequestError> {
-        let mut ids: BTreeSet<u64> = self.add_members(ids)?.into_iter().collect();
+        ids.iter().try_for_each(|&id| self.get_request(id).map(drop))?;
+        let (collection_ids, mut file_ids): (BTreeSet<u64>, BTreeSet<u64>) =
+            ids.iter().partition(|&&id| self.requests.get_members(id).is_some());
+        let mut kept_ids = BTreeSet::new();
+        for id in collection_ids {
+            let is_unfinished = self.requests.iter_members(id).any(Request::needs_content)
+                || self.requests.get(id).is_some_and(Request::needs_content);
+            self.stop_reloading(now, id);
+            let member_ids = self.requests.list_member_ids(id);
+            if removal == Removal::DeleteFile {
+                file_ids.extend(member_ids);
+            } else if is_unfinished && self.requests.iter_members(id).any(Request::has_file) {
+                member_ids.into_iter().for_each(|id| self.cancel_member(now, id));
+            } else {
+                kept_ids.extend(member_ids);
+            }
+        }
         if removal == Removal::DeleteFile {
-            let requests = ids.iter().filter_map(|&id| self.requests.get(id));
-            let paths: HashSet<&Path> = requests.filter_map(Request::saved_path).collect();
-            let has_path = |it: &&Request| it.saved_path().is_some_and(|path| paths.contains(path));
-            let same_files: Vec<u64> =
-                self.requests.iter().filter(has_path).map(|it| it.id).collect();
-            ids.extend(same_files);
+            let paths = file_ids.iter().filter_map(|&id| self.requests.get(id)?.saved_path());
+            let same_files = paths.flat_map(|path| self.requests.iter_by_path(path));
+            file_ids.extend(same_files.map(|request| request.id).collect::<Vec<_>>());
         }
-        let mut hashes = Vec::new();
-        for &id in &ids {
-            let Some(request) = self.requests.get_mut(id) else { continue };
-            request.removal.get_or_insert(RemovalStage { removal, is_started: false });
-            hashes.push(request.hash);
-        }
-        hashes.into_iter().for_each(|hash| self.advance_transfer(now, hash));
-        Ok(ids.into_iter().collect())
-    }
-
-    /// Returns whether the removal of `id` has started and has neither ended nor failed.
-    pub fn is_removing(&self, id: u64) -> bool {
-        self.requests.get(id).is_some_and(|request| request.removal.is_some())
+        self.start_removals(now, &file_ids, removal);
+        self.start_removals(now, &kept_ids, Removal::KeepFile);
+        self.refresh_collections(now);
+        Ok(file_ids.union(&kept_ids).copied().collect())
     }
 
     /// Handles the answer to [`Action::Remove`]. Without `is_removed`, the request stays listed.
     pub fn handle_removed(&mut self, now: Time, id: u64, is_removed: bool) {
-        let Some(request) = self.requests.get_mut(id) else { return };
-        if is_removed {
-            return self.drop_request(now, id);
+        let Some(request) = self.requests.get(id) else { return };
+        let is_running = request.state == DownloadState::Running;
+        let is_kept_member =
+            request.member_of.is_some() && request.has_file() && !request.deletes_file();
+        if is_removed && !is_kept_member {
+            self.drop_request(id);
+        } else {
+            self.requests.update(id, |request| request.removal = None);
+            if is_removed {
+                self.cancel_member(now, id);
+            } else if is_running {
+                self.change_state(now, id, DownloadState::Paused);
+            }
+            self.set_hidden(id, is_removed);
         }
-        request.removal = None;
-        if request.state == DownloadState::Running {
-            self.change_state(now, id, DownloadState::Paused);
+        self.refresh_collections(now);
+    }
+
+    /// Stops the member `id` and discards its partial data, but keeps it listed.
+    pub(crate) fn cancel_member(&mut self, now: Time, id: u64) {
+        let Some(member) = self.requests.get(id) else { return };
+        let state = match member.state {
+            state if state.is_finished() => state,
+            _ if member.has_file() => DownloadState::Completed,
+            _ => DownloadState::Cancelled,
+        };
+        self.change_state(now, id, state);
+    }
+
+    pub(crate) fn set_hidden(&mut self, id: u64, is_hidden: bool) {
+        if self.requests.get(id).is_none_or(|request| request.is_hidden == is_hidden) {
+            return;
+        }
+        if is_hidden {
+            self.report_change(id, Change::Removed);
+        }
+        self.requests.update(id, |request| request.is_hidden = is_hidden);
+        self.report_change(id, Change::State);
+    }
+
+    /// Erases the request `id`. The storage must hold no file for it.
+    fn drop_request(&mut self, id: u64) {
+        self.report_change(id, Change::Removed);
+        if let Some(collection) = self.requests.remove(id).and_then(|request| request.collection)
+            && self.iter_collections().all(|(_, other)| other.directory != collection.directory)
+        {
+            self.actions.push_back(Action::ReleaseDirectory(collection.directory));
         }
     }
 
-    /// Takes `id` off the list. The storage must hold nothing for it.
-    pub(crate) fn drop_request(&mut self, now: Time, id: u64) {
-        self.report_change(id, Change::Removed);
-        let is_stranded =
-            |member: &&Request| member.activity.is_deferred && member.removal.is_none();
-        let stranded_ids: Vec<u64> =
-            self.requests.iter_members(id).filter(is_stranded).map(|member| member.id).collect();
-        self.requests.remove(id);
-        stranded_ids.into_iter().for_each(|id| self.change_state(now, id, DownloadState::Running));
+    /// Erases the collection `id`, which has no member left.
+    pub(crate) fn remove_empty_collection(&mut self, now: Time, id: u64) {
+        match self.requests.get(id) {
+            // It is being fetched again, and the storage's answers must find it.
+            Some(request) if self.transfers.contains_key(&request.hash) => {
+                self.start_removals(now, &[id].into(), Removal::KeepFile);
+            }
+            _ => self.drop_request(id),
+        }
+    }
+
+    /// Starts to remove the requests `ids`, which have no members.
+    pub(crate) fn start_removals(&mut self, now: Time, ids: &BTreeSet<u64>, removal: Removal) {
+        let mark_request = |request: &mut Request| {
+            let is_unfinished = !request.state.is_finished();
+            request.has_new_file &= !is_unfinished;
+            // The user expects no file to appear for an unfinished request.
+            let removal = match removal {
+                Removal::KeepFile if is_unfinished => Removal::DeleteIfNew,
+                removal => removal,
+            };
+            request.removal.get_or_insert(RemovalStage { removal, is_started: false });
+            request.hash
+        };
+        let hashes: Vec<ContentHash> =
+            ids.iter().filter_map(|&id| self.requests.update(id, mark_request)).collect();
+        hashes.into_iter().for_each(|hash| self.advance_transfer(now, hash));
     }
 
     /// Issues the pending removals for `hash`, on which the storage is not working.
-    pub(crate) fn start_removals(&mut self, hash: ContentHash) {
+    pub(crate) fn issue_removals(&mut self, hash: ContentHash) {
         let is_pending = |request: &Request| request.removal.is_some_and(|it| !it.is_started);
         for id in self.requests.list_ids(hash, is_pending) {
-            let Some(request) = self.requests.get(id) else { continue };
-            let is_path_listed = self
-                .requests
-                .iter_by_hash(hash)
-                .any(|other| other.removal.is_none() && other.saved_path() == request.saved_path());
-            let is_missing = request.state == DownloadState::Missing;
-            let file = request.file.clone().filter(|_| !is_path_listed);
-            if let Some(stage) = self.requests.get_mut(id).and_then(|it| it.removal.as_mut()) {
-                stage.is_started = true;
-                let deletes_file = stage.removal == Removal::DeleteFile;
+            let request = self.requests.get(id).filter(|_| !self.moving_ids.contains(&id));
+            let Some(request) = request else { continue };
+            let deletes_file = request.deletes_file();
+            let file = request.file.clone().filter(|file| {
+                let is_path_listed =
+                    self.requests.iter_by_path(&file.path).any(|other| other.removal.is_none());
                 // The library keeps its record of a file whose disk may come back.
-                let file = file.filter(|_| deletes_file || !is_missing);
-                self.actions.push_back(Action::Remove { id, hash, file, deletes_file });
-            }
+                !is_path_listed && (deletes_file || request.state != DownloadState::Missing)
+            });
+            self.requests.update(id, |request| {
+                request.removal.iter_mut().for_each(|stage| stage.is_started = true);
+            });
+            self.actions.push_back(Action::Remove { id, hash, file, deletes_file });
         }
     }
 
     /// Removes the completed requests beyond [`MAX_COMPLETED_COUNT`], a collection as a whole.
-    pub(crate) fn forget_oldest_completed(&mut self, now: Time) {
+    pub(crate) fn remove_oldest_completed(&mut self, now: Time) {
         let mut kept_count = 0;
         let mut ids = Vec::new();
-        for request in self.requests.iter().rev() {
-            if request.state == DownloadState::Completed && request.member_of.is_none() {
-                if kept_count >= MAX_COMPLETED_COUNT {
-                    ids.push(request.id);
-                }
-                kept_count += self.requests.iter_members(request.id).count().max(1);
+        for request in self.requests.iter_top_level().rev().filter(|it| it.state.is_finished()) {
+            if kept_count >= MAX_COMPLETED_COUNT {
+                ids.push((request.id, request.is_hidden));
+            }
+            kept_count += self.requests.get_members(request.id).map_or(1, Members::count_all);
+        }
+        for (id, is_hidden) in ids {
+            if is_hidden {
+                let member_ids = self.requests.list_member_ids(id);
+                member_ids.into_iter().for_each(|id| self.drop_request(id));
+            } else {
+                // The ID is listed.
+                let _ = self.remove_requests(now, &[id], Removal::KeepFile);
             }
         }
-        // Every ID is listed.
-        let _ = self.remove_requests(now, &ids, Removal::KeepFile);
     }
 }
 
 impl Request {
-    pub(crate) fn saved_path(&self) -> Option<&Path> {
-        self.file.as_ref().map(|file| file.path.as_path())
+    fn deletes_file(&self) -> bool {
+        self.removal.is_some_and(|stage| match stage.removal {
+            Removal::KeepFile => false,
+            Removal::DeleteIfNew => self.has_new_file,
+            Removal::DeleteFile => true,
+        })
     }
 }

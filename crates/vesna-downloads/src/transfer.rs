@@ -6,11 +6,12 @@
 //!
 //! A file that the node already holds skips `Receiving`. Every path to a completed request goes
 //! through `Publishing`, which hashes the whole file once more. `Receiving` has no timeout: it
-//! waits for a holder for as long as a request is running.
+//! waits for a holder for as long as a request is running. Corrupt chunks do not end it, since
+//! anyone can send them.
 
 use std::time::Duration;
 
-use vesna_proto::{ContentHash, DownloadError, DownloadStatus, FileInfo, StallReason, Time};
+use vesna_proto::{ContentHash, DownloadStatus, FileInfo, StallReason, Time};
 
 use crate::progress::RateMeter;
 use crate::request::{Activity, Request};
@@ -64,7 +65,7 @@ impl Downloads {
                     hash,
                     Stage::Receiving { meter: RateMeter::new(now), size: None },
                 );
-                self.start_removals(hash);
+                self.issue_removals(hash);
             }
         }
     }
@@ -97,18 +98,6 @@ impl Downloads {
         }
     }
 
-    /// Handles the protocol's report that it has no usable source of `hash`.
-    ///
-    /// A holder that is absent may return, so only copies that fail verification end a request.
-    pub fn handle_unavailable(&mut self, now: Time, hash: ContentHash, error: DownloadError) {
-        if error == DownloadError::CorruptData {
-            for id in self.requests.list_ids(hash, Request::is_active) {
-                self.fail_request(id, DownloadFailure::CorruptData);
-            }
-            self.advance_transfer(now, hash);
-        }
-    }
-
     /// Handles the answer to [`Action::Publish`]: the file, and whether the action created it.
     pub fn handle_published(
         &mut self,
@@ -123,7 +112,10 @@ impl Downloads {
             return;
         };
         match result {
-            Ok((file, is_new)) => self.complete_request(id, file, is_new),
+            Ok((file, is_new)) => {
+                self.release_path(now, hash, &file.path);
+                self.complete_request(id, file, is_new);
+            }
             Err(SaveError::Corrupt) if *corruption_count < MAX_CORRUPTION_COUNT => {
                 *corruption_count += 1;
                 return self.recover_chunks(now, hash);
@@ -146,19 +138,25 @@ impl Downloads {
     }
 
     fn complete_request(&mut self, id: u64, file: SavedFile, is_new: bool) {
-        self.release_path(id, &file.path);
-        let Some(request) = self.requests.get_mut(id) else { return };
-        request.set_state(DownloadState::Completed);
-        request.verified_bytes = file.size;
-        if request.label.name.is_empty() {
-            let name = file.path.file_name().unwrap_or_default();
-            request.label.name = name.to_string_lossy().into_owned();
+        let is_listed = self.requests.update(id, |request| {
+            request.set_state(DownloadState::Completed);
+            request.verified_bytes = file.size;
+            if request.label.name.is_empty() {
+                let name = file.path.file_name().unwrap_or_default();
+                request.label.name = name.to_string_lossy().into_owned();
+            }
+            (request.file, request.has_new_file) = (Some(file), is_new);
+            request.removal.is_none()
+        });
+        if is_listed == Some(true) {
+            self.report_change(id, Change::Completed);
         }
-        request.file = Some(file);
-        match &mut request.removal {
-            Some(removal) => removal.handle_late_file(is_new),
-            None => self.report_change(id, Change::Completed),
-        }
+    }
+
+    /// Returns whether an answer of the storage about `hash` is due.
+    pub(crate) fn is_storage_busy(&self, hash: ContentHash) -> bool {
+        let stage = self.transfers.get(&hash).map(|transfer| &transfer.stage);
+        matches!(stage, Some(Stage::Recovering | Stage::Publishing { .. }))
     }
 
     /// Starts or stops the transfer of `hash` to match its requests.
@@ -167,7 +165,7 @@ impl Downloads {
         match self.transfers.get(&hash).map(|transfer| &transfer.stage) {
             // The handler of the storage's answer goes on from here.
             Some(Stage::Recovering | Stage::Publishing { .. }) => {}
-            Some(_) if is_requested => self.start_removals(hash),
+            Some(_) if is_requested => self.issue_removals(hash),
             None if is_requested => self.recover_chunks(now, hash),
             _ => self.end_transfer(hash),
         }
@@ -176,7 +174,7 @@ impl Downloads {
     fn recover_chunks(&mut self, now: Time, hash: ContentHash) {
         match self.find_active_request(hash) {
             Some(request) => {
-                self.actions.push_back(Action::Recover(request.to_target()));
+                self.actions.push_back(Action::Recover(self.build_target(request)));
                 self.set_stage(now, hash, Stage::Recovering);
             }
             None => self.end_transfer(hash),
@@ -188,15 +186,15 @@ impl Downloads {
         self.set_proved_size(hash, size);
         let ids = self.requests.list_ids(hash, Request::is_active);
         for &id in &ids {
-            if let Some(request) = self.requests.get_mut(id) {
+            self.requests.update(id, |request| {
                 (request.verified_bytes, request.activity) = (size, Activity::default());
-            }
+            });
         }
-        let Some(request) = ids.first().and_then(|&id| self.requests.get_mut(id)) else {
+        let Some(request) = ids.first().and_then(|&id| self.requests.get(id)) else {
             return self.end_transfer(hash);
         };
-        let needs_stored_list = std::mem::take(&mut request.has_unstored_label);
-        let target = request.to_target();
+        let (target, needs_stored_list) = (self.build_target(request), request.has_unstored_label);
+        self.requests.update(target.id, |request| request.has_unstored_label = false);
         self.actions.push_back(Action::Publish { target, size, needs_stored_list });
         self.set_stage(now, hash, Stage::Publishing { size });
     }
@@ -215,14 +213,14 @@ impl Downloads {
         if !self.requests.iter_by_hash(hash).any(Request::needs_content) {
             self.actions.push_back(Action::DiscardPartial(hash));
         }
-        self.start_removals(hash);
+        self.issue_removals(hash);
     }
 
     fn set_stage(&mut self, now: Time, hash: ContentHash, stage: Stage) {
         if let Stage::AwaitingSpace { .. } = stage {
             let activity = Activity { stall: Some(StallReason::DiskFull), ..Activity::default() };
             for id in self.requests.list_ids(hash, Request::is_active) {
-                self.requests.get_mut(id).into_iter().for_each(|it| it.activity = activity);
+                self.requests.update(id, |request| request.activity = activity);
                 self.report_change(id, Change::Progress);
             }
         }
@@ -235,23 +233,23 @@ impl Downloads {
     fn set_default_label(&mut self, hash: ContentHash, name: &str, directory: &str) {
         let is_unnamed = |request: &Request| request.label.name.is_empty();
         for id in self.requests.list_ids(hash, is_unnamed) {
-            if let Some(request) = self.requests.get_mut(id) {
+            self.requests.update(id, |request| {
                 (request.label.name, request.label.directory) = (name.into(), directory.into());
                 request.has_unstored_label = true;
-            }
+            });
         }
     }
 
     /// Replaces the claimed sizes of `hash`, and fails the members whose collection has lied.
     fn set_proved_size(&mut self, hash: ContentHash, size: u64) {
         for id in self.requests.list_ids(hash, Request::is_active) {
-            let Some(request) = self.requests.get_mut(id) else { continue };
+            let Some(request) = self.requests.get(id) else { continue };
             match request.label.size.filter(|_| request.member_of.is_some()) {
                 Some(listed_size) if listed_size != size => {
-                    request.verified_bytes = 0;
+                    self.requests.update(id, |request| request.verified_bytes = 0);
                     self.fail_request(id, DownloadFailure::FalseSize { listed_size, size });
                 }
-                _ => request.label.size = Some(size),
+                _ => _ = self.requests.update(id, |request| request.label.size = Some(size)),
             }
         }
     }

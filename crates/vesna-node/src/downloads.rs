@@ -12,7 +12,7 @@ use std::task::Waker;
 use std::time::Instant;
 
 use vesna_downloads::{NewRequest, Removal, StoredRequests, Target};
-use vesna_proto::{ContentHash, DownloadError, FileInfo, StallReason, Time};
+use vesna_proto::{ContentHash, FileInfo, StallReason, Time};
 use vesna_store::{EventQueue, Offer};
 
 pub use self::format::REQUESTS;
@@ -168,16 +168,6 @@ impl Downloads {
 
     pub(crate) fn handle_verified(&mut self, context: &mut Context, hash: ContentHash) {
         self.machine.handle_verified(context.time, hash);
-        self.run_actions(context);
-    }
-
-    pub(crate) fn handle_unavailable(
-        &mut self,
-        context: &mut Context,
-        hash: ContentHash,
-        error: DownloadError,
-    ) {
-        self.machine.handle_unavailable(context.time, hash, error);
         self.run_actions(context);
     }
 

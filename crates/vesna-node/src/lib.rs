@@ -52,7 +52,7 @@ pub use searches::{
 pub use status::{PortMapping, Status, TrafficSample};
 pub use vesna_downloads::{
     CollectionSummary, Download, DownloadFailure, DownloadState, FailureCause, Label, Membership,
-    NewRequest, Removal, SavedFile, StoredRequests,
+    NewRequest, Removal, SavedFile, Selection, StoredRequests,
 };
 pub use vesna_link::Transport;
 pub use vesna_proto::terms::Rank;

@@ -212,6 +212,7 @@ fn measure_large_files(root: &Path) -> Result {
         directory: String::new(),
         name: file.name,
         kind: TargetKind::Unknown,
+        sibling_path: None,
     };
     let mut indexes: Vec<u32> = (0..tree::count_chunks(file.size)).collect();
     for order in ["in order", "in random order"] {

@@ -3,6 +3,8 @@
 mod collection;
 pub(crate) mod content_file;
 mod destination;
+mod directories;
+mod moves;
 mod name;
 mod operations;
 mod partial;
@@ -15,12 +17,13 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use vesna_downloads::{Recovery, SavedFile, Target};
+use vesna_downloads::{FileMove, Recovery, SavedFile, Target};
 use vesna_proto::{ContentHash, WriteError, WriteStatus};
 
 pub use self::collection::expects_collection;
 use self::destination::Destination;
 pub use self::destination::{OutputKind, check_download_directory};
+use self::directories::Directories;
 use self::operations::Operations;
 use self::partial::{OpenPartials, PartialPaths};
 pub use self::saved::{delete_saved_file, is_file_present};
@@ -72,9 +75,12 @@ pub enum DownloadEvent {
         id: u64,
         /// The content.
         collection: Collection,
-        /// The directory in which the collection's own belongs.
-        parent: PathBuf,
+        /// An unused directory for its files, which is reserved until the caller releases it.
+        vacant_directory: PathBuf,
     },
+    /// The answer to [`crate::Store::move_downloads`]: each move with the place where its file now
+    /// is, and why it got no further.
+    Moved(Vec<(FileMove, Result<(), Error>)>),
     /// The answer to [`crate::Store::remove_download`].
     Removed {
         /// The request.
@@ -91,8 +97,13 @@ impl Downloads {
         events: Arc<EventQueue>,
     ) -> Self {
         let writer = ChunkWriter::new(OpenPartials::new(directory.clone()));
-        let operations =
-            Arc::new(Operations { directory, library, events, is_stopping: false.into() });
+        let operations = Arc::new(Operations {
+            directories: Directories::new(directory.clone()),
+            directory,
+            library,
+            events,
+            is_stopping: false.into(),
+        });
         Self {
             operations,
             download_directory: PathBuf::new(),
@@ -139,6 +150,7 @@ impl Downloads {
 
     pub(crate) fn check_output_path(&self, path: Option<&Path>) -> Result<OutputKind, Error> {
         let path = path.unwrap_or(&self.download_directory);
+        self.operations.directories.check_unreserved(path)?;
         destination::check_output_path(&self.operations.directory, path)
     }
 
@@ -160,7 +172,8 @@ impl Downloads {
             let PartialPaths { content, tree } = PartialPaths::new(&operations.directory, &hash);
             !content.exists()
                 && !tree.exists()
-                && Destination::resolve(&operations.directory, &target)
+                && target.sibling_path.is_none()
+                && Destination::resolve(&operations.directories, &target)
                     .iter_existing_paths()
                     .next()
                     .is_none()
@@ -181,16 +194,15 @@ impl Downloads {
     }
 
     pub(crate) fn publish(&mut self, mut target: Target, size: u64) {
-        let parent =
-            target.output_path.get_or_insert_with(|| self.download_directory.clone()).clone();
+        target.output_path.get_or_insert_with(|| self.download_directory.clone());
         self.submit_job(target.hash, move |operations| {
             let id = target.id;
-            let result = match operations.read_collection(&target, size) {
-                Ok(Some(collection)) => {
+            let result = match operations.open_collection(&target, size) {
+                Ok(Some((collection, vacant_directory))) => {
                     return operations.report(DownloadEvent::CollectionRead {
                         id,
                         collection,
-                        parent,
+                        vacant_directory,
                     });
                 }
                 result => result.and_then(|_| operations.publish(&target, size)),
@@ -199,16 +211,20 @@ impl Downloads {
         });
     }
 
-    pub(crate) fn iter_collection_directories<'a>(
-        &'a self,
-        parent: &Path,
-        title: &str,
-    ) -> impl Iterator<Item = PathBuf> + use<'a> {
-        destination::iter_subdirectories(
-            &self.operations.directory,
-            parent,
-            name::sanitize_name(title),
-        )
+    pub(crate) fn reserve_directory(&self, path: PathBuf) {
+        self.operations.directories.reserve_directory(path);
+    }
+
+    pub(crate) fn release_directory(&self, path: &Path) {
+        self.operations.directories.release_directory(path);
+    }
+
+    pub(crate) fn move_files(&mut self, moves: Vec<FileMove>) {
+        let Some(hash) = moves.first().map(|first| first.retracted_target.hash) else { return };
+        let operations = self.operations.clone();
+        self.jobs.submit(hash, move || {
+            operations.report(DownloadEvent::Moved(operations.move_files(moves)));
+        });
     }
 
     pub(crate) fn remove(

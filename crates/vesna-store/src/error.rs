@@ -72,6 +72,8 @@ pub enum Error {
     DestinationExists { path: PathBuf },
     #[error("{path:?} holds the node's keys and other state; choose another directory")]
     SavingAmongKeys { path: PathBuf },
+    #[error("{path:?} holds a collection and no other download; choose another directory")]
+    SavingInCollection { path: PathBuf },
     #[error("{path:?} has changed since it was downloaded, so it was not deleted")]
     DownloadChanged { path: PathBuf },
     #[error("the stored data does not match the hash")]
@@ -129,7 +131,9 @@ impl Error {
             Self::PassphraseRequired | Self::WrongPassphrase => ErrorKind::Passphrase,
             Self::NotEncrypted { .. } | Self::EmptyPassphrase => ErrorKind::InvalidInput,
             Self::Missing { .. } => ErrorKind::Io,
-            Self::SavingAmongKeys { .. } => ErrorKind::InvalidInput,
+            Self::SavingAmongKeys { .. } | Self::SavingInCollection { .. } => {
+                ErrorKind::InvalidInput
+            }
             Self::DownloadChanged { .. } => ErrorKind::Conflict,
             Self::Collection(_)
             | Self::CollectionNotInShare { .. }

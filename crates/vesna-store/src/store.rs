@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::thread::JoinHandle;
 use std::time::Instant;
 
-use vesna_downloads::{SavedFile, Target};
+use vesna_downloads::{FileMove, SavedFile, Target};
 use vesna_proto::mirror::{MirrorStorage, Region, Space};
 use vesna_proto::{
     ContentHash, FileInfo, Locator, Matches, ReadError, Storage, Term, WriteError, WriteStatus,
@@ -160,7 +160,9 @@ impl Store {
     /// Call it, and wait for the answer, each time before chunks of the hash start to be written.
     pub fn recover_download(&mut self, target: Target) {
         // A node's own queries never reach its mirror, which may have the only copy.
-        if let Some(copy) = self.mirror.open_copy(&target.hash) {
+        if target.kind.allows_local_copy()
+            && let Some(copy) = self.mirror.open_copy(&target.hash)
+        {
             self.downloads.import_copy(target.hash, copy);
         }
         self.downloads.recover(target);
@@ -172,13 +174,19 @@ impl Store {
         self.downloads.publish(target, size);
     }
 
-    /// Returns the directories in `parent` that the collection `title` may have, the best first.
-    pub fn iter_collection_directories<'a>(
-        &'a self,
-        parent: &Path,
-        title: &str,
-    ) -> impl Iterator<Item = PathBuf> + use<'a> {
-        self.downloads.iter_collection_directories(parent, title)
+    /// Saves nothing in the directory `path` from now on but the members of its collection.
+    pub fn reserve_directory(&self, path: PathBuf) {
+        self.downloads.reserve_directory(path);
+    }
+
+    /// Ends the reservation of the directory `path`.
+    pub fn release_directory(&self, path: &Path) {
+        self.downloads.release_directory(path);
+    }
+
+    /// Makes one or more `moves`, and answers with [`crate::DownloadEvent::Moved`].
+    pub fn move_downloads(&mut self, moves: Vec<FileMove>) {
+        self.downloads.move_files(moves);
     }
 
     /// Ends the offer of `file` and erases its records, after all earlier operations on `hash`.

@@ -181,9 +181,6 @@ impl Client {
                 self.downloads.handle_started(uptime, file, status);
             }
             Event::DownloadVerified { hash } => self.downloads.handle_verified(uptime, *hash),
-            Event::DownloadUnavailable { hash, error } => {
-                self.downloads.handle_unavailable(uptime, *hash, *error);
-            }
             Event::CircuitBroken { hash, role, reason } => {
                 let ops = match role {
                     Role::Downloader => self.list_downloads(hash).into_iter().map(Some).collect(),
@@ -195,7 +192,8 @@ impl Client {
                     self.history.push(HistoryEvent::CircuitBroken { op, node, t_s, reason });
                 }
             }
-            Event::SearchProgress { .. }
+            Event::DownloadUnavailable { .. }
+            | Event::SearchProgress { .. }
             | Event::Beacon(_)
             | Event::ContentFetched { .. }
             | Event::KeySaveFailed(_) => return,

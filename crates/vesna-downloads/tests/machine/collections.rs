@@ -1,35 +1,67 @@
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use vesna_downloads::{CollectionListing, DownloadFailure, DownloadState, Label, Member, Removal};
-use vesna_proto::StallReason;
+use vesna_downloads::{
+    CollectionListing, DownloadFailure, DownloadState, Label, Member, NewRequest, Origin, Removal,
+    Selection,
+};
+use vesna_proto::{BreakReason, StallReason};
 
 use crate::harness::{Harness, create_hash, create_request};
 
-const EPISODE_SIZE: u64 = 30 << 20;
-const DIRECTORY: &str = "/downloads/Series";
+pub(crate) const EPISODE_SIZE: u64 = 30 << 20;
+pub(crate) const DIRECTORY: &str = "/downloads/Series";
 
-fn create_listing(numbers: Range<usize>, publisher_key: Option<&str>) -> CollectionListing {
+pub(crate) fn create_listing(
+    numbers: Range<usize>,
+    publisher_key: Option<&str>,
+) -> CollectionListing {
     let create_member = |number| {
         let name = format!("{number}.mp3");
         let label = Label { name, directory: String::new(), size: Some(EPISODE_SIZE) };
         Member { hash: create_hash(number), label }
     };
-    let (publisher_key, members) = (publisher_key.map(Into::into), numbers.map(create_member));
-    CollectionListing { title: "Series".into(), publisher_key, members: members.collect() }
+    CollectionListing {
+        title: "Series".into(),
+        publisher_key: publisher_key.map(Into::into),
+        serial: 0,
+        origin: Origin::Stranger,
+        members: numbers.map(create_member).collect(),
+    }
 }
 
 /// Fetches the collection whose own hash is that of `number`.
-fn open_collection(harness: &mut Harness, number: usize, listing: CollectionListing) -> u64 {
-    let id = harness.start(create_request(number, "series"));
+pub(crate) fn open_collection(
+    harness: &mut Harness,
+    number: usize,
+    listing: CollectionListing,
+) -> u64 {
+    harness.start(create_request(number, "series"));
+    deliver_collection(harness, number, listing)
+}
+
+/// Completes the running transfer of the collection `number`, and returns the ID of its request.
+pub(crate) fn deliver_collection(
+    harness: &mut Harness,
+    number: usize,
+    listing: CollectionListing,
+) -> u64 {
+    harness.run_actions();
     harness.receive_file(number, 1000);
-    harness.take_publication();
-    harness.downloads.handle_collection(harness.now, id, listing, DIRECTORY.into());
+    let id = harness.take_publication().0.id;
+    let candidates =
+        ["", " (2)", " (3)"].map(|suffix| PathBuf::from(DIRECTORY.to_owned() + suffix));
+    let vacant = candidates.into_iter().find(|it| harness.reserved_directories.insert(it.clone()));
+    harness.downloads.handle_collection(harness.now, id, listing, vacant.unwrap());
     harness.run_actions();
     id
 }
 
-fn complete_episodes(harness: &mut Harness, numbers: Range<usize>) {
+pub(crate) fn start_selection(harness: &mut Harness, number: usize, selection: Selection) -> u64 {
+    harness.start(NewRequest { selection: Some(selection), ..create_request(number, "series") })
+}
+
+pub(crate) fn complete_episodes(harness: &mut Harness, numbers: Range<usize>) {
     for number in numbers {
         harness.receive_file(number, EPISODE_SIZE);
         assert_eq!(harness.save_file(), Path::new(DIRECTORY).join(format!("{number}.mp3")));
@@ -37,8 +69,15 @@ fn complete_episodes(harness: &mut Harness, numbers: Range<usize>) {
 }
 
 #[track_caller]
-fn assert_transfers(harness: &Harness, numbers: Range<usize>) {
-    assert!(harness.transfers.keys().copied().eq(numbers.map(create_hash)));
+pub(crate) fn assert_transfers(harness: &Harness, numbers: impl IntoIterator<Item = usize>) {
+    let expected: Vec<_> = numbers.into_iter().map(create_hash).collect();
+    assert_eq!(Vec::from_iter(harness.transfers.keys().copied()), expected);
+}
+
+/// Returns the state of the collection `id`, and its numbers of completed and of listed files.
+pub(crate) fn get_progress(harness: &Harness, id: u64) -> (DownloadState, usize, usize) {
+    let summary = harness.get(id).collection.unwrap();
+    (harness.get_state(id), summary.completed_file_count, summary.file_count)
 }
 
 #[test]
@@ -81,32 +120,99 @@ fn members_without_a_holder_do_not_block_the_others() {
 }
 
 #[test]
-fn update_takes_over_the_requests_of_the_earlier_version() {
+fn members_whose_circuits_keep_breaking_do_not_block_the_others() {
     let mut harness = Harness::new();
-    let old_id = open_collection(&mut harness, 1000, create_listing(0..3, None));
-    complete_episodes(&mut harness, 0..3);
-    let new_id = open_collection(&mut harness, 1001, create_listing(0..5, None));
-    assert!(harness.downloads.get_download(old_id).is_err());
-    assert_eq!(harness.get(new_id).collection.unwrap().file_count, 5);
-    assert_eq!(harness.downloads.list_downloads().len(), 6);
+    open_collection(&mut harness, 1000, create_listing(0..20, None));
+    let stall = Some(StallReason::Broken(BreakReason::SourceBusy));
+    harness.transfers.values_mut().for_each(|status| status.stall = stall);
+    harness.advance_clock(5);
+    assert_transfers(&harness, 0..4);
+    harness.advance_clock(10);
+    assert_transfers(&harness, 0..8);
 }
 
 #[test]
-fn directory_is_kept_from_another_publisher_and_from_an_unrelated_collection() {
-    for (old_key, numbers, new_key, expected) in [
-        (Some("a"), 5..9, Some("a"), true),
-        (Some("a"), 0..9, Some("b"), false),
-        (Some("a"), 0..9, None, false),
-        (None, 2..9, None, true),
-        (None, 5..9, None, false),
-    ] {
+fn stored_bytes_grow_linearly_with_the_number_of_files() {
+    let [small, large] = [1000, 10_000].map(|file_count| {
         let mut harness = Harness::new();
-        open_collection(&mut harness, 1000, create_listing(0..3, old_key));
-        let listing = create_listing(numbers, new_key);
-        let is_available =
-            harness.downloads.is_directory_available(0, &listing, Path::new(DIRECTORY));
-        assert_eq!(is_available, expected, "{old_key:?}, {new_key:?}");
+        open_collection(&mut harness, 100_000, create_listing(0..file_count, None));
+        let mut stored_bytes = 0;
+        for first_number in (0..file_count).step_by(40) {
+            complete_episodes(&mut harness, first_number..first_number + 40);
+            harness.advance_clock(1);
+            harness.pending.clear();
+            if harness.store_time.take_if(|time| *time <= harness.now).is_some() {
+                stored_bytes += harness.serialize_list().len();
+            }
+        }
+        assert_eq!(harness.store_time, None, "the completion is not stored");
+        stored_bytes
+    });
+    assert!(large <= 15 * small, "{small} and {large} bytes");
+}
+
+#[test]
+fn cancelled_collection_counts_all_of_its_files_and_can_go_on() {
+    for removal in [Removal::KeepFile, Removal::DeleteIfNew] {
+        let mut harness = Harness::new();
+        let id = open_collection(&mut harness, 1000, create_listing(0..8, None));
+        complete_episodes(&mut harness, 0..1);
+        harness.downloads.remove_requests(harness.now, &[id], removal).unwrap();
+        assert!(harness.confirm_removals().is_empty());
+        assert_eq!(harness.downloads.iter_unfinished_hashes().count(), 0);
+        harness.restart();
+        assert_eq!(get_progress(&harness, id), (DownloadState::Cancelled, 1, 8));
+        assert_transfers(&harness, 0..0);
+
+        harness.downloads.resume_requests(harness.now, &[id]).unwrap();
+        harness.run_actions();
+        assert_transfers(&harness, 1..5);
+        for _ in 0..2 {
+            harness.downloads.remove_requests(harness.now, &[id], removal).unwrap();
+            assert!(harness.confirm_removals().is_empty());
+        }
+        assert_eq!(harness.downloads.list_downloads(), []);
     }
+}
+
+#[test]
+fn collection_that_is_cancelled_before_its_first_file_leaves_nothing() {
+    let mut harness = Harness::new();
+    let id = open_collection(&mut harness, 1000, create_listing(0..8, None));
+    harness.downloads.remove_requests(harness.now, &[id], Removal::KeepFile).unwrap();
+    harness.confirm_removals();
+    assert!(!harness.serialize_list().contains("Series"));
+    assert!(harness.reserved_directories.is_empty() && harness.transfers.is_empty());
+}
+
+#[test]
+fn chosen_files_are_fetched_and_then_more_and_then_the_rest() {
+    let select = |path: &str| Selection::Paths([path.to_owned()].into());
+    let mut listing = create_listing(0..4, None);
+    listing.members[2].label.directory = "extras/1".into();
+    let mut harness = Harness::new();
+    let id = start_selection(&mut harness, 1000, select("extra"));
+    deliver_collection(&mut harness, 1000, listing.clone());
+    assert_eq!(
+        harness.get(id).failure,
+        Some(DownloadFailure::UnknownMember { path: "extra".into() })
+    );
+
+    start_selection(&mut harness, 1000, select("1.mp3"));
+    deliver_collection(&mut harness, 1000, listing.clone());
+    assert_transfers(&harness, [1]);
+    complete_episodes(&mut harness, 1..2);
+    assert_eq!(get_progress(&harness, id), (DownloadState::Completed, 1, 4));
+
+    start_selection(&mut harness, 1000, select("extras"));
+    deliver_collection(&mut harness, 1000, listing.clone());
+    assert_transfers(&harness, [2]);
+    harness.receive_file(2, EPISODE_SIZE);
+    harness.save_file();
+
+    harness.downloads.resume_requests(harness.now, &[id]).unwrap();
+    deliver_collection(&mut harness, 1000, listing);
+    assert_eq!(harness.get(id).collection.unwrap().requested_file_count, 4);
 }
 
 #[test]
@@ -127,7 +233,7 @@ fn removed_member_returns_when_the_collection_is_opened_again() {
     let id = open_collection(&mut harness, 1000, create_listing(0..3, None));
     harness.downloads.remove_requests(harness.now, &[id + 2], Removal::DeleteFile).unwrap();
     harness.confirm_removals();
-    assert_eq!(harness.get(id).collection.unwrap().file_count, 2);
+    assert_eq!(harness.get(id).collection.unwrap().requested_file_count, 2);
     assert_eq!(open_collection(&mut harness, 1000, create_listing(0..3, None)), id);
     assert_transfers(&harness, 0..3);
 }

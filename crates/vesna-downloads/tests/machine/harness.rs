@@ -1,6 +1,6 @@
 //! A caller that records the state machine's actions, and answers them when a test says so.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -19,6 +19,9 @@ pub(crate) struct Harness {
     pub(crate) transfers: BTreeMap<ContentHash, DownloadStatus>,
     /// The actions that wait for an answer, and the discards.
     pub(crate) pending: Vec<Action>,
+    pub(crate) reserved_directories: BTreeSet<PathBuf>,
+    /// When the list is due to be stored.
+    pub(crate) store_time: Option<Time>,
 }
 
 pub(crate) fn create_hash(number: usize) -> ContentHash {
@@ -35,7 +38,14 @@ pub(crate) fn create_request(number: usize, name: &str) -> NewRequest {
 impl Harness {
     pub(crate) fn new() -> Self {
         let downloads = Downloads::new(Time::ZERO, StoredRequests::default());
-        Self { downloads, now: Time::ZERO, transfers: BTreeMap::new(), pending: Vec::new() }
+        Self {
+            downloads,
+            now: Time::ZERO,
+            transfers: BTreeMap::new(),
+            pending: Vec::new(),
+            reserved_directories: BTreeSet::new(),
+            store_time: None,
+        }
     }
 
     pub(crate) fn serialize_list(&self) -> String {
@@ -76,7 +86,13 @@ impl Harness {
                     self.downloads.handle_status(self.now, hash, status);
                 }
                 Action::StopTransfer(hash) => _ = self.transfers.remove(&hash),
-                Action::StoreList | Action::Notify(..) => {}
+                Action::ReserveDirectory(path) => _ = self.reserved_directories.insert(path),
+                Action::ReleaseDirectory(path) => _ = self.reserved_directories.remove(&path),
+                Action::StoreList { extra_delay } => {
+                    let time = self.now + extra_delay;
+                    self.store_time = Some(self.store_time.map_or(time, |old| old.min(time)));
+                }
+                Action::Notify(..) => {}
                 action => self.pending.push(action),
             }
         }

@@ -2,6 +2,7 @@
 #![expect(clippy::unwrap_used, reason = "a failed step fails the test")]
 
 mod collections;
+mod editions;
 mod harness;
 mod removal;
 mod requests;

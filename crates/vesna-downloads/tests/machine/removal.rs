@@ -26,12 +26,27 @@ fn cancellation_during_saving_deletes_only_a_file_that_the_request_created() {
         let id = harness.start(create_request(1, "a.mp3"));
         harness.receive_file(1, 100);
         harness.downloads.remove_requests(harness.now, &[id], Removal::KeepFile).unwrap();
-        assert!(harness.confirm_removals().is_empty() && harness.downloads.is_removing(id));
+        assert!(
+            harness.confirm_removals().is_empty() && harness.downloads.get_download(id).is_ok()
+        );
 
         let file = SavedFile { path: "/a.mp3".into(), size: 100, directory_count: 0 };
         harness.downloads.handle_published(harness.now, id, Ok((file, is_new)));
         assert_eq!(harness.confirm_removals().len(), usize::from(is_new));
         assert_eq!(harness.downloads.list_downloads(), []);
+    }
+}
+
+#[test]
+fn abort_after_completion_deletes_only_a_file_that_the_request_created() {
+    for is_new in [true, false] {
+        let mut harness = Harness::new();
+        let id = harness.start(create_request(1, "a.mp3"));
+        harness.receive_file(1, 100);
+        let file = SavedFile { path: "/a.mp3".into(), size: 100, directory_count: 0 };
+        harness.downloads.handle_published(harness.now, id, Ok((file, is_new)));
+        harness.downloads.remove_requests(harness.now, &[id], Removal::DeleteIfNew).unwrap();
+        assert_eq!(harness.confirm_removals().len(), usize::from(is_new));
     }
 }
 

@@ -3,7 +3,7 @@ use std::path::Path;
 use vesna_downloads::{
     Action, DownloadFailure, DownloadState, MAX_UNFINISHED_COUNT, RequestError, SaveError,
 };
-use vesna_proto::{DownloadError, StallReason};
+use vesna_proto::StallReason;
 
 use crate::harness::{Harness, SOURCE_NAME, create_hash, create_request};
 
@@ -12,7 +12,6 @@ fn request_waits_a_day_for_a_holder_and_says_so() {
     let mut harness = Harness::new();
     let (id, hash) = (harness.start(create_request(1, "a.mp3")), create_hash(1));
     harness.transfers.get_mut(&hash).unwrap().stall = Some(StallReason::NotFound);
-    harness.downloads.handle_unavailable(harness.now, hash, DownloadError::NotFound);
     harness.advance_clock(24 * 60 * 60);
     let download = harness.get(id);
     assert_eq!(
@@ -23,16 +22,6 @@ fn request_waits_a_day_for_a_holder_and_says_so() {
     harness.receive_file(1, 100);
     harness.save_file();
     assert_eq!(harness.get_state(id), DownloadState::Completed);
-}
-
-#[test]
-fn corrupt_copies_fail_the_request_and_keep_its_chunks() {
-    let mut harness = Harness::new();
-    let id = harness.start(create_request(1, "a.mp3"));
-    harness.downloads.handle_unavailable(harness.now, create_hash(1), DownloadError::CorruptData);
-    harness.run_actions();
-    assert_eq!(harness.get(id).failure, Some(DownloadFailure::CorruptData));
-    assert!(harness.transfers.is_empty() && harness.pending.is_empty());
 }
 
 #[test]

@@ -41,7 +41,12 @@ impl Downloads {
             Action::Remove { id, hash, file, deletes_file } => {
                 store.remove_download(id, hash, file, deletes_file);
             }
-            Action::StoreList => context.save_later(Document::Downloads),
+            Action::MoveFiles(moves) => store.move_downloads(moves),
+            Action::ReserveDirectory(path) => store.reserve_directory(path),
+            Action::ReleaseDirectory(path) => self.release_directory(context, &path),
+            Action::StoreList { extra_delay } => {
+                context.documents.save_later(context.now + extra_delay, Document::Downloads);
+            }
             Action::Notify(change, download) => {
                 if change == Change::Removed {
                     self.removed_hashes.insert(download.hash);
@@ -66,8 +71,14 @@ impl Downloads {
             DownloadEvent::Published { id, result } => {
                 self.machine.handle_published(context.time, id, result.map_err(to_save_error));
             }
-            DownloadEvent::CollectionRead { id, collection, parent } => {
-                self.open_collection(context, id, collection, &parent);
+            DownloadEvent::CollectionRead { id, collection, vacant_directory } => {
+                self.open_collection(context, id, collection, vacant_directory);
+            }
+            DownloadEvent::Moved(results) => {
+                let to_failure = |error| DownloadFailure::SaveFailed(to_failure_cause(error));
+                let results = results.into_iter();
+                let results = results.map(|(file_move, it)| (file_move, it.map_err(to_failure)));
+                self.machine.handle_moved(context.time, results.collect());
             }
             DownloadEvent::Removed { id, result } => {
                 self.handle_removed(context, id, result.map_err(Error::from));

@@ -1,8 +1,8 @@
 //! Passes collections from the store to the state machine.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use vesna_downloads::{CollectionListing, Label, Member};
+use vesna_downloads::{CollectionListing, Label, Member, Origin};
 use vesna_proto::FileInfo;
 use vesna_store::{Collection, CollectionMember};
 
@@ -11,24 +11,41 @@ use super::actions::to_failure_cause;
 use crate::context::Context;
 
 impl Downloads {
-    /// Requests the members of `collection`, the content of `id`, in a directory of `parent`.
+    /// Requests the members of `collection`, the content of `id`.
     pub(super) fn open_collection(
         &mut self,
         context: &Context,
         id: u64,
         collection: Collection,
-        parent: &Path,
+        vacant_directory: PathBuf,
     ) {
         let listing = CollectionListing {
+            origin: self.find_origin(context, id, &collection),
             title: collection.title,
             publisher_key: collection.publisher_key.map(|key| key.to_string()),
+            serial: collection.serial,
             members: collection.members.into_iter().map(to_member).collect(),
         };
-        let directory = (context.protocol.storage())
-            .iter_collection_directories(parent, &listing.title)
-            .find(|directory| self.machine.is_directory_available(id, &listing, directory))
-            .expect("billions of candidates outnumber the requests");
-        self.machine.handle_collection(context.time, id, listing, directory);
+        self.machine.handle_collection(context.time, id, listing, vacant_directory);
+    }
+
+    /// Handles a `directory` that belongs to no collection any more.
+    pub(super) fn release_directory(&self, context: &Context, directory: &Path) {
+        context.protocol.storage().release_directory(directory);
+    }
+
+    fn find_origin(&self, context: &Context, id: u64, collection: &Collection) -> Origin {
+        let store = context.protocol.storage();
+        let is_served =
+            |hash| store.library().read_collection(&hash).is_some() || store.has_mirror_copy(&hash);
+        let is_known = |key| store.library().publishers().find_name(&key).is_some();
+        if self.machine.get_download(id).is_ok_and(|download| is_served(download.hash)) {
+            Origin::Local
+        } else if collection.publisher_key.is_some_and(is_known) {
+            Origin::KnownPublisher
+        } else {
+            Origin::Stranger
+        }
     }
 
     /// Refuses an oversized collection at its first chunk, which has proved `file.size`.

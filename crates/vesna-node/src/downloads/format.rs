@@ -1,11 +1,11 @@
 //! The versions of the stored list of requests.
 
 use serde_json::{Value, json};
-use vesna_store::DocumentFormat;
+use vesna_store::{DocumentFormat, PublisherKey};
 
 /// The format of the document that holds [`vesna_downloads::StoredRequests`].
 pub const REQUESTS: DocumentFormat =
-    DocumentFormat::new(vesna_store::REQUESTS, &[migrate_version_1]);
+    DocumentFormat::new(vesna_store::REQUESTS, &[migrate_version_1, migrate_version_2]);
 
 /// Version 1 had an object of requests by ID, each with the API's download in it.
 fn migrate_version_1(document: Value) -> Option<Value> {
@@ -34,6 +34,21 @@ fn migrate_version_1(document: Value) -> Option<Value> {
     Some(json!({ "last_id": document["last_id"], "requests": requests.collect::<Value>() }))
 }
 
+/// In version 2, corrupt chunks failed a request. The user decides whether it waits.
+fn migrate_version_2(mut document: Value) -> Option<Value> {
+    for request in document.get_mut("requests")?.as_array_mut()? {
+        if request["failure"]["reason"] == "corrupt_data" {
+            request["state"] = json!("paused");
+            request["failure"] = Value::Null;
+        }
+        // Editions are matched by the text of their key, which had no checksum.
+        if let Some(Value::String(key)) = request.pointer_mut("/collection/publisher_key") {
+            *key = key.parse::<PublisherKey>().ok()?.to_string();
+        }
+    }
+    Some(document)
+}
+
 #[cfg(test)]
 mod tests {
     use vesna_downloads::{DownloadFailure, DownloadState, Downloads, FailureCause};
@@ -53,14 +68,17 @@ mod tests {
         let document = json!({ "last_id": 12, "requests": {
             "9": create_request(9, json!({ "reason": "not_found" })),
             "10": create_request(10, json!({ "reason": "save_failed", "message": "read-only" })),
+            "11": create_request(11, json!({ "reason": "corrupt_data" })),
         }});
-        let stored = serde_json::from_value(migrate_version_1(document).unwrap()).unwrap();
+        let document = migrate_version_1(document).and_then(migrate_version_2).unwrap();
+        let stored = serde_json::from_value(document).unwrap();
         let downloads = Downloads::new(Time::ZERO, stored).list_downloads();
 
         let cause = FailureCause { message: "read-only".into(), ..FailureCause::default() };
         let expected = [
             (9, DownloadState::Paused, None),
             (10, DownloadState::Failed, Some(DownloadFailure::SaveFailed(cause))),
+            (11, DownloadState::Paused, None),
         ];
         assert_eq!(downloads.len(), expected.len());
         for (download, expected) in downloads.into_iter().zip(expected) {

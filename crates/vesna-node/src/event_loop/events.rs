@@ -94,12 +94,11 @@ impl EventLoop {
                 ProtocolEvent::DownloadVerified { hash } => {
                     self.downloads.handle_verified(context, hash);
                 }
-                ProtocolEvent::DownloadUnavailable { hash, error } => {
-                    self.downloads.handle_unavailable(context, hash, error);
-                }
                 ProtocolEvent::ContentFetched { hash, content } => {
                     self.editions.finish_fetch(hash, &Ok(content));
                 }
+                // The download goes on, and its status has the stall.
+                ProtocolEvent::DownloadUnavailable { .. } => {}
                 ProtocolEvent::CircuitBroken { hash, role, reason } => {
                     let report = CircuitBreak { hash, role, reason, at_unix_s: get_unix_time() };
                     self.recent_breaks.record_break(context.now, report.clone());

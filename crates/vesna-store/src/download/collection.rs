@@ -4,7 +4,7 @@
 
 use std::fs::File;
 use std::io::{self, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use vesna_downloads::{Target, TargetKind};
 use vesna_proto::ContentHash;
@@ -30,7 +30,7 @@ pub fn expects_collection(target: &Target) -> Option<bool> {
     };
     match target.kind {
         TargetKind::Collection => Some(true),
-        TargetKind::Member => Some(false),
+        TargetKind::Member(_) => Some(false),
         // The user asks for the collection's own file.
         _ if target.output_path.as_deref().and_then(Path::to_str).is_some_and(has_suffix) => {
             Some(false)
@@ -42,12 +42,20 @@ pub fn expects_collection(target: &Target) -> Option<bool> {
 }
 
 impl Operations {
-    /// Returns the collection that the complete content of `target` is, if it is one.
-    pub(super) fn read_collection(
+    /// Reads the complete content of `target` if it is a collection, and reserves a directory.
+    pub(super) fn open_collection(
         &self,
         target: &Target,
         size: u64,
-    ) -> Result<Option<Collection>, Error> {
+    ) -> Result<Option<(Collection, PathBuf)>, Error> {
+        let Some(collection) = self.read_collection(target, size)? else { return Ok(None) };
+        let parent = target.output_path.as_deref().unwrap_or(Path::new(""));
+        self.directories.check_unreserved(parent)?;
+        let directory = self.directories.reserve_vacant_directory(parent, &collection.title);
+        Ok(Some((collection, directory)))
+    }
+
+    fn read_collection(&self, target: &Target, size: u64) -> Result<Option<Collection>, Error> {
         let has_magic = || self.read_header(&target.hash).starts_with(COLLECTION_MAGIC);
         if !expects_collection(target).unwrap_or_else(has_magic) {
             return Ok(None);

@@ -1,21 +1,16 @@
 //! Decides where a download is saved.
-//!
-//! The directories in a download's description are a stranger's text. They never lead out of the
-//! chosen directory, through a symbolic link, or into the data directory.
 
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use vesna_downloads::{Target, TargetKind};
+use vesna_downloads::{SavedFile, Target, TargetKind};
 
+use super::directories::Directories;
 use super::name;
 use crate::error::{IoResultExt, is_disk_full};
 use crate::{DataDirectory, Error};
-
-/// The home directory has subdirectories from which programs are started. A download that brings
-/// directories of its own is saved below this one instead.
-const HOME_SUBDIRECTORY: &str = "Vesna";
 
 /// What an output path names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +31,7 @@ impl OutputKind {
 
 /// Where one attempt saves a file.
 pub(super) struct Destination {
-    pub(super) directory: PathBuf,
+    pub(super) directory: Arc<Path>,
     /// The number of the last components of `directory` that have their names from the request.
     pub(super) directory_count: usize,
     name: Name,
@@ -50,22 +45,25 @@ enum Name {
 
 impl Destination {
     /// Resolves `target`, whose `output_path` is set.
-    pub(super) fn resolve(data_directory: &DataDirectory, target: &Target) -> Self {
+    pub(super) fn resolve(directories: &Directories, target: &Target) -> Self {
         let path = target.output_path.as_deref().unwrap_or(Path::new(""));
         if OutputKind::from_path(path) == OutputKind::File {
-            let directory = path.parent().unwrap_or(path).to_owned();
+            let directory = path.parent().unwrap_or(path).into();
             return Self { directory, directory_count: 0, name: Name::Exact(path.to_owned()) };
         }
         let components = name::sanitize_directory(&target.directory);
-        let directory = components.iter().cloned().fold(path.to_owned(), |parent, component| {
-            iter_subdirectories(data_directory, &parent, component).next().unwrap_or_default()
-        });
-        let directory_count = components.len() + usize::from(target.kind == TargetKind::Member);
+        let directory_count =
+            components.len() + usize::from(matches!(target.kind, TargetKind::Member(_)));
         Self {
-            directory,
+            directory: directories.choose_directory(path, components),
             directory_count,
             name: Name::Preferred(name::sanitize_name(&target.name)),
         }
+    }
+
+    /// Describes the file of `size` bytes at `path`, which is one of [`Self::iter_paths`].
+    pub(super) fn to_saved_file(&self, path: PathBuf, size: u64) -> SavedFile {
+        SavedFile { path, size, directory_count: self.directory_count }
     }
 
     /// Returns the paths to try, in order.
@@ -82,29 +80,6 @@ impl Destination {
     pub(super) fn iter_existing_paths(&self) -> impl Iterator<Item = PathBuf> {
         self.iter_paths().take_while(|path| path.symlink_metadata().is_ok())
     }
-}
-
-/// Returns the directories in `parent` that may stand for the sanitized `name`, the best first.
-pub(super) fn iter_subdirectories<'a>(
-    data_directory: &'a DataDirectory,
-    parent: &Path,
-    name: String,
-) -> impl Iterator<Item = PathBuf> + use<'a> {
-    let is_usable = move |path: &PathBuf| {
-        let is_reserved =
-            || path.canonicalize().is_ok_and(|path| data_directory.is_managed_directory(&path));
-        // If the path cannot be examined, creating it reports why.
-        fs::symlink_metadata(path).ok().is_none_or(|data| data.is_dir() && !is_reserved())
-    };
-    let iter_paths = |parent: PathBuf, name| {
-        name::iter_directory_candidates(name).map(move |name| parent.join(name))
-    };
-    let is_home_or_above = (std::env::home_dir().and_then(|home| home.canonicalize().ok()))
-        .is_some_and(|home| parent.canonicalize().is_ok_and(|parent| home.starts_with(parent)));
-    let own_directory = is_home_or_above
-        .then(|| iter_paths(parent.to_owned(), HOME_SUBDIRECTORY.to_owned()).find(&is_usable))
-        .flatten();
-    iter_paths(own_directory.unwrap_or_else(|| parent.to_owned()), name).filter(is_usable)
 }
 
 /// Interprets an output path that the user gave, and refuses one where no file can be saved.

@@ -4,10 +4,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use vesna_downloads::{Recovery, SavedFile, Target};
+use vesna_downloads::{Recovery, SavedFile, Target, TargetKind};
 use vesna_proto::Resume;
 
 use super::destination::Destination;
+use super::directories::Directories;
 use super::name;
 use super::partial::{self, PartialPaths};
 use super::publish::Publication;
@@ -19,6 +20,7 @@ use crate::{DataDirectory, Error};
 /// What the jobs share.
 pub(super) struct Operations {
     pub(super) directory: DataDirectory,
+    pub(super) directories: Directories,
     pub(super) library: Arc<Library>,
     pub(super) events: Arc<EventQueue>,
     pub(super) is_stopping: AtomicBool,
@@ -27,6 +29,9 @@ pub(super) struct Operations {
 impl Operations {
     /// Returns a complete copy in the library, which publishing verifies.
     pub(super) fn find_held_copy(&self, target: &Target) -> Option<Recovery> {
+        if !target.kind.allows_local_copy() {
+            return None;
+        }
         if let Some(bytes) = self.library.read_collection(&target.hash) {
             return Some(Recovery::Complete { name: String::new(), size: bytes.len() as u64 });
         }
@@ -39,10 +44,15 @@ impl Operations {
     pub(super) fn recover(&self, target: &Target) -> Recovery {
         let name = find_invented_name(target).unwrap_or_else(|| target.name.clone());
         let target = &Target { name, ..target.clone() };
-        let destination = Destination::resolve(&self.directory, target);
-        let saved = self.create_publication(target, None, &destination).find_saved_copy();
-        if let Some((path, size)) = saved {
+        let destination = Destination::resolve(&self.directories, target);
+        let publication = self.create_publication(target, None, &destination);
+        if let Some((path, size)) = publication.find_saved_copy() {
             return describe_copy(&path, size);
+        }
+        if let Some(path) = target.sibling_path.as_ref().filter(|it| publication.has_content(it))
+            && let Ok(metadata) = path.metadata()
+        {
+            return describe_copy(path, metadata.len());
         }
         let chunks = partial::recover_chunks(&self.directory, &target.hash, &self.is_stopping);
         Recovery::Partial(chunks.map(|(size, verified)| Resume { size, verified }))
@@ -50,12 +60,15 @@ impl Operations {
 
     /// Saves the content of `target`, and returns its file and whether that is new.
     pub(super) fn publish(&self, target: &Target, size: u64) -> Result<(SavedFile, bool), Error> {
+        if let (TargetKind::Unknown, Some(path)) = (target.kind, &target.output_path) {
+            self.directories.check_unreserved(path)?;
+        }
         let name = Some(target.name.clone()).filter(|name| !name.is_empty());
         // A source that has itself downloaded the file gives no name.
         let name = name
             .unwrap_or_else(|| name::invent_name(&target.hash, &self.read_header(&target.hash)));
         let target = &Target { name, ..target.clone() };
-        let destination = Destination::resolve(&self.directory, target);
+        let destination = Destination::resolve(&self.directories, target);
         let publication = self.create_publication(target, Some(size), &destination);
         let partial = PartialPaths::new(&self.directory, &target.hash);
         let adopted_path = publication.adopt_saved_copy()?;
@@ -68,15 +81,18 @@ impl Operations {
             Some(path) => (path, None),
             None => self.write_file(target, &publication, &partial)?,
         };
-        let file = SavedFile { path, size, directory_count: destination.directory_count };
-        if let Err(error) = self.library.add_download(&file, target.hash, tree_path, true) {
+        let file = destination.to_saved_file(path, size);
+        // An offer of a local copy would show that the node has held the file before.
+        let is_local_copy = is_new && tree_path.is_none();
+        let is_offered = target.kind.allows_offer() && !is_local_copy;
+        if let Err(error) = self.library.add_download(&file, target.hash, tree_path, is_offered) {
             tracing::warn!(cause = %error.kind(), "cannot add a download to the library");
         }
         partial.delete_files();
         Ok((file, is_new))
     }
 
-    /// Moves the partial download if that is complete, or else copies a file of the library.
+    /// Moves the partial download if that is complete, or else copies a file that the node holds.
     /// Returns the file's path and, in the first case, that of its tree.
     fn write_file<'a>(
         &self,
@@ -87,6 +103,12 @@ impl Operations {
         match partial.content.exists().then(|| publication.move_from(&partial.content)) {
             None | Some(Err(Error::ContentMismatch)) => {}
             Some(result) => return Ok((result?, Some(&partial.tree))),
+        }
+        match target.sibling_path.as_ref().map(|path| publication.copy_from(path)) {
+            Some(Ok(path)) => return Ok((path, None)),
+            _ if target.kind.allows_local_copy() => {}
+            Some(Err(error)) => return Err(error),
+            None => return Err(Error::ContentMismatch),
         }
         if let Some(bytes) = self.library.read_collection(&target.hash) {
             return Ok((publication.copy_content(&*bytes)?, None));
@@ -111,7 +133,7 @@ impl Operations {
         self.library.flush()
     }
 
-    fn create_publication<'a>(
+    pub(super) fn create_publication<'a>(
         &'a self,
         target: &Target,
         size: Option<u64>,

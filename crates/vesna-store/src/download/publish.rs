@@ -98,14 +98,31 @@ impl Publication<'_> {
         platform::create_durable_directory(directory).add_context("create", directory)
     }
 
+    /// Renames the completed download at `source`, which keeps its record.
+    pub(super) fn move_saved_file(&self, source: &Path) -> Result<PathBuf, Error> {
+        self.create_directory()?;
+        self.take_free_path(|file| {
+            let rename = || platform::rename_without_replacing(source, &file.path);
+            self.library.move_download(source, file, rename)
+        })
+    }
+
     fn rename_to_destination(&self, source: &Path) -> Result<PathBuf, Error> {
+        self.take_free_path(|file| {
+            let rename = || platform::rename_without_replacing(source, &file.path);
+            self.library.record_download(file, self.hash, rename)
+        })
+    }
+
+    /// Returns the first of the destination's paths at which `create_file` finds no other file.
+    fn take_free_path(
+        &self,
+        create_file: impl Fn(&SavedFile) -> io::Result<()>,
+    ) -> Result<PathBuf, Error> {
         let mut last_path = PathBuf::new();
         for path in self.destination.iter_paths() {
-            let (size, directory_count) =
-                (self.size.unwrap_or(0), self.destination.directory_count);
-            let file = SavedFile { path: path.clone(), size, directory_count };
-            let rename = || platform::rename_without_replacing(source, &path);
-            match self.library.record_download(&file, self.hash, rename) {
+            let file = self.destination.to_saved_file(path.clone(), self.size.unwrap_or(0));
+            match create_file(&file) {
                 Ok(()) => {
                     return platform::sync_parent(&path).add_context("flush", &path).map(|()| path);
                 }
@@ -118,7 +135,7 @@ impl Publication<'_> {
         Err(Error::DestinationExists { path: last_path })
     }
 
-    fn has_content(&self, path: &Path) -> bool {
+    pub(super) fn has_content(&self, path: &Path) -> bool {
         fs::symlink_metadata(path)
             .is_ok_and(|data| data.is_file() && self.size.is_none_or(|size| size == data.len()))
             && File::open(path)

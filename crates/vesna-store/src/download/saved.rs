@@ -23,6 +23,12 @@ pub fn delete_saved_file(file: &SavedFile) -> Result<(), Error> {
         }
         fs::remove_file(path).add_context("delete", path)?;
     }
+    remove_empty_directories(file)
+}
+
+/// Durably removes the empty directories above `file` that were created for it.
+pub(super) fn remove_empty_directories(file: &SavedFile) -> Result<(), Error> {
+    let path = file.path.as_path();
     let directories = path.ancestors().skip(1).take(file.directory_count);
     let topmost = directories.take_while(|directory| fs::remove_dir(directory).is_ok()).last();
     // Another deletion may have removed the parent, and flushes that itself.

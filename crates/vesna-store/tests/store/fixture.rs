@@ -46,6 +46,7 @@ impl Recording {
             directory,
             name,
             kind: TargetKind::Unknown,
+            sibling_path: None,
         }
     }
 

@@ -7,7 +7,7 @@ use axum::extract::{DefaultBodyLimit, Path};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use vesna_node::{ContentLink, Download, Label, NewRequest, Removal};
+use vesna_node::{ContentLink, Download, Label, NewRequest, Removal, Selection};
 
 use super::error::ApiError;
 use super::follows::resolve_stable_links;
@@ -26,6 +26,7 @@ pub struct DownloadItem {
     pub name: Option<String>,
     pub directory: Option<String>,
     pub size: Option<u64>,
+    pub members: Option<Selection>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,6 +58,7 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/downloads/pause", post(pause_downloads))
         .route("/api/downloads/resume", post(resume_downloads))
         .route("/api/downloads/cancel", post(cancel_downloads))
+        .route("/api/downloads/abort", post(abort_downloads))
         .route("/api/downloads/delete", post(delete_downloads))
         .layer(DefaultBodyLimit::max(MAX_BATCH_BODY_LEN));
     Router::new()
@@ -78,8 +80,11 @@ impl DownloadItem {
             let message = format!("name and directory must have at most {MAX_LABEL_LEN} bytes");
             return Err(ApiError::invalid_input(message));
         }
+        if matches!(&self.members, Some(Selection::Paths(paths)) if paths.is_empty()) {
+            return Err(ApiError::invalid_input("members must have at least one path"));
+        }
         let label = name.map(|name| Label { name, directory, size: self.size });
-        Ok(NewRequest { hash, output_path, label, default_label: None })
+        Ok(NewRequest { hash, output_path, label, default_label: None, selection: self.members })
     }
 }
 
@@ -140,6 +145,10 @@ async fn cancel_download(app: App, Path(id): Path<u64>) -> JsonResult<()> {
 
 async fn cancel_downloads(app: App, Input(body): Input<DownloadIds>) -> JsonResult<()> {
     Ok(Json(app.node.remove_downloads(body.ids, Removal::KeepFile).await?))
+}
+
+async fn abort_downloads(app: App, Input(body): Input<DownloadIds>) -> JsonResult<()> {
+    Ok(Json(app.node.remove_downloads(body.ids, Removal::DeleteIfNew).await?))
 }
 
 async fn delete_download(app: App, Path(id): Path<u64>) -> JsonResult<()> {

@@ -17,7 +17,7 @@ pub(super) enum DownloadCommand {
     List,
     /// Pause downloads, and keep their verified data
     Pause(IdArguments),
-    /// Resume paused, failed or missing downloads in the background
+    /// Resume stopped or missing downloads in the background, or fetch the rest of a collection
     Resume(IdArguments),
     /// Take downloads off the list and delete their partial data; completed files are kept
     Cancel(IdArguments),
@@ -53,11 +53,30 @@ fn print_download(download: &Download, format: Format) -> Result<()> {
 
 /// Says who has signed `download`, if it is a collection.
 pub(super) fn describe_signature(download: &Download) -> Option<String> {
-    Some(match (&download.collection.as_ref()?.publisher_key, &download.publisher_name) {
+    let collection = download.collection.as_ref()?;
+    Some(match (&collection.publisher_key, &download.publisher_name) {
+        _ if collection.is_superseded => "superseded by a newer edition".to_owned(),
         (_, Some(name)) => format!("verified: signed by {name:?}"),
         (Some(key), None) => format!("signed by the unknown publisher {key}"),
         (None, None) => "not signed".to_owned(),
     })
+}
+
+/// Says which files of the completed collection `download` are not in its directory.
+pub(super) fn list_edition_notices(download: &Download) -> impl Iterator<Item = String> {
+    let collection = download.collection.clone().unwrap_or_default();
+    let notices = [
+        (
+            collection.file_count.saturating_sub(collection.requested_file_count),
+            "left out, as not chosen or deleted. `get --all` fetches everything",
+        ),
+        (
+            collection.retracted_file_count,
+            "retracted by a later edition. `download list` shows where each is kept",
+        ),
+    ];
+    let notices = notices.into_iter().filter(|&(count, _)| count > 0);
+    notices.map(|(count, text)| format!("{} {text}.", format_count(count as u64, "file")))
 }
 
 pub(super) fn describe_name(download: &Download) -> String {
@@ -88,6 +107,9 @@ pub(super) fn describe_state(download: &Download) -> String {
         return format!("the download failed: {failure}");
     }
     match (download.state, download.stall) {
+        (DownloadState::Completed, _) if download.is_retracted => {
+            "retracted: the newest edition does not have this file".to_owned()
+        }
         (DownloadState::Completed, _) => match download.offered_until_unix_s {
             Some(unix_s) => {
                 format!("completed, offered by hash for {}", describe_offer_time(unix_s))
@@ -97,6 +119,9 @@ pub(super) fn describe_state(download: &Download) -> String {
         },
         (DownloadState::Missing, _) => "missing: the file was deleted, moved or changed".to_owned(),
         (DownloadState::Paused, _) => "paused".to_owned(),
+        (DownloadState::Cancelled, _) => {
+            format!("cancelled; `download resume {}` goes on", download.id)
+        }
         (DownloadState::Failed, _) => "the download failed".to_owned(),
         (DownloadState::Running, Some(stall)) => stall.to_string(),
         (DownloadState::Running, None) => describe_rate(download.bytes_per_s, download.remaining_s),

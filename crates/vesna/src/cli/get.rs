@@ -10,10 +10,10 @@ use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use vesna_node::{ContentHash, Download, Link, LinkError, SearchResult};
+use vesna_node::{ContentHash, Download, Link, LinkError, SearchResult, Selection};
 
 use self::watcher::Watcher;
-use super::download::{describe_name, describe_offer_time};
+use super::download::{describe_name, describe_offer_time, list_edition_notices};
 use super::make_absolute;
 use super::output::{Format, format_count, print_notice, prompt_line};
 use super::search::collect_results;
@@ -35,6 +35,12 @@ pub(super) struct GetArguments {
     /// A new file, or a directory [default: the download directory]
     #[arg(long, short, value_name = "PATH")]
     output: Option<PathBuf>,
+    /// Of a collection, fetch only the files with these paths in it, or below them
+    #[arg(long, value_name = "PATH", num_args = 1..)]
+    only: Vec<String>,
+    /// Of a new edition of a collection, fetch all files and not only the added ones
+    #[arg(long, conflicts_with = "only")]
+    all: bool,
     /// Wait for as long as no holder is online, instead of giving up
     #[arg(long)]
     wait: bool,
@@ -43,7 +49,7 @@ pub(super) struct GetArguments {
 /// Prints one line for each item that is completed, in the order of the items.
 pub(super) fn run_get(client: &Client, arguments: GetArguments, format: Format) -> Result<()> {
     let mut output = arguments.output.as_deref().map(resolve_output_path).transpose()?;
-    let items = if arguments.search.is_empty() {
+    let mut items = if arguments.search.is_empty() {
         collect_items(arguments.hashes)?
     } else {
         // The number of results must not decide whether `output` is a directory.
@@ -51,6 +57,13 @@ pub(super) fn run_get(client: &Client, arguments: GetArguments, format: Format) 
         search_items(client, arguments.search.join(" "))?
     };
     ensure!(!items.is_empty(), "there is nothing to download: no hash, link or result");
+    if arguments.all || !arguments.only.is_empty() {
+        let selection = match arguments.all {
+            true => Selection::All,
+            false => Selection::Paths(arguments.only.into_iter().collect()),
+        };
+        items.iter_mut().for_each(|item| item.members = Some(selection.clone()));
+    }
     let item_count = items.len() as u64;
     let mut watcher = Watcher::start(client, &DownloadBatch { items, output }, arguments.wait)?;
     let (mut failure_count, mut offered_until_unix_s) = (0, None);
@@ -60,6 +73,7 @@ pub(super) fn run_get(client: &Client, arguments: GetArguments, format: Format) 
             (Ok(()), path) => {
                 let path = path.as_deref().context("the node reported no path")?;
                 watcher.suspend_progress(|| format.print_result(&download, path.display()))?;
+                list_edition_notices(&download).for_each(|notice| watcher.print_notice(notice));
             }
             (Err(error), _) if item_count == 1 => return Err(error),
             (Err(error), _) => {
@@ -102,6 +116,7 @@ fn search_items(client: &Client, query: String) -> Result<Vec<DownloadItem>> {
         name: Some(file.name),
         directory: Some(file.directory),
         size: Some(file.size),
+        members: None,
     };
     let (collections, files): (Vec<_>, Vec<_>) =
         collect_results(client, query)?.into_iter().partition(|it| it.collection.is_some());

@@ -24,11 +24,11 @@ pub(crate) fn has_trace(directory: &Path, text: &str) -> bool {
     })
 }
 
-fn connect_client(node: &TestNode) -> Client {
+pub(crate) fn connect_client(node: &TestNode) -> Client {
     Client::connect(&node.resolve_path("data")).unwrap()
 }
 
-fn share_downloads(node: &TestNode) {
+pub(crate) fn share_downloads(node: &TestNode) {
     let change = json!({ "share_downloads": true });
     connect_client(node).call::<Value>(ureq::http::Method::PATCH, "settings", &change).unwrap();
 }
@@ -132,6 +132,40 @@ fn get_gives_up_without_a_holder_while_the_download_and_get_wait_go_on() {
     let output = waiting.wait_with_output().unwrap();
     assert_eq!(String::from_utf8(output.stdout).unwrap(), path);
     assert!(String::from_utf8(output.stderr).unwrap().contains("Waiting"));
+}
+
+#[test]
+fn download_reports_no_holder_if_the_only_one_has_stopped_since_the_search() {
+    let [downloader, _relay, mut source] = start_line();
+    let hash = source.share_file("interview.mp3", b"content");
+    wait_until(|| !downloader.query_json(&["search", "interview", "--timeout", "5"]).is_empty());
+    source.kill();
+    let mut get = downloader.build_command(&["get", &hash]).stderr(Stdio::piped()).spawn().unwrap();
+    // The route of the hit lasts for 10 minutes, which is beyond this timeout.
+    wait_until(|| get.try_wait().unwrap().is_some());
+    let stderr = String::from_utf8(get.wait_with_output().unwrap().stderr).unwrap();
+    assert!(stderr.contains("no reachable node shares"), "{stderr}");
+}
+
+#[test]
+fn routes_for_one_download_get_pause_resume_cancel_and_delete_it() {
+    let [downloader, source] = &start_line();
+    let client = connect_client(downloader);
+    let call = |method: &str, path: &str| client.call::<Value>(method.parse().unwrap(), path, &());
+    let item = json!({ "hash": blake3::hash(b"kept").to_string(), "name": "kept.mp3" });
+    let _: Value = client.post("downloads", &item).unwrap();
+    assert_eq!(call("POST", "downloads/1/pause").unwrap()["state"], "paused");
+    assert_eq!(call("GET", "downloads/1").unwrap()["state"], "paused");
+    source.share_file("kept.mp3", b"kept");
+    assert_eq!(call("POST", "downloads/1/resume").unwrap()["state"], "running");
+    wait_until(|| call("GET", "downloads/1").unwrap()["state"] == "completed");
+    let path = downloader.expect_success(&["get", &source.share_file("deleted.mp3", b"deleted")]);
+
+    call("DELETE", "downloads/1").unwrap();
+    call("POST", "downloads/2/delete").unwrap();
+    assert_eq!(downloader.read_file("data/downloads/kept.mp3"), b"kept");
+    assert!(!Path::new(path.trim_end()).exists());
+    assert!(call("GET", "downloads/1").is_err() && list_downloads(downloader).is_empty());
 }
 
 #[test]

@@ -18,5 +18,6 @@ mod secrets;
 mod series;
 #[cfg(unix)]
 mod sharing;
+mod signed_directory;
 mod upgrade;
 mod upgrade_12702c6;

@@ -3,11 +3,11 @@
 use std::fs;
 use std::process::Stdio;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 use vesna_node::ContentHash;
 use vesna_store::{Collection, CollectionMember};
 
-use crate::downloads::{has_trace, list_downloads};
+use crate::downloads::{connect_client, has_trace, list_downloads, share_downloads};
 use crate::harness::{TestNode, generate_content, start_line, wait_until};
 
 fn create_member(path: &str, content: &[u8]) -> CollectionMember {
@@ -159,5 +159,79 @@ fn collection_is_opened_only_if_the_user_may_expect_one() {
     downloader.expect_success(&["get", &link, "--output", "copy.vesna-collection"]);
     assert_eq!(downloader.read_file("copy.vesna-collection"), bytes);
     downloader.expect_success(&["get", &link]);
+    assert_episodes(downloader, "data/downloads/Series", &members);
+}
+
+#[test]
+fn strangers_collection_neither_reveals_nor_offers_the_files_that_the_node_holds() {
+    let [downloader, source] = &start_line();
+    share_downloads(downloader);
+    let members = share_episodes(source, 0..8);
+    for member in &members[..4] {
+        let path = downloader.expect_success(&["get", &member.hash.to_string()]);
+        downloader.expect_success(&["share", "remove", path.trim_end()]);
+    }
+    share_episodes(downloader, 4..6);
+    let link = share_listing(source, "Lullabies", &members);
+    let count_locators =
+        || downloader.query_json(&["status"])[0]["counters"]["own_locator_count"].as_u64().unwrap();
+    let earlier_count = count_locators();
+
+    downloader.expect_success(&["get", &link]);
+    // A locator is repeated if its hit is late.
+    assert!(count_locators() - earlier_count >= 9, "a member was not searched for");
+    assert_eq!(downloader.query_json(&["share", "files"]).len(), 2);
+}
+
+#[test]
+fn collection_that_is_cancelled_after_one_file_says_so_and_can_be_resumed() {
+    let [downloader, source] = &start_line();
+    share_episodes(source, 0..1);
+    let members = share_episodes(&TestNode::start(), 0..8);
+    let item = json!({ "hash": share_listing(source, "Series", &members) });
+    let _: Value = connect_client(downloader).post("downloads", &item).unwrap();
+    wait_until(|| list_downloads(downloader)[0]["collection"]["completed_file_count"] == 1);
+
+    downloader.expect_success(&["download", "cancel", "1"]);
+    let list = downloader.expect_success(&["download", "list"]);
+    assert!(list.contains("1 of 8 files") && list.contains("download resume 1"), "{list}");
+    share_episodes(source, 1..8);
+    downloader.expect_success(&["download", "resume", "1"]);
+    wait_until(|| list_downloads(downloader)[0]["state"] == "completed");
+    assert_episodes(downloader, "data/downloads/Series", &members);
+}
+
+#[test]
+fn other_files_proceed_when_the_holder_of_the_first_four_has_left() {
+    let [downloader, relay, mut first_holder] = start_line();
+    let share_large_file = |number: usize| {
+        let (name, content) =
+            (format!("concert {number}.mp3"), generate_content(9_000_000 + number));
+        first_holder.share_file(&name, &content);
+        create_member(&name, &content)
+    };
+    let mut members: Vec<_> = (0..4).map(share_large_file).collect();
+    members.extend(share_episodes(&relay, 4..8));
+    wait_until(|| downloader.query_json(&["search", "concert", "--timeout", "5"]).len() >= 4);
+    first_holder.kill();
+
+    let item = json!({ "hash": share_listing(&relay, "Series", &members) });
+    let _: Value = connect_client(&downloader).post("downloads", &item).unwrap();
+    wait_until(|| list_downloads(&downloader)[0]["collection"]["completed_file_count"] == 4);
+    assert_episodes(&downloader, "data/downloads/Series", &members[4..]);
+}
+
+#[test]
+fn chosen_files_and_directories_of_a_collection_are_fetched() {
+    let [downloader, source] = &start_line();
+    let members = share_episodes(source, 7..12);
+    let link = share_listing(source, "Series", &members);
+    downloader.expect_failure(&["get", &link, "--only", "Сезон 2"], "no file or directory");
+    let download = downloader.query_json(&["get", &link, "--only", &members[0].path, "Сезон 1/"]);
+    let summary = &download[0]["collection"];
+    assert_eq!([&summary["completed_file_count"], &summary["file_count"]], [3, 5]);
+    assert!(!downloader.resolve_path("data/downloads/Series").join(&members[1].path).exists());
+
+    downloader.expect_success(&["get", &link, "--all"]);
     assert_episodes(downloader, "data/downloads/Series", &members);
 }

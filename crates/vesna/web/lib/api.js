@@ -24,16 +24,27 @@
  * @property {number} verified_bytes
  * @property {number} bytes_per_s
  * @property {number | null} remaining_s
- * @property {"running" | "paused" | "completed" | "failed" | "missing"} state
+ * @property {"running" | "paused" | "cancelled" | "completed" | "failed" | "missing"} state
  * @property {string | null} stall
  * @property {{ reason: string, message?: string, cause?: string, parameters?: {} } | null} failure
  * @property {string | null} path
  * @property {string} directory
  * @property {number | null} offered_until_unix_s
  * @property {boolean} is_in_library
- * @property {{ file_count: number, completed_file_count: number, publisher_key: string | null } | null} collection
+ * @property {CollectionSummary | null} collection
  * @property {{ id: number, index: number } | null} member_of
+ * @property {boolean} is_retracted
  * @property {string | null} publisher_name
+ */
+
+/**
+ * @typedef {object} CollectionSummary
+ * @property {number} file_count
+ * @property {number} requested_file_count
+ * @property {number} completed_file_count
+ * @property {number} retracted_file_count
+ * @property {string | null} publisher_key
+ * @property {boolean} is_superseded
  */
 
 /**

@@ -6,7 +6,7 @@ import { Pager } from "../lib/pager.js";
 import { downloads } from "../lib/resources.js";
 import { createButton, createEmptyState, createInput, createViewHeader } from "../lib/widgets.js";
 import { confirmCancel, sendCommand } from "./downloads/commands.js";
-import { ORDERS, groupDownloads, isFinished } from "./downloads/list.js";
+import { ORDERS, groupDownloads, hasEnded, isFinished } from "./downloads/list.js";
 import { createDownloadRow } from "./downloads/row.js";
 
 /** @import { Download } from "../lib/api.js" */
@@ -29,7 +29,7 @@ export class DownloadsView {
     },
     {
       label: "downloads.resumeAll",
-      applies: ({ state }) => state !== "running",
+      applies: ({ state }) => state === "paused" || state === "failed",
       run: (targets) => sendCommand("resume", targets),
     },
     { label: "downloads.cancelAll", applies: () => true, run: confirmCancel },
@@ -98,7 +98,7 @@ class DownloadSection {
   #list = new KeyedList(
     // A row's buttons depend on these fields.
     (/** @type {import("./downloads/row.js").DownloadItem} */ item) =>
-      JSON.stringify([item.id, isFinished(item) && item.state, Boolean(item.collection)]),
+      JSON.stringify([item.id, hasEnded(item) && item.state, Boolean(item.collection)]),
     (item) => createDownloadRow(item, () => this.#toggleMembers(item.id)),
   );
   #pager = new Pager(() => this.setGroups(this.#groups));

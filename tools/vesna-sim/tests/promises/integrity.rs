@@ -5,7 +5,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use vesna_proto::terms::extract_terms;
 use vesna_proto::{BreakReason, CHUNK_LEN, DownloadError, MAX_FILE_SIZE, StallReason, Storage};
-use vesna_scenario::Link;
+use vesna_scenario::{HistoryEvent, Link};
 use vesna_sim::{Context, Interceptor, Message, MessageKind, Network, NodeId, Verdict};
 
 use crate::recorder::Recorder;
@@ -36,6 +36,24 @@ fn download_from_a_bad_source_fails_with_a_reason() {
         let recorder = Recorder::get(&network, 0);
         assert_eq!(recorder.outcome, Some(Err(DownloadError::CorruptData)));
         assert!(recorder.breaks.iter().any(|it| it.1 == BreakReason::CorruptData));
+    });
+}
+
+#[test]
+fn bad_chunk_does_not_end_a_download_that_waits_for_an_honest_source() {
+    check_seeds(8, |rng| {
+        let scenario = build_chain(rng, 3, FILE_SIZE);
+        let mut network = start_network(rng, &scenario);
+        network.node_mut(3).disk_mut().lie_from_chunk = Some(0);
+        start_fetch(&mut network, 0);
+        wait_until(&mut network, 200.0, "no source is usable", |network| {
+            Recorder::get(network, 0).outcome.is_some()
+        });
+        network.node_mut(3).disk_mut().lie_from_chunk = None;
+        wait_until(&mut network, 200.0, "the download completes", |network| {
+            let history = network.collect_history();
+            history.iter().any(|event| matches!(event, HistoryEvent::Completed { .. }))
+        });
     });
 }
 

@@ -88,13 +88,18 @@ impl<'a> Watcher<'a> {
         Some(Err(match (download.state, download.stall) {
             (DownloadState::Completed, _) => return Some(Ok(())),
             _ if *is_removed => anyhow!("the download was cancelled"),
+            (DownloadState::Cancelled, _) => {
+                anyhow!("the download was cancelled; `get` resumes it")
+            }
             (DownloadState::Failed | DownloadState::Missing, _) => {
                 anyhow!("{}", describe_state(download))
             }
             (DownloadState::Paused, _) => anyhow!("the download was paused; `get` resumes it"),
             (DownloadState::Running, Some(StallReason::NotFound)) if !self.waits_for_holder => {
                 let counts = download.collection.as_ref();
-                let cause = match counts.map_or(0, |it| it.file_count - it.completed_file_count) {
+                let cause = match counts
+                    .map_or(0, |it| it.requested_file_count - it.completed_file_count)
+                {
                     0 => DownloadError::NotFound.to_string(),
                     count => format!("no reachable node shares {count} of the collection's files"),
                 };

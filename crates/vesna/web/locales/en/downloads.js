@@ -15,6 +15,12 @@ export const DOWNLOADS = {
     "The part that is already downloaded will be deleted. To keep it, pause the download instead.",
   "downloads.remove": "Remove from the list; the file stays",
   "downloads.paused": "Paused",
+  "downloads.cancelled": "Cancelled",
+  "downloads.fetchRest": "Download the rest",
+  "downloads.retracted":
+    "Retracted: the newest edition does not have this file. It is kept as {path}",
+  "downloads.retractedCount": "retracted: {count}",
+  "downloads.superseded": "An old edition: its publisher has replaced it",
   "downloads.verified": "intact",
   "downloads.remaining": "{time} left",
   "downloads.cancelAll": "Cancel all",
@@ -66,7 +72,7 @@ export const DOWNLOADS = {
   "stall.source_unavailable": "The source no longer has this recording. Looking for another.",
   "stall.corrupt_data": "A source sent damaged data, which was discarded. Looking for another.",
 
-  "failure.corrupt_data": "Every copy that was found is damaged or altered, so nothing was saved.",
+  "failure.unknown_member": "The collection has no file or folder “{path}”.",
   "failure.save_failed": "The file cannot be saved. Check the download folder in Settings.",
   "failure.unstable_disk": "The downloaded data keeps changing on disk. The disk may be failing.",
   "failure.invalid_collection": "Nothing was downloaded.",
@@ -96,6 +102,8 @@ export const DOWNLOADS = {
   "error.file_not_held": "This recording is not on this computer.",
   "error.destination_exists": "“{path}” already exists and has other content.",
   "error.saving_among_keys": "“{path}” holds Vesna’s keys. Choose another folder.",
+  "error.saving_in_collection":
+    "“{path}” holds a collection and no other download. Choose another folder.",
   "error.download_changed":
     "“{path}” has changed since it was downloaded, so it was not deleted. Delete it yourself.",
   "error.content_mismatch": "The file has changed on disk since it was verified.",

@@ -43,6 +43,7 @@ export const SEARCH = {
   "search.state.running": "downloading, {percent}",
   "search.state.paused": "paused at {percent}",
   "search.state.completed": "downloaded",
+  "search.state.cancelled": "download cancelled",
   "search.state.failed": "the download failed",
 
   "error.too_many_searches": "Too many searches are running. Try again in a few seconds.",

@@ -15,6 +15,12 @@ export const DOWNLOADS = {
     "Уже скачанная часть будет удалена. Чтобы сохранить её, приостановите загрузку.",
   "downloads.remove": "Убрать из списка; файл останется",
   "downloads.paused": "Приостановлено",
+  "downloads.cancelled": "Отменено",
+  "downloads.fetchRest": "Скачать остальное",
+  "downloads.retracted":
+    "Отозван: в последней редакции подборки этого файла нет. Он сохранён как {path}",
+  "downloads.retractedCount": "отозвано: {count}",
+  "downloads.superseded": "Старая редакция: издатель заменил её",
   "downloads.verified": "без повреждений",
   "downloads.remaining": "ещё {time}",
   "downloads.cancelAll": "Отменить все",
@@ -73,7 +79,7 @@ export const DOWNLOADS = {
   "stall.source_unavailable": "У источника больше нет этой записи. Ищем другой.",
   "stall.corrupt_data": "Источник прислал повреждённые данные, они отброшены. Ищем другой.",
 
-  "failure.corrupt_data": "Все найденные копии повреждены или изменены, поэтому файл не сохранён.",
+  "failure.unknown_member": "В подборке нет файла или папки «{path}».",
   "failure.save_failed": "Не удаётся сохранить файл. Проверьте папку для загрузок в настройках.",
   "failure.unstable_disk": "Скачанные данные меняются на диске. Возможно, диск неисправен.",
   "failure.invalid_collection": "Ничего не скачано.",
@@ -102,6 +108,8 @@ export const DOWNLOADS = {
   "error.file_not_held": "Этой записи нет на этом компьютере.",
   "error.destination_exists": "Файл «{path}» уже существует, и его содержимое другое.",
   "error.saving_among_keys": "В «{path}» хранятся ключи Vesna. Выберите другую папку.",
+  "error.saving_in_collection":
+    "В «{path}» хранится подборка, и других загрузок там быть не может. Выберите другую папку.",
   "error.download_changed":
     "Файл «{path}» изменился после загрузки и поэтому не удалён. Удалите его самостоятельно.",
   "error.content_mismatch": "Файл изменился на диске после проверки.",

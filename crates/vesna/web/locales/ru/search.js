@@ -57,6 +57,7 @@ export const SEARCH = {
   "search.state.running": "скачивается, {percent}",
   "search.state.paused": "на паузе, {percent}",
   "search.state.completed": "скачано",
+  "search.state.cancelled": "загрузка отменена",
   "search.state.failed": "не удалось скачать",
 
   "error.too_many_searches": "Запущено слишком много поисков. Повторите через несколько секунд.",

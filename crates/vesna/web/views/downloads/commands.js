@@ -6,12 +6,11 @@ import { downloads, status } from "../../lib/resources.js";
 import { confirmAction } from "../../lib/widgets.js";
 import { formatName } from "../file.js";
 import { closePlayerOf } from "../player.js";
-import { isFinished } from "./list.js";
 
 /** @import { Download } from "../../lib/api.js" */
 
 /**
- * @param {"pause" | "resume" | "cancel" | "delete"} command `cancel` keeps completed files.
+ * @param {"pause" | "resume" | "cancel" | "abort" | "delete"} command
  * @param {Download[]} targets
  */
 export async function sendCommand(command, targets) {
@@ -31,17 +30,17 @@ export async function sendCommand(command, targets) {
 export function confirmCancel(targets) {
   const [first] = targets;
   if (targets.length === 1 && first.verified_bytes === 0 && !first.collection) {
-    return cancelDownloads(targets);
+    return sendCommand("abort", targets);
   }
-  const members = listMembers(targets).filter((member) => !isFinished(member));
+  const hasCollection = targets.some(({ collection }) => collection);
   confirmAction({
     title:
       targets.length === 1
         ? translate("downloads.cancelTitle", { name: formatName(first) })
         : translate("downloads.cancelAllTitle", { count: targets.length }),
-    text: members.length > 0 ? "downloads.cancelCollectionText" : "downloads.cancelText",
+    text: hasCollection ? "downloads.cancelCollectionText" : "downloads.cancelText",
     submitLabel: "downloads.cancel",
-    onConfirm: () => cancelDownloads([...targets.filter((it) => !it.collection), ...members]),
+    onConfirm: () => sendCommand("abort", targets),
   });
 }
 
@@ -53,21 +52,6 @@ export function confirmDelete(download) {
     submitLabel: "downloads.delete",
     onConfirm: () => sendCommand("delete", [download]),
   });
-}
-
-/**
- * Deletes, since a download may have completed while the user was deciding. A collection's file
- * that has all of its bytes may be from an earlier version and only be checked, so it is kept.
- * @param {Download[]} targets
- */
-async function cancelDownloads(targets) {
-  const isKept = (/** @type {Download} */ { member_of, size, verified_bytes }) =>
-    Boolean(member_of) && verified_bytes === size;
-  await sendCommand(
-    "delete",
-    targets.filter((download) => !isKept(download)),
-  );
-  if (targets.some(isKept)) await sendCommand("cancel", targets.filter(isKept));
 }
 
 /** @param {Download[]} collections */

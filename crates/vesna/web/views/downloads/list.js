@@ -29,6 +29,11 @@ export function isFinished({ state }) {
   return state === "completed" || state === "missing";
 }
 
+/** @param {Download} download */
+export function hasEnded(download) {
+  return isFinished(download) || download.state === "cancelled";
+}
+
 /**
  * Returns the groups of `list` in which a name has every word of `filter`, or a part of a word.
  * @param {Download[]} list

@@ -15,7 +15,7 @@ import { COLLECTION_SUFFIX, createCopyLinkButton, formatName } from "../file.js"
 import { openPreviewDialog } from "../library/preview.js";
 import { isPlayable, playFile } from "../player.js";
 import { confirmCancel, confirmDelete, sendCommand } from "./commands.js";
-import { groupDownloads, isFinished } from "./list.js";
+import { groupDownloads, hasEnded, isFinished } from "./list.js";
 
 /** @import { Download } from "../../lib/api.js" */
 /** @import { Row } from "../../lib/dom.js" */
@@ -42,7 +42,17 @@ export function createDownloadRow(initial, toggleMembers) {
     variant: "inline",
   });
   const expand = createButton("downloads.showFiles", toggleMembers, { variant: "inline" });
-  const footer = createElement("p", { className: "muted row-footer" }, offer, keep, expand);
+  const fetchRest = createButton("downloads.fetchRest", () => sendCommand("resume", [current]), {
+    variant: "inline",
+  });
+  const footer = createElement(
+    "p",
+    { className: "muted row-footer" },
+    offer,
+    keep,
+    fetchRest,
+    expand,
+  );
   const toggle = createIconButton("downloads.pause", "pause", () =>
     sendCommand(current.state === "running" ? "pause" : "resume", [current]),
   );
@@ -67,6 +77,7 @@ export function createDownloadRow(initial, toggleMembers) {
       setText(detail, describeState(download));
       detail.className = "muted";
       if (state === "failed" || state === "missing") detail.classList.add("error");
+      else if (download.is_retracted) detail.classList.add("warning");
       else if (stall && !ROUTINE_STALLS.includes(stall)) detail.classList.add("warning");
 
       setText(publisherText, describePublisher(download));
@@ -74,13 +85,16 @@ export function createDownloadRow(initial, toggleMembers) {
       publisher.hidden = !publisherText.textContent;
       setText(offer, describeOffer(download));
       keep.hidden = state !== "completed" || download.is_in_library || Boolean(download.member_of);
+      fetchRest.hidden =
+        state !== "completed" || collection?.requested_file_count === collection?.file_count;
       expand.hidden = !collection;
       expand.ariaExpanded = String(Boolean(download.isExpanded));
       setButtonLabel(expand, download.isExpanded ? "downloads.hideFiles" : "downloads.showFiles");
       footer.hidden = state !== "completed" && !collection;
 
       if (state === "running") setButtonLabel(toggle, "downloads.pause", "pause");
-      else if (state === "paused") setButtonLabel(toggle, "downloads.resume", "download");
+      else if (state === "paused" || state === "cancelled")
+        setButtonLabel(toggle, "downloads.resume", "download");
       else setButtonLabel(toggle, "downloads.retry", "retry");
     },
   };
@@ -98,20 +112,22 @@ function createActions(initial, getCurrent, toggle) {
       ? { ...download, name: download.name + COLLECTION_SUFFIX }
       : download;
   });
-  if (!isFinished(initial)) {
+  if (!hasEnded(initial)) {
     const cancel = () => confirmCancel([getCurrent()]);
     return [toggle, copyLink, createIconButton("downloads.cancel", "close", cancel)];
   }
   const remove = createIconButton("downloads.remove", "close", () =>
     sendCommand("cancel", [getCurrent()]),
   );
-  if (initial.state === "missing") return [toggle, copyLink, remove];
+  const isCompleted = initial.state === "completed";
+  if (!isCompleted && !initial.collection?.completed_file_count) return [toggle, copyLink, remove];
   const play = () => {
     const file = findFirstPlayable(getCurrent());
     if (file) playFile(file);
   };
   return [
     findFirstPlayable(initial) && createButton("player.play", play, { icon: "play" }),
+    !isCompleted && toggle,
     copyLink,
     createIconButton("downloads.delete", "trash", () => confirmDelete(getCurrent())),
     remove,
@@ -137,6 +153,9 @@ function describeAmounts(download) {
   if (collection) {
     const { completed_file_count: done, file_count: count } = collection;
     parts.push(translate("downloads.fileCount", { done, count }));
+    if (collection.retracted_file_count > 0) {
+      parts.push(translate("downloads.retractedCount", { count: collection.retracted_file_count }));
+    }
   }
   if (isFinished(download)) {
     parts.push(formatSize(size), state === "completed" && translate("downloads.verified"));
@@ -154,14 +173,17 @@ function describeAmounts(download) {
 }
 
 /** @param {Download} download */
-function describeState({ state, path, stall, failure, member_of }) {
+function describeState({ state, path, stall, failure, member_of, is_retracted }) {
   switch (state) {
     case "completed":
+      if (is_retracted) return translate("downloads.retracted", { path: sanitizeText(path ?? "") });
       return member_of ? "" : sanitizeText(path ?? "");
     case "missing":
       return translate("downloads.missing");
     case "paused":
       return translate("downloads.paused");
+    case "cancelled":
+      return translate("downloads.cancelled");
     case "failed":
       return failure ? describeFailure(failure) : "";
     case "running":
@@ -180,6 +202,7 @@ function describeFailure({ reason, cause, parameters, message = "", ...fields })
 /** @param {Download} download */
 function describePublisher({ publisher_name: name, collection }) {
   if (!collection) return "";
+  if (collection.is_superseded) return translate("downloads.superseded");
   if (name) return translate("search.verified", { name: sanitizeText(name) });
   return translate(collection.publisher_key ? "downloads.unknownPublisher" : "downloads.unsigned");
 }

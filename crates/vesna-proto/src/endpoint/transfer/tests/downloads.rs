@@ -77,7 +77,8 @@ fn holder_that_stops_after_its_hit_is_reported_as_missing_while_its_route_is_ret
     add_source(&mut testbed, &file, 1e6);
     testbed.start_download(file.hash);
     testbed.wait_until(45.0, |testbed| {
-        testbed.downloads.get_status(&file.hash).unwrap().stall == Some(StallReason::NotFound)
+        testbed.downloads.get_status((Owner::User, file.hash)).unwrap().stall
+            == Some(StallReason::NotFound)
     });
     testbed.is_delivered = |_| true;
     testbed.wait_until(30.0, |testbed| testbed.is_verified(file.hash));

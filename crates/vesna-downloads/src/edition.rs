@@ -1,0 +1,170 @@
+//! Turns a collection into requests for its files, and takes over those of the edition before it.
+//!
+//! | The edition lists | The member of the earlier edition |
+//! | --- | --- |
+//! | its hash, with its path | stays |
+//! | its hash, with another path | is renamed, if the collection is signed |
+//! | anything else | is retracted if it has a file, and otherwise removed |
+//!
+//! Anyone can make an unsigned collection, so that moves no file.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::{ContentHash, Time};
+
+use crate::collection::Collection;
+use crate::{
+    Change, CollectionListing, DownloadState, Downloads, Label, Member, Membership, Removal,
+    Selection,
+};
+
+/// Recognizes a path or a hash that an edition has listed. It is stored for every file alike, so it
+/// does not tell a deleted file from one that was never requested.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Fingerprint(u64);
+
+impl Fingerprint {
+    /// Returns the fingerprints of `hash` and of `path`.
+    fn from_file(hash: &ContentHash, path: &str) -> [Self; 2] {
+        [&hash.0, path.as_bytes()].map(|bytes| {
+            let mut prefix = [0; size_of::<u64>()];
+            blake3::Hasher::new().update(bytes).finalize_xof().fill(&mut prefix);
+            Self(u64::from_le_bytes(prefix))
+        })
+    }
+}
+
+/// What the node has of the last opened edition in a directory.
+#[derive(Default)]
+struct EarlierEdition {
+    fingerprints: BTreeSet<Fingerprint>,
+    /// Of the files that are members, and are neither missing nor retracted.
+    kept_fingerprints: BTreeSet<Fingerprint>,
+    /// The IDs of the members that the new edition has not taken over, by hash and path.
+    member_ids: BTreeMap<(ContentHash, String), u64>,
+}
+
+impl EarlierEdition {
+    /// Returns whether `member` is new, or is a correction or another copy of a file that is kept.
+    ///
+    /// The author of an unsigned collection must not learn from corrections which files are kept.
+    fn is_addition(&self, member: &Member, is_signed: bool) -> bool {
+        let [hash, path] = Fingerprint::from_file(&member.hash, &member.label.to_path());
+        let is_declined = |fingerprint| {
+            self.fingerprints.contains(fingerprint) && !self.kept_fingerprints.contains(fingerprint)
+        };
+        !(is_declined(&hash) || (is_signed && is_declined(&path)))
+    }
+
+    fn take_same_member(&mut self, member: &Member) -> Option<u64> {
+        self.member_ids.remove(&(member.hash, member.label.to_path()))
+    }
+
+    fn take_member_with_hash(&mut self, hash: ContentHash) -> Option<u64> {
+        let (key, _) = self.member_ids.range((hash, String::new())..).next()?;
+        let key = Some(key.clone()).filter(|(found_hash, _)| *found_hash == hash)?;
+        self.member_ids.remove(&key)
+    }
+}
+
+impl Downloads {
+    /// Makes the request `id` the collection in `directory`.
+    pub(crate) fn open_edition(
+        &mut self,
+        now: Time,
+        id: u64,
+        listing: CollectionListing,
+        directory: &Path,
+    ) {
+        let mut earlier = self.find_earlier_edition(directory);
+        let Some((state, selection)) = self.requests.update(id, |request| {
+            let is_reloaded = request.collection.is_some();
+            let default_selection = if is_reloaded { Selection::All } else { Selection::Added };
+            request.label = Label { name: listing.title.clone(), ..Label::default() };
+            request.collection = Some(build_collection(&listing, directory).into());
+            (request.state, request.selection.take().unwrap_or(default_selection))
+        }) else {
+            return;
+        };
+        self.requests.stale_collections.insert(id);
+        let is_signed = listing.publisher_key.is_some();
+
+        let same_ids: Vec<Option<u64>> =
+            listing.members.iter().map(|member| earlier.take_same_member(member)).collect();
+        let file_count = same_ids.len();
+        for (index, (member, same_id)) in listing.members.into_iter().zip(same_ids).enumerate() {
+            let is_selected = selection.contains(&member.label)
+                && (selection != Selection::Added || earlier.is_addition(&member, is_signed));
+            let Member { hash, label } = member;
+            // The trailing separator marks an output path as a directory.
+            let add_request = || self.requests.add(hash, Some(directory.join("")), label.clone());
+            let member_id = same_id
+                .or_else(|| is_signed.then(|| earlier.take_member_with_hash(hash))?)
+                .or_else(|| is_selected.then(add_request));
+            let Some(member_id) = member_id else { continue };
+            self.requests.update(member_id, |member| {
+                let has_new_path = member.is_retracted || same_id.is_none();
+                member.needs_move |= is_signed && has_new_path && member.has_file();
+                (member.label, member.member_of) = (label, Some(Membership { id, index }));
+                (member.is_retracted, member.is_hidden) = (false, false);
+            });
+            self.report_change(member_id, Change::State);
+        }
+        for (member_id, index) in earlier.member_ids.into_values().zip(file_count..) {
+            self.retract_member(now, member_id, Membership { id, index }, is_signed);
+        }
+        if state == DownloadState::Running {
+            for member_id in self.list_selected_members(id, &selection) {
+                self.resume_request(now, member_id);
+            }
+        }
+    }
+
+    /// A list of format version 2 may have several editions in one `directory`.
+    fn find_earlier_edition(&self, directory: &Path) -> EarlierEdition {
+        let mut earlier = EarlierEdition::default();
+        for (request, collection) in
+            self.iter_collections().filter(|(_, collection)| collection.directory == directory)
+        {
+            earlier.fingerprints.extend(&collection.fingerprints);
+            for member in self.requests.iter_members(request.id).filter(|it| it.removal.is_none()) {
+                let path = member.label.to_path();
+                let fingerprints = Fingerprint::from_file(&member.hash, &path);
+                if !member.is_retracted && member.state != DownloadState::Missing {
+                    earlier.kept_fingerprints.extend(fingerprints);
+                }
+                earlier.member_ids.insert((member.hash, path), member.id);
+            }
+        }
+        earlier
+    }
+
+    fn retract_member(&mut self, now: Time, id: u64, membership: Membership, is_signed: bool) {
+        let has_file = self.requests.update(id, |member| {
+            member.needs_move |= is_signed && !member.is_retracted && member.has_file();
+            (member.is_retracted, member.is_hidden) = (true, false);
+            member.member_of = Some(membership);
+            member.has_file()
+        });
+        match has_file {
+            Some(true) => self.cancel_member(now, id),
+            _ => self.start_removals(now, &[id].into(), Removal::KeepFile),
+        }
+    }
+}
+
+fn build_collection(listing: &CollectionListing, directory: &Path) -> Collection {
+    let fingerprints = (listing.members.iter())
+        .flat_map(|member| Fingerprint::from_file(&member.hash, &member.label.to_path()));
+    Collection {
+        directory: directory.to_owned(),
+        publisher_key: listing.publisher_key.clone(),
+        serial: listing.serial,
+        origin: listing.origin,
+        listed_file_count: listing.members.len(),
+        fingerprints: fingerprints.collect(),
+        ..Collection::default()
+    }
+}

@@ -1,0 +1,70 @@
+//! Moves the files that a new edition has renamed or retracted.
+//!
+//! Each such member is marked in the stored list until its file has moved, so a crash leaves no
+//! retracted file under a signed name.
+
+use vesna_proto::Time;
+
+use crate::members::MemberStage;
+use crate::request::Request;
+use crate::{Action, Change, DownloadFailure, Downloads, FileMove, Target, TargetKind};
+
+/// Makes the name of the directory for retracted files, which lies beside the collection's own.
+const RETRACTED_SUFFIX: &str = " (retracted)";
+
+impl Downloads {
+    /// Handles the answer to [`Action::MoveFiles`]: each move with the place where its file now is.
+    pub fn handle_moved(
+        &mut self,
+        now: Time,
+        results: Vec<(FileMove, Result<(), DownloadFailure>)>,
+    ) {
+        for (file_move, result) in results {
+            let Target { id, hash, .. } = file_move.retracted_target;
+            self.moving_ids.remove(&id);
+            self.requests.update(id, |member| member.file = Some(file_move.file.clone()));
+            match result {
+                Ok(()) => {
+                    // Another edition may have arrived in the meantime.
+                    let due_move = self.requests.get(id).and_then(|it| self.build_move(it));
+                    let is_done = due_move.is_none_or(|due_move| due_move == file_move);
+                    self.requests.update(id, |member| member.needs_move = !is_done);
+                    self.report_change(id, Change::State);
+                }
+                Err(failure) => self.fail_request(id, failure),
+            }
+            self.advance_transfer(now, hash);
+        }
+        self.refresh_collections(now);
+    }
+
+    /// Moves the files of the collection `id`, unless the storage is working on one of them.
+    pub(crate) fn start_moves(&mut self, id: u64) {
+        let is_busy = |member: &Request| {
+            self.moving_ids.contains(&member.id) || self.is_storage_busy(member.hash)
+        };
+        if self.iter_stage(id, MemberStage::Moving).any(is_busy) {
+            return;
+        }
+        let members = self.iter_stage(id, MemberStage::Moving);
+        let moves: Vec<FileMove> = members.filter_map(|member| self.build_move(member)).collect();
+        if !moves.is_empty() {
+            self.moving_ids.extend(moves.iter().map(|file_move| file_move.retracted_target.id));
+            self.actions.push_back(Action::MoveFiles(moves));
+        }
+    }
+
+    fn build_move(&self, member: &Request) -> Option<FileMove> {
+        let directory = &self.find_collection(member)?.directory;
+        let name = directory.file_name()?.to_string_lossy();
+        let target = Target { sibling_path: None, ..self.build_target(member) };
+        let retracted_target = Target {
+            output_path: Some(directory.parent()?.join("")),
+            directory: format!("{name}{RETRACTED_SUFFIX}/{}", target.directory),
+            kind: TargetKind::Unknown,
+            ..target.clone()
+        };
+        let target = Some(target).filter(|_| !member.is_retracted);
+        Some(FileMove { file: member.file.clone()?, retracted_target, target })
+    }
+}

@@ -1,0 +1,108 @@
+//! Chooses among the files of a collection.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::Time;
+
+use crate::request::Request;
+use crate::{DownloadState, Downloads, Label};
+
+/// Which files of a collection to fetch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", expecting = r#"expected "all", "added" or a list of paths"#)]
+pub enum Selection {
+    /// Every file. Those that are completed are verified again.
+    All,
+    /// The files that the last opened edition did not list, the corrections of files that the node
+    /// has, and the unfinished ones.
+    Added,
+    /// The files with these paths in the collection, or below them.
+    #[serde(untagged)]
+    Paths(BTreeSet<String>),
+}
+
+impl Selection {
+    /// Returns whether the path of `label` allows the file to be selected.
+    pub(crate) fn contains(&self, label: &Label) -> bool {
+        let Self::Paths(paths) = self else { return true };
+        iter_prefixes(&label.to_path()).any(|prefix| paths.contains(prefix))
+    }
+
+    /// Returns a selected path that none of `labels` has or lies below.
+    pub(crate) fn find_unmatched_path<'a>(
+        &self,
+        labels: impl Iterator<Item = &'a Label>,
+    ) -> Option<&str> {
+        let Self::Paths(paths) = self else { return None };
+        let mut unmatched: BTreeSet<&str> = paths.iter().map(String::as_str).collect();
+        for label in labels {
+            iter_prefixes(&label.to_path()).for_each(|prefix| _ = unmatched.remove(prefix));
+        }
+        unmatched.first().copied()
+    }
+}
+
+/// Returns `path`, and each directory above it with and without its trailing `/`.
+fn iter_prefixes(path: &str) -> impl Iterator<Item = &str> {
+    let ends = path.match_indices('/').flat_map(|(index, _)| [index, index + 1]);
+    ends.chain([path.len()]).map(|end| &path[..end])
+}
+
+impl Downloads {
+    /// Returns the members of the collection `id` that `selection` runs again.
+    pub(crate) fn list_selected_members(&self, id: u64, selection: &Selection) -> Vec<u64> {
+        let is_selected = |member: &&Request| match selection {
+            _ if member.needs_move => true,
+            Selection::Added => !member.state.is_finished(),
+            _ => selection.contains(&member.label),
+        };
+        self.requests.iter_members(id).filter(is_selected).map(|member| member.id).collect()
+    }
+
+    /// Fetches the collection `id` again if `selection` has files that are not among its members.
+    /// The list of its files is not stored, since it would name those that the user has deleted.
+    pub(crate) fn reload_collection(&mut self, now: Time, id: u64, selection: &Selection) {
+        let Some(request) = self.requests.get(id) else { return };
+        let Some(collection) = &request.collection else { return };
+        let members = self.requests.iter_members(id).filter(|member| !member.is_retracted);
+        let lacks_members = match selection {
+            Selection::All => members.count() < collection.listed_file_count,
+            _ => selection.find_unmatched_path(members.map(|member| &member.label)).is_some(),
+        };
+        if !lacks_members {
+            return self.stop_reloading(now, id);
+        }
+        self.update_collection(id, |collection| collection.is_reloading = true);
+        self.requests.update(id, |request| {
+            (request.label.size, request.verified_bytes) = (None, 0);
+            request.add_selection(Some(selection.clone()));
+        });
+        self.change_state(now, id, DownloadState::Running);
+    }
+
+    /// Makes the collection `id` stand for the members that it has.
+    pub(crate) fn stop_reloading(&mut self, now: Time, id: u64) {
+        self.update_collection(id, |collection| collection.is_reloading = false);
+        self.requests.stale_collections.insert(id);
+        let hash = self.requests.update(id, |request| {
+            request.selection = None;
+            request.hash
+        });
+        hash.into_iter().for_each(|hash| self.advance_transfer(now, hash));
+    }
+}
+
+impl Request {
+    /// Selects `selection`, and also the paths for which the request is still running.
+    pub(crate) fn add_selection(&mut self, selection: Option<Selection>) {
+        match (&mut self.selection, selection) {
+            (Some(Selection::Paths(paths)), Some(Selection::Paths(mut added)))
+                if self.state == DownloadState::Running =>
+            {
+                paths.append(&mut added);
+            }
+            (old, selection) => *old = selection,
+        }
+    }
+}

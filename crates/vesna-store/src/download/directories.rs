@@ -1,0 +1,125 @@
+//! Chooses the directories that a stranger's text names.
+//!
+//! They never lead out of the directory that the user chose, through a symbolic link, into the data
+//! directory, or into a directory that is reserved for a collection.
+
+use std::collections::HashMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+
+use super::name;
+use crate::{DataDirectory, Error};
+
+/// The home directory has subdirectories from which programs are started. A download that brings
+/// directories of its own is saved below this one instead.
+const HOME_SUBDIRECTORY: &str = "Vesna";
+
+pub(super) struct Directories {
+    data_directory: DataDirectory,
+    /// The collections' directories, by [`fold_name`]. It is not locked during any I/O.
+    reserved: Mutex<HashMap<String, Vec<PathBuf>>>,
+    /// The directories in which files are about to be saved. It is locked during each choice, so
+    /// that none of them is reserved in the meantime.
+    in_use: Mutex<Vec<Weak<Path>>>,
+}
+
+impl Directories {
+    pub(super) fn new(data_directory: DataDirectory) -> Self {
+        Self { data_directory, reserved: Mutex::default(), in_use: Mutex::default() }
+    }
+
+    /// Returns the directory below `parent` that stands for the sanitized `components`. No
+    /// collection gets it, or one above it, while the result exists.
+    pub(super) fn choose_directory(&self, parent: &Path, components: Vec<String>) -> Arc<Path> {
+        let mut in_use = self.in_use.lock();
+        let directory = components.into_iter().fold(parent.to_owned(), |parent, component| {
+            self.iter_candidates(&parent, component).next().unwrap_or_default()
+        });
+        let directory = Arc::from(directory);
+        in_use.retain(|other| other.strong_count() > 0);
+        in_use.push(Arc::downgrade(&directory));
+        directory
+    }
+
+    /// Reserves and returns a directory in `parent` for the collection `title`. It is absent or empty.
+    pub(super) fn reserve_vacant_directory(&self, parent: &Path, title: &str) -> PathBuf {
+        let in_use = self.in_use.lock();
+        let is_vacant = |path: &PathBuf| {
+            let contains_path = |used: Arc<Path>| used.ancestors().any(|it| is_same_path(it, path));
+            !fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some())
+                && !in_use.iter().filter_map(Weak::upgrade).any(contains_path)
+        };
+        let mut candidates = self.iter_candidates(parent, name::sanitize_name(title));
+        let directory = candidates.find(is_vacant).unwrap_or_default();
+        self.reserve_directory(directory.clone());
+        directory
+    }
+
+    pub(super) fn reserve_directory(&self, path: PathBuf) {
+        self.reserved.lock().entry(fold_name(&path)).or_default().push(path);
+    }
+
+    pub(super) fn release_directory(&self, path: &Path) {
+        self.reserved.lock().retain(|_, paths| {
+            paths.retain(|other| other != path);
+            !paths.is_empty()
+        });
+    }
+
+    /// Refuses an output `path` that is, or lies in, the directory of a collection.
+    pub(super) fn check_unreserved(&self, path: &Path) -> Result<(), Error> {
+        let canonical = path.ancestors().find_map(|path| path.canonicalize().ok());
+        let mut ancestors = path.ancestors().chain(canonical.iter().flat_map(|it| it.ancestors()));
+        match ancestors.find(|directory| self.is_reserved(directory)) {
+            Some(directory) => Err(Error::SavingInCollection { path: directory.to_owned() }),
+            None => Ok(()),
+        }
+    }
+
+    fn is_reserved(&self, path: &Path) -> bool {
+        let same_names = self.reserved.lock().get(&fold_name(path)).cloned().unwrap_or_default();
+        same_names.iter().any(|reserved| is_same_path(reserved, path))
+    }
+
+    /// Returns the directories in `parent` that may stand for the sanitized `name`, the best first.
+    fn iter_candidates(&self, parent: &Path, name: String) -> impl Iterator<Item = PathBuf> {
+        let is_usable = move |path: &PathBuf| {
+            let is_managed = |path: PathBuf| self.data_directory.is_managed_directory(&path);
+            // If the path cannot be examined, creating it reports why.
+            let metadata = fs::symlink_metadata(path).ok();
+            metadata.is_none_or(|it| it.is_dir() && !path.canonicalize().is_ok_and(is_managed))
+                && !self.is_reserved(path)
+        };
+        let iter_paths = |parent: PathBuf, name| {
+            name::iter_directory_candidates(name).map(move |name| parent.join(name))
+        };
+        let home = std::env::home_dir().and_then(|home| home.canonicalize().ok());
+        let is_home_or_above =
+            home.is_some_and(|home| parent.canonicalize().is_ok_and(|it| home.starts_with(it)));
+        let own_directory = is_home_or_above
+            .then(|| iter_paths(parent.to_owned(), HOME_SUBDIRECTORY.to_owned()).find(&is_usable))
+            .flatten();
+        iter_paths(own_directory.unwrap_or_else(|| parent.to_owned()), name).filter(is_usable)
+    }
+}
+
+/// Returns the last component of `path` in lower case, since many file systems ignore case.
+fn fold_name(path: &Path) -> String {
+    path.file_name().unwrap_or_default().to_string_lossy().to_uppercase().to_lowercase()
+}
+
+/// Returns whether `left` and `right`, which need not exist, have one name in one directory.
+fn is_same_path(left: &Path, right: &Path) -> bool {
+    let has_same_parent = |(left, right): (&Path, &Path)| {
+        left == right
+            || match (left.canonicalize(), right.canonicalize()) {
+                (Ok(left), Ok(right)) => left == right,
+                _ => is_same_path(left, right),
+            }
+    };
+    fold_name(left) == fold_name(right)
+        && left.parent().zip(right.parent()).is_some_and(has_same_parent)
+}
