@@ -44,6 +44,9 @@ test("every view warns of an unverified entry until its number is confirmed", as
     await clickButton(findRow(page, name), "Compare the safety number");
     await checkLayout(page, "verify");
     await clickButton(page, "The numbers match");
+    await page.getByText(`May ${name} know what you listen to and share?`).waitFor();
+    await checkLayout(page, "entry-question");
+    await clickButton(page, "Yes, use as entry");
     await findRow(page, name).getByText("Verified", { exact: true }).waitFor();
   }
   await page.getByText("with your entry").waitFor({ state: "hidden" });
@@ -100,4 +103,46 @@ test("the name of an open invite is refused, unless it is the same person", asyn
   await page.getByLabel("It is the same person").check();
   await clickButton(page, "Connect");
   await page.getByText("Galya is connected").waitFor();
+});
+
+test("a no removes only that entry", async () => {
+  await node.runCommand("entry", "add", "Galya");
+  const page = await openPage(node);
+  await openView(page, "friends");
+  await clickButton(findRow(page, "Galya"), "Compare the safety number");
+  await clickButton(page, "The numbers match");
+  await clickButton(page, "No, just a friend");
+  await findRow(page, "Galya").getByRole("button", { name: "Use as entry" }).waitFor();
+  assert.deepEqual(await listEntries(), [
+    ["Boris", true],
+    ["Dina", true],
+  ]);
+});
+
+test("the page shows online shares, a partition, and advice for a fast mirror", async () => {
+  // The node needs five minutes of history for these fields.
+  const patchResponse = (page, path, patch) =>
+    page.route(`**/api/${path}`, async (route) =>
+      route.fulfill({ json: patch(await node.sendRequest("GET", path)) }),
+    );
+  await node.sendRequest("PATCH", "settings", { mirror_quota_gb: 0.1 });
+  const page = await openPage(node, {
+    async prepare(page) {
+      const fields = { is_partitioned: true, needs_fast_friends: true, fast_friend_count: 1 };
+      await patchResponse(page, "status", (status) => ({ ...status, ...fields }));
+      await patchResponse(page, "friends", ({ friends }) => ({
+        friends: friends.map((friend) => ({ ...friend, online_percent: 0 })),
+      }));
+    },
+  });
+  await page.getByText("you are cut off from most of the network").waitFor();
+  await openView(page, "friends");
+  await findRow(page, "Boris").getByText("Online 0% of the time that you are").waitFor();
+  await page.getByText("have a fast one: 1. Invite two more").waitFor();
+  await page.getByText("leave this computer on").waitFor();
+  await checkLayout(page, "advice");
+  await clickButton(page, "Start at login");
+  await page.getByRole("button", { name: "Start at login" }).waitFor({ state: "hidden" });
+  assert.equal((await node.sendRequest("GET", "autostart")).is_enabled, true);
+  await page.close();
 });

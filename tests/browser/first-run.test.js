@@ -85,6 +85,7 @@ test("a truncated code is refused, and a code with line breaks connects", async 
   assert.equal(await inviterPage.locator(".safety-number").textContent(), safetyNumber);
   await checkLayout(page, "safety-phone");
   await clickButton(page, "Коды совпадают");
+  await clickButton(page, "Да, сделать входным");
   await inviterPage.keyboard.press("Escape");
 });
 

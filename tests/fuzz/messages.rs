@@ -62,7 +62,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<(u8, u8, &[u8])>| {
     let mut protocol = Protocol::new(keys, Library::default(), [0; 32], tuning).unwrap();
     let (mut now, links) = (Time::ZERO, [2, 4, 6].map(|byte| LinkId::from_bytes([byte; 6])));
     links.iter().for_each(|&link| protocol.handle_link_up(now, link));
-    protocol.set_entries(now, &links[..1]);
+    protocol.set_entries(now, &links[..1], &[]);
 
     for (selector, delay_ms, message) in steps {
         now = now + Duration::from_millis(delay_ms.into());

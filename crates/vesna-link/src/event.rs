@@ -33,6 +33,13 @@ pub enum Event {
         /// Its rate, in bits of IP packets per second.
         bits_per_s: u64,
     },
+    /// A friend's packets have arrived faster than before on this connection.
+    ReceiveRate {
+        /// The link.
+        link: LinkId,
+        /// The highest rate so far, in bits of datagrams per second.
+        bits_per_s: u64,
+    },
     /// A friend's record has changed and must be stored.
     FriendChanged {
         /// The new record.
@@ -61,6 +68,7 @@ impl Event {
             | Self::Down(link)
             | Self::Message { link, .. }
             | Self::LinkRate { link, .. }
+            | Self::ReceiveRate { link, .. }
             | Self::ResolveHost { link, .. } => Some(*link),
             Self::FriendChanged { friend, .. } => Some(friend.get_link()),
             Self::UplinkRate(_) => None,

@@ -7,6 +7,7 @@
 mod description;
 pub(crate) mod format;
 mod invites;
+mod presence;
 mod trust;
 
 use std::collections::VecDeque;
@@ -18,6 +19,7 @@ use vesna_proto::LinkId;
 pub use self::description::{ConnectionProblem, EntryList, Friend, FriendSummary};
 use self::format::{FriendRecord, StoredFriends, Trust};
 pub use self::invites::{FriendName, Invite};
+use self::presence::UsualQueryRate;
 use self::trust::InstanceHistory;
 use crate::Error;
 use crate::context::{Context, get_unix_time};
@@ -31,6 +33,10 @@ pub(crate) struct Friends {
     identity: Identity,
     states: Vec<FriendState>,
     trust: Trust,
+    usual_query_rate: UsualQueryRate,
+    /// The time up to which the running means are updated, and when they were last saved.
+    sampled_at: Instant,
+    presence_saved_at: Instant,
     /// Whether the monthly quota has closed every link.
     is_over_quota: bool,
     actions: VecDeque<FriendAction>,
@@ -127,6 +133,9 @@ impl Friends {
                 .map(|record| FriendState::new(now, record))
                 .collect(),
             trust: stored.trust,
+            usual_query_rate: stored.usual_query_rate,
+            sampled_at: now,
+            presence_saved_at: now,
             is_over_quota: false,
             actions: VecDeque::new(),
         }
@@ -142,7 +151,11 @@ impl Friends {
 
     pub(crate) fn to_document(&self) -> StoredFriends {
         let records = self.states.iter().map(|state| state.record.clone()).collect();
-        StoredFriends { records, trust: self.trust.clone() }
+        StoredFriends {
+            records,
+            trust: self.trust.clone(),
+            usual_query_rate: self.usual_query_rate,
+        }
     }
 
     pub(crate) fn count_online_friends(&self) -> usize {
@@ -162,6 +175,7 @@ impl Friends {
     /// Gives the link layer and the protocol exactly the links that may connect now, and the
     /// entries among them. The record of an expired invite stays, to tell the user why.
     pub(crate) fn sync_links(&mut self, context: &mut Context) {
+        self.sample_presence(context);
         if self.drop_redundant_records(context) {
             context.save_later(Document::Friends);
         }
@@ -212,6 +226,7 @@ impl Friends {
     }
 
     pub(crate) fn set_online(&mut self, context: &mut Context, link: LinkId, is_online: bool) {
+        self.sample_presence(context);
         let Some(state) = self.find_friend_mut(link) else { return };
         (state.is_online, state.offline_since) = (is_online, context.now);
         (state.is_host_unresolved, state.save_failed_at) = (false, None);

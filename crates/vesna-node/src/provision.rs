@@ -73,10 +73,10 @@ pub fn provision_node(data_directory: &Path, spec: &NodeSpec) -> Result<(), Erro
             true => vesna_link::Friend::create_pair(own, other, &mut rng).0,
             false => vesna_link::Friend::create_pair(other, own, &mut rng).1,
         };
-        FriendRecord { name: index.to_string(), is_inviter, link, is_held: false }
+        FriendRecord::new(index.to_string(), is_inviter, link)
     };
     let records = spec.friends.iter().map(create_record).collect();
-    let friends = StoredFriends { records, trust: spec.build_trust()? };
+    let friends = StoredFriends { records, trust: spec.build_trust()?, ..StoredFriends::default() };
     let canonicalize = |path: &PathBuf| {
         (path.canonicalize())
             .map_err(|error| SystemError::from_failure(format!("share {path:?}"), error))

@@ -39,6 +39,8 @@ pub(crate) struct LinkEnd {
     pub(crate) jitter: Duration,
     /// What the friend can receive, which a real link measures.
     pub(crate) max_bits_per_s: u64,
+    /// The rate at which the friend's capacity probes would arrive.
+    pub(crate) receive_bits_per_s: u64,
     pub(crate) connection: Connection,
     pub(crate) window: Window,
     /// Packets that this end sends before this time are lost.
@@ -63,6 +65,7 @@ impl LinkEnd {
             delay: to_duration(own.delay_ms + remote.delay_ms).max(MIN_DELAY),
             jitter: to_duration(own.jitter_ms + remote.jitter_ms),
             max_bits_per_s: (remote.down_kbit * 1000.0) as u64,
+            receive_bits_per_s: (remote.up_kbit.min(own.down_kbit) * 1000.0) as u64,
             connection: Connection::default(),
             window: Window::default(),
             cut_until: Duration::ZERO,

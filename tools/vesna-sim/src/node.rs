@@ -179,7 +179,7 @@ impl Node {
         self.entries = friends.to_vec();
         let links: Vec<_> = friends.iter().filter_map(|&friend| self.get_link_id(friend)).collect();
         if let Some((protocol, uptime)) = self.protocol_mut() {
-            protocol.set_entries(uptime, &links);
+            protocol.set_entries(uptime, &links, &[]);
         }
     }
 

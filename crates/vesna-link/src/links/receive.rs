@@ -89,6 +89,9 @@ impl Links {
                 let ip_len = count_udp_bytes(source, datagram.len(), segment_len) as u64;
                 peers[index].received_bytes += ip_len;
                 context.stats.received_bytes += ip_len;
+                if let Some(connection) = &mut peers[index].connection {
+                    connection.receive_rate.record_packet(time, datagram.len());
+                }
             }
         }
     }
@@ -133,6 +136,11 @@ impl Links {
             {
                 let event = Event::LinkRate { link: peer.link, bits_per_s: peer.reported_rate };
                 context.events.push_back(event);
+            }
+            if let Some(connection) = &mut peer.connection
+                && let Some(bits_per_s) = connection.receive_rate.poll_increase()
+            {
+                context.events.push_back(Event::ReceiveRate { link: peer.link, bits_per_s });
             }
         }
     }

@@ -97,7 +97,7 @@ impl EventLoop {
             uptime_s: (context.now - self.started_at).as_secs(),
             friend_count: friends.count_friends(),
             online_friend_count: friends.count_online_friends(),
-            friends: friends.get_summary(context),
+            friends: friends.get_summary(context, &self.config),
             shared_file_count: totals.file_count,
             shared_bytes: totals.size,
             is_indexing: store.is_indexing(),

@@ -47,6 +47,9 @@ impl EventLoop {
             LinkEvent::LinkRate { link, bits_per_s } => {
                 context.protocol.set_link_rate(link, bits_per_s);
             }
+            LinkEvent::ReceiveRate { link, bits_per_s } => {
+                context.protocol.set_receive_rate(context.time, link, bits_per_s);
+            }
             LinkEvent::FriendChanged { friend, is_urgent } => {
                 let link = friend.get_link();
                 let Some(update) = friends.update_link(*friend) else { return };

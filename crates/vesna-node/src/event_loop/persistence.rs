@@ -109,6 +109,7 @@ impl EventLoop {
         self.save_uplink_rate();
         self.count_traffic();
         self.context.save_later(Document::Usage);
+        self.friends.save_presence(&mut self.context);
         if self.downloads.count_running() > 0 {
             self.context.save_later(Document::Downloads);
         }

@@ -7,7 +7,7 @@ use vesna_link::{Fingerprint, OfflineReason, Transport};
 
 use super::{FriendState, Friends};
 use crate::context::Context;
-use crate::{Error, Event};
+use crate::{Config, Error, Event};
 
 /// How long a friend that has not answered is reported as connecting.
 const CONNECTING_DURATION: Duration = Duration::from_secs(10);
@@ -15,6 +15,11 @@ const CONNECTING_DURATION: Duration = Duration::from_secs(10);
 /// How many times the fastest entry's uplink a friend must have to be suggested. Measured rates
 /// vary, and every further entry is one more person who can watch the user.
 const SUGGESTION_RATE_FACTOR: u64 = 2;
+
+/// The uplink from which a line is fast, and the fast friends that such a node should have online.
+/// With fewer, routes between fast nodes must cross slow lines.
+const FAST_UPLINK_BITS_PER_S: u64 = 25_000_000;
+const MIN_FAST_FRIEND_COUNT: usize = 3;
 
 /// A friend, or an invite that has not been redeemed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,12 +36,18 @@ pub struct Friend {
     pub is_duplicated: bool,
     /// Whether the friend is on the list of entries.
     pub is_entry: bool,
+    /// Whether that entry is neither verified nor chosen, and so is used only while no other is online.
+    #[serde(default)]
+    pub is_fallback_entry: bool,
     /// Whether the friend carries this node's searches and downloads now.
     pub is_active_entry: bool,
     /// Whether the friend relays, which an entry must. Absent while the link is down.
     pub can_be_entry: Option<bool>,
-    /// The friend's uplink as its node has measured it, in kbit/s, while it is online and relays.
+    /// The uplink that the friend announces, in kbit/s and bounded by this node's measurement, while
+    /// it is online and relays.
     pub uplink_kbit: Option<u64>,
+    /// The share of this node's running time in which the friend was online. Absent at first.
+    pub online_percent: Option<u8>,
     /// When the invite expires, in seconds since the Unix epoch. Absent after the first connection.
     pub invite_expires_at_unix_s: Option<u64>,
     /// Why the link is down. Its `Display` says what to try.
@@ -70,6 +81,14 @@ pub struct FriendSummary {
     pub active_entry: Option<String>,
     /// The names of the entries whose safety number is not confirmed.
     pub unverified_entries: Vec<String>,
+    /// The names of those that the user has not chosen either.
+    pub fallback_entries: Vec<String>,
+    /// Whether the active entry receives far fewer of the network's queries than is usual.
+    pub is_partitioned: bool,
+    /// The number of friends that are online with a fast uplink.
+    pub fast_friend_count: usize,
+    /// Whether this node relays on a fast line, and more fast friends would help the network.
+    pub needs_fast_friends: bool,
     /// The names of the friends whose identity has run in two places.
     pub duplicated_friends: Vec<String>,
     /// The number of friends from a backup that wait for the user's decision.
@@ -157,7 +176,7 @@ impl Friends {
         self.states.iter().filter(|state| state.is_established()).count()
     }
 
-    pub(crate) fn get_summary(&self, context: &Context) -> FriendSummary {
+    pub(crate) fn get_summary(&self, context: &Context, config: &Config) -> FriendSummary {
         let list_names = |predicate: &dyn Fn(&FriendState) -> bool| -> Vec<String> {
             self.states
                 .iter()
@@ -170,6 +189,14 @@ impl Friends {
         let may_relay = |state: &FriendState| {
             context.protocol.get_friend_info(state.get_link()).is_none_or(|info| info.can_be_entry)
         };
+        let fast_friend_count = (self.states.iter())
+            .filter_map(|state| context.protocol.get_friend_info(state.get_link()))
+            .filter(|info| info.uplink_bits_per_s >= FAST_UPLINK_BITS_PER_S)
+            .count();
+        let is_fast_relay = config.relay
+            && config.monthly_quota_bytes == 0
+            && self.count_online_friends() > 0
+            && context.links.get_stats().uplink_bits_per_s >= FAST_UPLINK_BITS_PER_S;
         FriendSummary {
             online_entry_count: list_names(&|state| {
                 state.is_online && is_listed(&trust.entries, state) && may_relay(state)
@@ -181,6 +208,11 @@ impl Friends {
             unverified_entries: list_names(&|state| {
                 is_listed(&trust.entries, state) && !is_listed(&trust.verified, state)
             }),
+            fallback_entries: list_names(&|state| self.is_fallback_entry(state)),
+            is_partitioned: active_link.is_some()
+                && self.usual_query_rate.is_far_above(context.protocol.get_network_query_rate()),
+            fast_friend_count,
+            needs_fast_friends: is_fast_relay && fast_friend_count < MIN_FAST_FRIEND_COUNT,
             duplicated_friends: list_names(&|state| is_listed(&trust.duplicated, state)),
             held_friend_count: self.states.iter().filter(|state| state.record.is_held).count(),
         }
@@ -217,16 +249,26 @@ impl Friends {
             is_verified: is_listed(&self.trust.verified, state),
             is_duplicated: is_listed(&self.trust.duplicated, state),
             is_entry: is_listed(&self.trust.entries, state),
+            is_fallback_entry: self.is_fallback_entry(state),
             is_active_entry: context.protocol.get_active_entry() == Some(state.get_link()),
             can_be_entry: info.map(|info| info.can_be_entry),
             uplink_kbit: info
                 .filter(|info| info.can_be_entry)
                 .map(|info| info.uplink_bits_per_s / 1000),
+            online_percent: state
+                .record
+                .online_share
+                .get_mean()
+                .map(|share| (100.0 * share).round() as u8),
             invite_expires_at_unix_s: state.record.link.get_invite_expiry_time(),
             problem: (!state.is_online).then(|| self.diagnose_problem(context, state, reason)),
             transport,
             round_trip_ms: round_trip_time.map(|time| time.as_millis() as u64),
         }
+    }
+
+    fn is_fallback_entry(&self, state: &FriendState) -> bool {
+        state.get_proved_fingerprint().is_some_and(|entry| self.trust.is_fallback(&entry))
     }
 
     fn diagnose_problem(

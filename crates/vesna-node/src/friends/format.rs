@@ -5,6 +5,8 @@ use serde_json::{Value, json};
 use vesna_link::Fingerprint;
 use vesna_store::DocumentFormat;
 
+use super::presence::{RunningMean, UsualQueryRate};
+
 /// Version 1 was only the array of records.
 pub(crate) const FORMAT: DocumentFormat =
     DocumentFormat::new(vesna_store::FRIENDS, &[migrate_version_1]);
@@ -16,6 +18,8 @@ pub(crate) const DEFAULT_ENTRY_COUNT: usize = 2;
 pub(crate) struct StoredFriends {
     pub(crate) records: Vec<FriendRecord>,
     pub(crate) trust: Trust,
+    #[serde(default)]
+    pub(crate) usual_query_rate: UsualQueryRate,
 }
 
 /// What is stored about one link.
@@ -27,6 +31,15 @@ pub(crate) struct FriendRecord {
     /// Whether the record came from a backup, and the user has not yet agreed to connect again.
     #[serde(default)]
     pub(crate) is_held: bool,
+    /// The share of this node's running time in which the link was up.
+    #[serde(default)]
+    pub(super) online_share: RunningMean,
+}
+
+impl FriendRecord {
+    pub(crate) fn new(name: String, is_inviter: bool, link: vesna_link::Friend) -> Self {
+        Self { name, is_inviter, link, is_held: false, online_share: RunningMean::default() }
+    }
 }
 
 /// What is stored about identities. It outlives the choice between the two links of mutual invites.
@@ -36,6 +49,9 @@ pub(crate) struct Trust {
     /// How many of the next new friends become entries. It only falls, and is 0 once the user has
     /// edited `entries`.
     pub(crate) entry_vacancy_count: usize,
+    /// The entries that the user has chosen, as opposed to those that filled a vacancy.
+    #[serde(default)]
+    pub(crate) chosen: Vec<Fingerprint>,
     /// The friends whose safety number the user has confirmed.
     #[serde(default)]
     pub(crate) verified: Vec<Fingerprint>,
@@ -47,7 +63,7 @@ pub(crate) struct Trust {
 impl Trust {
     /// Returns a list of `entries` that no new friend joins.
     pub(crate) fn with_entries(entries: Vec<Fingerprint>) -> Self {
-        Self { entries, entry_vacancy_count: 0, ..Self::default() }
+        Self { chosen: entries.clone(), entries, entry_vacancy_count: 0, ..Self::default() }
     }
 
     /// Records the first connection with the identity `fingerprint`.
@@ -57,8 +73,27 @@ impl Trust {
         }
     }
 
+    /// Records the user's decision whether the friend `fingerprint` is an entry.
+    pub(super) fn set_entry(&mut self, fingerprint: Fingerprint, is_entry: bool) {
+        for list in [&mut self.entries, &mut self.chosen] {
+            if is_entry {
+                insert_once(list, fingerprint);
+            } else {
+                list.retain(|entry| *entry != fingerprint);
+            }
+        }
+    }
+
+    /// Returns whether `fingerprint` is an entry that the user has neither verified nor chosen.
+    pub(super) fn is_fallback(&self, fingerprint: &Fingerprint) -> bool {
+        self.entries.contains(fingerprint)
+            && !self.verified.contains(fingerprint)
+            && !self.chosen.contains(fingerprint)
+    }
+
     pub(super) fn retain(&mut self, is_friend: impl Fn(&Fingerprint) -> bool) {
-        for list in [&mut self.entries, &mut self.verified, &mut self.duplicated] {
+        for list in [&mut self.entries, &mut self.chosen, &mut self.verified, &mut self.duplicated]
+        {
             list.retain(&is_friend);
         }
     }
@@ -69,6 +104,7 @@ impl Default for Trust {
         Self {
             entries: Vec::new(),
             entry_vacancy_count: DEFAULT_ENTRY_COUNT,
+            chosen: Vec::new(),
             verified: Vec::new(),
             duplicated: Vec::new(),
         }

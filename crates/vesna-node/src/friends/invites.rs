@@ -157,7 +157,7 @@ impl Friends {
             return Err(FriendError::TooManyFriends { max_count: MAX_FRIEND_COUNT }.into());
         }
         self.remove_records(context, |state| replaced_links.contains(&state.get_link()));
-        let record = FriendRecord { name: name.clone(), is_inviter, link, is_held: false };
+        let record = FriendRecord::new(name.clone(), is_inviter, link);
         self.states.push(FriendState::new(context.now, record));
         self.sync_links(context);
         self.publish_change(context, &name)

@@ -40,7 +40,7 @@ impl InstanceHistory {
 impl Friends {
     pub(crate) fn add_entry(&mut self, context: &mut Context, name: &str) -> Result<Friend, Error> {
         let fingerprint = self.find_fingerprint(name)?;
-        insert_once(&mut self.trust.entries, fingerprint);
+        self.trust.set_entry(fingerprint, true);
         self.finish_entry_change(context, name)
     }
 
@@ -53,16 +53,17 @@ impl Friends {
         if !self.trust.entries.contains(&fingerprint) {
             return Err(FriendError::NotAnEntry { name: name.to_owned() }.into());
         }
-        self.trust.entries.retain(|entry| *entry != fingerprint);
+        self.trust.set_entry(fingerprint, false);
         self.finish_entry_change(context, name)
     }
 
-    /// Marks the friend as verified if `safety_number` has the right digits.
+    /// Marks the friend as verified if `safety_number` has the right digits, and applies `is_entry`.
     pub(crate) fn verify_friend(
         &mut self,
         context: &mut Context,
         name: &str,
         safety_number: &str,
+        is_entry: Option<bool>,
     ) -> Result<Friend, Error> {
         let fingerprint = self.find_fingerprint(name)?;
         let expected = self.identity.get_fingerprint().format_safety_number(fingerprint);
@@ -76,6 +77,10 @@ impl Friends {
         }
         insert_once(&mut self.trust.verified, fingerprint);
         self.trust.duplicated.retain(|duplicated| *duplicated != fingerprint);
+        if let Some(is_entry) = is_entry {
+            self.trust.set_entry(fingerprint, is_entry);
+        }
+        self.apply_entries(context);
         self.publish_change(context, name)
     }
 
@@ -86,9 +91,16 @@ impl Friends {
             };
             self.states.iter().filter(is_entry).map(FriendState::get_link)
         };
-        let links: Vec<LinkId> = self.trust.entries.iter().flat_map(find_links).collect();
-        context.links.set_trusted_links(&links);
-        context.protocol.set_entries(context.time, &links);
+        let [links, fallback_links] = [false, true].map(|is_fallback| {
+            let entries = self
+                .trust
+                .entries
+                .iter()
+                .filter(|entry| self.trust.is_fallback(entry) == is_fallback);
+            entries.flat_map(find_links).collect::<Vec<LinkId>>()
+        });
+        context.links.set_trusted_links(if links.is_empty() { &fallback_links } else { &links });
+        context.protocol.set_entries(context.time, &links, &fallback_links);
     }
 
     /// Records the process at the other end of `link`, if that is up.
@@ -101,6 +113,8 @@ impl Friends {
         {
             tracing::warn!("a friend's identity runs in two places; see `vesna friend list`");
             self.trust.verified.retain(|verified| *verified != fingerprint);
+            self.trust.chosen.retain(|chosen| *chosen != fingerprint);
+            self.apply_entries(context);
             context.save_later(Document::Friends);
         }
     }

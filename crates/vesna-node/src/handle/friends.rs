@@ -28,9 +28,15 @@ impl Handle {
     }
 
     /// Marks a friend as verified, if `safety_number` has the digits of its safety number.
-    pub fn verify_friend(&self, name: String, safety_number: String) -> Reply<Friend> {
+    /// `is_entry` adds that friend to the entries or removes it, and `None` changes no entry.
+    pub fn verify_friend(
+        &self,
+        name: String,
+        safety_number: String,
+        is_entry: Option<bool>,
+    ) -> Reply<Friend> {
         self.change_friends(move |friends, context| {
-            friends.verify_friend(context, &name, &safety_number)
+            friends.verify_friend(context, &name, &safety_number, is_entry)
         })
     }
 

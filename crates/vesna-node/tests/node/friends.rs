@@ -97,7 +97,7 @@ fn friendship_that_cannot_be_saved_is_not_confirmed() {
 fn friend_is_verified_by_the_right_safety_number_only() {
     let (mut anna, boris) = start_pair();
     let number = boris.get_friend("Anna").safety_number.unwrap();
-    let verify = |text: &str| anna.verify_friend("boris".into(), text.into()).wait();
+    let verify = |text: &str| anna.verify_friend("boris".into(), text.into(), None).wait();
     assert_eq!(verify(&number[6..]).unwrap_err().reason, "safety_number_length");
     assert_eq!(verify(&"0".repeat(40)).unwrap_err().reason, "safety_number_mismatch");
     assert!(!anna.get_friend("Boris").is_verified);

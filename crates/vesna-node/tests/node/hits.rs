@@ -38,7 +38,7 @@ fn record_hits(source: &TestNode, text: &str) -> (Vec<Vec<u8>>, Vec<FileInfo>) {
             match event {
                 LinkEvent::Up(link) => {
                     protocol.handle_link_up(time, link);
-                    protocol.set_entries(time, &[link]);
+                    protocol.set_entries(time, &[link], &[]);
                 }
                 LinkEvent::Message { link, lane, message } => {
                     let is_hit =

@@ -2,25 +2,26 @@
 //!
 //! Only the user changes the list. One entry is active: it gets the queries and sends the
 //! summaries. Routes through the others stay valid, and nothing from any other friend is acted on.
+//! A *fallback* entry counts as any other friend while an entry that is not one is online.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use self::selection::{Candidate, Selector};
 use crate::time::WallClock;
 use crate::wire::{EntryStatus, MAX_LIST_LEN, Query, QueryId, ScopeSet, SearchMessage};
 use crate::{LinkId, MAX_QUEUE_DELAY, Time};
 
-/// How much faster than the active entry another must be to replace it.
-const SWITCH_FACTOR: f64 = 1.2;
+mod selection;
 
-/// The time in which a new link measures its line. After it, switches are this far apart.
-const MEASURING_TIME: Duration = Duration::from_secs(20);
-const MIN_SWITCH_INTERVAL: Duration = Duration::from_secs(300);
+/// How long a fallback entry's link must be up before it is used. At a start, or when this node's
+/// line returns, it must not win by connecting just before the other entries.
+const FALLBACK_DELAY: Duration = Duration::from_secs(5);
 
 /// What a friend whose link is up says about itself as an entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FriendInfo {
-    /// Its uplink, as it has measured it.
+    /// The uplink that it announces, within a multiple of what this node has measured.
     pub uplink_bits_per_s: u64,
     /// Whether it relays. If not, it cannot be an entry.
     pub can_be_entry: bool,
@@ -29,7 +30,6 @@ pub struct FriendInfo {
 /// The queries of the whole network per second, as the active entry reports them.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct NetworkLoad {
-    #[allow(dead_code)]
     pub(crate) query_rate: f64,
     pub(crate) locator_rate: f64,
 }
@@ -46,10 +46,14 @@ struct Friend {
 #[derive(Default)]
 pub(crate) struct Entries {
     listed: Vec<LinkId>,
+    fallbacks: Vec<LinkId>,
     /// The friends that have sent a status on their current connection.
     friends: Vec<Friend>,
-    active: Option<LinkId>,
-    switched_at: Time,
+    /// The highest rate at which packets have arrived on each link that is up.
+    receive_rates: BTreeMap<LinkId, f64>,
+    selector: Selector,
+    /// When the next fallback entry has been up for [`FALLBACK_DELAY`].
+    fallback_at: Option<Time>,
     pub(super) scopes: ScopeSet,
     /// For the active entry.
     requests: Vec<u16>,
@@ -57,12 +61,27 @@ pub(crate) struct Entries {
 }
 
 impl Entries {
-    pub(super) fn set_listed(&mut self, links: &[LinkId]) {
-        self.listed = links.to_vec();
+    pub(super) fn set_listed(&mut self, links: &[LinkId], fallback_links: &[LinkId]) {
+        (self.listed, self.fallbacks) = match links {
+            [] => (fallback_links.to_vec(), Vec::new()),
+            _ => (links.to_vec(), fallback_links.to_vec()),
+        };
+    }
+
+    pub(super) fn set_receive_rate(&mut self, link: LinkId, rate: f64) {
+        self.receive_rates.insert(link, rate);
+    }
+
+    pub(super) fn set_uplink_rate(&mut self, rate: f64) {
+        self.selector.uplink_rate = rate;
+    }
+
+    pub(crate) fn set_relaying(&mut self, is_relaying: bool) {
+        self.selector.is_relaying = is_relaying;
     }
 
     pub(super) fn is_listed(&self, link: LinkId) -> bool {
-        self.listed.contains(&link)
+        self.listed.contains(&link) || self.fallbacks.contains(&link)
     }
 
     pub(super) fn handle_status(&mut self, now: Time, link: LinkId, status: EntryStatus) {
@@ -83,46 +102,51 @@ impl Entries {
 
     pub(super) fn handle_link_down(&mut self, link: LinkId) {
         self.friends.retain(|friend| friend.link != link);
+        self.receive_rates.remove(&link);
     }
 
-    /// Returns the entries that can carry traffic now.
-    pub(super) fn list_usable(&self) -> Vec<LinkId> {
-        self.iter_usable().map(|friend| friend.link).collect()
+    /// Returns the entries that can carry traffic at `now`.
+    pub(super) fn update_usable(&mut self, now: Time) -> Vec<LinkId> {
+        let needs_fallback =
+            self.iter_relaying(&self.listed).all(|friend| friend.status.is_draining);
+        let (ready, waiting): (Vec<_>, Vec<_>) = (self.iter_relaying(&self.fallbacks))
+            .filter(|_| needs_fallback)
+            .partition(|friend| friend.online_since + FALLBACK_DELAY <= now);
+        let links =
+            self.iter_relaying(&self.listed).chain(ready).map(|friend| friend.link).collect();
+        self.fallback_at = waiting.iter().map(|friend| friend.online_since + FALLBACK_DELAY).min();
+        links
     }
 
-    /// Replaces the active entry if it is gone or about to stop, or if another has turned out faster.
-    pub(super) fn select_active(&mut self, now: Time) {
-        let get_rate = |friend: &Friend| f64::from(friend.status.uplink_kbit);
-        let fastest = self
-            .iter_usable()
-            .rev()
-            .max_by_key(|friend| (!friend.status.is_draining, friend.status.uplink_kbit));
-        let current = self.iter_usable().find(|friend| Some(friend.link) == self.active);
-        if let Some((fastest, current)) = fastest.zip(current)
-            && (!current.status.is_draining || fastest.status.is_draining)
-        {
-            let is_measuring =
-                now - fastest.online_since.max(current.online_since) < MEASURING_TIME;
-            let may_switch = is_measuring || now - self.switched_at >= MIN_SWITCH_INTERVAL;
-            if !may_switch || get_rate(fastest) < SWITCH_FACTOR * get_rate(current) {
-                return;
-            }
+    /// Makes one of `usable_links` active. Returns the previous one, if it was cut off.
+    pub(super) fn select_active(&mut self, now: Time, usable_links: &[LinkId]) -> Option<LinkId> {
+        let candidates: Vec<_> =
+            self.iter_relaying(usable_links).map(|friend| self.to_candidate(friend)).collect();
+        let previous = self.selector.active;
+        let cut_off_link = self.selector.select_active(now, &candidates);
+        if self.selector.active != previous {
+            self.requests.clear();
         }
-        (self.active, self.switched_at) = (fastest.map(|friend| friend.link), now);
-        self.requests.clear();
+        cut_off_link
+    }
+
+    /// Returns when the usable entries or the active one may change without any message.
+    pub(super) fn poll_timeout(&self) -> Option<Time> {
+        self.fallback_at.into_iter().chain(self.selector.poll_timeout()).min()
     }
 
     pub(crate) fn get_active(&self) -> Option<LinkId> {
-        self.active
+        self.selector.active
     }
 
     pub(super) fn get_friend_info(&self, link: LinkId) -> Option<FriendInfo> {
-        let uplink_bits_per_s = 1000 * u64::from(self.find_friend(link)?.status.uplink_kbit);
+        let uplink_bits_per_s =
+            (8.0 * self.to_candidate(self.find_friend(link)?).bound_uplink_rate()) as u64;
         Some(FriendInfo { uplink_bits_per_s, can_be_entry: uplink_bits_per_s > 0 })
     }
 
-    pub(super) fn get_network_load(&self) -> NetworkLoad {
-        let active = self.active.and_then(|link| self.find_friend(link));
+    pub(crate) fn get_network_load(&self) -> NetworkLoad {
+        let active = self.selector.active.and_then(|link| self.find_friend(link));
         active.map_or_else(NetworkLoad::default, |Friend { status, .. }| NetworkLoad {
             query_rate: status.query_rate.into(),
             locator_rate: status.locator_rate.into(),
@@ -131,7 +155,7 @@ impl Entries {
 
     /// Returns the network's time and the ID that a new query must not exceed.
     pub(super) fn get_work_target(&self, now: Time) -> Option<(u64, QueryId)> {
-        let active = self.find_friend(self.active?)?;
+        let active = self.find_friend(self.selector.active?)?;
         Some((active.clock.read(now), active.status.max_id))
     }
 
@@ -160,7 +184,7 @@ impl Entries {
         is_ready: &dyn Fn(LinkId) -> bool,
     ) -> Option<(LinkId, SearchMessage)> {
         for friend in &mut self.friends {
-            let attachment = (self.active == Some(friend.link)).then_some(self.scopes);
+            let attachment = (self.selector.active == Some(friend.link)).then_some(self.scopes);
             if friend.attachment != attachment && is_ready(friend.link) {
                 friend.attachment = attachment;
                 let message = attachment.map_or(SearchMessage::Detach, SearchMessage::Attach);
@@ -170,14 +194,23 @@ impl Entries {
         if let Some((_, link, query)) = self.queries.pop_front_if(|(_, link, _)| is_ready(*link)) {
             return Some((link, SearchMessage::Query(query)));
         }
-        let link = self.active.filter(|&link| !self.requests.is_empty() && is_ready(link))?;
+        let link =
+            self.selector.active.filter(|&link| !self.requests.is_empty() && is_ready(link))?;
         let serials = self.requests.drain(..self.requests.len().min(MAX_LIST_LEN));
         Some((link, SearchMessage::Requests(serials.collect())))
     }
 
-    fn iter_usable(&self) -> impl DoubleEndedIterator<Item = &Friend> {
-        let online = self.listed.iter().filter_map(|&link| self.find_friend(link));
+    fn iter_relaying(&self, links: &[LinkId]) -> impl Iterator<Item = &Friend> {
+        let online = links.iter().filter_map(|&link| self.find_friend(link));
         online.filter(|friend| friend.status.uplink_kbit > 0)
+    }
+
+    fn to_candidate(&self, &Friend { link, status, .. }: &Friend) -> Candidate {
+        Candidate {
+            link,
+            status,
+            receive_rate: self.receive_rates.get(&link).copied().unwrap_or(0.0),
+        }
     }
 
     fn find_friend(&self, link: LinkId) -> Option<&Friend> {
@@ -192,31 +225,39 @@ mod tests {
     const LINKS: [LinkId; 3] =
         [LinkId::from_bytes([1; 6]), LinkId::from_bytes([2; 6]), LinkId::from_bytes([3; 6])];
 
-    /// Announces a friend's uplink at `second`, and returns the index of the active entry.
-    fn announce(
+    /// Announces a friend's uplink at `second`, and returns the indexes of the usable entries.
+    fn announce_uplink(
         entries: &mut Entries,
         second: u64,
         index: usize,
         uplink_kbit: u32,
-    ) -> Option<usize> {
+    ) -> Vec<usize> {
         let now = Time::from_micros(second * 1_000_000);
         entries.handle_status(now, LINKS[index], EntryStatus { uplink_kbit, ..Default::default() });
-        entries.select_active(now);
-        LINKS.iter().position(|&link| Some(link) == entries.get_active())
+        let usable_links = entries.update_usable(now);
+        (0..LINKS.len()).filter(|&index| usable_links.contains(&LINKS[index])).collect()
     }
 
     #[test]
-    fn only_a_listed_friend_becomes_active_and_switches_are_rare() {
+    fn only_a_listed_friend_that_relays_is_usable() {
         let entries = &mut Entries::default();
-        entries.set_listed(&LINKS[..2]);
-        assert_eq!(announce(entries, 0, 2, 1_000_000), None);
-        assert_eq!(announce(entries, 0, 0, 4000), Some(0));
-        assert_eq!(announce(entries, 1, 1, 4400), Some(0));
-        assert_eq!(announce(entries, 2, 1, 50_000), Some(1));
-        assert_eq!(announce(entries, 60, 0, 100_000), Some(1));
-        assert_eq!(announce(entries, 400, 0, 100_000), Some(0));
-        assert_eq!(announce(entries, 401, 0, 0), Some(1));
+        entries.set_listed(&[], &LINKS[..2]);
+        assert!(announce_uplink(entries, 0, 2, 1_000_000).is_empty());
+        assert_eq!(announce_uplink(entries, 0, 0, 4000), [0]);
+        assert_eq!(announce_uplink(entries, 1, 1, 4000), [0, 1]);
+        assert_eq!(announce_uplink(entries, 2, 0, 0), [1]);
         entries.handle_link_down(LINKS[1]);
-        assert_eq!(announce(entries, 402, 2, 1_000_000), None);
+        assert!(announce_uplink(entries, 3, 2, 1_000_000).is_empty());
+    }
+
+    #[test]
+    fn fallback_is_usable_only_after_its_delay_and_without_another_entry() {
+        let entries = &mut Entries::default();
+        entries.set_listed(&LINKS[..1], &LINKS[1..2]);
+        assert!(announce_uplink(entries, 0, 1, u32::MAX).is_empty());
+        assert_eq!(entries.poll_timeout(), Some(Time::ZERO + FALLBACK_DELAY));
+        assert_eq!(announce_uplink(entries, 5, 1, u32::MAX), [1]);
+        assert_eq!(announce_uplink(entries, 6, 0, 1000), [0]);
+        assert_eq!(announce_uplink(entries, 7, 0, 0), [1]);
     }
 }

@@ -51,6 +51,11 @@ impl<S: Status> Announcer<S> {
         }
     }
 
+    /// Returns when a measurement that is still changing may be announced again.
+    pub(super) fn poll_timeout(&self, now: Time) -> Option<Time> {
+        Some(self.changed_at + MIN_INTERVAL).filter(|&timeout| now < timeout)
+    }
+
     pub(super) fn add_link(&mut self, link: LinkId) {
         if !self.pending_links.contains(&link) {
             self.pending_links.push_back(link);
@@ -102,7 +107,8 @@ impl Status for EntryStatus {
     }
 
     fn has_drifted(&self, sent: &Self) -> bool {
-        differs(self.query_rate.into(), sent.query_rate.into(), 40)
+        differs(self.query_rate.into(), sent.query_rate.into(), 10)
+            || self.sample_bits != sent.sample_bits
             || differs(self.locator_rate.into(), sent.locator_rate.into(), 20)
     }
 }

@@ -21,6 +21,10 @@ pub(super) struct Client {
     /// What it subscribes to, while this relay is its active entry.
     pub(super) scopes: Option<ScopeSet>,
     pub(super) allowance: Allowance,
+    /// Whether no other friend is online and relays.
+    pub(super) is_sole_neighbor: bool,
+    /// The `query_rate` of the last status that it was sent.
+    pub(super) announced_query_rate: u16,
     /// Sorted by serial. The head is taken when the query is requested.
     queued: VecDeque<(Serial, Option<SealedHead>)>,
     /// The first serial that is not summarized, and the first that waits for the next tick.
@@ -36,6 +40,8 @@ impl Client {
         Self {
             link,
             scopes: None,
+            is_sole_neighbor: false,
+            announced_query_rate: 0,
             allowance: Allowance::for_client(tuning),
             queued: VecDeque::new(),
             next_serial: 0,
@@ -43,6 +49,13 @@ impl Client {
             requested: VecDeque::new(),
             request_budget: TokenBucket::new(0.0, f64::INFINITY),
         }
+    }
+
+    /// Returns whether `query_rate` is so far from the announced one that it may change the client's
+    /// active entry. The offset hides the noise of low rates.
+    pub(super) fn is_outdated(&self, query_rate: u16) -> bool {
+        let [old, new] = [self.announced_query_rate, query_rate].map(|rate| u32::from(rate) + 4);
+        old.max(new) > 2 * old.min(new)
     }
 
     /// Queues the summary of the pool's newest query.

@@ -42,6 +42,8 @@ fn search_messages() {
         query_rate: 4,
         locator_rate: 5,
         is_draining: true,
+        is_leaf: true,
+        sample_bits: 4,
     };
     for (message, channel, fields) in [
         (
@@ -53,7 +55,7 @@ fn search_messages() {
         (
             SearchMessage::EntryStatus(entry_status),
             Channel::ToClient,
-            "82 0000000001 00000002 0000000003 0004 0005 01",
+            "82 0000000001 00000002 0000000003 0004 0005 43",
         ),
         (
             SearchMessage::Attach([Scope::SAMPLE, Scope::LOCATOR].into_iter().collect()),

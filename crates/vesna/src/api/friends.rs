@@ -26,6 +26,7 @@ pub struct AcceptRequest {
 pub struct VerifyRequest {
     pub name: String,
     pub safety_number: String,
+    pub is_entry: Option<bool>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,7 +73,7 @@ async fn remove_friend(app: App, Input(request): Input<NameRequest>) -> JsonResu
 }
 
 async fn verify_friend(app: App, Input(request): Input<VerifyRequest>) -> JsonResult<Friend> {
-    Ok(Json(app.node.verify_friend(request.name, request.safety_number).await?))
+    Ok(Json(app.node.verify_friend(request.name, request.safety_number, request.is_entry).await?))
 }
 
 async fn restore_friend(app: App, Input(request): Input<NameRequest>) -> JsonResult<Friend> {

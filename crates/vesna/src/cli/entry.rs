@@ -12,6 +12,9 @@ use crate::api::types::{NameRequest, StatusResponse};
 pub(super) const ENTRY_NOTICE: &str = "An entry friend carries all your searches and downloads, \
     and with modified software could see what you search for, fetch and share.";
 
+pub(super) const PARTITION_WARNING: &str = "far fewer searches than usual reach your entries, so you \
+    may be cut off from most of the network and find less; ask more friends to come online";
+
 #[derive(Subcommand)]
 pub(super) enum EntryCommand {
     /// List the entry friends, and which one is active
@@ -41,7 +44,7 @@ pub(super) fn run_command(client: &Client, command: EntryCommand, format: Format
     report_missing_entry(client)
 }
 
-/// Says so if friends are online but no entry is, and how to add one.
+/// Says so if friends are online but no entry is, or if the entries reach little of the network.
 pub(super) fn report_missing_entry(client: &Client) -> Result<()> {
     let StatusResponse { status, .. } = client.get("status")?;
     if status.friends.online_entry_count == 0 && status.online_friend_count > 0 {
@@ -49,6 +52,8 @@ pub(super) fn report_missing_entry(client: &Client) -> Result<()> {
             "No entry friend is online, so searches and downloads wait. If you completely trust a \
              friend who is online, run `vesna entry add NAME`.",
         );
+    } else if status.friends.is_partitioned {
+        print_notice(format_args!("warning: {PARTITION_WARNING}"));
     }
     Ok(())
 }
@@ -67,6 +72,12 @@ pub(super) fn describe_entries(status: &Status) -> String {
             "none online, so searches and downloads wait; see `vesna entry add`".to_owned()
         }
     }
+}
+
+/// Returns the end of a friend's line in a list.
+pub(super) fn describe_online_share(friend: &Friend) -> String {
+    let describe_percent = |percent| format!("  (online {percent}% of the time that you are)");
+    friend.online_percent.map(describe_percent).unwrap_or_default()
 }
 
 fn add_entry(client: &Client, name: String, format: Format) -> Result<()> {
@@ -94,19 +105,30 @@ fn list_entries(client: &Client, format: Format) -> Result<()> {
             Friend { is_active_entry: true, .. } => "active",
             Friend { online: false, .. } => "offline",
             Friend { can_be_entry: Some(false), .. } => "relays nothing",
+            Friend { is_fallback_entry: true, .. } => "fallback",
             _ => "standby",
         };
         let verification = if entry.is_verified { "verified" } else { "unverified" };
         let rate = entry.uplink_kbit.map(format_rate).unwrap_or_default();
-        let text = format!("{:width$}  {state:7}  {verification:10}  {rate}", entry.name);
+        let text = format!(
+            "{:width$}  {state:8} {verification:10}  {rate}{}",
+            entry.name,
+            describe_online_share(entry)
+        );
         format.print_result(entry, text.trim_end())?;
     }
     if format == Format::Text {
         print_notice(if entries.is_empty() { "There is no entry friend." } else { ENTRY_NOTICE });
+        for Friend { name, .. } in entries.iter().filter(|entry| entry.is_fallback_entry) {
+            print_notice(format_args!(
+                "{name} is an entry by default, and is used only while none that you chose is \
+                 online. Run `vesna friend verify {name:?}` or `vesna entry remove {name:?}`."
+            ));
+        }
         if let Some(Friend { name, uplink_kbit: Some(kbit), .. }) = suggestion {
             let rate = format_rate(kbit);
             print_notice(format_args!(
-                "{name} reports a much faster uplink, {rate}. If you trust them completely: `vesna entry add {name:?}`."
+                "{name} has a much faster uplink, {rate}. If you trust them completely: `vesna entry add {name:?}`."
             ));
         }
     }

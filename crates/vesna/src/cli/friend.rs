@@ -12,8 +12,10 @@ use qrcode::render::Renderer;
 use qrcode::render::unicode::Dense1x2;
 use vesna_node::{Friend, FriendName, Transport};
 
-use super::entry::{ENTRY_NOTICE, report_missing_entry};
-use super::output::{Format, confirm_action, format_rate, print_notice, prompt_paragraph};
+use super::entry::{ENTRY_NOTICE, describe_online_share, report_missing_entry};
+use super::output::{
+    Format, confirm_action, format_rate, print_notice, prompt_answer, prompt_paragraph,
+};
 use super::passphrase::can_prompt;
 use crate::api::Client;
 use crate::api::types::{
@@ -45,13 +47,20 @@ pub(super) enum FriendCommand {
     },
     /// List friends, with their safety numbers and why they are offline
     List,
-    /// Confirm that a friend sees the same safety number
+    /// Confirm that a friend sees the same safety number, and decide whether it is an entry
     Verify {
         /// The name in `friend list`
         name: String,
         /// The number that the friend reads to you [default: show it, and ask]
         #[arg(value_name = "DIGITS", required = !can_prompt())]
         safety_number: Vec<String>,
+        /// Make the friend an entry, who may know what you listen to and share
+        /// [default: ask in a terminal, and otherwise change no entry]
+        #[arg(long)]
+        entry: bool,
+        /// Make the friend an ordinary friend
+        #[arg(long, conflicts_with = "entry")]
+        no_entry: bool,
     },
     /// Connect again to a friend from a backup
     Restore {
@@ -87,8 +96,10 @@ pub(super) fn run_command(client: &Client, command: FriendCommand, format: Forma
             accept_invite(client, name.into(), code.join(" "), format)
         }
         FriendCommand::List => list_friends(client, format),
-        FriendCommand::Verify { name, safety_number } => {
-            verify_friend(client, name, safety_number.join(" "), format)
+        FriendCommand::Verify { name, safety_number, entry, no_entry } => {
+            let is_entry = (entry || no_entry).then_some(entry);
+            let request = VerifyRequest { name, safety_number: safety_number.join(" "), is_entry };
+            verify_friend(client, request, format)
         }
         FriendCommand::Restore { name } => {
             let friend: Friend = client.post("friends/restore", &NameRequest { name })?;
@@ -162,13 +173,9 @@ fn accept_invite(
     Ok(())
 }
 
-fn verify_friend(
-    client: &Client,
-    name: String,
-    mut safety_number: String,
-    format: Format,
-) -> Result<()> {
-    if safety_number.is_empty() && can_prompt() {
+fn verify_friend(client: &Client, mut request: VerifyRequest, format: Format) -> Result<()> {
+    if request.safety_number.is_empty() && can_prompt() {
+        let name = &request.name;
         let FriendList { friends } = client.get("friends")?;
         let friend = friends
             .into_iter()
@@ -181,11 +188,22 @@ fn verify_friend(
                 confirm_action(&question)?,
                 "{name} stays unverified; if the numbers differ, remove this friend"
             );
-            safety_number = number;
+            request.safety_number = number;
         }
     }
-    let friend: Friend = client.post("friends/verify", &VerifyRequest { name, safety_number })?;
-    format.print_outcome(&friend, format_args!("{} is verified.", friend.name))
+    let mut friend: Friend = client.post("friends/verify", &request)?;
+    if request.is_entry.is_none() && format == Format::Text && can_prompt() {
+        print_notice(ENTRY_NOTICE);
+        let hint = if friend.is_entry { "Y/n" } else { "y/N" };
+        let name = &friend.name;
+        let prompt =
+            format!("May {name} know what you listen to and share, and be an entry? [{hint}] ");
+        request.is_entry = prompt_answer(&prompt)?;
+        friend = client.post("friends/verify", &request)?;
+    }
+    let role = if friend.is_entry { "an entry" } else { "not an entry" };
+    format.print_outcome(&friend, format_args!("{} is verified. They are {role}.", friend.name))?;
+    report_missing_entry(client)
 }
 
 /// Returns `friend` when its link is up, or as it is after [`CONNECT_TIMEOUT`].
@@ -213,7 +231,11 @@ fn list_friends(client: &Client, format: Format) -> Result<()> {
         let number = friend.safety_number.as_ref();
         let number = number.map(|number| format!("{verification:10}  safety number {number}  "));
         let (number, link) = (number.unwrap_or_default(), describe_link(friend));
-        let text = format!("{:width$}  {state}  {role:5}  {number}{link}", friend.name);
+        let text = format!(
+            "{:width$}  {state}  {role:5}  {number}{link}{}",
+            friend.name,
+            describe_online_share(friend)
+        );
         if friend.is_duplicated {
             print_notice(format_args!(
                 "warning: the identity of {} has run in two places at once, so somebody may have a \

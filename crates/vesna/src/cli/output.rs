@@ -88,8 +88,16 @@ pub(crate) fn prompt_paragraph(question: &str) -> io::Result<String> {
 
 /// Asks a question whose default answer is no.
 pub(crate) fn confirm_action(question: &str) -> io::Result<bool> {
-    let answer = prompt_line(&format!("{question} [y/N] "))?.to_lowercase();
-    Ok(matches!(answer.as_str(), "y" | "yes" | "д" | "да"))
+    Ok(prompt_answer(&format!("{question} [y/N] "))? == Some(true))
+}
+
+/// Asks for a yes or a no. Any other answer is `None`.
+pub(crate) fn prompt_answer(prompt: &str) -> io::Result<Option<bool>> {
+    Ok(match prompt_line(prompt)?.to_lowercase().as_str() {
+        "y" | "yes" | "д" | "да" => Some(true),
+        "n" | "no" | "н" | "нет" => Some(false),
+        _ => None,
+    })
 }
 
 /// Formats a number of bytes for people.

@@ -6,7 +6,7 @@ use anyhow::Result;
 use indicatif::HumanDuration;
 use vesna_node::{CircuitBreak, PortMapping, QuotaState, Role};
 
-use super::entry::describe_entries;
+use super::entry::{PARTITION_WARNING, describe_entries};
 use super::output::{Format, format_count, format_rate, format_size, print_json, print_line};
 use super::share;
 use crate::api::Client;
@@ -43,6 +43,7 @@ pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
     rows.extend(status.friends.duplicated_friends.iter().map(|name| {
         ("Warning", format!("the identity of {name} runs in two places; see `vesna friend list`"))
     }));
+    rows.extend(status.friends.is_partitioned.then(|| ("Warning", PARTITION_WARNING.to_owned())));
     if status.is_key_save_failing {
         rows.push((
             "Warning",

@@ -1,6 +1,8 @@
 //! The `entry` commands, and what the other commands say without an entry.
 
-use crate::harness::{start_line, wait_until};
+use serde_json::json;
+
+use crate::harness::{TestNode, start_line, wait_until};
 
 #[test]
 fn entries_are_listed_removed_and_added() {
@@ -42,4 +44,54 @@ fn friends_of_the_first_release_become_unverified_entries() {
         assert_eq!((entries.len(), &entries[0]["is_verified"]), (1, &false.into()));
         assert_eq!(node.query_json(&["status"])[0]["entry_vacancy_count"], 1);
     }
+}
+
+#[test]
+fn faster_unverified_friend_carries_nothing_while_a_verified_entry_is_online() {
+    let [mut verified, node, _unverified] = start_line();
+    verified.kill();
+    let config = String::from_utf8(verified.read_file("data/config.toml")).unwrap();
+    let config = config.replace("upload_limit_kbit = 0", "upload_limit_kbit = 2000");
+    verified.write_file("data/config.toml", config.as_bytes());
+    verified.run(&[]);
+    wait_until(|| {
+        node.query_json(&["friend", "list"])[1]["uplink_kbit"]
+            .as_u64()
+            .is_some_and(|kbit| kbit <= 2600)
+    });
+    verify_friend(&node, "previous", &[]);
+    let status = node.query_json(&["status"]).remove(0);
+    assert_eq!(status["active_entry"], "previous");
+    assert_eq!(status["fallback_entries"], json!(["next"]));
+
+    verified.expect_success(&["stop"]);
+    wait_until(|| node.query_json(&["status"])[0]["active_entry"] == "next");
+    verified.run(&[]);
+    wait_until(|| node.query_json(&["status"])[0]["active_entry"] == "previous");
+}
+
+#[test]
+fn verifying_changes_only_that_entry_and_only_on_request() {
+    let [_previous, node, _next] = &start_line();
+    let third = TestNode::start();
+    let code = node.expect_success(&["friend", "invite", "third"]);
+    third.expect_success(&["friend", "accept", "node", code.trim()]);
+    node.wait_for_friends();
+    for (name, options, expected) in [
+        ("third", &[][..], &["next", "previous"][..]),
+        ("third", &["--entry"], &["next", "previous", "third"]),
+        ("next", &["--no-entry"], &["previous", "third"]),
+    ] {
+        verify_friend(node, name, options);
+        let entries = node.query_json(&["entry", "list"]);
+        assert_eq!(Vec::from_iter(entries.iter().map(|entry| entry["name"].clone())), expected);
+    }
+    assert_eq!(node.query_json(&["status"])[0]["is_partitioned"], false);
+}
+
+fn verify_friend(node: &TestNode, name: &str, options: &[&str]) {
+    let friends = node.query_json(&["friend", "list"]);
+    let friend = friends.iter().find(|friend| friend["name"] == name).unwrap();
+    let arguments = ["friend", "verify", name, friend["safety_number"].as_str().unwrap()];
+    node.expect_success(&[&arguments, options].concat());
 }

@@ -55,9 +55,11 @@
  * @property {boolean} is_verified
  * @property {boolean} is_duplicated
  * @property {boolean} is_entry
+ * @property {boolean} is_fallback_entry
  * @property {boolean} is_active_entry
  * @property {boolean | null} can_be_entry
  * @property {number | null} uplink_kbit
+ * @property {number | null} online_percent
  * @property {number | null} invite_expires_at_unix_s
  * @property {string | null} problem
  */
@@ -75,6 +77,9 @@
  * @property {number} entry_vacancy_count
  * @property {string | null} active_entry
  * @property {string[]} unverified_entries
+ * @property {boolean} is_partitioned
+ * @property {number} fast_friend_count
+ * @property {boolean} needs_fast_friends
  * @property {string[]} duplicated_friends
  * @property {number} held_friend_count
  * @property {boolean} is_key_save_failing

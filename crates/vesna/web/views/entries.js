@@ -123,8 +123,12 @@ function listAlerts(current) {
     alerts.push([translate("alert.held"), "#friends", "alert.review"]);
   if (current.quota_state === "exhausted")
     alerts.push([translate("quota.exhausted"), "#settings", "alert.changeQuota"]);
-  if (current.online_entry_count === 0 && current.online_friend_count > 0)
-    alerts.push([translate("alert.noEntry"), "#friends", "alert.addEntry"]);
+  else if (current.online_entry_count === 0 && current.friend_count > current.held_friend_count) {
+    const label = current.online_friend_count > 0 ? "alert.addEntry" : "alert.review";
+    alerts.push([translate("alert.noEntry"), "#friends", label]);
+  }
+  if (current.is_partitioned)
+    alerts.push([translate("alert.partition"), "#friends", "alert.review"]);
   if (current.unverified_entries.length > 0) {
     const names = current.unverified_entries.map(sanitizeText).join(", ");
     alerts.push([translate("alert.unverified", { names }), "#friends", "alert.compare"]);

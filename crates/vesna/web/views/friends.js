@@ -14,6 +14,7 @@ import {
   createViewHeader,
   setButtonLabel,
 } from "../lib/widgets.js";
+import { AdviceCard } from "./advice.js";
 import { EntryCard, confirmRemoveEntry, formatUplink, openAddEntryDialog } from "./entries.js";
 import { createInviteButtons } from "./invite.js";
 import { openSafetyDialog } from "./safety.js";
@@ -28,11 +29,13 @@ export class FriendsView {
   #list = new KeyedList(({ name }) => name, createFriendRow);
   #empty = createEmptyState("friends", "friends.none", "guide.friendText");
   #entries = new EntryCard();
+  #networkAdvice = new AdviceCard();
   #advice = createElement("p", { className: "muted" }, translate("friends.advice"));
   element = createBox(
     "stack",
     createViewHeader("nav.friends", ...createInviteButtons()),
     this.#list.element,
+    this.#networkAdvice.element,
     this.#entries.element,
     this.#advice,
     this.#empty,
@@ -41,6 +44,7 @@ export class FriendsView {
   /** @param {AbortSignal} signal */
   activate(signal) {
     this.#entries.activate(signal);
+    this.#networkAdvice.activate(signal);
     this.#empty.hidden = this.#advice.hidden = true;
     friends.subscribe((list) => {
       this.#list.setItems(list);
@@ -104,18 +108,18 @@ function describeLink(friend) {
 }
 
 /** @param {Friend} friend */
-function createTags({ is_entry, is_active_entry, is_verified, is_duplicated }) {
-  const verification = is_duplicated ? "friends.duplicated" : "friends.unverified";
+function createTags(friend) {
+  const verification = friend.is_duplicated ? "friends.duplicated" : "friends.unverified";
+  const reserve = friend.is_fallback_entry ? "entries.fallback" : "entries.standby";
+  const percent = friend.online_percent;
   return [
-    is_entry &&
-      createElement(
-        "strong",
-        {},
-        translate(is_active_entry ? "entries.active" : "entries.standby"),
-      ),
-    is_verified
+    friend.is_entry &&
+      createElement("strong", {}, translate(friend.is_active_entry ? "entries.active" : reserve)),
+    friend.is_verified
       ? createElement("span", {}, translate("friends.verified"))
       : createElement("span", { className: "warning" }, translate(verification)),
+    typeof percent === "number" &&
+      createElement("span", {}, translate("friends.onlineShare", { percent })),
   ];
 }
 

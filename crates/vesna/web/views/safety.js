@@ -21,7 +21,7 @@ export function openSafetyDialog(friend) {
  */
 export function showSafetyNumber(dialog, friend) {
   const name = sanitizeText(friend.name);
-  const confirm = () => verifyFriend(friend).then(() => dialog.close());
+  const confirm = () => verifyFriend(friend).then(() => showEntryQuestion(dialog, friend));
   dialog.show(
     createElement(
       "h3",
@@ -35,6 +35,27 @@ export function showSafetyNumber(dialog, friend) {
       "cluster actions",
       createButton(friend.is_verified ? "common.done" : "safety.later", () => dialog.close()),
       !friend.is_verified && createButton("safety.confirm", confirm, { variant: "primary" }),
+    ),
+  );
+}
+
+/**
+ * The safe answer is first, and so has the focus. Closing the dialog changes no entry.
+ * @param {Dialog} dialog
+ * @param {Friend} friend
+ */
+function showEntryQuestion(dialog, friend) {
+  const name = sanitizeText(friend.name);
+  const sendAnswer = (/** @type {boolean} */ isEntry) =>
+    verifyFriend(friend, isEntry).then(() => dialog.close());
+  dialog.show(
+    createElement("h3", {}, translate("entries.question", { name })),
+    createElement("p", {}, translate("entries.questionText")),
+    createNotice(translate("entries.addText", { name })),
+    createBox(
+      "cluster actions",
+      createButton("entries.no", () => sendAnswer(false)),
+      createButton("entries.yes", () => sendAnswer(true), { variant: "primary" }),
     ),
   );
 }
@@ -54,9 +75,10 @@ export function createSafetyFields({ safety_number }) {
 /**
  * Sends the number that was displayed, so that no other identity can be confirmed.
  * @param {Friend} friend
+ * @param {boolean} [isEntry]
  */
-export async function verifyFriend({ name, safety_number }) {
-  await sendRequest("POST", "/api/friends/verify", { name, safety_number });
+export async function verifyFriend({ name, safety_number }, isEntry) {
+  await sendRequest("POST", "/api/friends/verify", { name, safety_number, is_entry: isEntry });
   friends.refresh();
   status.refresh();
 }

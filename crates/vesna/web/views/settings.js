@@ -15,6 +15,7 @@ import {
   describeError,
   showToast,
 } from "../lib/widgets.js";
+import { AdviceCard } from "./advice.js";
 import { DirectoryPicker } from "./directory-picker.js";
 import { createLanguageSelect } from "./gate.js";
 import { MIRROR_CHANGE_EVENT, MirrorCard } from "./mirror.js";
@@ -32,6 +33,7 @@ const PRIVACY_NOTES = ["privacy.ends", "privacy.friends", "privacy.seizure", "pr
 export class SettingsView {
   #form = createBox("card");
   #mirror = new MirrorCard();
+  #advice = new AdviceCard();
   #secrets = new SecretsCard();
   #startup = new StartupCard();
   #monthTotal = createElement("p", { className: "muted" });
@@ -45,6 +47,7 @@ export class SettingsView {
     this.#startup.element,
     this.#secrets.element,
     this.#mirror.element,
+    this.#advice.element,
     createCard("traffic.title", createTrafficGraph(), this.#totals, this.#monthTotal),
     createCard(
       "privacy.title",
@@ -60,7 +63,8 @@ export class SettingsView {
   /** @param {AbortSignal} signal */
   activate(signal) {
     this.#secrets.activate();
-    this.#startup.activate();
+    this.#startup.activate(signal);
+    this.#advice.activate(signal);
     this.#mirror.activate(signal);
     status.subscribe(({ month_bytes, quota_state }) => {
       const total = translate("quota.used", { size: formatSize(month_bytes) });

@@ -3,6 +3,7 @@
 import { ApiError, sendRequest } from "../lib/api.js";
 import { createBox, createElement, setChildren } from "../lib/dom.js";
 import { translate } from "../lib/i18n.js";
+import { Resource } from "../lib/resources.js";
 import {
   Dialog,
   createButton,
@@ -16,6 +17,14 @@ import { createGate } from "./gate.js";
 
 /** In bytes. */
 const MAX_BACKUP_SIZE = 500_000;
+
+const AUTOSTART_INTERVAL_MS = 60_000;
+
+export const autostart = new Resource(
+  /** @returns {Promise<{ is_enabled: boolean }>} */
+  () => sendRequest("GET", "/api/autostart"),
+  () => AUTOSTART_INTERVAL_MS,
+);
 
 /**
  * Resolves once the node runs. Until then, asks for what it needs.
@@ -90,18 +99,23 @@ export class StartupCard {
     ),
   );
 
-  activate() {
-    sendRequest("GET", "/api/autostart").then(
-      ({ is_enabled }) => (this.#autostart.checked = is_enabled),
-      () => (this.#autostart.disabled = true),
-    );
+  /** @param {AbortSignal} signal */
+  activate(signal) {
+    autostart.subscribe(({ is_enabled }) => (this.#autostart.checked = is_enabled), signal);
+    autostart.refresh();
   }
 
   #save() {
     const isEnabled = this.#autostart.checked;
-    sendRequest("PUT", "/api/autostart", { is_enabled: isEnabled }).catch((error) => {
+    setAutostart(isEnabled).catch((error) => {
       this.#autostart.checked = !isEnabled;
       showToast(...describeError(error));
     });
   }
+}
+
+/** @param {boolean} isEnabled */
+export async function setAutostart(isEnabled) {
+  await sendRequest("PUT", "/api/autostart", { is_enabled: isEnabled });
+  autostart.refresh();
 }

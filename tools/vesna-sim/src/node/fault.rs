@@ -35,6 +35,7 @@ impl Node {
             if link.connection.is_up() {
                 protocol.handle_link_up(uptime, link.id);
                 protocol.set_link_rate(link.id, link.max_bits_per_s);
+                protocol.set_receive_rate(uptime, link.id, link.receive_bits_per_s);
             }
         }
         self.process = Process::Running { protocol: Box::new(protocol), uptime, since: self.now };

@@ -66,12 +66,13 @@ impl Node {
         if transition.went_down {
             self.handle_link_down(link_index);
         }
-        let LinkEnd { id, max_bits_per_s, .. } = self.links[link_index];
+        let LinkEnd { id, max_bits_per_s, receive_bits_per_s, .. } = self.links[link_index];
         if transition.went_up
             && let Some((protocol, uptime)) = self.protocol_mut()
         {
             protocol.handle_link_up(uptime, id);
             protocol.set_link_rate(id, max_bits_per_s);
+            protocol.set_receive_rate(uptime, id, receive_bits_per_s);
         }
         if let Some(message) = message.filter(|_| transition.is_current) {
             self.deliver_message(link_index, message);

@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 
 use rand::RngExt;
+use rand::rngs::StdRng;
 use vesna_proto::wire::Channel;
-use vesna_scenario::{FaultAction, HistoryEvent, Id, Link};
+use vesna_scenario::generate::generate_links;
+use vesna_scenario::{FaultAction, HistoryEvent, Id, Link, Scenario};
 use vesna_sim::{Context, Interceptor, Message, Network, NodeId, Verdict};
 
 use crate::recorder::Recorder;
@@ -81,6 +83,88 @@ fn death_of_either_active_entry_stalls_a_download_for_less_than_15_s() {
         wait_until(&mut network, 11.0, "the download moves", |it| {
             get_verified_bytes(it) > verified_bytes
         });
+    });
+}
+
+/// Returns a mesh of 30 with a holder, and three more nodes in a row that hang between nodes 0 and 9.
+/// Node 0's entries are the first of the row, which is the faster, and one node of the mesh.
+fn build_peninsula(rng: &mut StdRng) -> Scenario {
+    let mut links = generate_links(rng, 30);
+    let mesh_entry = links.iter().find(|link| link.a.min(link.b) == 0).map(|link| link.a + link.b);
+    links.extend([(0, 30), (30, 31), (31, 32), (32, 9)].map(|(a, b)| Link { a, b }));
+    let mut scenario = build_scenario(rng, links, &[29], 60_000_000);
+    limit_uplinks(&mut scenario, 10_000.0);
+    scenario.lines[0].up_kbit = 2000.0;
+    for line in &mut scenario.lines[30..] {
+        (line.up_kbit, line.down_kbit) = (50_000.0, 50_000.0);
+    }
+    scenario.entries.insert(0, vec![30, mesh_entry.unwrap()]);
+    scenario
+}
+
+/// Cuts the link between `node` and `peer` during a download, which must move again. If node 0
+/// relays, its entry still reaches the network through it, and may remain the fastest.
+fn check_failover(rng: &mut StdRng, scenario: &Scenario, (node, peer): (NodeId, NodeId)) {
+    let mut network = start_network(rng, scenario);
+    let (protocol, now) = network.node_mut(0).protocol_mut().unwrap();
+    let is_relaying = rng.random();
+    protocol.set_relaying(now, is_relaying);
+    network.run_for(to_duration(25.0));
+    start_fetch(&mut network, 0);
+    wait_for_progress(&mut network, 0, rng.random_range(1..1_000_000));
+    assert_eq!(network.node(0).get_active_entry(), Some(30));
+    let until = network.now() + to_duration(40.0);
+    network.node_mut(node).cut_outgoing(peer, until);
+    network.node_mut(peer).cut_outgoing(node, until);
+    network.run_for(to_duration(4.0));
+    let verified_bytes = get_verified_bytes(&network);
+    wait_until(&mut network, 11.0, "the download moves", |network| {
+        get_verified_bytes(network) > verified_bytes
+            && (is_relaying || network.node(0).get_active_entry() != Some(30))
+    });
+    wait_until(&mut network, 60.0, "the faster entry returns", |network| {
+        network.node(0).get_active_entry() == Some(30)
+    });
+}
+
+#[test]
+fn entry_that_loses_its_other_friends_gives_way_within_15_s_in_an_idle_network() {
+    check_seeds(16, |rng| {
+        let scenario = build_peninsula(rng);
+        check_failover(rng, &scenario, (30, 31));
+    });
+}
+
+#[test]
+fn entry_in_a_small_partition_gives_way_within_15_s() {
+    check_seeds(16, |rng| {
+        let mut scenario = build_peninsula(rng);
+        let create_action =
+            |id| create_search(id, id as f64 / 40.0 - 2.0, 1 + id as u32 % 28, "absent");
+        scenario.actions.extend((100..5000).map(create_action));
+        check_failover(rng, &scenario, (31, 32));
+    });
+}
+
+#[test]
+fn fastest_of_twelve_entries_is_active_at_once_and_the_last_one_online_suffices() {
+    check_seeds(8, |rng| {
+        let links = (1..=12).flat_map(|entry| [Link { a: 0, b: entry }, Link { a: entry, b: 13 }]);
+        let mut scenario = build_scenario(rng, links.collect(), &[13], 300_000);
+        limit_uplinks(&mut scenario, 2500.0);
+        (scenario.lines[0].down_kbit, scenario.lines[12].up_kbit) = (6000.0, 50_000.0);
+        scenario.entries.extend([0, 13].map(|node| (node, (1..=12).collect())));
+        let mut network = start_network(rng, &scenario);
+        network.run_for(to_duration(1.0));
+        assert_eq!(network.node(0).get_active_entry(), Some(12));
+
+        let survivor = rng.random_range(1..12);
+        (1..=12)
+            .filter(|&entry| entry != survivor)
+            .for_each(|entry| network.node_mut(entry).kill());
+        network.run_for(to_duration(15.0));
+        start_fetch(&mut network, 0);
+        wait_for_completion(&mut network, 0, 30.0);
     });
 }
 

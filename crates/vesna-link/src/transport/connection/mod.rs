@@ -1,6 +1,7 @@
 //! A session that is up: its liveness, its acknowledgments and its rate.
 
 mod liveness;
+mod peak_rate;
 mod send;
 
 use std::net::SocketAddr;
@@ -9,6 +10,7 @@ use std::time::{Duration, Instant};
 use vesna_proto::{Lane, LinkId};
 
 use liveness::Liveness;
+use peak_rate::PeakRate;
 pub(crate) use send::MAX_SEND_QUOTA;
 
 use super::carrier::Carrier;
@@ -58,6 +60,7 @@ pub(crate) struct Connection {
     last_priority_time: Instant,
     is_sample_needed: bool,
     probe_receiver: ProbeReceiver,
+    pub(crate) receive_rate: PeakRate,
     /// Our address as the friend sees it.
     pub(crate) observed_address: Option<SocketAddr>,
     /// The last [`Signal::Addresses`] sent.
@@ -85,6 +88,7 @@ impl Connection {
             last_priority_time: now,
             is_sample_needed: false,
             probe_receiver: ProbeReceiver::default(),
+            receive_rate: PeakRate::default(),
             observed_address: None,
             advertisement: None,
         }
@@ -141,6 +145,7 @@ impl Connection {
         context: &mut Context,
     ) {
         for mut datagram in self.session.receive_tcp(now, context).into_iter().flatten() {
+            self.receive_rate.record_packet(now, datagram.len());
             match self.session.handle_masked(now, &mut datagram) {
                 Some(Some(trailer)) => self.handle_trailer(now, trailer, context),
                 Some(None) => {}

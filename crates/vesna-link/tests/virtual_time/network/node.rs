@@ -54,6 +54,7 @@ pub struct FriendState {
     /// The delays of generated search messages.
     pub search_delays: Vec<Duration>,
     pub bits_per_s: u64,
+    pub receive_bits_per_s: u64,
     is_search_due: bool,
 }
 
@@ -113,6 +114,7 @@ impl Node {
             received_bulk_len: 0,
             search_delays: Vec::new(),
             bits_per_s: 0,
+            receive_bits_per_s: 0,
             is_search_due: false,
         };
         self.friends.insert(link, state);
@@ -213,6 +215,9 @@ impl Node {
             }
             Event::LinkRate { link, bits_per_s } => {
                 self.friends.get_mut(&link).unwrap().bits_per_s = bits_per_s;
+            }
+            Event::ReceiveRate { link, bits_per_s } => {
+                self.friends.get_mut(&link).unwrap().receive_bits_per_s = bits_per_s;
             }
             Event::UplinkRate(_) | Event::ResolveHost { .. } => {}
         }

@@ -52,6 +52,18 @@ fn the_uplink_is_found_without_bulk_and_filled_at_once() {
 }
 
 #[test]
+fn each_friends_uplink_is_measured_without_bulk_up_to_the_own_downlink() {
+    for line in [Line::FIBER, Line::CABLE, Line::ADSL] {
+        let mut star = start_star(line);
+        for (index, friend_line) in FRIENDS.iter().enumerate() {
+            let bits_per_s = star.network.get_friend(star.ends[index][0]).receive_bits_per_s;
+            let expected_mbit = friend_line.up_mbit.min(line.down_mbit);
+            assert_ratio(bits_per_s as f64 / 1e6, expected_mbit, 0.7, 1.4);
+        }
+    }
+}
+
+#[test]
 fn a_slow_friend_does_not_slow_the_others() {
     let slow_line = Line { down_mbit: 1.0, ..Line::ADSL };
     let mut star = Star::new(2, Line::CABLE, &[slow_line, Line::FIBER]);

@@ -3,11 +3,26 @@ export const ENTRIES = {
   "entries.learns":
     "Everything you search for, download and share passes through one entry friend. Vesna shows them none of it, but with a modified program they could see all of it. Your other friends carry none of your own traffic, and are not told who your entries are.",
   "entries.rules":
-    "Your first two friends are your entries, and only you change that. The fastest one that is online is used. Choose people you trust completely; speed comes second.",
+    "Make every friend whom you trust completely an entry, and nobody else. The fastest one that is online is used, and without one you wait. Your first two friends are entries until you decide.",
   "entries.suggestion":
-    "{name} reports a much faster line ({rate}). If you trust them completely, they would speed up your downloads.",
+    "{name} has a much faster line ({rate}). If you trust them completely, they would speed up your downloads.",
   "entries.active": "Entry, in use",
   "entries.standby": "Entry, in reserve",
+  "entries.fallback": "Entry by default, only while no confirmed one is online",
+  "entries.question": "May {name} know what you listen to and share?",
+  "entries.questionText":
+    "If so, this friend becomes an entry, and can carry your searches and downloads. Those work only while an entry is online, so most people need four or five.",
+  "entries.yes": "Yes, use as entry",
+  "entries.no": "No, just a friend",
+  "friends.onlineShare": "Online {percent}% of the time that you are",
+  "advice.title": "Make the network faster",
+  "advice.fastFriends":
+    "Your line is fast, but few of your friends online have a fast one: {count}. Invite two more people whom you know and trust, and who have fiber. If everybody with a fast line does, evening downloads can become two to three times faster for all. Never add a stranger for speed.",
+  "advice.stayOnline":
+    "Your mirror serves its recordings only while Vesna runs. If it is safe for you, leave this computer on, above all in the evening.",
+  "advice.startAtLogin": "Start at login",
+  "alert.partition":
+    "Far fewer searches than usual reach your entries. Unless this is a quiet hour, you are cut off from most of the network and will find less. Ask more friends to come online.",
   "entries.add": "Use as entry",
   "entries.addTitle": "Use {name} as an entry?",
   "entries.addText":
@@ -19,7 +34,8 @@ export const ENTRIES = {
     "You stay friends. Nobody takes their place: without an entry online, your searches and downloads wait.",
   "alert.noEntry": "No entry friend is online, so your searches and downloads wait.",
   "alert.addEntry": "Add an entry",
-  "alert.unverified": "You have not compared the safety number with your entry: {names}.",
+  "alert.unverified":
+    "You have not compared the safety number with your entry: {names}. Confirm it, or stop using that friend as an entry.",
   "alert.compare": "Compare it now",
   "alert.duplicated":
     "The identity of {name} has run on two computers at once. Somebody may have a copy of it.",

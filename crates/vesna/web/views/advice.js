@@ -1,0 +1,43 @@
+// What a volunteer with a fast line or a mirror can do for the network. It names nobody.
+
+import { createBox, createElement, setText } from "../lib/dom.js";
+import { translate } from "../lib/i18n.js";
+import { status } from "../lib/resources.js";
+import { createButton } from "../lib/widgets.js";
+import { mirror } from "./mirror.js";
+import { autostart, setAutostart } from "./startup.js";
+
+export class AdviceCard {
+  #fastFriends = createElement("p", {});
+  #stayOnline = createElement("p", {}, translate("advice.stayOnline"));
+  #startAtLogin = createBox(
+    "action-row",
+    createButton("advice.startAtLogin", () => setAutostart(true)),
+    createElement("p", { className: "muted" }, translate("startup.atLoginHint")),
+  );
+  element = createElement(
+    "section",
+    { className: "card stack", hidden: true },
+    createElement("h2", {}, translate("advice.title")),
+    this.#fastFriends,
+    this.#stayOnline,
+    this.#startAtLogin,
+  );
+
+  /** @param {AbortSignal} signal */
+  activate(signal) {
+    for (const resource of [status, mirror, autostart]) {
+      resource.subscribe(() => this.#updateAdvice(), signal);
+    }
+  }
+
+  #updateAdvice() {
+    const isMirror = Boolean(mirror.value?.quota_bytes);
+    const count = status.value?.fast_friend_count ?? 0;
+    setText(this.#fastFriends, translate("advice.fastFriends", { count }));
+    this.#fastFriends.hidden = !status.value?.needs_fast_friends;
+    this.#stayOnline.hidden = !isMirror;
+    this.#startAtLogin.hidden = !isMirror || autostart.value?.is_enabled !== false;
+    this.element.hidden = this.#fastFriends.hidden && !isMirror;
+  }
+}
