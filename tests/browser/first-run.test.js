@@ -118,7 +118,7 @@ test("settings accept a decimal comma, refuse text, and are saved", async () => 
   const page = inviteePage;
   await openView(page, "settings");
   await page.getByLabel("Лимит отдачи").fill("много");
-  await clickButton(page, "Сохранить");
+  await page.keyboard.press("Enter");
   await page.getByText("Укажите лимит числом").waitFor();
   await page.getByLabel("Лимит отдачи").fill(" 2,007 ");
   await page.getByLabel("Делиться скачанным").check();
@@ -127,8 +127,11 @@ test("settings accept a decimal comma, refuse text, and are saved", async () => 
   await page.getByRole("button", { name: "downloads" }).waitFor();
   await clickButton(page, "На уровень выше");
   await page.getByText("Папка пуста").waitFor();
+  const response = page.waitForResponse((response) =>
+    response.request().postData()?.includes("download_directory"),
+  );
   await clickButton(page, "Выбрать эту папку");
-  await clickButton(page, "Сохранить");
+  await response;
   await page.getByText("Настройки сохранены").waitFor();
   const config = await readFile(join(invitee.dataDirectory, "config.toml"), "utf8");
   assert.match(config, /^upload_limit_kbit = 2007$/m);

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
-import { readFile, rm, writeFile } from "node:fs/promises";
+import { readFile, rm, stat, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { pathToFileURL } from "node:url";
@@ -14,7 +14,7 @@ import {
   setHidden,
   useBrowser,
 } from "./support/browser.js";
-import { createLine, createWave } from "./support/network.js";
+import { createLine, createWave, waitUntil } from "./support/network.js";
 
 const PASSPHRASE = "пять случайных слов для теста";
 
@@ -31,25 +31,25 @@ async function openSettings() {
   return page;
 }
 
-async function saveSettings(page) {
-  const response = page.waitForResponse((response) => response.request().method() === "PATCH");
-  await clickButton(page, "Save");
-  assert.ok((await response).ok());
+function waitForSettings(expected) {
+  return waitUntil("the settings are saved", async () => {
+    const settings = await node.sendRequest("GET", "settings");
+    return Object.entries(expected).every(([name, value]) => settings[name] === value);
+  });
 }
 
-test("saving in an older tab keeps the settings that a newer one has changed", async () => {
+test("each setting is saved when it is changed, and keeps those of another tab", async () => {
   const [older, newer] = [await openSettings(), await openSettings()];
   await newer.getByLabel("Pass on other people").uncheck();
+  await waitForSettings({ relay: false });
   await newer.getByLabel("Monthly traffic quota").fill("7,5");
-  await saveSettings(newer);
+  await newer.keyboard.press("Enter");
   await older.getByLabel("Upload limit").fill("50");
-  await saveSettings(older);
-  const { relay, monthly_quota_gb, upload_limit_kbit } = await node.sendRequest("GET", "settings");
-  assert.deepEqual([relay, monthly_quota_gb, upload_limit_kbit], [false, 7.5, 50_000]);
+  await openView(older, "search");
+  await waitForSettings({ relay: false, monthly_quota_gb: 7.5, upload_limit_kbit: 50_000 });
 
   await newer.getByLabel("Pass on other people").check();
-  await saveSettings(newer);
-  assert.equal((await node.sendRequest("GET", "settings")).relay, true);
+  await waitForSettings({ relay: true });
   await Promise.all([older.close(), newer.close()]);
 });
 
@@ -73,12 +73,15 @@ test("locking one tab locks another browser, a hidden tab and an unused address"
   assert.equal((await response).status(), 401);
 });
 
-test("the file that `vesna web` opens logs the browser in", async () => {
+test("the file that `vesna web` opens is private, is not hidden, and goes after the login", async () => {
   const page = await (await openPage(node)).context().browser().newPage();
   // With this search path, the command finds no opener.
   await node.runCommandWithPath(node.homeDirectory, "web", "--open");
-  await page.goto(pathToFileURL(join(node.dataDirectory, "login.html")).href);
+  const path = join(node.homeDirectory, "vesna-login.html");
+  assert.equal((await stat(path)).mode & 0o077, 0);
+  await page.goto(pathToFileURL(path).href);
   await page.getByRole("searchbox").waitFor();
+  assert.ok(!existsSync(path));
   await page.close();
 });
 

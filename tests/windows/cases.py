@@ -12,6 +12,7 @@ from pathlib import Path
 ROOT = Path(sys.argv[1])
 TIMEOUT_S = 120
 PASSPHRASE = "пять случайных слов через пробел"
+APPROVED_KEY = r"HKCU\Software\Microsoft\Windows\CurrentVersion\Explorer\StartupApproved\Run"
 RUN_KEY = r"HKCU\Software\Microsoft\Windows\CurrentVersion\Run"
 CENSOR_RULES = "table inet censor { chain input { type filter hook input priority 0; meta l4proto udp drop; }; }"
 
@@ -151,8 +152,14 @@ def main():
 
     send_request(data_directory, "PUT", "autostart", {"is_enabled": True})
     assert "start --at-login" in run_command("wine", "reg", "query", RUN_KEY)
+    # Task Manager disables an entry with this value.
+    words = run_command("wine", "reg", "query", RUN_KEY).split()
+    name = next(word for word in words if word.startswith("vesna-"))
+    value = ["/v", name, "/t", "REG_BINARY", "/d", "030000000100000000000000", "/f"]
+    run_command("wine", "reg", "add", APPROVED_KEY, *value)
     windows.run("wipe", "--yes")
-    assert "vesna" not in run_command("wine", "reg", "query", RUN_KEY)
+    for key in RUN_KEY, APPROVED_KEY:
+        assert "vesna" not in run_command("wine", "reg", "query", key)
     assert not data_directory.exists(), list(data_directory.iterdir())
     print("ok the login entry, and a wipe", flush=True)
 

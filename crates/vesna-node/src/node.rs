@@ -39,9 +39,8 @@ impl Node {
     ) -> Result<Self, Error> {
         // The directory comes first: "a node is running" explains more than "address in use".
         let directory = open_directories(data_directory, passphrase, &config)?;
-        let socket = UdpTcpSocket::bind(config.listen).map_err(|error| {
-            SystemError::from_failure(format!("listen on {}", config.listen), error)
-        })?;
+        let socket = UdpTcpSocket::bind(config.listen)
+            .map_err(|error| SystemError::from_bind_failure(config.listen, error))?;
         Self::spawn_loop(directory, config, socket)
     }
 

@@ -1,29 +1,74 @@
 //! Starting a node at login: an XDG autostart entry, or a value of the user's `Run` registry key.
 
-use std::env;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+use std::{env, fs};
 
 use anyhow::{Context, Result};
 use auto_launch::{AutoLaunch, AutoLaunchBuilder, LinuxLaunchMode, WindowsEnableMode};
 
+/// Found at the start: once an upgrade has replaced the file, Linux names it `vesna (deleted)`.
+static PROGRAM_PATH: LazyLock<Option<PathBuf>> = LazyLock::new(find_program_path);
+
+/// The lines by which a desktop's own settings turn an entry off.
+const DISABLING_LINES: [&str; 2] = ["Hidden=true", "X-GNOME-Autostart-enabled=false"];
+
 pub(crate) fn is_enabled(data_directory: &Path) -> Result<bool> {
-    Ok(build_entry(data_directory)?.is_enabled()?)
+    let entry = build_entry(data_directory)?;
+    let path = format!(".config/autostart/{}.desktop", entry.get_app_name());
+    let text = dirs::home_dir().and_then(|home| fs::read_to_string(home.join(path)).ok());
+    let is_disabled = text.unwrap_or_default().lines().any(|line| DISABLING_LINES.contains(&line));
+    Ok(entry.is_enabled()? && !is_disabled)
 }
 
-pub(crate) fn set_enabled(data_directory: &Path, is_enabled: bool) -> Result<()> {
+pub(crate) fn add_entry(data_directory: &Path) -> Result<()> {
+    build_entry(data_directory)?.enable().context("cannot write the login entry")
+}
+
+/// Removes the entry, also one that the system's own settings have turned off.
+pub(crate) fn remove_entry(data_directory: &Path) -> Result<()> {
+    if dirs::home_dir().is_none() {
+        return Ok(());
+    }
     let entry = build_entry(data_directory)?;
-    if is_enabled { entry.enable() } else { entry.disable() }
-        .context("cannot change the login entry")
+    // `auto_launch` writes the entry's name to this key too, and never removes it. It may be absent.
+    #[cfg(windows)]
+    let _ = (windows_registry::CURRENT_USER.options().write())
+        .open(r"SOFTWARE\Microsoft\Windows\CurrentVersion\Explorer\StartupApproved\Run")
+        .and_then(|key| key.remove_value(entry.get_app_name()));
+    entry.disable().context("cannot remove the login entry")
+}
+
+/// Points an enabled entry to this program, since an upgrade may have another path. Every start
+/// calls it, and no failure here prevents one.
+pub(crate) fn refresh_entry(data_directory: &Path) {
+    if is_enabled(data_directory).unwrap_or(false) {
+        let _ = add_entry(data_directory);
+    }
 }
 
 /// Each data directory has an entry of its own.
 fn build_entry(data_directory: &Path) -> Result<AutoLaunch> {
     let directory = data_directory.to_string_lossy();
+    let program_path = PROGRAM_PATH.as_ref().context("cannot find this program's path")?;
     Ok(AutoLaunchBuilder::new()
         .set_app_name(&format!("vesna-{:.8}", blake3::hash(directory.as_bytes()).to_hex()))
-        .set_app_path(&env::current_exe()?.to_string_lossy())
+        .set_app_path(&program_path.to_string_lossy())
         .set_args(&["--data-dir", &directory, "start", "--at-login"])
         .set_linux_launch_mode(LinuxLaunchMode::XdgAutostart)
         .set_windows_enable_mode(WindowsEnableMode::CurrentUser)
         .build()?)
+}
+
+/// Returns the path by which this program was invoked. That may be a symbolic link which outlives
+/// the directory of one version.
+pub(crate) fn find_program_path() -> Option<PathBuf> {
+    let (name, executable) = (PathBuf::from(env::args_os().next()?), env::current_exe().ok()?);
+    let search_path = env::var_os("PATH").unwrap_or_default();
+    let invoked_path = (env::split_paths(&search_path).chain(env::current_dir()))
+        .map(|directory| directory.join(&name))
+        .find(|path| {
+            path.is_absolute() && path.canonicalize().is_ok_and(|target| target == executable)
+        });
+    invoked_path.or(Some(executable))
 }

@@ -18,6 +18,9 @@ use crate::paths::{expand_home, stage_file};
 
 pub(crate) const FILE_NAME: &str = "config.toml";
 pub(crate) const DEFAULT_DOWNLOAD_DIRECTORY: &str = vesna_store::DOWNLOAD_DIRECTORY;
+/// An empty file that exists while the settings name a proxy.
+pub(crate) const PROXY_MARKER_NAME: &str = "proxy.required";
+const QUOTING_HINT: &str = r"put a path with backslashes in single quotes, as in 'D:\radio'";
 const FORMAT_VERSION: u32 = 2;
 const TEMPLATE: &str = include_str!("config.toml");
 
@@ -76,7 +79,7 @@ pub(crate) fn get_path(data_directory: &Path) -> PathBuf {
 /// Reads the configuration. An absent file or value means the default.
 pub(crate) fn load(data_directory: &Path) -> Result<Config> {
     let path = get_path(data_directory);
-    let text = read_text(&path)?.unwrap_or_default();
+    let text = read_text(data_directory)?.unwrap_or_default();
     let file = parse(&text).with_context(|| path.display().to_string())?;
     Ok(Config {
         listen: file.listen,
@@ -98,12 +101,27 @@ pub(crate) fn load(data_directory: &Path) -> Result<Config> {
 /// mirror, bypass a proxy or a quota, and listen on a port that names the program.
 pub(crate) fn load_existing(data_directory: &Path) -> Result<Config> {
     let path = get_path(data_directory);
-    ensure!(path.exists(), "{path:?} is missing; restore it, or create it empty for the defaults");
+    let text = read_text(data_directory)?.with_context(|| {
+        format!("{path:?} is missing or empty; restore it, or write `version = {FORMAT_VERSION}` in it for the defaults")
+    })?;
     // Until the file is rewritten, which a full disk prevents, every read migrates it again.
     if let Some(text) = fs::read_to_string(&path).ok().and_then(|text| migrate_text(&text)) {
         write_text(data_directory, &text).ok();
     }
-    load(data_directory)
+    let config = load(data_directory)?;
+    ensure!(
+        text.parse::<DocumentMut>()?.contains_key("proxy")
+            || !data_directory.join(PROXY_MARKER_NAME).exists(),
+        "{path:?} has lost its proxy; restore that line, or write `proxy = \"\"` to connect directly"
+    );
+    update_proxy_marker(data_directory, &config);
+    Ok(config)
+}
+
+/// A failure, as on a full disk, costs only the check of a later start.
+fn update_proxy_marker(data_directory: &Path, config: &Config) {
+    let path = data_directory.join(PROXY_MARKER_NAME);
+    let _ = if config.proxy.is_empty() { fs::remove_file(path) } else { fs::write(path, "") };
 }
 
 /// Converts a limit in which 0 means none.
@@ -114,7 +132,7 @@ pub(crate) fn convert_limit(limit_kbit: u64) -> Option<u64> {
 /// Stores the values in which `new` differs from `old`. An absent file is created in full.
 pub(crate) fn save_changes(data_directory: &Path, old: &Config, new: &Config) -> Result<()> {
     let path = get_path(data_directory);
-    let text = read_text(&path)?;
+    let text = read_text(data_directory)?;
     let base = text.as_deref().unwrap_or(TEMPLATE);
     parse(base).with_context(|| path.display().to_string())?;
     let mut document: DocumentMut = base.parse()?;
@@ -132,8 +150,12 @@ pub(crate) fn save_changes(data_directory: &Path, old: &Config, new: &Config) ->
             replace_value(&mut document[key], item.clone());
         }
     }
-    write_text(data_directory, &document.to_string())
-        .with_context(|| format!("cannot write {}", path.display()))
+    let text = document.to_string();
+    parse(&text)?;
+    write_text(data_directory, &text)
+        .with_context(|| format!("cannot write {}", path.display()))?;
+    update_proxy_marker(data_directory, new);
+    Ok(())
 }
 
 /// Replaces `target`, and keeps the comment at the end of its line.
@@ -149,7 +171,8 @@ fn parse(text: &str) -> Result<ConfigFile> {
         let offset = error.span().map_or(0, |span| span.start);
         let line_index = text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
         let line = text.lines().nth(line_index).unwrap_or_default().trim();
-        anyhow!("line {} ({line:.60}): {}", line_index + 1, error.message())
+        let hint = if line.contains('\\') { format!("; {QUOTING_HINT}") } else { String::new() };
+        anyhow!("line {} ({line:.60}): {}{hint}", line_index + 1, error.message())
     })?;
     ensure!(
         file.version == FORMAT_VERSION,
@@ -159,6 +182,10 @@ fn parse(text: &str) -> Result<ConfigFile> {
     let directory = file.download_directory.to_string_lossy();
     ensure!(!directory.trim().is_empty(), "download_directory is empty; name a directory");
     ensure!(
+        !directory.contains(char::is_control),
+        "download_directory is {directory:?}, which has control characters; {QUOTING_HINT}"
+    );
+    ensure!(
         !directory.starts_with(['$', '%']),
         "download_directory is {directory:?}, but variables are not expanded; write ~ for the home \
          directory"
@@ -166,10 +193,13 @@ fn parse(text: &str) -> Result<ConfigFile> {
     Ok(file)
 }
 
-fn read_text(path: &Path) -> Result<Option<String>> {
-    match fs::read_to_string(path) {
+/// Returns the migrated text of the file, unless it is absent or has no setting.
+pub(crate) fn read_text(data_directory: &Path) -> Result<Option<String>> {
+    let path = get_path(data_directory);
+    match fs::read_to_string(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
+        Ok(text) if text.parse().is_ok_and(|document: DocumentMut| document.is_empty()) => Ok(None),
         Ok(text) => Ok(migrate_text(&text).or(Some(text))),
     }
 }

@@ -9,8 +9,10 @@ mod cli;
 mod config;
 mod daemon;
 mod demo;
+mod login_file;
 mod paths;
 mod process;
+mod setup;
 mod web;
 mod wipe;
 

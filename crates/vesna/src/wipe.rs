@@ -8,24 +8,26 @@ use anyhow::{Context, Result};
 use vesna_node::SavedFile;
 
 use crate::api::{ENDPOINT_FILE_NAMES, LOCK_FILE_NAME};
-use crate::cli::web::REDIRECT_FILE_NAME;
-use crate::{autostart, config, process};
+use crate::{autostart, config, login_file, process};
 
 /// Deletes all that a stopped node has stored, and `data_directory` unless it has other files.
 pub(crate) fn delete_directory(data_directory: &Path) -> Result<()> {
     let store_result = vesna_node::wipe(data_directory).map_err(Into::into);
-    let names = [config::FILE_NAME, LOCK_FILE_NAME, process::FILE_NAME, REDIRECT_FILE_NAME];
+    let names = [
+        config::FILE_NAME,
+        config::PROXY_MARKER_NAME,
+        LOCK_FILE_NAME,
+        process::FILE_NAME,
+        login_file::FILE_NAME,
+    ];
     let results = names
         .into_iter()
         .chain(ENDPOINT_FILE_NAMES)
         .map(|name| delete_file(&data_directory.join(name)));
     let result = results.fold(store_result, Result::and);
     remove_empty_directories(data_directory);
-    // A user without a home directory has no entry, and the look-up fails.
-    match autostart::is_enabled(data_directory) {
-        Ok(true) => result.and(autostart::set_enabled(data_directory, false)),
-        Ok(false) | Err(_) => result,
-    }
+    login_file::delete_visible_file(data_directory);
+    result.and(autostart::remove_entry(data_directory))
 }
 
 /// Removes `data_directory`, unless it has downloads or other files of the user's.

@@ -19,14 +19,15 @@ const session = await logIn(code);
 const startup = session && (await sendRequest("GET", "/api/startup"));
 const language = startup?.language;
 if (language) localStorage.setItem("language", language);
-const [{ LANGUAGE }, { createGate }, { showApplication }, { waitForNode }] = await Promise.all([
-  import("./lib/i18n.js"),
-  import("./views/gate.js"),
-  import("./views/shell.js"),
-  import("./views/startup.js"),
-]);
+const [{ LANGUAGE, saveLanguage }, { createGate }, { showApplication }, { waitForNode }] =
+  await Promise.all([
+    import("./lib/i18n.js"),
+    import("./views/gate.js"),
+    import("./views/shell.js"),
+    import("./views/startup.js"),
+  ]);
 document.documentElement.lang = LANGUAGE;
 
-if (startup) await waitForNode(startup.state);
+if (startup) await waitForNode(startup.state).then(saveLanguage);
 if (session) showApplication(session.link);
 else setChildren(document.body, createGate("gate.locked", ["gate.lockedText", "vesna web"]));

@@ -1,6 +1,7 @@
 //! The failures that no one feature owns: of paths, addresses, the disk and the process.
 
 use std::io;
+use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 
 use serde::Serialize;
@@ -25,6 +26,16 @@ pub(crate) enum SystemError {
          SOCKS5 without a password is supported"
     )]
     InvalidProxy { address: String },
+    #[error(
+        "cannot listen on port {port}: another program uses it; close that, or change `listen` in config.toml"
+    )]
+    PortInUse { port: String },
+    #[error("cannot listen on port {port}: the system forbids it; change `listen` in config.toml")]
+    PortForbidden { port: String },
+    #[error(
+        "cannot listen on {ip}: this computer does not have that address; connect its network or VPN, or change `listen` in config.toml"
+    )]
+    AddressUnavailable { ip: IpAddr },
     #[error("cannot {action}: {detail}")]
     SystemFailure { action: String, detail: String },
     #[error("the node has stopped")]
@@ -40,13 +51,27 @@ impl Cause for SystemError {
             | Self::PathNotUnicode { .. }
             | Self::InvalidProxy { .. }
             | Self::InvalidAddress { .. } => ErrorKind::InvalidInput,
-            Self::SystemFailure { .. } => ErrorKind::Io,
+            Self::PortInUse { .. }
+            | Self::PortForbidden { .. }
+            | Self::AddressUnavailable { .. }
+            | Self::SystemFailure { .. } => ErrorKind::Io,
             Self::Stopped | Self::Panicked => ErrorKind::Stopped,
         }
     }
 }
 
 impl SystemError {
+    pub(crate) fn from_bind_failure(address: SocketAddr, cause: io::Error) -> Self {
+        match cause.kind() {
+            io::ErrorKind::AddrInUse => Self::PortInUse { port: address.port().to_string() },
+            io::ErrorKind::PermissionDenied => {
+                Self::PortForbidden { port: address.port().to_string() }
+            }
+            io::ErrorKind::AddrNotAvailable => Self::AddressUnavailable { ip: address.ip() },
+            _ => Self::from_failure(format!("listen on {address}"), cause),
+        }
+    }
+
     /// The operating system refused `action`, for a cause that the user cannot usually remove.
     pub(crate) fn from_failure(action: impl Into<String>, cause: impl ToString) -> Self {
         Self::SystemFailure { action: action.into(), detail: cause.to_string() }

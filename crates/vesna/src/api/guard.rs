@@ -20,12 +20,16 @@ use tokio::sync::watch;
 use super::connections::Authentication;
 use super::error::ApiError;
 use super::types::Login;
+use crate::setup::StartupError;
 
 /// Long enough to copy a URL by hand, short enough to be useless in a browser's history.
 const LOGIN_CODE_LIFETIME: Duration = Duration::from_secs(600);
 
 /// The most unused login codes. A further one replaces the oldest.
 const MAX_LOGIN_CODE_COUNT: usize = 64;
+
+/// What the screen that asks for the passphrase needs.
+const LOCKED_PAGE_RESOURCES: [&str; 3] = ["startup", "startup/wipe", "login-codes"];
 
 /// The headers of every response that does not set them itself, refusals included.
 const DEFAULT_HEADERS: [(&str, &str); 4] = [
@@ -51,6 +55,8 @@ struct PageAccess {
     /// Opens content only, because an `<audio>` element has to carry it in a URL.
     content_token: String,
     login_codes: VecDeque<PendingLogin>,
+    /// Whether `token` opens only [`LOCKED_PAGE_RESOURCES`].
+    is_locked: bool,
     /// Its receivers end the responses that are still being sent when it is dropped.
     revocation: watch::Sender<()>,
 }
@@ -71,8 +77,9 @@ enum Caller {
 }
 
 impl PageAccess {
-    fn generate() -> Self {
+    fn generate(is_locked: bool) -> Self {
         Self {
+            is_locked,
             token: generate_secret(),
             content_token: generate_secret(),
             login_codes: VecDeque::new(),
@@ -86,7 +93,7 @@ impl Guard {
         Self {
             hosts: ["127.0.0.1", "localhost"].map(|host| format!("{host}:{port}")),
             token: generate_secret(),
-            page_access: Mutex::new(PageAccess::generate()),
+            page_access: Mutex::new(PageAccess::generate(false)),
         }
     }
 
@@ -112,9 +119,18 @@ impl Guard {
         Some(Login { token: token.clone(), content_token: content_token.clone(), link })
     }
 
-    /// Invalidates the tokens of every tab and every unused login code.
-    pub(super) fn revoke_page_access(&self) {
-        *self.lock_page_access() = PageAccess::generate();
+    /// Invalidates the tokens of every tab and every unused login code. With `is_locked`, later tabs
+    /// wait for [`Self::unlock_pages`].
+    pub(super) fn revoke_page_access(&self, is_locked: bool) {
+        *self.lock_page_access() = PageAccess::generate(is_locked);
+    }
+
+    pub(super) fn is_page_locked(&self) -> bool {
+        self.lock_page_access().is_locked
+    }
+
+    pub(super) fn unlock_pages(&self) {
+        self.lock_page_access().is_locked = false;
     }
 
     fn lock_page_access(&self) -> MutexGuard<'_, PageAccess> {
@@ -160,6 +176,9 @@ impl Guard {
         if is_secret_equal(token, &page.token)
             || (has_content_token && resource.starts_with("content/"))
         {
+            if page.is_locked && !LOCKED_PAGE_RESOURCES.contains(&resource) {
+                return Err(StartupError::PageLocked.into());
+            }
             return Ok(Caller::Page(page.revocation.subscribe()));
         }
         Err(ApiError::new(StatusCode::UNAUTHORIZED, "the token is missing or wrong"))

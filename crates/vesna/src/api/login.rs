@@ -1,6 +1,7 @@
-//! The routes that log a browser in and out.
+//! The routes that log a browser in.
 #![expect(missing_docs, reason = "docs/api.md describes the fields")]
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -14,6 +15,7 @@ use vesna_node::{Link, LinkError};
 use super::error::ApiError;
 use super::guard::Guard;
 use super::routes::{Input, JsonResult};
+use crate::login_file;
 
 #[derive(Serialize, Deserialize)]
 pub struct LoginCode {
@@ -32,11 +34,13 @@ pub struct Login {
     pub link: Option<String>,
 }
 
-pub(super) fn build_router(guard: Arc<Guard>) -> Router {
+pub(super) fn build_router(guard: Arc<Guard>, data_directory: PathBuf) -> Router {
+    let log_in = move |guard, code| async move {
+        redeem_login_code(guard, code).inspect(|_| login_file::delete_visible_file(&data_directory))
+    };
     Router::new()
-        .route("/login", post(redeem_login_code))
+        .route("/login", post(log_in))
         .route("/api/login-codes", post(create_login_code))
-        .route("/api/lock", post(lock_pages))
         .with_state(guard)
 }
 
@@ -52,7 +56,7 @@ async fn create_login_code(
     Ok(Json(LoginCode { code: guard.create_login_code(request.link, Instant::now()) }))
 }
 
-async fn redeem_login_code(
+fn redeem_login_code(
     guard: State<Arc<Guard>>,
     Input(login): Input<LoginCode>,
 ) -> JsonResult<Login> {
@@ -60,9 +64,4 @@ async fn redeem_login_code(
         let message = "the login code is used or expired; run `vesna web` for a new one";
         ApiError::new(StatusCode::UNAUTHORIZED, message)
     })
-}
-
-async fn lock_pages(guard: State<Arc<Guard>>) -> Json<()> {
-    guard.revoke_page_access();
-    Json(())
 }

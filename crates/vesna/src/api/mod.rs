@@ -31,4 +31,3 @@ pub use client::{Client, ClientError, Lines};
 pub(crate) use endpoint::ENDPOINT_FILE_NAMES;
 pub use endpoint::Endpoint;
 pub(crate) use server::{LOCK_FILE_NAME, Server, lock_data_directory};
-pub(crate) use startup::StartNode;

@@ -27,13 +27,14 @@ pub(super) struct AppState {
     pub(super) data_directory: tokio::sync::Mutex<PathBuf>,
     /// The node that takes over after a request has stopped `node`.
     pub(super) successor: tokio::sync::Mutex<Option<Node>>,
+    pub(super) guard: Arc<Guard>,
 }
 
 pub(super) type App = State<Arc<AppState>>;
 pub(super) type AppRouter = Router<Arc<AppState>>;
 pub(super) type JsonResult<T> = Result<Json<T>, ApiError>;
 
-pub(super) fn build_router(state: Arc<AppState>, guard: Arc<Guard>) -> Router {
+pub(super) fn build_router(state: Arc<AppState>) -> Router {
     Router::new()
         .merge(super::collections::build_router())
         .merge(super::content::build_router())
@@ -50,8 +51,6 @@ pub(super) fn build_router(state: Arc<AppState>, guard: Arc<Guard>) -> Router {
         .merge(super::startup::build_router())
         .merge(super::status::build_router())
         .with_state(state)
-        .merge(super::login::build_router(guard))
-        .merge(crate::web::build_router())
 }
 
 /// A JSON body of any `Content-Type`, so that `curl -d` works. The guard stops forged requests.

@@ -21,8 +21,8 @@ use super::endpoint::{Endpoint, EndpointFile};
 use super::error::convert_rejection;
 use super::guard::{Guard, guard_request};
 use super::routes::{AppState, build_router};
-use super::startup::{StartNode, Startup};
-use crate::process;
+use super::startup::Startup;
+use crate::{login_file, process};
 
 pub(crate) const LOCK_FILE_NAME: &str = "run.lock";
 
@@ -76,8 +76,9 @@ impl Server {
             node,
             data_directory: Mutex::new(self.data_directory.clone()),
             successor: Mutex::default(),
+            guard: Arc::clone(&self.guard),
         });
-        let router = build_router(Arc::clone(&state), Arc::clone(&self.guard));
+        let router = build_router(Arc::clone(&state));
         let mut connections = self.accept_until(router, state.node.wait_until_stopped()).await?;
         // The request that has stopped the node may still be working on its directory.
         drop(state.data_directory.lock().await);
@@ -86,18 +87,23 @@ impl Server {
     }
 
     /// Serves the page until a request has started the node, or has asked for a shutdown.
-    pub(crate) async fn serve_startup(&self, start_node: StartNode) -> io::Result<Option<Node>> {
-        let startup = Startup::new(self.data_directory.clone(), start_node);
-        let router = Arc::clone(&startup).build_router(Arc::clone(&self.guard));
+    pub(crate) async fn serve_startup(
+        &self,
+        is_default_directory: bool,
+    ) -> io::Result<Option<Node>> {
+        let startup = Startup::new(self.data_directory.clone(), is_default_directory);
+        let router = Arc::clone(&startup).build_router();
         let mut connections = self.accept_until(router, startup.end.notified()).await?;
         let _ = tokio::time::timeout(DRAIN_TIMEOUT, connections.close_all()).await;
         Ok(startup.node.lock().await.take())
     }
 
-    /// Serves `router` behind the guard until `end` resolves, and returns the open connections.
+    /// Serves `router` and the page behind the guard until `end` resolves, and returns the open connections.
     async fn accept_until(&self, router: Router, end: impl Future) -> io::Result<Connections> {
         let listener = tokio::net::TcpListener::from_std(self.listener.try_clone()?)?;
         let router = router
+            .merge(super::login::build_router(Arc::clone(&self.guard), self.data_directory.clone()))
+            .merge(crate::web::build_router())
             .layer(DefaultBodyLimit::max(MAX_BODY_LEN))
             .layer(middleware::map_response(convert_rejection))
             .layer(middleware::from_fn_with_state(Arc::clone(&self.guard), guard_request));
@@ -107,6 +113,12 @@ impl Server {
             _ = end => {}
         }
         Ok(connections)
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        login_file::delete_visible_file(&self.data_directory);
     }
 }
 

@@ -1,8 +1,8 @@
-//! The API of a process whose node waits for the user: for set-up, or for its passphrase.
+//! Set-up, locking and unlocking, and the API of a process whose node waits for those.
 
 #![expect(missing_docs, reason = "docs/api.md describes the fields")]
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use axum::extract::{DefaultBodyLimit, State};
@@ -10,19 +10,17 @@ use axum::routing::{any, get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify};
-use vesna_node::{Cause, ErrorKind, Node};
+use vesna_node::Node;
 use zeroize::Zeroizing;
 
 use super::error::ApiError;
-use super::guard::Guard;
 use super::routes::{App, AppRouter, Input, JsonResult};
+use super::secrets::run_to_completion;
+use crate::setup::{self, StartupError};
 use crate::{autostart, config};
 
 /// Holds, in hexadecimal, a backup with the most friends that a node can have.
 const MAX_REQUEST_LEN: usize = 1024 * 1024;
-
-/// Creates or imports the identity if there is none, and starts the node.
-pub(crate) type StartNode = Arc<dyn Fn(&StartupRequest) -> anyhow::Result<Node> + Send + Sync>;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -51,6 +49,9 @@ pub struct BackupUpload {
     pub name: PathBuf,
     #[serde(with = "hex")]
     pub content: Vec<u8>,
+    pub new_passphrase: Option<Zeroizing<String>>,
+    #[serde(default)]
+    pub replace_identity: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,25 +60,27 @@ pub struct Autostart {
     pub is_enabled: bool,
 }
 
-#[derive(Debug, Serialize, thiserror::Error)]
-#[serde(tag = "reason", rename_all = "snake_case")]
-enum StartupError {
-    #[error(
-        "the node waits for its set-up or its passphrase; `vesna web` opens the page that asks"
-    )]
-    NodeNotStarted,
+#[derive(Serialize)]
+struct StartupWipeResponse {
+    download_directory: Option<PathBuf>,
 }
 
-impl Cause for StartupError {
-    fn kind(&self) -> ErrorKind {
-        ErrorKind::Stopped
+impl StartupRequest {
+    pub(crate) fn get_passphrase(&self) -> Option<&str> {
+        self.passphrase.as_deref().map(String::as_str)
+    }
+}
+
+impl BackupUpload {
+    pub(crate) fn get_new_passphrase(&self) -> Option<&str> {
+        self.new_passphrase.as_deref().map(String::as_str).filter(|text| !text.is_empty())
     }
 }
 
 /// What the handlers share while no node runs.
 pub(super) struct Startup {
     data_directory: PathBuf,
-    start_node: StartNode,
+    is_default_directory: bool,
     /// Held during an attempt to start the node.
     pub(super) node: Mutex<Option<Node>>,
     /// Notified once the node has started, or the process is to exit.
@@ -85,11 +88,16 @@ pub(super) struct Startup {
 }
 
 impl Startup {
-    pub(super) fn new(data_directory: PathBuf, start_node: StartNode) -> Arc<Self> {
-        Arc::new(Self { data_directory, start_node, node: Mutex::default(), end: Notify::new() })
+    pub(super) fn new(data_directory: PathBuf, is_default_directory: bool) -> Arc<Self> {
+        Arc::new(Self {
+            data_directory,
+            is_default_directory,
+            node: Mutex::default(),
+            end: Notify::new(),
+        })
     }
 
-    pub(super) fn build_router(self: Arc<Self>, guard: Arc<Guard>) -> Router {
+    pub(super) fn build_router(self: Arc<Self>) -> Router {
         let shut_down = async |startup: State<Arc<Self>>| {
             startup.end.notify_one();
             Json(())
@@ -101,25 +109,32 @@ impl Startup {
                     .post(start_node)
                     .layer(DefaultBodyLimit::max(MAX_REQUEST_LEN)),
             )
+            .route("/api/startup/wipe", post(wipe_waiting_node))
             .route("/api/shutdown", post(shut_down))
             .route("/api/{*path}", any(async || ApiError::from(StartupError::NodeNotStarted)))
             .with_state(self)
-            .merge(super::login::build_router(guard))
-            .merge(crate::web::build_router())
     }
 }
 
 /// Returns the routes of a running node.
 pub(super) fn build_router() -> AppRouter {
     Router::new()
-        // Another tab may have started the node first.
-        .route("/api/startup", get(get_running_status).post(async || Json(())))
+        .route(
+            "/api/startup",
+            get(get_running_status)
+                .post(unlock_pages)
+                .layer(DefaultBodyLimit::max(MAX_REQUEST_LEN)),
+        )
+        .route("/api/startup/wipe", post(wipe_running_node))
+        .route("/api/lock", post(lock_pages))
         .route("/api/autostart", get(get_autostart).put(set_autostart))
 }
 
 async fn get_running_status(app: App) -> JsonResult<StartupStatus> {
     let language = app.node.get_config().await?.language;
-    Ok(Json(StartupStatus { state: StartupState::Running, language }))
+    let state =
+        if app.guard.is_page_locked() { StartupState::Locked } else { StartupState::Running };
+    Ok(Json(StartupStatus { state, language }))
 }
 
 async fn get_waiting_status(startup: State<Arc<Startup>>) -> Json<StartupStatus> {
@@ -129,7 +144,8 @@ async fn get_waiting_status(startup: State<Arc<Startup>>) -> Json<StartupStatus>
         _ => StartupState::Failed,
     };
     // An attempt to start the node reports an invalid configuration.
-    let language = config::load(&startup.data_directory).map(|it| it.language).unwrap_or_default();
+    let language =
+        config::load(&startup.data_directory).map(|config| config.language).unwrap_or_default();
     Json(StartupStatus { state, language })
 }
 
@@ -137,19 +153,81 @@ async fn start_node(
     State(startup): State<Arc<Startup>>,
     Input(request): Input<StartupRequest>,
 ) -> JsonResult<()> {
-    super::secrets::run_to_completion(move || {
-        let mut node = startup.node.blocking_lock();
-        if node.is_none() {
-            let result = (startup.start_node)(&request);
-            *node = Some(result.map_err(|error| match error.downcast::<vesna_node::Error>() {
-                Ok(error) => error.into(),
-                Err(error) => ApiError::io(format!("{error:#}")),
-            })?);
+    run_to_completion(move || {
+        let Startup { data_directory, is_default_directory, node, end } = &*startup;
+        let mut node = node.blocking_lock();
+        if node.is_some() {
+            return check_repeated_request(data_directory, &request);
         }
-        startup.end.notify_one();
+        let result = setup::start_node(data_directory, *is_default_directory, &request);
+        *node = Some(result.map_err(convert_error)?);
+        end.notify_one();
         Ok(())
     })
     .await
+}
+
+async fn lock_pages(app: App) -> Json<()> {
+    app.guard.revoke_page_access(vesna_store::has_passphrase(&app.data_directory.lock().await));
+    Json(())
+}
+
+/// Takes the passphrase of a running node, or a backup that replaces its identity.
+async fn unlock_pages(app: App, Input(request): Input<StartupRequest>) -> JsonResult<()> {
+    run_to_completion(move || {
+        let directory = app.data_directory.blocking_lock();
+        if let Some(backup) = &request.backup {
+            setup::check_replacement(backup, request.get_passphrase())?;
+            app.node.shut_down().wait()?;
+            // The settings exist, so it does not matter whether this is the default directory.
+            let node = setup::start_node(&directory, false, &request).map_err(convert_error)?;
+            *app.successor.blocking_lock() = Some(node);
+        } else {
+            check_repeated_request(&directory, &request)?;
+        }
+        app.guard.unlock_pages();
+        Ok(())
+    })
+    .await
+}
+
+/// Fails unless `request` would have started the node that already runs in `data_directory`.
+fn check_repeated_request(data_directory: &Path, request: &StartupRequest) -> Result<(), ApiError> {
+    if request.backup.is_some() {
+        return Err(StartupError::AlreadySetUp.into());
+    }
+    Ok(vesna_store::check_passphrase(data_directory, request.get_passphrase())?)
+}
+
+async fn wipe_waiting_node(State(startup): State<Arc<Startup>>) -> JsonResult<StartupWipeResponse> {
+    run_to_completion(move || {
+        // Another tab may just have started the node.
+        let mut node = startup.node.blocking_lock();
+        *node = None;
+        let result = setup::wipe_without_passphrase(&startup.data_directory);
+        startup.end.notify_one();
+        Ok(StartupWipeResponse { download_directory: result.map_err(convert_error)? })
+    })
+    .await
+}
+
+async fn wipe_running_node(app: App) -> JsonResult<StartupWipeResponse> {
+    run_to_completion(move || {
+        let directory = app.data_directory.blocking_lock();
+        // The rest of the wipe tries again, and reports a failure.
+        let _ = vesna_store::destroy_keys(&directory);
+        app.node.shut_down().wait()?;
+        let result = setup::wipe_without_passphrase(&directory);
+        Ok(StartupWipeResponse { download_directory: result.map_err(convert_error)? })
+    })
+    .await
+}
+
+fn convert_error(error: anyhow::Error) -> ApiError {
+    match error.downcast::<vesna_node::Error>() {
+        Ok(error) => error.into(),
+        Err(error) => ApiError::io(format!("{error:#}")),
+    }
 }
 
 async fn get_autostart(app: App) -> JsonResult<Autostart> {
@@ -159,7 +237,8 @@ async fn get_autostart(app: App) -> JsonResult<Autostart> {
 }
 
 async fn set_autostart(app: App, Input(request): Input<Autostart>) -> JsonResult<Autostart> {
-    autostart::set_enabled(&app.data_directory.lock().await, request.is_enabled)
-        .map_err(ApiError::io)?;
+    let change_entry =
+        if request.is_enabled { autostart::add_entry } else { autostart::remove_entry };
+    change_entry(&app.data_directory.lock().await).map_err(ApiError::io)?;
     Ok(Json(request))
 }

@@ -17,7 +17,7 @@ use super::mirror;
 use super::output::print_notice;
 use super::passphrase::{PassphraseSource, can_prompt};
 use crate::api::{Client, lock_data_directory};
-use crate::{config, daemon};
+use crate::{autostart, config, daemon};
 
 /// Where a new node's port is drawn from, since a well-known port would name the protocol.
 /// The range is below every system's ephemeral ports, so the port is still free after a reboot.
@@ -86,7 +86,7 @@ pub(super) fn init_node(
 }
 
 /// Returns the configuration that is stored, and the one for a new identity in `data_directory`.
-pub(super) fn choose_config(
+pub(crate) fn choose_config(
     data_directory: &Path,
     is_default_directory: bool,
     listen: Option<SocketAddr>,
@@ -98,7 +98,7 @@ pub(super) fn choose_config(
     );
     let old = config::load(data_directory)?;
     let mut new = old.clone();
-    let has_config_file = config::get_path(data_directory).exists();
+    let has_config_file = config::read_text(data_directory)?.is_some();
     if listen.is_some() || !has_config_file {
         new.listen = choose_listen_address(listen)?;
     }
@@ -135,6 +135,7 @@ pub(super) fn run_node(
     let logger = tracing_subscriber::fmt::layer().with_writer(io::stderr).with_target(false);
     tracing_subscriber::registry().with(logger.log_internal_errors(false)).with(filter).init();
 
+    autostart::refresh_entry(data_directory);
     let config = config::load_existing(data_directory)?;
     daemon::run_node(data_directory, || {
         let node =

@@ -33,6 +33,7 @@ use clap::{CommandFactory, Parser};
 
 use self::args::{Arguments, Command};
 use self::backup::BackupCommand;
+pub(crate) use self::lifecycle::choose_config;
 use self::output::{Format, StdoutClosed, print_notice, write_stdout};
 use crate::api::{Client, Endpoint};
 use crate::paths::expand_home;

@@ -1,20 +1,20 @@
 //! `start`, which a double click, the menu entry and a login run. It needs no terminal.
 
+use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{env, fs, thread};
+use std::{fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use vesna_node::Node;
 
-use super::lifecycle::{choose_config, wait_until_released};
-use super::web::open_browser;
-use crate::api::types::{BackupUpload, StartupRequest, StartupState, StartupStatus};
+use super::lifecycle::wait_until_released;
+use super::output::print_notice;
+use crate::api::types::{StartupState, StartupStatus};
 use crate::api::{Client, Endpoint};
-use crate::{config, daemon};
+use crate::login_file::open_browser;
+use crate::{autostart, daemon};
 
 const START_TIMEOUT: Duration = Duration::from_secs(30);
 const START_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -37,11 +37,9 @@ pub(super) fn start_application(
     is_default_directory: bool,
     arguments: StartArguments,
 ) -> Result<()> {
+    autostart::refresh_entry(&data_directory);
     if arguments.background {
-        let directory = data_directory.clone();
-        let start =
-            move |request: &StartupRequest| start_node(&directory, is_default_directory, request);
-        return daemon::run_node_from_page(&data_directory, Arc::new(start));
+        return daemon::run_node_from_page(&data_directory, is_default_directory);
     }
     fs::create_dir_all(&data_directory)
         .with_context(|| format!("cannot create {}", data_directory.display()))?;
@@ -49,39 +47,20 @@ pub(super) fn start_application(
         Client::new(Endpoint::read(&data_directory).or_else(|_| spawn_process(&data_directory))?);
     let StartupStatus { state, .. } = client.get("startup")?;
     if !arguments.at_login || state != StartupState::Running {
+        if io::stderr().is_terminal() {
+            let url = client.create_page_url(arguments.link.clone())?;
+            print_notice(format_args!("If no page opens, paste this into a browser: {url}"));
+        }
         open_browser(&data_directory, &client.create_page_url(arguments.link)?)
             .context("cannot open a browser; `vesna web` prints the page's address")?;
     }
     Ok(())
 }
 
-fn start_node(
-    data_directory: &Path,
-    is_default_directory: bool,
-    request: &StartupRequest,
-) -> Result<Node> {
-    let passphrase = request.passphrase.as_deref().map(String::as_str);
-    if !vesna_store::is_initialized(data_directory) {
-        let (old, new) = choose_config(data_directory, is_default_directory, None)?;
-        config::save_changes(data_directory, &old, &new)?;
-        match &request.backup {
-            Some(BackupUpload { name, content }) => {
-                vesna_node::import_backup(
-                    data_directory,
-                    content,
-                    name,
-                    passphrase.unwrap_or_default(),
-                )?;
-            }
-            None => vesna_node::init(data_directory, passphrase)?,
-        }
-    }
-    Ok(Node::start(data_directory, passphrase, config::load_existing(data_directory)?)?)
-}
-
 /// Starts a process that outlives this one and its terminal, and waits for its endpoint.
 fn spawn_process(data_directory: &Path) -> Result<Endpoint> {
-    let mut command = Command::new(env::current_exe()?);
+    let mut command =
+        Command::new(autostart::find_program_path().context("cannot find this program's path")?);
     command.arg("--data-dir").arg(data_directory).args(["start", "--background"]);
     command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
     cfg_select! {

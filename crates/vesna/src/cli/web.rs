@@ -8,10 +8,7 @@ use clap::Args;
 
 use super::output::{Format, print_notice};
 use crate::api::Client;
-use crate::paths::stage_file;
-
-/// The owner-only file in the data directory that sends a browser to the page.
-pub(crate) const REDIRECT_FILE_NAME: &str = "login.html";
+use crate::login_file::open_browser;
 
 #[derive(Args)]
 pub(super) struct WebArguments {
@@ -47,14 +44,4 @@ pub(crate) fn try_open_browser(data_directory: &Path, url: &str) {
         Ok(()) => "If no page opens, paste this address into a browser. It works once.",
         Err(_) => "Open this address in a browser. It works once, within 10 minutes.",
     });
-}
-
-/// Opens `url` in the default browser.
-///
-/// The URL goes through a file, because every user of the machine can read a process's arguments.
-pub(crate) fn open_browser(data_directory: &Path, url: &str) -> io::Result<()> {
-    let path = data_directory.join(REDIRECT_FILE_NAME);
-    let html = format!("<!doctype html><meta http-equiv=\"refresh\" content=\"0; url={url}\">\n");
-    stage_file(data_directory, html.as_bytes())?.persist(&path)?;
-    open::that_detached(&path)
 }

@@ -16,6 +16,7 @@ mod search;
 #[cfg(unix)]
 mod secrets;
 mod series;
+mod settings;
 #[cfg(unix)]
 mod sharing;
 mod signed_directory;

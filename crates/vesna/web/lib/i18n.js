@@ -9,13 +9,17 @@ import { RUSSIAN } from "../locales/ru.js";
 /** @typedef {Record<MessageKey, Message>} Catalog */
 
 const STORAGE_KEY = "language";
+const UNSAVED_KEY = "unsaved-language";
 
 /** @type {Record<string, Catalog>} */
 const CATALOGS = { en: ENGLISH, ru: RUSSIAN };
 
 /** The language chosen on the page, or else the browser's first supported language. */
 export const LANGUAGE =
-  [localStorage.getItem(STORAGE_KEY) ?? "", ...navigator.languages]
+  [
+    localStorage.getItem(UNSAVED_KEY) ?? localStorage.getItem(STORAGE_KEY) ?? "",
+    ...navigator.languages,
+  ]
     .map((tag) => tag.split("-")[0])
     .find((language) => Object.hasOwn(CATALOGS, language)) ?? "en";
 
@@ -56,11 +60,22 @@ export function hasMessage(key) {
 }
 
 /**
- * Stores `language` and reloads the page. A locked or stopped page can store it only locally.
+ * Stores `language` and reloads the page.
  * @param {string} language
  */
 export async function setLanguage(language) {
-  await sendRequest("PATCH", "/api/settings", { language }).catch(() => undefined);
   localStorage.setItem(STORAGE_KEY, language);
+  localStorage.setItem(UNSAVED_KEY, language);
+  await saveLanguage();
   location.reload();
+}
+
+/** Sends the node a choice that it has not stored yet, as during set-up or while it is locked. */
+export async function saveLanguage() {
+  const language = localStorage.getItem(UNSAVED_KEY);
+  if (!language) return;
+  await sendRequest("PATCH", "/api/settings", { language }).then(
+    () => localStorage.removeItem(UNSAVED_KEY),
+    () => undefined,
+  );
 }

@@ -123,56 +123,65 @@ function createSettingsForm(settings, reachability) {
   const downloadLimit = createLimitInput(settings.download_limit_kbit);
   const quota = createLimitInput(settings.monthly_quota_gb * 1000);
   const relay = createInput({ type: "checkbox", checked: settings.relay });
-  const readValues = () => ({
-    download_directory: directory.value.trim(),
-    share_downloads: shareDownloads.checked,
-    port_mapping: portMapping.checked,
-    advertised_addresses: addresses.value.split(/[\s,;]+/).filter(Boolean),
-    upload_limit_kbit: parseLimit(uploadLimit.value),
-    download_limit_kbit: parseLimit(downloadLimit.value),
-    monthly_quota_gb: (parseLimit(quota.value) ?? 0) / 1000,
-    relay: relay.checked,
-    proxy: proxy.value.trim(),
-  });
-  let savedValues = readValues();
-  return createForm({
-    fields: [
-      createField("settings.directory", directory, { suffix: browseButton }),
-      createField("settings.share", shareDownloads, { hint: "settings.shareHint" }),
-      createBox(
-        "columns",
-        createField("settings.uploadLimit", uploadLimit),
-        createField("settings.downloadLimit", downloadLimit),
-        createElement("p", { className: "muted" }, translate("settings.limitHint")),
-      ),
-      createField("settings.quota", quota, { hint: "settings.quotaHint" }),
-      createField("settings.relay", relay, { hint: "settings.relayHint" }),
-      createField("settings.portMapping", portMapping, { hint: "settings.portMappingHint" }),
-      createField("settings.address", addresses, { hint: "settings.addressHint" }),
-      reachability,
-      createField("settings.proxy", proxy, { hint: "settings.proxyHint" }),
-    ],
-    submitLabel: "settings.save",
-    async onSubmit() {
-      const values = readValues();
-      await sendRequest("PATCH", "/api/settings", selectChanges(savedValues, values));
-      savedValues = values;
-      status.refresh();
-      showToast(translate("settings.saved"));
-    },
-  });
+  /** @type {[name: string, control: HTMLInputElement, readValue: () => unknown][]} */
+  const bindings = [
+    ["download_directory", directory, () => directory.value.trim()],
+    ["share_downloads", shareDownloads, () => shareDownloads.checked],
+    ["port_mapping", portMapping, () => portMapping.checked],
+    ["advertised_addresses", addresses, () => addresses.value.split(/[\s,;]+/).filter(Boolean)],
+    ["upload_limit_kbit", uploadLimit, () => parseLimit(uploadLimit.value)],
+    ["download_limit_kbit", downloadLimit, () => parseLimit(downloadLimit.value)],
+    ["monthly_quota_gb", quota, () => (parseLimit(quota.value) ?? 0) / 1000],
+    ["relay", relay, () => relay.checked],
+    ["proxy", proxy, () => proxy.value.trim()],
+  ];
+  const form = createBox(
+    "stack",
+    createElement("p", { className: "muted" }, translate("settings.autosave")),
+    createField("settings.directory", directory, { suffix: browseButton }),
+    createField("settings.share", shareDownloads, { hint: "settings.shareHint" }),
+    createBox(
+      "columns",
+      createField("settings.uploadLimit", uploadLimit),
+      createField("settings.downloadLimit", downloadLimit),
+      createElement("p", { className: "muted" }, translate("settings.limitHint")),
+    ),
+    createField("settings.quota", quota, { hint: "settings.quotaHint" }),
+    createField("settings.relay", relay, { hint: "settings.relayHint" }),
+    createField("settings.portMapping", portMapping, { hint: "settings.portMappingHint" }),
+    createField("settings.address", addresses, { hint: "settings.addressHint" }),
+    reachability,
+    createField("settings.proxy", proxy, { hint: "settings.proxyHint" }),
+  );
+  for (const binding of bindings) saveOnChange(...binding);
+  return form;
 }
 
 /**
- * Returns the fields that the user has changed. Another tab may have changed the others.
- * @param {Record<string, unknown>} oldValues
- * @param {Record<string, unknown>} newValues
+ * Saves the setting `name` whenever `control` is changed, and shows a failure below it.
+ * @param {string} name
+ * @param {HTMLInputElement} control
+ * @param {() => unknown} readValue
  */
-function selectChanges(oldValues, newValues) {
-  const changes = Object.entries(newValues).filter(
-    ([name, value]) => JSON.stringify(value) !== JSON.stringify(oldValues[name]),
-  );
-  return Object.fromEntries(changes);
+function saveOnChange(name, control, readValue) {
+  const alert = createElement("div", { className: "error", role: "alert" });
+  control.closest(".field")?.append(alert);
+  control.onchange = async () => {
+    const { checked } = control;
+    try {
+      await sendRequest("PATCH", "/api/settings", { [name]: readValue() });
+    } catch (error) {
+      control.checked = !checked;
+      return setChildren(
+        alert,
+        createElement("p", {}, translate("settings.notSaved")),
+        ...describeError(error),
+      );
+    }
+    setChildren(alert);
+    status.refresh();
+    showToast(translate("settings.saved"));
+  };
 }
 
 /** @param {number | null} limit In thousandths of the displayed unit. */
@@ -207,6 +216,7 @@ async function chooseDirectory(input) {
       submitLabel: "settings.choose",
       async onSubmit() {
         input.value = await picker.confirmPath();
+        input.dispatchEvent(new Event("change"));
         dialog.close();
       },
     }),

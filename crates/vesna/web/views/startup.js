@@ -5,7 +5,6 @@ import { createBox, createElement, setChildren } from "../lib/dom.js";
 import { translate } from "../lib/i18n.js";
 import { Resource } from "../lib/resources.js";
 import {
-  Dialog,
   createButton,
   createField,
   createForm,
@@ -14,9 +13,10 @@ import {
   showToast,
 } from "../lib/widgets.js";
 import { createGate } from "./gate.js";
+import { createRecoveryOptions, openRestoreDialog } from "./recovery.js";
 
-/** In bytes. */
-const MAX_BACKUP_SIZE = 500_000;
+/** During set-up, these failures mean that another tab has set a different passphrase. */
+const PASSPHRASE_REASONS = ["wrong_passphrase", "passphrase_required", "not_encrypted"];
 
 const AUTOSTART_INTERVAL_MS = 60_000;
 
@@ -48,41 +48,28 @@ export async function waitForNode(state) {
         if (state === "new" && first.value !== second.value) {
           throw new ApiError("passphrases_differ");
         }
-        resolve(await sendRequest("POST", "/api/startup", { passphrase: first.value || null }));
+        try {
+          resolve(await sendRequest("POST", "/api/startup", { passphrase: first.value || null }));
+        } catch (error) {
+          const isSetUp = error instanceof ApiError && PASSPHRASE_REASONS.includes(error.reason);
+          throw state === "new" && isSetUp ? new ApiError("already_set_up") : error;
+        }
       },
     });
     const gate = createGate(`startup.${state}`, [`startup.${state}Text`]);
     gate.lastElementChild?.before(form);
     if (state === "new")
-      form.after(createButton("backup.restore", () => openRestoreDialog(resolve)));
+      form.after(
+        createButton("backup.restore", () =>
+          openRestoreDialog(resolve, { typedPassphrases: [first.value, second.value] }),
+        ),
+      );
+    else form.after(createRecoveryOptions(state, resolve));
     setChildren(document.body, gate);
     // A second attempt shows the cause of the first one's failure.
     if (state === "failed") form.requestSubmit();
     else first.focus();
   });
-}
-
-/** @param {(result: unknown) => void} onStart */
-function openRestoreDialog(onStart) {
-  const fileInput = createInput({ type: "file", required: true });
-  const passphrase = createInput({ type: "password", required: true });
-  const dialog = new Dialog(translate("backup.restore"));
-  dialog.show(
-    createForm({
-      fields: [createField("backup.file", fileInput), createField("backup.passphrase", passphrase)],
-      submitLabel: "startup.start",
-      async onSubmit() {
-        const file = /** @type {File} */ (fileInput.files?.[0]);
-        // The node refuses the start of any larger file as damaged.
-        const bytes = new Uint8Array(await file.slice(0, MAX_BACKUP_SIZE).arrayBuffer());
-        const content = Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
-        const body = { passphrase: passphrase.value, backup: { name: file.name, content } };
-        const result = await sendRequest("POST", "/api/startup", body);
-        dialog.close();
-        onStart(result);
-      },
-    }),
-  );
 }
 
 export class StartupCard {

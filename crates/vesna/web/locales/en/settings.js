@@ -46,7 +46,8 @@ export const SETTINGS = {
   "privacy.limits":
     "Vesna does not protect you from someone who watches many connections at once, or from several friends who work together. It has had no outside audit.",
   "privacy.lock": "Lock this page",
-  "privacy.lockHint": "Locks every tab and every unused address. Vesna keeps running.",
+  "privacy.lockHint":
+    "Locks every tab. If you have a passphrase, the page then asks for it. Vesna keeps running and still obeys this computer’s terminal, so if you expect a search, stop it.",
 
   "error.invalid_limit": "A limit must be a number, such as 2 or 0.5, or empty.",
   "error.invalid_proxy":

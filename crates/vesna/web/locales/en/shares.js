@@ -70,7 +70,8 @@ export const SHARES = {
     "This file changed in a way that often means disk damage. If you did not change it, restore it from a copy instead. The new content gets a new link.",
 
   "omission.changed": "Changed or damaged",
-  "omission.unreviewed": "New, with a location, comment, name or picture that you have not accepted",
+  "omission.unreviewed":
+    "New, with a location, comment, name or picture that you have not accepted",
   "omission.withdrawn_copy": "A copy of a file that you left out",
   "omission.disk_absent": "On a disk that is not connected",
   "omission.data_disk_full": "No space on Vesna’s disk to index it",

@@ -11,7 +11,13 @@ import { library, refreshLibrary } from "./state.js";
 /** @import { Omission } from "./state.js" */
 
 /** The reasons that sharing the path itself overrides. */
-const SHAREABLE_REASONS = ["unreviewed", "withdrawn_copy", "withdrawn", "download", "not_recording"];
+const SHAREABLE_REASONS = [
+  "unreviewed",
+  "withdrawn_copy",
+  "withdrawn",
+  "download",
+  "not_recording",
+];
 
 /**
  * @param {Omission} omission

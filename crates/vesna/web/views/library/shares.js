@@ -23,7 +23,14 @@ import { refreshLibrary } from "./state.js";
 /** @import { Share } from "./state.js" */
 
 /** The omissions that the user did not choose, and has to act on. */
-const FAULTS = /** @type {const} */ (["changed", "unreviewed", "withdrawn_copy", "disk_absent", "data_disk_full", "unreadable"]);
+const FAULTS = /** @type {const} */ ([
+  "changed",
+  "unreviewed",
+  "withdrawn_copy",
+  "disk_absent",
+  "data_disk_full",
+  "unreadable",
+]);
 
 export function createShareList() {
   return new KeyedList(({ path }) => path, createShareRow);

@@ -1,0 +1,102 @@
+//! What the page can do to a data directory whose node does not run: create, restore, open or wipe it.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use serde::Serialize;
+use vesna_node::{Cause, ErrorKind, Node};
+
+use crate::api::types::{BackupUpload, StartupRequest};
+use crate::cli::choose_config;
+use crate::{config, wipe};
+
+/// Why the page cannot use the node, or cannot start it.
+#[derive(Debug, Serialize, thiserror::Error)]
+#[serde(tag = "reason", rename_all = "snake_case")]
+pub(crate) enum StartupError {
+    #[error(
+        "the node waits for its set-up or its passphrase; `vesna web` opens the page that asks"
+    )]
+    NodeNotStarted,
+    #[error("the page is locked; enter the passphrase")]
+    PageLocked,
+    #[error("the node is already set up, so this passphrase or backup was not applied")]
+    AlreadySetUp,
+    #[error("{detail}")]
+    InvalidConfigFile { detail: String },
+}
+
+impl Cause for StartupError {
+    fn kind(&self) -> ErrorKind {
+        match self {
+            Self::NodeNotStarted | Self::PageLocked => ErrorKind::Stopped,
+            Self::AlreadySetUp => ErrorKind::Conflict,
+            Self::InvalidConfigFile { .. } => ErrorKind::Io,
+        }
+    }
+}
+
+/// Creates or imports the identity as `request` says, and starts the node.
+pub(crate) fn start_node(
+    data_directory: &Path,
+    is_default_directory: bool,
+    request: &StartupRequest,
+) -> Result<Node> {
+    let passphrase = request.get_passphrase();
+    if let Some(backup) = &request.backup
+        && vesna_store::is_initialized(data_directory)
+    {
+        check_replacement(backup, passphrase)?;
+        vesna_node::wipe(data_directory)?;
+    }
+    if !vesna_store::is_initialized(data_directory) {
+        let (old, new) = choose_config(data_directory, is_default_directory, None)
+            .map_err(convert_config_error)?;
+        config::save_changes(data_directory, &old, &new)?;
+        match &request.backup {
+            Some(backup) => import_backup(data_directory, backup, passphrase)?,
+            None => vesna_node::init(data_directory, passphrase)?,
+        }
+    }
+    let config = config::load_existing(data_directory).map_err(convert_config_error)?;
+    let new_passphrase = request.backup.as_ref().and_then(BackupUpload::get_new_passphrase);
+    Ok(Node::start(data_directory, new_passphrase.or(passphrase), config)?)
+}
+
+/// Fails unless `backup` is meant to replace an existing identity, and opens with `passphrase`.
+pub(crate) fn check_replacement(
+    backup: &BackupUpload,
+    passphrase: Option<&str>,
+) -> Result<(), vesna_node::Error> {
+    if !backup.replace_identity {
+        return Err(StartupError::AlreadySetUp.into());
+    }
+    vesna_store::unseal_archive(&backup.content, passphrase.unwrap_or_default(), &backup.name)?;
+    Ok(())
+}
+
+/// Wipes the directory of a stopped node. The list of downloads is encrypted, so they remain.
+///
+/// Returns the download directory, if it is known and still exists.
+pub(crate) fn wipe_without_passphrase(data_directory: &Path) -> Result<Option<PathBuf>> {
+    let download_directory = config::load(data_directory).map(|config| config.download_directory);
+    wipe::delete_directory(data_directory)?;
+    Ok(download_directory.ok().filter(|directory| directory.exists()))
+}
+
+fn import_backup(
+    data_directory: &Path,
+    backup: &BackupUpload,
+    passphrase: Option<&str>,
+) -> Result<(), vesna_node::Error> {
+    let passphrase = passphrase.unwrap_or_default();
+    vesna_node::import_backup(data_directory, &backup.content, &backup.name, passphrase)?;
+    if let Some(new_passphrase) = backup.get_new_passphrase() {
+        vesna_store::change_passphrase(data_directory, passphrase, new_passphrase)?;
+    }
+    Ok(())
+}
+
+fn convert_config_error(error: anyhow::Error) -> vesna_node::Error {
+    StartupError::InvalidConfigFile { detail: format!("{error:#}") }.into()
+}

@@ -1,0 +1,84 @@
+//! A damaged `config.toml`, and the login entry across upgrades.
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+use vesna::api::Endpoint;
+
+use crate::harness::{TestNode, get_binary_path, wait_until};
+
+/// Like [`TestNode::expect_failure`] for `run`, but fails instead of hanging if the node starts.
+fn expect_refusal(node: &TestNode, expected: &str) {
+    let mut process = node.build_command(&["run"]).stderr(Stdio::piped()).spawn().unwrap();
+    let data_directory = node.resolve_path("data");
+    wait_until(|| process.try_wait().unwrap().is_some() || Endpoint::read(&data_directory).is_ok());
+    process.kill().unwrap();
+    let stderr = String::from_utf8(process.wait_with_output().unwrap().stderr).unwrap();
+    assert!(stderr.contains(expected), "expected {expected:?} in {stderr:?}");
+}
+
+#[test]
+fn node_does_not_start_without_the_proxy_that_it_had() {
+    let mut node = TestNode::new();
+    node.init(&[]);
+    let proxy = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let listen = "listen = '127.0.0.1:0'\n";
+    let config = format!("{listen}proxy = '{}'\n", proxy.local_addr().unwrap());
+    node.write_file("data/config.toml", config.as_bytes());
+    node.run(&[]);
+    node.kill();
+    for (text, expected) in
+        [(listen, "has lost its proxy"), ("", "empty"), ("\u{feff}# The\n", "empty")]
+    {
+        node.write_file("data/config.toml", text.as_bytes());
+        expect_refusal(&node, expected);
+    }
+    node.write_file("data/config.toml", format!("{listen}proxy = ''").as_bytes());
+    node.run(&[]);
+    node.expect_success(&["status"]);
+}
+
+#[test]
+fn backslashes_in_double_quotes_are_refused_with_the_remedy() {
+    let node = TestNode::new();
+    node.init(&[]);
+    for path in [r"D:\radio\new", r"D:\music"] {
+        let config = format!("listen = '127.0.0.1:0'\ndownload_directory = \"{path}\"");
+        node.write_file("data/config.toml", config.as_bytes());
+        expect_refusal(&node, "in single quotes");
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn login_entry_follows_the_program_unless_the_desktop_has_disabled_it() {
+    let node = TestNode::new();
+    node.init(&[]);
+    let data_directory = node.resolve_path("data");
+    let hash = blake3::hash(data_directory.to_str().unwrap().as_bytes()).to_hex();
+    let entry_path = format!(".config/autostart/vesna-{hash:.8}.desktop");
+    let link_path = node.resolve_path("vesna");
+    std::os::unix::fs::symlink(get_binary_path(), &link_path).unwrap();
+    let run_once = || {
+        let mut command = Command::new("vesna");
+        command.arg("--data-dir").arg(&data_directory).arg("run").stderr(Stdio::null());
+        let mut process = command
+            .envs(["HOME", "PATH"].map(|name| (name, node.resolve_path(""))))
+            .spawn()
+            .unwrap();
+        wait_until(|| Endpoint::read(&data_directory).is_ok());
+        node.expect_success(&["stop"]);
+        process.wait().unwrap();
+        fs::read_to_string(node.resolve_path(&entry_path)).ok()
+    };
+    assert_eq!(run_once(), None);
+
+    let old_entry = "[Desktop Entry]\nExec=/opt/vesna-0.1.0/vesna start --at-login\n";
+    node.write_file(&entry_path, old_entry.as_bytes());
+    let entry = run_once().unwrap();
+    assert!(entry.contains(&format!("Exec={} ", link_path.display())), "{entry}");
+
+    let disabled_entry = format!("{old_entry}Hidden=true\n");
+    node.write_file(&entry_path, disabled_entry.as_bytes());
+    assert_eq!(run_once(), Some(disabled_entry));
+}

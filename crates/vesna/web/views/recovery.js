@@ -1,0 +1,95 @@
+// What works without the passphrase: restoring a backup, and the wipe.
+
+import { ApiError, logOutOtherTabs, sendRequest } from "../lib/api.js";
+import { createBox, createElement, setChildren } from "../lib/dom.js";
+import { translate } from "../lib/i18n.js";
+import {
+  Dialog,
+  createButton,
+  createField,
+  createForm,
+  createInput,
+  createNotice,
+} from "../lib/widgets.js";
+import { createGate } from "./gate.js";
+
+/** In bytes. */
+const MAX_BACKUP_SIZE = 500_000;
+
+/**
+ * @param {"locked" | "failed"} state
+ * @param {(result: unknown) => void} onStart
+ */
+export function createRecoveryOptions(state, onStart) {
+  return createBox(
+    "stack",
+    createElement("p", { className: "muted" }, translate(`recovery.${state}`)),
+    createBox(
+      "cluster",
+      createButton("backup.restore", () => openRestoreDialog(onStart, { isReplacing: true })),
+      createButton("wipe.open", openWipeDialog),
+    ),
+  );
+}
+
+/**
+ * @param {(result: unknown) => void} onStart
+ * @param {{ isReplacing?: boolean, typedPassphrases?: string[] }} options `typedPassphrases` are the
+ *   two fields of the set-up form.
+ */
+export function openRestoreDialog(onStart, { isReplacing = false, typedPassphrases = ["", ""] }) {
+  const fileInput = createInput({ type: "file", required: true });
+  const passphrase = createInput({ type: "password", required: true });
+  const [first, second] = typedPassphrases.map((value) => createInput({ type: "password", value }));
+  const dialog = new Dialog(translate("backup.restore"));
+  dialog.show(
+    createForm({
+      fields: [
+        isReplacing && createNotice(translate("recovery.replaceText")),
+        createField("backup.file", fileInput),
+        createField("backup.passphrase", passphrase),
+        createField("recovery.passphrase", first, { hint: "recovery.passphraseHint" }),
+        createField("passphrase.repeat", second),
+      ],
+      submitLabel: isReplacing ? "recovery.replace" : "startup.start",
+      variant: isReplacing ? "danger" : "primary",
+      async onSubmit() {
+        if (first.value !== second.value) throw new ApiError("passphrases_differ");
+        const file = /** @type {File} */ (fileInput.files?.[0]);
+        // The node refuses the start of any larger file as damaged.
+        const bytes = new Uint8Array(await file.slice(0, MAX_BACKUP_SIZE).arrayBuffer());
+        const backup = {
+          name: file.name,
+          content: Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join(""),
+          new_passphrase: first.value || null,
+          replace_identity: isReplacing,
+        };
+        const body = { passphrase: passphrase.value, backup };
+        const result = await sendRequest("POST", "/api/startup", body);
+        dialog.close();
+        onStart(result);
+      },
+    }),
+  );
+}
+
+function openWipeDialog() {
+  const dialog = new Dialog(translate("wipe.title"));
+  dialog.show(
+    createForm({
+      fields: [createElement("p", {}, translate("recovery.wipeText"))],
+      submitLabel: "wipe.confirm",
+      variant: "danger",
+      async onSubmit() {
+        const { download_directory } = await sendRequest("POST", "/api/startup/wipe");
+        logOutOtherTabs();
+        const remainder = download_directory ? "recovery.remainIn" : "recovery.remain";
+        setChildren(
+          document.body,
+          createGate("gate.wiped", [remainder, download_directory], ["gate.wipedText"]),
+        );
+      },
+      onCancel: () => dialog.close(),
+    }),
+  );
+}
