@@ -1,4 +1,4 @@
-//! The three channels that share the connection between two friends.
+//! The four channels that share the connection between two friends.
 //!
 //! The top two bits of every message's first byte name its channel.
 
@@ -13,13 +13,15 @@ pub enum Channel {
     ToEntry,
     /// From a relay to the endpoint of a friend.
     ToClient,
+    /// Between a publisher and its custodian, in both directions.
+    Deposit,
 }
 
 impl Channel {
-    /// Returns the channel of `message`, or `None` if it is empty or a later version defines it.
+    /// Returns the channel of `message`, or `None` if it is empty.
     pub fn read(message: &[u8]) -> Option<Self> {
         let index = usize::from(message.first()? >> SHIFT);
-        [Self::Relay, Self::ToEntry, Self::ToClient].get(index).copied()
+        [Self::Relay, Self::ToEntry, Self::ToClient, Self::Deposit].get(index).copied()
     }
 
     /// Puts an encoded `message` on this channel.
@@ -31,6 +33,6 @@ impl Channel {
 }
 
 /// Returns the type code in the first byte of a message.
-pub(super) fn strip_channel(first_byte: u8) -> u8 {
+pub(crate) fn strip_channel(first_byte: u8) -> u8 {
     first_byte & ((1 << SHIFT) - 1)
 }

@@ -1,7 +1,7 @@
 //! The layout of every message, and the reader behind every decoder. Fields are big-endian.
 //!
 //! A network upgrades node by node, so what a later version may add is never an error. Relays flood
-//! unknown scopes and forward unknown kinds of cell. Unknown channels, types of message and bytes
+//! unknown scopes and forward unknown kinds of cell. Unknown types of message and bytes
 //! after the last known field are skipped.
 
 use std::ops::RangeInclusive;
@@ -24,6 +24,7 @@ pub use crate::route::Route;
 pub(crate) use cell::{Body, Cell, RouteError, Routed};
 pub use cell::{CellHeader, Kind, Label};
 pub use channel::Channel;
+pub(crate) use channel::strip_channel;
 pub use marks::Marks;
 pub use query::{EPOCH_S, MAX_ID, Query, QueryBody, QueryId, Scope, ScopeSet, Target, to_epoch};
 pub use reader::{DecodeError, Reader};

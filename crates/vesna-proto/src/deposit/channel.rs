@@ -1,0 +1,107 @@
+//! The deposit channel's queues between the links and [`Deposits`](super::Deposits).
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::WINDOW;
+use super::message::Message;
+use crate::{DecodeError, Lane, LinkId};
+
+/// The most messages of one link in each direction: the windows of two deposits, and notices.
+const MAX_QUEUE_LEN: usize = 3 * WINDOW;
+
+/// A message from a friend, or a change of its link.
+pub struct Input {
+    pub(super) link: LinkId,
+    pub(super) kind: InputKind,
+}
+
+pub(super) enum InputKind {
+    Up {
+        connection: u64,
+    },
+    Down,
+    /// `line_rate` is what the node could send to that friend, in bytes per second.
+    Message {
+        message: Message,
+        line_rate: f64,
+    },
+}
+
+/// A message to a friend. It is dropped if the connection for which it was made has ended.
+pub struct Output {
+    pub(super) link: LinkId,
+    pub(super) connection: u64,
+    pub(super) lane: Lane,
+    pub(super) bytes: Vec<u8>,
+}
+
+#[derive(Default)]
+pub(crate) struct Queues {
+    connections: BTreeMap<LinkId, Connection>,
+    connection_count: u64,
+    pub(crate) uplink_rate: f64,
+    inputs: VecDeque<Input>,
+    outputs: VecDeque<Output>,
+}
+
+struct Connection {
+    number: u64,
+    rate: f64,
+}
+
+impl Queues {
+    pub(crate) fn handle_link_up(&mut self, link: LinkId) {
+        self.connection_count += 1;
+        let number = self.connection_count;
+        self.connections.insert(link, Connection { number, rate: f64::INFINITY });
+        self.inputs.push_back(Input { link, kind: InputKind::Up { connection: number } });
+    }
+
+    pub(crate) fn handle_link_down(&mut self, link: LinkId) {
+        if self.connections.remove(&link).is_some() {
+            self.inputs.retain(|input| input.link != link);
+            self.outputs.retain(|output| output.link != link);
+            self.inputs.push_back(Input { link, kind: InputKind::Down });
+        }
+    }
+
+    pub(crate) fn set_link_rate(&mut self, link: LinkId, rate: f64) {
+        self.connections.entry(link).and_modify(|connection| connection.rate = rate);
+    }
+
+    pub(crate) fn handle_message(&mut self, link: LinkId, bytes: &[u8]) -> Result<(), DecodeError> {
+        let Some((message, connection)) = Message::decode(bytes)?.zip(self.connections.get(&link))
+        else {
+            return Ok(());
+        };
+        if self.inputs.iter().filter(|input| input.link == link).count() >= MAX_QUEUE_LEN {
+            return Err(DecodeError::InvalidField("deposit window"));
+        }
+        let line_rate = connection.rate.min(self.uplink_rate);
+        self.inputs.push_back(Input { link, kind: InputKind::Message { message, line_rate } });
+        Ok(())
+    }
+
+    pub(crate) fn poll_input(&mut self) -> Option<Input> {
+        self.inputs.pop_front()
+    }
+
+    /// Only a friend that sends requests without reading the responses fills its queue.
+    pub(crate) fn push_output(&mut self, output: Output) {
+        let number = self.connections.get(&output.link).map(|connection| connection.number);
+        let queue_len = self.outputs.iter().filter(|other| other.link == output.link).count();
+        if number == Some(output.connection) && queue_len < MAX_QUEUE_LEN {
+            self.outputs.push_back(output);
+        }
+    }
+
+    pub(crate) fn poll_message(
+        &mut self,
+        lane: Lane,
+        is_ready: impl Fn(LinkId) -> bool,
+    ) -> Option<(LinkId, Vec<u8>)> {
+        let is_eligible = |output: &Output| output.lane == lane && is_ready(output.link);
+        let output = self.outputs.remove(self.outputs.iter().position(is_eligible)?)?;
+        Some((output.link, output.bytes))
+    }
+}

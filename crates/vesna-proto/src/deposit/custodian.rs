@@ -1,0 +1,313 @@
+//! The side that stores friends' files, and releases them on their schedules.
+//!
+//! Which friend presented which key is known in memory only. Only that friend and the node's user
+//! delete anything: a lower quota refuses further files.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::inventory::Inventory;
+use super::message::{Message, Refusal, Report, Request, Response};
+use super::{CustodianStorage, DepositId, Schedule};
+use crate::{LinkId, Time};
+
+/// How often the wall clock is compared with the release times, and the files are counted.
+const CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The deposits that the user has accepted.
+pub type Accounts = BTreeMap<DepositId, Account>;
+
+/// What a custodian stores about a deposit, beside its files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    quota_bytes: u64,
+    schedule: Schedule,
+    next_release_unix_s: u64,
+}
+
+/// What a custodian's user sees of a deposit. It names no file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DepositSummary {
+    /// The name of the deposit.
+    pub id: DepositId,
+    /// The most disk space that it may take, in bytes.
+    pub quota_bytes: u64,
+    /// The disk space that it takes, in bytes.
+    pub used_bytes: u64,
+    /// The number of complete files.
+    pub file_count: usize,
+}
+
+/// The deposits that a node stores for its friends.
+pub struct Custodian {
+    accounts: Accounts,
+    /// The deposits that could be opened.
+    inventories: BTreeMap<DepositId, Inventory>,
+    mirror_quota_bytes: u64,
+    online_links: BTreeSet<LinkId>,
+    /// The deposit that each friend last named.
+    presented_ids: BTreeMap<LinkId, DepositId>,
+    outbox: VecDeque<(LinkId, Message)>,
+    check_at: Time,
+}
+
+impl Custodian {
+    /// Creates a custodian without a mirror. The first timeout opens the deposits of `accounts`.
+    pub fn new(accounts: Accounts) -> Self {
+        Self {
+            accounts,
+            inventories: BTreeMap::new(),
+            mirror_quota_bytes: 0,
+            online_links: BTreeSet::new(),
+            presented_ids: BTreeMap::new(),
+            outbox: VecDeque::new(),
+            check_at: Time::ZERO,
+        }
+    }
+
+    /// Returns the limit on all deposits together, which is zero without a mirror.
+    pub fn mirror_quota_bytes(&self) -> u64 {
+        self.mirror_quota_bytes
+    }
+
+    /// Sets the limit on all deposits together.
+    pub fn set_mirror_quota(&mut self, quota_bytes: u64) {
+        if std::mem::replace(&mut self.mirror_quota_bytes, quota_bytes) != quota_bytes {
+            let notice = self.create_notice();
+            self.outbox.extend(self.online_links.iter().map(|&link| (link, notice.clone())));
+        }
+    }
+
+    /// Returns the deposit that each friend has asked for since the start, accepted or not.
+    pub fn presented_ids(&self) -> &BTreeMap<LinkId, DepositId> {
+        &self.presented_ids
+    }
+
+    /// Returns the accepted deposits.
+    pub fn list_deposits(&self) -> Vec<DepositSummary> {
+        let summarize = |(&id, account): (&DepositId, &Account)| {
+            let inventory = self.inventories.get(&id);
+            DepositSummary {
+                id,
+                quota_bytes: account.quota_bytes,
+                used_bytes: inventory.map_or(0, |inventory| inventory.used_bytes),
+                file_count: inventory.map_or(0, Inventory::count_files),
+            }
+        };
+        self.accounts.iter().map(summarize).collect()
+    }
+
+    /// Accepts the deposit `id`, or changes its quota.
+    pub fn accept_deposit(
+        &mut self,
+        storage: &mut impl CustodianStorage,
+        id: DepositId,
+        quota_bytes: u64,
+    ) -> io::Result<()> {
+        let new_account =
+            Account { quota_bytes, schedule: Schedule::WEEKLY, next_release_unix_s: u64::MAX };
+        let mut accounts = self.accounts.clone();
+        accounts.entry(id).or_insert(new_account).quota_bytes = quota_bytes;
+        storage.save_accounts(&accounts)?;
+        self.accounts = accounts;
+        self.check_at = Time::ZERO;
+        self.notify_publisher(id);
+        Ok(())
+    }
+
+    /// Deletes the files and the account of the deposit `id`, if it has one.
+    pub fn delete_deposit(
+        &mut self,
+        storage: &mut impl CustodianStorage,
+        id: DepositId,
+    ) -> io::Result<()> {
+        let mut accounts = self.accounts.clone();
+        if accounts.remove(&id).is_some() {
+            // The files go first: that frees a full disk, and a crash leaves none without an account.
+            self.inventories.remove(&id);
+            storage.delete_deposit(id)?;
+            storage.save_accounts(&accounts)?;
+            self.accounts = accounts;
+            self.notify_publisher(id);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_link_up(&mut self, link: LinkId) {
+        self.online_links.insert(link);
+        if self.mirror_quota_bytes > 0 {
+            self.outbox.push_back((link, self.create_notice()));
+        }
+    }
+
+    pub(super) fn handle_link_down(&mut self, link: LinkId) {
+        self.online_links.remove(&link);
+        self.outbox.retain(|(other, _)| *other != link);
+    }
+
+    pub(super) fn handle_request(
+        &mut self,
+        unix_s: u64,
+        storage: &mut impl CustodianStorage,
+        link: LinkId,
+        request: Request,
+    ) {
+        let response = self.run_request(unix_s, storage, link, request);
+        self.outbox.push_back((link, Message::Response(response)));
+    }
+
+    pub(super) fn poll_message(&mut self) -> Option<(LinkId, Message)> {
+        self.outbox.pop_front()
+    }
+
+    pub(super) fn handle_timeout(
+        &mut self,
+        now: Time,
+        unix_s: u64,
+        storage: &mut impl CustodianStorage,
+    ) {
+        if now < self.check_at {
+            return;
+        }
+        self.check_at = now + CHECK_INTERVAL;
+        for id in Vec::from_iter(self.accounts.keys().copied()) {
+            // After a failure of the disk, the next check tries again.
+            self.reopen_if_changed(storage, id)
+                .and_then(|()| self.release_if_due(unix_s, storage, id))
+                .ok();
+        }
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Time> {
+        (!self.accounts.is_empty()).then_some(self.check_at)
+    }
+
+    fn run_request(
+        &mut self,
+        unix_s: u64,
+        storage: &mut impl CustodianStorage,
+        link: LinkId,
+        request: Request,
+    ) -> Result<Response, Refusal> {
+        match request {
+            Request::Hello { key, schedule } => {
+                self.presented_ids.insert(link, key.to_id());
+                if let Some(account) = self.accounts.get_mut(&key.to_id())
+                    && account.schedule != schedule
+                {
+                    account.schedule = schedule;
+                    account.next_release_unix_s = schedule.get_next_time(unix_s);
+                    // Each connection repeats the schedule, and a full disk must not stop withdrawals.
+                    storage.save_accounts(&self.accounts).ok();
+                }
+                if self.mirror_quota_bytes == 0 {
+                    return Err(Refusal::NoMirror);
+                }
+            }
+            Request::List { after } => {
+                return Ok(Response::Page(self.find_deposit(link)?.1.list_page(after)));
+            }
+            Request::Start { hash, size } => {
+                let total_bytes: u64 =
+                    self.inventories.values().map(Inventory::get_reserved_bytes).sum();
+                let mirror_quota_bytes = self.mirror_quota_bytes;
+                let (account, inventory) = self.find_deposit(link)?;
+                let others_bytes = total_bytes - inventory.get_reserved_bytes();
+                let limit_bytes =
+                    account.quota_bytes.min(mirror_quota_bytes.saturating_sub(others_bytes));
+                let free_bytes = limit_bytes.saturating_sub(inventory.used_bytes);
+                let next_index = inventory.start_file(storage, hash, size, free_bytes)?;
+                return Ok(Response::Ready { next_index });
+            }
+            Request::Chunk { index, encoded_chunk } => {
+                self.find_deposit(link)?.1.write_chunk(storage, index, &encoded_chunk)?;
+                return Ok(Response::Done);
+            }
+            Request::Commit(stored) => self.find_deposit(link)?.1.commit_file(storage, *stored)?,
+            Request::Withdraw(hashes) => {
+                let (_, inventory) = self.find_deposit(link)?;
+                hashes.iter().try_for_each(|hash| inventory.delete_file(storage, hash))?;
+            }
+            Request::Release { serial } => {
+                self.find_deposit(link)?.1.release_files(storage, serial, usize::MAX)?;
+            }
+            Request::End { key } => {
+                self.presented_ids.remove(&link);
+                self.delete_deposit(storage, key.to_id())?;
+                return Ok(Response::Done);
+            }
+        }
+        let (Account { quota_bytes, next_release_unix_s, .. }, inventory) =
+            self.find_deposit(link)?;
+        let Inventory { used_bytes, released_serial, digest, .. } = *inventory;
+        Ok(Response::Report(Report {
+            quota_bytes,
+            used_bytes,
+            released_serial,
+            next_release_unix_s,
+            digest,
+        }))
+    }
+
+    fn find_deposit(&mut self, link: LinkId) -> Result<(Account, &mut Inventory), Refusal> {
+        let id = self.presented_ids.get(&link).ok_or(Refusal::InvalidRequest)?;
+        let account = self.accounts.get(id).ok_or(Refusal::NotAccepted)?;
+        Ok((*account, self.inventories.get_mut(id).ok_or(Refusal::DiskError)?))
+    }
+
+    /// Opens a deposit that is new or has lost a damaged file, which its publisher then sends again.
+    fn reopen_if_changed(
+        &mut self,
+        storage: &mut impl CustodianStorage,
+        id: DepositId,
+    ) -> io::Result<()> {
+        if self
+            .inventories
+            .get(&id)
+            .is_none_or(|inventory| inventory.count_files() != storage.count_files(id))
+        {
+            self.inventories.insert(id, Inventory::open(storage, id)?);
+            self.notify_publisher(id);
+        }
+        Ok(())
+    }
+
+    /// Releases one batch, however many times were missed, so that a wrong clock releases little.
+    fn release_if_due(
+        &mut self,
+        unix_s: u64,
+        storage: &mut impl CustodianStorage,
+        id: DepositId,
+    ) -> io::Result<()> {
+        let Some((account, inventory)) =
+            self.accounts.get_mut(&id).zip(self.inventories.get_mut(&id))
+        else {
+            return Ok(());
+        };
+        let next_unix_s = account.schedule.get_next_time(unix_s);
+        if account.next_release_unix_s == next_unix_s {
+            return Ok(());
+        }
+        if account.next_release_unix_s <= unix_s {
+            inventory.release_files(storage, u64::MAX, account.schedule.max_file_count.into())?;
+        }
+        account.next_release_unix_s = next_unix_s;
+        self.notify_publisher(id);
+        storage.save_accounts(&self.accounts)
+    }
+
+    fn notify_publisher(&mut self, id: DepositId) {
+        for &link in &self.online_links {
+            if self.presented_ids.get(&link) == Some(&id) {
+                self.outbox.push_back((link, self.create_notice()));
+            }
+        }
+    }
+
+    fn create_notice(&self) -> Message {
+        Message::Notice { has_mirror: self.mirror_quota_bytes > 0 }
+    }
+}

@@ -1,0 +1,177 @@
+//! The files of one deposit, at its custodian.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Bound;
+
+use super::message::{Digest, Refusal};
+use super::{CustodianStorage, DepositId, MAX_FILE_COUNT, StoredFile};
+use crate::mirror::compute_footprint;
+use crate::{ChunkSet, ContentHash, tree};
+
+/// A page ends with the file that takes it beyond this many bytes.
+const PAGE_LEN: usize = 8 * 1024;
+
+pub(super) struct Inventory {
+    id: DepositId,
+    files: BTreeMap<ContentHash, StoredFile>,
+    /// The footprint of `files`. The incomplete file was admitted on top of it.
+    pub(super) used_bytes: u64,
+    pub(super) digest: Digest,
+    /// The files up to this serial are offered.
+    pub(super) released_serial: u64,
+    partial: Option<Partial>,
+}
+
+struct Partial {
+    hash: ContentHash,
+    size: u64,
+    chunks: ChunkSet,
+}
+
+impl Inventory {
+    pub(super) fn open(storage: &mut impl CustodianStorage, id: DepositId) -> io::Result<Self> {
+        let files = storage.open_deposit(id)?;
+        let offered_serials =
+            files.iter().filter_map(|(stored, is_offered)| is_offered.then_some(stored.serial));
+        let released_serial = offered_serials.max().unwrap_or(0);
+        let mut inventory = Self {
+            id,
+            files: BTreeMap::new(),
+            used_bytes: 0,
+            digest: 0,
+            released_serial,
+            partial: None,
+        };
+        let mut interrupted_files = Vec::new();
+        for (stored, is_offered) in files {
+            if !is_offered && stored.serial <= released_serial {
+                interrupted_files.push(stored.clone());
+            }
+            inventory.insert(stored);
+        }
+        storage.commit_files(id, &interrupted_files, true)?;
+        Ok(inventory)
+    }
+
+    pub(super) fn count_files(&self) -> usize {
+        self.files.len()
+    }
+
+    pub(super) fn list_page(&self, after: Option<ContentHash>) -> Vec<StoredFile> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let mut len = 0;
+        let files = self.files.range((start, Bound::Unbounded)).map_while(|(_, stored)| {
+            let is_included = len < PAGE_LEN;
+            len += stored.to_bytes().len();
+            is_included.then(|| stored.clone())
+        });
+        files.collect()
+    }
+
+    /// Replaces the incomplete file by one that fits in `free_bytes`. Returns its first absent chunk.
+    pub(super) fn start_file(
+        &mut self,
+        storage: &mut impl CustodianStorage,
+        hash: ContentHash,
+        size: u64,
+        free_bytes: u64,
+    ) -> Result<u32, Refusal> {
+        if self.files.contains_key(&hash) {
+            return Err(Refusal::InvalidRequest);
+        }
+        if compute_footprint(size) > free_bytes || self.files.len() >= MAX_FILE_COUNT {
+            return Err(Refusal::QuotaExceeded);
+        }
+        self.partial = None;
+        let chunks = storage.start_file(self.id, &hash, size)?;
+        let absent_run = chunks.find_absent_run(0, 1);
+        self.partial = Some(Partial { hash, size, chunks });
+        Ok(absent_run.map_or(tree::count_chunks(size), |run| run.start))
+    }
+
+    /// Returns the footprint of the complete files and the incomplete one.
+    pub(super) fn get_reserved_bytes(&self) -> u64 {
+        self.used_bytes + self.partial.as_ref().map_or(0, |partial| compute_footprint(partial.size))
+    }
+
+    pub(super) fn write_chunk(
+        &mut self,
+        storage: &mut impl CustodianStorage,
+        index: u32,
+        encoded_chunk: &[u8],
+    ) -> Result<(), Refusal> {
+        let Partial { hash, size, chunks } =
+            self.partial.as_mut().ok_or(Refusal::InvalidRequest)?;
+        tree::verify_chunk(hash, *size, index, encoded_chunk).or(Err(Refusal::InvalidRequest))?;
+        if !chunks.contains(index) {
+            storage.write_file_chunk(self.id, hash, index, encoded_chunk)?;
+            chunks.insert(index);
+        }
+        Ok(())
+    }
+
+    /// Completes the incomplete file, whose last chunk has proved its size, or renames a stored one.
+    pub(super) fn commit_file(
+        &mut self,
+        storage: &mut impl CustodianStorage,
+        stored: StoredFile,
+    ) -> Result<(), Refusal> {
+        let hash = stored.file.hash;
+        let partial = self
+            .partial
+            .take_if(|partial| partial.hash == hash && partial.chunks.count_absent() == 0);
+        let proved_size = partial.map(|partial| partial.size);
+        if proved_size.or_else(|| Some(self.files.get(&hash)?.file.size)) != Some(stored.file.size)
+        {
+            return Err(Refusal::InvalidRequest);
+        }
+        let is_offered = stored.serial <= self.released_serial;
+        storage.commit_files(self.id, std::slice::from_ref(&stored), is_offered)?;
+        self.insert(stored);
+        Ok(())
+    }
+
+    pub(super) fn delete_file(
+        &mut self,
+        storage: &mut impl CustodianStorage,
+        hash: &ContentHash,
+    ) -> io::Result<()> {
+        storage.delete_file(self.id, hash)?;
+        self.partial.take_if(|partial| partial.hash == *hash);
+        self.remove(hash);
+        Ok(())
+    }
+
+    /// Offers up to `max_count` further files, in their order, and none beyond `max_serial`.
+    pub(super) fn release_files(
+        &mut self,
+        storage: &mut impl CustodianStorage,
+        max_serial: u64,
+        max_count: usize,
+    ) -> io::Result<()> {
+        let is_due = |stored: &&StoredFile| {
+            self.released_serial < stored.serial && stored.serial <= max_serial
+        };
+        let mut files: Vec<_> = self.files.values().filter(is_due).cloned().collect();
+        files.sort_by_key(|stored| stored.serial);
+        files.truncate(max_count);
+        storage.commit_files(self.id, &files, true)?;
+        self.released_serial = files.last().map_or(self.released_serial, |stored| stored.serial);
+        Ok(())
+    }
+
+    fn insert(&mut self, stored: StoredFile) {
+        self.remove(&stored.file.hash);
+        self.used_bytes += compute_footprint(stored.file.size);
+        self.digest ^= stored.compute_digest();
+        self.files.insert(stored.file.hash, stored);
+    }
+
+    fn remove(&mut self, hash: &ContentHash) {
+        if let Some(stored) = self.files.remove(hash) {
+            self.used_bytes -= compute_footprint(stored.file.size);
+            self.digest ^= stored.compute_digest();
+        }
+    }
+}

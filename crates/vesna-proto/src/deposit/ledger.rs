@@ -1,0 +1,253 @@
+//! What a publisher remembers about the files of its deposit.
+//!
+//! Absence proves nothing: a file that has vanished from the library stays with the custodian, and
+//! one that the ledger has never seen is adopted. Serials tell the latter from a withdrawn file that
+//! an old disk has brought back, so no record of a withdrawal outlives its confirmation.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use super::message::Digest;
+use super::{DepositId, LibraryFile, Origin, PublisherStorage, StoredFile};
+use crate::{ContentHash, FileInfo};
+
+/// How far a file has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FileState {
+    /// The custodian does not have all of it.
+    Queued,
+    /// The custodian has verified and flushed it, and does not offer it yet.
+    Waiting,
+    /// The custodian offers it.
+    Released,
+}
+
+/// A file of a publisher's deposit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DepositedFile {
+    /// Its description.
+    #[serde(flatten)]
+    pub file: FileInfo,
+    /// Its state when the custodian last reported.
+    pub state: FileState,
+    /// Whether the library no longer has it, although the user has not withdrawn it.
+    pub is_missing: bool,
+}
+
+/// The files of one deposit. If it is lost, the custodian's list restores all but the origins.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    pub(super) id: Option<DepositId>,
+    records: BTreeMap<ContentHash, Record>,
+    /// The files that the custodian is still to delete.
+    pub(super) withdrawals: BTreeSet<ContentHash>,
+    /// The file of which the custodian has a part.
+    pub(super) started_hash: Option<ContentHash>,
+    /// The highest serial that was ever stored.
+    last_serial: u64,
+    /// The files up to this serial were released once, or are to be released now.
+    due_serial: u64,
+    /// The files up to this serial were offered when the custodian last reported.
+    released_serial: u64,
+    /// Whether new files follow the schedule, and no longer join a backlog.
+    is_backlog_closed: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Record {
+    file: FileInfo,
+    /// Unknown for an adopted file.
+    origin: Option<Origin>,
+    /// The position in the library's order, while the library has the file.
+    rank: Option<usize>,
+    /// Set when the file is first stored.
+    serial: Option<u64>,
+    /// The digest of the custodian's version, while it has one.
+    digest: Option<Digest>,
+    /// Whether it is released as soon as all queued files are stored.
+    is_backlog: bool,
+    /// Whether it is an edition that stays only until its successor is released.
+    is_superseded: bool,
+}
+
+impl Record {
+    fn new(file: FileInfo, is_backlog: bool) -> Self {
+        Self {
+            file,
+            origin: None,
+            rank: None,
+            serial: None,
+            digest: None,
+            is_backlog,
+            is_superseded: false,
+        }
+    }
+
+    fn is_missing(&self) -> bool {
+        self.rank.is_none() && !self.is_superseded
+    }
+
+    fn get_state(&self, released_serial: u64) -> FileState {
+        match self.digest.and(self.serial) {
+            None => FileState::Queued,
+            Some(serial) if serial <= released_serial => FileState::Released,
+            Some(_) => FileState::Waiting,
+        }
+    }
+}
+
+impl Ledger {
+    pub(super) fn new(id: Option<DepositId>) -> Self {
+        Self { id, ..Self::default() }
+    }
+
+    /// Returns each file, its state, and whether it is missing from the library.
+    pub(super) fn iter_files(&self) -> impl Iterator<Item = (&FileInfo, FileState, bool)> {
+        (self.records.values()).map(|record| {
+            (&record.file, record.get_state(self.released_serial), record.is_missing())
+        })
+    }
+
+    /// Returns whether the stored files are released as soon as the queue is empty.
+    pub(super) fn has_backlog(&self) -> bool {
+        !self.is_backlog_closed
+            || self.records.values().any(|record| record.is_backlog && record.digest.is_some())
+    }
+
+    pub(super) fn count_files(&self) -> u32 {
+        self.records.len() as u32
+    }
+
+    /// Follows the library, and returns whether that withdrew a file.
+    pub(super) fn read_library(&mut self, storage: &impl PublisherStorage) -> bool {
+        self.records.values_mut().for_each(|record| record.rank = None);
+        // For each collection in the library, whether it is released.
+        let mut editions = BTreeMap::new();
+        for (rank, LibraryFile { file, origin }) in storage.list_library().into_iter().enumerate() {
+            self.withdrawals.remove(&file.hash);
+            let create_record = || Record::new(file.clone(), !self.is_backlog_closed);
+            let record = self.records.entry(file.hash).or_insert_with(create_record);
+            if matches!(origin, Origin::Collection(_)) {
+                *editions.entry(origin.clone()).or_insert(true) &=
+                    record.get_state(self.released_serial) == FileState::Released;
+            }
+            if record.rank.is_none() {
+                (record.file, record.origin, record.rank) = (file, Some(origin), Some(rank));
+            }
+        }
+        let withdrawal_count = self.withdrawals.len();
+        self.records.retain(|hash, record| {
+            let origin = record.origin.as_ref().filter(|_| record.rank.is_none());
+            record.is_superseded = origin
+                .is_some_and(|origin| editions.get(origin) == Some(&false))
+                && record.get_state(self.released_serial) == FileState::Released;
+            if !record.is_superseded
+                && origin.is_some_and(|origin| storage.is_withdrawn(hash, origin))
+            {
+                self.withdrawals.insert(*hash);
+                return false;
+            }
+            record.rank.is_some() || record.serial.is_some()
+        });
+        self.started_hash.take_if(|hash| !self.records.contains_key(hash));
+        self.withdrawals.len() > withdrawal_count
+    }
+
+    /// Withdraws the missing files that `is_selected` accepts, and returns their number.
+    pub(super) fn withdraw_missing(&mut self, is_selected: impl Fn(&ContentHash) -> bool) -> usize {
+        let old_count = self.records.len();
+        let removed =
+            self.records.extract_if(.., |hash, record| record.is_missing() && is_selected(hash));
+        self.withdrawals.extend(removed.map(|(hash, _)| hash));
+        old_count - self.records.len()
+    }
+
+    /// Returns the digest of a deposit that has exactly the files that are recorded as stored.
+    pub(super) fn compute_digest(&self) -> Digest {
+        self.records.values().filter_map(|record| record.digest).fold(0, |sum, digest| sum ^ digest)
+    }
+
+    /// Records that the custodian has exactly `files`.
+    pub(super) fn merge_list(&mut self, files: Vec<StoredFile>) {
+        self.records.values_mut().for_each(|record| record.digest = None);
+        let last_known_serial = self.last_serial;
+        for stored in files {
+            let hash = stored.file.hash;
+            if !self.records.contains_key(&hash) {
+                if stored.serial <= last_known_serial || self.withdrawals.contains(&hash) {
+                    self.withdrawals.insert(hash);
+                } else {
+                    self.records.insert(hash, Record::new(stored.file.clone(), false));
+                }
+            }
+            self.record_stored(&stored);
+        }
+    }
+
+    pub(super) fn record_stored(&mut self, stored: &StoredFile) {
+        self.last_serial = self.last_serial.max(stored.serial);
+        if let Some(record) = self.records.get_mut(&stored.file.hash) {
+            (record.serial, record.digest) = (Some(stored.serial), Some(stored.compute_digest()));
+        }
+    }
+
+    /// Returns whether `released_serial` is news.
+    pub(super) fn record_released(&mut self, released_serial: u64) -> bool {
+        if self.last_serial == 0 && released_serial > 0 {
+            // This ledger replaces a lost one, whose backlog is released. The rest may be embargoed.
+            self.is_backlog_closed = true;
+            self.records.values_mut().for_each(|record| record.is_backlog = false);
+        }
+        self.due_serial = self.due_serial.max(released_serial);
+        std::mem::replace(&mut self.released_serial, released_serial) != released_serial
+    }
+
+    /// Returns the files to rename, and then those below `size_limit` to send. Files that were
+    /// stored before go first, in their order.
+    pub(super) fn build_queue(&self, size_limit: u64) -> VecDeque<ContentHash> {
+        let is_outdated = |record: &&Record| {
+            record.rank.is_some()
+                && (record.digest.is_some() || record.file.size < size_limit)
+                && record.digest != Some(self.to_stored(record).compute_digest())
+        };
+        let mut records: Vec<_> = self.records.values().filter(is_outdated).collect();
+        records.sort_by_key(|record| {
+            (record.digest.is_none(), record.serial.unwrap_or(u64::MAX), record.rank)
+        });
+        records.into_iter().map(|record| record.file.hash).collect()
+    }
+
+    /// Returns what the custodian is to store for `hash`, and whether it has the content.
+    pub(super) fn find_file(&self, hash: &ContentHash) -> Option<(StoredFile, bool)> {
+        self.records.get(hash).map(|record| (self.to_stored(record), record.digest.is_some()))
+    }
+
+    /// Makes the stored files due, and the queued ones a backlog.
+    pub(super) fn release_all(&mut self) {
+        self.due_serial = self.due_serial.max(self.last_serial);
+        self.is_backlog_closed = false;
+        self.records.values_mut().for_each(|record| record.is_backlog = record.digest.is_none());
+    }
+
+    /// Makes the stored part of the backlog due. What did not fit stays a backlog.
+    pub(super) fn close_backlog(&mut self) {
+        for record in self.records.values_mut().filter(|record| record.digest.is_some()) {
+            self.is_backlog_closed = true;
+            if std::mem::take(&mut record.is_backlog) {
+                self.due_serial = self.due_serial.max(record.serial.unwrap_or(0));
+            }
+        }
+    }
+
+    /// Returns the serial up to which files are due, unless they are released.
+    pub(super) fn get_due_serial(&self) -> Option<u64> {
+        Some(self.due_serial).filter(|&serial| serial > self.released_serial)
+    }
+
+    fn to_stored(&self, record: &Record) -> StoredFile {
+        let next_serial = self.last_serial.max(self.due_serial).saturating_add(1);
+        StoredFile { file: record.file.clone(), serial: record.serial.unwrap_or(next_serial) }
+    }
+}

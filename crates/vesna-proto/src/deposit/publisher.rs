@@ -1,0 +1,369 @@
+//! The side that keeps a custodian's copy of the library up to date.
+//!
+//! Only the user changes the custodian. Whatever the custodian does, the library stays hidden from
+//! the node's own endpoint, or else an outage would force the node to answer.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::message::{Refusal, Request, Response};
+use super::session::{RETRY_INTERVAL, Session};
+use super::{DepositKey, DepositedFile, FileState, Ledger, PublisherStorage, Schedule, WINDOW};
+use crate::rate::TokenBucket;
+use crate::{CHUNK_LEN, ContentHash, LinkId, Time};
+
+mod progress;
+
+pub use self::progress::{Progress, SessionState, Tally};
+
+/// The share of the line that chunks take. A full line would show in every friend's round trips.
+const LINE_SHARE: f64 = 0.25;
+
+/// The time for which an unused share can be saved, which covers a late timer.
+const BURST_S: f64 = 0.02;
+
+/// The least time between two readings of the library, and what each of its files adds to that.
+const READ_INTERVAL: Duration = Duration::from_millis(200);
+const READ_INTERVAL_PER_FILE: Duration = Duration::from_micros(50);
+
+/// How long the ledger may stay unsaved, and what each of its files adds to that. Withdrawals and
+/// releases are saved at once; the library and the custodian's list restore the rest.
+const SAVE_DELAY: Duration = Duration::from_secs(1);
+const SAVE_DELAY_PER_FILE: Duration = Duration::from_millis(20);
+
+/// A friend, and the key of the deposit that it stores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CustodianLink {
+    #[serde(with = "hex")]
+    link: [u8; LinkId::LEN],
+    key: DepositKey,
+}
+
+impl CustodianLink {
+    /// Pairs the friend at `link` with `key`.
+    pub fn new(link: LinkId, key: DepositKey) -> Self {
+        Self { link: link.to_bytes(), key }
+    }
+
+    /// Returns the friend's link.
+    pub fn link(self) -> LinkId {
+        LinkId::from_bytes(self.link)
+    }
+}
+
+/// What a publisher's user has chosen.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Choice {
+    /// The one custodian. With two, the publisher would often be their only common friend.
+    pub custodian: Option<CustodianLink>,
+    /// When files that are no backlog are released.
+    pub schedule: Schedule,
+    /// The earlier custodians that are still to delete their deposits.
+    pub former_custodians: Vec<CustodianLink>,
+}
+
+/// Why a [`Choice`] was not changed.
+#[derive(Debug, thiserror::Error)]
+pub enum ChoiceError {
+    /// The deposit would end, and has this many files that the library does not.
+    #[error("the custodian has {0} files that are missing from the library")]
+    MissingFiles(usize),
+    /// The choice could not be saved.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// The deposit of a node's own library.
+pub struct Publisher {
+    choice: Choice,
+    ledger: Ledger,
+    connections: BTreeMap<LinkId, Connection>,
+    /// The state of the connection to the custodian.
+    session: Session,
+    budget: TokenBucket,
+    /// Whether the library may differ from the ledger, and from when it can be read again.
+    is_library_changed: bool,
+    read_at: Time,
+    save_at: Option<Time>,
+}
+
+#[derive(Default)]
+struct Connection {
+    has_mirror: bool,
+    unanswered_count: usize,
+    /// The last request, unless its responses no longer matter. Chunks are kept without their data.
+    request: Option<Request>,
+}
+
+impl Connection {
+    fn has_chunk_capacity(&self) -> bool {
+        let is_sending_chunks = matches!(self.request, Some(Request::Chunk { .. }));
+        self.unanswered_count < if is_sending_chunks { WINDOW } else { 1 }
+    }
+}
+
+impl Publisher {
+    /// Continues from the stored `choice` and `ledger`.
+    pub fn new(choice: Choice, ledger: Ledger) -> Self {
+        let id = choice.custodian.map(|custodian| custodian.key.to_id());
+        Self {
+            choice,
+            ledger: if ledger.id == id { ledger } else { Ledger::new(id) },
+            connections: BTreeMap::new(),
+            session: Session::default(),
+            budget: TokenBucket::new(1.0, 0.0),
+            is_library_changed: true,
+            read_at: Time::ZERO,
+            save_at: None,
+        }
+    }
+
+    /// Returns what the user has chosen.
+    pub fn choice(&self) -> &Choice {
+        &self.choice
+    }
+
+    /// Returns whether the friend at `link` is online and has announced a mirror.
+    pub fn has_mirror(&self, link: LinkId) -> bool {
+        self.connections.get(&link).is_some_and(|connection| connection.has_mirror)
+    }
+
+    /// Replaces the custodian. The earlier one deletes its deposit as soon as both are online.
+    pub fn set_custodian(
+        &mut self,
+        storage: &mut impl PublisherStorage,
+        custodian: Option<CustodianLink>,
+    ) -> Result<(), ChoiceError> {
+        let id = custodian.map(|custodian| custodian.key.to_id());
+        self.read_library(storage);
+        let is_only_copy =
+            |&(_, state, is_missing): &(_, _, bool)| is_missing && state != FileState::Queued;
+        match self.ledger.iter_files().filter(is_only_copy).count() {
+            count @ 1.. if id != self.ledger.id => return Err(ChoiceError::MissingFiles(count)),
+            _ => {}
+        }
+        let mut choice = Choice { custodian, ..self.choice.clone() };
+        choice.former_custodians.extend(self.choice.custodian);
+        choice.former_custodians.retain(|former| Some(former.key.to_id()) != id);
+        storage.save_choice(&choice)?;
+
+        (self.choice, self.session) = (choice, Session::default());
+        self.connections.values_mut().for_each(|connection| connection.request = None);
+        if id != self.ledger.id {
+            (self.ledger, self.save_at) = (Ledger::new(id), Some(Time::ZERO));
+            self.read_library(storage);
+        }
+        Ok(())
+    }
+
+    /// Sets when files are released. The custodian learns it as soon as both are online.
+    pub fn set_schedule(
+        &mut self,
+        storage: &mut impl PublisherStorage,
+        schedule: Schedule,
+    ) -> io::Result<()> {
+        storage.save_choice(&Choice { schedule, ..self.choice.clone() })?;
+        (self.choice.schedule, self.session.has_presented_key) = (schedule, false);
+        Ok(())
+    }
+
+    /// Releases the stored files now, and the queued ones as soon as they are all stored.
+    pub fn release_files(&mut self, storage: &mut impl PublisherStorage) {
+        self.read_library(storage);
+        self.ledger.release_all();
+        self.save_at = Some(Time::ZERO);
+    }
+
+    /// Withdraws the files that are missing from the library and that `is_selected` accepts, and
+    /// returns their number.
+    pub fn withdraw_missing_files(
+        &mut self,
+        storage: &mut impl PublisherStorage,
+        is_selected: impl Fn(&ContentHash) -> bool,
+    ) -> usize {
+        self.read_library(storage);
+        self.save_at = Some(Time::ZERO);
+        self.ledger.withdraw_missing(is_selected)
+    }
+
+    /// Returns the files of the deposit.
+    pub fn list_files(&self) -> Vec<DepositedFile> {
+        let files = self.ledger.iter_files();
+        files
+            .map(|(file, state, is_missing)| DepositedFile {
+                file: file.clone(),
+                state,
+                is_missing,
+            })
+            .collect()
+    }
+
+    /// Schedules a reading of the library.
+    pub fn handle_library_change(&mut self) {
+        self.is_library_changed = true;
+    }
+
+    /// Saves what is unsaved. The caller does this at shutdown.
+    pub fn save_ledger(&mut self, storage: &mut impl PublisherStorage) -> io::Result<()> {
+        self.save_at.take().map_or(Ok(()), |_| storage.save_ledger(&self.ledger))
+    }
+
+    pub(super) fn handle_link_up(&mut self, link: LinkId) {
+        self.connections.insert(link, Connection::default());
+    }
+
+    pub(super) fn handle_link_down(&mut self, link: LinkId) {
+        self.connections.remove(&link);
+        if self.is_custodian(link) {
+            self.session = Session::default();
+        }
+    }
+
+    pub(super) fn handle_notice(&mut self, link: LinkId, has_mirror: bool) {
+        self.connections.entry(link).and_modify(|connection| connection.has_mirror = has_mirror);
+        self.session.has_presented_key &= !self.is_custodian(link);
+    }
+
+    pub(super) fn handle_response(
+        &mut self,
+        now: Time,
+        storage: &mut impl PublisherStorage,
+        link: LinkId,
+        response: Result<Response, Refusal>,
+        line_rate: f64,
+    ) {
+        let connection = self.connections.get_mut(&link);
+        let Some(connection) = connection.filter(|connection| connection.unanswered_count > 0)
+        else {
+            return;
+        };
+        connection.unanswered_count -= 1;
+        match &connection.request {
+            None => {}
+            // After a failure here or at the custodian, the next connection repeats the request.
+            Some(Request::End { key }) => {
+                self.choice
+                    .former_custodians
+                    .retain(|former| former.key != *key || response.is_err());
+                storage.save_choice(&self.choice).ok();
+            }
+            Some(request) => {
+                let rate = line_rate * LINE_SHARE;
+                self.budget.set_rate(rate, rate * BURST_S);
+                if let Ok(Response::Report(report)) = response {
+                    // The release of an edition withdraws its predecessor.
+                    self.is_library_changed |= self.ledger.record_released(report.released_serial);
+                }
+                if !matches!(request, Request::Chunk { .. }) {
+                    self.save_at.get_or_insert(now + compute_save_delay(&self.ledger));
+                }
+                let Self { session, ledger, .. } = self;
+                if let Err(refusal) =
+                    response.and_then(|response| session.handle_response(ledger, request, response))
+                {
+                    session.handle_refusal(now, ledger, request, refusal);
+                }
+            }
+        }
+    }
+
+    pub(super) fn poll_request(
+        &mut self,
+        now: Time,
+        storage: &mut impl PublisherStorage,
+    ) -> Option<(LinkId, Request)> {
+        let is_unasked = |former: &&CustodianLink| {
+            let connection = self.connections.get(&former.link());
+            connection.is_some_and(|connection| {
+                connection.unanswered_count == 0 && connection.request.is_none()
+            })
+        };
+        let (link, request) = match self.choice.former_custodians.iter().find(is_unasked) {
+            Some(former) => (former.link(), Request::End { key: former.key }),
+            None => (self.choice.custodian?.link(), self.poll_session(now, storage)?),
+        };
+        let connection = self.connections.get_mut(&link)?;
+        connection.unanswered_count += 1;
+        connection.request = Some(match request {
+            Request::Chunk { index, .. } => Request::Chunk { index, encoded_chunk: Vec::new() },
+            _ => request.clone(),
+        });
+        Some((link, request))
+    }
+
+    pub(super) fn handle_timeout(&mut self, now: Time, storage: &mut impl PublisherStorage) {
+        if self.get_read_time().is_some_and(|time| time <= now) {
+            self.read_library(storage);
+            self.read_at = now + READ_INTERVAL + READ_INTERVAL_PER_FILE * self.ledger.count_files();
+            self.save_at.get_or_insert(now + compute_save_delay(&self.ledger));
+        }
+        if self.session.retry_at.take_if(|time| *time <= now).is_some() {
+            self.session.has_presented_key = false;
+        }
+        if self.save_at.is_some_and(|time| time <= now) && self.save_ledger(storage).is_err() {
+            self.save_at = Some(now + RETRY_INTERVAL);
+        }
+    }
+
+    pub(super) fn poll_timeout(&self) -> Option<Time> {
+        let chunk_time = self.can_send_chunk().then(|| self.budget.get_ready_time(1.0));
+        [chunk_time, self.get_read_time(), self.session.retry_at, self.save_at]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    fn poll_session(&mut self, now: Time, storage: &mut impl PublisherStorage) -> Option<Request> {
+        if self.can_send_chunk()
+            && self.budget.refill(now) >= 0.0
+            && let Some(chunk) = self.session.poll_chunk(storage)
+        {
+            self.budget.take(CHUNK_LEN as f64);
+            return Some(chunk);
+        }
+        if self.find_connection()?.unanswered_count > 0 {
+            return None;
+        }
+        if !std::mem::replace(&mut self.session.has_presented_key, true) {
+            return Some(Request::Hello {
+                key: self.choice.custodian?.key,
+                schedule: self.choice.schedule,
+            });
+        }
+        self.session.poll_request(&mut self.ledger, !self.is_library_changed)
+    }
+
+    fn can_send_chunk(&self) -> bool {
+        self.find_connection().is_some_and(Connection::has_chunk_capacity)
+            && self.session.has_chunk(&self.ledger)
+    }
+
+    fn read_library(&mut self, storage: &impl PublisherStorage) {
+        if self.choice.custodian.is_some() {
+            self.is_library_changed = storage.is_indexing();
+            self.session.queue = None;
+            if self.ledger.read_library(storage) {
+                self.save_at = Some(Time::ZERO);
+            }
+        }
+    }
+
+    fn get_read_time(&self) -> Option<Time> {
+        (self.is_library_changed && self.choice.custodian.is_some()).then_some(self.read_at)
+    }
+
+    fn is_custodian(&self, link: LinkId) -> bool {
+        self.choice.custodian.is_some_and(|custodian| custodian.link() == link)
+    }
+
+    fn find_connection(&self) -> Option<&Connection> {
+        self.connections.get(&self.choice.custodian?.link())
+    }
+}
+
+fn compute_save_delay(ledger: &Ledger) -> Duration {
+    SAVE_DELAY + SAVE_DELAY_PER_FILE * ledger.count_files()
+}

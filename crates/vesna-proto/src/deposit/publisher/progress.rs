@@ -1,0 +1,102 @@
+//! What a publisher's user sees of the deposit.
+
+use serde::{Deserialize, Serialize};
+
+use super::Publisher;
+use crate::deposit::session::Transfer;
+use crate::deposit::{FileState, Refusal};
+
+/// What a publisher and its custodian are doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SessionState {
+    /// The link is down.
+    Offline,
+    /// The custodian has not answered yet. A version without deposits never does.
+    Unanswered,
+    /// Files or changes are on their way.
+    Sending,
+    /// The custodian has the whole library.
+    Complete,
+    /// The custodian has refused the deposit or a part of it.
+    #[serde(untagged)]
+    Refused(Refusal),
+}
+
+/// The number and the total size of some files.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    /// The number of files.
+    pub file_count: u64,
+    /// Their size, in bytes.
+    pub size: u64,
+}
+
+/// The state of a publisher's deposit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// What the two sides are doing.
+    pub state: SessionState,
+    /// The files of the library that the custodian does not have.
+    pub queued: Tally,
+    /// The bytes of the current one of those that are sent.
+    pub sent_bytes: u64,
+    /// The files that the custodian has verified and flushed, and does not offer yet.
+    pub waiting: Tally,
+    /// The files that it offers.
+    pub released: Tally,
+    /// The files that the library no longer has, although the user has not withdrawn them.
+    pub missing: Tally,
+    /// The number of withdrawals that the custodian has not confirmed.
+    pub withdrawal_count: usize,
+    /// Whether the waiting files are released as soon as none is queued, and not by the schedule.
+    pub has_backlog: bool,
+    /// The deposit's quota, in bytes. Like the next two, it is known while the custodian is online.
+    pub quota_bytes: Option<u64>,
+    /// The part of the quota that is used, in bytes.
+    pub used_bytes: Option<u64>,
+    /// The time of the next scheduled release, by the custodian's clock.
+    pub next_release_unix_s: Option<u64>,
+}
+
+impl Publisher {
+    /// Returns the state of the deposit.
+    pub fn get_progress(&self) -> Progress {
+        let count_files = |is_counted: fn(FileState, bool) -> bool| {
+            let files = self
+                .ledger
+                .iter_files()
+                .filter(|&(_, state, is_missing)| is_counted(state, is_missing));
+            files.fold(Tally::default(), |tally, (file, ..)| Tally {
+                file_count: tally.file_count + 1,
+                size: tally.size + file.size,
+            })
+        };
+        let report = self.session.report;
+        Progress {
+            state: self.get_state(),
+            queued: count_files(|state, is_missing| state == FileState::Queued && !is_missing),
+            sent_bytes: self.session.transfer.as_ref().map_or(0, Transfer::get_sent_bytes),
+            waiting: count_files(|state, _| state == FileState::Waiting),
+            released: count_files(|state, _| state == FileState::Released),
+            missing: count_files(|_, is_missing| is_missing),
+            withdrawal_count: self.ledger.withdrawals.len(),
+            has_backlog: self.ledger.has_backlog(),
+            quota_bytes: report.map(|report| report.quota_bytes),
+            used_bytes: report.map(|report| report.used_bytes),
+            next_release_unix_s: report.map(|report| report.next_release_unix_s),
+        }
+    }
+
+    /// Returns what the two sides are doing.
+    pub fn get_state(&self) -> SessionState {
+        let Some(connection) = self.find_connection() else { return SessionState::Offline };
+        let is_idle = self.session.is_idle() && connection.unanswered_count == 0;
+        match self.session.refusal {
+            Some(refusal) => SessionState::Refused(refusal),
+            None if self.session.report.is_none() => SessionState::Unanswered,
+            None if is_idle && !self.is_library_changed => SessionState::Complete,
+            None => SessionState::Sending,
+        }
+    }
+}

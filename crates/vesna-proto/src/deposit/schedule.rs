@@ -1,0 +1,42 @@
+//! When a custodian releases deposited files.
+
+use serde::{Deserialize, Serialize};
+
+const DAY_S: u64 = 24 * 3600;
+
+/// The first Monday after the Unix epoch. All weekly releases share their time, so it marks nobody.
+const WEEKLY_OFFSET_S: u64 = 4 * DAY_S;
+
+/// A fixed time and a constant number. Neither follows the hours in which the publisher is online.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schedule {
+    /// The minute of each day, in UTC. Without one, files are released on Mondays at 00:00 UTC.
+    pub daily_minute_utc: Option<u16>,
+    /// The most files of one release.
+    pub max_file_count: u16,
+}
+
+impl Schedule {
+    /// The default.
+    pub const WEEKLY: Self = Self { daily_minute_utc: None, max_file_count: 20 };
+
+    /// Returns whether the minute is one of a day, and at least one file is released.
+    pub fn is_valid(self) -> bool {
+        self.max_file_count > 0 && self.daily_minute_utc.is_none_or(|minute| minute < 24 * 60)
+    }
+
+    /// Returns the first release time after `unix_s`.
+    pub fn get_next_time(self, unix_s: u64) -> u64 {
+        let (period_s, offset_s) = match self.daily_minute_utc {
+            Some(minute) => (DAY_S, u64::from(minute) * 60 % DAY_S),
+            None => (7 * DAY_S, WEEKLY_OFFSET_S),
+        };
+        unix_s + period_s - (unix_s + period_s - offset_s) % period_s
+    }
+}
+
+impl Default for Schedule {
+    fn default() -> Self {
+        Self::WEEKLY
+    }
+}

@@ -1,0 +1,230 @@
+//! A publisher's requests on one connection to its custodian.
+//!
+//! In order of precedence, it presents its key, withdraws, compares the two lists, releases, and
+//! sends files. Only chunks overlap, so a response always answers the last request.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::message::{Refusal, Report, Request, Response};
+use super::{Ledger, MAX_FILE_COUNT, PublisherStorage, StoredFile};
+use crate::{ContentHash, Time, tree};
+
+/// The wait after a refusal. A custodian announces a new quota, but not a disk that has free space again.
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct Session {
+    /// Whether the key was presented since the custodian last announced a change.
+    pub(super) has_presented_key: bool,
+    /// The newest report, unless the custodian has refused the key.
+    pub(super) report: Option<Report>,
+    pub(super) refusal: Option<Refusal>,
+    pub(super) retry_at: Option<Time>,
+    /// Whether a withdrawal has failed, and waits for the retry.
+    is_withdrawal_refused: bool,
+    /// The pages so far, while the lists are compared.
+    listed_files: Option<Vec<StoredFile>>,
+    /// `None` if the ledger has changed since it was built.
+    pub(super) queue: Option<VecDeque<ContentHash>>,
+    /// The size from which files do not fit.
+    refused_size: Option<u64>,
+    pub(super) transfer: Option<Transfer>,
+    requested_serial: u64,
+    /// Whether the ledger knows that the queue is empty.
+    is_drained: bool,
+}
+
+pub(super) struct Transfer {
+    hash: ContentHash,
+    size: u64,
+    next_index: u32,
+}
+
+impl Transfer {
+    pub(super) fn get_sent_bytes(&self) -> u64 {
+        tree::get_chunk_offset(self.next_index).min(self.size)
+    }
+
+    fn is_complete(&self) -> bool {
+        self.next_index >= tree::count_chunks(self.size)
+    }
+}
+
+impl Session {
+    /// Returns whether the custodian has all that it can take.
+    pub(super) fn is_idle(&self) -> bool {
+        self.is_drained && self.queue.is_some() && self.listed_files.is_none()
+    }
+
+    /// Returns whether [`Self::poll_chunk`] is next, and not [`Self::poll_request`].
+    pub(super) fn has_chunk(&self, ledger: &Ledger) -> bool {
+        let is_interrupted = !self.has_presented_key
+            || self.has_withdrawals(ledger)
+            || self.listed_files.is_some()
+            || self.queue.is_none()
+            || self.find_due_serial(ledger).is_some();
+        !is_interrupted && self.transfer.as_ref().is_some_and(|transfer| !transfer.is_complete())
+    }
+
+    pub(super) fn poll_chunk(&mut self, storage: &mut impl PublisherStorage) -> Option<Request> {
+        let transfer = self.transfer.as_mut()?;
+        let index = transfer.next_index;
+        transfer.next_index += 1;
+        let encoded_chunk = storage.read_library_chunk(&transfer.hash, index);
+        if encoded_chunk.is_none() {
+            self.finish_file();
+        }
+        Some(Request::Chunk { index, encoded_chunk: encoded_chunk? })
+    }
+
+    /// Returns the next request other than a `Hello` or a chunk, once all earlier ones are answered.
+    /// `is_library_settled` says that `ledger` has all of the library.
+    pub(super) fn poll_request(
+        &mut self,
+        ledger: &mut Ledger,
+        is_library_settled: bool,
+    ) -> Option<Request> {
+        if self.has_withdrawals(ledger) {
+            let hashes = ledger.withdrawals.iter().take(u8::MAX.into());
+            return Some(Request::Withdraw(hashes.copied().collect()));
+        }
+        let report = self.report?;
+        if self.queue.is_none() && self.listed_files.is_none() {
+            match report.digest == ledger.compute_digest() {
+                true => self.build_queue(ledger),
+                false => self.listed_files = Some(Vec::new()),
+            }
+        }
+        if let Some(files) = &self.listed_files {
+            return Some(Request::List { after: files.last().map(|stored| stored.file.hash) });
+        }
+        let next_file = self.find_next_file(ledger);
+        if next_file.is_none() && is_library_settled && !self.is_drained {
+            self.is_drained = true;
+            ledger.close_backlog();
+        }
+        if let Some(serial) = self.find_due_serial(ledger) {
+            self.requested_serial = serial;
+            return Some(Request::Release { serial });
+        }
+        let (stored, has_content) = next_file?;
+        match &self.transfer {
+            None if !has_content => {
+                Some(Request::Start { hash: stored.file.hash, size: stored.file.size })
+            }
+            Some(transfer) if !transfer.is_complete() => None,
+            _ => Some(Request::Commit(stored.into())),
+        }
+    }
+
+    pub(super) fn handle_response(
+        &mut self,
+        ledger: &mut Ledger,
+        request: &Request,
+        response: Response,
+    ) -> Result<(), Refusal> {
+        if let Response::Report(report) = response {
+            // A custodian without a mirror still reports on withdrawals.
+            let is_accepted = self.report.is_some() || matches!(request, Request::Hello { .. });
+            self.report = is_accepted.then_some(report);
+        }
+        match (request, response) {
+            (Request::Hello { .. }, Response::Report(_)) => {
+                *self = Self {
+                    has_presented_key: self.has_presented_key,
+                    report: self.report,
+                    ..Self::default()
+                };
+            }
+            (Request::List { .. }, Response::Page(page)) => self.handle_page(ledger, page)?,
+            (&Request::Start { hash, size }, Response::Ready { next_index }) => {
+                self.transfer = Some(Transfer { hash, size, next_index });
+                ledger.started_hash = Some(hash);
+            }
+            (Request::Commit(stored), Response::Report(_)) => {
+                ledger.record_stored(stored);
+                self.finish_file();
+            }
+            (Request::Withdraw(hashes), Response::Report(_)) => {
+                hashes.iter().for_each(|hash| _ = ledger.withdrawals.remove(hash));
+                self.queue = None;
+            }
+            (Request::Chunk { .. }, Response::Done)
+            | (Request::Release { .. }, Response::Report(_)) => {}
+            _ => return Err(Refusal::InvalidRequest),
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_refusal(
+        &mut self,
+        now: Time,
+        ledger: &mut Ledger,
+        request: &Request,
+        refusal: Refusal,
+    ) {
+        self.refusal = Some(refusal);
+        // A custodian announces its user's consent, so no retry is needed for that.
+        let needs_retry = !matches!(refusal, Refusal::NotAccepted | Refusal::NoMirror);
+        self.retry_at = needs_retry.then_some(now + RETRY_INTERVAL);
+        self.is_withdrawal_refused = matches!(request, Request::Withdraw(_));
+        (self.transfer, self.queue, self.listed_files) = (None, None, None);
+        match (request, refusal) {
+            (&Request::Start { size, .. }, Refusal::QuotaExceeded | Refusal::DiskFull) => {
+                self.refused_size = Some(size);
+            }
+            _ => self.report = None,
+        }
+        if refusal == Refusal::NotAccepted {
+            ledger.merge_list(Vec::new());
+            ledger.withdrawals.clear();
+        }
+    }
+
+    fn has_withdrawals(&self, ledger: &Ledger) -> bool {
+        !ledger.withdrawals.is_empty() && !self.is_withdrawal_refused
+    }
+
+    fn handle_page(&mut self, ledger: &mut Ledger, page: Vec<StoredFile>) -> Result<(), Refusal> {
+        let mut files = self.listed_files.take().unwrap_or_default();
+        if page.is_empty() {
+            ledger.merge_list(files);
+            self.build_queue(ledger);
+        } else if files.len() < MAX_FILE_COUNT {
+            files.extend(page);
+            self.listed_files = Some(files);
+        } else {
+            return Err(Refusal::InvalidRequest);
+        }
+        Ok(())
+    }
+
+    /// Queues the files that may fit. The one that was started goes on, since the custodian keeps
+    /// only one incomplete file.
+    fn build_queue(&mut self, ledger: &Ledger) {
+        let mut queue = ledger.build_queue(self.refused_size.unwrap_or(u64::MAX));
+        if let Some(index) = queue.iter().position(|&hash| Some(hash) == ledger.started_hash) {
+            queue.make_contiguous()[..=index].rotate_right(1);
+        }
+        self.transfer.take_if(|transfer| queue.front() != Some(&transfer.hash));
+        (self.queue, self.is_drained) = (Some(queue), false);
+    }
+
+    fn find_next_file(&self, ledger: &Ledger) -> Option<(StoredFile, bool)> {
+        ledger.find_file(self.queue.as_ref()?.front()?)
+    }
+
+    /// Returns the serial to release. The files that a custodian has lost are released together.
+    fn find_due_serial(&self, ledger: &Ledger) -> Option<u64> {
+        let serial = ledger.get_due_serial().filter(|&serial| serial > self.requested_serial)?;
+        self.find_next_file(ledger)
+            .is_none_or(|(stored, _)| stored.serial > serial)
+            .then_some(serial)
+    }
+
+    fn finish_file(&mut self) {
+        self.transfer = None;
+        self.queue.as_mut().and_then(VecDeque::pop_front);
+    }
+}

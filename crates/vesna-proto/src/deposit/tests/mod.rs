@@ -1,0 +1,4 @@
+mod custodian;
+mod faults;
+mod releases;
+mod testbed;

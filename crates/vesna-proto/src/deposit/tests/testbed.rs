@@ -1,0 +1,298 @@
+//! A publisher and its custodian in virtual time, with disks in memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::time::Duration;
+
+use crate::deposit::*;
+use crate::tree::{self, Tree};
+use crate::{CHUNK_LEN, ChunkSet, ContentHash, FileInfo, Lane, LinkId, Tags, Time};
+
+pub(super) const LINK: LinkId = LinkId::from_bytes([2; 6]);
+pub(super) const KEY: DepositKey = DepositKey([7; 32]);
+pub(super) const LINE_RATE: f64 = 1e6;
+pub(super) const AMPLE_QUOTA: u64 = 1 << 30;
+pub(super) const DAY_S: u64 = 24 * 3600;
+
+/// Friday, 8 January 2027, 00:00 UTC.
+pub(super) const START_UNIX_S: u64 = 1_799_366_400;
+
+const STEP: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Default)]
+pub(super) struct Disk {
+    pub(super) is_full: bool,
+    pub(super) is_library_unmounted: bool,
+    pub(super) library: BTreeMap<String, Vec<u8>>,
+    pub(super) ledger: Ledger,
+    pub(super) choice: Choice,
+    pub(super) accounts: Accounts,
+    pub(super) copies: BTreeMap<(DepositId, ContentHash), (StoredFile, bool)>,
+    pub(super) partials: BTreeMap<DepositId, (ContentHash, u64, ChunkSet)>,
+}
+
+impl Disk {
+    fn check_space(&self) -> io::Result<()> {
+        if self.is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+}
+
+impl CustodianStorage for Disk {
+    fn save_accounts(&mut self, accounts: &Accounts) -> io::Result<()> {
+        self.check_space().map(|()| self.accounts = accounts.clone())
+    }
+
+    fn open_deposit(&mut self, id: DepositId) -> io::Result<Vec<(StoredFile, bool)>> {
+        Ok(self
+            .copies
+            .iter()
+            .filter(|(key, _)| key.0 == id)
+            .map(|(_, copy)| copy.clone())
+            .collect())
+    }
+
+    fn count_files(&self, id: DepositId) -> usize {
+        self.copies.keys().filter(|key| key.0 == id).count()
+    }
+
+    fn start_file(&mut self, id: DepositId, hash: &ContentHash, size: u64) -> io::Result<ChunkSet> {
+        self.partials
+            .retain(|&other, partial| other != id || (partial.0, partial.1) == (*hash, size));
+        let new_partial = (*hash, size, ChunkSet::new(tree::count_chunks(size)));
+        Ok(self.partials.entry(id).or_insert(new_partial).2.clone())
+    }
+
+    fn write_file_chunk(
+        &mut self,
+        id: DepositId,
+        _: &ContentHash,
+        index: u32,
+        _: &[u8],
+    ) -> io::Result<()> {
+        self.check_space().map(|()| assert!(self.partials.get_mut(&id).unwrap().2.insert(index)))
+    }
+
+    fn commit_files(
+        &mut self,
+        id: DepositId,
+        files: &[StoredFile],
+        is_offered: bool,
+    ) -> io::Result<()> {
+        for stored in files {
+            self.check_space()?;
+            if self.copies.insert((id, stored.file.hash), (stored.clone(), is_offered)).is_none() {
+                let (hash, size, chunks) = self.partials.remove(&id).unwrap();
+                assert_eq!(
+                    (hash, size, chunks.count_absent()),
+                    (stored.file.hash, stored.file.size, 0)
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn delete_file(&mut self, id: DepositId, hash: &ContentHash) -> io::Result<()> {
+        self.copies.remove(&(id, *hash));
+        self.partials.retain(|&other, partial| (other, partial.0) != (id, *hash));
+        Ok(())
+    }
+
+    fn delete_deposit(&mut self, id: DepositId) -> io::Result<()> {
+        self.copies.retain(|key, _| key.0 != id);
+        self.partials.remove(&id);
+        Ok(())
+    }
+}
+
+impl PublisherStorage for Disk {
+    fn save_choice(&mut self, choice: &Choice) -> io::Result<()> {
+        self.check_space().map(|()| self.choice = choice.clone())
+    }
+
+    fn save_ledger(&mut self, ledger: &Ledger) -> io::Result<()> {
+        self.check_space().map(|()| self.ledger = ledger.clone())
+    }
+
+    fn is_indexing(&self) -> bool {
+        false
+    }
+
+    fn list_library(&self) -> Vec<LibraryFile> {
+        let files = self.library.iter().filter(|_| !self.is_library_unmounted);
+        let files = files.map(|(name, content)| LibraryFile {
+            file: describe_file(name, content),
+            origin: if name.ends_with(".list") { Origin::Collection } else { Origin::Path }(
+                name.clone(),
+            ),
+        });
+        files.collect()
+    }
+
+    fn is_withdrawn(&self, hash: &ContentHash, origin: &Origin) -> bool {
+        let (Origin::Path(name) | Origin::Collection(name)) = origin;
+        self.library.get(name).is_none_or(|content| blake3::hash(content) != hash.0)
+    }
+
+    fn read_library_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>> {
+        let mut contents = self.library.values().filter(|_| !self.is_library_unmounted);
+        Some(encode_chunk(contents.find(|content| blake3::hash(content) == hash.0)?, index))
+    }
+}
+
+pub(super) fn describe_file(name: &str, content: &[u8]) -> FileInfo {
+    let (hash, size) = (ContentHash(blake3::hash(content).into()), content.len() as u64);
+    FileInfo { hash, name: name.into(), directory: String::new(), size, tags: Tags::default() }
+}
+
+pub(super) fn encode_chunk(content: &[u8], index: u32) -> Vec<u8> {
+    let mut encoded_chunk = Vec::new();
+    Tree::build(content).append_chunk(content, index, &mut encoded_chunk);
+    encoded_chunk
+}
+
+pub(super) struct Node {
+    pub(super) deposits: Deposits,
+    pub(super) disk: Disk,
+    queues: Queues,
+}
+
+impl Node {
+    fn start(disk: Disk) -> Self {
+        let mut custodian = Custodian::new(disk.accounts.clone());
+        custodian.set_mirror_quota(AMPLE_QUOTA);
+        let publisher = Publisher::new(disk.choice.clone(), disk.ledger.clone());
+        let mut queues = Queues::default();
+        queues.uplink_rate = LINE_RATE;
+        Self { deposits: Deposits::new(custodian, publisher), disk, queues }
+    }
+
+    fn run_iteration(&mut self, now: Time, unix_s: u64) {
+        let Self { deposits, disk, queues } = self;
+        deposits.set_wall_clock(now, unix_s);
+        deposits.handle_timeout(now, disk);
+        while let Some(input) = queues.poll_input() {
+            deposits.handle_input(now, disk, input);
+        }
+        while let Some(output) = deposits.poll_output(now, disk) {
+            queues.push_output(output);
+        }
+    }
+
+    /// Delivers the queued messages, the chunks in reverse order, and returns the number of chunks.
+    fn deliver_messages(&mut self, receiver: &mut Self) -> usize {
+        let [control, bulk] = [Lane::Control, Lane::Bulk].map(|lane| {
+            Vec::from_iter(std::iter::from_fn(|| self.queues.poll_message(lane, |_| true)))
+        });
+        for (link, bytes) in control.iter().chain(bulk.iter().rev()) {
+            assert!(bytes.len() <= crate::MAX_MESSAGE_LEN);
+            receiver.queues.handle_message(*link, bytes).unwrap();
+        }
+        bulk.len()
+    }
+}
+
+pub(super) struct Testbed {
+    pub(super) publisher: Node,
+    pub(super) custodian: Node,
+    pub(super) unix_s: u64,
+    pub(super) sent_chunk_count: usize,
+    now: Time,
+}
+
+impl Testbed {
+    /// Connects two nodes, of which one has asked the other for a deposit.
+    pub(super) fn request_deposit() -> Self {
+        let [publisher, custodian] = [(); 2].map(|()| Node::start(Disk::default()));
+        let mut testbed = Self {
+            publisher,
+            custodian,
+            unix_s: START_UNIX_S,
+            sent_chunk_count: 0,
+            now: Time::ZERO,
+        };
+        testbed.set_custodian(Some(CustodianLink::new(LINK, KEY))).unwrap();
+        testbed.connect();
+        testbed
+    }
+
+    pub(super) fn start_deposit() -> Self {
+        let mut testbed = Self::request_deposit();
+        testbed.accept_deposit(AMPLE_QUOTA);
+        testbed
+    }
+
+    pub(super) fn set_custodian(
+        &mut self,
+        custodian: Option<CustodianLink>,
+    ) -> Result<(), ChoiceError> {
+        self.publisher.deposits.publisher.set_custodian(&mut self.publisher.disk, custodian)
+    }
+
+    pub(super) fn accept_deposit(&mut self, quota_bytes: u64) {
+        let Node { deposits, disk, .. } = &mut self.custodian;
+        deposits.custodian.accept_deposit(disk, KEY.to_id(), quota_bytes).unwrap();
+    }
+
+    pub(super) fn connect(&mut self) {
+        self.disconnect();
+        self.publisher.queues.handle_link_up(LINK);
+        self.custodian.queues.handle_link_up(LINK);
+    }
+
+    pub(super) fn disconnect(&mut self) {
+        self.publisher.queues.handle_link_down(LINK);
+        self.custodian.queues.handle_link_down(LINK);
+    }
+
+    pub(super) fn restart_publisher(&mut self) {
+        self.publisher = Node::start(self.publisher.disk.clone());
+        self.connect();
+    }
+
+    pub(super) fn restart_custodian(&mut self) {
+        self.custodian = Node::start(self.custodian.disk.clone());
+        self.connect();
+    }
+
+    pub(super) fn change_library(&mut self) -> &mut Disk {
+        self.publisher.deposits.publisher.handle_library_change();
+        &mut self.publisher.disk
+    }
+
+    pub(super) fn add_file(&mut self, name: &str, chunk_count: usize) {
+        let content = name.bytes().cycle().take(chunk_count * CHUNK_LEN).collect();
+        self.change_library().library.insert(name.into(), content);
+    }
+
+    pub(super) fn run_steps(&mut self, step_count: u32) {
+        for _ in 0..step_count {
+            self.now = self.now + STEP;
+            self.sent_chunk_count += self.publisher.deliver_messages(&mut self.custodian);
+            self.custodian.deliver_messages(&mut self.publisher);
+            for node in [&mut self.publisher, &mut self.custodian] {
+                node.run_iteration(self.now, self.unix_s);
+                node.run_iteration(self.now, self.unix_s);
+                assert!(
+                    node.deposits.poll_timeout().is_none_or(|time| time > self.now),
+                    "busy loop"
+                );
+            }
+        }
+    }
+
+    /// Runs for longer than any retry takes.
+    pub(super) fn run_until_idle(&mut self) {
+        self.run_steps(4500);
+    }
+
+    pub(super) fn get_progress(&self) -> Progress {
+        self.publisher.deposits.publisher.get_progress()
+    }
+
+    /// Returns the sorted names of the files that the custodian offers, joined by spaces.
+    pub(super) fn list_offered(&self) -> String {
+        let copies = self.custodian.disk.copies.values().filter(|(_, is_offered)| *is_offered);
+        let names: BTreeSet<_> = copies.map(|(stored, _)| stored.file.name.as_str()).collect();
+        Vec::from_iter(names).join(" ")
+    }
+}
