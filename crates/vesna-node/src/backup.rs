@@ -8,7 +8,10 @@ use std::path::Path;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use vesna_link::Identity;
-use vesna_store::{DataDirectory, DetachedDocument, DocumentFormat, IDENTITY, PUBLISHERS};
+use vesna_proto::deposit::{Accounts, Choice};
+use vesna_store::{
+    ACCOUNTS, CUSTODIAN, DataDirectory, DetachedDocument, DocumentFormat, IDENTITY, PUBLISHERS,
+};
 use zeroize::Zeroizing;
 
 use crate::Error;
@@ -22,6 +25,10 @@ struct Backup {
     friends: StoredFriends,
     /// The publishing key and the known publishers, as any version of that document.
     publishers: Option<serde_json::Value>,
+    /// Without it, a restored publisher would serve its library itself.
+    custodian: Option<Choice>,
+    /// The accepted deposits, which their publishers fill again.
+    accounts: Option<Accounts>,
 }
 
 /// Returns a backup of `data_directory`, whose node may be running, encrypted under
@@ -35,7 +42,9 @@ pub fn export_backup(
         .ok_or_else(|| vesna_store::Error::NotInitialized { path: data_directory.to_owned() })?;
     let friends = read_document(data_directory, format::FORMAT, passphrase)?.unwrap_or_default();
     let publishers = read_document(data_directory, PUBLISHERS, passphrase)?;
-    let json = serde_json::to_vec(&Backup { identity, friends, publishers })
+    let custodian = read_document(data_directory, CUSTODIAN.into(), passphrase)?;
+    let accounts = read_document(data_directory, ACCOUNTS.into(), passphrase)?;
+    let json = serde_json::to_vec(&Backup { identity, friends, publishers, custodian, accounts })
         .map_err(|error| SystemError::from_failure("encode the backup", error))?;
     Ok(vesna_store::seal_archive(&Zeroizing::new(json), backup_passphrase, data_directory)?)
 }
@@ -49,8 +58,9 @@ pub fn import_backup(
     passphrase: &str,
 ) -> Result<Vec<String>, Error> {
     let json = vesna_store::unseal_archive(content, passphrase, path)?;
-    let Backup { identity, mut friends, publishers } = serde_json::from_slice(&json)
-        .map_err(|_| vesna_store::Error::Damaged { path: path.to_owned() })?;
+    let Backup { identity, mut friends, publishers, custodian, accounts } =
+        serde_json::from_slice(&json)
+            .map_err(|_| vesna_store::Error::Damaged { path: path.to_owned() })?;
     friends.records.retain(|record| record.link.get_invite_expiry_time().is_none());
     friends.records.iter_mut().for_each(|record| record.is_held = true);
     // The vacancies of that time may have been filled since.
@@ -61,6 +71,8 @@ pub fn import_backup(
     let directory = DataDirectory::create(data_directory, Some(passphrase))?;
     directory.save(format::FORMAT, &friends)?;
     publishers.map_or(Ok(()), |document| directory.save(PUBLISHERS, &document))?;
+    custodian.map_or(Ok(()), |document| directory.save(CUSTODIAN, &document))?;
+    accounts.map_or(Ok(()), |document| directory.save(ACCOUNTS, &document))?;
     directory.save(IDENTITY, &identity)?;
     Ok(friends.records.into_iter().map(|record| record.name).collect())
 }

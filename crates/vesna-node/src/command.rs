@@ -6,6 +6,7 @@ use vesna_store::EventQueue;
 
 use crate::channel::{Publisher, Responder};
 use crate::context::Context;
+use crate::deposits::DepositCall;
 use crate::downloads::Downloads;
 use crate::editions::Editions;
 use crate::friends::Friends;
@@ -37,6 +38,7 @@ pub(crate) enum Command {
     Friends(Call<Friends>),
     Library(Call<Library>),
     Searches(Call<Searches>),
+    Deposits(DepositCall),
     Downloads(Call<Downloads>),
     Editions(Call<Editions>),
     CreateInvite(FriendName, Responder<Invite>),

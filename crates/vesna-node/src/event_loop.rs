@@ -22,6 +22,7 @@ use crate::breaks::RecentBreaks;
 use crate::clock::{ProtocolClock, convert_deadline, has_slept};
 use crate::command::Command;
 use crate::context::{Context, get_unix_time};
+use crate::deposits::DepositThread;
 use crate::documents::Document;
 use crate::downloads::Downloads;
 use crate::editions::Editions;
@@ -53,6 +54,7 @@ pub(crate) struct EventLoop {
     library: Library,
     searches: Searches,
     downloads: Downloads,
+    deposits: DepositThread,
     editions: Editions,
     traffic: TrafficHistory,
     quota: Quota,
@@ -112,6 +114,7 @@ impl EventLoop {
         self.reachability.send_due_beacons(&mut self.context, &self.friends);
         self.editions.handle_timeout(&mut self.context);
         self.downloads.handle_timeout(&mut self.context);
+        self.deposits.exchange_messages(&mut self.context);
         self.context.protocol.handle_timeout(time);
         self.handle_protocol_events();
         let Context { links, protocol, .. } = &mut self.context;

@@ -4,6 +4,7 @@
 //! behind NATs both come to dial. Then it has the invite and the accepted code, the list shows the
 //! better one, and if both connect, both nodes keep the same one.
 
+mod deposits;
 mod description;
 pub(crate) mod format;
 mod invites;
@@ -107,7 +108,7 @@ impl FriendState {
     }
 
     fn has_name(&self, name: &str) -> bool {
-        self.record.name.to_lowercase() == name.trim().to_lowercase()
+        is_same_name(&self.record.name, name)
     }
 
     fn set_linked(&mut self, context: &mut Context, is_linked: bool) {
@@ -290,4 +291,8 @@ impl Friends {
             states.iter().any(|state| state.get_proved_fingerprint() == Some(fingerprint))
         });
     }
+}
+
+pub(crate) fn is_same_name(stored_name: &str, typed_name: &str) -> bool {
+    stored_name.to_lowercase() == typed_name.trim().to_lowercase()
 }

@@ -1,6 +1,7 @@
 //! The commands that a running node accepts. Each component's are in a module of its name.
 
 mod collections;
+mod deposits;
 mod downloads;
 mod editions;
 mod friends;

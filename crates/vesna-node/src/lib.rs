@@ -12,6 +12,7 @@ mod command;
 mod config;
 mod content_link;
 mod context;
+mod deposits;
 mod documents;
 mod downloads;
 mod editions;
@@ -37,6 +38,7 @@ pub use backup::{export_backup, import_backup};
 pub use channel::{Reply, Subscription};
 pub use config::{Config, DEFAULT_PORT};
 pub use content_link::{ContentLink, Link, LinkError};
+pub use deposits::{DepositPage, DepositStatus, OwnDeposit, StoredDeposit};
 pub use downloads::REQUESTS;
 pub use editions::{EditionListing, FollowStatus, ListedFile, Resolved};
 pub use error::{Cause, Error, ErrorKind};
@@ -55,6 +57,10 @@ pub use vesna_downloads::{
     NewRequest, Removal, SavedFile, Selection, StoredRequests,
 };
 pub use vesna_link::Transport;
+pub use vesna_proto::deposit::{
+    DepositedFile, FileState as DepositedFileState, Refusal as DepositRefusal,
+    Schedule as ReleaseSchedule, SessionState as DepositState, Tally as FileTally,
+};
 pub use vesna_proto::terms::Rank;
 pub use vesna_proto::{BreakReason, ContentHash, DownloadError, FileInfo, Role, StallReason, Tags};
 pub use vesna_store::{Announcement, EditionStatus, Resolution, StableLink};

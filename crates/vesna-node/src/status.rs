@@ -31,6 +31,10 @@ pub struct Status {
     pub shared_bytes: u64,
     /// Whether a share is being indexed.
     pub is_indexing: bool,
+    /// The state of the library's deposit. Without one, the node serves its library itself.
+    pub deposit_state: Option<crate::DepositState>,
+    /// The friends that ask this node to be their custodian.
+    pub deposit_request_count: usize,
     /// The number of downloads that are running or queued.
     pub active_download_count: usize,
     /// The number of circuits on which this node is the source.

@@ -144,6 +144,11 @@ impl CopyStore {
         self.index.lock().list_descriptions()
     }
 
+    /// Returns the hashes of the partial copies.
+    pub fn list_partial_hashes(&self) -> Vec<ContentHash> {
+        self.index.lock().list_partial_hashes()
+    }
+
     /// Returns the number of stored chunks of the partial copy of `hash`, or 0 if there is none.
     pub fn count_partial_chunks(&self, hash: &ContentHash) -> u32 {
         self.index.lock().get_partial(hash).map_or(0, |partial| partial.resume.verified.len())

@@ -47,6 +47,10 @@ pub const SHARES: &str = "shares";
 pub(crate) const PUBLISHERS: &str = "publishers";
 /// The name of the document with the downloads, without which their partial data is deleted.
 pub const REQUESTS: &str = "requests";
+/// The name of the document with the node's custodian, without which it would serve its library.
+pub const CUSTODIAN: &str = "custodian";
+/// The name of the document with the deposits that the user has accepted.
+pub const ACCOUNTS: &str = "accounts";
 
 /// The name of the document with the key of everything in [`MIRROR_DIRECTORY`].
 pub(crate) const MIRROR_KEY: &str = "mirror-key";
@@ -58,8 +62,17 @@ const PASSPHRASE: &str = "passphrase";
 
 /// The files that cannot be computed or fetched again. Each gets an empty marker file once it
 /// exists, so that its loss is an error and not an empty list.
-const IRREPLACEABLE: [&str; 7] =
-    [PASSPHRASE, IDENTITY, FRIENDS, SHARES, RESTRICTIONS, PUBLISHERS, REQUESTS];
+const IRREPLACEABLE: [&str; 9] = [
+    PASSPHRASE,
+    IDENTITY,
+    FRIENDS,
+    SHARES,
+    RESTRICTIONS,
+    PUBLISHERS,
+    REQUESTS,
+    CUSTODIAN,
+    ACCOUNTS,
+];
 
 /// The default download directory of a node whose data directory the user has named.
 pub const DOWNLOAD_DIRECTORY: &str = "downloads";
@@ -67,6 +80,7 @@ pub const DOWNLOAD_DIRECTORY: &str = "downloads";
 pub(crate) const TREE_DIRECTORY: &str = "trees";
 pub(crate) const PARTIAL_DIRECTORY: &str = "partial";
 pub(crate) const MIRROR_DIRECTORY: &str = "mirror";
+pub(crate) const DEPOSIT_DIRECTORY: &str = "deposits";
 
 /// The extension of the files that this crate creates directly in the data directory.
 const EXTENSION: &str = "vesna";
@@ -176,7 +190,8 @@ impl DataDirectory {
     /// Returns whether the canonical `path` is this directory, or is one whose files the node owns.
     pub(crate) fn is_managed_directory(&self, path: &Path) -> bool {
         self.path().canonicalize().is_ok_and(|root| {
-            let subdirectories = [TREE_DIRECTORY, PARTIAL_DIRECTORY, MIRROR_DIRECTORY];
+            let subdirectories =
+                [TREE_DIRECTORY, PARTIAL_DIRECTORY, MIRROR_DIRECTORY, DEPOSIT_DIRECTORY];
             path == root || subdirectories.iter().any(|name| path.starts_with(root.join(name)))
         })
     }

@@ -7,6 +7,7 @@
 mod chunk_io;
 mod collection;
 mod copy_store;
+mod deposit;
 mod directory;
 mod download;
 mod error;
@@ -27,10 +28,12 @@ pub use collection::{
     Resolution, SigningKey, StableLink,
 };
 pub use copy_store::{CopyDescription, CopyStore, CopyUsage};
+pub use deposit::DepositStore;
 pub use directory::{
-    DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DocumentFormat, FRIENDS, IDENTITY,
-    Migration, REQUESTS, SHARES, add_passphrase, change_passphrase, check_passphrase, destroy_keys,
-    discard_volatile_state, has_passphrase, is_initialized, seal_archive, unseal_archive, wipe,
+    ACCOUNTS, CUSTODIAN, DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DocumentFormat,
+    FRIENDS, IDENTITY, Migration, REQUESTS, SHARES, add_passphrase, change_passphrase,
+    check_passphrase, destroy_keys, discard_volatile_state, has_passphrase, is_initialized,
+    seal_archive, unseal_archive, wipe,
 };
 pub use download::{
     DownloadEvent, OutputKind, check_download_directory, delete_saved_file, expects_collection,

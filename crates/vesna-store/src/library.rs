@@ -13,6 +13,7 @@
 mod catalog;
 mod collections;
 mod content;
+mod deposit;
 mod downloads;
 mod draft;
 mod entry;

@@ -39,6 +39,8 @@ const MAX_COPY_COUNT: u64 = 500_000;
 pub(crate) struct Mirror {
     directory: DataDirectory,
     quota_bytes: u64,
+    /// The part of the quota that deposits take.
+    pub(crate) reserved_bytes: u64,
     /// Dropped before `worker`, which ends a running load.
     copies: Option<Copies>,
     worker: Worker,
@@ -56,7 +58,7 @@ struct Copies {
 impl Mirror {
     pub(crate) fn new(directory: DataDirectory) -> Result<Self, Error> {
         let worker = Worker::spawn().add_context("start a thread for", directory.path())?;
-        Ok(Self { directory, quota_bytes: 0, copies: None, worker })
+        Ok(Self { directory, quota_bytes: 0, reserved_bytes: 0, copies: None, worker })
     }
 
     pub(crate) fn quota_bytes(&self) -> u64 {
@@ -222,7 +224,8 @@ impl MirrorStorage for Mirror {
             .saturating_add(used_bytes + self.worker.get_deleting_bytes())
             .saturating_sub(RESERVED_SPACE);
         let limit_bytes = if copy_count < MAX_COPY_COUNT { u64::MAX } else { used_bytes };
-        let capacity_bytes = self.quota_bytes.min(disk_bytes).min(limit_bytes);
+        let capacity_bytes =
+            self.quota_bytes.saturating_sub(self.reserved_bytes).min(disk_bytes).min(limit_bytes);
         Some(Space { capacity_bytes, used_bytes, copy_count })
     }
 

@@ -15,6 +15,7 @@ use vesna_proto::{
 };
 
 use crate::chunk_io::ChunkReader;
+use crate::deposit::{DepositStore, Sources};
 use crate::download::Downloads;
 use crate::event::EventQueue;
 use crate::library::Library;
@@ -28,6 +29,7 @@ use crate::{DataDirectory, Error, Event, JobQueue, LocalFile, OutputKind, Totals
 pub struct Store {
     directory: DataDirectory,
     library: Arc<Library>,
+    sources: Arc<Sources>,
     downloads: Downloads,
     mirror: Mirror,
     reader: ChunkReader,
@@ -46,17 +48,20 @@ impl Store {
         share_downloads: bool,
         wake: impl Fn() + Send + Sync + 'static,
     ) -> Result<Self, Error> {
+        let choice = directory.load(crate::CUSTODIAN)?.unwrap_or_default();
         let events = Arc::new(EventQueue::new(wake));
         let mirror = Mirror::new(directory.clone())?;
         let (library, indexer) = Library::open(directory.clone(), share_downloads, events.clone())?;
+        let sources = Arc::new(Sources::new(library.clone(), &choice));
         let downloads = Downloads::new(directory.clone(), library.clone(), events.clone());
-        let source = library.clone();
+        let source = sources.clone();
         let read_chunk =
             move |hash: &_, index, output: &mut _| source.read_chunk(hash, index, output);
         let key_events = events.clone();
         Ok(Self {
             directory,
             library,
+            sources,
             downloads,
             mirror,
             reader: ChunkReader::new(events.clone(), Box::new(read_chunk)),
@@ -122,7 +127,18 @@ impl Store {
 
     /// Sets the mirror's quota. Zero turns the mirror off and destroys its copies.
     pub fn set_mirror_quota(&mut self, quota_bytes: u64) -> Result<(), Error> {
+        self.sources.set_has_mirror(quota_bytes > 0);
         self.mirror.set_quota(quota_bytes)
+    }
+
+    /// Returns the storage of deposits, which is meant for another thread.
+    pub fn create_deposit_store(&self) -> DepositStore {
+        DepositStore::new(self.directory.clone(), self.sources.clone())
+    }
+
+    /// Returns whether the mirror is on, and stores a friend's deposit.
+    pub fn has_deposits(&self) -> bool {
+        self.sources.has_deposits()
     }
 
     /// Returns the mirror's quota, in bytes.
@@ -215,25 +231,30 @@ impl Store {
 
 impl Storage for Store {
     fn find_by_terms(&mut self, terms: &[Term], limit: usize, seed: u64) -> Matches {
-        let shared = self.library.find_by_terms(terms, limit, seed);
-        merge_matches(shared, self.mirror.find_by_terms(terms, limit, seed), limit, seed)
+        let mirrored = self.mirror.find_by_terms(terms, limit, seed);
+        let matches = self.sources.find_by_terms(terms, limit, seed).chain([mirrored]);
+        matches.reduce(|merged, next| merge_matches(merged, next, limit, seed)).unwrap_or_default()
     }
 
     fn has_files(&self) -> bool {
-        self.library.has_files()
+        self.sources.has_files()
     }
 
     fn find_by_locator(&mut self, locator: &Locator) -> Option<FileInfo> {
-        self.library.find_by_locator(locator).or_else(|| self.mirror.find_by_locator(locator))
+        self.sources.find_by_locator(locator).or_else(|| self.mirror.find_by_locator(locator))
     }
 
     fn find_in_region(&mut self, region: Region, limit: usize) -> Vec<FileInfo> {
         let to_matches = |files| Matches { files, is_truncated: false };
-        let shared = to_matches(self.library.find_in_region(region, limit));
+        let library = self.sources.get_served_library();
+        let shared = to_matches(
+            library.map(|library| library.find_in_region(region, limit)).unwrap_or_default(),
+        );
         merge_matches(shared, to_matches(self.mirror.find_in_region(region, limit)), limit, 0).files
     }
 
     fn mirror(&mut self) -> &mut dyn MirrorStorage {
+        self.mirror.reserved_bytes = self.sources.get_deposit_bytes();
         &mut self.mirror
     }
 

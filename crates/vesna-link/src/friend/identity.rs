@@ -29,6 +29,11 @@ impl Identity {
         Fingerprint::from_spki(&self.encode_spki())
     }
 
+    /// Returns the secret that controls this identity's deposit with `custodian`.
+    pub fn derive_deposit_key(&self, custodian: Fingerprint) -> [u8; 32] {
+        derive_bytes("vesna 3 deposit key", &Zeroizing::new([&self.0[..], &custodian.0].concat()))
+    }
+
     pub(crate) fn encode_spki(&self) -> Vec<u8> {
         let pair = Ed25519KeyPair::from_seed_unchecked(&self.0).expect("any 32 bytes are a seed");
         [&SPKI_PREFIX, pair.public_key().as_ref()].concat()

@@ -8,6 +8,7 @@ use super::EventLoop;
 use crate::command::Command;
 use crate::documents::Document;
 use crate::error::check_path;
+use crate::error::deposits::DepositError;
 use crate::{Config, Error, Status};
 
 impl EventLoop {
@@ -17,6 +18,11 @@ impl EventLoop {
             Command::Friends(call) => call(&mut self.friends, context),
             Command::Library(call) => call(&mut self.library, context),
             Command::Searches(call) => call(&mut self.searches, context),
+            Command::Deposits(call) => {
+                // The command must see every earlier change of the entries.
+                self.deposits.exchange_messages(context);
+                self.deposits.run_command(call, self.friends.list_deposit_friends());
+            }
             Command::Downloads(call) => call(&mut self.downloads, context),
             Command::Editions(call) => call(&mut self.editions, context),
             Command::CreateInvite(name, responder) => {
@@ -59,8 +65,12 @@ impl EventLoop {
         if config.download_directory != self.config.download_directory {
             context.protocol.storage().check_download_directory(&config.download_directory)?;
         }
+        if config.mirror_quota_bytes == 0 && context.protocol.storage().has_deposits() {
+            return Err(DepositError::MirrorHasDeposits.into());
+        }
         self.reachability.set_addresses(context, &config)?;
         context.protocol.storage_mut().set_mirror_quota(config.mirror_quota_bytes)?;
+        self.deposits.set_mirror_quota(config.mirror_quota_bytes);
         let to_bits_per_s = |limit: Option<u64>| {
             limit.filter(|&kbit| kbit > 0).map(|kbit| kbit.saturating_mul(1000))
         };
@@ -90,6 +100,7 @@ impl EventLoop {
         counters.insert("sent_beacon_count".into(), reachability.sent_beacon_count());
         counters.insert("iteration_count".into(), self.iteration_count);
         let addresses = reachability.list_own_addresses(&context.links);
+        let deposits = self.deposits.get_summary();
         Status {
             listen: reachability.listen(),
             addresses: addresses.iter().map(ToString::to_string).collect(),
@@ -101,6 +112,10 @@ impl EventLoop {
             shared_file_count: totals.file_count,
             shared_bytes: totals.size,
             is_indexing: store.is_indexing(),
+            deposit_state: deposits.state,
+            deposit_request_count: (friends.iter_states())
+                .filter(|state| deposits.requesting_links.contains(&state.get_link()))
+                .count(),
             active_download_count: self.downloads.count_running(),
             upload_count: protocol_stats.upload_count,
             uplink_kbit: link_stats.uplink_bits_per_s / 1000,

@@ -117,7 +117,10 @@ impl EventLoop {
         while let Some(event) = context.protocol.storage_mut().poll_event() {
             match event {
                 StoreEvent::DownloadChanged { .. } => self.downloads.check_all_files(),
-                StoreEvent::LibraryChanged => context.events.publish(Event::LibraryChanged),
+                StoreEvent::LibraryChanged => {
+                    self.deposits.handle_library_change();
+                    context.events.publish(Event::LibraryChanged);
+                }
                 StoreEvent::Download(event) => self.downloads.handle_store_event(context, event),
             }
         }

@@ -16,6 +16,7 @@ use crate::channel::Publishers;
 use crate::clock::ProtocolClock;
 use crate::command::Command;
 use crate::context::{Context, create_rng, get_unix_time};
+use crate::deposits::DepositThread;
 use crate::documents::{Document, Documents};
 use crate::downloads::Downloads;
 use crate::editions::{Editions, Resolver};
@@ -59,6 +60,7 @@ impl EventLoop {
         let store_waker = waker.clone();
         let wake_loop = move || store_waker.wake_by_ref();
         let store = Store::open(directory.clone(), config.share_downloads, wake_loop)?;
+        let deposits = DepositThread::start(store.create_deposit_store(), waker.clone())?;
         let (now, time) = (Instant::now(), keys.uptime());
         let mut protocol = Protocol::new(keys, store, rng.random(), Tuning::default())
             .map_err(create_key_error)?;
@@ -83,6 +85,7 @@ impl EventLoop {
             library: Library::default(),
             searches: Searches::default(),
             downloads,
+            deposits,
             editions: Editions::new(),
             traffic: TrafficHistory::new(),
             recent_breaks: RecentBreaks::default(),

@@ -1,6 +1,6 @@
 //! The deposit channel's queues between the links and [`Deposits`](super::Deposits).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::WINDOW;
 use super::message::Message;
@@ -20,6 +20,10 @@ pub(super) enum InputKind {
         connection: u64,
     },
     Down,
+    /// The friend has become an entry, or is no longer one.
+    Entry {
+        is_entry: bool,
+    },
     /// `line_rate` is what the node could send to that friend, in bytes per second.
     Message {
         message: Message,
@@ -39,6 +43,7 @@ pub struct Output {
 pub(crate) struct Queues {
     connections: BTreeMap<LinkId, Connection>,
     connection_count: u64,
+    entries: BTreeSet<LinkId>,
     pub(crate) uplink_rate: f64,
     inputs: VecDeque<Input>,
     outputs: VecDeque<Output>,
@@ -59,10 +64,20 @@ impl Queues {
 
     pub(crate) fn handle_link_down(&mut self, link: LinkId) {
         if self.connections.remove(&link).is_some() {
-            self.inputs.retain(|input| input.link != link);
+            self.inputs.retain(|input| {
+                input.link != link || matches!(input.kind, InputKind::Entry { .. })
+            });
             self.outputs.retain(|output| output.link != link);
             self.inputs.push_back(Input { link, kind: InputKind::Down });
         }
+    }
+
+    pub(crate) fn set_entries(&mut self, entries: BTreeSet<LinkId>) {
+        for &link in entries.symmetric_difference(&self.entries) {
+            let kind = InputKind::Entry { is_entry: entries.contains(&link) };
+            self.inputs.push_back(Input { link, kind });
+        }
+        self.entries = entries;
     }
 
     pub(crate) fn set_link_rate(&mut self, link: LinkId, rate: f64) {

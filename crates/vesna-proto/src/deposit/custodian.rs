@@ -81,9 +81,15 @@ impl Custodian {
         }
     }
 
-    /// Returns the deposit that each friend has asked for since the start, accepted or not.
-    pub fn presented_ids(&self) -> &BTreeMap<LinkId, DepositId> {
-        &self.presented_ids
+    /// Returns the deposit that the friend at `link` has named since the start, accepted or not.
+    pub fn get_presented_id(&self, link: LinkId) -> Option<DepositId> {
+        self.presented_ids.get(&link).copied()
+    }
+
+    /// Returns the friends that have named a deposit which is not accepted.
+    pub fn iter_requesting_links(&self) -> impl Iterator<Item = LinkId> {
+        let requests = self.presented_ids.iter().filter(|(_, id)| !self.accounts.contains_key(id));
+        requests.map(|(&link, _)| link)
     }
 
     /// Returns the accepted deposits.
@@ -228,8 +234,7 @@ impl Custodian {
             }
             Request::Commit(stored) => self.find_deposit(link)?.1.commit_file(storage, *stored)?,
             Request::Withdraw(hashes) => {
-                let (_, inventory) = self.find_deposit(link)?;
-                hashes.iter().try_for_each(|hash| inventory.delete_file(storage, hash))?;
+                self.find_deposit(link)?.1.delete_files(storage, &hashes)?;
             }
             Request::Release { serial } => {
                 self.find_deposit(link)?.1.release_files(storage, serial, usize::MAX)?;
@@ -240,16 +245,9 @@ impl Custodian {
                 return Ok(Response::Done);
             }
         }
-        let (Account { quota_bytes, next_release_unix_s, .. }, inventory) =
-            self.find_deposit(link)?;
+        let (Account { quota_bytes, .. }, inventory) = self.find_deposit(link)?;
         let Inventory { used_bytes, released_serial, digest, .. } = *inventory;
-        Ok(Response::Report(Report {
-            quota_bytes,
-            used_bytes,
-            released_serial,
-            next_release_unix_s,
-            digest,
-        }))
+        Ok(Response::Report(Report { quota_bytes, used_bytes, released_serial, digest }))
     }
 
     fn find_deposit(&mut self, link: LinkId) -> Result<(Account, &mut Inventory), Refusal> {

@@ -105,7 +105,7 @@ impl Inventory {
             self.partial.as_mut().ok_or(Refusal::InvalidRequest)?;
         tree::verify_chunk(hash, *size, index, encoded_chunk).or(Err(Refusal::InvalidRequest))?;
         if !chunks.contains(index) {
-            storage.write_file_chunk(self.id, hash, index, encoded_chunk)?;
+            storage.write_file_chunk(self.id, hash, *size, index, encoded_chunk)?;
             chunks.insert(index);
         }
         Ok(())
@@ -132,14 +132,14 @@ impl Inventory {
         Ok(())
     }
 
-    pub(super) fn delete_file(
+    pub(super) fn delete_files(
         &mut self,
         storage: &mut impl CustodianStorage,
-        hash: &ContentHash,
+        hashes: &[ContentHash],
     ) -> io::Result<()> {
-        storage.delete_file(self.id, hash)?;
-        self.partial.take_if(|partial| partial.hash == *hash);
-        self.remove(hash);
+        storage.delete_files(self.id, hashes)?;
+        self.partial.take_if(|partial| hashes.contains(&partial.hash));
+        hashes.iter().for_each(|hash| self.remove(hash));
         Ok(())
     }
 

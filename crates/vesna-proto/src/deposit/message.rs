@@ -12,7 +12,7 @@
 //!  8 end       key (32)                                                       -> done
 //! 16 done
 //! 17 refused   reason (1)
-//! 18 report    quota (8) | used (8) | released serial (8) | next release (8) | digest (16)
+//! 18 report    quota (8) | used (8) | released serial (8) | digest (16)
 //! 19 page      count (1) | files
 //! 20 ready     index of the first absent chunk (4)
 //!
@@ -90,7 +90,6 @@ pub(super) struct Report {
     pub(super) quota_bytes: u64,
     pub(super) used_bytes: u64,
     pub(super) released_serial: u64,
-    pub(super) next_release_unix_s: u64,
     pub(super) digest: Digest,
 }
 
@@ -235,10 +234,8 @@ impl Response {
         match self {
             Self::Done => 16,
             Self::Report(report) => {
-                let Report {
-                    quota_bytes, used_bytes, released_serial, next_release_unix_s, ..
-                } = *report;
-                let values = [quota_bytes, used_bytes, released_serial, next_release_unix_s];
+                let Report { quota_bytes, used_bytes, released_serial, .. } = *report;
+                let values = [quota_bytes, used_bytes, released_serial];
                 output.extend(values.into_iter().flat_map(u64::to_be_bytes));
                 output.extend(report.digest.to_be_bytes());
                 18
@@ -262,7 +259,6 @@ impl Response {
                 quota_bytes: reader.read_u64()?,
                 used_bytes: reader.read_u64()?,
                 released_serial: reader.read_u64()?,
-                next_release_unix_s: reader.read_u64()?,
                 digest: Digest::from_be_bytes(reader.read_array()?),
             }),
             19 => Self::Page(reader.read_list(StoredFile::decode)?),

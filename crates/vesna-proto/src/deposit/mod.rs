@@ -78,6 +78,7 @@ impl Deposits {
                 self.custodian.handle_link_up(link);
                 self.publisher.handle_link_up(link);
             }
+            InputKind::Entry { is_entry } => self.publisher.set_entry(link, is_entry),
             InputKind::Down => {
                 self.connections.remove(&link);
                 self.custodian.handle_link_down(link);

@@ -3,7 +3,7 @@
 //! Only the user changes the custodian. Whatever the custodian does, the library stays hidden from
 //! the node's own endpoint, or else an outage would force the node to answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::message::{Refusal, Request, Response};
 use super::session::{RETRY_INTERVAL, Session};
-use super::{DepositKey, DepositedFile, FileState, Ledger, PublisherStorage, Schedule, WINDOW};
+use super::{DepositKey, FileState, Ledger, PublisherStorage, Schedule, WINDOW};
 use crate::rate::TokenBucket;
 use crate::{CHUNK_LEN, ContentHash, LinkId, Time};
 
@@ -80,6 +80,7 @@ pub enum ChoiceError {
 pub struct Publisher {
     choice: Choice,
     ledger: Ledger,
+    entries: BTreeSet<LinkId>,
     connections: BTreeMap<LinkId, Connection>,
     /// The state of the connection to the custodian.
     session: Session,
@@ -112,6 +113,7 @@ impl Publisher {
         Self {
             choice,
             ledger: if ledger.id == id { ledger } else { Ledger::new(id) },
+            entries: BTreeSet::new(),
             connections: BTreeMap::new(),
             session: Session::default(),
             budget: TokenBucket::new(1.0, 0.0),
@@ -124,6 +126,11 @@ impl Publisher {
     /// Returns what the user has chosen.
     pub fn choice(&self) -> &Choice {
         &self.choice
+    }
+
+    /// Returns whether the friend at `link` is an entry. Any other custodian only gets withdrawals.
+    pub fn is_entry(&self, link: LinkId) -> bool {
+        self.entries.contains(&link)
     }
 
     /// Returns whether the friend at `link` is online and has announced a mirror.
@@ -189,16 +196,11 @@ impl Publisher {
         self.ledger.withdraw_missing(is_selected)
     }
 
-    /// Returns the files of the deposit.
-    pub fn list_files(&self) -> Vec<DepositedFile> {
-        let files = self.ledger.iter_files();
-        files
-            .map(|(file, state, is_missing)| DepositedFile {
-                file: file.clone(),
-                state,
-                is_missing,
-            })
-            .collect()
+    /// Reads the library now, if it has changed. The caller does this before it shows the progress.
+    pub fn refresh_ledger(&mut self, storage: &impl PublisherStorage) {
+        if self.is_library_changed {
+            self.read_library(storage);
+        }
     }
 
     /// Schedules a reading of the library.
@@ -209,6 +211,13 @@ impl Publisher {
     /// Saves what is unsaved. The caller does this at shutdown.
     pub fn save_ledger(&mut self, storage: &mut impl PublisherStorage) -> io::Result<()> {
         self.save_at.take().map_or(Ok(()), |_| storage.save_ledger(&self.ledger))
+    }
+
+    pub(super) fn set_entry(&mut self, link: LinkId, is_entry: bool) {
+        match is_entry {
+            true => self.entries.insert(link),
+            false => self.entries.remove(&link),
+        };
     }
 
     pub(super) fn handle_link_up(&mut self, link: LinkId) {
@@ -333,11 +342,17 @@ impl Publisher {
                 schedule: self.choice.schedule,
             });
         }
-        self.session.poll_request(&mut self.ledger, !self.is_library_changed)
+        match self.session.poll_withdrawal(&self.ledger) {
+            None if self.is_custodian_entry() => {
+                self.session.poll_request(&mut self.ledger, !self.is_library_changed)
+            }
+            withdrawal => withdrawal,
+        }
     }
 
     fn can_send_chunk(&self) -> bool {
         self.find_connection().is_some_and(Connection::has_chunk_capacity)
+            && self.is_custodian_entry()
             && self.session.has_chunk(&self.ledger)
     }
 
@@ -357,6 +372,10 @@ impl Publisher {
 
     fn is_custodian(&self, link: LinkId) -> bool {
         self.choice.custodian.is_some_and(|custodian| custodian.link() == link)
+    }
+
+    fn is_custodian_entry(&self) -> bool {
+        self.choice.custodian.is_some_and(|custodian| self.is_entry(custodian.link()))
     }
 
     fn find_connection(&self) -> Option<&Connection> {

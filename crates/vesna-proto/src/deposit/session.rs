@@ -78,17 +78,18 @@ impl Session {
         Some(Request::Chunk { index, encoded_chunk: encoded_chunk? })
     }
 
-    /// Returns the next request other than a `Hello` or a chunk, once all earlier ones are answered.
+    pub(super) fn poll_withdrawal(&self, ledger: &Ledger) -> Option<Request> {
+        let hashes = ledger.withdrawals.iter().copied().take(u8::MAX.into());
+        self.has_withdrawals(ledger).then(|| Request::Withdraw(hashes.collect()))
+    }
+
+    /// Returns the next request that lists, releases, starts or commits files.
     /// `is_library_settled` says that `ledger` has all of the library.
     pub(super) fn poll_request(
         &mut self,
         ledger: &mut Ledger,
         is_library_settled: bool,
     ) -> Option<Request> {
-        if self.has_withdrawals(ledger) {
-            let hashes = ledger.withdrawals.iter().take(u8::MAX.into());
-            return Some(Request::Withdraw(hashes.copied().collect()));
-        }
         let report = self.report?;
         if self.queue.is_none() && self.listed_files.is_none() {
             match report.digest == ledger.compute_digest() {

@@ -35,6 +35,7 @@ pub trait CustodianStorage {
         &mut self,
         id: DepositId,
         hash: &ContentHash,
+        size: u64,
         index: u32,
         encoded_chunk: &[u8],
     ) -> io::Result<()>;
@@ -48,8 +49,9 @@ pub trait CustodianStorage {
         is_offered: bool,
     ) -> io::Result<()>;
 
-    /// Deletes a complete or incomplete file, if there is one.
-    fn delete_file(&mut self, id: DepositId, hash: &ContentHash) -> io::Result<()>;
+    /// Deletes the complete or incomplete files with `hashes`, and returns when that would survive
+    /// a power loss.
+    fn delete_files(&mut self, id: DepositId, hashes: &[ContentHash]) -> io::Result<()>;
 
     /// Deletes all files of a deposit, and closes it.
     fn delete_deposit(&mut self, id: DepositId) -> io::Result<()>;

@@ -88,6 +88,10 @@ impl Index {
         self.copies[*self.by_locator.get(locator)? as usize].as_ref()
     }
 
+    pub(super) fn list_partial_hashes(&self) -> Vec<ContentHash> {
+        self.partials.keys().copied().collect()
+    }
+
     pub(super) fn get_partial(&mut self, hash: &ContentHash) -> Option<&mut PartialCopy> {
         self.partials.get_mut(hash)
     }

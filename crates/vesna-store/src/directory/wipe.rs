@@ -6,8 +6,9 @@ use std::path::Path;
 
 use super::lock::{self, LOCK_FILE, LockFile};
 use super::{
-    IRREPLACEABLE, MIRROR_DIRECTORY, PARTIAL_DIRECTORY, PASSPHRASE, REQUESTS, TREE_DIRECTORY,
-    build_file_path, encrypt, is_initialized, list_content_files, list_files, temporary,
+    DEPOSIT_DIRECTORY, IRREPLACEABLE, MIRROR_DIRECTORY, PARTIAL_DIRECTORY, PASSPHRASE, REQUESTS,
+    TREE_DIRECTORY, build_file_path, encrypt, is_initialized, list_content_files, list_files,
+    temporary,
 };
 use crate::error::IoResultExt;
 use crate::{Error, platform};
@@ -72,7 +73,10 @@ pub(super) fn delete_state(directory: &Path, kept_names: &[&str]) -> Result<(), 
     for path in encrypt::list_directories(directory) {
         fs::remove_dir_all(&path).add_context("delete", &path)?;
     }
-    for name in [PARTIAL_DIRECTORY, TREE_DIRECTORY, MIRROR_DIRECTORY] {
+    for deposit in fs::read_dir(directory.join(DEPOSIT_DIRECTORY)).into_iter().flatten().flatten() {
+        delete_content_files(&deposit.path())?;
+    }
+    for name in [PARTIAL_DIRECTORY, TREE_DIRECTORY, MIRROR_DIRECTORY, DEPOSIT_DIRECTORY] {
         delete_content_files(&directory.join(name))?;
     }
     Ok(())

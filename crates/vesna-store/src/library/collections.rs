@@ -111,6 +111,15 @@ impl Library {
         self.map_served_files(|_| true, |served| (served.file.clone(), served.content.clone()))
     }
 
+    /// Returns whether the collection with `hash` is offered, or would be if its files were present.
+    pub(super) fn is_collection_still_shared(&self, hash: &ContentHash) -> bool {
+        self.collections.offerings.get_snapshot().iter().any(|offering| {
+            offering.files.iter().any(|served| served.file.hash == *hash)
+                && offering.get_state(self) != CollectionState::Outdated
+                && offering.path().is_none_or(|path| self.get_policy().find_share(path).is_some())
+        })
+    }
+
     /// Returns the content of the collection or the edition with `hash`, if that is offered.
     pub fn read_collection(&self, hash: &ContentHash) -> Option<Vec<u8>> {
         self.map_served_files(|served| served.file.hash == *hash, |served| served.content.to_vec())

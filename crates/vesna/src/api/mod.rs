@@ -7,6 +7,7 @@ mod client;
 mod collections;
 mod connections;
 mod content;
+pub(crate) mod deposits;
 mod directories;
 mod downloads;
 mod endpoint;

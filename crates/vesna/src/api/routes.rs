@@ -38,6 +38,7 @@ pub(super) fn build_router(state: Arc<AppState>) -> Router {
     Router::new()
         .merge(super::collections::build_router())
         .merge(super::content::build_router())
+        .merge(super::deposits::build_router())
         .merge(super::directories::build_router())
         .merge(super::downloads::build_router())
         .merge(super::entries::build_router())

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use clap::{Parser, Subcommand, ValueHint};
 
 use super::{
-    backup, collection, download, entry, follow, friend, get, lifecycle, mirror, passphrase,
-    publisher, search, share, start, web, wipe,
+    backup, collection, deposit, download, entry, follow, friend, get, lifecycle, mirror,
+    passphrase, publisher, search, share, start, web, wipe,
 };
 
 /// Search and share recordings anonymously, connected only to friends
@@ -45,6 +45,9 @@ pub(super) enum Command {
     /// Choose what this node shares
     #[command(subcommand)]
     Share(share::ShareCommand),
+    /// Publish through a friend, or store a friend's library
+    #[command(subcommand)]
+    Deposit(deposit::DepositCommand),
     /// Offer a whole directory under one link, or list the files behind one
     #[command(subcommand)]
     Collection(collection::CollectionCommand),

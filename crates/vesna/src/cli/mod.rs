@@ -6,6 +6,7 @@
 mod args;
 mod backup;
 mod collection;
+mod deposit;
 mod download;
 mod entry;
 mod files;
@@ -115,6 +116,7 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
         Command::Search(arguments) => search::run_search(&connect_to_network()?, arguments, format),
         Command::Get(arguments) => get::run_get(&connect_to_network()?, arguments, format),
         Command::Download(command) => download::run_command(&connect()?, command, format),
+        Command::Deposit(command) => deposit::run_command(&connect()?, command, format),
         Command::Mirror(command) => mirror::run_command(&connect()?, command, format),
         Command::Status => status::show_status(&connect()?, format),
         Command::RotateKey => Ok(connect()?.post("rotate-key", &())?),

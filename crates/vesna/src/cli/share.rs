@@ -115,12 +115,14 @@ pub(super) fn run_command(client: &Client, command: ShareCommand, format: Format
             let mut request = share.build_request()?;
             let is_asked = !yes && format == Format::Text && preview::is_interactive();
             if is_asked {
+                super::deposit::print_serving_notice(client)?;
                 request.path = preview::confirm_share(client, &request)?;
             }
             let progress = add_share(client, &request)?;
             report_share(client, &progress, format, is_asked)?;
             if !is_asked {
                 print_notice(METADATA_NOTICE);
+                super::deposit::print_serving_notice(client)?;
             }
             Ok(())
         }

@@ -8,7 +8,7 @@ use vesna_node::{CircuitBreak, PortMapping, QuotaState, Role};
 
 use super::entry::{PARTITION_WARNING, describe_entries};
 use super::output::{Format, format_count, format_rate, format_size, print_json, print_line};
-use super::share;
+use super::{deposit, share};
 use crate::api::Client;
 use crate::api::types::StatusResponse;
 
@@ -40,6 +40,13 @@ pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
         ("This month", format_size(status.month_bytes) + describe_quota(status.quota_state)),
         ("Uplink", format_rate(status.uplink_kbit)),
     ];
+    rows.extend(
+        status.deposit_state.map(|state| ("Custodian", deposit::describe_state(state).into())),
+    );
+    if status.deposit_request_count > 0 {
+        let requests = format_count(status.deposit_request_count as u64, "request");
+        rows.push(("Deposits", format!("{requests} from friends; see `vesna deposit status`")));
+    }
     rows.extend(status.friends.duplicated_friends.iter().map(|name| {
         ("Warning", format!("the identity of {name} runs in two places; see `vesna friend list`"))
     }));

@@ -7,7 +7,7 @@ use crate::harness::{TestNode, start_line, wait_until};
 const PASSPHRASE: [&str; 2] = ["--passphrase-file", "passphrase.txt"];
 
 /// Exports `node`, and returns a stopped node that has the backup and its passphrase in files.
-fn export_to_new_home(node: &TestNode) -> TestNode {
+pub(crate) fn export_to_new_home(node: &TestNode) -> TestNode {
     let copy = TestNode::new();
     for home in [node, &copy] {
         home.write_file("passphrase.txt", "пять слов для копии".as_bytes());
@@ -19,7 +19,7 @@ fn export_to_new_home(node: &TestNode) -> TestNode {
     copy
 }
 
-fn import_and_run(node: &mut TestNode) {
+pub(crate) fn import_and_run(node: &mut TestNode) {
     node.expect_success(
         &[&["backup", "import", "backup", "--listen", "127.0.0.1"][..], &PASSPHRASE].concat(),
     );

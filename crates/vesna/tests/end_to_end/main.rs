@@ -5,6 +5,7 @@ mod api;
 mod backup;
 mod commands;
 mod demo;
+mod deposits;
 mod downloads;
 mod editions;
 mod entries;

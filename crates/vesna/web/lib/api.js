@@ -86,6 +86,8 @@
  * @property {number} month_bytes
  * @property {"available" | "relaying_stopped" | "exhausted"} quota_state
  * @property {number} shared_file_count
+ * @property {import("../views/deposits/state.js").DepositState | null} deposit_state
+ * @property {number} deposit_request_count
  * @property {number} active_download_count
  * @property {number} sent_bytes
  * @property {number} received_bytes

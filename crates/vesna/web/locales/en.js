@@ -2,6 +2,7 @@
 // in a reason of the API.
 
 import { COMMON } from "./en/common.js";
+import { DEPOSITS } from "./en/deposits.js";
 import { DOWNLOADS } from "./en/downloads.js";
 import { ENTRIES } from "./en/entries.js";
 import { FRIENDS } from "./en/friends.js";
@@ -16,6 +17,7 @@ import { STARTUP } from "./en/startup.js";
 
 export const ENGLISH = {
   ...COMMON,
+  ...DEPOSITS,
   ...DOWNLOADS,
   ...ENTRIES,
   ...FRIENDS,

@@ -1,6 +1,7 @@
 // Russian messages, one file for each feature.
 
 import { COMMON } from "./ru/common.js";
+import { DEPOSITS } from "./ru/deposits.js";
 import { DOWNLOADS } from "./ru/downloads.js";
 import { ENTRIES } from "./ru/entries.js";
 import { FRIENDS } from "./ru/friends.js";
@@ -16,6 +17,7 @@ import { STARTUP } from "./ru/startup.js";
 /** @type {import("../lib/i18n.js").Catalog} */
 export const RUSSIAN = {
   ...COMMON,
+  ...DEPOSITS,
   ...DOWNLOADS,
   ...ENTRIES,
   ...FRIENDS,

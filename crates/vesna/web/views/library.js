@@ -14,6 +14,8 @@ import {
   createViewHeader,
   describeError,
 } from "../lib/widgets.js";
+import { DepositCard } from "./deposits/own.js";
+import { StoredDeposits } from "./deposits/stored.js";
 import { createCopyLinkButton, createFileLines } from "./file.js";
 import { createCollectionList } from "./library/collections.js";
 import { openShareDialog } from "./library/preview.js";
@@ -36,6 +38,8 @@ const MAX_PAGE_AGE_MS = 15_000;
 export class LibraryView {
   #requestCount = 0;
   #filterTimer = 0;
+  #deposit = new DepositCard();
+  #storedDeposits = new StoredDeposits();
   #shareList = createShareList();
   #collectionList = createCollectionList();
   #collections = createElement(
@@ -76,6 +80,8 @@ export class LibraryView {
       createButton("publishers.title", openPublishersDialog, { icon: "shield" }),
       createButton("shares.add", openShareDialog, { icon: "plus", variant: "primary" }),
     ),
+    this.#deposit.element,
+    this.#storedDeposits.element,
     this.#shareList.element,
     this.#collections,
     this.#files,
@@ -86,6 +92,8 @@ export class LibraryView {
   activate(signal) {
     let loaded = { revision: -1, time: 0 };
     this.#empty.hidden = true;
+    this.#deposit.activate(signal);
+    this.#storedDeposits.activate(signal);
     library.subscribe(({ shares, collections, revision }) => {
       this.#shareList.setItems(shares);
       this.#collectionList.setItems(collections);

@@ -117,7 +117,7 @@ async function setQuota(gigabytes, shareDownloads) {
  * Parses a positive number of gigabytes, with a decimal point or comma, and with or without unit.
  * @param {string} text
  */
-function parseQuota(text) {
+export function parseQuota(text) {
   const digits = text.replace(/\s|(gb|гб)\s*$/gi, "").replace(",", ".");
   if (!/^\d{0,6}(\.\d*)?$/.test(digits) || !(Number(digits) > 0))
     throw new ApiError("invalid_quota");

@@ -7,6 +7,7 @@ import { translate } from "../lib/i18n.js";
 import { createIcon } from "../lib/icons.js";
 import { status } from "../lib/resources.js";
 import { toastRegion } from "../lib/widgets.js";
+import { createDepositAlerts } from "./deposits/alerts.js";
 import { DownloadsView } from "./downloads.js";
 import { createAlerts } from "./entries.js";
 import { FriendsView } from "./friends.js";
@@ -32,6 +33,7 @@ export function showApplication(link) {
   routes[1].anchor.append(downloadCount);
   const connection = createElement("a", { className: "connection", href: "#friends" });
   const alerts = createAlerts();
+  const depositAlerts = createDepositAlerts();
   const main = createElement("main", { tabIndex: -1 });
   const shell = createBox(
     "shell",
@@ -71,7 +73,7 @@ export function showApplication(link) {
     for (const route of routes) route.anchor.ariaCurrent = route === current ? "page" : null;
     activation.abort();
     activation = new AbortController();
-    setChildren(main, alerts, current.view.element);
+    setChildren(main, alerts, depositAlerts, current.view.element);
     current.view.activate(activation.signal);
     scrollTo(0, 0);
     if (current.view === search) search.focusInput();

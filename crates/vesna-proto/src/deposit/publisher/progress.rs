@@ -4,12 +4,14 @@ use serde::{Deserialize, Serialize};
 
 use super::Publisher;
 use crate::deposit::session::Transfer;
-use crate::deposit::{FileState, Refusal};
+use crate::deposit::{DepositedFile, FileState, Refusal};
 
 /// What a publisher and its custodian are doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SessionState {
+    /// The custodian is no longer an entry, and perhaps no longer a friend.
+    NotEntry,
     /// The link is down.
     Offline,
     /// The custodian has not answered yet. A version without deposits never does.
@@ -51,12 +53,10 @@ pub struct Progress {
     pub withdrawal_count: usize,
     /// Whether the waiting files are released as soon as none is queued, and not by the schedule.
     pub has_backlog: bool,
-    /// The deposit's quota, in bytes. Like the next two, it is known while the custodian is online.
+    /// The deposit's quota, in bytes. It and `used_bytes` are known while the custodian is online.
     pub quota_bytes: Option<u64>,
     /// The part of the quota that is used, in bytes.
     pub used_bytes: Option<u64>,
-    /// The time of the next scheduled release, by the custodian's clock.
-    pub next_release_unix_s: Option<u64>,
 }
 
 impl Publisher {
@@ -84,12 +84,25 @@ impl Publisher {
             has_backlog: self.ledger.has_backlog(),
             quota_bytes: report.map(|report| report.quota_bytes),
             used_bytes: report.map(|report| report.used_bytes),
-            next_release_unix_s: report.map(|report| report.next_release_unix_s),
         }
+    }
+
+    /// Returns the files of the deposit: first the missing ones, and then by state and name.
+    pub fn iter_files(&self) -> impl ExactSizeIterator<Item = DepositedFile> {
+        let mut files = Vec::from_iter(self.ledger.iter_files());
+        files.sort_by_key(|&(file, state, is_missing)| (!is_missing, state as u8, &file.name));
+        (files.into_iter()).map(|(file, state, is_missing)| DepositedFile {
+            file: file.clone(),
+            state,
+            is_missing,
+        })
     }
 
     /// Returns what the two sides are doing.
     pub fn get_state(&self) -> SessionState {
+        if !self.is_custodian_entry() {
+            return SessionState::NotEntry;
+        }
         let Some(connection) = self.find_connection() else { return SessionState::Offline };
         let is_idle = self.session.is_idle() && connection.unanswered_count == 0;
         match self.session.refusal {

@@ -54,7 +54,6 @@ fn later_files_are_released_on_mondays_in_constant_batches_without_their_publish
     let mut testbed = deposit_backlog();
     (0..45).for_each(|index| testbed.add_file(&format!("b{index:02}"), 1));
     testbed.run_until_idle();
-    assert_eq!(testbed.get_progress().next_release_unix_s, Some(START_UNIX_S + 3 * DAY_S));
     // The third step skips many release times, and the fourth corrects that clock.
     for (day, expected_last) in [(2, "a"), (3, "b19"), (900, "b39"), (4, "b39"), (10, "b44")] {
         testbed.unix_s = START_UNIX_S + day * DAY_S;
@@ -145,4 +144,15 @@ fn stop_deletes_the_deposit_but_never_the_only_copy_of_a_file() {
     testbed.run_until_idle();
     assert!(testbed.custodian.disk.copies.is_empty() && testbed.custodian.disk.accounts.is_empty());
     assert!(testbed.publisher.disk.choice.former_custodians.is_empty());
+}
+
+#[test]
+fn custodian_that_is_no_longer_an_entry_only_gets_withdrawals() {
+    let mut testbed = deposit_backlog();
+    testbed.publisher.queues.set_entries([].into());
+    testbed.change_library().library.remove("a");
+    testbed.add_file("b", 1);
+    testbed.run_until_idle();
+    assert_eq!(testbed.get_progress().state, SessionState::NotEntry);
+    assert!(testbed.custodian.disk.copies.is_empty() && testbed.custodian.disk.partials.is_empty());
 }

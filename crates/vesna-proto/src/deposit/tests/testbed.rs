@@ -66,6 +66,7 @@ impl CustodianStorage for Disk {
         &mut self,
         id: DepositId,
         _: &ContentHash,
+        _: u64,
         index: u32,
         _: &[u8],
     ) -> io::Result<()> {
@@ -91,9 +92,9 @@ impl CustodianStorage for Disk {
         Ok(())
     }
 
-    fn delete_file(&mut self, id: DepositId, hash: &ContentHash) -> io::Result<()> {
-        self.copies.remove(&(id, *hash));
-        self.partials.retain(|&other, partial| (other, partial.0) != (id, *hash));
+    fn delete_files(&mut self, id: DepositId, hashes: &[ContentHash]) -> io::Result<()> {
+        self.copies.retain(|key, _| key.0 != id || !hashes.contains(&key.1));
+        self.partials.retain(|&other, partial| other != id || !hashes.contains(&partial.0));
         Ok(())
     }
 
@@ -153,7 +154,7 @@ pub(super) fn encode_chunk(content: &[u8], index: u32) -> Vec<u8> {
 pub(super) struct Node {
     pub(super) deposits: Deposits,
     pub(super) disk: Disk,
-    queues: Queues,
+    pub(super) queues: Queues,
 }
 
 impl Node {
@@ -163,6 +164,7 @@ impl Node {
         let publisher = Publisher::new(disk.choice.clone(), disk.ledger.clone());
         let mut queues = Queues::default();
         queues.uplink_rate = LINE_RATE;
+        queues.set_entries([LINK].into());
         Self { deposits: Deposits::new(custodian, publisher), disk, queues }
     }
 

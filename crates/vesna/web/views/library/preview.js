@@ -16,6 +16,7 @@ import {
   describeError,
   showToast,
 } from "../../lib/widgets.js";
+import { createServingNotice } from "../deposits/own.js";
 import { DirectoryPicker } from "../directory-picker.js";
 import { createOmissionLines } from "./omissions.js";
 import { refreshLibrary } from "./state.js";
@@ -124,6 +125,7 @@ class Preview {
       this.#pager.element,
       this.#optionFields,
       createElement("p", { className: "muted" }, translate("shares.warning")),
+      createServingNotice(dialog.signal),
       this.#progress,
       this.#alert,
       createBox("cluster actions", this.#backButton, this.#submit),

@@ -1,0 +1,163 @@
+//! Runs the deposit protocol on a thread of its own, since it waits for the disk.
+
+mod commands;
+mod status;
+
+use std::sync::{Arc, Mutex, PoisonError};
+use std::task::Waker;
+use std::thread::{self, JoinHandle};
+use std::time::Instant;
+
+use flume::RecvTimeoutError;
+use vesna_proto::deposit::{DepositKey, Deposits, Output, SessionState};
+use vesna_proto::{LinkId, Time};
+use vesna_store::DepositStore;
+
+pub use self::status::{DepositPage, DepositStatus, OwnDeposit, StoredDeposit};
+use crate::Error;
+use crate::context::{Context, get_unix_time};
+use crate::error::system::SystemError;
+
+/// The most inputs that wait for the thread. Further ones wait in the protocol, which bounds them
+/// for each link.
+const MAX_QUEUED_INPUT_COUNT: usize = 64;
+
+type Job = Box<dyn FnOnce(&mut DepositWorker) + Send>;
+
+/// A command, which gets the friend list of the time at which it was given.
+pub(crate) type DepositCall = Box<dyn FnOnce(&mut DepositWorker, &[DepositFriend]) + Send>;
+
+/// What deposits know of a friend that has connected.
+pub(crate) struct DepositFriend {
+    pub(crate) name: String,
+    pub(crate) link: LinkId,
+    /// The key of this node's deposit with that friend.
+    pub(crate) key: DepositKey,
+}
+
+/// The loop's side of the thread. Dropping it saves the state and waits for the thread.
+pub(crate) struct DepositThread {
+    jobs: flume::Sender<Job>,
+    outputs: flume::Receiver<Output>,
+    summary: Arc<Mutex<Summary>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+/// What the node's status shows without waiting for the thread.
+#[derive(Clone, Default)]
+pub(crate) struct Summary {
+    /// The state of the node's own deposit, if it has one.
+    pub(crate) state: Option<SessionState>,
+    /// The friends whose requests the user has not accepted.
+    pub(crate) requesting_links: Vec<LinkId>,
+}
+
+/// The state of the thread.
+pub(crate) struct DepositWorker {
+    deposits: Deposits,
+    store: DepositStore,
+    started_at: Instant,
+    is_stopping: bool,
+}
+
+impl DepositThread {
+    pub(crate) fn start(store: DepositStore, waker: Waker) -> Result<Self, Error> {
+        let deposits = store.load_deposits()?;
+        let worker =
+            DepositWorker { deposits, store, started_at: Instant::now(), is_stopping: false };
+        let ((jobs, job_receiver), (output_sender, outputs)) =
+            (flume::unbounded(), flume::unbounded());
+        let summary = Arc::new(Mutex::new(worker.summarize_state()));
+        let shared_summary = summary.clone();
+        let thread = thread::Builder::new()
+            .name("deposits".into())
+            .spawn(move || worker.run(&job_receiver, &output_sender, &shared_summary, &waker))
+            .map_err(|error| SystemError::from_failure("start a thread", error))?;
+        Ok(Self { jobs, outputs, summary, thread: Some(thread) })
+    }
+
+    /// Carries messages between the protocol and the thread.
+    pub(crate) fn exchange_messages(&self, context: &mut Context) {
+        while self.jobs.len() < MAX_QUEUED_INPUT_COUNT
+            && let Some(input) = context.protocol.poll_deposit_input()
+        {
+            self.submit_job(|worker| {
+                worker.deposits.handle_input(worker.get_time(), &mut worker.store, input)
+            });
+        }
+        self.outputs.try_iter().for_each(|output| context.protocol.send_deposit_output(output));
+    }
+
+    pub(crate) fn handle_library_change(&self) {
+        self.submit_job(|worker| worker.deposits.publisher.handle_library_change());
+    }
+
+    pub(crate) fn set_mirror_quota(&self, quota_bytes: u64) {
+        self.submit_job(move |worker| worker.deposits.custodian.set_mirror_quota(quota_bytes));
+    }
+
+    pub(crate) fn run_command(&self, call: DepositCall, friends: Vec<DepositFriend>) {
+        self.submit_job(move |worker| call(worker, &friends));
+    }
+
+    pub(crate) fn get_summary(&self) -> Summary {
+        self.summary.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    fn submit_job(&self, job: impl FnOnce(&mut DepositWorker) + Send + 'static) {
+        // The panic hook has already reported a thread that is gone.
+        let _ = self.jobs.send(Box::new(job));
+    }
+}
+
+impl Drop for DepositThread {
+    fn drop(&mut self) {
+        self.submit_job(|worker| worker.is_stopping = true);
+        if let Some(thread) = self.thread.take() {
+            let _ = thread.join();
+        }
+    }
+}
+
+impl DepositWorker {
+    fn run(
+        mut self,
+        jobs: &flume::Receiver<Job>,
+        outputs: &flume::Sender<Output>,
+        summary: &Mutex<Summary>,
+        waker: &Waker,
+    ) {
+        while !self.is_stopping {
+            let now = self.get_time();
+            self.deposits.set_wall_clock(now, get_unix_time());
+            self.deposits.handle_timeout(now, &mut self.store);
+            while let Some(output) = self.deposits.poll_output(now, &mut self.store) {
+                let _ = outputs.send(output);
+            }
+            *summary.lock().unwrap_or_else(PoisonError::into_inner) = self.summarize_state();
+            if !outputs.is_empty() || jobs.len() == MAX_QUEUED_INPUT_COUNT / 2 {
+                waker.wake_by_ref();
+            }
+            let timeout = self.deposits.poll_timeout().map(|time| time - self.get_time());
+            match timeout.map_or_else(|| Ok(jobs.recv()?), |timeout| jobs.recv_timeout(timeout)) {
+                Ok(job) => job(&mut self),
+                Err(error) => self.is_stopping = error == RecvTimeoutError::Disconnected,
+            }
+        }
+        if let Err(error) = self.deposits.publisher.save_ledger(&mut self.store) {
+            tracing::warn!(cause = %error.kind(), "cannot save the ledger of the deposit");
+        }
+    }
+
+    fn get_time(&self) -> Time {
+        Time::ZERO + self.started_at.elapsed()
+    }
+
+    fn summarize_state(&self) -> Summary {
+        let Deposits { publisher, custodian, .. } = &self.deposits;
+        Summary {
+            state: publisher.choice().custodian.map(|_| publisher.get_state()),
+            requesting_links: custodian.iter_requesting_links().collect(),
+        }
+    }
+}

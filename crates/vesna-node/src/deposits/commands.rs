@@ -1,0 +1,129 @@
+//! The user's decisions about deposits.
+
+use std::io;
+
+use vesna_proto::ContentHash;
+use vesna_proto::deposit::{ChoiceError, CustodianLink, Schedule};
+
+use super::{DepositFriend, DepositWorker};
+use crate::Error;
+use crate::error::deposits::DepositError;
+use crate::error::friends::FriendError;
+
+/// The fewest digits of its ID by which a deposit is deleted, so that a slip matches none.
+const MIN_ID_LEN: usize = 8;
+
+impl DepositWorker {
+    pub(crate) fn request_deposit(
+        &mut self,
+        friends: &[DepositFriend],
+        name: &str,
+    ) -> Result<(), Error> {
+        let DepositFriend { name, link, key } = find_friend(friends, name)?;
+        if !self.deposits.publisher.is_entry(*link) {
+            return Err(DepositError::CustodianNotEntry { name: name.clone() }.into());
+        }
+        self.set_custodian(Some(CustodianLink::new(*link, *key)))
+    }
+
+    pub(crate) fn stop_deposit(&mut self) -> Result<(), Error> {
+        self.check_custodian()?;
+        self.set_custodian(None)
+    }
+
+    pub(crate) fn release_files(&mut self) -> Result<(), Error> {
+        self.check_custodian()?;
+        self.deposits
+            .publisher
+            .get_progress()
+            .quota_bytes
+            .ok_or(DepositError::CustodianUnavailable)?;
+        self.deposits.publisher.release_files(&mut self.store);
+        Ok(())
+    }
+
+    pub(crate) fn set_schedule(&mut self, schedule: Schedule) -> Result<(), Error> {
+        self.check_custodian()?;
+        if !schedule.is_valid() {
+            return Err(DepositError::InvalidSchedule.into());
+        }
+        let result = self.deposits.publisher.set_schedule(&mut self.store, schedule);
+        result.map_err(|cause| self.create_write_error(cause))
+    }
+
+    /// Withdraws the missing file `hash`, or else all missing files.
+    pub(crate) fn withdraw_missing_files(
+        &mut self,
+        hash: Option<ContentHash>,
+    ) -> Result<(), Error> {
+        self.check_custodian()?;
+        let is_selected = |other: &ContentHash| hash.is_none_or(|hash| hash == *other);
+        match (self.deposits.publisher.withdraw_missing_files(&mut self.store, is_selected), hash) {
+            (0, Some(hash)) => Err(DepositError::FileNotMissing { hash }.into()),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn accept_deposit(
+        &mut self,
+        friends: &[DepositFriend],
+        name: &str,
+        quota_bytes: u64,
+    ) -> Result<(), Error> {
+        let (friend, custodian) = (find_friend(friends, name)?, &mut self.deposits.custodian);
+        let id = custodian.get_presented_id(friend.link);
+        let id =
+            id.ok_or_else(|| DepositError::DepositNotRequested { name: friend.name.clone() })?;
+        match custodian.mirror_quota_bytes() {
+            0 => Err(DepositError::DepositNeedsMirror.into()),
+            max_bytes if !(1..=max_bytes).contains(&quota_bytes) => {
+                Err(DepositError::InvalidDepositQuota { max_gigabytes: max_bytes as f64 / 1e9 }
+                    .into())
+            }
+            _ => (custodian.accept_deposit(&mut self.store, id, quota_bytes))
+                .map_err(|cause| self.create_write_error(cause)),
+        }
+    }
+
+    /// Deletes the one stored deposit whose ID starts with `prefix`.
+    pub(crate) fn delete_deposit(&mut self, prefix: &str) -> Result<(), Error> {
+        let prefix = prefix.trim().to_lowercase();
+        let mut matches = self.deposits.custodian.list_deposits();
+        matches.retain(|summary| {
+            prefix.len() >= MIN_ID_LEN && summary.id.to_string().starts_with(&prefix)
+        });
+        let [summary] = matches[..] else {
+            return Err(DepositError::UnknownDeposit { id: prefix }.into());
+        };
+        let result = self.deposits.custodian.delete_deposit(&mut self.store, summary.id);
+        result.map_err(|cause| self.create_write_error(cause))
+    }
+
+    fn set_custodian(&mut self, custodian: Option<CustodianLink>) -> Result<(), Error> {
+        self.deposits.publisher.set_custodian(&mut self.store, custodian).map_err(|error| {
+            match error {
+                ChoiceError::MissingFiles(count) => {
+                    DepositError::DepositHasMissingFiles { count }.into()
+                }
+                ChoiceError::Io(cause) => self.create_write_error(cause),
+            }
+        })
+    }
+
+    fn check_custodian(&self) -> Result<(), DepositError> {
+        self.deposits.publisher.choice().custodian.map(drop).ok_or(DepositError::NoCustodian)
+    }
+
+    fn create_write_error(&self, cause: io::Error) -> Error {
+        vesna_store::Error::Io { action: "write in", path: self.store.data_path().into(), cause }
+            .into()
+    }
+}
+
+fn find_friend<'a>(
+    friends: &'a [DepositFriend],
+    name: &str,
+) -> Result<&'a DepositFriend, FriendError> {
+    let friend = friends.iter().find(|friend| crate::friends::is_same_name(&friend.name, name));
+    friend.ok_or_else(|| FriendError::UnknownFriend { name: name.trim().into() })
+}

@@ -1,0 +1,94 @@
+//! What the user sees of deposits.
+
+use serde::{Deserialize, Serialize};
+use vesna_proto::LinkId;
+use vesna_proto::deposit::{DepositSummary, DepositedFile, Deposits, Progress, Schedule};
+
+use super::{DepositFriend, DepositWorker};
+use crate::context::get_unix_time;
+
+/// A node's own deposit, and those that it stores for its friends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DepositStatus {
+    /// The deposit of this node's library. Without one, the node serves its library itself.
+    pub own: Option<OwnDeposit>,
+    /// The entries that are online and run a mirror, and so can be asked.
+    pub candidates: Vec<String>,
+    /// The earlier custodians that have not yet confirmed the deletion of their deposits.
+    pub former_custodians: Vec<String>,
+    /// The friends that ask this node to be their custodian.
+    pub requests: Vec<String>,
+    /// The deposits that this node stores.
+    pub stored: Vec<StoredDeposit>,
+}
+
+/// The deposit of a node's own library.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnDeposit {
+    /// The custodian's name, unless it is no longer a friend.
+    pub custodian: Option<String>,
+    /// When files that are no backlog are released.
+    pub schedule: Schedule,
+    /// The next time of `schedule`, in seconds since 1970.
+    pub next_release_unix_s: u64,
+    /// What is stored and released.
+    #[serde(flatten)]
+    pub progress: Progress,
+}
+
+/// A friend's deposit at this node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredDeposit {
+    /// Its publisher, if that friend has connected since the node started. The disk does not say.
+    pub friend: Option<String>,
+    /// Its ID and its size.
+    #[serde(flatten)]
+    pub summary: DepositSummary,
+}
+
+/// A part of the list of a node's own deposited files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DepositPage {
+    /// The number of files on all pages.
+    pub total_count: usize,
+    /// The files of this page. Missing files come first, then the others that are not released.
+    pub files: Vec<DepositedFile>,
+}
+
+impl DepositWorker {
+    pub(crate) fn get_status(&mut self, friends: &[DepositFriend]) -> DepositStatus {
+        let Deposits { publisher, custodian, .. } = &mut self.deposits;
+        publisher.refresh_ledger(&self.store);
+        let list_names = |is_listed: &dyn Fn(LinkId) -> bool| {
+            let listed = friends.iter().filter(|friend| is_listed(friend.link));
+            Vec::from_iter(listed.map(|friend| friend.name.clone()))
+        };
+        let choice = publisher.choice();
+        let stored = custodian.list_deposits().into_iter().map(|summary| StoredDeposit {
+            friend: list_names(&|link| custodian.get_presented_id(link) == Some(summary.id)).pop(),
+            summary,
+        });
+        DepositStatus {
+            own: choice.custodian.map(|chosen| OwnDeposit {
+                custodian: list_names(&|link| link == chosen.link()).pop(),
+                schedule: choice.schedule,
+                next_release_unix_s: choice.schedule.get_next_time(get_unix_time()),
+                progress: publisher.get_progress(),
+            }),
+            candidates: list_names(&|link| publisher.is_entry(link) && publisher.has_mirror(link)),
+            former_custodians: list_names(&|link| {
+                choice.former_custodians.iter().any(|former| former.link() == link)
+            }),
+            requests: list_names(&|link| {
+                custodian.iter_requesting_links().any(|other| other == link)
+            }),
+            stored: stored.collect(),
+        }
+    }
+
+    pub(crate) fn list_files(&mut self, offset: usize, limit: usize) -> DepositPage {
+        self.deposits.publisher.refresh_ledger(&self.store);
+        let files = self.deposits.publisher.iter_files();
+        DepositPage { total_count: files.len(), files: files.skip(offset).take(limit).collect() }
+    }
+}

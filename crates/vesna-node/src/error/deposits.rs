@@ -1,0 +1,65 @@
+//! The failures of commands about deposits.
+
+use serde::Serialize;
+use vesna_proto::ContentHash;
+
+use super::{Cause, ErrorKind};
+
+/// Why a deposit was not changed.
+#[derive(Debug, Serialize, thiserror::Error)]
+#[serde(tag = "reason", rename_all = "snake_case")]
+pub(crate) enum DepositError {
+    #[error(
+        "{name:?} is not an entry, and a custodian can see your whole library; if you trust this \
+         friend, run `vesna entry add` first"
+    )]
+    CustodianNotEntry { name: String },
+    #[error("this node has no custodian; ask an entry with `vesna deposit request`")]
+    NoCustodian,
+    #[error("the custodian is offline or takes no files now; see `vesna deposit status`")]
+    CustodianUnavailable,
+    #[error("a release needs a time of day from 00:00 to 23:59, and at least one file")]
+    InvalidSchedule,
+    #[error(
+        "the custodian would delete files that are missing from your library ({count}); put them \
+         back, or give them up with `vesna deposit withdraw --missing`"
+    )]
+    DepositHasMissingFiles { count: usize },
+    #[error(
+        "{hash} is not a deposited file that is missing from your library; withdraw a file that \
+         you have with `vesna share remove`"
+    )]
+    FileNotMissing { hash: ContentHash },
+    #[error("{name:?} has not asked for a deposit since this node started")]
+    DepositNotRequested { name: String },
+    #[error(
+        "a deposit is a part of your mirror, which is off; `vesna mirror quota GB` turns it on"
+    )]
+    DepositNeedsMirror,
+    #[error("a deposit's quota must be above 0, and at most the mirror's {max_gigabytes} GB")]
+    InvalidDepositQuota { max_gigabytes: f64 },
+    #[error("{id:?} is not the ID of a stored deposit; `vesna deposit status` lists them")]
+    UnknownDeposit { id: String },
+    #[error(
+        "the mirror stores friends' deposits, which may be their only copies; delete each with \
+         `vesna deposit delete` first"
+    )]
+    MirrorHasDeposits,
+}
+
+impl Cause for DepositError {
+    fn kind(&self) -> ErrorKind {
+        match self {
+            Self::InvalidSchedule | Self::InvalidDepositQuota { .. } => ErrorKind::InvalidInput,
+            Self::NoCustodian
+            | Self::FileNotMissing { .. }
+            | Self::DepositNotRequested { .. }
+            | Self::UnknownDeposit { .. } => ErrorKind::NotFound,
+            Self::CustodianNotEntry { .. }
+            | Self::CustodianUnavailable
+            | Self::DepositHasMissingFiles { .. }
+            | Self::DepositNeedsMirror
+            | Self::MirrorHasDeposits => ErrorKind::Conflict,
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! The commands on deposits. Each change replies with the new status.
+
+use crate::command::Command;
+use crate::deposits::{DepositFriend, DepositWorker};
+use crate::{ContentHash, DepositPage, DepositStatus, Error, Handle, ReleaseSchedule, Reply};
+
+impl Handle {
+    /// Returns the node's own deposit, and those that it stores.
+    pub fn get_deposit_status(&self) -> Reply<DepositStatus> {
+        self.change_deposits(|_, _| Ok(()))
+    }
+
+    /// Returns up to `limit` files of the node's own deposit, from `offset` on.
+    pub fn list_deposited_files(&self, offset: usize, limit: usize) -> Reply<DepositPage> {
+        self.call_deposits(move |worker, _| Ok(worker.list_files(offset, limit)))
+    }
+
+    /// Asks the entry `name` to be the custodian. The node stops serving its library at once.
+    pub fn request_deposit(&self, name: String) -> Reply<DepositStatus> {
+        self.change_deposits(move |worker, friends| worker.request_deposit(friends, &name))
+    }
+
+    /// Has the custodian delete the deposit. The node serves its library itself again.
+    pub fn stop_deposit(&self) -> Reply<DepositStatus> {
+        self.change_deposits(|worker, _| worker.stop_deposit())
+    }
+
+    /// Releases the deposited files now, and the queued ones as soon as they are all deposited.
+    pub fn release_deposit(&self) -> Reply<DepositStatus> {
+        self.change_deposits(|worker, _| worker.release_files())
+    }
+
+    /// Sets when the custodian releases files.
+    pub fn set_release_schedule(&self, schedule: ReleaseSchedule) -> Reply<DepositStatus> {
+        self.change_deposits(move |worker, _| worker.set_schedule(schedule))
+    }
+
+    /// Withdraws the deposited file `hash`, which the library no longer has, or else all such files.
+    pub fn withdraw_missing_files(&self, hash: Option<ContentHash>) -> Reply<DepositStatus> {
+        self.change_deposits(move |worker, _| worker.withdraw_missing_files(hash))
+    }
+
+    /// Accepts the deposit that the friend `name` asks for, or changes its quota.
+    pub fn accept_deposit(&self, name: String, quota_bytes: u64) -> Reply<DepositStatus> {
+        self.change_deposits(move |worker, friends| {
+            worker.accept_deposit(friends, &name, quota_bytes)
+        })
+    }
+
+    /// Deletes the stored deposit with `id`, of which 8 digits suffice.
+    pub fn delete_deposit(&self, id: String) -> Reply<DepositStatus> {
+        self.change_deposits(move |worker, _| worker.delete_deposit(&id))
+    }
+
+    fn change_deposits(
+        &self,
+        change: impl FnOnce(&mut DepositWorker, &[DepositFriend]) -> Result<(), Error> + Send + 'static,
+    ) -> Reply<DepositStatus> {
+        self.call_deposits(|worker, friends| {
+            change(worker, friends).map(|()| worker.get_status(friends))
+        })
+    }
+
+    fn call_deposits<T: Send>(
+        &self,
+        method: impl FnOnce(&mut DepositWorker, &[DepositFriend]) -> Result<T, Error> + Send + 'static,
+    ) -> Reply<T> {
+        self.request(|responder| {
+            Command::Deposits(Box::new(|worker, friends| responder.send(method(worker, friends))))
+        })
+    }
+}

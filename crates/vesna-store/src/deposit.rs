@@ -1,0 +1,215 @@
+//! Deposits on disk: the copies that a custodian stores, and a publisher's records.
+//!
+//! Each deposit is a [`CopyStore`] in a directory that is named after its ID. Nothing on the disk
+//! says which friend has that ID.
+
+mod sources;
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use serde::Serialize;
+use vesna_proto::deposit::{
+    Accounts, Choice, Custodian, CustodianStorage, DepositId, Deposits, Ledger, LibraryFile,
+    Origin, Publisher, PublisherStorage, StoredFile,
+};
+use vesna_proto::mirror::{CopyState, compute_footprint};
+use vesna_proto::{CHUNK_LEN, ChunkSet, ContentHash};
+use zeroize::Zeroizing;
+
+pub(crate) use self::sources::Sources;
+use crate::directory::{ACCOUNTS, CUSTODIAN, DEPOSIT_DIRECTORY, generate_bytes};
+use crate::{CopyDescription, CopyStore, DataDirectory, Error, platform};
+
+/// The name of the document with a publisher's [`Ledger`].
+const LEDGER: &str = "ledger";
+
+/// The name of the document with the key of everything in [`DEPOSIT_DIRECTORY`].
+const DEPOSIT_KEY: &str = "deposit-key";
+
+/// The bytes that deposits leave free for the user. A mirror leaves more, and so gives way first.
+const RESERVED_SPACE: u64 = 256 << 20;
+
+/// The storage of [`Deposits`]. Its methods wait for the disk, and are not for the event loop.
+pub struct DepositStore {
+    directory: DataDirectory,
+    sources: Arc<Sources>,
+}
+
+impl DepositStore {
+    pub(crate) fn new(directory: DataDirectory, sources: Arc<Sources>) -> Self {
+        Self { directory, sources }
+    }
+
+    /// Loads the state of both sides.
+    pub fn load_deposits(&self) -> Result<Deposits, Error> {
+        let accounts = self.directory.load(ACCOUNTS)?.unwrap_or_default();
+        let choice = self.directory.load(CUSTODIAN)?.unwrap_or_default();
+        let ledger = match self.directory.load(LEDGER) {
+            Err(Error::Damaged { .. }) => Ledger::default(),
+            result => result?.unwrap_or_default(),
+        };
+        Ok(Deposits::new(Custodian::new(accounts), Publisher::new(choice, ledger)))
+    }
+
+    /// Returns the path of the data directory.
+    pub fn data_path(&self) -> &Path {
+        self.directory.path()
+    }
+
+    fn get_path(&self, id: DepositId) -> PathBuf {
+        self.directory.path().join(DEPOSIT_DIRECTORY).join(id.to_string())
+    }
+
+    fn find_store(&self, id: DepositId) -> io::Result<Arc<CopyStore>> {
+        self.sources.deposits.read().get(&id).cloned().ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    /// Returns the stored key, or a new one. The publishers replace the copies under a lost key.
+    fn load_key(&self) -> io::Result<Zeroizing<[u8; 32]>> {
+        match self.directory.load(DEPOSIT_KEY) {
+            Ok(Some(key)) => Ok(Zeroizing::new(key)),
+            Ok(None) | Err(Error::Damaged { .. }) => {
+                let key = Zeroizing::new(generate_bytes()?);
+                self.save_document(DEPOSIT_KEY, &*key).map(|()| key)
+            }
+            Err(error) => Err(convert_error(error)),
+        }
+    }
+
+    fn save_document(&self, name: &'static str, document: &impl Serialize) -> io::Result<()> {
+        self.directory.save(name, document).map_err(convert_error)
+    }
+}
+
+impl CustodianStorage for DepositStore {
+    fn save_accounts(&mut self, accounts: &Accounts) -> io::Result<()> {
+        self.save_document(ACCOUNTS, accounts)
+    }
+
+    fn open_deposit(&mut self, id: DepositId) -> io::Result<Vec<(StoredFile, bool)>> {
+        let store = self.find_store(id).or_else(|_| {
+            let store = Arc::new(CopyStore::new(self.get_path(id), &*self.load_key()?));
+            store.load(&AtomicBool::new(false))?;
+            self.sources.deposits.write().insert(id, store.clone());
+            io::Result::Ok(store)
+        })?;
+        let copies =
+            store.list_copies().into_iter().filter(|copy| copy.state != CopyState::Partial);
+        let files = copies.map(|CopyDescription { file, state, owner_data }| {
+            (StoredFile { file, serial: owner_data }, state == CopyState::Offered)
+        });
+        Ok(files.collect())
+    }
+
+    fn count_files(&self, id: DepositId) -> usize {
+        self.find_store(id).map_or(0, |store| store.get_usage().copy_count as usize)
+    }
+
+    fn start_file(&mut self, id: DepositId, hash: &ContentHash, size: u64) -> io::Result<ChunkSet> {
+        let store = self.find_store(id)?;
+        platform::create_durable_directory(store.path())?;
+        let stored_bytes = u64::from(store.count_partial_chunks(hash)) * CHUNK_LEN as u64;
+        check_free_space(&store, compute_footprint(size).saturating_sub(stored_bytes))?;
+        for other_hash in
+            store.list_partial_hashes().iter().filter(|other_hash| *other_hash != hash)
+        {
+            store.delete_copy(other_hash)?;
+        }
+        Ok(store.start_copy(*hash, size).ok_or(io::ErrorKind::AlreadyExists)?.verified)
+    }
+
+    fn write_file_chunk(
+        &mut self,
+        id: DepositId,
+        hash: &ContentHash,
+        size: u64,
+        index: u32,
+        encoded_chunk: &[u8],
+    ) -> io::Result<()> {
+        let store = self.find_store(id)?;
+        check_free_space(&store, 0)?;
+        store.write_chunk(hash, size, index, encoded_chunk)
+    }
+
+    fn commit_files(
+        &mut self,
+        id: DepositId,
+        files: &[StoredFile],
+        is_offered: bool,
+    ) -> io::Result<()> {
+        let state = if is_offered { CopyState::Offered } else { CopyState::Hidden };
+        let descriptions = files.iter().map(|stored| CopyDescription {
+            file: stored.file.clone(),
+            state,
+            owner_data: stored.serial,
+        });
+        self.find_store(id)?.commit_copies(&Vec::from_iter(descriptions))
+    }
+
+    fn delete_files(&mut self, id: DepositId, hashes: &[ContentHash]) -> io::Result<()> {
+        let store = self.find_store(id)?;
+        hashes.iter().try_for_each(|hash| store.delete_copy(hash))?;
+        platform::sync_directory(store.path())
+    }
+
+    fn delete_deposit(&mut self, id: DepositId) -> io::Result<()> {
+        self.sources.deposits.write().remove(&id);
+        CopyStore::delete_directory(&self.get_path(id))?;
+        // This succeeds only after the last deposit.
+        match fs::remove_dir(self.directory.path().join(DEPOSIT_DIRECTORY)) {
+            Ok(()) => self.directory.destroy_document(DEPOSIT_KEY).map_err(convert_error),
+            Err(_) => Ok(()),
+        }
+    }
+}
+
+impl PublisherStorage for DepositStore {
+    fn save_choice(&mut self, choice: &Choice) -> io::Result<()> {
+        self.save_document(CUSTODIAN, choice)?;
+        self.sources.has_custodian.store(choice.custodian.is_some(), Ordering::SeqCst);
+        Ok(())
+    }
+
+    fn save_ledger(&mut self, ledger: &Ledger) -> io::Result<()> {
+        self.save_document(LEDGER, ledger)
+    }
+
+    fn is_indexing(&self) -> bool {
+        self.sources.library.is_indexing()
+    }
+
+    fn list_library(&self) -> Vec<LibraryFile> {
+        self.sources.library.list_deposit_files()
+    }
+
+    fn is_withdrawn(&self, hash: &ContentHash, origin: &Origin) -> bool {
+        self.sources.library.is_withdrawn_from_deposit(hash, origin)
+    }
+
+    fn read_library_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>> {
+        let mut encoded_chunk = Vec::new();
+        self.sources.library.read_chunk(hash, index, &mut encoded_chunk).ok()?;
+        Some(encoded_chunk)
+    }
+}
+
+/// Fails unless the disk of `store` can spare `needed_bytes`.
+fn check_free_space(store: &CopyStore, needed_bytes: u64) -> io::Result<()> {
+    match File::open(store.path()).ok().and_then(|directory| platform::get_free_space(&directory)) {
+        Some(free_bytes) if free_bytes < RESERVED_SPACE + needed_bytes => {
+            Err(io::ErrorKind::StorageFull.into())
+        }
+        _ => Ok(()),
+    }
+}
+
+fn convert_error(error: Error) -> io::Error {
+    match error {
+        Error::Io { cause, .. } => cause,
+        _ => io::Error::other(error),
+    }
+}

@@ -1,0 +1,96 @@
+//! What the endpoint serves beside a catalog's copies: the library and the released deposits.
+//!
+//! The endpoint reaches the library through this type alone, and not at all while the node has a
+//! custodian.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::RwLock;
+use vesna_proto::deposit::{Choice, DepositId};
+use vesna_proto::{ContentHash, FileInfo, Locator, Matches, ReadError, Term};
+
+use crate::{CopyStore, Library};
+
+pub(crate) struct Sources {
+    pub(super) library: Arc<Library>,
+    pub(super) has_custodian: AtomicBool,
+    /// The open deposits. The lock is never held across disk I/O.
+    pub(super) deposits: RwLock<BTreeMap<DepositId, Arc<CopyStore>>>,
+    has_mirror: AtomicBool,
+}
+
+impl Sources {
+    pub(crate) fn new(library: Arc<Library>, choice: &Choice) -> Self {
+        Self {
+            library,
+            has_custodian: choice.custodian.is_some().into(),
+            deposits: RwLock::default(),
+            has_mirror: false.into(),
+        }
+    }
+
+    /// Sets whether the user consents to serving other people's files.
+    pub(crate) fn set_has_mirror(&self, has_mirror: bool) {
+        self.has_mirror.store(has_mirror, Ordering::SeqCst);
+    }
+
+    pub(crate) fn has_deposits(&self) -> bool {
+        self.has_mirror.load(Ordering::SeqCst) && !self.deposits.read().is_empty()
+    }
+
+    pub(crate) fn get_deposit_bytes(&self) -> u64 {
+        self.deposits.read().values().map(|store| store.get_usage().used_bytes).sum()
+    }
+
+    pub(crate) fn has_files(&self) -> bool {
+        self.get_served_library().is_some_and(Library::has_files) || self.has_deposits()
+    }
+
+    /// Returns the matches of each source.
+    pub(crate) fn find_by_terms(
+        &self,
+        terms: &[Term],
+        limit: usize,
+        seed: u64,
+    ) -> impl Iterator<Item = Matches> {
+        let shared =
+            self.get_served_library().map(|library| library.find_by_terms(terms, limit, seed));
+        let deposits = self.list_served_deposits().into_iter();
+        shared.into_iter().chain(deposits.map(move |store| store.find_by_terms(terms, limit, seed)))
+    }
+
+    pub(crate) fn find_by_locator(&self, locator: &Locator) -> Option<FileInfo> {
+        let shared = self.get_served_library().and_then(|library| library.find_by_locator(locator));
+        shared.or_else(|| {
+            self.list_served_deposits().iter().find_map(|store| store.find_by_locator(locator))
+        })
+    }
+
+    /// Appends the encoded chunk `index` of `hash` to `output`, from the first source that has it.
+    pub(crate) fn read_chunk(
+        &self,
+        hash: &ContentHash,
+        index: u32,
+        output: &mut Vec<u8>,
+    ) -> Result<(), ReadError> {
+        let shared =
+            self.get_served_library().map(|library| library.read_chunk(hash, index, output));
+        let deposits = self.list_served_deposits().into_iter();
+        let mut results =
+            shared.into_iter().chain(deposits.map(|store| store.read_chunk(hash, index, output)));
+        results
+            .find(|result| *result != Err(ReadError::Unavailable))
+            .unwrap_or(Err(ReadError::Unavailable))
+    }
+
+    pub(crate) fn get_served_library(&self) -> Option<&Library> {
+        (!self.has_custodian.load(Ordering::SeqCst)).then_some(&self.library)
+    }
+
+    fn list_served_deposits(&self) -> Vec<Arc<CopyStore>> {
+        let has_mirror = self.has_mirror.load(Ordering::SeqCst);
+        self.deposits.read().values().filter(|_| has_mirror).cloned().collect()
+    }
+}

@@ -1,0 +1,77 @@
+//! The routes of the node's own deposit, and of those that it stores for friends.
+
+use axum::extract::{Path, Query};
+use axum::routing::{delete, get, post, put};
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+use vesna_node::{ContentHash, DepositPage, DepositStatus, ReleaseSchedule, gigabytes};
+
+use super::routes::{App, AppRouter, Input, JsonResult};
+use super::types::NameRequest;
+
+/// The body of `POST /api/deposits/stored`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct AcceptRequest {
+    pub(crate) name: String,
+    #[serde(rename = "quota_gb", with = "gigabytes")]
+    pub(crate) quota_bytes: u64,
+}
+
+#[derive(Deserialize)]
+struct PageQuery {
+    offset: Option<usize>,
+    limit: Option<usize>,
+}
+
+type StatusResult = JsonResult<DepositStatus>;
+
+pub(super) fn build_router() -> AppRouter {
+    Router::new()
+        .route("/api/deposits", get(get_status))
+        .route("/api/deposits/own", put(request_deposit).delete(stop_deposit))
+        .route("/api/deposits/own/files", get(list_files))
+        .route("/api/deposits/own/missing", delete(withdraw_missing_files))
+        .route("/api/deposits/own/missing/{hash}", delete(withdraw_missing_files))
+        .route("/api/deposits/own/release", post(release_deposit))
+        .route("/api/deposits/own/schedule", put(set_schedule))
+        .route("/api/deposits/stored", post(accept_deposit))
+        .route("/api/deposits/stored/{id}", delete(delete_deposit))
+}
+
+async fn get_status(app: App) -> StatusResult {
+    Ok(Json(app.node.get_deposit_status().await?))
+}
+
+async fn request_deposit(app: App, Input(request): Input<NameRequest>) -> StatusResult {
+    Ok(Json(app.node.request_deposit(request.name).await?))
+}
+
+async fn stop_deposit(app: App) -> StatusResult {
+    Ok(Json(app.node.stop_deposit().await?))
+}
+
+async fn list_files(app: App, Query(query): Query<PageQuery>) -> JsonResult<DepositPage> {
+    let (offset, limit) = (query.offset.unwrap_or(0), query.limit.unwrap_or(usize::MAX));
+    Ok(Json(app.node.list_deposited_files(offset, limit).await?))
+}
+
+async fn withdraw_missing_files(app: App, hash: Option<Path<ContentHash>>) -> StatusResult {
+    Ok(Json(app.node.withdraw_missing_files(hash.map(|Path(hash)| hash)).await?))
+}
+
+async fn release_deposit(app: App) -> StatusResult {
+    Ok(Json(app.node.release_deposit().await?))
+}
+
+async fn set_schedule(app: App, Input(schedule): Input<ReleaseSchedule>) -> StatusResult {
+    Ok(Json(app.node.set_release_schedule(schedule).await?))
+}
+
+async fn accept_deposit(app: App, Input(request): Input<AcceptRequest>) -> StatusResult {
+    Ok(Json(app.node.accept_deposit(request.name, request.quota_bytes).await?))
+}
+
+async fn delete_deposit(app: App, Path(id): Path<String>) -> StatusResult {
+    Ok(Json(app.node.delete_deposit(id).await?))
+}

@@ -1,0 +1,209 @@
+//! `deposit`.
+
+mod description;
+
+use std::io::{self, IsTerminal};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use clap::{Args, Subcommand, value_parser};
+use ureq::http::Method;
+use vesna_node::{ContentHash, DepositPage, DepositState, DepositStatus, ReleaseSchedule};
+
+pub(super) use self::description::describe_state;
+use self::description::{describe_file, describe_status};
+use super::mirror::parse_quota;
+use super::output::{Format, confirm_action, print_json, print_line, print_notice};
+use super::passphrase::can_prompt;
+use crate::api::Client;
+use crate::api::deposits::AcceptRequest;
+use crate::api::types::{NameRequest, StatusResponse};
+
+/// How long `request` waits for the custodian's node to answer.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+const SERVING_NOTICE: &str = "Your computer will send your library to strangers, and a friend with \
+    modified software can confirm that in minutes. `vesna deposit request NAME` avoids that.";
+const RELEASE_NOTICE: &str = "A release now shows that you are online now. A few such releases let a \
+    friend tell that the recordings are yours.";
+const CUSTODY_NOTICE: &str = "You take this friend's risk: others can confirm that your computer \
+    sends these recordings, and that it had them first. You will not see their names.";
+const DELETE_NOTICE: &str = "The deposit may be the only copy of its recordings.";
+
+#[derive(Subcommand)]
+pub(super) enum DepositCommand {
+    /// Ask an entry to store and serve your library; your node stops serving it at once
+    Request {
+        /// The entry, which runs a mirror
+        name: String,
+    },
+    /// Show your deposit, and those that you store for friends
+    Status,
+    /// List the files of your deposit
+    Files,
+    /// Choose when new files are released
+    Schedule {
+        /// Release every day at this time, in UTC [default: on Mondays at 00:00]
+        #[arg(long, value_name = "HH:MM", value_parser = parse_minute)]
+        daily: Option<u16>,
+        /// The most files of one release [default: 20, or 1 with --daily]
+        #[arg(long, value_parser = value_parser!(u16).range(1..))]
+        count: Option<u16>,
+    },
+    /// Release all files now, which shows that you are online
+    Release(Confirmation),
+    /// Withdraw deposited files that are missing from your library; `share remove` withdraws others
+    #[group(required = true, multiple = false)]
+    Withdraw {
+        /// One file, as `deposit files` lists it
+        hash: Option<ContentHash>,
+        /// All missing files
+        #[arg(long)]
+        missing: bool,
+    },
+    /// Have your deposit deleted, and serve your library yourself again
+    Stop(Confirmation),
+    /// Agree to store and serve a friend's library, or change its quota
+    Accept {
+        /// The friend who has asked
+        name: String,
+        /// The most disk space, in gigabytes, out of your mirror's
+        #[arg(long = "quota-gb", value_name = "GB", value_parser = parse_quota, allow_negative_numbers = true)]
+        quota_bytes: u64,
+        #[command(flatten)]
+        confirmation: Confirmation,
+    },
+    /// Delete a deposit that you store
+    Delete {
+        /// Its ID, as `deposit status` shows it
+        #[arg(value_parser = parse_id)]
+        id: String,
+        #[command(flatten)]
+        confirmation: Confirmation,
+    },
+}
+
+#[derive(Args)]
+pub(super) struct Confirmation {
+    /// Do not ask first in a terminal
+    #[arg(long, short)]
+    yes: bool,
+}
+
+impl Confirmation {
+    /// Prints `notice`, and fails unless a user at a terminal agrees.
+    fn obtain_consent(&self, notice: &str) -> Result<()> {
+        print_notice(notice);
+        let may_ask = !self.yes && can_prompt() && io::stdout().is_terminal();
+        ensure!(!may_ask || confirm_action("Continue?")?, "nothing was changed");
+        Ok(())
+    }
+}
+
+pub(super) fn run_command(client: &Client, command: DepositCommand, format: Format) -> Result<()> {
+    let status = match command {
+        DepositCommand::Request { name } => request_deposit(client, name)?,
+        DepositCommand::Status => client.get("deposits")?,
+        DepositCommand::Files => {
+            let page: DepositPage = client.get("deposits/own/files")?;
+            return page
+                .files
+                .iter()
+                .try_for_each(|file| format.print_result(file, describe_file(file)));
+        }
+        DepositCommand::Schedule { daily, count } => {
+            let default_count = daily.map_or(ReleaseSchedule::WEEKLY.max_file_count, |_| 1);
+            let schedule = ReleaseSchedule {
+                daily_minute_utc: daily,
+                max_file_count: count.unwrap_or(default_count),
+            };
+            client.call(Method::PUT, "deposits/own/schedule", &schedule)?
+        }
+        DepositCommand::Release(confirmation) => {
+            confirmation.obtain_consent(RELEASE_NOTICE)?;
+            client.post("deposits/own/release", &())?
+        }
+        DepositCommand::Withdraw { hash, .. } => {
+            let suffix = hash.map(|hash| format!("/{hash}")).unwrap_or_default();
+            client.call(Method::DELETE, &format!("deposits/own/missing{suffix}"), &())?
+        }
+        DepositCommand::Stop(confirmation) => {
+            confirmation.obtain_consent(SERVING_NOTICE)?;
+            client.call(Method::DELETE, "deposits/own", &())?
+        }
+        DepositCommand::Accept { name, quota_bytes, confirmation } => {
+            confirmation.obtain_consent(CUSTODY_NOTICE)?;
+            client.post("deposits/stored", &AcceptRequest { name, quota_bytes })?
+        }
+        DepositCommand::Delete { id, confirmation } => {
+            confirmation.obtain_consent(DELETE_NOTICE)?;
+            client.call(Method::DELETE, &format!("deposits/stored/{id}"), &())?
+        }
+    };
+    match format {
+        Format::Json => print_json(&status),
+        Format::Text => (describe_status(&status).iter())
+            .try_for_each(|(label, value)| print_line(format_args!("{label:12} {value}"))),
+    }
+}
+
+/// Says who will serve a new share.
+pub(super) fn print_serving_notice(client: &Client) -> Result<()> {
+    let response: StatusResponse = client.get("status")?;
+    print_notice(match response.status.deposit_state {
+        Some(_) => {
+            "Only your custodian serves your library; `vesna deposit status` shows from when."
+        }
+        None => SERVING_NOTICE,
+    });
+    Ok(())
+}
+
+/// Returns once the friend's node has the request, unless it is offline or does not answer.
+fn request_deposit(client: &Client, name: String) -> Result<DepositStatus> {
+    let mut status: DepositStatus =
+        client.call(Method::PUT, "deposits/own", &NameRequest { name })?;
+    let deadline = Instant::now() + ANSWER_TIMEOUT;
+    while status.own.as_ref().is_some_and(|own| own.progress.state == DepositState::Unanswered)
+        && Instant::now() < deadline
+    {
+        thread::sleep(POLL_INTERVAL);
+        status = client.get("deposits")?;
+    }
+    Ok(status)
+}
+
+/// Parses a time of day such as `18:30`, `18.30` or `18`, and returns the minute of the day.
+fn parse_minute(text: &str) -> Result<u16, &'static str> {
+    let (hour, minute) = text.trim().split_once([':', '.']).unwrap_or((text.trim(), "00"));
+    match (hour.parse::<u16>(), minute.parse::<u16>(), minute.len()) {
+        (Ok(hour @ ..24), Ok(minute @ ..60), 2) => Ok(hour * 60 + minute),
+        _ => Err("expected a time of day in UTC, such as 18:30"),
+    }
+}
+
+fn parse_id(text: &str) -> Result<String, &'static str> {
+    let id = text.trim();
+    let is_valid = !id.is_empty() && id.bytes().all(|byte| byte.is_ascii_hexdigit());
+    is_valid
+        .then(|| id.to_owned())
+        .ok_or("expected the hexadecimal ID that `vesna deposit status` shows")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_of_day_is_parsed_as_typed() {
+        assert_eq!(
+            ["0:00", " 7 ", "18.30", "23:59"].map(parse_minute),
+            [0, 420, 1110, 1439].map(Ok)
+        );
+        for text in ["", "24:00", "18:60", "18.5", "6pm", "-1"] {
+            assert!(parse_minute(text).is_err(), "{text}");
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Deposits as text.
+
+use vesna_node::{
+    DepositRefusal, DepositState, DepositStatus, DepositedFile, DepositedFileState, FileTally,
+    OwnDeposit, ReleaseSchedule, StoredDeposit,
+};
+
+use crate::cli::output::{format_count, format_size};
+
+type Row = (&'static str, String);
+
+pub(super) fn describe_status(status: &DepositStatus) -> Vec<Row> {
+    let mut rows = match &status.own {
+        Some(own) => describe_own_deposit(own),
+        None => vec![("Custodian", "none, so this node serves its library itself".to_owned())],
+    };
+    if status.own.is_none() && !status.candidates.is_empty() {
+        rows.push(("Can be asked", status.candidates.join(", ") + "; see `vesna deposit request`"));
+    }
+    rows.extend(status.former_custodians.iter().map(|name| {
+        ("Former", format!("{name} deletes your earlier deposit when you are both online"))
+    }));
+    rows.extend(status.requests.iter().map(|name| {
+        ("Request", format!("{name} asks you to store a deposit; see `vesna deposit accept`"))
+    }));
+    rows.extend(status.stored.iter().map(|StoredDeposit { friend, summary }| {
+        let files = format_count(summary.file_count as u64, "file");
+        let (used, quota) = (format_size(summary.used_bytes), format_size(summary.quota_bytes));
+        let owner = friend.as_ref().map(|name| format!(", for {name}")).unwrap_or_default();
+        ("Stored", format!("{}  {files} in {used} of {quota}{owner}", summary.id))
+    }));
+    rows
+}
+
+/// Describes the custodian's `state`.
+pub(in crate::cli) fn describe_state(state: DepositState) -> &'static str {
+    match state {
+        DepositState::NotEntry => {
+            "is no longer an entry, and gets no new files; choose a custodian again"
+        }
+        DepositState::Offline => "is offline",
+        DepositState::Unanswered => "has not answered, and may need to upgrade Vesna",
+        DepositState::Sending => "is receiving your library",
+        DepositState::Complete => "has your whole library",
+        DepositState::Refused(refusal) => match refusal {
+            DepositRefusal::NoMirror => "runs no mirror, so nobody serves your library",
+            DepositRefusal::NotAccepted => {
+                "has not accepted the deposit, so nobody serves your library"
+            }
+            DepositRefusal::QuotaExceeded => "has no quota left for the queued files; ask for more",
+            DepositRefusal::DiskFull => "has a full disk",
+            DepositRefusal::DiskError => "has a failing disk",
+            DepositRefusal::InvalidRequest => "refuses this node's requests",
+        },
+    }
+}
+
+pub(super) fn describe_file(DepositedFile { file, state, is_missing }: &DepositedFile) -> String {
+    let state = match state {
+        DepositedFileState::Queued if *is_missing => "lost",
+        DepositedFileState::Queued => "queued",
+        DepositedFileState::Waiting => "waiting",
+        DepositedFileState::Released => "released",
+    };
+    let note = if *is_missing { "  (missing from your library)" } else { "" };
+    format!("{}  {state:8}  {:>9}  {}{note}", file.hash, format_size(file.size), file.name)
+}
+
+fn describe_own_deposit(OwnDeposit { custodian, schedule, progress, .. }: &OwnDeposit) -> Vec<Row> {
+    let name = custodian.as_deref().unwrap_or("a removed friend");
+    let release = match progress.has_backlog {
+        true => "released together once all are sent".to_owned(),
+        false => describe_schedule(*schedule),
+    };
+    let sent = format_size(progress.sent_bytes);
+    let mut rows = vec![
+        ("Custodian", format!("{name} {}", describe_state(progress.state))),
+        ("Released", describe_tally(progress.released)),
+        ("Waiting", format!("{}; {release}", describe_tally(progress.waiting))),
+        ("Queued", format!("{}; {sent} sent", describe_tally(progress.queued))),
+    ];
+    if let Some((used_bytes, quota_bytes)) = progress.used_bytes.zip(progress.quota_bytes) {
+        rows.push((
+            "Quota",
+            format!("{} of {}", format_size(used_bytes), format_size(quota_bytes)),
+        ));
+    }
+    if progress.withdrawal_count > 0 {
+        let files = format_count(progress.withdrawal_count as u64, "file");
+        rows.push(("Withdrawn", format!("{files}, which the custodian has not deleted yet")));
+    }
+    if progress.missing.file_count > 0 {
+        let advice = "not in your library, but not withdrawn; see `vesna deposit withdraw`";
+        rows.push(("Missing", format!("{}; {advice}", describe_tally(progress.missing))));
+    }
+    rows
+}
+
+fn describe_schedule(
+    ReleaseSchedule { daily_minute_utc, max_file_count }: ReleaseSchedule,
+) -> String {
+    let (day, minute) = daily_minute_utc.map_or(("Monday", 0), |minute| ("day", minute));
+    format!(
+        "up to {max_file_count} released every {day} at {:02}:{:02} UTC",
+        minute / 60,
+        minute % 60
+    )
+}
+
+fn describe_tally(FileTally { file_count, size }: FileTally) -> String {
+    format!("{}, {}", format_count(file_count, "file"), format_size(size))
+}

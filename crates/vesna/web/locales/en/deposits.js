@@ -1,0 +1,99 @@
+export const DEPOSITS = {
+  "deposit.title": "Who sends your recordings",
+  "deposit.risk":
+    "Your own computer sends your recordings to strangers, and a friend with a modified program can confirm that in minutes.",
+  "deposit.proposal": "It is safer to let an entry friend send them.",
+  "deposit.noCandidate":
+    "An entry friend who runs a mirror could send them instead, but none is online.",
+  "deposit.servedByCustodian":
+    "Your custodian will send these recordings. Your own computer answers no stranger.",
+  "deposit.request": "Publish through a friend",
+  "deposit.requestText":
+    "This friend becomes your custodian: their computer stores your whole library and sends it, also while you are offline. Your own stops sending it now, so nobody can get it until the friend agrees. A test then points to the custodian, and you are one of their friends.",
+  "deposit.change": "Change the custodian",
+  "deposit.changeText":
+    "Your current custodian deletes your recordings. Whoever finds both custodians may notice that you are their only common friend.",
+  "deposit.friend": "Entry friend with a mirror",
+  "deposit.ask": "Ask this friend",
+  "deposit.details": "Details",
+  "deposit.custodian": "Custodian: {name}.",
+  "deposit.former": "{name} deletes your earlier deposit when you are both online.",
+
+  "deposit.state.not_entry":
+    "Your custodian is no longer an entry friend, and gets no new recordings. Choose who sends them.",
+  "deposit.state.offline":
+    "Your custodian is offline. If that lasts, choose another; your own computer does not take over.",
+  "deposit.state.unanswered": "Your custodian has not answered, and may need to upgrade Vesna.",
+  "deposit.state.sending":
+    "Your recordings are on their way, slowly, so that your line does not give them away.",
+  "deposit.state.complete": "Your custodian has your whole library.",
+  "deposit.state.no_mirror": "Your custodian runs no mirror, so nobody can get your recordings.",
+  "deposit.state.not_accepted": "Your custodian has not agreed, so nobody can get your recordings.",
+  "deposit.state.quota_exceeded":
+    "Some of your recordings do not fit the space that your custodian gave you. Ask for more.",
+  "deposit.state.disk_full": "Your custodian’s disk is full.",
+  "deposit.state.disk_error": "Your custodian’s disk fails.",
+  "deposit.state.invalid_request": "Your custodian’s program refuses your recordings.",
+
+  "deposit.released": "Released: {count} ({size})",
+  "deposit.waiting": "With the custodian, not released yet: {count} ({size})",
+  "deposit.queued": "Not with the custodian yet: {count} ({size}, {sent} sent)",
+  "deposit.backlog": "All are released together, once the custodian has them.",
+  "deposit.nextRelease": "Next release: {time}. Files in it, at most: {count}.",
+  "deposit.quota": "Space used: {used} of {quota}",
+  "deposit.withdrawals": "Withdrawn, but not yet deleted by the custodian: {count}",
+  "deposit.missing": "Gone from your library, but not withdrawn: {count} ({size})",
+  "deposit.files": "Deposited files",
+  "deposit.file.queued": "not with the custodian",
+  "deposit.file.waiting": "waits for its release",
+  "deposit.file.released": "released",
+  "deposit.file.missing": "gone from your library",
+
+  "deposit.release": "Release now",
+  "deposit.releaseText":
+    "This shows that you are online now. After a few such releases, a friend can tell that the recordings are yours.",
+  "deposit.withdraw": "Withdraw the missing files",
+  "deposit.withdrawText":
+    "The custodian deletes the files that are gone from your library. Those may be their only copies.",
+  "deposit.stop": "Send them myself",
+  "deposit.stopText":
+    "The custodian deletes your recordings, and your own computer sends them again. A friend with a modified program can confirm that in minutes.",
+  "deposit.schedule": "Release times",
+  "deposit.daily": "Release every day",
+  "deposit.dailyHint":
+    "Only if you add recordings several days ahead: a gap shows when you were offline. Otherwise they are released on Mondays.",
+  "deposit.time": "Time of day",
+  "deposit.count": "Files in one release, at most",
+  "deposit.countHint": "Choose a number that you can always fill.",
+  "deposit.saveSchedule": "Save",
+
+  "custody.title": "Stored for friends",
+  "custody.alert": "A friend asks you to store and send their recordings.",
+  "custody.request": "{name} asks you to store and send their recordings",
+  "custody.accept": "Consider the request",
+  "custody.risk":
+    "You take this friend’s risk. Others can confirm that your computer sends these recordings, and that it had them first. You will not see their names, and they may be illegal where you live.",
+  "custody.quotaHint": "A part of your mirror’s space. Lowering it deletes nothing.",
+  "custody.unnamed": "Deposit {id}, whose owner has not connected",
+  "custody.usage": "Files: {count}, in {used} of {quota}",
+  "custody.delete": "Delete the recordings",
+  "custody.deleteText":
+    "All recordings that you store for this friend are deleted. They may be the only copies.",
+
+  "error.custodian_not_entry":
+    "{name} is not an entry friend, and only one of those can be your custodian.",
+  "error.no_custodian": "You have no custodian.",
+  "error.custodian_unavailable": "Your custodian is offline, or takes no recordings now.",
+  "error.invalid_schedule": "A release needs a time of day and at least one file.",
+  "error.deposit_has_missing_files":
+    "Your custodian would delete files that are gone from your library ({count}). Put them back or withdraw them first.",
+  "error.file_not_missing": "This is not a deposited file that is gone from your library.",
+  "error.deposit_not_requested": "{name} has not asked for this since Vesna started.",
+  "error.deposit_needs_mirror":
+    "Set up a mirror in Settings first. A friend’s recordings are a part of it.",
+  "error.invalid_deposit_quota":
+    "The space must be above 0, and at most your mirror’s {max_gigabytes} GB.",
+  "error.unknown_deposit": "These recordings are no longer stored.",
+  "error.mirror_has_deposits":
+    "The mirror stores friends’ recordings, which may be the only copies. Delete them in Library first.",
+};

@@ -1,0 +1,112 @@
+// The dialogs in which a publisher chooses a custodian and a schedule, and sees the files.
+
+import { sendRequest } from "../../lib/api.js";
+import { createElement, setChildren } from "../../lib/dom.js";
+import { formatSize, sanitizeText } from "../../lib/format.js";
+import { translate } from "../../lib/i18n.js";
+import { PAGE_SIZE, Pager } from "../../lib/pager.js";
+import {
+  Dialog,
+  createField,
+  createForm,
+  createInput,
+  createNotice,
+  createRowElement,
+} from "../../lib/widgets.js";
+import { createCopyLinkButton } from "../file.js";
+import { changeDeposits, deposits } from "./state.js";
+
+/** @import { FileInfo } from "../../lib/api.js" */
+/** @typedef {FileInfo & { state: "queued" | "waiting" | "released", is_missing: boolean }} DepositedFile */
+
+const MINUTE_MS = 60_000;
+const DAY_MINUTES = 24 * 60;
+const DEFAULT_LOCAL_MINUTE = 18 * 60;
+
+export function openRequestDialog() {
+  const { own, candidates = [] } = deposits.value ?? {};
+  const options = candidates
+    .filter((name) => name !== own?.custodian)
+    .map((name) => createElement("option", { value: name }, sanitizeText(name)));
+  const friend = createElement("select", {}, ...options);
+  const dialog = new Dialog(translate("deposit.request"));
+  dialog.show(
+    createForm({
+      fields: [
+        createElement("p", {}, translate("deposit.requestText")),
+        own && createNotice(translate("deposit.changeText")),
+        createField("deposit.friend", friend),
+      ],
+      submitLabel: "deposit.ask",
+      onSubmit: () =>
+        changeDeposits("PUT", "own", { name: friend.value }).then(() => dialog.close()),
+    }),
+  );
+}
+
+export function openScheduleDialog() {
+  const { daily_minute_utc = null, max_file_count = 1 } = deposits.value?.own?.schedule ?? {};
+  const utcOffset = new Date().getTimezoneOffset();
+  const wrapMinute = (/** @type {number} */ minute) => (minute + DAY_MINUTES) % DAY_MINUTES;
+  const isDaily = createInput({ type: "checkbox", checked: daily_minute_utc !== null });
+  const time = createInput({ type: "time", required: true, disabled: !isDaily.checked });
+  time.valueAsNumber =
+    MINUTE_MS *
+    (daily_minute_utc === null ? DEFAULT_LOCAL_MINUTE : wrapMinute(daily_minute_utc - utcOffset));
+  isDaily.onchange = () => (time.disabled = !isDaily.checked);
+  const count = createInput({
+    type: "number",
+    required: true,
+    min: "1",
+    max: "65535",
+    value: `${max_file_count}`,
+  });
+  const dialog = new Dialog(translate("deposit.schedule"));
+  dialog.show(
+    createForm({
+      fields: [
+        createField("deposit.daily", isDaily, { hint: "deposit.dailyHint" }),
+        createField("deposit.time", time),
+        createField("deposit.count", count, { hint: "deposit.countHint" }),
+      ],
+      submitLabel: "deposit.saveSchedule",
+      async onSubmit() {
+        await changeDeposits("PUT", "own/schedule", {
+          daily_minute_utc: isDaily.checked
+            ? wrapMinute(time.valueAsNumber / MINUTE_MS + utcOffset)
+            : null,
+          max_file_count: count.valueAsNumber,
+        });
+        dialog.close();
+      },
+    }),
+  );
+}
+
+export async function openFilesDialog() {
+  const list = createElement("ul", { className: "rows" });
+  const pager = new Pager(loadPage);
+  async function loadPage() {
+    const path = `/api/deposits/own/files?offset=${pager.offset}&limit=${PAGE_SIZE}`;
+    const { total_count, files } = await sendRequest("GET", path);
+    setChildren(list, ...files.map(createFileRow));
+    pager.setTotal(total_count);
+  }
+  await loadPage();
+  new Dialog(translate("deposit.files")).show(list, pager.element);
+}
+
+/** @param {DepositedFile} file */
+function createFileRow(file) {
+  const facts = [formatSize(file.size), translate(`deposit.file.${file.state}`)];
+  if (file.is_missing) facts.push(translate("deposit.file.missing"));
+  const lines = [
+    createElement(
+      "p",
+      { className: "row-title" },
+      createElement("bdi", {}, sanitizeText(file.name)),
+    ),
+    createElement("p", { className: "muted" }, facts.join(" · ")),
+  ];
+  return createRowElement(undefined, lines, [createCopyLinkButton(() => file)]);
+}

@@ -1,0 +1,130 @@
+// Who serves the library: the user's own computer, or a custodian's.
+
+import { createBox, createElement, setChildren, setText } from "../../lib/dom.js";
+import { formatDate, formatSize, sanitizeText } from "../../lib/format.js";
+import { translate } from "../../lib/i18n.js";
+import { confirmAction, createButton, createNotice, setButtonLabel } from "../../lib/widgets.js";
+import { openFilesDialog, openRequestDialog, openScheduleDialog } from "./dialogs.js";
+import { changeDeposits, deposits } from "./state.js";
+
+/** @import { DepositStatus, OwnDeposit, Tally } from "./state.js" */
+
+/** The deposit's part of the library view. */
+export class DepositCard {
+  #summary = createElement("p", {});
+  #facts = createElement("ul", { className: "notes" });
+  #requestButton = createButton("deposit.request", openRequestDialog);
+  #withdrawButton = createConfirmedButton("withdraw", "DELETE", "own/missing");
+  #releaseButton = createConfirmedButton("release", "POST", "own/release");
+  #depositButtons = [
+    createButton("deposit.files", openFilesDialog),
+    createButton("deposit.schedule", openScheduleDialog),
+    createConfirmedButton("stop", "DELETE", "own"),
+  ];
+  element = createElement(
+    "section",
+    { className: "card stack", hidden: true },
+    createElement("h2", {}, translate("deposit.title")),
+    this.#summary,
+    this.#facts,
+    createBox(
+      "cluster",
+      this.#releaseButton,
+      this.#withdrawButton,
+      this.#requestButton,
+      ...this.#depositButtons,
+    ),
+  );
+
+  /** @param {AbortSignal} signal */
+  activate(signal) {
+    deposits.subscribe((status) => this.#update(status), signal);
+  }
+
+  /** @param {DepositStatus} status */
+  #update(status) {
+    const { own, candidates, former_custodians } = status;
+    const facts = [
+      ...(own ? listFacts(own) : []),
+      ...former_custodians.map((name) => translate("deposit.former", { name: sanitizeText(name) })),
+    ];
+    this.element.hidden = !own && candidates.length + facts.length === 0;
+    setText(this.#summary, own ? describeState(own) : describeRisk(status));
+    setChildren(this.#facts, ...facts.map((fact) => fact && createElement("li", {}, fact)));
+    this.#facts.hidden = facts.length === 0;
+    setButtonLabel(this.#requestButton, own ? "deposit.change" : "deposit.request");
+    this.#requestButton.classList.toggle("primary", !own);
+    this.#requestButton.hidden = candidates.every((name) => name === own?.custodian);
+    this.#withdrawButton.hidden = !own?.missing.file_count;
+    this.#releaseButton.hidden = !own?.waiting.file_count;
+    for (const button of this.#depositButtons) button.hidden = !own;
+  }
+}
+
+/**
+ * Says who will serve a new share, and proposes a custodian if an entry can be one.
+ * @param {AbortSignal} signal
+ */
+export function createServingNotice(signal) {
+  const element = createBox("stack");
+  let shownText = "";
+  deposits.subscribe((status) => {
+    const text = status.own ? translate("deposit.servedByCustodian") : describeRisk(status);
+    if (text === shownText) return;
+    shownText = text;
+    const button = createButton("deposit.request", openRequestDialog, { variant: "primary" });
+    if (status.own) setChildren(element, createElement("p", { className: "muted" }, text));
+    else setChildren(element, createNotice(text), status.candidates.length > 0 && button);
+  }, signal);
+  deposits.refresh();
+  return element;
+}
+
+/**
+ * @param {"withdraw" | "release" | "stop"} action
+ * @param {"POST" | "DELETE"} method
+ * @param {string} path
+ */
+function createConfirmedButton(action, method, path) {
+  return createButton(`deposit.${action}`, () =>
+    confirmAction({
+      title: translate(`deposit.${action}`),
+      text: `deposit.${action}Text`,
+      submitLabel: `deposit.${action}`,
+      onConfirm: () => changeDeposits(method, path),
+    }),
+  );
+}
+
+/** @param {DepositStatus} status */
+function describeRisk({ candidates }) {
+  const advice = candidates.length > 0 ? "deposit.proposal" : "deposit.noCandidate";
+  return `${translate("deposit.risk")} ${translate(advice)}`;
+}
+
+/** @param {OwnDeposit} own */
+function describeState({ custodian, state }) {
+  const name = custodian && translate("deposit.custodian", { name: sanitizeText(custodian) });
+  return `${name ?? ""} ${translate(`deposit.state.${state}`)}`;
+}
+
+/** @param {OwnDeposit} own */
+function listFacts(own) {
+  /** @param {Tally} tally */
+  const toParameters = ({ file_count, size }) => ({ count: file_count, size: formatSize(size) });
+  const release = { time: formatDate(own.next_release_unix_s), count: own.schedule.max_file_count };
+  const quota = { used: formatSize(own.used_bytes ?? 0), quota: formatSize(own.quota_bytes ?? 0) };
+  return [
+    translate("deposit.released", toParameters(own.released)),
+    translate("deposit.waiting", toParameters(own.waiting)),
+    own.queued.file_count > 0 &&
+      translate("deposit.queued", {
+        ...toParameters(own.queued),
+        sent: formatSize(own.sent_bytes),
+      }),
+    translate(own.has_backlog ? "deposit.backlog" : "deposit.nextRelease", release),
+    own.quota_bytes !== null && translate("deposit.quota", quota),
+    own.withdrawal_count > 0 && translate("deposit.withdrawals", { count: own.withdrawal_count }),
+    own.missing.file_count > 0 && translate("deposit.missing", toParameters(own.missing)),
+  ];
+}

@@ -1,0 +1,66 @@
+// The node's own deposit and those that it stores, shared by their views.
+
+import { sendRequest } from "../../lib/api.js";
+import { Resource, status } from "../../lib/resources.js";
+
+/**
+ * @typedef {"not_entry" | "offline" | "unanswered" | "sending" | "complete" | "no_mirror"
+ *   | "not_accepted" | "quota_exceeded" | "disk_full" | "disk_error" | "invalid_request"} DepositState
+ * @typedef {{ file_count: number, size: number }} Tally
+ * @typedef {{ daily_minute_utc: number | null, max_file_count: number }} Schedule
+ */
+
+/**
+ * @typedef {object} OwnDeposit
+ * @property {string | null} custodian
+ * @property {DepositState} state
+ * @property {Schedule} schedule
+ * @property {Tally} queued
+ * @property {Tally} waiting
+ * @property {Tally} released
+ * @property {Tally} missing
+ * @property {number} sent_bytes
+ * @property {number} withdrawal_count
+ * @property {boolean} has_backlog
+ * @property {number | null} quota_bytes
+ * @property {number | null} used_bytes
+ * @property {number} next_release_unix_s
+ */
+
+/**
+ * @typedef {object} StoredDeposit
+ * @property {string} id
+ * @property {string | null} friend
+ * @property {number} quota_bytes
+ * @property {number} used_bytes
+ * @property {number} file_count
+ */
+
+/**
+ * @typedef {object} DepositStatus
+ * @property {OwnDeposit | null} own
+ * @property {string[]} candidates
+ * @property {string[]} former_custodians
+ * @property {string[]} requests
+ * @property {StoredDeposit[]} stored
+ */
+
+const ACTIVE_INTERVAL_MS = 1000;
+const IDLE_INTERVAL_MS = 5000;
+
+export const deposits = new Resource(
+  /** @returns {Promise<DepositStatus>} */
+  () => sendRequest("GET", "/api/deposits"),
+  ({ own }) => (own?.state === "sending" ? ACTIVE_INTERVAL_MS : IDLE_INTERVAL_MS),
+);
+
+/**
+ * @param {"POST" | "PUT" | "DELETE"} method
+ * @param {string} path Below `/api/deposits/`.
+ * @param {object} [body]
+ */
+export async function changeDeposits(method, path, body) {
+  await sendRequest(method, `/api/deposits/${path}`, body);
+  deposits.refresh();
+  status.refresh();
+}

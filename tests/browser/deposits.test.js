@@ -1,0 +1,90 @@
+// A publisher asks in English, and its custodian agrees in Russian.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { ENGLISH } from "../../crates/vesna/web/locales/en.js";
+import { RUSSIAN } from "../../crates/vesna/web/locales/ru.js";
+import {
+  PHONE,
+  checkLayout,
+  clickButton,
+  findRow,
+  openView,
+  useBrowser,
+} from "./support/browser.js";
+import { createLine, createWave } from "./support/network.js";
+
+const openPage = useBrowser();
+let publisher, custodian, page, custodianPage;
+
+before(async () => {
+  [publisher, custodian] = await createLine(2);
+  await custodian.runCommand("mirror", "quota", "1");
+});
+after(() => Promise.all([publisher, custodian].map((node) => node.destroy())));
+
+function confirmDialog(page, label) {
+  return clickButton(page.getByRole("dialog"), label);
+}
+
+test("sharing proposes a custodian, who agrees to the risk and sees no name", async () => {
+  page = await openPage(publisher, { timezoneId: "Europe/Moscow" });
+  custodianPage = await openPage(custodian, { locale: "ru-RU", viewport: PHONE });
+  await publisher.writeFiles({ "<b>Эфир 1.wav": createWave(1) });
+  await openView(page, "library");
+  await clickButton(page, ENGLISH["shares.add"]);
+  await clickButton(page, "Recordings");
+  await clickButton(page, ENGLISH["shares.next"]);
+  await page.getByRole("dialog").getByText("can confirm that in minutes").waitFor();
+  await checkLayout(page, "deposit-proposal");
+  await confirmDialog(page, ENGLISH["deposit.request"]);
+  await clickButton(page, ENGLISH["deposit.ask"]);
+  await page.getByText(ENGLISH["deposit.servedByCustodian"]).waitFor();
+  await confirmDialog(page, ENGLISH["shares.submit"]);
+  await page.getByText(`Boris. ${ENGLISH["deposit.state.not_accepted"]}`).waitFor();
+
+  await custodianPage.getByRole("link", { name: RUSSIAN["deposit.details"] }).click();
+  await clickButton(custodianPage, RUSSIAN["custody.accept"]);
+  await custodianPage.getByText(RUSSIAN["custody.risk"]).waitFor();
+  await custodianPage.getByLabel(RUSSIAN["mirror.quota"]).fill("2");
+  await confirmDialog(custodianPage, RUSSIAN["mirror.agree"]);
+  await custodianPage.getByText("не больше объёма зеркала: 1 ГБ").waitFor();
+  await custodianPage.getByLabel(RUSSIAN["mirror.quota"]).fill("0,5");
+  await confirmDialog(custodianPage, RUSSIAN["mirror.agree"]);
+  await findRow(custodianPage, "Anna").getByText("Файлов: 1").waitFor();
+  assert.doesNotMatch(await custodianPage.locator("body").innerText(), /Эфир/);
+  await checkLayout(custodianPage, "deposit-custodian");
+  await page.getByText("Released: 1").waitFor();
+});
+
+test("a later recording waits, and releasing it now needs confirmation", async () => {
+  await clickButton(page, ENGLISH["deposit.schedule"]);
+  await page.getByLabel(ENGLISH["deposit.daily"]).check();
+  await page.getByLabel(ENGLISH["deposit.time"]).fill("01:30");
+  await confirmDialog(page, ENGLISH["deposit.saveSchedule"]);
+  await page.getByText(/Next release: .* 1:30\sAM/).waitFor();
+  await publisher.runCommand("deposit", "schedule");
+
+  await publisher.shareFiles({ "Эфир 2.wav": createWave(2) });
+  await page.getByText("not released yet: 1").waitFor();
+  await checkLayout(page, "deposit-publisher");
+  await clickButton(page, ENGLISH["deposit.files"]);
+  const dialog = page.getByRole("dialog");
+  await dialog.getByText("<b>Эфир 1.wav").waitFor();
+  assert.match(await dialog.innerText(), /Эфир 2.wav\s+.* waits for its release/);
+  await confirmDialog(page, ENGLISH["common.close"]);
+  await clickButton(page, ENGLISH["deposit.release"]);
+  await dialog.getByText("you are online now").waitFor();
+  await confirmDialog(page, ENGLISH["deposit.release"]);
+  await page.getByText("Released: 2").waitFor();
+});
+
+test("a deleted deposit is reported, and only the user makes the node serve", async () => {
+  await clickButton(custodianPage, RUSSIAN["custody.delete"]);
+  await confirmDialog(custodianPage, RUSSIAN["custody.delete"]);
+  await page.locator(".alerts").getByText(ENGLISH["deposit.state.not_accepted"]).waitFor();
+  await clickButton(page, ENGLISH["deposit.stop"]);
+  await confirmDialog(page, ENGLISH["deposit.stop"]);
+  await page.locator("main").getByText(ENGLISH["deposit.risk"]).waitFor();
+  await custodianPage.getByText(RUSSIAN["custody.title"]).waitFor({ state: "hidden" });
+});
