@@ -1,4 +1,4 @@
-// A user agrees to a mirror in the first-run steps, and turns it off in the settings.
+// A user agrees to a mirror in the first-run steps, and chooses its catalog in the settings.
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
@@ -27,6 +27,15 @@ test("the mirror needs a quota and consent, and turning it off needs confirmatio
 
   await openView(page, "settings");
   await page.getByText(/0 copies in .* of 500\sMB/).waitFor();
+  await page.getByText("It copies nothing until you choose a catalog.").waitFor();
+  await clickButton(page, "Change the space or the catalog");
+  await page.getByLabel("Link of the catalog").fill("the archive");
+  await clickButton(page, "I agree");
+  await page.getByRole("dialog").getByRole("alert").getByText(/link/).waitFor();
+  const link = await node.runCommand("catalog", "create", "<b>Архив</b>", "--planned-gb", "1");
+  await page.getByLabel("Link of the catalog").fill(`Follow this: ${link}`);
+  await clickButton(page, "I agree");
+  await page.getByText("It follows the catalog “<b>Архив<-b>”").waitFor({ timeout: 60_000 });
   await checkLayout(page, "mirror-settings");
   const findShareCheckbox = (checked) =>
     page.getByRole("checkbox", { name: "Share what I download", checked });

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use vesna_proto::mirror::{MemoryMirror, MirrorStorage, Region};
+use vesna_proto::mirror::{MemoryMirror, MirrorStorage};
 use vesna_proto::{
     ContentHash, FileInfo, KeyRing, Lane, LinkId, Locator, MAX_MESSAGE_LEN, Matches, Protocol,
     ReadError, Storage, Tags, Term, Time, Tuning, WriteError,
@@ -30,10 +30,6 @@ impl Storage for Library {
 
     fn find_by_locator(&mut self, _: &Locator) -> Option<FileInfo> {
         Some(describe_file())
-    }
-
-    fn find_in_region(&mut self, _: Region, _: usize) -> Vec<FileInfo> {
-        vec![describe_file()]
     }
 
     fn mirror(&mut self) -> &mut dyn MirrorStorage {

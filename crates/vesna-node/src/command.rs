@@ -11,6 +11,7 @@ use crate::downloads::Downloads;
 use crate::editions::Editions;
 use crate::friends::Friends;
 use crate::library::Library;
+use crate::mirror::Mirror;
 use crate::searches::Searches;
 use crate::{Config, Download, Event, FriendName, Invite, NewRequest, Status, TrafficSample};
 
@@ -37,6 +38,7 @@ pub(crate) type Call<C> = Box<dyn FnOnce(&mut C, &mut Context) + Send>;
 pub(crate) enum Command {
     Friends(Call<Friends>),
     Library(Call<Library>),
+    Mirror(Call<Mirror>),
     Searches(Call<Searches>),
     Deposits(DepositCall),
     Downloads(Call<Downloads>),

@@ -26,16 +26,19 @@ pub(crate) enum Document {
     Downloads,
     UplinkRate,
     Usage,
+    Mirror,
 }
 
 impl Document {
-    const ALL: [Self; 4] = [Self::Friends, Self::Downloads, Self::UplinkRate, Self::Usage];
+    const ALL: [Self; 5] =
+        [Self::Friends, Self::Downloads, Self::UplinkRate, Self::Usage, Self::Mirror];
 
     pub(crate) fn get_format(self) -> DocumentFormat {
         match self {
             Self::Friends => crate::friends::format::FORMAT,
             Self::Downloads => crate::REQUESTS,
             Self::UplinkRate => "uplink".into(),
+            Self::Mirror => vesna_store::MIRROR_CATALOG.into(),
             Self::Usage => "usage".into(),
         }
     }

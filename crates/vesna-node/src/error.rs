@@ -4,6 +4,7 @@
 //! into an [`Error`]. The variant's name and fields let the page state the cause in the user's
 //! language: a test of the page requires the message `error.REASON` for every variant.
 
+pub(crate) mod catalogs;
 pub(crate) mod deposits;
 pub(crate) mod downloads;
 pub(crate) mod friends;

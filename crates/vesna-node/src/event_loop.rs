@@ -29,6 +29,7 @@ use crate::editions::Editions;
 use crate::error::system::SystemError;
 use crate::friends::{Friends, LinkUpdate};
 use crate::library::Library;
+use crate::mirror::Mirror;
 use crate::quota::{Quota, QuotaState};
 use crate::reachability::Reachability;
 use crate::route_keys::RouteKeys;
@@ -52,6 +53,7 @@ pub(crate) struct EventLoop {
     saved_links: Arc<EventQueue<(LinkId, LinkUpdate, bool)>>,
     reachability: Reachability,
     library: Library,
+    mirror: Mirror,
     searches: Searches,
     downloads: Downloads,
     deposits: DepositThread,
@@ -113,6 +115,7 @@ impl EventLoop {
 
         self.reachability.send_due_beacons(&mut self.context, &self.friends);
         self.editions.handle_timeout(&mut self.context);
+        self.mirror.handle_timeout(&mut self.context);
         self.downloads.handle_timeout(&mut self.context);
         self.deposits.exchange_messages(&mut self.context);
         self.context.protocol.handle_timeout(time);
@@ -158,6 +161,7 @@ impl EventLoop {
         self.recent_breaks.expire_breaks(self.context.now);
         self.reachability.refresh_local_addresses(&mut self.context, &self.friends);
         self.downloads.check_all_files();
+        self.context.protocol.storage_mut().check_mirror_disk();
         self.save_changed_uplink_rate();
     }
 
@@ -200,6 +204,7 @@ impl EventLoop {
             self.stop_time,
             self.context.documents.poll_timeout(),
             self.reachability.poll_timeout(),
+            self.mirror.poll_timeout(&self.context).map(to_instant),
             self.searches.poll_timeout(),
             query_deadline,
             download_time.map(to_instant),

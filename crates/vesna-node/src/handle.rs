@@ -1,5 +1,6 @@
 //! The commands that a running node accepts. Each component's are in a module of its name.
 
+mod catalogs;
 mod collections;
 mod deposits;
 mod downloads;

@@ -45,7 +45,7 @@ pub use error::{Cause, Error, ErrorKind};
 pub use event::{CircuitBreak, Event, ShareProgress};
 pub use friends::{ConnectionProblem, EntryList, Friend, FriendName, FriendSummary, Invite};
 pub use handle::{FetchedCollection, Handle};
-pub use mirror::{MirrorStatus, gigabytes};
+pub use mirror::{FollowedCatalog, MirrorStatus, gigabytes};
 pub use node::{Node, init, wipe};
 pub use quota::QuotaState;
 pub use searches::{
@@ -61,9 +61,12 @@ pub use vesna_proto::deposit::{
     DepositedFile, FileState as DepositedFileState, Refusal as DepositRefusal,
     Schedule as ReleaseSchedule, SessionState as DepositState, Tally as FileTally,
 };
+pub use vesna_proto::mirror::CopyState;
 pub use vesna_proto::terms::Rank;
 pub use vesna_proto::{BreakReason, ContentHash, DownloadError, FileInfo, Role, StallReason, Tags};
-pub use vesna_store::{Announcement, EditionStatus, Resolution, StableLink};
+pub use vesna_store::{
+    Announcement, CatalogChange, CatalogUpdate, EditionStatus, OwnCatalog, Resolution, StableLink,
+};
 pub use vesna_store::{
     CollectionClaim, CollectionState, ContentReader, Disclosure, DisclosureKind,
     LocalFile as LibraryFile, Offer, Omission, OmissionPage, OmissionReason, OwnCollection,

@@ -1,44 +1,195 @@
-//! The mirror's quota and status. The protocol runs the mirror, and the store holds its copies.
+//! Follows the link of the mirror's catalog, and reports the mirror's status. The protocol runs the
+//! mirror, and the store holds its copies.
 
+use std::time::Duration;
+
+use rand::RngExt;
 use serde::{Deserialize, Serialize};
+use vesna_proto::Time;
+use vesna_proto::mirror::{MirrorProgress, Publication};
+use vesna_store::{Announcement, Collection, EditionKind, Resolution, StableLink};
 
-use crate::context::Context;
+use crate::context::{Context, get_unix_time};
+use crate::documents::Document;
+use crate::editions::ResolutionId;
+
+/// The bounds of the mean time between two polls of the link.
+const MIN_POLL_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_POLL_INTERVAL: Duration = Duration::from_hours(6);
+
+const MAX_FIRST_POLL_DELAY: Duration = Duration::from_hours(1);
+
+/// The interval is at least the time since the last change or the start, divided by this.
+const UNCHANGED_TIME_DIVISOR: u32 = 8;
 
 /// The state of a node's mirror. It names no file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MirrorStatus {
     /// The space that the user has agreed to, in bytes. Zero if the mirror is off.
     pub quota_bytes: u64,
-    /// The part of the quota that the disk can spare, in bytes.
+    /// The part of the quota that deposits and the disk leave for the catalog, in bytes.
     pub capacity_bytes: u64,
     /// The space that the copies take, in bytes.
     pub used_bytes: u64,
-    /// The number of complete copies.
-    pub copy_count: u64,
-    /// The number of copies that are being downloaded.
-    pub running_count: usize,
-    /// Whether nothing is being copied, and the mirror's recent surveys found nothing to copy.
-    pub is_idle: bool,
     /// Whether the stored copies are still being loaded. The space and the counts are then zero.
     pub is_loading: bool,
+    /// Why they cannot be loaded, in English.
+    pub load_failure: Option<String>,
+    /// The catalog that the user has chosen.
+    pub catalog: Option<FollowedCatalog>,
+    /// The numbers of copies.
+    #[serde(flatten)]
+    pub progress: MirrorProgress,
 }
 
-impl MirrorStatus {
-    pub(crate) fn read(context: &Context) -> Self {
-        let store = context.protocol.storage();
-        let (quota_bytes, loaded_space) = (store.mirror_quota(), store.get_mirror_space());
-        let space = loaded_space.unwrap_or_default();
-        let stats = context.protocol.get_stats();
-        Self {
-            quota_bytes,
-            capacity_bytes: space.capacity_bytes,
-            used_bytes: space.used_bytes,
-            copy_count: space.copy_count,
-            running_count: stats.mirror_running_count,
-            is_idle: stats.mirror_is_idle == 1,
-            is_loading: quota_bytes > 0 && loaded_space.is_none(),
+/// What a mirror knows of its catalog's link.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FollowedCatalog {
+    /// The link.
+    pub link: StableLink,
+    /// Its title. Untrusted text.
+    pub title: String,
+    /// The number of files that the newest edition lists, if one has been found.
+    pub file_count: Option<u32>,
+    /// When this node learned of that edition, in seconds since 1970.
+    pub updated_at_unix_s: u64,
+    /// Whether a key of the link is revoked, so that nothing is copied or removed.
+    pub is_revoked: bool,
+}
+
+/// The stored choice of a catalog.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Subscription {
+    resolution: Resolution,
+    updated_at_unix_s: u64,
+}
+
+pub(crate) struct Mirror {
+    subscription: Option<Subscription>,
+    running_poll: Option<ResolutionId>,
+    /// `None` until an entry has reported the network's load.
+    poll_at: Option<Time>,
+    changed_at: Time,
+}
+
+impl Mirror {
+    pub(crate) fn new(context: &mut Context, subscription: Option<Subscription>) -> Self {
+        let mirror =
+            Self { subscription, running_poll: None, poll_at: None, changed_at: context.time };
+        mirror.apply_subscription(context);
+        mirror
+    }
+
+    pub(crate) fn to_document(&self) -> Option<Subscription> {
+        self.subscription.clone()
+    }
+
+    /// Sets the quota. Turning the mirror off erases the choice of a catalog too.
+    pub(crate) fn set_quota(&mut self, context: &mut Context, quota_bytes: u64) {
+        if quota_bytes == 0 && context.protocol.storage().mirror_quota() > 0 {
+            self.subscription = None;
+            self.apply_subscription(context);
+            context.save_later(Document::Mirror);
+        }
+        context.protocol.storage_mut().set_mirror_quota(quota_bytes);
+    }
+
+    /// Follows the link of `resolution`. What was known about the same link stays in force.
+    pub(crate) fn follow_link(&mut self, context: &mut Context, mut resolution: Resolution) {
+        if let Some(known) = self.find_resolution(&resolution.link) {
+            let found = std::mem::replace(&mut resolution, known.clone());
+            resolution.merge(found.iter_announcements());
+        }
+        if self.find_resolution(&resolution.link) != Some(&resolution) {
+            self.subscription =
+                Some(Subscription { resolution, updated_at_unix_s: get_unix_time() });
+            self.changed_at = context.time;
+            self.apply_subscription(context);
+            context.save_later(Document::Mirror);
+        }
+        self.poll_at = Some(context.time + self.draw_interval(context));
+    }
+
+    pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
+        // The first poll is early enough for a short session, and too late to show who has started.
+        if self.poll_at.is_none() && context.protocol.get_active_entry().is_some() {
+            let delay = self.draw_interval(context).min(MAX_FIRST_POLL_DELAY);
+            self.poll_at = Some(context.time + delay.mul_f64(context.rng.random()));
+        }
+        if let Some(resolved) = self.running_poll.and_then(|id| context.resolver.take_result(id)) {
+            self.running_poll = None;
+            if self.find_resolution(&resolved.resolution.link).is_some() {
+                self.follow_link(context, resolved.resolution);
+            }
+        }
+        if self.poll_timeout(context).is_some_and(|poll_at| poll_at <= context.time)
+            && let Some(Subscription { resolution, .. }) = self.subscription.clone()
+        {
+            self.running_poll =
+                Some(context.resolver.start(&mut context.protocol, context.time, resolution));
         }
     }
+
+    pub(crate) fn poll_timeout(&self, Context { protocol, .. }: &Context) -> Option<Time> {
+        let can_poll =
+            protocol.storage().mirror_quota() > 0 && protocol.get_active_entry().is_some();
+        self.poll_at
+            .filter(|_| can_poll && self.subscription.is_some() && self.running_poll.is_none())
+    }
+
+    pub(crate) fn get_status(&self, context: &Context) -> MirrorStatus {
+        let (store, policy) = (context.protocol.storage(), context.protocol.mirror_policy());
+        let space = store.mirror_storage().get_space().unwrap_or_default();
+        let describe_catalog =
+            |Subscription { resolution, updated_at_unix_s }: &Subscription| FollowedCatalog {
+                link: resolution.link.clone(),
+                title: resolution.link.title.clone(),
+                file_count: find_catalog(resolution).map(|edition| edition.totals.file_count),
+                updated_at_unix_s: *updated_at_unix_s,
+                is_revoked: resolution.find_revoked_key().is_some(),
+            };
+        MirrorStatus {
+            quota_bytes: store.mirror_quota(),
+            capacity_bytes: space.capacity_bytes,
+            used_bytes: space.used_bytes,
+            is_loading: store.mirror_quota() > 0 && policy.is_none(),
+            load_failure: store.get_mirror_load_failure(),
+            catalog: self.subscription.as_ref().map(describe_catalog),
+            progress: policy
+                .map(|policy| policy.get_progress(store.mirror_storage()))
+                .unwrap_or_default(),
+        }
+    }
+
+    fn find_resolution(&self, link: &StableLink) -> Option<&Resolution> {
+        Some(&self.subscription.as_ref()?.resolution).filter(|resolution| resolution.link == *link)
+    }
+
+    fn apply_subscription(&self, context: &mut Context) {
+        let publication =
+            self.subscription.as_ref().map(|Subscription { resolution, .. }| Publication {
+                edition: find_catalog(resolution).map(Announcement::to_file_info),
+                statements: resolution.statements.iter().map(Announcement::to_file_info).collect(),
+                is_revoked: resolution.find_revoked_key().is_some(),
+            });
+        context.protocol.set_mirror_publication(publication.unwrap_or_default());
+    }
+
+    /// The interval grows with the square of the network's queries, which include the polls. So a
+    /// few mirrors see a new edition within a minute, and thousands cost a few floods a second.
+    fn draw_interval(&self, context: &mut Context) -> Duration {
+        (MIN_POLL_INTERVAL.mul_f64((1.0 + context.protocol.get_network_query_rate()).powi(2)))
+            .max((context.time - self.changed_at) / UNCHANGED_TIME_DIVISOR)
+            .min(MAX_POLL_INTERVAL)
+            .mul_f64(context.rng.random_range(0.5..1.5))
+    }
+}
+
+/// Returns the newest edition of `resolution`, if that is a catalog of a possible size.
+pub(crate) fn find_catalog(resolution: &Resolution) -> Option<&Announcement> {
+    resolution.edition.as_ref().filter(|edition| {
+        edition.kind == EditionKind::Catalog && Collection::check_size(edition.size).is_ok()
+    })
 }
 
 /// Serializes a number of bytes as gigabytes, for `#[serde(with)]`.

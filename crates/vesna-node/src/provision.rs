@@ -16,6 +16,16 @@ use crate::error::friends::FriendError;
 use crate::error::system::SystemError;
 use crate::friends::format::{self, FriendRecord, StoredFriends, Trust};
 
+/// Gives the provisioned node at `path` the publishing key of `seed`.
+pub fn provision_publishing_key(path: &Path, seed: [u8; 32]) -> Result<(), Error> {
+    Ok(vesna_store::provision_signing_key(&DataDirectory::open(path, None)?, seed)?)
+}
+
+/// Returns the public half of the publishing key of `seed`.
+pub fn derive_publisher_key(seed: [u8; 32]) -> crate::PublisherKey {
+    vesna_store::SigningKey::from_seed(&seed).public_key()
+}
+
 /// The contents of one node's data directory.
 #[derive(Clone, Debug, Default)]
 pub struct NodeSpec {

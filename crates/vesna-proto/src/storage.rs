@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::task::Poll;
 
-use crate::mirror::{MirrorStorage, Region};
+use crate::mirror::MirrorStorage;
 use crate::{ContentHash, FileInfo, Locator};
 
 /// The hash of one normalized search word. Never zero.
@@ -25,7 +25,7 @@ pub trait Storage {
     /// number.
     fn find_by_terms(&mut self, terms: &[Term], limit: usize, seed: u64) -> Matches;
 
-    /// Returns whether the user shares anything. If not, only a mirror gets summaries.
+    /// Returns whether the node offers anything. If not, it gets no summaries.
     fn has_files(&self) -> bool {
         true
     }
@@ -33,10 +33,7 @@ pub trait Storage {
     /// Returns the shared file whose hash has this locator.
     fn find_by_locator(&mut self, locator: &Locator) -> Option<FileInfo>;
 
-    /// Returns up to `limit` distinct shared files in `region`, without those offered by hash only.
-    fn find_in_region(&mut self, region: Region, limit: usize) -> Vec<FileInfo>;
-
-    /// Returns the mirror. Its complete copies count as shared files in the other methods.
+    /// Returns the mirror. Its offered copies count as shared files in the other methods.
     fn mirror(&mut self) -> &mut dyn MirrorStorage;
 
     /// Announces that `chunks` of a shared file will probably be read within a second.

@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::task::Poll;
 
-use crate::mirror::{MemoryMirror, MirrorStorage, Region};
+use crate::mirror::{MemoryMirror, MirrorStorage};
 use crate::tree::{Tree, count_chunks};
 use crate::{
     ContentHash, FileInfo, Locator, Matches, ReadError, Storage, Term, WriteError, WriteStatus,
@@ -33,10 +33,6 @@ impl Storage for MemoryStorage {
 
     fn find_by_locator(&mut self, _: &Locator) -> Option<FileInfo> {
         None
-    }
-
-    fn find_in_region(&mut self, region: Region, limit: usize) -> Vec<FileInfo> {
-        self.mirror.iter_files(region).take(limit).cloned().collect()
     }
 
     fn mirror(&mut self) -> &mut dyn MirrorStorage {

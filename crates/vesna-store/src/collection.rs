@@ -32,14 +32,16 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::wire::{DecodeError, Reader};
 use vesna_proto::{ContentHash, MAX_FILE_SIZE};
 
-pub(crate) use self::announcement::describe_unsigned;
+pub use self::announcement::describe_unsigned;
 pub use self::announcement::{Announcement, CollectionClaim};
 use self::edition::Header;
 pub use self::edition::{Edition, EditionKind, EditionTotals};
 use self::keys::SIGNATURE_LEN;
 pub use self::keys::{PublisherKey, SigningKey};
 pub(crate) use self::publishers::Signer;
-pub use self::publishers::{PUBLISHERS, Publisher, PublisherError, Publishers};
+pub use self::publishers::{
+    PUBLISHERS, Publisher, PublisherError, Publishers, provision_signing_key,
+};
 pub use self::resolution::{EditionStatus, Resolution};
 pub use self::stable_link::StableLink;
 

@@ -12,7 +12,6 @@ mod index;
 
 use std::fs;
 use std::io;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -245,13 +244,6 @@ impl CopyStore {
     /// Returns the offered copy whose hash has `locator`.
     pub fn find_by_locator(&self, locator: &Locator) -> Option<FileInfo> {
         self.index.lock().get_complete(locator)?.get_offered_file().cloned()
-    }
-
-    /// Asks the system to read `chunks` of the copy of `hash` in the background.
-    pub fn prefetch_chunks(&self, hash: &ContentHash, chunks: Range<u32>) {
-        if let Ok(file) = self.open_copy(hash) {
-            file.prefetch_chunks(chunks);
-        }
     }
 
     /// Appends the encoded chunk `index` of the offered copy of `hash`. Deletes a damaged copy.

@@ -16,7 +16,7 @@ use vesna_proto::deposit::{
     Accounts, Choice, Custodian, CustodianStorage, DepositId, Deposits, Ledger, LibraryFile,
     Origin, Publisher, PublisherStorage, StoredFile,
 };
-use vesna_proto::mirror::{CopyState, compute_footprint};
+use vesna_proto::mirror::CopyState;
 use vesna_proto::{CHUNK_LEN, ChunkSet, ContentHash};
 use zeroize::Zeroizing;
 
@@ -113,7 +113,10 @@ impl CustodianStorage for DepositStore {
         let store = self.find_store(id)?;
         platform::create_durable_directory(store.path())?;
         let stored_bytes = u64::from(store.count_partial_chunks(hash)) * CHUNK_LEN as u64;
-        check_free_space(&store, compute_footprint(size).saturating_sub(stored_bytes))?;
+        check_free_space(
+            &store,
+            CopyState::Offered.compute_footprint(size).saturating_sub(stored_bytes),
+        )?;
         for other_hash in
             store.list_partial_hashes().iter().filter(|other_hash| *other_hash != hash)
         {
@@ -179,20 +182,32 @@ impl PublisherStorage for DepositStore {
     }
 
     fn is_indexing(&self) -> bool {
-        self.sources.library.is_indexing()
+        self.sources.library.is_indexing() || self.sources.catalogs.is_loading()
     }
 
     fn list_library(&self) -> Vec<LibraryFile> {
-        self.sources.library.list_deposit_files()
+        // A catalog's shards come first, and so are released before its edition.
+        let shards =
+            self.sources.catalogs.shards().into_iter().flat_map(|shards| shards.list_copies());
+        (shards.filter(|shard| shard.state.is_offered()))
+            .map(|CopyDescription { file, .. }| LibraryFile {
+                origin: Origin::Collection(String::new()),
+                file,
+            })
+            .chain(self.sources.library.list_deposit_files())
+            .collect()
     }
 
     fn is_withdrawn(&self, hash: &ContentHash, origin: &Origin) -> bool {
         self.sources.library.is_withdrawn_from_deposit(hash, origin)
+            && !self.sources.catalogs.has_part(hash)
     }
 
     fn read_library_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>> {
         let mut encoded_chunk = Vec::new();
-        self.sources.library.read_chunk(hash, index, &mut encoded_chunk).ok()?;
+        if self.sources.library.read_chunk(hash, index, &mut encoded_chunk).is_err() {
+            self.sources.catalogs.shards()?.read_chunk(hash, index, &mut encoded_chunk).ok()?;
+        }
         Some(encoded_chunk)
     }
 }

@@ -51,6 +51,8 @@ pub const REQUESTS: &str = "requests";
 pub const CUSTODIAN: &str = "custodian";
 /// The name of the document with the deposits that the user has accepted.
 pub const ACCOUNTS: &str = "accounts";
+/// The name of the document with the link that the mirror follows, and its newest announcements.
+pub const MIRROR_CATALOG: &str = "mirror-catalog";
 
 /// The name of the document with the key of everything in [`MIRROR_DIRECTORY`].
 pub(crate) const MIRROR_KEY: &str = "mirror-key";
@@ -62,7 +64,7 @@ const PASSPHRASE: &str = "passphrase";
 
 /// The files that cannot be computed or fetched again. Each gets an empty marker file once it
 /// exists, so that its loss is an error and not an empty list.
-const IRREPLACEABLE: [&str; 9] = [
+const IRREPLACEABLE: [&str; 10] = [
     PASSPHRASE,
     IDENTITY,
     FRIENDS,
@@ -72,6 +74,7 @@ const IRREPLACEABLE: [&str; 9] = [
     REQUESTS,
     CUSTODIAN,
     ACCOUNTS,
+    MIRROR_CATALOG,
 ];
 
 /// The default download directory of a node whose data directory the user has named.
@@ -79,6 +82,7 @@ pub const DOWNLOAD_DIRECTORY: &str = "downloads";
 
 pub(crate) const TREE_DIRECTORY: &str = "trees";
 pub(crate) const PARTIAL_DIRECTORY: &str = "partial";
+pub(crate) const CATALOG_DIRECTORY: &str = "catalogs";
 pub(crate) const MIRROR_DIRECTORY: &str = "mirror";
 pub(crate) const DEPOSIT_DIRECTORY: &str = "deposits";
 
@@ -190,8 +194,13 @@ impl DataDirectory {
     /// Returns whether the canonical `path` is this directory, or is one whose files the node owns.
     pub(crate) fn is_managed_directory(&self, path: &Path) -> bool {
         self.path().canonicalize().is_ok_and(|root| {
-            let subdirectories =
-                [TREE_DIRECTORY, PARTIAL_DIRECTORY, MIRROR_DIRECTORY, DEPOSIT_DIRECTORY];
+            let subdirectories = [
+                TREE_DIRECTORY,
+                PARTIAL_DIRECTORY,
+                MIRROR_DIRECTORY,
+                DEPOSIT_DIRECTORY,
+                CATALOG_DIRECTORY,
+            ];
             path == root || subdirectories.iter().any(|name| path.starts_with(root.join(name)))
         })
     }

@@ -31,8 +31,7 @@ use crate::chunk_io::ChunkWriter;
 use crate::directory::{PARTIAL_DIRECTORY, list_content_files};
 use crate::event::EventQueue;
 use crate::library::Library;
-use crate::mirror::CopyFile;
-use crate::{Collection, DataDirectory, Error, Event, JobQueue};
+use crate::{Collection, CopyStore, DataDirectory, Error, Event, JobQueue};
 
 /// Bounds what a power loss costs a running download. One flush of each file in this time is
 /// negligible even on a hard disk.
@@ -154,11 +153,12 @@ impl Downloads {
         destination::check_output_path(&self.operations.directory, path)
     }
 
-    /// Stores the chunks of the mirror's `copy` as downloaded. The network provides any that fail.
-    pub(crate) fn import_copy(&mut self, hash: ContentHash, copy: CopyFile) {
+    /// Stores the chunks of the copy in `copies` as downloaded. The network provides any that fail.
+    pub(crate) fn import_copy(&mut self, hash: ContentHash, copies: Arc<CopyStore>) {
         self.submit_job(hash, move |operations| {
-            let _ =
-                partial::import_copy(&operations.directory, &hash, &copy, &operations.is_stopping);
+            let _ = copies.open_copy(&hash).and_then(|copy| {
+                partial::import_copy(&operations.directory, &hash, &copy, &operations.is_stopping)
+            });
         });
     }
 

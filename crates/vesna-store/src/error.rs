@@ -83,6 +83,9 @@ pub enum Error {
     Io { action: &'static str, path: PathBuf, cause: io::Error },
     #[error(transparent)]
     #[serde(untagged)]
+    Catalog(#[from] crate::CatalogError),
+    #[error(transparent)]
+    #[serde(untagged)]
     Collection(#[from] crate::CollectionError),
     #[error(transparent)]
     #[serde(untagged)]
@@ -141,6 +144,7 @@ impl Error {
             Self::NoCollection { .. } => ErrorKind::NotFound,
             Self::ShareIsIndexing { .. } | Self::CollectionTitleTaken { .. } => ErrorKind::Conflict,
             Self::Publisher(error) => error.kind(),
+            Self::Catalog(error) => error.kind(),
             Self::ContentMismatch => ErrorKind::Corrupt,
             Self::Io { cause, .. } if is_disk_full(cause) => ErrorKind::DiskFull,
             Self::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound => {

@@ -4,6 +4,7 @@
 //! [`Store`] holds what can be computed or fetched again. It flushes little, and instead verifies
 //! whatever it reads against a checksum or a content hash.
 
+mod catalogs;
 mod chunk_io;
 mod collection;
 mod copy_store;
@@ -21,19 +22,20 @@ mod platform;
 mod store;
 mod tree_file;
 
+pub use catalogs::{CatalogChange, CatalogError, CatalogUpdate, Catalogs, OwnCatalog};
 pub use collection::{
     Announcement, COLLECTION_MAGIC, COLLECTION_SUFFIX, Collection, CollectionClaim,
     CollectionError, CollectionMember, Edition, EditionKind, EditionStatus, EditionTotals,
     MAX_COLLECTION_SIZE, PUBLISHERS, Publisher, PublisherError, PublisherKey, Publishers,
-    Resolution, SigningKey, StableLink,
+    Resolution, SigningKey, StableLink, describe_unsigned, provision_signing_key,
 };
 pub use copy_store::{CopyDescription, CopyStore, CopyUsage};
 pub use deposit::DepositStore;
 pub use directory::{
     ACCOUNTS, CUSTODIAN, DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DocumentFormat,
-    FRIENDS, IDENTITY, Migration, REQUESTS, SHARES, add_passphrase, change_passphrase,
-    check_passphrase, destroy_keys, discard_volatile_state, has_passphrase, is_initialized,
-    seal_archive, unseal_archive, wipe,
+    FRIENDS, IDENTITY, MIRROR_CATALOG, Migration, REQUESTS, SHARES, add_passphrase,
+    change_passphrase, check_passphrase, destroy_keys, discard_volatile_state, has_passphrase,
+    is_initialized, seal_archive, unseal_archive, wipe,
 };
 pub use download::{
     DownloadEvent, OutputKind, check_download_directory, delete_saved_file, expects_collection,

@@ -1,64 +1,81 @@
-//! The copies that a mirror stores of other users' files.
+//! The copies that a mirror stores for its catalog.
 //!
-//! Each copy is one encrypted file under a random name, and there is no index on disk that could
-//! disagree with them. Their key is a document of the data directory, so destroying that document
-//! destroys them all. Nothing here lists names: a copy is only found by a query that matches it.
+//! They are in a [`CopyStore`], whose key is a document of the data directory. The event loop reads
+//! only what is in memory, and one thread does all writing, in order.
 
-mod catalog;
-mod copy_file;
-mod worker;
-
-use std::fs::{self, File};
+use std::collections::HashMap;
+use std::fs::File;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::task::Poll;
 
 use parking_lot::Mutex;
-use vesna_proto::mirror::{MirrorStorage, Position, Region, Space, StoredCopy};
-use vesna_proto::terms::extract_file_terms;
-use vesna_proto::{ContentHash, FileInfo, Locator, Matches, ReadError, Term, WriteError};
+use vesna_proto::mirror::{
+    Catalog, CopyState, MirrorState, MirrorStorage, Shard, Space, StoredCopy,
+};
+use vesna_proto::{ContentHash, FileInfo, Resume, WriteError, WriteStatus};
 use zeroize::Zeroizing;
 
-use self::catalog::{Catalog, Slot};
-pub(crate) use self::copy_file::CopyFile;
-use self::copy_file::{CopyDirectory, CopyId};
-use self::worker::Worker;
-use crate::directory::{Cipher, MIRROR_DIRECTORY, MIRROR_KEY, generate_bytes};
-use crate::error::{IoResultExt, is_disk_full};
-use crate::lru::Lru;
-use crate::{DataDirectory, Error, platform};
+use crate::chunk_io::{ChunkSink, ChunkWriter};
+use crate::directory::{MIRROR_DIRECTORY, MIRROR_KEY, generate_bytes};
+use crate::error::IoResultExt;
+use crate::{Catalogs, CopyDescription, CopyStore, DataDirectory, Edition, Error, platform};
+
+/// The name of the document with the [`MirrorState`].
+const MIRROR_STATE: &str = "mirror-state";
 
 /// The space, in bytes, that a mirror leaves free for its user. It deletes copies to restore it.
 const RESERVED_SPACE: u64 = 1 << 30;
 
-/// The most copies, which bounds the catalog's memory whatever their sizes.
-const MAX_COPY_COUNT: u64 = 500_000;
-
 /// A node's mirror, which is off until it has a quota.
 pub(crate) struct Mirror {
-    directory: DataDirectory,
     quota_bytes: u64,
     /// The part of the quota that deposits take.
     pub(crate) reserved_bytes: u64,
-    /// Dropped before `worker`, which ends a running load.
-    copies: Option<Copies>,
-    worker: Worker,
+    own_catalogs: Arc<Catalogs>,
+    shared: Arc<SharedMirror>,
+    writer: ChunkWriter<Arc<SharedMirror>>,
 }
 
-/// The state of a mirror that is on.
-struct Copies {
-    directory: Arc<CopyDirectory>,
-    catalog: Arc<Mutex<Catalog>>,
-    /// The incomplete copies. A restart discards them.
-    partials: Vec<(ContentHash, CopyId)>,
-    open_files: Lru<CopyFile>,
+/// The part of a [`Mirror`] that its jobs and the readers of its chunks use.
+pub(crate) struct SharedMirror {
+    directory: DataDirectory,
+    /// The jobs that have not ended, apart from those that write chunks.
+    job_count: AtomicUsize,
+    is_stopping: AtomicBool,
+    cache: Mutex<Cache>,
+}
+
+/// What the jobs have read from the disk.
+#[derive(Default)]
+struct Cache {
+    /// Its copies are offered while it is still being loaded.
+    copies: Option<Arc<CopyStore>>,
+    /// The space that the copies have or can have on the disk. `None` until they are loaded.
+    disk_bytes: Option<u64>,
+    state: Option<MirrorState>,
+    load_failure: Option<String>,
+    /// The contents that were asked for. `None` is a failure.
+    contents: HashMap<ContentHash, Poll<Option<Vec<u8>>>>,
 }
 
 impl Mirror {
-    pub(crate) fn new(directory: DataDirectory) -> Result<Self, Error> {
-        let worker = Worker::spawn().add_context("start a thread for", directory.path())?;
-        Ok(Self { directory, quota_bytes: 0, reserved_bytes: 0, copies: None, worker })
+    pub(crate) fn new(directory: DataDirectory, own_catalogs: Arc<Catalogs>) -> Self {
+        let shared = Arc::new(SharedMirror {
+            directory,
+            job_count: AtomicUsize::new(0),
+            is_stopping: AtomicBool::new(false),
+            cache: Mutex::default(),
+        });
+        let (mut writer, catalogs) = (ChunkWriter::new(shared.clone()), own_catalogs.clone());
+        // This precedes the loading of the copies, so the first copy of an own shard finds it.
+        writer.submit(move |_| catalogs.load_shards());
+        Self { quota_bytes: 0, reserved_bytes: 0, own_catalogs, shared, writer }
+    }
+
+    pub(crate) fn shared(&self) -> &Arc<SharedMirror> {
+        &self.shared
     }
 
     pub(crate) fn quota_bytes(&self) -> u64 {
@@ -66,124 +83,136 @@ impl Mirror {
     }
 
     /// Sets the quota. Zero destroys every copy; above zero, the protocol evicts any excess.
-    pub(crate) fn set_quota(&mut self, quota_bytes: u64) -> Result<(), Error> {
-        let path = self.directory.path().join(MIRROR_DIRECTORY);
-        if quota_bytes == 0 {
-            self.directory.destroy_document(MIRROR_KEY)?;
-            self.copies = None;
-            if path.exists() {
-                self.worker.delete_all(path);
-            }
-        } else if self.copies.is_none() {
-            let cipher = Cipher::from_key(self.load_key()?);
-            fs::create_dir_all(&path).add_context("create", &path)?;
-            let directory = Arc::new(CopyDirectory { path, cipher });
-            let catalog = Arc::default();
-            self.worker.load_copies(directory.clone(), Arc::downgrade(&catalog));
-            self.copies =
-                Some(Copies { directory, catalog, partials: Vec::new(), open_files: Lru::new() });
-        }
+    pub(crate) fn set_quota(&mut self, quota_bytes: u64) {
         self.quota_bytes = quota_bytes;
+        if quota_bytes == 0 {
+            *self.shared.cache.lock() = Cache::default();
+            self.submit_job(SharedMirror::destroy_copies);
+        }
+        self.check_disk();
+    }
+
+    /// Measures the free space again, and loads the copies unless that has succeeded.
+    pub(crate) fn check_disk(&mut self) {
+        if self.quota_bytes > 0 {
+            self.submit_job(|shared| {
+                let result = shared.load_copies();
+                shared.cache.lock().load_failure = result.as_ref().err().map(Error::to_string);
+                result
+            });
+        }
+    }
+
+    /// Returns why the copies cannot be loaded.
+    pub(crate) fn get_load_failure(&self) -> Option<String> {
+        self.shared.cache.lock().load_failure.clone()
+    }
+
+    /// Calls `notify` on another thread when all earlier changes have taken effect.
+    pub(crate) fn notify_after_changes(&mut self, notify: impl FnOnce() + Send + 'static) {
+        self.writer.submit(|_| notify());
+    }
+
+    fn submit_job(
+        &mut self,
+        job: impl FnOnce(&SharedMirror) -> Result<(), Error> + Send + 'static,
+    ) {
+        self.shared.job_count.fetch_add(1, Ordering::Relaxed);
+        self.writer.submit(|shared| {
+            if let Err(error) = job(shared) {
+                tracing::warn!(kind = ?error.kind(), "cannot update the mirror");
+            }
+            shared.job_count.fetch_sub(1, Ordering::Release);
+        });
+    }
+
+    fn update_copies(
+        &mut self,
+        update: impl FnOnce(&CopyStore) -> io::Result<()> + Send + 'static,
+    ) {
+        self.submit_job(|shared| {
+            let Some(copies) = shared.get_copies() else { return Ok(()) };
+            update(&copies).add_context("write in", copies.path())
+        });
+    }
+
+    fn poll_content(&mut self, hash: ContentHash) -> Poll<Option<Vec<u8>>> {
+        let previous = self.shared.cache.lock().contents.insert(hash, Poll::Pending);
+        match &previous {
+            Some(Poll::Ready(_)) => drop(self.shared.cache.lock().contents.remove(&hash)),
+            Some(Poll::Pending) => {}
+            None => self.submit_job(move |shared| {
+                let content =
+                    shared.get_copies().and_then(|copies| copies.read_content(&hash).ok());
+                shared.cache.lock().contents.insert(hash, Poll::Ready(content));
+                Ok(())
+            }),
+        }
+        previous.unwrap_or(Poll::Pending)
+    }
+}
+
+impl Drop for Mirror {
+    fn drop(&mut self) {
+        self.shared.is_stopping.store(true, Ordering::Relaxed);
+    }
+}
+
+impl SharedMirror {
+    /// Returns the copies, unless the mirror is off.
+    pub(crate) fn get_copies(&self) -> Option<Arc<CopyStore>> {
+        self.cache.lock().copies.clone()
+    }
+
+    fn load_copies(&self) -> Result<(), Error> {
+        let path = self.directory.path().join(MIRROR_DIRECTORY);
+        if self.cache.lock().disk_bytes.is_none() {
+            let copies = Arc::new(CopyStore::new(path.clone(), &*self.load_key()?));
+            let state = self.load_replaceable(MIRROR_STATE)?;
+            *self.cache.lock() = Cache { copies: Some(copies.clone()), state, ..Cache::default() };
+            copies.load(&self.is_stopping).add_context("read", &path)?;
+        }
+        let used_bytes = self.get_copies().map_or(0, |copies| copies.get_usage().used_bytes);
+        let disk_bytes = self.measure_free_space().saturating_add(used_bytes);
+        self.cache.lock().disk_bytes = Some(disk_bytes.saturating_sub(RESERVED_SPACE));
         Ok(())
     }
 
     /// Returns the stored key, or a new one. The network replaces the copies under a lost key.
     fn load_key(&self) -> Result<Zeroizing<[u8; 32]>, Error> {
-        match self.directory.load(MIRROR_KEY) {
-            Ok(Some(key)) => Ok(Zeroizing::new(key)),
-            Ok(None) | Err(Error::Damaged { .. }) => {
-                let key =
-                    Zeroizing::new(generate_bytes().add_context("encrypt", self.directory.path())?);
-                self.directory.save(MIRROR_KEY, &*key).map(|()| key)
-            }
-            Err(error) => Err(error),
+        if let Some(key) = self.load_replaceable(MIRROR_KEY)? {
+            return Ok(Zeroizing::new(key));
+        }
+        let key = Zeroizing::new(generate_bytes().add_context("encrypt", self.directory.path())?);
+        self.directory.save(MIRROR_KEY, &*key).map(|()| key)
+    }
+
+    /// Loads the document `name`, and treats a damaged one as absent.
+    fn load_replaceable<T: serde::de::DeserializeOwned>(
+        &self,
+        name: &'static str,
+    ) -> Result<Option<T>, Error> {
+        match self.directory.load(name) {
+            Err(Error::Damaged { .. }) => Ok(None),
+            result => result,
         }
     }
 
-    pub(crate) fn find_by_terms(&mut self, terms: &[Term], limit: usize, seed: u64) -> Matches {
-        let mut slots =
-            self.select(|catalog| catalog.find_by_terms(terms, seed).take(limit + 1).collect());
-        let is_truncated = slots.len() > limit;
-        slots.truncate(limit);
-        Matches { files: self.describe(slots), is_truncated }
+    fn destroy_copies(&self) -> Result<(), Error> {
+        *self.cache.lock() = Cache::default();
+        self.directory.destroy_document(MIRROR_KEY)?;
+        self.directory.destroy_document(MIRROR_STATE)?;
+        let path = self.directory.path().join(MIRROR_DIRECTORY);
+        CopyStore::delete_directory(&path).add_context("delete", &path)
     }
 
-    pub(crate) fn find_in_region(&mut self, region: Region, limit: usize) -> Vec<FileInfo> {
-        let slots = self.select(|catalog| catalog.find_in_region(region).take(limit).collect());
-        self.describe(slots)
-    }
-
-    pub(crate) fn find_by_locator(&mut self, locator: &Locator) -> Option<FileInfo> {
-        let region = Region::new(locator.into(), Region::MAX_DEPTH);
-        self.find_in_region(region, 1).pop().filter(|file| file.hash.to_locator() == *locator)
-    }
-
-    pub(crate) fn prefetch_chunks(&mut self, hash: &ContentHash, chunks: Range<u32>) {
-        if let Some(Ok(file)) = self.copies.as_mut().and_then(|copies| copies.open(hash)) {
-            file.prefetch_chunks(chunks);
-        }
-    }
-
-    /// Appends the encoded chunk `index` of the copy of `hash`, and deletes a damaged copy.
-    pub(crate) fn read_chunk(
-        &mut self,
-        hash: &ContentHash,
-        index: u32,
-        output: &mut Vec<u8>,
-    ) -> Result<(), ReadError> {
-        let copies = self.copies.as_mut().ok_or(ReadError::Unavailable)?;
-        let (position, catalog) = (Position::from(hash), copies.catalog.clone());
-        let result = copies.open(hash).ok_or(ReadError::Unavailable)?.and_then(|file| {
-            let len = file.read_chunk(index, output)?;
-            let now = SystemTime::now();
-            if catalog.lock().record_read(position, len, now) {
-                // The lease is then renewed until the next start only.
-                file.set_lease_start(now).ok();
-            }
-            Ok(())
-        });
-        result.map_err(|error| self.handle_read_error(position, &error))
-    }
-
-    /// Opens the complete copy of `hash`, if there is one, for another thread.
-    pub(crate) fn open_copy(&self, hash: &ContentHash) -> Option<CopyFile> {
-        let copies = self.copies.as_ref()?;
-        let slot = copies.catalog.lock().get(hash.into())?;
-        CopyFile::open_complete(&copies.directory, slot, hash).ok()
-    }
-
-    fn select(&self, select: impl FnOnce(&Catalog) -> Vec<Slot>) -> Vec<Slot> {
-        self.copies.as_ref().map_or_else(Vec::new, |copies| select(&copies.catalog.lock()))
-    }
-
-    /// Reads the descriptions of `slots`. They are not kept in memory, which they would dominate.
-    fn describe(&mut self, slots: Vec<Slot>) -> Vec<FileInfo> {
-        let read_description = |slot: Slot| {
-            let result = self.copies.as_ref()?.directory.read_description(slot.id);
-            result.map_err(|error| self.handle_read_error(slot.position, &error)).ok()
-        };
-        slots.into_iter().filter_map(read_description).collect()
-    }
-
-    fn handle_read_error(&mut self, position: Position, error: &io::Error) -> ReadError {
-        if !copy_file::is_damage(error) {
-            return ReadError::Unavailable;
-        }
-        self.delete_copy(position);
-        ReadError::Corrupt
+    fn measure_free_space(&self) -> u64 {
+        let directory = File::open(self.directory.path().join(MIRROR_DIRECTORY));
+        directory.ok().as_ref().and_then(platform::get_free_space).unwrap_or(u64::MAX)
     }
 }
 
-impl Copies {
-    /// Returns the complete copy of `hash`, if there is one.
-    fn open(&mut self, hash: &ContentHash) -> Option<io::Result<&mut CopyFile>> {
-        let slot = self.catalog.lock().get(hash.into())?;
-        Some(
-            self.open_files
-                .get_or_open(hash, || CopyFile::open_complete(&self.directory, slot, hash)),
-        )
-    }
-
+impl ChunkSink for Arc<SharedMirror> {
     fn write_chunk(
         &mut self,
         hash: &ContentHash,
@@ -191,48 +220,69 @@ impl Copies {
         index: u32,
         encoded_chunk: &[u8],
     ) -> io::Result<()> {
-        let file = self.open_files.get_or_open(hash, || {
-            if let Some(&(_, id)) = self.partials.iter().find(|(other, _)| other == hash) {
-                return CopyFile::open(&self.directory, id, size);
-            }
-            let (id, file) = CopyFile::create(&self.directory, size)?;
-            self.partials.push((*hash, id));
-            Ok(file)
-        })?;
         // The capacity has fallen since this copy started, and the user's files come first.
-        if file.get_free_space().is_some_and(|space| space < RESERVED_SPACE / 2) {
+        if self.measure_free_space() < RESERVED_SPACE / 2 {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        file.write_chunk(index, encoded_chunk)
-    }
-
-    fn take_partial(&mut self, position: Position) -> Option<CopyId> {
-        let index = self.partials.iter().position(|(hash, _)| Position::from(hash) == position)?;
-        let (hash, id) = self.partials.swap_remove(index);
-        self.open_files.remove(&hash);
-        Some(id)
+        self.get_copies().ok_or(io::ErrorKind::NotFound)?.write_chunk(
+            hash,
+            size,
+            index,
+            encoded_chunk,
+        )
     }
 }
 
 impl MirrorStorage for Mirror {
     fn get_space(&self) -> Option<Space> {
-        let copies = self.copies.as_ref()?;
-        let (copy_count, used_bytes) = copies.catalog.lock().get_totals()?;
-        let free_bytes =
-            File::open(&copies.directory.path).ok().and_then(|it| platform::get_free_space(&it));
-        let disk_bytes = (free_bytes.unwrap_or(u64::MAX))
-            .saturating_add(used_bytes + self.worker.get_deleting_bytes())
-            .saturating_sub(RESERVED_SPACE);
-        let limit_bytes = if copy_count < MAX_COPY_COUNT { u64::MAX } else { used_bytes };
-        let capacity_bytes =
-            self.quota_bytes.saturating_sub(self.reserved_bytes).min(disk_bytes).min(limit_bytes);
-        Some(Space { capacity_bytes, used_bytes, copy_count })
+        let quota_bytes = Some(self.quota_bytes).filter(|&quota_bytes| quota_bytes > 0)?;
+        let cache = self.shared.cache.lock();
+        let capacity_bytes = quota_bytes.saturating_sub(self.reserved_bytes).min(cache.disk_bytes?);
+        Some(Space {
+            quota_bytes,
+            capacity_bytes,
+            used_bytes: cache.copies.as_ref()?.get_usage().used_bytes,
+        })
     }
 
-    fn list_copies(&self, region: Region) -> Vec<StoredCopy> {
-        let now = SystemTime::now();
-        let slots = self.select(|catalog| catalog.find_in_region(region).collect());
-        slots.iter().map(|slot| slot.to_stored_copy(now)).collect()
+    fn is_busy(&self) -> bool {
+        self.shared.job_count.load(Ordering::Acquire) > 0
+    }
+
+    fn load_state(&self) -> Option<MirrorState> {
+        self.shared.cache.lock().state.clone()
+    }
+
+    fn save_state(&mut self, state: &MirrorState) {
+        let state = state.clone();
+        self.submit_job(move |shared| shared.directory.save(MIRROR_STATE, &state));
+    }
+
+    fn list_copies(&self) -> Vec<StoredCopy> {
+        (self.shared.get_copies().into_iter().flat_map(|copies| copies.list_copies()))
+            .map(|CopyDescription { file, state, .. }| StoredCopy { file, state })
+            .collect()
+    }
+
+    fn get_state(&self, hash: &ContentHash) -> Option<CopyState> {
+        Some(self.shared.get_copies()?.get_description(hash)?.state)
+    }
+
+    fn count_partial_chunks(&self, hash: &ContentHash) -> u32 {
+        self.shared.get_copies().map_or(0, |copies| copies.count_partial_chunks(hash))
+    }
+
+    fn start_copy(&mut self, hash: ContentHash, size: u64) -> Option<Resume> {
+        // A node's own queries never reach it, and no other may have its catalog yet.
+        if !self.own_catalogs.has_part(&hash) {
+            return self.shared.get_copies()?.start_copy(hash, size);
+        }
+        let own_catalogs = self.own_catalogs.clone();
+        self.update_copies(move |copies| {
+            let content = own_catalogs.read_part(&hash).ok_or(io::ErrorKind::NotFound)?;
+            copies.write_content(&content).map(drop)
+        });
+        None
     }
 
     fn write_copy_chunk(
@@ -242,36 +292,30 @@ impl MirrorStorage for Mirror {
         index: u32,
         encoded_chunk: &[u8],
     ) -> Result<(), WriteError> {
-        let copies = self.copies.as_mut().ok_or(WriteError::Failed)?;
-        copies.write_chunk(hash, size, index, encoded_chunk).map_err(|error| {
-            match is_disk_full(&error) {
-                true => WriteError::DiskFull,
-                false => WriteError::Failed,
-            }
-        })
+        self.writer.write_chunk(hash, size, index, encoded_chunk)
     }
 
-    fn commit_copy(&mut self, file: FileInfo) {
-        let position = Position::from(&file.hash);
-        let Some(copies) = &mut self.copies else { return };
-        let Some(id) = copies.take_partial(position) else { return };
-        let (slot, terms) = (Slot::new(id, &file, SystemTime::now()), extract_file_terms(&file));
-        let is_stored = copies.directory.write_description(id, &file).is_ok()
-            && copies.catalog.lock().insert(slot, &terms);
-        let path = copies.directory.get_path(id);
-        if is_stored { self.worker.commit_copy(path) } else { self.worker.delete_copy(path, 0) }
+    fn poll_copy_writes(&mut self, hash: &ContentHash) -> WriteStatus {
+        self.writer.poll_writes(hash)
     }
 
-    fn delete_copy(&mut self, position: Position) {
-        let Some(copies) = &mut self.copies else { return };
-        let partial = copies.take_partial(position).map(|id| (id, 0));
-        let complete = copies.catalog.lock().remove(position).map(|slot| (slot.id, slot.size));
-        if complete.is_some() {
-            // An open file keeps its space.
-            copies.open_files.clear();
-        }
-        for (id, size) in partial.into_iter().chain(complete) {
-            self.worker.delete_copy(copies.directory.get_path(id), size);
-        }
+    fn commit_copy(&mut self, file: FileInfo, is_offered: bool) {
+        let state = if is_offered { CopyState::Offered } else { CopyState::Hidden };
+        self.update_copies(move |copies| {
+            copies.commit_copies(&[CopyDescription::new(file, state)])
+        });
+    }
+
+    fn delete_copy(&mut self, &hash: &ContentHash) {
+        self.update_copies(move |copies| copies.delete_copy(&hash));
+    }
+
+    fn poll_catalog(&mut self, hash: &ContentHash) -> Poll<Option<Catalog>> {
+        self.poll_content(*hash)
+            .map(|content| Catalog::decode(Edition::split_catalog(&content?)?.1).ok())
+    }
+
+    fn poll_shard(&mut self, hash: &ContentHash) -> Poll<Option<Shard>> {
+        self.poll_content(*hash).map(|content| Shard::decode(&content?).ok())
     }
 }

@@ -2,7 +2,6 @@
 
 use std::fs::{self, File, Metadata, OpenOptions};
 use std::io;
-use std::ops::Range;
 #[cfg(unix)]
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
@@ -114,20 +113,6 @@ pub(crate) fn has_hidden_attribute(entry: &walkdir::DirEntry) -> bool {
         _ => {
             let _ = entry;
             false
-        }
-    }
-}
-
-/// Asks the kernel to read `bytes` of `file` in the background. Elsewhere, read-ahead has to do.
-pub(crate) fn prefetch_bytes(file: &File, bytes: Range<u64>) {
-    cfg_select! {
-        target_os = "linux" => {
-            if let Some(len) = std::num::NonZeroU64::new(bytes.end.saturating_sub(bytes.start)) {
-                let _ = rustix::fs::fadvise(file, bytes.start, Some(len), rustix::fs::Advice::WillNeed);
-            }
-        }
-        _ => {
-            let _ = (file, bytes);
         }
     }
 }

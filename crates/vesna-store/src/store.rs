@@ -9,7 +9,7 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use vesna_downloads::{FileMove, SavedFile, Target};
-use vesna_proto::mirror::{MirrorStorage, Region, Space};
+use vesna_proto::mirror::MirrorStorage;
 use vesna_proto::{
     ContentHash, FileInfo, Locator, Matches, ReadError, Storage, Term, WriteError, WriteStatus,
 };
@@ -20,7 +20,9 @@ use crate::download::Downloads;
 use crate::event::EventQueue;
 use crate::library::Library;
 use crate::mirror::Mirror;
-use crate::{DataDirectory, Error, Event, JobQueue, LocalFile, OutputKind, Totals};
+use crate::{
+    Catalogs, CopyStore, DataDirectory, Error, Event, JobQueue, LocalFile, OutputKind, Totals,
+};
 
 /// A node's library, partial downloads and mirror.
 ///
@@ -50,9 +52,11 @@ impl Store {
     ) -> Result<Self, Error> {
         let choice = directory.load(crate::CUSTODIAN)?.unwrap_or_default();
         let events = Arc::new(EventQueue::new(wake));
-        let mirror = Mirror::new(directory.clone())?;
         let (library, indexer) = Library::open(directory.clone(), share_downloads, events.clone())?;
-        let sources = Arc::new(Sources::new(library.clone(), &choice));
+        let catalogs = Arc::new(Catalogs::open(directory.clone(), library.clone())?);
+        let mirror = Mirror::new(directory.clone(), catalogs.clone());
+        let sources =
+            Arc::new(Sources::new(library.clone(), catalogs, mirror.shared().clone(), &choice));
         let downloads = Downloads::new(directory.clone(), library.clone(), events.clone());
         let source = sources.clone();
         let read_chunk =
@@ -89,10 +93,7 @@ impl Store {
         index: u32,
         output: &mut Vec<u8>,
     ) -> Result<(), ReadError> {
-        match self.reader.read_chunk_blocking(hash, index, output) {
-            Err(ReadError::Unavailable) => self.mirror.read_chunk(hash, index, output),
-            result => result,
-        }
+        self.reader.read_chunk_blocking(hash, index, output)
     }
 
     /// Blocks until [`Storage::poll_saved_keys`] is ready. For a node that starts or stops.
@@ -126,9 +127,9 @@ impl Store {
     }
 
     /// Sets the mirror's quota. Zero turns the mirror off and destroys its copies.
-    pub fn set_mirror_quota(&mut self, quota_bytes: u64) -> Result<(), Error> {
+    pub fn set_mirror_quota(&mut self, quota_bytes: u64) {
         self.sources.set_has_mirror(quota_bytes > 0);
-        self.mirror.set_quota(quota_bytes)
+        self.mirror.set_quota(quota_bytes);
     }
 
     /// Returns the storage of deposits, which is meant for another thread.
@@ -146,14 +147,41 @@ impl Store {
         self.mirror.quota_bytes()
     }
 
-    /// Returns the mirror's space, or `None` while it is off or its copies are being loaded.
-    pub fn get_mirror_space(&self) -> Option<Space> {
-        self.mirror.get_space()
+    /// Lets the mirror notice a change of the free disk space. Call it every few seconds.
+    pub fn check_mirror_disk(&mut self) {
+        if !self.mirror.is_busy() {
+            self.mirror.check_disk();
+        }
     }
 
-    /// Returns whether the mirror has a complete copy of `hash`.
+    /// Returns the mirror for reading.
+    pub fn mirror_storage(&self) -> &dyn MirrorStorage {
+        &self.mirror
+    }
+
+    /// Returns the mirror's copies, unless it is off.
+    pub fn get_mirror_copies(&self) -> Option<Arc<CopyStore>> {
+        self.mirror.shared().get_copies()
+    }
+
+    /// Returns why the mirror's copies cannot be loaded.
+    pub fn get_mirror_load_failure(&self) -> Option<String> {
+        self.mirror.get_load_failure()
+    }
+
+    /// Returns whether the mirror has a copy of `hash`, complete or not.
     pub fn has_mirror_copy(&self, hash: &ContentHash) -> bool {
-        !self.mirror.list_copies(Region::new(hash.into(), Region::MAX_DEPTH)).is_empty()
+        self.mirror.get_state(hash).is_some()
+    }
+
+    /// Calls `notify` on another thread when all changes of the mirror have taken effect.
+    pub fn notify_after_mirror_changes(&mut self, notify: impl FnOnce() + Send + 'static) {
+        self.mirror.notify_after_changes(notify);
+    }
+
+    /// Returns the catalogs that the user maintains, whose commands are meant for another thread.
+    pub fn catalogs(&self) -> &Arc<Catalogs> {
+        &self.sources.catalogs
     }
 
     /// Sets where a download without an output path is saved.
@@ -177,9 +205,10 @@ impl Store {
     pub fn recover_download(&mut self, target: Target) {
         // A node's own queries never reach its mirror, which may have the only copy.
         if target.kind.allows_local_copy()
-            && let Some(copy) = self.mirror.open_copy(&target.hash)
+            && self.has_mirror_copy(&target.hash)
+            && let Some(copies) = self.get_mirror_copies()
         {
-            self.downloads.import_copy(target.hash, copy);
+            self.downloads.import_copy(target.hash, copies);
         }
         self.downloads.recover(target);
     }
@@ -231,8 +260,7 @@ impl Store {
 
 impl Storage for Store {
     fn find_by_terms(&mut self, terms: &[Term], limit: usize, seed: u64) -> Matches {
-        let mirrored = self.mirror.find_by_terms(terms, limit, seed);
-        let matches = self.sources.find_by_terms(terms, limit, seed).chain([mirrored]);
+        let matches = self.sources.find_by_terms(terms, limit, seed);
         matches.reduce(|merged, next| merge_matches(merged, next, limit, seed)).unwrap_or_default()
     }
 
@@ -241,16 +269,7 @@ impl Storage for Store {
     }
 
     fn find_by_locator(&mut self, locator: &Locator) -> Option<FileInfo> {
-        self.sources.find_by_locator(locator).or_else(|| self.mirror.find_by_locator(locator))
-    }
-
-    fn find_in_region(&mut self, region: Region, limit: usize) -> Vec<FileInfo> {
-        let to_matches = |files| Matches { files, is_truncated: false };
-        let library = self.sources.get_served_library();
-        let shared = to_matches(
-            library.map(|library| library.find_in_region(region, limit)).unwrap_or_default(),
-        );
-        merge_matches(shared, to_matches(self.mirror.find_in_region(region, limit)), limit, 0).files
+        self.sources.find_by_locator(locator)
     }
 
     fn mirror(&mut self) -> &mut dyn MirrorStorage {
@@ -259,8 +278,7 @@ impl Storage for Store {
     }
 
     fn prefetch_chunks(&mut self, hash: &ContentHash, chunks: Range<u32>) {
-        self.reader.prefetch_chunks(hash, chunks.clone());
-        self.mirror.prefetch_chunks(hash, chunks);
+        self.reader.prefetch_chunks(hash, chunks);
     }
 
     fn read_chunk(
@@ -269,10 +287,7 @@ impl Storage for Store {
         index: u32,
         output: &mut Vec<u8>,
     ) -> Result<(), ReadError> {
-        match self.reader.take_chunk(hash, index, output) {
-            Err(ReadError::Unavailable) => self.mirror.read_chunk(hash, index, output),
-            result => result,
-        }
+        self.reader.take_chunk(hash, index, output)
     }
 
     fn write_chunk(
@@ -315,6 +330,7 @@ fn merge_matches(mut merged: Matches, mirrored: Matches, limit: usize, seed: u64
 
 impl Drop for Store {
     fn drop(&mut self) {
+        self.sources.catalogs.stop_loading();
         self.library.stop_indexer();
         if let Some(indexer) = self.indexer.take() {
             let _ = indexer.join();

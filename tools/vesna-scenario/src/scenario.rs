@@ -46,6 +46,11 @@ impl Scenario {
         self.header.settle_s.is_some() || !self.offline_nodes.contains(&node)
     }
 
+    /// Returns the mirror that maintains the catalog of the listed files: the first that is online.
+    pub fn find_maintainer(&self) -> Option<NodeId> {
+        self.mirror_bytes.keys().copied().min_by_key(|node| self.offline_nodes.contains(node))
+    }
+
     /// Returns the searches, sorted by time.
     pub fn searches(&self) -> impl Iterator<Item = &Search> {
         self.actions.iter().filter_map(|action| match action {

@@ -1,12 +1,11 @@
 //! A node's disk, in memory. It holds references into the [`Catalog`] and no content.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use vesna_proto::mirror::{MemoryMirror, MirrorStorage, Position, Region};
+use vesna_proto::mirror::{MemoryMirror, MirrorStorage};
 use vesna_proto::{
     ChunkSet, ContentHash, FileInfo, Locator, Matches, ReadError, Resume, Storage, Term,
     WriteError, tree,
@@ -38,8 +37,9 @@ pub struct Disk {
     pub(crate) written_count: u64,
     catalog: Arc<Catalog>,
     copies: HashMap<Locator, SharedCopy>,
-    /// The files that were shared at time 0.
-    by_position: BTreeMap<Position, FileIndex>,
+    /// The editions and shards of the mirrors' catalog that the node offers, and whether it made them.
+    catalog_parts: HashMap<Locator, FileInfo>,
+    is_maintainer: bool,
     /// Each term of each shared file, sorted.
     postings: Vec<(Term, FileIndex)>,
     partials: HashMap<FileIndex, ChunkSet>,
@@ -64,9 +64,8 @@ impl Disk {
             read_log: None,
             written_count: 0,
             mirror: Box::default(),
-            by_position: (files.iter())
-                .map(|&index| ((&catalog.get_entry(index).locator).into(), index))
-                .collect(),
+            catalog_parts: HashMap::default(),
+            is_maintainer: false,
             catalog,
             copies: HashMap::default(),
             postings: Vec::new(),
@@ -165,16 +164,10 @@ impl Storage for Disk {
     }
 
     fn find_by_locator(&mut self, locator: &Locator) -> Option<FileInfo> {
-        let copy = self.copies.get(locator)?;
+        let Some(copy) = self.copies.get(locator) else {
+            return self.catalog_parts.get(locator).cloned();
+        };
         Some(self.describe(&self.catalog.get_entry(copy.file_index).info))
-    }
-
-    fn find_in_region(&mut self, region: Region, limit: usize) -> Vec<FileInfo> {
-        let shared = (self.by_position.range(region.to_range()))
-            .map(|(_, &file_index)| self.catalog.get_entry(file_index))
-            .filter(|entry| self.copies.contains_key(&entry.locator));
-        let files = shared.map(|entry| &entry.info).chain(self.mirror.iter_files(region));
-        files.take(limit).map(|file| self.describe(file)).collect()
     }
 
     fn mirror(&mut self) -> &mut dyn MirrorStorage {
@@ -191,11 +184,11 @@ impl Storage for Disk {
     ) -> Result<(), ReadError> {
         let entry = self.catalog.find_index(hash).map(|index| self.catalog.get_entry(index));
         let entry = entry.filter(|entry| index < tree::count_chunks(entry.info.size));
-        let entry = entry.ok_or(ReadError::Unavailable)?;
+        let Some(entry) = entry else { return self.read_catalog_chunk(hash, index, output) };
         let copy = *self.copies.get(&entry.locator).ok_or(ReadError::Unavailable)?;
         if copy.is_rotten && index == tree::count_chunks(entry.info.size / 2 + 1) - 1 {
             self.unshare_files(|other| other.file_index == copy.file_index);
-            self.mirror.delete_copy(hash.into());
+            self.mirror.delete_copy(hash);
             return Err(ReadError::Corrupt);
         }
         entry.append_chunk(index, output);

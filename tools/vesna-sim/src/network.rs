@@ -66,8 +66,6 @@ impl Network {
                 let mut node = Node::new(id, line, links, share, tuning, seeds[index]);
                 node.set_entries(&entries[index]);
                 node.disk_mut().shares_downloads = scenario.download_sharers.contains(&id);
-                node.disk_mut().mirror.quota_bytes =
-                    scenario.mirror_bytes.get(&id).map_or(0, |&it| it);
                 node
             })
             .collect();
@@ -82,6 +80,7 @@ impl Network {
             now: Duration::ZERO,
             traffic_since: Duration::ZERO,
         };
+        network.start_mirrors(scenario);
         scenario.actions.iter().for_each(|action| network.schedule(action.clone()));
         network
     }

@@ -81,7 +81,7 @@ enum Process {
         uptime: Time,
         since: Duration,
     },
-    Stopped(Disk),
+    Stopped(Box<Disk>),
 }
 
 enum Input {
@@ -130,7 +130,7 @@ impl Node {
             tuning,
             rng: StdRng::from_seed(seed),
             now: Duration::ZERO,
-            process: Process::Stopped(Disk::new(catalog.clone(), files)),
+            process: Process::Stopped(Disk::new(catalog.clone(), files).into()),
             paused_until: Duration::ZERO,
             is_offline: false,
             client: Client::new(id, catalog.clone()),

@@ -1,9 +1,10 @@
-//! Replication before a scenario's time 0.
+//! The mirrors' catalog, and their copying before a scenario's time 0.
 
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
-use vesna_proto::mirror::{Environment, Region};
+use vesna_proto::mirror::{MemoryCatalog, MirrorProgress, MirrorStorage};
 use vesna_scenario::Scenario;
 
 use crate::{Network, Node};
@@ -14,13 +15,39 @@ const SETTLED_SHARE: f64 = 0.99;
 /// A file of at least this size, in bytes, is counted apart: a scenario's other files are tiny.
 const MIN_LARGE_SIZE: u64 = 1_000_000;
 
+impl Network {
+    /// Lets the mirrors of `scenario` follow a catalog of its listed files, which one maintains.
+    pub(crate) fn start_mirrors(&mut self, scenario: &Scenario) {
+        let Some(maintainer) = scenario.find_maintainer() else { return };
+        let listed =
+            scenario.files.iter().filter(|file| !scenario.unlisted_files.contains(&file.id));
+        let files = listed.map(|file| self.catalog().get_info(&file.id).clone()).collect();
+        let catalog = Arc::new(MemoryCatalog::from_files(files).expect("the files have names"));
+        for (&id, &quota_bytes) in &scenario.mirror_bytes {
+            let node = self.node_mut(id);
+            node.disk_mut().mirror.quota_bytes = quota_bytes;
+            node.disk_mut().mirror.catalog = catalog.clone();
+            if let Some((protocol, _)) = node.protocol_mut() {
+                protocol.set_mirror_publication(catalog.publication.clone());
+            }
+        }
+        self.node_mut(maintainer).disk_mut().maintain_catalog();
+    }
+}
+
+impl Node {
+    /// Returns the progress of the node's mirror, if that is running.
+    pub fn get_mirror_progress(&self) -> Option<MirrorProgress> {
+        Some(self.protocol()?.mirror_policy()?.get_progress(self.disk()))
+    }
+}
+
 /// The state of replication at one time.
 pub struct Replication {
     now: Duration,
     /// The number of mirrors that are running, and of those that are idle.
     mirror_count: usize,
     idle_count: usize,
-    survey_count: u64,
     failed_count: u64,
     /// For each file of the scenario.
     pub files: Vec<Copies>,
@@ -31,49 +58,35 @@ pub struct Replication {
 pub struct Copies {
     /// The file's size, in bytes.
     pub size: u64,
-    /// The copies in mirrors.
+    /// The copies that mirrors offer.
     pub mirrored_count: usize,
-    /// The copies on fast lines, those of its first holders included.
-    pub fast_count: usize,
 }
 
 impl Replication {
     /// Counts the copies of the files of `scenario` in `network`.
     pub fn measure(network: &Network, scenario: &Scenario) -> Self {
-        let is_fast = |node: &Node| {
-            node.protocol().is_some()
-                && node.line().up_kbit * 125.0 >= Environment::FAST_UPLINK_RATE
-        };
-        let mut files: Vec<_> = (scenario.files.iter())
-            .map(|file| Copies {
-                size: file.size,
-                mirrored_count: 0,
-                fast_count: file
-                    .holders
-                    .iter()
-                    .filter(|&&node| is_fast(network.node(node)))
-                    .count(),
-            })
+        let mut files: Vec<_> = scenario
+            .files
+            .iter()
+            .map(|file| Copies { size: file.size, mirrored_count: 0 })
             .collect();
-        let (mut mirror_count, mut idle_count, mut survey_count, mut failed_count) = (0, 0, 0, 0);
-        for node in scenario.mirror_bytes.keys().map(|&node| network.node(node)) {
-            let Some(stats) = node.protocol().map(|protocol| protocol.get_stats()) else {
-                continue;
-            };
+        let (mut mirror_count, mut idle_count, mut failed_count) = (0, 0, 0);
+        let mirrors = scenario.mirror_bytes.keys().map(|&node| network.node(node));
+        for node in mirrors.filter(|node| node.protocol().is_some()) {
+            let progress = node.get_mirror_progress().unwrap_or_default();
             mirror_count += 1;
-            idle_count += stats.mirror_is_idle as usize;
-            survey_count += stats.mirror_survey_count;
-            failed_count += stats.mirror_failed_count;
-            let copies = node.disk().mirror.iter_files(Region::ALL);
-            for index in copies.filter_map(|file| network.catalog().find_index(&file.hash)) {
-                files[index as usize].mirrored_count += 1;
-                files[index as usize].fast_count += usize::from(is_fast(node));
+            idle_count += usize::from(progress.is_idle);
+            failed_count += progress.failed_count;
+            for copy in node.disk().list_copies().iter().filter(|copy| copy.state.is_offered()) {
+                if let Some(index) = network.catalog().find_index(&copy.file.hash) {
+                    files[index as usize].mirrored_count += 1;
+                }
             }
         }
-        Self { now: network.now(), mirror_count, idle_count, survey_count, failed_count, files }
+        Self { now: network.now(), mirror_count, idle_count, failed_count, files }
     }
 
-    /// Returns whether nearly all mirrors are idle.
+    /// Returns whether nearly all mirrors are idle. Repair, which takes days, does not count.
     pub fn is_settled(&self) -> bool {
         self.idle_count as f64 >= SETTLED_SHARE * self.mirror_count as f64
     }
@@ -81,26 +94,22 @@ impl Replication {
 
 impl fmt::Display for Replication {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { mirror_count, idle_count, survey_count, failed_count, .. } = self;
+        let Self { mirror_count, idle_count, failed_count, .. } = self;
         write!(
             formatter,
-            "after {:.0} s: {idle_count} of {mirror_count} mirrors idle, {survey_count} surveys, \
-             {failed_count} copies given up",
+            "after {:.0} s: {idle_count} of {mirror_count} mirrors idle, {failed_count} failed attempts",
             self.now.as_secs_f64()
         )?;
         for (name, is_large) in [("small", false), ("large", true)] {
-            let files: Vec<_> =
-                self.files.iter().filter(|it| (it.size >= MIN_LARGE_SIZE) == is_large).collect();
-            let average = |measure: fn(&Copies) -> usize| {
-                files.iter().map(|it| measure(it)).sum::<usize>() as f64 / files.len().max(1) as f64
-            };
+            let files = self.files.iter().filter(|file| (file.size >= MIN_LARGE_SIZE) == is_large);
+            let counts: Vec<_> = files.map(|file| file.mirrored_count).collect();
+            let to_mean = |sum: usize| sum as f64 / counts.len().max(1) as f64;
             write!(
                 formatter,
-                "; {} {name} files: {:.2} copies, {:.1}% with a fast one, {:.1}% with three",
-                files.len(),
-                average(|it| it.mirrored_count),
-                100.0 * average(|it| (it.fast_count >= 1).into()),
-                100.0 * average(|it| (it.fast_count >= 3).into()),
+                "; {} {name} files: {:.2} copies, {:.1}% with one",
+                counts.len(),
+                to_mean(counts.iter().sum()),
+                100.0 * to_mean(counts.iter().filter(|&&count| count > 0).count()),
             )?;
         }
         Ok(())

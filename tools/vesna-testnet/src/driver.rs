@@ -16,6 +16,7 @@ use vesna_scenario::{
     Action, Fault, FaultAction, FaultPhase, Fetch, HistoryEvent, Id, NodeId, Scenario,
 };
 
+use crate::catalog::Catalog;
 use crate::operations::{Fetcher, perform_search};
 use crate::recorder::{Record, Recorder};
 use crate::session::Session;
@@ -94,8 +95,8 @@ impl<'a> Driver<'a> {
         self.nodes.insert(node.session.node, node);
     }
 
-    /// Runs the scenario to its end.
-    pub(crate) async fn run(self) -> Result<MachineReport> {
+    /// Runs the scenario to its end. A resumed run has no `catalog` to publish.
+    pub(crate) async fn run(self, catalog: Option<Catalog>) -> Result<MachineReport> {
         let mut operations = JoinSet::new();
         let (mut first_s, mut settling) = (0.0, None);
         if self.shard.is_resumed {
@@ -105,6 +106,9 @@ impl<'a> Driver<'a> {
         } else {
             let start = self.shard.start_time.map(to_instant);
             self.wait_until_ready(start).await;
+            if let Some(catalog) = catalog {
+                catalog.publish(&self.nodes).await?;
+            }
             settling = self.wait_for_mirrors(start).await;
             self.stop_offline_nodes().await;
             let time_zero = start.unwrap_or_else(Instant::now);
@@ -167,7 +171,9 @@ impl<'a> Driver<'a> {
         let mut poll_at = if start.is_some() { deadline } else { began };
         loop {
             sleep_until(poll_at).await;
-            let statuses = self.fetch_statuses(self.scenario.mirror_bytes.keys().copied()).await;
+            let statuses = self
+                .fetch_from_nodes("/api/mirror", self.scenario.mirror_bytes.keys().copied())
+                .await;
             let statuses: Vec<_> = statuses.into_values().collect();
             let settling = Settling::new(&statuses, began.elapsed().as_secs_f64());
             if settling.is_settled() || poll_at == deadline {
@@ -297,14 +303,25 @@ impl<'a> Driver<'a> {
         &self,
         nodes: impl Iterator<Item = NodeId>,
     ) -> HashMap<NodeId, Option<Status>> {
-        let fetch_status = async |node| {
-            let request = self.nodes[&node].session.retry_request(async |client| {
-                client.get_json::<StatusResponse>("/api/status").await
-            });
-            let response = timeout(STATUS_TIMEOUT, request).await;
-            (node, response.ok().and_then(|response| Some(response.ok()?.status)))
+        let responses = self.fetch_from_nodes::<StatusResponse>("/api/status", nodes).await;
+        responses
+            .into_iter()
+            .map(|(node, response)| (node, response.map(|found| found.status)))
+            .collect()
+    }
+
+    /// Gets `path` from each of `nodes`, or `None` from one that does not answer in time.
+    async fn fetch_from_nodes<T: serde::de::DeserializeOwned>(
+        &self,
+        path: &str,
+        nodes: impl Iterator<Item = NodeId>,
+    ) -> HashMap<NodeId, Option<T>> {
+        let fetch_response = async |node| {
+            let request =
+                self.nodes[&node].session.retry_request(async |client| client.get_json(path).await);
+            (node, timeout(STATUS_TIMEOUT, request).await.ok().and_then(Result::ok))
         };
-        join_all(nodes.map(fetch_status)).await.into_iter().collect()
+        join_all(nodes.map(fetch_response)).await.into_iter().collect()
     }
 
     fn instruct(&self, node: NodeId, instruction: Instruction) {

@@ -3,6 +3,7 @@
 //! `docs/testnet.md` describes the commands, the formats and the emulation.
 
 mod audit;
+mod catalog;
 mod client;
 mod disk;
 mod driver;

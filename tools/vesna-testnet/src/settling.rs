@@ -3,7 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use serde::{Deserialize, Serialize};
-use vesna_node::Status;
+use vesna_node::MirrorStatus;
 
 /// Replication has settled when this share of the mirrors is idle.
 const SETTLED_SHARE: f64 = 0.99;
@@ -21,14 +21,14 @@ pub(crate) struct Settling {
 
 impl Settling {
     /// Sums the mirrors' `statuses`. A mirror that did not answer is not idle.
-    pub(crate) fn new(statuses: &[Option<Status>], duration_s: f64) -> Self {
+    pub(crate) fn new(statuses: &[Option<MirrorStatus>], duration_s: f64) -> Self {
         let sum =
-            |name: &str| statuses.iter().flatten().filter_map(|it| it.counters.get(name)).sum();
+            |get_value: fn(&MirrorStatus) -> u64| statuses.iter().flatten().map(get_value).sum();
         Self {
             mirror_count: statuses.len() as u64,
-            idle_count: sum("mirror_is_idle"),
-            copy_count: sum("mirror_copy_count"),
-            used_bytes: sum("mirror_used_bytes"),
+            idle_count: sum(|status| status.progress.is_idle.into()),
+            copy_count: sum(|status| status.progress.copy_count as u64),
+            used_bytes: sum(|status| status.used_bytes),
             duration_s,
         }
     }

@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use vesna_scenario::{Graph, NodeId, Scenario};
 
 use crate::audit::record_stray_files;
+use crate::catalog::Catalog;
 use crate::disk::DiskUsage;
 use crate::driver::{Driver, NodeHandle};
 use crate::line::LineControl;
@@ -72,15 +73,17 @@ impl Shard<'_> {
         }
         let count_started_friends =
             |id| graph.friends(id).iter().filter(|&&friend| scenario.is_started(friend)).count();
+        let whole_scenario = scenario;
         let scenario = select_part(scenario, &nodes);
         let files = LocalFiles::new(&scenario, &nodes);
-        let mut earlier_records = Vec::new();
+        let (mut earlier_records, mut catalog) = (Vec::new(), None);
         if self.is_resumed {
             earlier_records = read_shard(&records_path)?;
         } else {
             fs::File::create(&records_path)?;
             files.write_copies()?;
             provision_nodes(&nodes)?;
+            catalog = Some(Catalog::provision(whole_scenario, &nodes)?);
         }
         let recorder = Arc::new(Recorder::open(&records_path, scenario.header.duration_s)?);
         let mut driver = Driver::new(self, &scenario, &files, recorder.clone(), earlier_records);
@@ -106,7 +109,7 @@ impl Shard<'_> {
         }
         runtime.block_on(async {
             let outcome = tokio::select! {
-                report = driver.run() => report,
+                report = driver.run(catalog) => report,
                 Some(Ok(Err(error))) = supervisors.join_next() => Err(error),
                 _ = interrupts.recv() => Err(anyhow::anyhow!("interrupted")),
                 _ = terminations.recv() => Err(anyhow::anyhow!("terminated")),

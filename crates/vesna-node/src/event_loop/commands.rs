@@ -17,6 +17,7 @@ impl EventLoop {
         match command {
             Command::Friends(call) => call(&mut self.friends, context),
             Command::Library(call) => call(&mut self.library, context),
+            Command::Mirror(call) => call(&mut self.mirror, context),
             Command::Searches(call) => call(&mut self.searches, context),
             Command::Deposits(call) => {
                 // The command must see every earlier change of the entries.
@@ -69,7 +70,7 @@ impl EventLoop {
             return Err(DepositError::MirrorHasDeposits.into());
         }
         self.reachability.set_addresses(context, &config)?;
-        context.protocol.storage_mut().set_mirror_quota(config.mirror_quota_bytes)?;
+        self.mirror.set_quota(context, config.mirror_quota_bytes);
         self.deposits.set_mirror_quota(config.mirror_quota_bytes);
         let to_bits_per_s = |limit: Option<u64>| {
             limit.filter(|&kbit| kbit > 0).map(|kbit| kbit.saturating_mul(1000))

@@ -22,6 +22,7 @@ use crate::downloads::Downloads;
 use crate::editions::{Editions, Resolver};
 use crate::friends::Friends;
 use crate::library::Library;
+use crate::mirror::Mirror;
 use crate::quota::Quota;
 use crate::reachability::Reachability;
 use crate::route_keys::{RouteKeys, create_key_error, wait_for_keys};
@@ -54,6 +55,7 @@ impl EventLoop {
         let uplink_rate: Option<u64> =
             directory.load(Document::UplinkRate.get_format()).ok().flatten();
         let usage = directory.load(Document::Usage.get_format())?.unwrap_or_default();
+        let subscription = directory.load(Document::Mirror.get_format())?.flatten();
         let stored_keys = directory.load_keys()?.and_then(|bytes| KeyRing::decode(&bytes).ok());
         let keys = stored_keys.unwrap_or_else(|| KeyRing::generate(&mut rng));
 
@@ -73,6 +75,7 @@ impl EventLoop {
         let events = Publishers::new();
         let resolver = Resolver::default();
         let mut context = Context { now, time, rng, protocol, resolver, links, documents, events };
+        let mirror = Mirror::new(&mut context, subscription);
         let downloads = Downloads::load(&mut context, requests, waker.clone());
 
         let mut node = Self {
@@ -83,6 +86,7 @@ impl EventLoop {
             saved_links: EventQueue::from_waker(waker.clone()),
             reachability: Reachability::new(listen, waker),
             library: Library::default(),
+            mirror,
             searches: Searches::default(),
             downloads,
             deposits,
@@ -156,6 +160,7 @@ impl EventLoop {
         match document {
             Document::Friends => documents.write_snapshot(document, self.friends.to_document()),
             Document::Downloads => documents.write_snapshot(document, self.downloads.to_stored()),
+            Document::Mirror => documents.write_snapshot(document, self.mirror.to_document()),
             Document::Usage => documents.write_snapshot(document, self.quota.to_document()),
             Document::UplinkRate => {
                 documents.write_snapshot(document, links.get_stats().uplink_bits_per_s);

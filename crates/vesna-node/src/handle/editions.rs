@@ -206,7 +206,7 @@ impl Handle {
     }
 
     /// Runs `procedure`, which waits for other commands, on a thread of its own.
-    fn run_procedure<T: Send>(
+    pub(super) fn run_procedure<T: Send>(
         &self,
         procedure: impl FnOnce(&Self) -> Result<T, Error> + Send + 'static,
     ) -> Reply<T> {

@@ -1,30 +1,60 @@
 //! The commands on the mirror. Its quota is a setting.
 
-use vesna_proto::ContentHash;
+use vesna_proto::{ContentHash, Protocol};
+use vesna_store::Store;
 
 use crate::command::Command;
-use crate::{Handle, LibraryPage, MirrorStatus, Reply};
+use crate::documents::Document;
+use crate::error::catalogs::CatalogCommandError;
+use crate::mirror::find_catalog;
+use crate::{Handle, MirrorStatus, Reply, StableLink};
 
 impl Handle {
     /// Returns the state of the mirror.
     pub fn get_mirror_status(&self) -> Reply<MirrorStatus> {
-        self.call(Command::Library, |_, context| Ok(MirrorStatus::read(context)))
+        self.call(Command::Mirror, |mirror, context| Ok(mirror.get_status(context)))
     }
 
-    /// Deletes the mirror's copies of `hashes`, and returns how many it had.
-    pub fn purge_copies(&self, hashes: Vec<ContentHash>) -> Reply<usize> {
-        self.call(Command::Library, move |_, context| {
-            Ok(hashes.iter().filter(|hash| context.protocol.purge_copy(hash)).count())
+    /// Resolves `link`, and lets the mirror follow it. It is followed even if no holder is online.
+    pub fn follow_catalog(&self, link: StableLink) -> Reply<()> {
+        self.run_procedure(|handle| {
+            let resolution = handle.resolve_link(link).wait()?.resolution;
+            if resolution.edition.is_some() && find_catalog(&resolution).is_none() {
+                return Err(CatalogCommandError::NotACatalog.into());
+            }
+            (handle.call_and_save(Command::Mirror, Document::Mirror, |mirror, context| {
+                mirror.follow_link(context, resolution);
+                Ok(())
+            }))
+            .wait()
         })
     }
 
-    /// Returns `page` with the number of copies that was last reported for each of its files.
-    pub fn add_copy_counts(&self, mut page: LibraryPage) -> Reply<LibraryPage> {
-        self.call(Command::Library, |_, context| {
-            for entry in &mut page.files {
-                entry.copy_count = context.protocol.get_copy_count(&entry.file.hash);
-            }
-            Ok(page)
+    /// Deletes the mirror's copies of `hashes` for good, and returns how many it had or lacked.
+    pub fn purge_copies(&self, hashes: Vec<ContentHash>) -> Reply<usize> {
+        self.run_purge(move |protocol| protocol.purge_copies(&hashes))
+    }
+
+    /// Deletes the copies that the catalog does not list for this mirror, and returns their number.
+    pub fn purge_unlisted_copies(&self) -> Reply<usize> {
+        self.run_purge(Protocol::purge_unlisted_copies)
+    }
+
+    /// Replies with the count that `purge` returns, once the copies are gone.
+    fn run_purge(
+        &self,
+        purge: impl FnOnce(&mut Protocol<Store>) -> Option<usize> + Send + 'static,
+    ) -> Reply<usize> {
+        self.request(|responder| {
+            Command::Mirror(Box::new(|_, context| {
+                let is_off = context.protocol.storage().mirror_quota() == 0;
+                let count = if is_off { Some(0) } else { purge(&mut context.protocol) };
+                let result = count.ok_or(CatalogCommandError::MirrorNotReady.into());
+                context
+                    .protocol
+                    .storage_mut()
+                    .notify_after_mirror_changes(|| responder.send(result));
+            }))
         })
     }
 }

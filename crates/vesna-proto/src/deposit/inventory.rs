@@ -6,7 +6,7 @@ use std::ops::Bound;
 
 use super::message::{Digest, Refusal};
 use super::{CustodianStorage, DepositId, MAX_FILE_COUNT, StoredFile};
-use crate::mirror::compute_footprint;
+use crate::mirror::CopyState;
 use crate::{ChunkSet, ContentHash, tree};
 
 /// A page ends with the file that takes it beyond this many bytes.
@@ -80,7 +80,9 @@ impl Inventory {
         if self.files.contains_key(&hash) {
             return Err(Refusal::InvalidRequest);
         }
-        if compute_footprint(size) > free_bytes || self.files.len() >= MAX_FILE_COUNT {
+        if CopyState::Offered.compute_footprint(size) > free_bytes
+            || self.files.len() >= MAX_FILE_COUNT
+        {
             return Err(Refusal::QuotaExceeded);
         }
         self.partial = None;
@@ -92,7 +94,11 @@ impl Inventory {
 
     /// Returns the footprint of the complete files and the incomplete one.
     pub(super) fn get_reserved_bytes(&self) -> u64 {
-        self.used_bytes + self.partial.as_ref().map_or(0, |partial| compute_footprint(partial.size))
+        self.used_bytes
+            + self
+                .partial
+                .as_ref()
+                .map_or(0, |partial| CopyState::Offered.compute_footprint(partial.size))
     }
 
     pub(super) fn write_chunk(
@@ -163,14 +169,14 @@ impl Inventory {
 
     fn insert(&mut self, stored: StoredFile) {
         self.remove(&stored.file.hash);
-        self.used_bytes += compute_footprint(stored.file.size);
+        self.used_bytes += CopyState::Offered.compute_footprint(stored.file.size);
         self.digest ^= stored.compute_digest();
         self.files.insert(stored.file.hash, stored);
     }
 
     fn remove(&mut self, hash: &ContentHash) {
         if let Some(stored) = self.files.remove(hash) {
-            self.used_bytes -= compute_footprint(stored.file.size);
+            self.used_bytes -= CopyState::Offered.compute_footprint(stored.file.size);
             self.digest ^= stored.compute_digest();
         }
     }

@@ -35,7 +35,7 @@ pub(super) enum Priority {
     /// The only queued hit of its file for a narrow query. Losing it would lose a result.
     Essential,
     Normal,
-    /// Of the lowest weight: for a common word or a mirror's survey.
+    /// Of the lowest weight: for a common word.
     Background,
 }
 

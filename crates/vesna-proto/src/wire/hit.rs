@@ -7,7 +7,7 @@
 //!
 //! The texts are name, directory, title, artist, album and date, each after a length byte. If they
 //! do not fit, the longest are cut and end in an ellipsis, or in one and their extension. The flags
-//! are, from bit 0 up, *more*, *fast*, *pending* and *common*.
+//! are *more* in bit 0 and *common* in bit 3.
 //!
 //! The holder's entry adds the padding, because a weak holder's uplink limits what it can answer.
 //! Beyond that entry, all hits have one length.
@@ -55,29 +55,17 @@ pub(crate) struct Hit {
 pub(crate) struct HitFlags {
     /// Whether the source has matches that it did not send.
     pub(crate) has_more: bool,
-    /// For a survey: whether the source has a fast line.
-    pub(crate) is_fast: bool,
-    /// For a survey: whether the source is a mirror that is still downloading the file.
-    pub(crate) is_pending: bool,
     /// Whether the query is so frequent that holders answer only some of its repeats.
     pub(crate) is_common: bool,
 }
 
 impl HitFlags {
     fn encode(self) -> u8 {
-        u8::from(self.has_more)
-            | u8::from(self.is_fast) << 1
-            | u8::from(self.is_pending) << 2
-            | u8::from(self.is_common) << 3
+        u8::from(self.has_more) | u8::from(self.is_common) << 3
     }
 
     pub(super) fn decode(bits: u8) -> Self {
-        Self {
-            has_more: bits & 1 != 0,
-            is_fast: bits & 2 != 0,
-            is_pending: bits & 4 != 0,
-            is_common: bits & 8 != 0,
-        }
+        Self { has_more: bits & 1 != 0, is_common: bits & 8 != 0 }
     }
 }
 

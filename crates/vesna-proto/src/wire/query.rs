@@ -45,10 +45,7 @@ impl Scope {
     pub const LOCATOR: Self = Self(2);
     /// Nothing: the key and the target carry a [`Beacon`].
     pub const BEACON: Self = Self(3);
-    /// Every file in a region of the locator space, for a mirror.
-    pub const SURVEY: Self = Self(4);
-    /// Nothing: the extension has the counts of a survey.
-    pub const REPORT: Self = Self(5);
+    // Scopes 4 and 5 are reserved: mirrors of protocol version 2 flood them, and nothing answers.
 }
 
 /// The scopes whose queries a client subscribes to.

@@ -189,7 +189,7 @@ impl CollectionClaim {
 }
 
 /// Returns a description without a signature of `collection`, whose encoding is `content`.
-pub(crate) fn describe_unsigned(collection: &Collection, content: &[u8]) -> FileInfo {
+pub fn describe_unsigned(collection: &Collection, content: &[u8]) -> FileInfo {
     let totals = EditionTotals::from_members(&collection.members);
     FileInfo {
         hash: ContentHash(blake3::hash(content).into()),

@@ -155,6 +155,14 @@ impl Edition {
         }
     }
 
+    /// Returns the title and the body of the catalog in `content`, which has no signature itself.
+    pub fn split_catalog(content: &[u8]) -> Option<(String, &[u8])> {
+        let mut reader = Reader::new(content);
+        read_version(&mut reader).ok().filter(|&version| version == VERSION)?;
+        let header = Header::decode(&mut reader).ok()?;
+        (header.kind == EditionKind::Catalog).then(|| (header.title, reader.into_rest()))
+    }
+
     fn sign_statement(key: &SigningKey, kind: EditionKind, serial: u64) -> Self {
         let header = Header::new(key, kind, serial, STATEMENT_TITLE, EditionTotals::default());
         let content = header.encode();

@@ -127,6 +127,14 @@ pub struct Publishers {
     document: SharedDocument<Document>,
 }
 
+/// Gives the stopped node of a test network in `directory` the publishing key of `seed`.
+pub fn provision_signing_key(directory: &DataDirectory, seed: [u8; 32]) -> Result<(), Error> {
+    Publishers::load(directory)?.document.update(|document| {
+        document.own_seed = Some(seed);
+        Ok(())
+    })
+}
+
 impl Publishers {
     pub(crate) fn load(directory: &DataDirectory) -> Result<Self, Error> {
         let document = SharedDocument::load(directory, PUBLISHERS)?;

@@ -13,7 +13,6 @@
 
 use std::fs::File;
 use std::io;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -27,9 +26,6 @@ use crate::{Error, platform};
 
 const CHUNKS_OFFSET: usize = 4096;
 const SEALED_DESCRIPTION_LEN: usize = CHUNKS_OFFSET - HEADER_LEN;
-
-/// The most chunks that one announcement reads ahead, so that a peer cannot order gigabytes.
-const MAX_PREFETCH_CHUNK_COUNT: u32 = 256;
 
 /// The random name of a copy's file.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -172,11 +168,6 @@ impl CopyFile {
             content.drain(start..start + tree::get_proof_len(self.size, index));
         }
         Ok(content)
-    }
-
-    pub(super) fn prefetch_chunks(&self, chunks: Range<u32>) {
-        let end = chunks.end.min(chunks.start.saturating_add(MAX_PREFETCH_CHUNK_COUNT));
-        platform::prefetch_bytes(&self.file, self.get_offset(chunks.start)..self.get_offset(end));
     }
 
     /// Returns the chunks that are intact, or some of them if `is_stopping`.

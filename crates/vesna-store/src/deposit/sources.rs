@@ -1,6 +1,6 @@
-//! What the endpoint serves beside a catalog's copies: the library and the released deposits.
+//! What the endpoint serves: the library, the user's catalogs, the released deposits and the mirror.
 //!
-//! The endpoint reaches the library through this type alone, and not at all while the node has a
+//! The endpoint reaches the first two through this type alone, and not at all while the node has a
 //! custodian.
 
 use std::collections::BTreeMap;
@@ -11,10 +11,13 @@ use parking_lot::RwLock;
 use vesna_proto::deposit::{Choice, DepositId};
 use vesna_proto::{ContentHash, FileInfo, Locator, Matches, ReadError, Term};
 
-use crate::{CopyStore, Library};
+use crate::mirror::SharedMirror;
+use crate::{Catalogs, CopyStore, Library};
 
 pub(crate) struct Sources {
     pub(super) library: Arc<Library>,
+    pub(crate) catalogs: Arc<Catalogs>,
+    mirror: Arc<SharedMirror>,
     pub(super) has_custodian: AtomicBool,
     /// The open deposits. The lock is never held across disk I/O.
     pub(super) deposits: RwLock<BTreeMap<DepositId, Arc<CopyStore>>>,
@@ -22,9 +25,16 @@ pub(crate) struct Sources {
 }
 
 impl Sources {
-    pub(crate) fn new(library: Arc<Library>, choice: &Choice) -> Self {
+    pub(crate) fn new(
+        library: Arc<Library>,
+        catalogs: Arc<Catalogs>,
+        mirror: Arc<SharedMirror>,
+        choice: &Choice,
+    ) -> Self {
         Self {
             library,
+            catalogs,
+            mirror,
             has_custodian: choice.custodian.is_some().into(),
             deposits: RwLock::default(),
             has_mirror: false.into(),
@@ -45,7 +55,9 @@ impl Sources {
     }
 
     pub(crate) fn has_files(&self) -> bool {
-        self.get_served_library().is_some_and(Library::has_files) || self.has_deposits()
+        self.get_served_library().is_some_and(Library::has_files)
+            || self.has_deposits()
+            || self.mirror.get_copies().is_some_and(|copies| copies.get_usage().copy_count > 0)
     }
 
     /// Returns the matches of each source.
@@ -57,14 +69,14 @@ impl Sources {
     ) -> impl Iterator<Item = Matches> {
         let shared =
             self.get_served_library().map(|library| library.find_by_terms(terms, limit, seed));
-        let deposits = self.list_served_deposits().into_iter();
-        shared.into_iter().chain(deposits.map(move |store| store.find_by_terms(terms, limit, seed)))
+        let stores = self.list_served_stores().into_iter();
+        shared.into_iter().chain(stores.map(move |store| store.find_by_terms(terms, limit, seed)))
     }
 
     pub(crate) fn find_by_locator(&self, locator: &Locator) -> Option<FileInfo> {
         let shared = self.get_served_library().and_then(|library| library.find_by_locator(locator));
         shared.or_else(|| {
-            self.list_served_deposits().iter().find_map(|store| store.find_by_locator(locator))
+            self.list_served_stores().iter().find_map(|store| store.find_by_locator(locator))
         })
     }
 
@@ -77,20 +89,25 @@ impl Sources {
     ) -> Result<(), ReadError> {
         let shared =
             self.get_served_library().map(|library| library.read_chunk(hash, index, output));
-        let deposits = self.list_served_deposits().into_iter();
+        let stores = self.list_served_stores().into_iter();
         let mut results =
-            shared.into_iter().chain(deposits.map(|store| store.read_chunk(hash, index, output)));
+            shared.into_iter().chain(stores.map(|store| store.read_chunk(hash, index, output)));
         results
             .find(|result| *result != Err(ReadError::Unavailable))
             .unwrap_or(Err(ReadError::Unavailable))
     }
 
-    pub(crate) fn get_served_library(&self) -> Option<&Library> {
+    fn get_served_library(&self) -> Option<&Library> {
         (!self.has_custodian.load(Ordering::SeqCst)).then_some(&self.library)
     }
 
-    fn list_served_deposits(&self) -> Vec<Arc<CopyStore>> {
-        let has_mirror = self.has_mirror.load(Ordering::SeqCst);
-        self.deposits.read().values().filter(|_| has_mirror).cloned().collect()
+    fn list_served_stores(&self) -> Vec<Arc<CopyStore>> {
+        let mut stores =
+            Vec::from_iter(self.get_served_library().and(self.catalogs.shards().cloned()));
+        if self.has_mirror.load(Ordering::SeqCst) {
+            stores.extend(self.deposits.read().values().cloned());
+            stores.extend(self.mirror.get_copies());
+        }
+        stores
     }
 }

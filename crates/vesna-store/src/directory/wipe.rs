@@ -6,9 +6,9 @@ use std::path::Path;
 
 use super::lock::{self, LOCK_FILE, LockFile};
 use super::{
-    DEPOSIT_DIRECTORY, IRREPLACEABLE, MIRROR_DIRECTORY, PARTIAL_DIRECTORY, PASSPHRASE, REQUESTS,
-    TREE_DIRECTORY, build_file_path, encrypt, is_initialized, list_content_files, list_files,
-    temporary,
+    CATALOG_DIRECTORY, DEPOSIT_DIRECTORY, IRREPLACEABLE, MIRROR_DIRECTORY, PARTIAL_DIRECTORY,
+    PASSPHRASE, REQUESTS, TREE_DIRECTORY, build_file_path, encrypt, is_initialized,
+    list_content_files, list_files, temporary,
 };
 use crate::error::IoResultExt;
 use crate::{Error, platform};
@@ -76,7 +76,9 @@ pub(super) fn delete_state(directory: &Path, kept_names: &[&str]) -> Result<(), 
     for deposit in fs::read_dir(directory.join(DEPOSIT_DIRECTORY)).into_iter().flatten().flatten() {
         delete_content_files(&deposit.path())?;
     }
-    for name in [PARTIAL_DIRECTORY, TREE_DIRECTORY, MIRROR_DIRECTORY, DEPOSIT_DIRECTORY] {
+    for name in
+        [PARTIAL_DIRECTORY, TREE_DIRECTORY, MIRROR_DIRECTORY, DEPOSIT_DIRECTORY, CATALOG_DIRECTORY]
+    {
         delete_content_files(&directory.join(name))?;
     }
     Ok(())

@@ -18,9 +18,9 @@ use vesna_proto::{ChunkSet, ContentHash, tree};
 
 use super::content_file::{self, ContentFile};
 use crate::chunk_io::ChunkSink;
+use crate::copy_store::CopyFile;
 use crate::directory::PARTIAL_DIRECTORY;
 use crate::lru::Lru;
-use crate::mirror::CopyFile;
 use crate::tree_file::TreeFile;
 use crate::{DataDirectory, platform};
 

@@ -8,7 +8,6 @@ use std::ffi::OsStr;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use vesna_proto::mirror::{Position, Region};
 use vesna_proto::{ContentHash, Locator, Term};
 
 use super::OmissionReason;
@@ -224,13 +223,6 @@ impl Catalog {
             .filter(move |slot| slot.entry.hash().to_locator() == locator)
     }
 
-    /// Returns the offered files in `region`. Copies of one file are adjacent.
-    pub(super) fn find_in_region(&self, region: Region) -> impl Iterator<Item = &Entry> {
-        let (first, last) = region.to_range().into_inner();
-        (self.by_locator.range((first.0, 0)..=(last.0, FileId::MAX)))
-            .filter_map(|&(_, id)| self.get_offered(id))
-    }
-
     pub(super) fn find_by_hash(&self, hash: &ContentHash) -> impl Iterator<Item = &Slot> {
         self.find_by_locator(hash.to_locator())
     }
@@ -272,5 +264,5 @@ impl Catalog {
 }
 
 fn get_prefix(locator: &Locator) -> u64 {
-    Position::from(locator).0
+    u64::from_be_bytes(std::array::from_fn(|index| locator.0[index]))
 }

@@ -23,14 +23,11 @@ pub struct LocalFile {
     pub path: PathBuf,
     /// How other nodes can get it.
     pub offer: Offer,
-    /// Its copies in the network, this one included, as a mirror last reported. The node fills it in.
-    #[serde(default)]
-    pub copy_count: Option<u8>,
 }
 
 impl LocalFile {
     pub(super) fn new(entry: &Entry, offer: Offer) -> Self {
-        Self { file: entry.to_file_info(), path: entry.path().to_owned(), offer, copy_count: None }
+        Self { file: entry.to_file_info(), path: entry.path().to_owned(), offer }
     }
 }
 

@@ -3,7 +3,6 @@
 use std::collections::HashSet;
 use std::path::Path;
 
-use vesna_proto::mirror::Region;
 use vesna_proto::{ContentHash, FileInfo, Locator, Matches, ReadError, Tags, Term};
 
 use super::catalog::{Slot, State};
@@ -50,18 +49,6 @@ impl Library {
         drop(catalog);
         changed_entries.iter().for_each(|entry| self.suspend_entry(entry, State::Missing));
         matches
-    }
-
-    /// Returns up to `limit` distinct files in `region` that are offered by name.
-    pub(crate) fn find_in_region(&self, region: Region, limit: usize) -> Vec<FileInfo> {
-        let collections =
-            self.find_collections(|locator, _| region.to_range().contains(&locator.into()));
-        let catalog = self.index.catalog.read();
-        let (matches, changed_entries) =
-            select_files(collections, catalog.find_in_region(region), limit);
-        drop(catalog);
-        changed_entries.iter().for_each(|entry| self.suspend_entry(entry, State::Missing));
-        matches.files
     }
 
     fn find_offered_copy(&self, locator: Locator) -> Option<(Entry, Offer)> {

@@ -65,12 +65,21 @@ impl Client {
 
     /// Creates a client of `endpoint`.
     pub fn new(endpoint: Endpoint) -> Self {
+        Self::with_timeout(endpoint, Some(RESPONSE_TIMEOUT))
+    }
+
+    /// Returns a client that waits for a response for as long as the node runs.
+    pub fn without_timeout(self) -> Self {
+        Self::with_timeout(self.endpoint, None)
+    }
+
+    fn with_timeout(endpoint: Endpoint, timeout: Option<Duration>) -> Self {
         let config = Agent::config_builder()
             // A proxy from the environment would receive the token and the searches.
             .proxy(None)
             .max_redirects(0)
             .http_status_as_error(false)
-            .timeout_recv_response(Some(RESPONSE_TIMEOUT));
+            .timeout_recv_response(timeout);
         Self { agent: config.build().into(), endpoint }
     }
 

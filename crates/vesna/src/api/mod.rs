@@ -3,6 +3,7 @@
 //! It listens on loopback only. Whoever can read the [`Endpoint`] file owns the node; other users
 //! of the machine and other sites in the owner's browser get nothing but the page's assets.
 
+mod catalogs;
 mod client;
 mod collections;
 mod connections;

@@ -44,6 +44,7 @@ pub(super) fn build_router(state: Arc<AppState>) -> Router {
         .merge(super::entries::build_router())
         .merge(super::follows::build_router())
         .merge(super::friends::build_router())
+        .merge(super::catalogs::build_router())
         .merge(super::mirror::build_router())
         .merge(super::search::build_router())
         .merge(super::secrets::build_router())

@@ -130,5 +130,5 @@ async fn dismiss_notice(app: App) -> JsonResult<()> {
 async fn list_library(app: App, Query(page): Query<PageQuery>) -> JsonResult<LibraryPage> {
     let limit = page.check_limit()?;
     let page = app.node.list_library(page.query, page.offset, limit).await?;
-    Ok(Json(app.node.add_copy_counts(page).await?))
+    Ok(Json(page))
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use clap::{Parser, Subcommand, ValueHint};
 
 use super::{
-    backup, collection, deposit, download, entry, follow, friend, get, lifecycle, mirror,
+    backup, catalog, collection, deposit, download, entry, follow, friend, get, lifecycle, mirror,
     passphrase, publisher, search, share, start, web, wipe,
 };
 
@@ -67,6 +67,9 @@ pub(super) enum Command {
     /// Store copies of other people's recordings
     #[command(subcommand)]
     Mirror(mirror::MirrorCommand),
+    /// Maintain a signed list of the files that mirrors store
+    #[command(subcommand)]
+    Catalog(catalog::CatalogCommand),
     /// Show the state of the node
     Status,
     /// Start sealing routes with a new key now; no download breaks

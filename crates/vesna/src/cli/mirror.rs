@@ -1,24 +1,26 @@
 //! `mirror`, and the question about it that `init` asks.
 
 use std::io::{self, IsTerminal};
+use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Subcommand;
 use serde::Serialize;
 use serde::de::IgnoredAny;
 use ureq::http::Method;
-use vesna_node::{MirrorStatus, gigabytes};
+use vesna_node::{ContentLink, FollowedCatalog, MirrorStatus, gigabytes};
 
 use super::output::{Format, confirm_action, format_count, format_size, print_notice, prompt_line};
 use super::passphrase::can_prompt;
 use crate::api::Client;
+use crate::api::types::{CatalogLinkRequest, PurgeRequest, PurgeResponse};
 
 /// How often `init` asks before it leaves the mirror off.
 const MAX_ATTEMPT_COUNT: usize = 3;
 
 const RISK_NOTICE: [&str; 3] = [
     "A mirror stores copies of other people's recordings, which makes them faster to fetch and keeps them if their holder is gone.",
-    "You neither choose nor see them, and they may be illegal where you live. They use your line outside peak hours.",
+    "You choose a catalog, and its maintainer chooses the recordings. They may be illegal where you live.",
     "They are encrypted, but without a passphrase whoever seizes this computer also has the key. `vesna wipe` destroys them.",
 ];
 
@@ -39,6 +41,20 @@ pub(super) enum MirrorCommand {
         #[arg(long)]
         share_downloads: bool,
     },
+    /// Choose the catalog of which the mirror stores a part, or look for its newest edition now
+    Follow {
+        /// The catalog's link, `vesna:KEY/TITLE`, from a source that you trust
+        link: String,
+    },
+    /// Delete copies for good
+    Purge {
+        /// The files' hashes or links
+        #[arg(required_unless_present = "unlisted", value_name = "HASH")]
+        files: Vec<ContentLink>,
+        /// Delete every copy that the catalog does not list for this mirror, even the last of a file
+        #[arg(long, conflicts_with = "files")]
+        unlisted: bool,
+    },
 }
 
 #[derive(Serialize)]
@@ -50,18 +66,37 @@ struct QuotaChange {
 }
 
 pub(super) fn run_command(client: &Client, command: MirrorCommand, format: Format) -> Result<()> {
-    let mut status: MirrorStatus = client.get("mirror")?;
-    if let MirrorCommand::Quota { quota_bytes, mut share_downloads } = command {
-        if status.quota_bytes == 0 && quota_bytes > 0 {
-            RISK_NOTICE.into_iter().for_each(print_notice);
-            let may_ask = can_prompt() && io::stdout().is_terminal();
-            share_downloads = share_downloads || (may_ask && prompt_share_downloads()?);
+    let status: MirrorStatus = match command {
+        MirrorCommand::Status => client.get("mirror")?,
+        MirrorCommand::Quota { quota_bytes, share_downloads } => {
+            set_quota(client, quota_bytes, share_downloads)?;
+            client.get("mirror")?
         }
-        let change = QuotaChange { mirror_quota_gb: quota_bytes, share_downloads };
-        client.call::<IgnoredAny>(Method::PATCH, "settings", &change)?;
-        status = client.get("mirror")?;
-    }
+        MirrorCommand::Follow { link } => {
+            client.post("mirror/follow", &CatalogLinkRequest { link })?
+        }
+        MirrorCommand::Purge { files, unlisted } => {
+            let path = if unlisted { "mirror/purge-unlisted" } else { "mirror/purge" };
+            let request = PurgeRequest { hashes: files.iter().map(|file| file.hash).collect() };
+            let response: PurgeResponse = client.post(path, &request)?;
+            ensure!(unlisted || response.purged_count > 0, "the mirror has no copy with that hash");
+            let files = format_count(response.purged_count as u64, "file");
+            return format
+                .print_outcome(&response, format_args!("Deleted {files} from the mirror."));
+        }
+    };
     format.print_result(&status, describe_status(&status))
+}
+
+fn set_quota(client: &Client, quota_bytes: u64, mut share_downloads: bool) -> Result<()> {
+    if client.get::<MirrorStatus>("mirror")?.quota_bytes == 0 && quota_bytes > 0 {
+        RISK_NOTICE.into_iter().for_each(print_notice);
+        let may_ask = can_prompt() && io::stdout().is_terminal();
+        share_downloads = share_downloads || (may_ask && prompt_share_downloads()?);
+    }
+    let change = QuotaChange { mirror_quota_gb: quota_bytes, share_downloads };
+    client.call::<IgnoredAny>(Method::PATCH, "settings", &change)?;
+    Ok(())
 }
 
 fn describe_status(status: &MirrorStatus) -> String {
@@ -69,18 +104,55 @@ fn describe_status(status: &MirrorStatus) -> String {
     if status.quota_bytes == 0 {
         return "The mirror is off. `vesna mirror quota GB` turns it on.".to_owned();
     }
-    if status.is_loading {
-        return format!("The mirror is starting, with a quota of {quota}.");
+    if let Some(failure) = &status.load_failure {
+        return format!("The mirror cannot start: {failure}.");
     }
-    let (files, used) = (format_count(status.copy_count, "file"), format_size(status.used_bytes));
-    let mut text = format!("The mirror stores {files} in {used} of {quota}.");
-    if status.running_count > 0 {
-        text += &format!(" It is copying {} more.", status.running_count);
+    let (progress, used) = (&status.progress, format_size(status.used_bytes));
+    let mut text = match status.is_loading {
+        true => format!("The mirror is starting, with a quota of {quota}."),
+        false => {
+            let files = format_count(progress.copy_count as u64, "file");
+            format!("The mirror stores {files} in {used} of {quota}.")
+        }
+    };
+    if !status.is_loading && status.capacity_bytes < status.quota_bytes {
+        text += &format!(" Only {} of that is available.", format_size(status.capacity_bytes));
     }
-    if status.capacity_bytes < status.quota_bytes {
-        text += &format!(" The disk can spare only {}.", format_size(status.capacity_bytes));
+    text += &describe_catalog(status.catalog.as_ref());
+    if progress.has_unreadable_edition {
+        text += " Its newest edition is damaged, or needs a newer version of Vesna.";
+    }
+    if progress.missing_count > 0 {
+        text += &format!(" Still to copy: {}.", progress.missing_count);
+    }
+    if progress.unlisted_count > 0 {
+        let count = progress.unlisted_count;
+        text +=
+            &format!(" Unlisted copies: {count}; `vesna mirror purge --unlisted` deletes them.");
     }
     text
+}
+
+fn describe_catalog(catalog: Option<&FollowedCatalog>) -> String {
+    match catalog {
+        None => {
+            " It copies nothing until you choose a catalog with `vesna mirror follow LINK`.".into()
+        }
+        Some(FollowedCatalog { title, is_revoked: true, .. }) => {
+            format!(" The key of \"{title}\" is revoked. The copies stay; ask for a new link.")
+        }
+        Some(FollowedCatalog { title, file_count: None, .. }) => {
+            format!(" It follows \"{title}\", which it has not found yet.")
+        }
+        Some(FollowedCatalog { title, updated_at_unix_s, .. }) => {
+            let updated_at = SystemTime::UNIX_EPOCH + Duration::from_secs(*updated_at_unix_s);
+            let hour_count = updated_at.elapsed().unwrap_or_default().as_secs() / 3600;
+            format!(
+                " It follows \"{title}\", last updated {} ago.",
+                format_count(hour_count, "hour")
+            )
+        }
+    }
 }
 
 /// Explains the risk and asks for a quota, in bytes. No answer is 0.

@@ -5,6 +5,7 @@
 
 mod args;
 mod backup;
+mod catalog;
 mod collection;
 mod deposit;
 mod download;
@@ -117,6 +118,9 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
         Command::Get(arguments) => get::run_get(&connect_to_network()?, arguments, format),
         Command::Download(command) => download::run_command(&connect()?, command, format),
         Command::Deposit(command) => deposit::run_command(&connect()?, command, format),
+        Command::Catalog(command) => {
+            catalog::run_command(&connect()?.without_timeout(), command, format)
+        }
         Command::Mirror(command) => mirror::run_command(&connect()?, command, format),
         Command::Status => status::show_status(&connect()?, format),
         Command::RotateKey => Ok(connect()?.post("rotate-key", &())?),

@@ -26,7 +26,7 @@ const UPGRADE_NOTICE: &str = "This version offers less than the last one did: on
 
 const METADATA_NOTICE: &str = "Others get the files' names, the directory names below the share, \
     and all that is inside the files: audio tags, comments, locations and pictures. \
-    `vesna share preview PATH` shows them. Mirrors make copies that you cannot take back.";
+    `vesna share preview PATH` shows them. Others can make copies that you cannot take back.";
 
 const UNSAVED_NOTICE: &str = "Warning: this could not be stored in the data directory, so a restart \
     would undo it. Make room on that disk; the running node then stores it by itself.";
@@ -258,11 +258,10 @@ fn list_files(client: &Client, format: Format) -> Result<()> {
     for offset in (0..).step_by(MAX_PAGE_LEN) {
         let page: LibraryPage =
             client.get(&format!("library?offset={offset}&limit={MAX_PAGE_LEN}"))?;
-        for entry @ LibraryFile { file, path, offer, copy_count } in &page.files {
+        for entry @ LibraryFile { file, path, offer } in &page.files {
             let (link, size) = (ContentLink::from(file.hash), format_size(file.size));
-            let note = match (offer, copy_count) {
-                (Offer::ByName, Some(count)) => format!("  (copies seen: {count})"),
-                (Offer::ByName, None) => String::new(),
+            let note = match offer {
+                Offer::ByName => String::new(),
                 _ => "  (recent download, by hash only)".to_owned(),
             };
             format

@@ -3,6 +3,7 @@
 
 mod api;
 mod backup;
+mod catalogs;
 mod commands;
 mod demo;
 mod deposits;

@@ -28,7 +28,7 @@ import { isPlayable, playFile } from "./player.js";
 /** @import { Row } from "../lib/dom.js" */
 
 /** @typedef {{ kind: "by_name" | "by_hash", until_unix_s?: number }} Offer */
-/** @typedef {FileInfo & { path: string, directory: string, offer: Offer, copy_count: number | null }} LibraryFile */
+/** @typedef {FileInfo & { path: string, directory: string, offer: Offer }} LibraryFile */
 
 const FILTER_DEBOUNCE_MS = 150;
 
@@ -135,7 +135,6 @@ export class LibraryView {
 function createFileRow(file) {
   const until = file.offer.until_unix_s;
   const facts = until ? [translate("library.recentDownload", { time: formatDate(until) })] : [];
-  if (file.copy_count) facts.push(translate("mirror.copiesSeen", { count: file.copy_count }));
   const directory =
     file.directory &&
     createElement(

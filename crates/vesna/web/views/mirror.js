@@ -1,8 +1,8 @@
-// The mirror: its status, and the dialog in which the user agrees to a quota.
+// The mirror: its status, and the dialog in which the user agrees to a quota and chooses a catalog.
 
 import { ApiError, sendRequest } from "../lib/api.js";
 import { createBox, createElement, setText } from "../lib/dom.js";
-import { formatSize } from "../lib/format.js";
+import { formatDate, formatSize, sanitizeText } from "../lib/format.js";
 import { LANGUAGE, translate } from "../lib/i18n.js";
 import { Resource } from "../lib/resources.js";
 import {
@@ -22,26 +22,46 @@ import {
  * @property {number} capacity_bytes
  * @property {number} used_bytes
  * @property {number} copy_count
+ * @property {number} missing_count
+ * @property {number} unlisted_count
  * @property {boolean} is_loading
+ * @property {boolean} is_idle
+ * @property {boolean} has_unreadable_edition
+ * @property {string | null} load_failure
+ * @property {FollowedCatalog | null} catalog
+ */
+
+/**
+ * @typedef {object} FollowedCatalog
+ * @property {string} link
+ * @property {string} title
+ * @property {number | null} file_count
+ * @property {number} updated_at_unix_s
+ * @property {boolean} is_revoked
  */
 
 export const MIRROR_CHANGE_EVENT = "mirrorchange";
 
 const GIGABYTE = 1e9;
 const LOADING_INTERVAL_MS = 1000;
+const COPYING_INTERVAL_MS = 5000;
 /** The first-run steps poll too, for as long as the page is open. */
 const INTERVAL_MS = 60_000;
 
 export const mirror = new Resource(
   /** @returns {Promise<MirrorStatus>} */
   () => sendRequest("GET", "/api/mirror"),
-  ({ is_loading }) => (is_loading ? LOADING_INTERVAL_MS : INTERVAL_MS),
+  ({ is_loading, is_idle, catalog }) => {
+    if (is_loading) return LOADING_INTERVAL_MS;
+    return catalog && !is_idle ? COPYING_INTERVAL_MS : INTERVAL_MS;
+  },
 );
 
 /** The mirror's part of the settings view. */
 export class MirrorCard {
   #summary = createElement("p", { className: "muted" });
   #quotaButton = createButton("mirror.setUp", openMirrorDialog);
+  #purgeButton = createButton("mirror.purge", confirmPurge);
   #offButton = createButton("mirror.turnOff", confirmTurnOff);
   element = createElement(
     "section",
@@ -49,13 +69,15 @@ export class MirrorCard {
     createElement("h2", {}, translate("mirror.title")),
     createElement("p", {}, translate("mirror.purpose")),
     this.#summary,
-    createBox("cluster", this.#quotaButton, this.#offButton),
+    createBox("cluster", this.#quotaButton, this.#purgeButton, this.#offButton),
   );
 
   /** @param {AbortSignal} signal */
   activate(signal) {
     this.#offButton.hidden = !mirror.value?.quota_bytes;
+    this.#purgeButton.hidden = !mirror.value?.unlisted_count;
     mirror.subscribe((status) => {
+      this.#purgeButton.hidden = status.unlisted_count === 0;
       setText(this.#summary, describeStatus(status));
       this.#offButton.hidden = status.quota_bytes === 0;
       setButtonLabel(this.#quotaButton, status.quota_bytes ? "mirror.change" : "mirror.setUp");
@@ -64,7 +86,7 @@ export class MirrorCard {
   }
 }
 
-/** Explains the risk, and asks for a quota. */
+/** Explains the risk, and asks for a quota and a catalog. */
 export function openMirrorDialog() {
   const quotaGigabytes = (mirror.value?.quota_bytes ?? 0) / GIGABYTE;
   const format = { useGrouping: false, maximumFractionDigits: 9 };
@@ -73,6 +95,8 @@ export function openMirrorDialog() {
     required: true,
     value: quotaGigabytes ? quotaGigabytes.toLocaleString(LANGUAGE, format) : "",
   });
+  const followedLink = mirror.value?.catalog?.link ?? "";
+  const link = createInput({ value: followedLink });
   const shareDownloads = createInput({ type: "checkbox" });
   const dialog = new Dialog(translate("mirror.title"));
   dialog.show(
@@ -81,16 +105,32 @@ export function openMirrorDialog() {
         createElement("p", {}, translate("mirror.purpose")),
         createNotice(translate("mirror.risk")),
         createField("mirror.quota", quota, { hint: "mirror.quotaHint" }),
+        createField("mirror.link", link, { hint: "mirror.linkHint" }),
         quotaGigabytes === 0 &&
           createField("mirror.shareDownloads", shareDownloads, { hint: "settings.shareHint" }),
       ],
       submitLabel: "mirror.agree",
       async onSubmit() {
-        await setQuota(parseQuota(quota.value), shareDownloads.checked || undefined);
+        const gigabytes = parseQuota(quota.value);
+        if (link.value.trim() && link.value !== followedLink)
+          await sendRequest("POST", "/api/mirror/follow", { link: link.value });
+        await setQuota(gigabytes, shareDownloads.checked || undefined);
         dialog.close();
       },
     }),
   );
+}
+
+function confirmPurge() {
+  confirmAction({
+    title: translate("mirror.purgeTitle"),
+    text: "mirror.purgeText",
+    submitLabel: "mirror.purge",
+    async onConfirm() {
+      await sendRequest("POST", "/api/mirror/purge-unlisted");
+      mirror.refresh();
+    },
+  });
 }
 
 function confirmTurnOff() {
@@ -125,11 +165,29 @@ export function parseQuota(text) {
 }
 
 /** @param {MirrorStatus} status */
-function describeStatus({ quota_bytes, capacity_bytes, used_bytes, copy_count, is_loading }) {
+function describeStatus(status) {
+  const { quota_bytes, capacity_bytes, missing_count, unlisted_count } = status;
   if (quota_bytes === 0) return translate("mirror.off");
-  if (is_loading) return translate("mirror.loading");
-  const sizes = { used: formatSize(used_bytes), quota: formatSize(quota_bytes) };
-  const usage = translate("mirror.usage", { count: copy_count, ...sizes });
-  if (capacity_bytes === quota_bytes) return usage;
-  return `${usage} ${translate("mirror.diskLimit", { capacity: formatSize(capacity_bytes) })}`;
+  if (status.load_failure) return translate("mirror.loadFailure");
+  if (status.is_loading) return translate("mirror.loading");
+  const sizes = { used: formatSize(status.used_bytes), quota: formatSize(quota_bytes) };
+  const sentences = [
+    translate("mirror.usage", { count: status.copy_count, ...sizes }),
+    capacity_bytes < quota_bytes &&
+      translate("mirror.diskLimit", { capacity: formatSize(capacity_bytes) }),
+    describeCatalog(status.catalog),
+    status.has_unreadable_edition && translate("mirror.unreadable"),
+    missing_count > 0 && translate("mirror.missing", { count: missing_count }),
+    unlisted_count > 0 && translate("mirror.unlisted", { count: unlisted_count }),
+  ];
+  return sentences.filter(Boolean).join(" ");
+}
+
+/** @param {FollowedCatalog | null} catalog */
+function describeCatalog(catalog) {
+  if (!catalog) return translate("mirror.noCatalog");
+  const title = sanitizeText(catalog.title);
+  if (catalog.is_revoked) return translate("mirror.revoked", { title });
+  if (catalog.file_count === null) return translate("mirror.notFound", { title });
+  return translate("mirror.following", { title, date: formatDate(catalog.updated_at_unix_s) });
 }

@@ -1,103 +1,73 @@
-//! The state of the honest files at one time.
+//! The state of the model at one time.
 
 use std::fmt;
 
-use vesna_proto::mirror::{MirrorStorage, compute_footprint};
-use vesna_scenario::LineClass;
+use vesna_proto::mirror::MirrorStorage;
 
-use super::archive::File;
-use super::world::World;
+use super::world::{MBIT, ModelFile, World};
+
+/// A holder below this uplink, in bytes per second, is weak.
+const WEAK_RATE: f64 = 3.0 * MBIT;
+
+/// The share of the mirrors that leave for good, for [`Census::surviving_share`].
+const LOST_SHARE: f64 = 0.3;
 
 pub(super) struct Census {
-    hour: f64,
-    /// The share of the files with an online holder.
-    pub(super) fetchable_share: f64,
-    /// The share with a fast copy, among all files and among those first held on ADSL alone.
-    fast_share: f64,
-    adsl_fast_share: f64,
-    /// The share with three fast copies.
-    pub(super) replicated_share: f64,
-    /// The share with a mirror's copy, among the files that attackers claim.
-    claimed_copied_share: f64,
-    /// The mean number of online mirrors that hold a file.
-    copy_count: f64,
-    /// The mean number of times that a file was uploaded from slow first holders, once it has been.
-    pub(super) holder_upload_count: f64,
-    floods_per_file: f64,
-    /// The shares of the online mirrors' quotas that all copies take, and that junk takes.
-    fill_share: f64,
-    junk_share: f64,
+    day: u16,
+    quota_share: f64,
+    copies_per_file: f64,
+    /// The shares of the files that have a copy, that keep one when some mirrors leave, and that
+    /// then have one online at a random time. First holders do not count.
+    pub(super) copied_share: f64,
+    surviving_share: f64,
+    online_share: f64,
+    /// How often a weak sole holder has uploaded each of its bytes.
+    weak_upload_count: f64,
+    /// The mean since time 0, scaled to the reference network.
+    floods_per_s: f64,
 }
 
 impl Census {
-    pub(super) const HEADER: &str = "| Hour | Fetchable | A fast copy | The same, ADSL holders | \
-        Three fast copies | Claimed files with a copy | Copies | Uploads by a slow holder | \
-        Floods per file | Quotas used | By junk |\n|---|---|---|---|---|---|---|---|---|---|---|";
+    pub(super) const HEADER: &str = "| Day | Quota used | Copies | With a copy | After 30% leave \
+        | And online | Weak holder's uploads | Floods/s |\n| --- | --- | --- | --- | --- | --- | --- | --- |";
 
-    pub(super) fn take(world: &World, hour: f64) -> Self {
-        let get_host = |node: &u32| &world.hosts[*node as usize];
-        let count_online =
-            |nodes: &[u32]| nodes.iter().filter(|node| get_host(node).is_online).count();
-        let count_copies = |file: &File| count_online(&file.holders[file.first_holder_count..]);
-        let count_fast = |file: &File| {
-            file.holders.iter().map(get_host).filter(|it| it.is_online && it.is_fast()).count()
+    pub(super) fn take(world: &World, day: u16) -> Self {
+        let files = || world.files.values().filter(|file| !file.first_holders.is_empty());
+        let average = |measure: &dyn Fn(i32) -> f64| {
+            files().map(|file| measure(file.mirrors.len() as i32)).sum::<f64>()
+                / files().count() as f64
         };
-        let average = |select: &dyn Fn(&File) -> bool, measure: &dyn Fn(&File) -> f64| {
-            let files = world.archive.0.iter().filter(|file| !file.is_junk && select(file));
-            let (sum, count) =
-                files.fold((0.0, 0.0), |(sum, count), file| (sum + measure(file), count + 1.0));
-            sum / f64::max(count, 1.0)
-        };
-        let is_on_adsl = |file: &File| {
-            file.first_holders().iter().all(|node| get_host(node).class == LineClass::Adsl)
-        };
-        let is_uploaded_slowly = |file: &File| {
-            file.uploaded_bytes > 0.0
-                && !file.first_holders().iter().any(|node| get_host(node).is_fast())
-        };
-
-        let mirrors = world.mirrors.iter().filter(|mirror| get_host(&mirror.node).is_online);
-        let (used_bytes, quota_bytes) = (mirrors.filter_map(|mirror| mirror.copies.get_space()))
-            .fold((0, 0), |sums, space| (sums.0 + space.used_bytes, sums.1 + space.capacity_bytes));
-        let (junk, honest): (Vec<_>, Vec<_>) =
-            world.archive.0.iter().partition(|file| file.is_junk);
-        let junk_bytes: u64 =
-            junk.iter().map(|file| count_copies(file) as u64 * compute_footprint(file.size)).sum();
+        let absent_share = 1.0 - (1.0 - LOST_SHARE) * world.online_share;
+        let is_weak = |file: &&ModelFile| matches!(file.first_holders[..], [node] if world.hosts[node as usize].up_rate < WEAK_RATE);
+        let spaces = || world.mirrors.iter().filter_map(|mirror| mirror.storage.get_space());
         Self {
-            hour,
-            fetchable_share: average(&|_| true, &|file| (count_online(&file.holders) > 0).into()),
-            fast_share: average(&|_| true, &|file| (count_fast(file) > 0).into()),
-            adsl_fast_share: average(&is_on_adsl, &|file| (count_fast(file) > 0).into()),
-            replicated_share: average(&|_| true, &|file| (count_fast(file) >= 3).into()),
-            claimed_copied_share: average(&|file| file.is_claimed, &|file| {
-                (count_copies(file) > 0).into()
-            }),
-            copy_count: average(&|_| true, &|file| count_copies(file) as f64),
-            holder_upload_count: average(&is_uploaded_slowly, &|file| {
-                file.uploaded_bytes / file.size as f64
-            }),
-            floods_per_file: world.flood_count as f64 / honest.len() as f64,
-            fill_share: used_bytes as f64 / quota_bytes as f64,
-            junk_share: junk_bytes as f64 / quota_bytes as f64,
+            day,
+            quota_share: spaces().map(|space| space.used_bytes as f64).sum::<f64>()
+                / spaces().map(|space| space.quota_bytes as f64).sum::<f64>(),
+            copies_per_file: average(&f64::from),
+            copied_share: average(&|count| f64::from(count > 0)),
+            surviving_share: average(&|count| 1.0 - LOST_SHARE.powi(count)),
+            online_share: average(&|count| 1.0 - absent_share.powi(count)),
+            weak_upload_count: files().filter(is_weak).map(|file| file.uploaded_bytes).sum::<f64>()
+                / files().filter(is_weak).map(|file| file.size as f64).sum::<f64>(),
+            floods_per_s: world.flood_count / world.now.as_secs_f64(),
         }
     }
 }
 
 impl fmt::Display for Census {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "| {} |", self.hour)?;
-        for share in [
-            self.fetchable_share,
-            self.fast_share,
-            self.adsl_fast_share,
-            self.replicated_share,
-            self.claimed_copied_share,
-        ] {
-            write!(formatter, " {:.2}% |", 100.0 * share)?;
-        }
-        for mean in [self.copy_count, self.holder_upload_count, self.floods_per_file] {
-            write!(formatter, " {mean:.2} |")?;
-        }
-        write!(formatter, " {:.0}% | {:.0}% |", 100.0 * self.fill_share, 100.0 * self.junk_share)
+        write!(
+            formatter,
+            "| {} | {:.0}% | {:.2} | {:.2}% | {:.2}% | {:.1}% | {:.2} | {:.0} |",
+            self.day,
+            100.0 * self.quota_share,
+            self.copies_per_file,
+            100.0 * self.copied_share,
+            100.0 * self.surviving_share,
+            100.0 * self.online_share,
+            self.weak_upload_count,
+            self.floods_per_s,
+        )
     }
 }

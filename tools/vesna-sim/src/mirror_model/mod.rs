@@ -1,14 +1,13 @@
 //! The shipped mirror [`Policy`](vesna_proto::mirror::Policy) on a flow-level model.
 //!
-//! It covers days of replication, which the packet simulator cannot. A smaller network is a scale
-//! model of the reference one: it has as many files for each node, and the policy's network-wide
-//! limits shrink with it. Every hour is off-peak, and no lease ends.
+//! It covers weeks of copying, which the packet simulator cannot. A smaller network is a scale
+//! model of the reference one: it has as many files for each node, and each of its floods stands
+//! for proportionally more. A catalog lists every file from time 0.
 
-mod archive;
 mod census;
-mod flows;
-mod host;
 mod world;
+
+use std::time::Duration;
 
 use anyhow::ensure;
 use clap::Args;
@@ -17,45 +16,35 @@ use vesna_scenario::generate::{Mirrors, Peak};
 use self::census::Census;
 use self::world::World;
 
-/// The size of the network that the policy's default limits are for.
-const REFERENCE_NODE_COUNT: u32 = 40_000;
-
 /// The arguments of the `mirror-model` command.
 #[derive(Args, Clone, Debug)]
 pub struct Arguments {
     /// The number of nodes. Each has 75 files on average.
-    #[arg(long, default_value_t = 2000)]
+    #[arg(long, default_value_t = 400)]
     nodes: u32,
     /// Seeds the network and the policies.
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// The hours after which to print a census. The run ends with the last.
-    #[arg(long, value_delimiter = ',', default_value = "1,2,4,8,16,24,48,72")]
-    hours: Vec<f64>,
+    /// The days after which to print a census. The run ends with the last.
+    #[arg(long, value_delimiter = ',', default_value = "2,4,8,16,32")]
+    days: Vec<u16>,
     /// The quota of each mirror, in gigabytes.
-    #[arg(long, default_value_t = 50.0)]
-    quota_gb: f64,
-    /// Runs the network at its own size, with the default limits, instead of as a scale model.
-    #[arg(long)]
-    unscaled: bool,
-    /// The share of answers that are lost.
-    #[arg(long, default_value_t = 0.001)]
-    answer_loss: f64,
-    /// The hour at which 30% of the nodes leave for good.
-    #[arg(long)]
-    loss_hour: Option<f64>,
-    /// The hour from which attackers, who are 1% of the nodes, offer endless junk.
-    #[arg(long)]
-    junk_hour: Option<f64>,
-    /// The share of the files for which attackers claim four fast copies that do not exist.
-    #[arg(long, default_value_t = 0.0)]
-    claimed_share: f64,
+    #[arg(long, default_value_t = 100)]
+    quota_gb: u32,
+    /// The share of the time for which each node is online.
+    #[arg(long, default_value_t = 0.6)]
+    online_share: f64,
 }
 
 impl Arguments {
     /// Runs the model, and prints a Markdown table.
     pub fn run(&self) -> anyhow::Result<()> {
-        ensure!(self.nodes >= 2, "--nodes is {}, but must be at least 2", self.nodes);
+        let Self { nodes, online_share, .. } = *self;
+        ensure!(nodes >= 2, "--nodes is {nodes}, but must be at least 2");
+        ensure!(
+            (0.01..=1.0).contains(&online_share),
+            "--online-share is {online_share}, but must be from 0.01 to 1"
+        );
         println!("{}", Census::HEADER);
         self.iter_censuses().for_each(|census| println!("{census}"));
         Ok(())
@@ -71,37 +60,23 @@ impl Arguments {
             mirrors: Mirrors::Replicated { settle_s: 0.0 },
             ..Peak::default()
         };
-        let mut world = World::new(&peak.generate(), self.clone());
-        self.hours.iter().map(move |&hour| {
-            world.run_until(hour);
-            Census::take(&world, hour)
+        let mut world = World::new(peak.generate(), self);
+        self.days.iter().map(move |&day| {
+            world.run_until(Duration::from_hours(24) * day.into());
+            Census::take(&world, day)
         })
-    }
-
-    fn get_scale(&self) -> f64 {
-        if self.unscaled { 1.0 } else { f64::from(self.nodes) / f64::from(REFERENCE_NODE_COUNT) }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use clap::Parser;
-
     use super::*;
 
-    #[derive(Parser)]
-    struct Command {
-        #[command(flatten)]
-        arguments: Arguments,
-    }
-
     #[test]
-    fn archive_settles_with_one_upload_for_each_file_and_survives_a_loss() {
-        let line = "model --nodes 60 --quota-gb 100 --hours 12,13 --loss-hour 12";
-        let Command { arguments } = Command::parse_from(line.split(' '));
-        let censuses: Vec<_> = arguments.iter_censuses().collect();
-        println!("{}\n{}\n{}", Census::HEADER, censuses[0], censuses[1]);
-        assert!(censuses[0].replicated_share > 0.8 && censuses[0].holder_upload_count < 1.2);
-        assert!(censuses[1].fetchable_share > 0.9);
+    fn part_time_mirrors_copy_every_file_once_they_have_repaired() {
+        let arguments =
+            Arguments { nodes: 24, seed: 1, days: vec![12], quota_gb: 200, online_share: 0.6 };
+        let census = arguments.iter_censuses().last().unwrap();
+        assert!(census.copied_share == 1.0, "{census}");
     }
 }

@@ -26,8 +26,9 @@ impl Node {
         };
         let uptime = keys.uptime();
         let mut protocol =
-            Protocol::new(keys, disk.clone(), self.rng.random(), self.tuning.clone())
+            Protocol::new(keys, (**disk).clone(), self.rng.random(), self.tuning.clone())
                 .expect("a simulated disk saves keys");
+        protocol.set_mirror_publication(disk.mirror.catalog.publication.clone());
         protocol.set_uplink_rate(self.uplink.get_paced_bits_per_s());
         protocol.set_wall_clock(uptime, START_UNIX_S + self.now.as_secs());
         for link in &self.links {
@@ -48,8 +49,7 @@ impl Node {
 
     /// Ends the process without warning. Only its disk remains.
     pub fn kill(&mut self) {
-        self.disk_mut().mirror.discard_partials();
-        self.process = Process::Stopped(self.disk_mut().clone());
+        self.process = Process::Stopped(self.disk_mut().clone().into());
         self.paused_until = Duration::ZERO;
         self.inbox.clear();
         self.uplink.retain_bulk(|_| false);

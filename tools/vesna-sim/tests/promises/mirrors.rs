@@ -1,6 +1,7 @@
-//! Mirrors copy every file, repair lost copies, and never touch a user's download.
+//! Mirrors copy what their catalog lists and nothing else, and yield to their own user.
 
 use rand::rngs::StdRng;
+use vesna_proto::mirror::MirrorStorage;
 use vesna_scenario::{File, Scenario};
 use vesna_sim::{Network, NodeId, Replication};
 
@@ -26,73 +27,75 @@ fn build_archive(rng: &mut StdRng, size: u64, small_file_count: usize) -> Scenar
     scenario
 }
 
-fn wait_for_copies(network: &mut Network, scenario: &Scenario, count: usize) {
-    wait_until(network, 600.0, "every file has its copies", |network| {
-        Replication::measure(network, scenario).files.iter().all(|it| it.fast_count >= count)
+fn count_copies(network: &Network, scenario: &Scenario) -> Vec<usize> {
+    Replication::measure(network, scenario).files.iter().map(|file| file.mirrored_count).collect()
+}
+
+/// Waits until every mirror has every listed file.
+fn wait_for_copies(network: &mut Network, scenario: &Scenario) {
+    wait_until(network, 600.0, "every listed file has its copies", |network| {
+        let mut files = scenario.files.iter().zip(count_copies(network, scenario));
+        files.all(|(file, count)| {
+            scenario.unlisted_files.contains(&file.id) || count == scenario.mirror_bytes.len()
+        })
     });
 }
 
-fn list_mirrors_with_file(network: &Network) -> Vec<NodeId> {
-    let locator = get_hash(network).to_locator();
-    let region = vesna_proto::mirror::Region::new((&locator).into(), u8::MAX);
-    MIRRORS
-        .filter(|&node| network.node(node).disk().mirror.iter_files(region).count() > 0)
-        .collect()
+fn count_chunks(network: &Network, mirror: NodeId) -> u32 {
+    network.node(mirror).disk().count_partial_chunks(&get_hash(network))
 }
 
 #[test]
-fn mirrors_settle_and_tell_the_holder() {
+fn mirrors_settle_and_their_copies_outlive_the_holder() {
     check_seeds(3, |rng| {
-        let scenario = build_archive(rng, 2_000_000, 150);
+        let scenario = build_archive(rng, 1_000_000, 60);
         let mut network = start_network(rng, &scenario);
-        network.node_mut(HOLDER).disk_mut().read_log = Some(Vec::new());
-        wait_for_copies(&mut network, &scenario, 3);
-        wait_until(&mut network, 300.0, "the holder has seen the copies", |network| {
-            let count = network.node(HOLDER).protocol().unwrap().get_copy_count(&get_hash(network));
-            count >= Some(4) && Replication::measure(network, &scenario).is_settled()
+        wait_for_copies(&mut network, &scenario);
+        wait_until(&mut network, 10.0, "the mirrors are idle", |network| {
+            Replication::measure(network, &scenario).is_settled()
         });
-        let files = Replication::measure(&network, &scenario).files;
-        let copy_count: usize = files.iter().map(|file| file.mirrored_count).sum();
-        assert!(copy_count <= 4 * files.len(), "{copy_count} copies of {} files", files.len());
-        let read_log = network.node(HOLDER).disk().read_log.as_ref().unwrap();
-        let upload_count = read_log.iter().filter(|&&index| index == 60).count();
-        assert!(upload_count == 1, "the holder uploaded the large file {upload_count} times");
-    });
-}
-
-#[test]
-fn copies_outlive_their_holder_and_are_repaired() {
-    check_seeds(3, |rng| {
-        let mut scenario = build_archive(rng, 500_000, 0);
-        let mut network = start_network(rng, &scenario);
-        wait_for_copies(&mut network, &scenario, 3);
-        for node in list_mirrors_with_file(&network).into_iter().skip(1).chain([HOLDER]) {
-            // Their relays stay, so that every other node keeps its entries.
-            network.node_mut(node).disk_mut().remove_files();
-            scenario.mirror_bytes.remove(&node);
-        }
-        wait_for_copies(&mut network, &scenario, 3);
+        // Its relay stays, so that every other node keeps its entries.
+        network.node_mut(HOLDER).disk_mut().remove_files();
         start_fetch(&mut network, 11);
         wait_for_completion(&mut network, 11, 60.0);
     });
 }
 
 #[test]
-fn copy_resumes_after_its_source_restarts_without_keys() {
+fn member_without_the_key_gets_nothing_stored_and_keeps_nothing_from_being_copied() {
+    check_seeds(2, |rng| {
+        let mut scenario = build_archive(rng, 500_000, 50);
+        scenario.files[0].holders.extend([9, 10]);
+        for file in &mut scenario.files[1..] {
+            file.holders = vec![8];
+            scenario.unlisted_files.insert(file.id.clone());
+        }
+        let mut network = start_network(rng, &scenario);
+        network.node_mut(9).disk_mut().lie_from_chunk = Some(0);
+        network.node_mut(10).disk_mut().claimed_size = Some(QUOTA_BYTES);
+        wait_for_copies(&mut network, &scenario);
+        network.run_for(to_duration(120.0));
+        assert_eq!(count_copies(&network, &scenario).iter().sum::<usize>(), MIRRORS.len());
+    });
+}
+
+#[test]
+fn copy_resumes_after_both_ends_restart() {
     check_seeds(2, |rng| {
         let mut scenario = build_archive(rng, 6_000_000, 0);
         scenario.mirror_bytes.retain(|&node, _| node == 1);
         let mut network = start_network(rng, &scenario);
-        wait_until(&mut network, 120.0, "a copy starts", |it| {
-            get_stats(it, 1).mirror_running_count > 0
-        });
-        network.run_for(to_duration(8.0));
-        let holder = network.node_mut(HOLDER);
-        holder.kill();
-        holder.disk_mut().wipe();
-        holder.start();
-        wait_for_copies(&mut network, &scenario, 1);
-        assert_eq!(get_stats(&network, 1).mirror_failed_count, 0);
+        for (node, chunk_count) in [(HOLDER, 50), (1, 150)] {
+            wait_until(&mut network, 180.0, "the copy advances", |network| {
+                count_chunks(network, 1) >= chunk_count
+            });
+            network.node_mut(node).kill();
+            network.node_mut(HOLDER).disk_mut().wipe();
+            network.run_for(to_duration(90.0));
+            network.node_mut(node).start();
+            assert!(count_chunks(&network, 1) >= chunk_count);
+        }
+        wait_for_copies(&mut network, &scenario);
     });
 }
 
@@ -102,13 +105,11 @@ fn copy_yields_to_the_own_users_download_of_the_same_file() {
         let mut scenario = build_archive(rng, 3_000_000, 0);
         scenario.mirror_bytes.retain(|&node, _| node == 1);
         let mut network = start_network(rng, &scenario);
-        wait_until(&mut network, 120.0, "a copy starts", |it| {
-            get_stats(it, 1).mirror_running_count > 0
-        });
+        wait_until(&mut network, 120.0, "a copy starts", |network| count_chunks(network, 1) > 0);
         start_fetch(&mut network, 1);
         wait_for_progress(&mut network, 1, 500_000);
-        assert_eq!(get_stats(&network, 1).mirror_running_count, 0);
+        assert_eq!(network.node(1).get_mirror_progress().unwrap().running_count, 0);
         wait_for_completion(&mut network, 1, 120.0);
-        wait_for_copies(&mut network, &scenario, 1);
+        wait_for_copies(&mut network, &scenario);
     });
 }

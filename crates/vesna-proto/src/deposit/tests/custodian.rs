@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use super::testbed::*;
 use crate::deposit::message::{Message, Request, Response};
 use crate::deposit::*;
-use crate::mirror::compute_footprint;
+use crate::mirror::CopyState;
 use crate::{CHUNK_LEN, FileInfo, LinkId, Time};
 
 const OTHER_LINK: LinkId = LinkId::from_bytes([4; 6]);
@@ -60,7 +60,7 @@ fn create_commit(file: FileInfo) -> Request {
 
 #[test]
 fn friend_exceeds_neither_its_quota_nor_the_mirrors() {
-    let footprint = compute_footprint(CONTENT.len() as u64);
+    let footprint = CopyState::Offered.compute_footprint(CONTENT.len() as u64);
     let (mut fixture, file) = (Fixture::new(footprint), describe_file("a", CONTENT));
     fixture.custodian.set_mirror_quota(footprint);
     fixture.send_request(LINK, Request::Start { hash: file.hash, size: file.size }).unwrap();

@@ -1,10 +1,53 @@
-//! A mirror in memory, for tests and simulations.
+//! A catalog and a mirror in memory, for tests and simulations.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::io;
+use std::sync::Arc;
+use std::task::Poll;
 
-use super::{MirrorStorage, Position, Region, Space, StoredCopy, compute_footprint};
-use crate::{ChunkSet, ContentHash, FileInfo, WriteError, tree};
+use super::{
+    Catalog, CatalogEditor, CopyState, MirrorState, MirrorStorage, Publication, Shard, ShardSource,
+    Space, StoredCopy,
+};
+use crate::{ChunkSet, ContentHash, FileInfo, Resume, WriteError, tree};
+
+/// Every edition and shard of an unsigned catalog.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryCatalog {
+    /// The encoded catalogs and shards.
+    pub contents: BTreeMap<ContentHash, Vec<u8>>,
+    /// The newest edition.
+    pub publication: Publication,
+}
+
+impl MemoryCatalog {
+    /// Returns a catalog of `files`, whose planned size is their size.
+    pub fn from_files(files: Vec<FileInfo>) -> io::Result<Self> {
+        let mut catalog = Self::default();
+        let footprints = files.iter().map(|file| CopyState::Offered.compute_footprint(file.size));
+        let mut editor = CatalogEditor::new(footprints.sum());
+        editor.add_files(&catalog, files)?;
+        catalog.publish_edition(&mut editor);
+        Ok(catalog)
+    }
+
+    /// Finishes the changes of `editor`, and makes the result the newest edition.
+    pub fn publish_edition(&mut self, editor: &mut CatalogEditor) {
+        for content in editor.finish().into_iter().chain([editor.catalog().encode()]) {
+            let hash = ContentHash(blake3::hash(&content).into());
+            let file = FileInfo::new_unnamed(hash, content.len() as u64);
+            self.publication.edition = Some(FileInfo { name: "catalog".into(), ..file });
+            self.contents.insert(hash, content);
+        }
+    }
+}
+
+impl ShardSource for MemoryCatalog {
+    fn read_shard(&self, hash: &ContentHash) -> io::Result<Shard> {
+        let content = self.contents.get(hash).ok_or(io::ErrorKind::NotFound)?;
+        Shard::decode(content).map_err(io::Error::other)
+    }
+}
 
 /// A [`MirrorStorage`] that keeps descriptions and no content.
 ///
@@ -13,75 +56,111 @@ use crate::{ChunkSet, ContentHash, FileInfo, WriteError, tree};
 pub struct MemoryMirror {
     /// The quota. Zero turns the mirror off.
     pub quota_bytes: u64,
-    /// The time on the clock that leases run on.
-    pub clock: Duration,
-    copies: BTreeMap<Position, (FileInfo, Duration)>,
-    partials: BTreeMap<Position, ChunkSet>,
+    /// Provides the content of the editions and shards of which the mirror has copies.
+    pub catalog: Arc<MemoryCatalog>,
+    copies: BTreeMap<ContentHash, StoredCopy>,
+    partials: BTreeMap<ContentHash, ChunkSet>,
     used_bytes: u64,
+    state: Option<MirrorState>,
 }
 
 impl MemoryMirror {
-    /// Returns the complete copies in `region`.
-    pub fn iter_files(&self, region: Region) -> impl Iterator<Item = &FileInfo> {
-        self.copies.range(region.to_range()).map(|(_, (file, _))| file)
+    /// Returns the description of the offered copy of `hash`.
+    pub fn find_offered(&self, hash: &ContentHash) -> Option<&FileInfo> {
+        self.copies.get(hash).filter(|copy| copy.state.is_offered()).map(|copy| &copy.file)
     }
 
-    /// Deletes every copy.
+    /// Deletes every copy, and the saved state.
     pub fn clear(&mut self) {
-        *self = Self { quota_bytes: self.quota_bytes, clock: self.clock, ..Self::default() };
+        let Self { quota_bytes, catalog, .. } = std::mem::take(self);
+        (self.quota_bytes, self.catalog) = (quota_bytes, catalog);
     }
 
-    /// Deletes the incomplete copies, as a restart does.
-    pub fn discard_partials(&mut self) {
-        self.partials.clear();
+    /// Stores up to `max_count` missing chunks of the partial copy of `hash`, and returns how many.
+    pub fn write_next_chunks(&mut self, hash: &ContentHash, max_count: u32) -> u32 {
+        let Some(chunks) = self.partials.get_mut(hash) else { return 0 };
+        let run = chunks.find_absent_run(0, max_count).unwrap_or_default();
+        run.filter(|&index| chunks.insert(index)).count() as u32
+    }
+
+    pub(super) fn insert_copy(&mut self, file: FileInfo, state: CopyState) {
+        self.delete_copy(&file.hash);
+        self.used_bytes += state.compute_footprint(file.size);
+        self.copies.insert(file.hash, StoredCopy { file, state });
     }
 }
 
 impl MirrorStorage for MemoryMirror {
     fn get_space(&self) -> Option<Space> {
-        (self.quota_bytes > 0).then_some(Space {
-            capacity_bytes: self.quota_bytes,
-            used_bytes: self.used_bytes,
-            copy_count: self.copies.len() as u64,
-        })
+        let Self { quota_bytes, used_bytes, .. } = *self;
+        (quota_bytes > 0).then_some(Space { quota_bytes, capacity_bytes: quota_bytes, used_bytes })
     }
 
-    fn list_copies(&self, region: Region) -> Vec<StoredCopy> {
-        (self.copies.range(region.to_range()))
-            .map(|(&position, (file, lease_start))| StoredCopy {
-                position,
-                size: file.size,
-                idle_time: self.clock.saturating_sub(*lease_start),
-            })
-            .collect()
+    fn is_busy(&self) -> bool {
+        false
+    }
+
+    fn load_state(&self) -> Option<MirrorState> {
+        self.state.clone()
+    }
+
+    fn save_state(&mut self, state: &MirrorState) {
+        self.state = Some(state.clone());
+    }
+
+    fn list_copies(&self) -> Vec<StoredCopy> {
+        self.copies.values().cloned().collect()
+    }
+
+    fn get_state(&self, hash: &ContentHash) -> Option<CopyState> {
+        self.copies.get(hash).map(|copy| copy.state)
+    }
+
+    fn count_partial_chunks(&self, hash: &ContentHash) -> u32 {
+        self.partials.get(hash).map_or(0, ChunkSet::len)
+    }
+
+    fn start_copy(&mut self, hash: ContentHash, size: u64) -> Option<Resume> {
+        if !self.copies.contains_key(&hash) {
+            self.insert_copy(FileInfo::new_unnamed(hash, size), CopyState::Partial);
+            self.partials.insert(hash, ChunkSet::new(tree::count_chunks(size)));
+        }
+        self.partials.get(&hash).map(|verified| Resume { size, verified: verified.clone() })
     }
 
     fn write_copy_chunk(
         &mut self,
         hash: &ContentHash,
-        size: u64,
+        _: u64,
         index: u32,
         _: &[u8],
     ) -> Result<(), WriteError> {
-        let create_set = || ChunkSet::new(tree::count_chunks(size));
-        let is_new = self.partials.entry(hash.into()).or_insert_with(create_set).insert(index);
+        let is_new = self.partials.get_mut(hash).ok_or(WriteError::Failed)?.insert(index);
         assert!(is_new, "chunk {index} of the copy of {hash} is stored twice");
         Ok(())
     }
 
-    fn commit_copy(&mut self, file: FileInfo) {
-        let position = Position::from(&file.hash);
-        let missing_count = self.partials.remove(&position).map_or(0, |set| set.count_absent());
+    fn commit_copy(&mut self, file: FileInfo, is_offered: bool) {
+        let missing_count = self.partials.get(&file.hash).map_or(0, ChunkSet::count_absent);
         assert_eq!(missing_count, 0, "missing chunks of the copy of {}", file.hash);
-        self.delete_copy(position);
-        self.used_bytes += compute_footprint(file.size);
-        self.copies.insert(position, (file, self.clock));
+        if self.copies.contains_key(&file.hash) {
+            self.insert_copy(file, if is_offered { CopyState::Offered } else { CopyState::Hidden });
+        }
     }
 
-    fn delete_copy(&mut self, position: Position) {
-        self.partials.remove(&position);
-        if let Some((file, _)) = self.copies.remove(&position) {
-            self.used_bytes -= compute_footprint(file.size);
+    fn delete_copy(&mut self, hash: &ContentHash) {
+        self.partials.remove(hash);
+        if let Some(copy) = self.copies.remove(hash) {
+            self.used_bytes -= copy.compute_footprint();
         }
+    }
+
+    fn poll_catalog(&mut self, hash: &ContentHash) -> Poll<Option<Catalog>> {
+        let content = self.catalog.contents.get(hash);
+        Poll::Ready(content.and_then(|content| Catalog::decode(content).ok()))
+    }
+
+    fn poll_shard(&mut self, hash: &ContentHash) -> Poll<Option<Shard>> {
+        Poll::Ready(self.catalog.read_shard(hash).ok())
     }
 }

@@ -1,36 +1,34 @@
-//! Mirrors: nodes that store copies of other users' files, without a coordinator.
+//! Mirrors: nodes that store a part of a signed catalog, without a coordinator.
 //!
-//! A mirror floods a *survey* of a random [`Region`] of the locator space. Every node answers with
-//! an ordinary hit for each of its files in that region, so the mirror can count the copies of
-//! each. It downloads the files that have too few, and floods the counts as a [`Report`].
-//! Placement and repair are the same step, and a holder neither sends requests nor keeps state.
+//! A signature decides what may be stored, a secret weight decides where, and a count of hits can
+//! only add a copy. A [`Catalog`] lists [`Shard`]s, which list files. A mirror fetches the catalog,
+//! the shards that it selects and their files as ordinary downloads, and offers each file under
+//! the description in its shard. It uses nothing from a hit but the route.
 //!
-//! Every count is a claim. A claim can postpone a copy or order the eviction of expired ones. It
-//! never ends a lease, and it never touches a file of the user's.
+//! The caller resolves the catalog's link and verifies the signatures. It passes the result as a
+//! [`Publication`], from whose hash everything else is authenticated.
 //!
-//! [`Policy`] makes the decisions. It is public so that a model can run it for millions of files.
+//! [`Policy`] makes the decisions. It is public so that a model can run it for months.
 
 mod agent;
-mod demand;
-mod eviction;
+mod catalog;
+mod editor;
+mod listing;
 mod memory;
 mod pace;
 mod placement;
 mod policy;
-mod region;
-mod report;
-mod responder;
+mod queue;
+mod removal;
+mod repair;
 mod storage;
-mod survey;
 #[cfg(test)]
 mod tests;
-mod transfers;
 
 pub(crate) use agent::Agent;
-pub use memory::MemoryMirror;
-pub use pace::{Limits, Traffic};
-pub use policy::{Action, Environment, Policy};
-pub use region::{Position, Region};
-pub use report::{CopyCounts, Report};
-pub use storage::{CopyState, MirrorStorage, Space, StoredCopy, compute_footprint};
-pub use survey::{Answer, MAX_ANSWERED_FILE_COUNT, SurveyId};
+pub use catalog::{Catalog, Shard};
+pub use editor::{CatalogEditor, CatalogTotals, ShardSource};
+pub use memory::{MemoryCatalog, MemoryMirror};
+pub use pace::Load;
+pub use policy::{Action, Environment, MirrorProgress, MirrorState, Policy, Publication};
+pub use storage::{CopyState, MirrorStorage, Space, StoredCopy};

@@ -1,117 +1,117 @@
-//! Whether a surveyed file needs a copy, and from which sources.
+//! Which shards of a catalog a mirror stores.
+//!
+//! Each shard index has a weight between 0 and 1 that only this mirror knows. The mirror takes the
+//! shards whose weight is below its share of the catalog. So nobody can predict or steer where a
+//! file goes, and a change of the quota or of the catalog moves few shards.
 
-use std::time::Duration;
+use std::collections::BTreeSet;
 
-use rand::Rng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use super::Catalog;
+use super::catalog::{ShardEntry, ShardIndex};
 
-use super::survey::MAX_COPY_COUNT;
-use super::{Answer, Position};
-use crate::FileInfo;
+/// The shares of the quota for shards by weight, and for priority shards. Repair gets the rest.
+const BASE_SHARE: f64 = 0.6;
+const PRIORITY_SHARE: f64 = 0.15;
 
-/// The copies on fast lines that every file should have.
-const FAST_COPY_TARGET: usize = 3;
+/// Priority shards are planned to be one part in this many of the catalog.
+pub(super) const PRIORITY_DIVISOR: u64 = 100;
 
-/// The copies on any line, the holder's included. Four survive the loss of 30% of the nodes with
-/// a probability of 99.2%.
-pub(super) const COPY_TARGET: usize = 4;
+/// The mirrors that offer the catalog itself, for each copy that their quotas can hold of it. If
+/// all did, each poll would draw a hit from every mirror.
+const PUBLISHERS_PER_COPY: f64 = 10.0;
 
-/// The largest file that is copied, so that no single claim reserves a whole quota.
-const MAX_COPY_SIZE: u64 = 4 << 30;
+/// The most bytes of encoded shards, which bounds a mirror's memory: about 130,000 files.
+const MAX_LISTING_SIZE: u64 = 32 << 20;
 
-/// The sources of one ordinary copy. The second takes over if the first fails.
-const SOURCE_COUNT: usize = 2;
-
-/// Why a file is copied, the most urgent reason first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Need {
-    /// It has one copy, or none on a fast line.
-    Urgent,
-    /// It has two copies, or one on a fast line.
-    High,
-    /// It lacks one copy.
-    Normal,
-    /// Many downloads search for it.
-    Demand,
-    /// It was drawn at random, because its copies may be false claims.
-    Audit,
+/// The part of a catalog that one mirror stores.
+#[derive(Default)]
+pub(super) struct Placement {
+    /// The shards, those that are the last to go first.
+    pub(super) shards: Vec<(ShardIndex, ShardEntry)>,
+    pub(super) offers_catalog: bool,
+    selected_bytes: u64,
+    listing_size: u64,
+    /// The footprint of the selected ordinary shards, the one that repair aims at, and its limit.
+    ordinary_bytes: u64,
+    target_bytes: f64,
+    max_ordinary_bytes: u64,
+    /// The share of a shard that must fit below the target. It rounds the target at random, or
+    /// else every mirror would take a shard of a young catalog.
+    rounding: f64,
 }
 
-impl Need {
-    /// Returns the share of the capacity up to which such copies are made. When space is short in
-    /// the whole network, every file gets a first copy before any gets a third.
-    pub(super) fn get_fill_limit(self) -> f64 {
-        match self {
-            Self::Urgent => 1.0,
-            Self::High => 0.95,
-            Self::Normal => 0.9,
-            Self::Demand => 0.8,
-            Self::Audit => 0.66,
-        }
-    }
-
-    /// Returns whether the file has fewer copies than the targets.
-    pub(super) fn is_deficit(self) -> bool {
-        self <= Self::Normal
-    }
-}
-
-/// Returns what a copy on this node, whose line `is_fast` or not, would do for a file.
-pub(super) fn assess_deficit<S>(answers: &[Answer<S>], is_fast: bool) -> Option<Need> {
-    let fast_count = answers.iter().filter(|answer| answer.is_fast).count();
-    let fast_deficit = if is_fast { FAST_COPY_TARGET.saturating_sub(fast_count) } else { 0 };
-    match COPY_TARGET.saturating_sub(answers.len()).max(fast_deficit) {
-        0 => None,
-        1 => Some(Need::Normal),
-        2 => Some(Need::High),
-        _ => Some(Need::Urgent),
-    }
-}
-
-/// A file that this mirror should copy.
-pub(super) struct Candidate<S> {
-    pub(super) position: Position,
-    pub(super) need: Need,
-    pub(super) file: FileInfo,
-    /// The answers to download from. Empty if the copy must wait for a later survey.
-    pub(super) sources: Vec<Answer<S>>,
-}
-
-impl<S> Candidate<S> {
+impl Placement {
+    /// Selects the shards for `quota_bytes`, and those of `repaired` that still fit.
     pub(super) fn new(
-        position: Position,
-        need: Need,
-        mut answers: Vec<Answer<S>>,
-        rng: &mut impl Rng,
-    ) -> Option<Self> {
-        if need == Need::Demand && answers.len() == MAX_COPY_COUNT {
-            return None;
-        }
-        answers.shuffle(rng);
-        let count_votes = |file: &&FileInfo| answers.iter().filter(|it| it.file == **file).count();
-        let file = match need {
-            // A liar has the majority if it wants to.
-            Need::Audit => &answers.choose(rng)?.file,
-            _ => answers.iter().map(|answer| &answer.file).max_by_key(count_votes)?,
+        catalog: &Catalog,
+        secret: &[u8; 32],
+        quota_bytes: u64,
+        repaired: &BTreeSet<ShardIndex>,
+    ) -> Self {
+        let mut weights = derive_weights(secret, 2 + catalog.slots.len());
+        let shard_weights = weights.split_off(2);
+        let nominal_bytes = catalog.compute_nominal_bytes();
+        let quota_share = quota_bytes as f64 / nominal_bytes as f64;
+        let priority_bytes = catalog.sum_footprints(true).max(nominal_bytes / PRIORITY_DIVISOR);
+        let priority_threshold = PRIORITY_SHARE * quota_bytes as f64 / priority_bytes as f64;
+        let (base_threshold, ordinary_share) = match quota_share >= 1.0 {
+            true => (1.0, 1.0),
+            false => (BASE_SHARE * quota_share, 1.0 - PRIORITY_SHARE),
         };
-        let file = (file.size <= MAX_COPY_SIZE).then(|| file.clone())?;
-        answers.retain(|answer| answer.file.hash == file.hash && answer.file.size == file.size);
-        let is_being_copied = answers.iter().any(|answer| answer.is_pending);
-        answers.retain(|answer| !answer.is_pending);
-        if need != Need::Audit {
-            // A slow holder uploads a file once, and the first fast copy serves the others.
-            if is_being_copied || answers.iter().any(|answer| answer.is_fast) {
-                answers.retain(|answer| answer.is_fast);
-            }
-            answers.retain(|answer| answer.spare_rate > 0.0 || need == Need::Demand);
-            answers.truncate(SOURCE_COUNT);
+        let mut placement = Self {
+            offers_catalog: weights[0] < PUBLISHERS_PER_COPY * quota_share,
+            target_bytes: ordinary_share * quota_share * catalog.sum_footprints(false) as f64,
+            max_ordinary_bytes: (ordinary_share * quota_bytes as f64) as u64,
+            rounding: weights[1],
+            ..Self::default()
+        };
+        let list_lightest = |is_priority: bool, threshold: f64| {
+            let get_weight = |index: ShardIndex| shard_weights[index as usize];
+            let mut entries: Vec<_> = (catalog.iter_entries())
+                .filter(|&(index, entry)| {
+                    entry.is_priority == is_priority && get_weight(index) < threshold
+                })
+                .collect();
+            entries.sort_by(|left, right| get_weight(left.0).total_cmp(&get_weight(right.0)));
+            entries
+        };
+        let repaired = (repaired.iter())
+            .filter_map(|&index| Some((index, catalog.get_entry(index)?)))
+            .filter(|&(index, entry)| {
+                !entry.is_priority && shard_weights[index as usize] >= base_threshold
+            });
+        for (index, entry) in list_lightest(false, base_threshold).into_iter().chain(repaired) {
+            placement.select_shard(index, entry, placement.max_ordinary_bytes);
         }
-        Some(Self { position, need, file, sources: answers })
+        placement.ordinary_bytes = placement.selected_bytes;
+        for (index, entry) in list_lightest(true, priority_threshold) {
+            placement.select_shard(index, entry, quota_bytes);
+        }
+        placement
     }
 
-    /// Returns whether the download would take longer than `duration` on its best route.
-    pub(super) fn takes_longer_than(&self, duration: Duration) -> bool {
-        let rate = self.sources.iter().map(|answer| answer.spare_rate).fold(0.0, f64::max);
-        self.file.size as f64 > rate * duration.as_secs_f64()
+    /// Returns whether repair may add the shard of `entry` after others of `added_bytes`.
+    pub(super) fn can_repair(&self, added_bytes: u64, entry: ShardEntry) -> bool {
+        let used_bytes = self.ordinary_bytes + added_bytes;
+        used_bytes as f64 + self.rounding * (entry.footprint as f64) < self.target_bytes
+            && used_bytes + entry.footprint <= self.max_ordinary_bytes
+            && self.listing_size + u64::from(entry.size) <= MAX_LISTING_SIZE
     }
+
+    fn select_shard(&mut self, index: ShardIndex, entry: ShardEntry, limit_bytes: u64) {
+        let selected_bytes = self.selected_bytes + entry.footprint;
+        let listing_size = self.listing_size + u64::from(entry.size);
+        if selected_bytes <= limit_bytes && listing_size <= MAX_LISTING_SIZE {
+            (self.selected_bytes, self.listing_size) = (selected_bytes, listing_size);
+            self.shards.push((index, entry));
+        }
+    }
+}
+
+/// Returns the first `count` of the weights that `secret` determines.
+fn derive_weights(secret: &[u8; 32], count: usize) -> Vec<f64> {
+    let mut bytes = vec![0; count * size_of::<u32>()];
+    blake3::Hasher::new_keyed(secret).update(b"weights").finalize_xof().fill(&mut bytes);
+    let words = bytes.as_chunks().0.iter().map(|&word| u32::from_be_bytes(word));
+    words.map(|word| f64::from(word) / (1u64 << u32::BITS) as f64).collect()
 }

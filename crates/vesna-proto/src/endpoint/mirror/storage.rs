@@ -1,21 +1,42 @@
 //! The interface through which the protocol reads and writes a mirror's copies.
 
-use std::time::Duration;
+use std::task::Poll;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Position, Region};
-use crate::{ContentHash, FileInfo, WriteError, WriteStatus};
+use super::{Catalog, MirrorState, Shard};
+use crate::{ContentHash, FileInfo, Resume, WriteError, WriteStatus};
 
-/// The copies of a mirror. A complete one is also found and read through [`crate::Storage`].
+/// The copies of a mirror. An offered one is also found and read through [`crate::Storage`].
+///
+/// No method waits for the disk. Changes take effect in the order of their calls.
 pub trait MirrorStorage {
     /// Returns the space, or `None` while the mirror is off or its copies are being loaded.
     fn get_space(&self) -> Option<Space>;
 
-    /// Returns the complete copies in `region`.
-    fn list_copies(&self, region: Region) -> Vec<StoredCopy>;
+    /// Returns whether a commit, a deletion or a read has yet to take effect.
+    fn is_busy(&self) -> bool;
 
-    /// Stores an encoded chunk of an incomplete copy. The chunk is verified, and `size` is proved.
+    /// Returns the state that was last saved, if there is one.
+    fn load_state(&self) -> Option<MirrorState>;
+
+    /// Replaces the saved state.
+    fn save_state(&mut self, state: &MirrorState);
+
+    /// Returns every copy. A partial one has no name.
+    fn list_copies(&self) -> Vec<StoredCopy>;
+
+    /// Returns the state of the copy of `hash`, if there is one.
+    fn get_state(&self, hash: &ContentHash) -> Option<CopyState>;
+
+    /// Returns the number of stored chunks of the partial copy of `hash`, or 0 if there is none.
+    fn count_partial_chunks(&self, hash: &ContentHash) -> u32;
+
+    /// Starts or resumes a copy of `size` bytes, and returns its stored chunks, or `None` if it
+    /// needs none from the network.
+    fn start_copy(&mut self, hash: ContentHash, size: u64) -> Option<Resume>;
+
+    /// Stores a verified encoded chunk of the copy that was started with `hash` and `size`.
     fn write_copy_chunk(
         &mut self,
         hash: &ContentHash,
@@ -29,22 +50,48 @@ pub trait MirrorStorage {
         WriteStatus::default()
     }
 
-    /// Starts to offer a copy, all of whose chunks are stored, under the description `file`.
-    fn commit_copy(&mut self, file: FileInfo);
+    /// Gives the description `file` to a copy that has all of its chunks, and offers or hides it.
+    fn commit_copy(&mut self, file: FileInfo, is_offered: bool);
 
-    /// Deletes the complete or incomplete copy at `position`, if there is one.
-    fn delete_copy(&mut self, position: Position);
+    /// Deletes the copy of `hash`, if there is one.
+    fn delete_copy(&mut self, hash: &ContentHash);
+
+    /// Reads the catalog in the complete copy of `hash`, or `None` if it holds none.
+    fn poll_catalog(&mut self, hash: &ContentHash) -> Poll<Option<Catalog>>;
+
+    /// Reads the shard in the complete copy of `hash`, or `None` if it holds none.
+    fn poll_shard(&mut self, hash: &ContentHash) -> Poll<Option<Shard>>;
 }
 
-/// The space of a mirror. Copies count with their [footprint](compute_footprint).
+/// The space of a mirror, in [footprints](CopyState::compute_footprint).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Space {
-    /// The quota, or less if the disk cannot spare it.
+    /// The space that the user has agreed to.
+    pub quota_bytes: u64,
+    /// `quota_bytes`, or less if the disk cannot spare it.
     pub capacity_bytes: u64,
-    /// The footprint of the complete copies.
+    /// The footprint of the copies. A partial one counts as if it were complete.
     pub used_bytes: u64,
-    /// The number of complete copies.
-    pub copy_count: u64,
+}
+
+/// A copy, and the description under which it is stored.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredCopy {
+    /// The description. Shards and catalogs that are not announced have no name.
+    pub file: FileInfo,
+    /// Whether the copy is complete, and whether it is offered.
+    pub state: CopyState,
+}
+
+impl StoredCopy {
+    pub(super) fn compute_footprint(&self) -> u64 {
+        self.state.compute_footprint(self.file.size)
+    }
+
+    /// Returns whether this is a complete copy of a file that a shard has listed.
+    pub(super) fn is_signed_file(&self) -> bool {
+        self.state != CopyState::Legacy && !self.file.name.is_empty()
+    }
 }
 
 /// The state of a stored copy.
@@ -75,21 +122,4 @@ impl CopyState {
         let fixed_kib = if self == Self::Legacy { 8 } else { 28 };
         size + size / 22 + fixed_kib * 1024
     }
-}
-
-/// A complete copy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct StoredCopy {
-    /// The position of its file.
-    pub position: Position,
-    /// The length of the content, in bytes.
-    pub size: u64,
-    /// The time since it was made, or since as many bytes as it has were last served from it.
-    pub idle_time: Duration,
-}
-
-/// Returns an upper bound on the disk space for a copy of `size` bytes, with its proofs and its
-/// description.
-pub fn compute_footprint(size: u64) -> u64 {
-    size + size / 22 + 8 * 1024
 }

@@ -1,359 +1,471 @@
-//! Tests of the policy against a scripted network.
+//! One mirror and its catalog's maintainer, in virtual time.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
+use proptest::prelude::{any, prop, proptest};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rand::seq::SliceRandom;
 
-use super::pace::AUDIT_INTERVAL;
+use super::catalog::ShardEntry;
+use super::placement::Placement;
+use super::removal::GRACE_PERIOD;
 use super::*;
-use crate::rate::MBIT;
-use crate::testing::MemoryStorage;
-use crate::{ContentHash, FileInfo, Tags, Time};
+use crate::{CHUNK_LEN, ContentHash, FileInfo, Resume, Time};
 
-const SMALL_SIZE: u64 = 100_000;
-const LARGE_SIZE: u64 = 50_000_000;
-const MINUTE: Duration = Duration::from_secs(60);
-const STEP: Duration = Duration::from_millis(250);
+const FILE_SIZE: u64 = 40 * CHUNK_LEN as u64;
+const FOOTPRINT: u64 = 713_821;
+const MINUTE: Duration = Duration::from_mins(1);
+const HOUR: Duration = Duration::from_hours(1);
+const DAY: Duration = Duration::from_hours(24);
+const PEAK: Load = Load { search_rate: 400.0, locator_share: 1.0, is_user_downloading: false };
 
-/// The kind of a scripted holder, which is also its source.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Holder {
-    Slow,
-    Saturated,
-    Fast,
-    Pending,
-}
-use Holder::{Fast, Pending, Saturated, Slow};
-
-fn create_file(number: u32, size: u64) -> FileInfo {
+fn describe_file(number: u32) -> FileInfo {
     let hash = ContentHash(blake3::hash(&number.to_be_bytes()).into());
-    FileInfo {
-        hash,
-        name: format!("{number}.mp3"),
-        directory: String::new(),
-        size,
-        tags: Tags::default(),
-    }
+    FileInfo { name: format!("{number}.mp3"), ..FileInfo::new_unnamed(hash, FILE_SIZE) }
 }
 
-fn create_answer(file: &FileInfo, holder: Holder) -> Answer<Holder> {
-    Answer {
-        file: file.clone(),
-        is_fast: matches!(holder, Fast | Pending),
-        is_pending: holder == Pending,
-        spare_rate: if holder == Saturated { 0.0 } else { MBIT },
-        source: holder,
-    }
-}
-
-struct Network {
+struct Testbed {
     now: Time,
-    policy: Policy<Holder>,
-    storage: MemoryStorage,
-    counts: CopyCounts,
     rng: StdRng,
-    uplink_rate: f64,
-    is_user_downloading: bool,
-    /// Whether a copy completes as soon as it starts.
-    completes_copies: bool,
-    /// What other nodes flood in each step.
-    traffic: Vec<Traffic>,
-    answers: Vec<(Position, Answer<Holder>)>,
-    surveys: Vec<Region>,
-    copies: Vec<(FileInfo, Vec<Holder>)>,
-    reports: Vec<Report>,
+    editor: CatalogEditor,
+    catalog: MemoryCatalog,
+    storage: MemoryMirror,
+    policy: Policy,
+    load: Load,
+    downloads: BTreeMap<ContentHash, Resume>,
+    /// The chunks that a download gets in each step, unless its hash is `unavailable`.
+    chunks_per_step: u32,
+    unavailable: BTreeSet<ContentHash>,
+    /// The hits for a probe of each hash, where they are not 5.
+    hit_counts: BTreeMap<ContentHash, u32>,
+    start_count: usize,
 }
 
-impl Network {
-    fn new() -> Self {
-        let mut rng = StdRng::seed_from_u64(1);
-        let mut storage = MemoryStorage::default();
-        storage.mirror.quota_bytes = 1 << 40;
+impl Testbed {
+    /// Creates a mirror with space for `quota_count` files, of a catalog for `planned_count`.
+    fn new(quota_count: u64, planned_count: u64) -> Self {
+        let (mut rng, mut storage) = (StdRng::seed_from_u64(1), MemoryMirror::default());
+        storage.quota_bytes = quota_count * FOOTPRINT;
         Self {
             now: Time::ZERO,
-            policy: Policy::new(Time::ZERO, Limits::default(), &mut rng),
-            storage,
-            counts: CopyCounts::default(),
+            policy: Policy::new(Time::ZERO, &mut storage, &mut rng),
             rng,
-            uplink_rate: 50.0 * MBIT,
-            is_user_downloading: false,
-            completes_copies: true,
-            traffic: Vec::new(),
-            answers: Vec::new(),
-            surveys: Vec::new(),
-            copies: Vec::new(),
-            reports: Vec::new(),
+            editor: CatalogEditor::new(planned_count * FOOTPRINT),
+            catalog: MemoryCatalog::default(),
+            storage,
+            load: Load::default(),
+            downloads: BTreeMap::new(),
+            chunks_per_step: u32::MAX,
+            unavailable: BTreeSet::new(),
+            hit_counts: BTreeMap::new(),
+            start_count: 0,
         }
     }
 
-    fn add_file(&mut self, number: u32, size: u64, holders: &[Holder]) -> FileInfo {
-        let file = create_file(number, size);
-        self.answers
-            .extend(holders.iter().map(|&it| ((&file.hash).into(), create_answer(&file, it))));
-        file
+    /// Creates a mirror that has copied the files `0..file_count`, and has as much space left.
+    fn with_copies(file_count: u32) -> Self {
+        let mut testbed = Self::new(2 * u64::from(file_count), 2 * u64::from(file_count));
+        testbed.add_files(0..file_count);
+        testbed.run_for(10 * MINUTE);
+        assert_eq!(testbed.count_offered(0..file_count), file_count as usize);
+        testbed
     }
 
-    /// Fills the quota with one copy for each of `other_holders`.
-    fn fill_mirror(&mut self, other_holders: &[&[Holder]]) -> Vec<FileInfo> {
-        self.storage.mirror.quota_bytes =
-            other_holders.len() as u64 * compute_footprint(SMALL_SIZE);
-        let add_copy = |(number, holders): (u32, &&[Holder])| {
-            let file = self.add_file(number, SMALL_SIZE, holders);
-            self.storage.mirror.commit_copy(file.clone());
-            file
-        };
-        (1000..).zip(other_holders).map(add_copy).collect()
+    fn publish_edition(&mut self) {
+        self.catalog.publish_edition(&mut self.editor);
+        self.storage.catalog = Arc::new(self.catalog.clone());
+        self.policy.set_publication(self.catalog.publication.clone());
     }
 
-    fn has_copy(&self, file: &FileInfo) -> bool {
-        self.storage.mirror.iter_files(Region::ALL).any(|copy| copy == file)
+    /// Publishes what no editor would, as a seized key can.
+    fn publish_content(&mut self, content: Vec<u8>) {
+        let file =
+            FileInfo::new_unnamed(ContentHash(blake3::hash(&content).into()), content.len() as u64);
+        Arc::make_mut(&mut self.storage.catalog).contents.insert(file.hash, content);
+        let edition = Some(FileInfo { name: "catalog".into(), ..file });
+        self.policy.set_publication(Publication { edition, ..Publication::default() });
+    }
+
+    fn add_files(&mut self, numbers: Range<u32>) {
+        self.editor.add_files(&self.catalog, numbers.map(describe_file).collect()).unwrap();
+        self.publish_edition();
+    }
+
+    fn remove_files(&mut self, numbers: Range<u32>, is_withdrawn: bool) {
+        for file in numbers.map(describe_file) {
+            let removed = self.editor.remove_file(&self.catalog, &file.hash, is_withdrawn);
+            assert_eq!(removed.unwrap(), Some(file));
+        }
+        self.publish_edition();
+    }
+
+    fn restart_mirror(&mut self) {
+        self.downloads.clear();
+        self.policy = Policy::new(self.now, &mut self.storage, &mut self.rng);
+        self.policy.set_publication(self.catalog.publication.clone());
     }
 
     fn run_for(&mut self, duration: Duration) {
-        let end = self.now + duration;
+        let (end, step) = (self.now + duration, (duration / 2000).min(5 * MINUTE));
         while self.now < end {
-            self.now = self.now + STEP;
-            for &traffic in &self.traffic {
-                self.policy.handle_traffic(self.now, traffic, &mut self.rng);
+            self.now = self.now + step;
+            self.run_step();
+        }
+    }
+
+    fn run_step(&mut self) {
+        let Self { now, rng, storage, policy, load, .. } = self;
+        let mut actions = Vec::new();
+        let environment = &mut Environment {
+            now: *now,
+            storage,
+            is_online: true,
+            load: *load,
+            rng,
+            actions: &mut actions,
+        };
+        self.downloads.retain(|hash, Resume { size, verified }| {
+            let run = verified.find_absent_run(0, self.chunks_per_step);
+            for index in run.filter(|_| !self.unavailable.contains(hash)).into_iter().flatten() {
+                verified.insert(index);
+                environment.storage.write_copy_chunk(hash, *size, index, &[]).ok();
             }
-            self.policy.handle_timeout(&mut Environment {
-                now: self.now,
-                storage: &mut self.storage,
-                counts: &mut self.counts,
-                uplink_rate: self.uplink_rate,
-                is_online: true,
-                is_user_downloading: self.is_user_downloading,
-                rng: &mut self.rng,
-            });
-            while let Some(action) = self.policy.poll_action() {
-                self.apply_action(action);
+            if verified.count_absent() == 0 {
+                policy.handle_verified(environment, hash);
+            }
+            verified.count_absent() > 0
+        });
+        policy.handle_timeout(environment);
+        for action in actions {
+            match action {
+                Action::StartCopy(hash, resume) => {
+                    self.start_count += 1;
+                    assert!(self.downloads.insert(hash, resume).is_none());
+                }
+                Action::StopCopy(hash) => drop(self.downloads.remove(&hash)),
+                Action::Probe(hash) => {
+                    let hit_count = self.hit_counts.get(&hash).copied().unwrap_or(5);
+                    (0..hit_count).for_each(|_| policy.handle_hit(&hash));
+                }
             }
         }
     }
 
-    fn apply_action(&mut self, action: Action<Holder>) {
-        match action {
-            Action::Survey(id, region) => {
-                self.surveys.push(region);
-                for (_, answer) in self.answers.iter().filter(|(at, _)| region.contains(*at)) {
-                    self.policy.handle_answer(id, answer.clone());
-                }
-            }
-            Action::Yield(hash) => _ = self.policy.finish_copy((&hash).into()),
-            Action::Report(report) => self.reports.push(report),
-            Action::Copy { file, sources } => {
-                if self.completes_copies {
-                    self.storage
-                        .mirror
-                        .commit_copy(self.policy.finish_copy((&file.hash).into()).unwrap());
-                }
-                self.copies.push((file, sources));
+    /// Counts those of the files `numbers` that are offered under their first description.
+    fn count_offered(&self, numbers: Range<u32>) -> usize {
+        let files = numbers.map(describe_file);
+        files.filter(|file| self.storage.find_offered(&file.hash) == Some(file)).count()
+    }
+
+    fn count_stored(&self, numbers: Range<u32>) -> usize {
+        let states =
+            numbers.filter_map(|number| self.storage.get_state(&describe_file(number).hash));
+        states.filter(|&state| state != CopyState::Partial).count()
+    }
+
+    fn get_progress(&self) -> MirrorProgress {
+        self.policy.get_progress(&self.storage)
+    }
+}
+
+#[test]
+fn mirror_with_the_planned_size_stores_everything_and_announces_only_the_newest_edition() {
+    assert_eq!(FOOTPRINT, CopyState::Offered.compute_footprint(FILE_SIZE));
+    let mut testbed = Testbed::with_copies(50);
+    let first_edition = testbed.catalog.publication.edition.clone().unwrap();
+    testbed.add_files(50..60);
+    assert!(!testbed.get_progress().is_idle);
+    testbed.run_for(MINUTE);
+    let edition = testbed.catalog.publication.edition.clone().unwrap();
+    assert_eq!(testbed.storage.find_offered(&edition.hash), Some(&edition));
+    assert_eq!(testbed.storage.find_offered(&first_edition.hash).unwrap().name, "");
+    let expected = MirrorProgress { copy_count: 60, is_idle: true, ..MirrorProgress::default() };
+    assert_eq!(testbed.get_progress(), expected);
+    testbed.run_for(GRACE_PERIOD + DAY);
+    assert_eq!(testbed.storage.get_state(&first_edition.hash), None);
+    assert_eq!(testbed.get_progress(), expected);
+}
+
+#[test]
+fn weights_spread_shards_and_give_priority_shards_more_copies() {
+    let mut testbed = Testbed::new(0, 10_000);
+    testbed.add_files(0..5000);
+    for file in (0..50).map(describe_file) {
+        assert!(testbed.editor.prioritize_file(&testbed.catalog, &file.hash).unwrap());
+    }
+    testbed.publish_edition();
+    let (catalog, quota_bytes) = (testbed.editor.catalog(), 200 * FOOTPRINT);
+    let placements: Vec<_> = (0..1000)
+        .map(|number| {
+            Placement::new(catalog, &describe_file(number).hash.0, quota_bytes, &BTreeSet::new())
+        })
+        .collect();
+    // The quotas hold 20 copies of the planned size.
+    for (is_priority, expected) in [(false, 11.5..12.5), (true, 280.0..320.0)] {
+        let entries = placements.iter().flat_map(|placement| &placement.shards);
+        let entries = entries.filter(|(_, entry)| entry.is_priority == is_priority);
+        let stored_bytes: u64 = entries.map(|(_, entry)| entry.footprint).sum();
+        let copy_count = stored_bytes as f64 / catalog.sum_footprints(is_priority) as f64;
+        assert!(expected.contains(&copy_count), "{copy_count} copies");
+    }
+    let offer_count = placements.iter().filter(|placement| placement.offers_catalog).count();
+    assert!((160..240).contains(&offer_count), "{offer_count} mirrors offer the catalog");
+}
+
+#[test]
+fn oldest_priority_shards_expire_and_their_files_stay_listed() {
+    let mut testbed = Testbed::new(0, 10_000);
+    testbed.add_files(0..300);
+    for file in (0..300).map(describe_file) {
+        testbed.editor.prioritize_file(&testbed.catalog, &file.hash).unwrap();
+        testbed.catalog.publish_edition(&mut testbed.editor);
+    }
+    let catalog = Catalog::decode(&testbed.editor.catalog().encode()).unwrap();
+    assert!((85..=100).contains(&(catalog.sum_footprints(true) / FOOTPRINT)));
+    let reopened = CatalogEditor::open(catalog, &testbed.catalog, |_| {}).unwrap();
+    assert_eq!(reopened.totals(), CatalogTotals { file_count: 300, total_size: 300 * FILE_SIZE });
+}
+
+#[test]
+fn repair_adds_the_rarest_shards_and_no_count_removes_a_copy() {
+    let mut testbed = Testbed::new(100, 210);
+    testbed.add_files(0..200);
+    testbed.run_for(10 * MINUTE);
+    let base_copies = testbed.storage.list_copies();
+    let mut absent = (testbed.editor.catalog().iter_shard_hashes())
+        .filter(|hash| testbed.storage.get_state(hash).is_none());
+    let (rare, lost) = (absent.next().unwrap(), absent.next().unwrap());
+    drop(absent);
+    testbed.hit_counts = testbed.catalog.contents.keys().map(|&hash| (hash, 255)).collect();
+    testbed.hit_counts.extend([(rare, 1), (lost, 0)]);
+    for _ in 0..6 {
+        testbed.run_for(DAY);
+        testbed.restart_mirror();
+    }
+    testbed.run_for(2 * GRACE_PERIOD);
+    let copies = testbed.storage.list_copies();
+    assert!(base_copies.iter().all(|copy| copies.contains(copy)));
+    assert!(
+        testbed.storage.get_state(&rare).is_some() && testbed.storage.get_state(&lost).is_none()
+    );
+    assert!((79..=82).contains(&testbed.count_offered(0..200)));
+}
+
+#[test]
+fn withdrawn_file_is_hidden_at_once_and_returns_without_a_holder() {
+    let mut testbed = Testbed::with_copies(3);
+    testbed.unavailable.insert(describe_file(0).hash);
+    testbed.remove_files(0..1, true);
+    testbed.run_for(MINUTE);
+    assert_eq!((testbed.count_offered(0..3), testbed.get_progress().hidden_count), (2, 1));
+    testbed.run_for(GRACE_PERIOD - DAY);
+    testbed.add_files(0..1);
+    testbed.run_for(2 * DAY);
+    assert_eq!(testbed.count_offered(0..3), 3);
+    assert_eq!(testbed.editor.catalog().slots.len(), 3);
+}
+
+#[test]
+fn withdrawal_goes_before_files_that_are_only_no_longer_needed() {
+    let mut testbed = Testbed::with_copies(40);
+    testbed.remove_files(1..20, false);
+    testbed.run_for(DAY);
+    testbed.remove_files(0..1, true);
+    testbed.run_for(MINUTE);
+    assert_eq!((testbed.count_offered(0..1), testbed.count_offered(0..40)), (0, 38));
+}
+
+#[test]
+fn seized_key_hides_a_twentieth_and_erases_that_much_in_each_grace_period() {
+    let mut testbed = Testbed::with_copies(100);
+    testbed.editor = CatalogEditor::new(0);
+    testbed.publish_edition();
+    testbed.run_for(GRACE_PERIOD - DAY);
+    assert_eq!((testbed.count_offered(0..100), testbed.count_stored(0..100)), (95, 100));
+
+    // Time for which the mirror was not running does not count.
+    testbed.restart_mirror();
+    testbed.now = testbed.now + 365 * DAY;
+    testbed.run_for(HOUR);
+    assert_eq!(testbed.count_stored(0..100), 100);
+    testbed.run_for(2 * DAY);
+    assert_eq!((testbed.count_offered(0..100), testbed.count_stored(0..100)), (91, 95));
+
+    testbed.policy.set_publication(Publication { is_revoked: true, ..Publication::default() });
+    testbed.run_for(2 * GRACE_PERIOD);
+    assert_eq!(testbed.count_offered(0..100), 95);
+}
+
+#[test]
+fn seized_key_renames_and_hides_a_twentieth_together() {
+    let mut testbed = Testbed::with_copies(100);
+    testbed.remove_files(0..100, true);
+    let rename = |file| FileInfo { name: "forged.mp3".into(), ..file };
+    let forged = (2..100).map(describe_file).map(rename).collect();
+    testbed.editor.add_files(&testbed.catalog, forged).unwrap();
+    testbed.publish_edition();
+    for _ in 0..3 {
+        testbed.run_for(DAY);
+        assert_eq!((testbed.count_offered(0..2), testbed.count_offered(0..100)), (0, 95));
+        testbed.restart_mirror();
+    }
+}
+
+#[test]
+fn seized_key_hides_no_further_file_by_naming_it_as_a_shard() {
+    let mut testbed = Testbed::with_copies(100);
+    let mut catalog = Catalog::default();
+    for _ in 0..5 {
+        testbed.publish_content(catalog.encode());
+        testbed.run_for(HOUR);
+        assert_eq!(testbed.count_offered(0..100), 95);
+        let copies = testbed.storage.list_copies();
+        catalog.slots.extend(copies.iter().filter(|copy| !copy.state.is_offered()).map(|copy| {
+            let size = copy.file.size as u32;
+            Some(ShardEntry { hash: copy.file.hash, size, footprint: 1, is_priority: false })
+        }));
+    }
+}
+
+#[test]
+fn seized_key_fills_only_free_space_and_its_successor_takes_over() {
+    let mut testbed = Testbed::with_copies(100);
+    let (first_catalog, first_publication) =
+        (testbed.editor.catalog().clone(), testbed.catalog.publication.clone());
+    testbed.add_files(100..2000);
+    let mut understated = testbed.editor.catalog().clone();
+    understated.slots.iter_mut().flatten().for_each(|entry| entry.footprint = 1);
+    understated.slots[..first_catalog.slots.len()].fill(None);
+    testbed.publish_content(understated.encode());
+    testbed.run_for(HOUR);
+    let space = testbed.storage.get_space().unwrap();
+    assert!((space.quota_bytes * 98 / 100..=space.quota_bytes).contains(&space.used_bytes));
+    assert_eq!(testbed.count_stored(0..100), 100);
+
+    testbed.policy.set_publication(first_publication);
+    testbed.run_for(MINUTE);
+    assert_eq!(testbed.count_offered(0..100), 100);
+    assert!(testbed.policy.purge_unlisted(&mut testbed.storage) > Some(0));
+    assert_eq!((testbed.count_stored(0..100), testbed.count_stored(100..2000)), (100, 0));
+}
+
+#[test]
+fn withheld_or_malformed_listing_removes_nothing() {
+    let mut testbed = Testbed::with_copies(10);
+    testbed.publish_content(b"\x02 a later format".to_vec());
+    testbed.run_for(DAY);
+    assert!(testbed.get_progress().has_unreadable_edition);
+    assert_eq!(testbed.count_offered(0..10), 10);
+
+    testbed.remove_files(0..10, true);
+    testbed.unavailable.extend(testbed.editor.catalog().iter_shard_hashes());
+    testbed.run_for(DAY);
+    testbed.restart_mirror();
+    testbed.run_for(DAY);
+    assert_eq!(testbed.policy.purge_unlisted(&mut testbed.storage), None);
+    assert_eq!(testbed.count_offered(0..10), 10);
+}
+
+#[test]
+fn copy_resumes_across_days_and_restarts() {
+    let mut testbed = Testbed::new(10, 10);
+    testbed.chunks_per_step = 1;
+    testbed.add_files(0..1);
+    let hash = describe_file(0).hash;
+    for chunk_count in [10, 20, 30] {
+        let end = testbed.now + HOUR;
+        while testbed.storage.count_partial_chunks(&hash) < chunk_count {
+            assert!(testbed.now < end, "the copy did not resume within the holder's hour");
+            testbed.now = testbed.now + Duration::from_secs(1);
+            testbed.run_step();
+        }
+        testbed.unavailable.insert(hash);
+        testbed.restart_mirror();
+        testbed.run_for(DAY);
+        testbed.unavailable.clear();
+    }
+    testbed.run_for(HOUR);
+    assert_eq!(testbed.count_offered(0..1), 1);
+}
+
+#[test]
+fn copying_stops_for_the_user_and_keeps_a_minimum_at_the_peak() {
+    let mut testbed = Testbed::new(1000, 1000);
+    testbed.unavailable.extend((0..500).map(|number| describe_file(number).hash));
+    testbed.add_files(0..500);
+    testbed.run_for(MINUTE);
+    assert_eq!(testbed.downloads.len(), 16);
+    for (load, expected_count) in
+        [(PEAK, 1), (Load { is_user_downloading: true, ..Load::default() }, 0)]
+    {
+        testbed.load = load;
+        testbed.run_for(MINUTE / 60);
+        assert_eq!(testbed.downloads.len(), expected_count);
+    }
+    testbed.unavailable.clear();
+    (testbed.load, testbed.start_count) = (PEAK, 0);
+    testbed.run_for(10 * HOUR);
+    assert!((50..70).contains(&testbed.start_count), "{} starts", testbed.start_count);
+}
+
+#[test]
+fn purged_file_is_not_copied_again() {
+    let mut testbed = Testbed::with_copies(3);
+    let hashes = [0, 0, 7].map(|number| describe_file(number).hash);
+    assert_eq!(testbed.policy.purge_files(&mut testbed.storage, &hashes), 1);
+    testbed.restart_mirror();
+    testbed.run_for(DAY);
+    assert_eq!((testbed.count_stored(0..1), testbed.count_offered(1..3)), (0, 2));
+    assert!(testbed.get_progress().is_idle);
+}
+
+#[test]
+fn legacy_copies_stay_until_the_quota_is_lowered() {
+    let mut testbed = Testbed::new(30, 30);
+    testbed.unavailable.extend((0..20).map(|number| describe_file(number).hash));
+    for file in (0..10).map(describe_file) {
+        testbed
+            .storage
+            .insert_copy(FileInfo { name: "voted.mp3".into(), ..file }, CopyState::Legacy);
+    }
+    (10..20)
+        .for_each(|number| testbed.storage.insert_copy(describe_file(number), CopyState::Legacy));
+    testbed.add_files(0..10);
+    testbed.run_for(3 * GRACE_PERIOD);
+    assert_eq!((testbed.count_offered(0..20), testbed.get_progress().unlisted_count), (20, 10));
+
+    testbed.storage.quota_bytes = 15 * FOOTPRINT;
+    testbed.run_for(MINUTE);
+    assert!((14..=15).contains(&testbed.count_stored(0..20)));
+}
+
+#[test]
+fn shard_keeps_descriptions_and_makes_them_fit() {
+    let mut file = describe_file(1);
+    file.tags.title = "Сахаров".into();
+    let long_name = format!("{}\n.mp3", "я".repeat(200));
+    let files = vec![file.clone(), FileInfo { name: long_name, ..describe_file(2) }];
+    let shard = Shard { files, withdrawals: [(&describe_file(3).hash).into()].into() };
+    let decoded = Shard::decode(&shard.encode()).unwrap();
+    assert_eq!((&decoded.files[0], &decoded.withdrawals), (&file, &shard.withdrawals));
+    assert!(decoded.files[1].name.ends_with("я….mp3"));
+}
+
+proptest! {
+    #[test]
+    fn altered_catalog_or_shard_causes_no_panic(
+        changes in prop::collection::vec((any::<prop::sample::Index>(), any::<u8>()), 1..8),
+    ) {
+        let catalog = MemoryCatalog::from_files((0..2).map(describe_file).collect()).unwrap();
+        for mut content in catalog.contents.into_values() {
+            changes.iter().for_each(|(index, byte)| *index.get_mut(&mut content) = *byte);
+            Shard::decode(&content).ok();
+            if let Ok(catalog) = Catalog::decode(&content) {
+                Placement::new(&catalog, &[0; 32], 1 << 50, &BTreeSet::new());
             }
         }
     }
-}
-
-/// Returns the sources from which a mirror copies a file with `holders` before its first audit.
-fn find_sources(holders: &[Holder], uplink_mbit: f64) -> Option<Vec<Holder>> {
-    let mut network = Network::new();
-    network.uplink_rate = uplink_mbit * MBIT;
-    network.add_file(1, SMALL_SIZE, holders);
-    network.run_for(AUDIT_INTERVAL / 4);
-    assert!(network.copies.len() <= 1);
-    network.copies.pop().map(|(_, sources)| sources)
-}
-
-#[test]
-fn file_is_copied_until_it_has_three_fast_copies_and_four_in_all() {
-    assert_eq!(find_sources(&[Slow], 50.0), Some(vec![Slow]));
-    assert_eq!(find_sources(&[Slow, Slow, Slow, Fast, Fast], 50.0), Some(vec![Fast, Fast]));
-    assert_eq!(find_sources(&[Fast, Fast, Fast], 50.0), Some(vec![Fast, Fast]));
-    assert_eq!(find_sources(&[Slow, Fast, Fast, Fast], 50.0), None);
-    assert_eq!(find_sources(&[Slow, Fast, Fast, Pending], 50.0), None);
-}
-
-#[test]
-fn slow_mirror_adds_to_the_total_only() {
-    assert_eq!(find_sources(&[Slow, Fast], 5.0), Some(vec![Fast]));
-    assert_eq!(find_sources(&[Slow, Slow, Slow, Slow], 5.0), None);
-}
-
-#[test]
-fn slow_holder_uploads_once_and_only_with_spare_capacity() {
-    assert_eq!(find_sources(&[Slow, Pending], 50.0), None);
-    assert_eq!(find_sources(&[Slow, Pending, Fast], 50.0), Some(vec![Fast]));
-    assert_eq!(find_sources(&[Saturated], 50.0), None);
-}
-
-#[test]
-fn copy_has_the_description_of_the_majority() {
-    let mut network = Network::new();
-    let file = network.add_file(1, SMALL_SIZE, &[Slow, Slow]);
-    let forged = FileInfo { name: "token.mp3".into(), size: 7, ..file.clone() };
-    network.answers.push(((&file.hash).into(), create_answer(&forged, Fast)));
-    network.run_for(MINUTE);
-    assert_eq!(network.copies, [(file, vec![Slow, Slow])]);
-}
-
-#[test]
-fn surveys_narrow_to_the_archive_and_reach_all_of_it() {
-    let mut network = Network::new();
-    (0..1000).for_each(|number| _ = network.add_file(number, SMALL_SIZE, &[Slow]));
-    network.run_for(6 * MINUTE);
-    assert_eq!(network.copies.len(), 1000);
-    assert!(network.surveys.last().unwrap().depth().abs_diff(4) <= 1);
-    assert!(network.policy.is_idle());
-}
-
-#[test]
-fn junk_neither_narrows_surveys_without_bound_nor_hides_copies() {
-    let mut network = Network::new();
-    network.policy =
-        Policy::new(Time::ZERO, Limits { max_depth: 1, ..Limits::default() }, &mut network.rng);
-    (100..5000).for_each(|number| _ = network.add_file(number, SMALL_SIZE, &[Saturated]));
-    (0..50).for_each(|number| _ = network.add_file(number, SMALL_SIZE, &[Fast; 4]));
-    let rare = network.add_file(50, SMALL_SIZE, &[Slow]);
-    network.answers.shuffle(&mut network.rng);
-    network.run_for(AUDIT_INTERVAL / 4);
-    assert!(network.surveys.iter().all(|region| region.depth() <= 2));
-    assert_eq!(network.copies, [(rare, vec![Slow])]);
-}
-
-#[test]
-fn long_copies_are_bounded_by_the_uplink() {
-    let mut network = Network::new();
-    network.completes_copies = false;
-    (0..50).for_each(|number| _ = network.add_file(number, LARGE_SIZE, &[Fast]));
-    network.run_for(3 * MINUTE);
-    assert_eq!(network.copies.len(), 12);
-    assert_eq!(network.policy.iter_running(Region::ALL).count(), 12);
-    assert!(!network.policy.is_idle());
-}
-
-#[test]
-fn nothing_starts_while_the_user_downloads() {
-    let mut network = Network::new();
-    network.add_file(1, SMALL_SIZE, &[Slow]);
-    network.is_user_downloading = true;
-    network.run_for(2 * AUDIT_INTERVAL);
-    assert!(network.surveys.is_empty());
-}
-
-#[test]
-fn long_copies_yield_to_the_peak_but_an_audits_only_to_the_own_user() {
-    let mut network = Network::new();
-    network.completes_copies = false;
-    (0..50).for_each(|number| _ = network.add_file(number, LARGE_SIZE, &[Fast]));
-    let count_running = |network: &Network| network.policy.iter_running(Region::ALL).count();
-    network.run_for(MINUTE);
-    assert!(count_running(&network) > 2);
-    network.traffic = vec![Traffic::Search; 100];
-    network.run_for(MINUTE);
-    assert!(count_running(&network) <= 1);
-    network.run_for(4 * AUDIT_INTERVAL);
-    assert_eq!(count_running(&network), 2);
-    network.is_user_downloading = true;
-    network.run_for(STEP);
-    assert_eq!(count_running(&network), 0);
-}
-
-#[test]
-fn peak_or_a_used_budget_leaves_only_the_audits() {
-    for traffic in [Traffic::Search, Traffic::Report] {
-        let mut network = Network::new();
-        network.traffic = vec![traffic; 100];
-        network.run_for(MINUTE);
-        network.surveys.clear();
-        network.run_for(4 * AUDIT_INTERVAL);
-        assert!((2..=8).contains(&network.surveys.len()), "{} surveys", network.surveys.len());
-    }
-}
-
-#[test]
-fn region_that_another_mirror_surveys_is_avoided() {
-    let mut network = Network::new();
-    (0..500).for_each(|number| _ = network.add_file(number, SMALL_SIZE, &[Fast; 4]));
-    network.run_for(MINUTE);
-    let taken = Region::new(Position(0), network.surveys.last().unwrap().depth());
-    network.surveys.clear();
-    network.traffic = vec![Traffic::Survey(taken), Traffic::Survey(Region::ALL)];
-    network.run_for(AUDIT_INTERVAL / 4 - MINUTE);
-    assert!(network.surveys.len() > 15);
-    assert!(network.surveys.iter().all(|region| !region.overlaps(taken)));
-}
-
-#[test]
-fn audits_copy_a_file_whose_copies_are_only_claimed() {
-    let mut network = Network::new();
-    let file = network.add_file(1, SMALL_SIZE, &[Slow, Fast, Fast, Fast, Fast]);
-    network.run_for(2 * AUDIT_INTERVAL);
-    assert!(network.has_copy(&file));
-    assert!(network.copies[0].1.contains(&Slow));
-}
-
-#[test]
-fn many_locators_bring_a_further_copy() {
-    let mut network = Network::new();
-    network.add_file(1, SMALL_SIZE, &[Slow]);
-    let popular = network.add_file(2, SMALL_SIZE, &[Fast; 4]);
-    network.run_for(MINUTE);
-    network.traffic = vec![Traffic::Locator((&popular.hash).into())];
-    network.run_for(4 * STEP);
-    network.traffic.clear();
-    network.run_for(MINUTE * 2 / 3);
-    assert!(!network.has_copy(&popular));
-    network.traffic = vec![Traffic::Locator((&popular.hash).into())];
-    network.run_for(MINUTE / 4);
-    assert!(network.has_copy(&popular));
-}
-
-#[test]
-fn last_space_goes_to_files_without_a_fast_copy() {
-    let mut network = Network::new();
-    network.storage.mirror.quota_bytes = 10 * compute_footprint(SMALL_SIZE) + 1;
-    (0..20).for_each(|number| _ = network.add_file(number, SMALL_SIZE, &[Slow, Fast, Fast]));
-    network.run_for(2 * MINUTE);
-    assert_eq!(network.copies.len(), 9);
-    (20..40).for_each(|number| _ = network.add_file(number, SMALL_SIZE, &[Slow]));
-    network.run_for(2 * MINUTE);
-    assert_eq!(network.copies.len(), 10);
-    assert!(network.policy.is_idle());
-}
-
-#[test]
-fn no_count_and_no_claimed_file_displaces_a_copy() {
-    let mut network = Network::new();
-    let files = network.fill_mirror(&[&[], &[Slow, Fast, Fast], &[Fast; 9]]);
-    network.run_for(MINUTE);
-    (0..2).for_each(|number| _ = network.add_file(number, SMALL_SIZE, &[Slow]));
-    network.storage.mirror.clock = 365 * 24 * 60 * MINUTE;
-    network.run_for(MINUTE);
-    assert!(files.iter().all(|file| network.has_copy(file)));
-    assert!(network.copies.is_empty());
-}
-
-#[test]
-fn lower_quota_evicts_the_best_replicated_copies() {
-    let mut network = Network::new();
-    let files = network.fill_mirror(&[&[Fast; 5], &[], &[Slow, Fast]]);
-    network.run_for(300 * MINUTE);
-    network.storage.mirror.quota_bytes = compute_footprint(SMALL_SIZE);
-    network.run_for(Duration::from_secs(5));
-    assert!(network.storage.mirror.iter_files(Region::ALL).eq([&files[1]]));
-}
-
-#[test]
-fn report_tells_a_holder_the_counts_of_its_own_files_only() {
-    let mut network = Network::new();
-    let files = [(1, &[Slow][..]), (2, &[Fast; 5])]
-        .map(|(number, it)| network.add_file(number, SMALL_SIZE, it));
-    network.run_for(2 * MINUTE);
-    let sent = network.reports.last().unwrap();
-    let report = Report::decode(sent.region(), sent.encode());
-    let [copied, other] = files.map(|file| Position::from(&file.hash));
-    let mut counts = CopyCounts::default();
-    counts.apply_report(&report, [copied, Position(7)]);
-    assert_eq!([copied, other, Position(7)].map(|at| counts.get(at)), [Some(2), None, None]);
 }

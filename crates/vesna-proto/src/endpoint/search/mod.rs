@@ -6,6 +6,6 @@ mod recent;
 mod responder;
 mod searcher;
 
-pub(crate) use responder::{Delivery, HIT_LEN, Responder, send_hit};
+pub(crate) use responder::Responder;
 pub(crate) use searcher::Searcher;
 pub use searcher::{MAX_SEARCH_LEN, SearchError};

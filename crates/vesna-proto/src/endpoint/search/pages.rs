@@ -105,7 +105,7 @@ impl Pages {
             return files.pop().or(unlisted);
         }
         let has_more = is_truncated || files.len() > MAX_PAGE_LEN;
-        let flags = HitFlags { has_more, is_common, ..HitFlags::default() };
+        let flags = HitFlags { has_more, is_common };
         files.truncate(MAX_PAGE_LEN);
         files.shrink_to_fit();
         let (query, expires_at) = (query.clone(), context.now + PAGE_TIMEOUT);

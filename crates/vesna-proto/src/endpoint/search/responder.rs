@@ -121,7 +121,7 @@ impl Responder {
             (true, true) => COMMON_WEIGHT,
         };
         let delivery = Delivery { weight, spread: Duration::ZERO };
-        let flags = HitFlags { has_more: is_truncated, is_common, ..HitFlags::default() };
+        let flags = HitFlags { has_more: is_truncated, is_common };
         for file in files {
             send_hit(context, (link, query), file, flags, &delivery);
         }

@@ -9,7 +9,7 @@ use super::locator_budget::{LocatorBudget, Priority};
 use crate::endpoint::Context;
 use crate::route::Origin;
 use crate::wire::{Cell, Label, RouteError};
-use crate::{ContentHash, DownloadStatus, Event, LinkId, Time};
+use crate::{ContentHash, DownloadStatus, Event, FileInfo, LinkId, Time};
 
 pub(crate) struct Downloads {
     downloads: BTreeMap<DownloadKey, Download>,
@@ -66,6 +66,12 @@ impl Downloads {
         }
     }
 
+    pub(crate) fn stop_all(&mut self, context: &mut Context<'_>, owner: Owner) {
+        for key in Vec::from_iter(self.downloads.keys().copied().filter(|key| key.0 == owner)) {
+            self.stop(context, key);
+        }
+    }
+
     /// Gives `source` to the first of [`Owner::ALL`] that is downloading its file, or caches it.
     pub(crate) fn add_source(&mut self, source: Source) {
         let mut keys = Owner::ALL.into_iter().map(|owner| (owner, source.file.hash));
@@ -77,6 +83,10 @@ impl Downloads {
             }
             None => self.hit_cache.insert(source),
         }
+    }
+
+    pub(crate) fn list_cached_files(&self, hash: ContentHash) -> Vec<FileInfo> {
+        self.hit_cache.list_files(hash)
     }
 
     pub(crate) fn take_verified_copies(&mut self) -> Vec<ContentHash> {

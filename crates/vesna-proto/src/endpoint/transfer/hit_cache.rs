@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Source;
-use crate::{ContentHash, Time};
+use crate::{ContentHash, FileInfo, Time};
 
 /// Twice the hits of one query, and about 6 MB. One more evicts the oldest.
 const MAX_SOURCE_COUNT: usize = 8192;
@@ -39,6 +39,10 @@ impl HitCache {
     /// Removes and returns the sources of one file.
     pub(super) fn take_sources(&mut self, hash: ContentHash) -> Vec<Source> {
         self.list_serials(hash).into_iter().filter_map(|serial| self.remove(serial)).collect()
+    }
+
+    pub(super) fn list_files(&self, hash: ContentHash) -> Vec<FileInfo> {
+        self.list_serials(hash).iter().map(|serial| self.sources[serial].file.clone()).collect()
     }
 
     pub(super) fn remove_expired(&mut self, now: Time) {

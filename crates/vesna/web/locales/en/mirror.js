@@ -3,14 +3,14 @@ export const MIRROR = {
   "mirror.purpose":
     "A mirror stores copies of other people’s recordings. That makes them faster to get, and keeps them if their holder is gone.",
   "mirror.risk":
-    "You neither choose nor see these recordings, and they may be illegal where you live. They are encrypted, but without a passphrase whoever takes this computer also has the key. The command “vesna wipe” destroys them.",
+    "You choose a catalog, and its maintainer chooses the recordings. They may be illegal where you live. They are encrypted, but without a passphrase whoever takes this computer also has the key. The command “vesna wipe” destroys them.",
   "mirror.quota": "Disk space, GB",
   "mirror.quotaHint":
     "100 GB is a good size. Copies are made outside peak hours, and give way when your disk fills up.",
   "mirror.shareDownloads": "Also pass on my own downloads",
   "mirror.agree": "I agree",
   "mirror.setUp": "Set up a mirror",
-  "mirror.change": "Change the space",
+  "mirror.change": "Change the space or the catalog",
   "mirror.turnOff": "Turn off",
   "mirror.turnOffTitle": "Turn off the mirror?",
   "mirror.turnOffText": "All of its copies are deleted. Your own files stay.",
@@ -20,9 +20,41 @@ export const MIRROR = {
     one: "{count} copy in {used} of {quota}.",
     other: "{count} copies in {used} of {quota}.",
   },
-  "mirror.diskLimit": "The disk can spare only {capacity}.",
-  "mirror.copiesSeen": { one: "{count} copy seen", other: "{count} copies seen" },
+  "mirror.diskLimit": "Only {capacity} of that is available.",
+  "mirror.link": "Link of the catalog",
+  "mirror.linkHint":
+    "Take it from the archive itself: whoever holds its key decides what your disk stores. You can add it later.",
+  "mirror.noCatalog": "It copies nothing until you choose a catalog.",
+  "mirror.notFound": "The catalog “{title}” has not been found yet.",
+  "mirror.following": "It follows the catalog “{title}” (last update: {date}).",
+  "mirror.revoked":
+    "The key of the catalog “{title}” is revoked. The copies stay; ask the archive for a new link.",
+  "mirror.unreadable": "The newest edition is damaged, or needs a newer version of Vesna.",
+  "mirror.missing": "Still to copy: {count}.",
+  "mirror.unlisted": "Copies that the catalog does not list: {count}.",
+  "mirror.loadFailure": "The mirror cannot read its copies. Check the disk.",
+  "mirror.purge": "Delete unlisted copies",
+  "mirror.purgeTitle": "Delete the copies that the catalog does not list?",
+  "mirror.purgeText":
+    "Some may be the last copies of their recordings. If the catalog’s key may have been seized, keep them.",
   "mirror.guide": "Keep copies for others, if you accept the risk",
 
   "error.invalid_quota": "The space must be a number of gigabytes above 0, such as 100 or 0.5.",
+  "error.not_a_catalog":
+    "This is not the link of a catalog. Ask the archive for the link that mirrors follow.",
+  "error.mirror_not_ready": "The mirror is still starting or reading its catalog. Try again later.",
+  "error.catalog_exists_elsewhere":
+    "Your key has signed this catalog before, and a new one would empty it. Restore it instead.",
+  "error.catalog_unknown": "You maintain no such catalog.",
+  "error.catalog_ambiguous": "You maintain several catalogs. Name one of them.",
+  "error.catalog_title_taken":
+    "You have signed a collection as “{title}”. Give the catalog another title.",
+  "error.catalog_incomplete":
+    "A part of the catalog is missing on this computer. Restore it from the network.",
+  "error.catalog_malformed": "The catalog is damaged, or needs a newer version of Vesna.",
+  "error.catalog_invalid_file": "The file {hash} has no name, or an impossible size.",
+  "error.catalog_lacks_file": "The catalog does not list the file {hash}.",
+  "error.catalog_file_not_found": "No reachable node offers {hash}.",
+  "error.catalog_file_ambiguous": "The holders of {hash} give different names or sizes.",
+  "error.catalog_shards_not_found": "A part of the catalog was not found. Try again later.",
 };

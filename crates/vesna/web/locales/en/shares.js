@@ -11,7 +11,7 @@ export const SHARES = {
   "shares.add": "Share a folder",
   "shares.submit": "Share",
   "shares.warning":
-    "Anyone on the network can find these files and download them whole. Mirrors copy them, and you cannot take those copies back.",
+    "Anyone on the network can find these files and download them whole. You cannot take those copies back.",
   "shares.directoryWarning":
     "Recordings that you put here later are shared too. The folder’s own name and path stay private.",
   "shares.busy": "Reading files…",
@@ -22,7 +22,7 @@ export const SHARES = {
   "shares.remove": "Stop sharing",
   "shares.removeTitle": "Stop sharing?",
   "shares.removeText":
-    "The files stay on your disk. Others will no longer find them here, but mirrors keep the copies that they have made.",
+    "The files stay on your disk. Others will no longer find them here, but the copies that they have made remain.",
   "shares.next": "Show what will be shared",
   "shares.options": "What others get",
   "shares.allFiles": "Also share files that are not recordings",

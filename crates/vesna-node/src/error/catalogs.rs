@@ -1,0 +1,38 @@
+//! The failures of the commands on the mirror and on catalogs.
+
+use serde::Serialize;
+
+use super::{Cause, ErrorKind};
+use crate::{ContentHash, StableLink};
+
+#[derive(Debug, Serialize, thiserror::Error)]
+#[serde(tag = "reason", rename_all = "snake_case")]
+pub(crate) enum CatalogCommandError {
+    #[error("the link is not that of a catalog; ask the archive for the link that mirrors follow")]
+    NotACatalog,
+    #[error("the mirror is still starting or reading its catalog; try again later")]
+    MirrorNotReady,
+    #[error(
+        "your key has signed this catalog before, and a new one would empty it; run `vesna catalog restore {link}`"
+    )]
+    CatalogExistsElsewhere { link: StableLink },
+    #[error("no reachable node offers {hash}, so its name and size are unknown")]
+    CatalogFileNotFound { hash: ContentHash },
+    #[error(
+        "the holders of {hash} give different names or sizes; add its search result with --files"
+    )]
+    CatalogFileAmbiguous { hash: ContentHash },
+}
+
+impl Cause for CatalogCommandError {
+    fn kind(&self) -> ErrorKind {
+        match self {
+            Self::NotACatalog => ErrorKind::InvalidInput,
+            Self::MirrorNotReady => ErrorKind::Busy,
+            Self::CatalogExistsElsewhere { .. } | Self::CatalogFileAmbiguous { .. } => {
+                ErrorKind::Conflict
+            }
+            Self::CatalogFileNotFound { .. } => ErrorKind::NotFound,
+        }
+    }
+}

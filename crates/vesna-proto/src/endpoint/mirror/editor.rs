@@ -1,0 +1,263 @@
+//! How a maintainer's files are divided into shards.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+use super::catalog::{Fingerprint, MAX_ENTRY_COUNT, MAX_SHARD_COUNT, ShardEntry, ShardIndex};
+use super::placement::PRIORITY_DIVISOR;
+use super::{Catalog, CopyState, Shard};
+use crate::{ContentHash, FileInfo};
+
+/// The footprint at which a shard is full, unless that gives the planned size fewer than
+/// [`MIN_PLANNED_SHARD_COUNT`] shards, or more than [`MAX_PLANNED_SHARD_COUNT`].
+const SHARD_BYTES: u64 = 2_000_000_000;
+const MIN_PLANNED_SHARD_COUNT: u64 = 1024;
+const MAX_PLANNED_SHARD_COUNT: u64 = 70_000;
+
+/// The stored shards of a catalog.
+pub trait ShardSource {
+    /// Returns the shard whose content has `hash`.
+    fn read_shard(&self, hash: &ContentHash) -> io::Result<Shard>;
+}
+
+/// The size of a catalog.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogTotals {
+    /// The number of listed files.
+    pub file_count: u64,
+    /// The sum of their sizes, in bytes.
+    pub total_size: u64,
+}
+
+/// Changes a [`Catalog`]. It keeps 17 bytes for each file, and reads only the shards that change.
+///
+/// After an error it is inconsistent, and the caller opens the last finished catalog again.
+pub struct CatalogEditor {
+    catalog: Catalog,
+    totals: CatalogTotals,
+    /// The ordinary shard of each file, and whether the file is listed there or withdrawn.
+    locations: BTreeMap<Fingerprint, (ShardIndex, bool)>,
+    priority_locations: BTreeMap<Fingerprint, ShardIndex>,
+    /// The newest ordinary shard and the newest priority shard.
+    last_indexes: [Option<ShardIndex>; 2],
+    /// The shards that have changed since the last [`Self::finish`], and whether each has priority.
+    changed: BTreeMap<ShardIndex, (Shard, bool)>,
+}
+
+impl CatalogEditor {
+    /// Reads every shard of `catalog`, and passes each listed file to `inspect`.
+    pub fn open(
+        catalog: Catalog,
+        source: &dyn ShardSource,
+        mut inspect: impl FnMut(&FileInfo),
+    ) -> io::Result<Self> {
+        let mut editor = Self::new(0);
+        for (index, entry) in catalog.iter_entries() {
+            let Shard { files, withdrawals } = source.read_shard(&entry.hash)?;
+            editor.last_indexes[usize::from(entry.is_priority)] = Some(index);
+            if entry.is_priority {
+                editor
+                    .priority_locations
+                    .extend(files.iter().map(|file| ((&file.hash).into(), index)));
+                continue;
+            }
+            editor.locations.extend(withdrawals.into_iter().map(|file| (file, (index, false))));
+            for file in &files {
+                inspect(file);
+                editor.record_listed(file, index);
+            }
+        }
+        Ok(Self { catalog, ..editor })
+    }
+
+    /// Starts an empty catalog.
+    pub fn new(planned_bytes: u64) -> Self {
+        Self {
+            catalog: Catalog { planned_bytes, slots: Vec::new() },
+            totals: CatalogTotals::default(),
+            locations: BTreeMap::new(),
+            priority_locations: BTreeMap::new(),
+            last_indexes: [None; 2],
+            changed: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the catalog as of the last [`Self::finish`].
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    /// Returns the totals of the listed files.
+    pub fn totals(&self) -> CatalogTotals {
+        self.totals
+    }
+
+    /// Returns whether the file `hash` is listed.
+    pub fn is_listed(&self, hash: &ContentHash) -> bool {
+        matches!(self.locations.get(&hash.into()), Some((_, true)))
+    }
+
+    /// Returns whether the file `hash` was withdrawn, and has not been added since.
+    pub fn is_withdrawn(&self, hash: &ContentHash) -> bool {
+        matches!(self.locations.get(&hash.into()), Some((_, false)))
+    }
+
+    /// Lists those of `files` that are not listed, and returns their hashes.
+    pub fn add_files(
+        &mut self,
+        source: &dyn ShardSource,
+        mut files: Vec<FileInfo>,
+    ) -> io::Result<Vec<ContentHash>> {
+        if !files.iter().all(Shard::can_list) {
+            return Err(io::ErrorKind::InvalidInput.into());
+        }
+        // This spreads a series over shards, so that it is not lost at once.
+        files.sort_by_key(|file| file.hash);
+        let mut added = Vec::new();
+        for file in files {
+            let fingerprint = Fingerprint::from(&file.hash);
+            let index = match self.locations.get(&fingerprint) {
+                Some((_, true)) => continue,
+                Some(&(index, false)) => index,
+                None => self.find_open_shard(source, false)?,
+            };
+            self.record_listed(&file, index);
+            added.push(file.hash);
+            let shard = self.edit_shard(source, index)?;
+            shard.withdrawals.remove(&fingerprint);
+            shard.files.push(file);
+        }
+        Ok(added)
+    }
+
+    /// Repeats the listed file `hash` in a priority shard. Returns whether it is listed.
+    pub fn prioritize_file(
+        &mut self,
+        source: &dyn ShardSource,
+        hash: &ContentHash,
+    ) -> io::Result<bool> {
+        let fingerprint = Fingerprint::from(hash);
+        let Some(&(index, true)) = self.locations.get(&fingerprint) else { return Ok(false) };
+        if !self.priority_locations.contains_key(&fingerprint) {
+            let files = &self.edit_shard(source, index)?.files;
+            let file = files.iter().find(|file| file.hash == *hash).cloned();
+            let priority_index = self.find_open_shard(source, true)?;
+            self.edit_shard(source, priority_index)?.files.extend(file);
+            self.priority_locations.insert(fingerprint, priority_index);
+        }
+        Ok(true)
+    }
+
+    /// Removes the file `hash`, and returns its description if it was listed. Mirrors stop offering
+    /// a file that `is_withdrawn` before any other that they no longer need.
+    pub fn remove_file(
+        &mut self,
+        source: &dyn ShardSource,
+        hash: &ContentHash,
+        is_withdrawn: bool,
+    ) -> io::Result<Option<FileInfo>> {
+        let fingerprint = Fingerprint::from(hash);
+        let Some(&(index, true)) = self.locations.get(&fingerprint) else { return Ok(None) };
+        match is_withdrawn {
+            true => self.locations.insert(fingerprint, (index, false)),
+            false => self.locations.remove(&fingerprint),
+        };
+        let mut removed = None;
+        for index in self.priority_locations.remove(&fingerprint).into_iter().chain([index]) {
+            let shard = self.edit_shard(source, index)?;
+            removed = shard.files.extract_if(.., |file| file.hash == *hash).last();
+            shard.withdrawals.extend(is_withdrawn.then_some(fingerprint));
+        }
+        self.totals.file_count -= 1;
+        self.totals.total_size -= removed.as_ref().map_or(0, |file| file.size);
+        Ok(removed)
+    }
+
+    /// Applies the changes to the catalog, and returns the contents of its new shards. The caller
+    /// stores them before it publishes the catalog.
+    pub fn finish(&mut self) -> Vec<Vec<u8>> {
+        let changed = std::mem::take(&mut self.changed);
+        let mut contents = Vec::new();
+        for (&index, &(ref shard, is_priority)) in &changed {
+            let content = shard.encode();
+            let (hash, size) = (ContentHash(blake3::hash(&content).into()), content.len() as u32);
+            let footprint =
+                shard.sum_file_footprints() + CopyState::Offered.compute_footprint(size.into());
+            let entry = ShardEntry { hash, size, footprint, is_priority };
+            let slot = (shard.count_entries() > 0).then_some(entry);
+            if std::mem::replace(&mut self.catalog.slots[index as usize], slot) != slot {
+                contents.extend(slot.map(|_| content));
+            }
+        }
+        self.expire_priority_shards(|index| changed.contains_key(&index));
+        contents
+    }
+
+    /// Empties the oldest priority shards, apart from those that `is_kept`, until the rest fit.
+    fn expire_priority_shards(&mut self, is_kept: impl Fn(ShardIndex) -> bool) {
+        let limit_bytes = self.catalog.compute_nominal_bytes() / PRIORITY_DIVISOR;
+        let mut priority_bytes = self.catalog.sum_footprints(true);
+        for (index, slot) in (0..).zip(&mut self.catalog.slots) {
+            let is_expired = priority_bytes > limit_bytes && !is_kept(index);
+            if let Some(entry) = slot.take_if(|entry| entry.is_priority && is_expired) {
+                priority_bytes -= entry.footprint;
+            }
+        }
+        self.priority_locations.retain(|_, index| self.catalog.get_entry(*index).is_some());
+        for last_index in &mut self.last_indexes {
+            last_index.take_if(|index| self.catalog.get_entry(*index).is_none());
+        }
+    }
+
+    fn record_listed(&mut self, file: &FileInfo, index: ShardIndex) {
+        self.locations.insert((&file.hash).into(), (index, true));
+        self.totals.file_count += 1;
+        self.totals.total_size += file.size;
+    }
+
+    /// Returns the newest shard of a kind, or a new one if that is full.
+    fn find_open_shard(
+        &mut self,
+        source: &dyn ShardSource,
+        is_priority: bool,
+    ) -> io::Result<ShardIndex> {
+        let nominal_bytes = self.catalog.planned_bytes.max(self.totals.total_size);
+        let full_bytes = SHARD_BYTES.clamp(
+            nominal_bytes / MAX_PLANNED_SHARD_COUNT,
+            nominal_bytes / MIN_PLANNED_SHARD_COUNT,
+        );
+        if let Some(index) = self.last_indexes[usize::from(is_priority)] {
+            let shard = self.edit_shard(source, index)?;
+            if shard.count_entries() < MAX_ENTRY_COUNT && shard.sum_file_footprints() < full_bytes {
+                return Ok(index);
+            }
+        }
+        if self.catalog.slots.len() == MAX_SHARD_COUNT {
+            return Err(io::Error::other(format!(
+                "a catalog has at most {MAX_SHARD_COUNT} shards"
+            )));
+        }
+        let index = self.catalog.slots.len() as ShardIndex;
+        self.catalog.slots.push(None);
+        self.changed.insert(index, (Shard::default(), is_priority));
+        Ok(*self.last_indexes[usize::from(is_priority)].insert(index))
+    }
+
+    fn edit_shard(
+        &mut self,
+        source: &dyn ShardSource,
+        index: ShardIndex,
+    ) -> io::Result<&mut Shard> {
+        let (shard, _) = match self.changed.entry(index) {
+            Entry::Occupied(occupied) => occupied.into_mut(),
+            Entry::Vacant(vacant) => {
+                let entry = self.catalog.get_entry(index).ok_or(io::ErrorKind::NotFound)?;
+                vacant.insert((source.read_shard(&entry.hash)?, entry.is_priority))
+            }
+        };
+        Ok(shard)
+    }
+}

@@ -1,0 +1,192 @@
+//! What the catalog in force asks of one mirror, as far as the mirror has fetched it.
+//!
+//! An edition or a shard replaces its predecessor only when it has been fetched and read. So one
+//! that is withheld or malformed removes nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::task::{Poll, ready};
+
+use super::catalog::{Fingerprint, ShardEntry};
+use super::placement::Placement;
+use super::queue::CopyKind;
+use super::{Catalog, CopyState, MirrorState, MirrorStorage, Publication, Shard, StoredCopy};
+use crate::{ContentHash, FileInfo};
+
+/// A mirror's copies at one time.
+pub(super) type Copies = BTreeMap<ContentHash, StoredCopy>;
+
+/// Reads the catalog and the shards from the mirror's copies, and caches them.
+#[derive(Default)]
+pub(super) struct ListingReader {
+    /// The hash of the edition in force, and its catalog.
+    catalog: Option<(ContentHash, Catalog)>,
+    /// `None` for a copy that holds no shard.
+    shards: BTreeMap<ContentHash, Option<Shard>>,
+    /// The editions that could not be read in the running [`Self::poll_listing`].
+    unreadable_editions: Vec<ContentHash>,
+}
+
+/// The copies that a mirror should have.
+#[derive(Default)]
+pub(super) struct Listing {
+    pub(super) placement: Placement,
+    /// The edition in force.
+    edition: Option<ContentHash>,
+    /// The newest edition, the edition in force, and the selected shards in both, without names.
+    pub(super) metadata: BTreeMap<ContentHash, (FileInfo, CopyKind)>,
+    pub(super) files: BTreeMap<ContentHash, ListedFile>,
+    pub(super) withdrawals: BTreeSet<Fingerprint>,
+    /// Whether a file that is not in `files` is known to be unlisted. It is not without a catalog,
+    /// nor while a shard that was read before is lost.
+    pub(super) is_complete: bool,
+    /// Whether the newest version of a selected shard has yet to arrive.
+    pub(super) has_pending_shard: bool,
+    /// Whether the newest edition has arrived, and holds no catalog that this version can read.
+    pub(super) has_unreadable_edition: bool,
+}
+
+pub(super) struct ListedFile {
+    pub(super) file: FileInfo,
+    pub(super) kind: CopyKind,
+    /// The position of its first shard in [`Placement::shards`].
+    pub(super) rank: usize,
+}
+
+impl Listing {
+    /// Returns whether `copy` is listed. Naming a file as a shard does not list it, or a signer
+    /// could keep any number of files hidden.
+    pub(super) fn contains(&self, copy: &StoredCopy) -> bool {
+        let hash = copy.file.hash;
+        self.files.contains_key(&hash)
+            || self.edition == Some(hash)
+            || (copy.file.name.is_empty() && self.metadata.contains_key(&hash))
+    }
+
+    fn add_metadata(&mut self, file: &FileInfo, kind: CopyKind) {
+        self.metadata.insert(file.hash, (FileInfo::new_unnamed(file.hash, file.size), kind));
+    }
+
+    fn add_file(&mut self, file: &FileInfo, kind: CopyKind, rank: usize) {
+        let create_entry = || ListedFile { file: file.clone(), kind, rank };
+        let listed = self.files.entry(file.hash).or_insert_with(create_entry);
+        listed.kind = listed.kind.min(kind);
+    }
+}
+
+impl ListingReader {
+    pub(super) fn catalog(&self) -> Option<&Catalog> {
+        self.catalog.as_ref().map(|(_, catalog)| catalog)
+    }
+
+    /// Puts into force, in `state`, what has arrived of `publication`, and returns the listing.
+    pub(super) fn poll_listing(
+        &mut self,
+        storage: &mut dyn MirrorStorage,
+        copies: &Copies,
+        publication: &Publication,
+        state: &mut MirrorState,
+    ) -> Poll<Listing> {
+        ready!(self.poll_catalog(storage, copies, publication, state));
+        let mut listing = Listing::default();
+        if let Some((edition, catalog)) = &self.catalog {
+            listing.edition = Some(*edition);
+            let quota_bytes = storage.get_space().unwrap_or_default().quota_bytes;
+            listing.placement =
+                Placement::new(catalog, &state.secret, quota_bytes, &state.repair.shards);
+            ready!(self.poll_shards(storage, copies, &listing.placement, state));
+            self.add_shards(&mut listing, state);
+        }
+        for edition in publication.edition.iter().chain(&state.edition) {
+            listing.add_metadata(edition, CopyKind::Catalog);
+        }
+        // After a revocation the polls end, so every mirror can offer it.
+        if listing.placement.offers_catalog || publication.is_revoked {
+            for statement in &publication.statements {
+                listing.add_file(statement, CopyKind::Shard, 0);
+            }
+        }
+        // The failure may have been the disk's, so the next listing reads these again.
+        self.shards.retain(|hash, shard| shard.is_some() && listing.metadata.contains_key(hash));
+        listing.has_unreadable_edition = !std::mem::take(&mut self.unreadable_editions).is_empty();
+        Poll::Ready(listing)
+    }
+
+    fn poll_catalog(
+        &mut self,
+        storage: &mut dyn MirrorStorage,
+        copies: &Copies,
+        publication: &Publication,
+        state: &mut MirrorState,
+    ) -> Poll<()> {
+        if publication.edition.is_none() {
+            (self.catalog, state.edition) = (None, None);
+        }
+        for edition in publication.edition.iter().cloned().chain(state.edition.clone()) {
+            if self.catalog.as_ref().is_some_and(|(hash, _)| *hash == edition.hash) {
+                break;
+            }
+            if has_complete_copy(copies, &edition)
+                && !self.unreadable_editions.contains(&edition.hash)
+            {
+                if let Some(catalog) = ready!(storage.poll_catalog(&edition.hash)) {
+                    (self.catalog, state.edition) = (Some((edition.hash, catalog)), Some(edition));
+                    break;
+                }
+                self.unreadable_editions.push(edition.hash);
+            }
+        }
+        Poll::Ready(())
+    }
+
+    /// Reads the stored versions of the shards of `placement`.
+    fn poll_shards(
+        &mut self,
+        storage: &mut dyn MirrorStorage,
+        copies: &Copies,
+        placement: &Placement,
+        state: &MirrorState,
+    ) -> Poll<()> {
+        let mut result = Poll::Ready(());
+        for (index, newest) in &placement.shards {
+            for entry in [newest].into_iter().chain(state.shards.get(index)) {
+                if !self.shards.contains_key(&entry.hash)
+                    && has_complete_copy(copies, &entry.to_file_info())
+                {
+                    match storage.poll_shard(&entry.hash) {
+                        Poll::Ready(shard) => _ = self.shards.insert(entry.hash, shard),
+                        Poll::Pending => result = Poll::Pending,
+                    }
+                }
+            }
+        }
+        result
+    }
+
+    /// Adds the newest version that has arrived of each selected shard, and records it in `state`.
+    fn add_shards(&self, listing: &mut Listing, state: &mut MirrorState) {
+        let get_shard = |entry: &ShardEntry| self.shards.get(&entry.hash)?.as_ref();
+        let previous = std::mem::take(&mut state.shards);
+        listing.is_complete = true;
+        for (rank, (index, newest)) in listing.placement.shards.clone().into_iter().enumerate() {
+            listing.add_metadata(&newest.to_file_info(), CopyKind::Shard);
+            let arrived = get_shard(&newest).map(|_| newest);
+            listing.has_pending_shard |= arrived.is_none();
+            let Some(entry) = arrived.or(previous.get(&index).copied()) else { continue };
+            state.shards.insert(index, entry);
+            listing.add_metadata(&entry.to_file_info(), CopyKind::Shard);
+            let Some(shard) = get_shard(&entry) else {
+                listing.is_complete = false;
+                continue;
+            };
+            let kind = if entry.is_priority { CopyKind::PriorityFile } else { CopyKind::File };
+            shard.files.iter().for_each(|file| listing.add_file(file, kind, rank));
+            listing.withdrawals.extend(&shard.withdrawals);
+        }
+    }
+}
+
+/// The size must match, or a signer could have a large recording read into memory.
+fn has_complete_copy(copies: &Copies, file: &FileInfo) -> bool {
+    (copies.get(&file.hash))
+        .is_some_and(|copy| copy.state != CopyState::Partial && copy.file.size == file.size)
+}

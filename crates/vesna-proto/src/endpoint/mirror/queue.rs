@@ -1,0 +1,259 @@
+//! The copies that a mirror lacks: their order, their attempts and their retries.
+//!
+//! An attempt is one download. Its chunks stay when it ends, so a file whose holder is online for
+//! an hour a day arrives over several days.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::{Rng, RngExt};
+
+use super::pace::Pace;
+use super::{Action, CopyState, Environment};
+use crate::{ContentHash, FileInfo, Time};
+
+/// An attempt ends after this time without its first chunk, and without a further one.
+const START_TIMEOUT: Duration = Duration::from_secs(20);
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The longest attempt, so that a source which trickles keeps no other copy waiting.
+const MAX_ATTEMPT_DURATION: Duration = Duration::from_mins(30);
+
+/// The mean delay after the first attempt that brings no chunk. It doubles up to a limit, which is
+/// lower for a copy that has chunks: its holder is likely to return.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(8);
+const MAX_RETRY_DELAY: Duration = Duration::from_hours(4);
+const MAX_RESUME_DELAY: Duration = Duration::from_mins(20);
+
+/// The attempts without a chunk after which a file counts as unavailable.
+const UNAVAILABLE_FAILURE_COUNT: u32 = 2;
+
+/// Files leave one part in this many of the capacity, so that a full mirror can fetch new shards.
+pub(super) const RESERVE_DIVISOR: u64 = 128;
+
+/// What is copied, the most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum CopyKind {
+    Catalog,
+    Shard,
+    PriorityFile,
+    File,
+}
+
+struct Job {
+    file: FileInfo,
+    kind: CopyKind,
+    /// The attempts since the last that brought a chunk.
+    failure_count: u32,
+}
+
+struct Attempt {
+    started_at: Time,
+    /// The stored chunks, and when this attempt last added one.
+    chunk_count: u32,
+    advanced_at: Option<Time>,
+    /// Whether every chunk has arrived, and the storage was asked to complete the copy.
+    is_committed: bool,
+}
+
+#[derive(Default)]
+pub(super) struct CopyQueue {
+    /// Each is in exactly one of `ready`, `delayed` and `running`.
+    jobs: BTreeMap<ContentHash, Job>,
+    /// In random order within a kind, so that mirrors soon copy from each other.
+    ready: BTreeSet<(CopyKind, u64, ContentHash)>,
+    delayed: BTreeSet<(Time, ContentHash)>,
+    running: BTreeMap<ContentHash, Attempt>,
+    pace: Pace,
+    /// Whether a catalog or a shard has arrived since this was last reset.
+    pub(super) has_new_listing: bool,
+    pub(super) failed_count: u64,
+}
+
+impl CopyQueue {
+    /// Replaces the jobs by `missing`. One that was missing before keeps its attempt or its delay.
+    pub(super) fn set_missing(
+        &mut self,
+        environment: &mut Environment<'_>,
+        missing: impl Iterator<Item = (FileInfo, CopyKind)>,
+    ) {
+        let previous = std::mem::take(&mut self.jobs);
+        for (file, kind) in missing {
+            let hash = file.hash;
+            let failure_count = previous.get(&hash).map(|job| job.failure_count);
+            self.jobs.entry(hash).or_insert_with(|| {
+                if failure_count.is_none() {
+                    self.ready.insert((kind, environment.rng.random::<u32>().into(), hash));
+                }
+                Job { file, kind, failure_count: failure_count.unwrap_or(0) }
+            });
+        }
+        self.ready.retain(|(.., hash)| self.jobs.contains_key(hash));
+        self.delayed.retain(|(_, hash)| self.jobs.contains_key(hash));
+        let stopped = self.running.extract_if(.., |hash, _| !self.jobs.contains_key(hash));
+        environment.actions.extend(stopped.map(|(hash, _)| Action::StopCopy(hash)));
+    }
+
+    /// Completes the copy of `hash`, all of whose chunks are stored.
+    pub(super) fn handle_verified(
+        &mut self,
+        environment: &mut Environment<'_>,
+        hash: &ContentHash,
+    ) {
+        let Some((attempt, job)) = self.running.get_mut(hash).zip(self.jobs.get(hash)) else {
+            return;
+        };
+        attempt.is_committed = true;
+        // Nothing is known of a catalog until it has been read.
+        let is_offered = job.kind != CopyKind::Catalog;
+        environment.storage.commit_copy(job.file.clone(), is_offered);
+    }
+
+    /// Ends the attempts that are over, and starts others. `elapsed` is the time since the last call.
+    pub(super) fn handle_timeout(&mut self, environment: &mut Environment<'_>, elapsed: Duration) {
+        for hash in Vec::from_iter(self.running.keys().copied()) {
+            self.check_attempt(environment, hash);
+        }
+        while let Some(&(retry_at, hash)) = self.delayed.first()
+            && retry_at <= environment.now
+        {
+            self.delayed.pop_first();
+            // Files that nobody has must not use up the starts of a mirror that is slowed down.
+            self.ready.insert(match &self.jobs[&hash] {
+                job if job.failure_count < UNAVAILABLE_FAILURE_COUNT
+                    || job.kind <= CopyKind::Shard =>
+                {
+                    (job.kind, environment.rng.random::<u32>().into(), hash)
+                }
+                _ => (CopyKind::File, u64::from(u32::MAX) + retry_at.as_micros(), hash),
+            });
+        }
+        let limit = environment.load.get_running_limit();
+        // The margin keeps a load that varies from stopping and starting the same copy.
+        while self.running.len() >= 2 * limit
+            && let Some((hash, _)) = self.running.pop_last()
+        {
+            environment.actions.push(Action::StopCopy(hash));
+            self.ready.insert((self.jobs[&hash].kind, 0, hash));
+        }
+        self.pace.add_credit(elapsed, environment.load);
+        while environment.is_online
+            && self.running.len() < limit
+            && self.pace.can_start()
+            && let Some((.., hash)) = self.ready.pop_first()
+        {
+            self.start_attempt(environment, hash);
+        }
+    }
+
+    /// Charges the pace for a flood that is no copy's, unless a copy waits or the pace forbids it.
+    pub(super) fn try_charge_flood(&mut self, rng: &mut impl Rng) -> bool {
+        let is_allowed = self.ready.is_empty() && self.pace.can_start();
+        if is_allowed {
+            self.pace.record_start(rng);
+        }
+        is_allowed
+    }
+
+    /// Ends every delay, since there may be space now.
+    pub(super) fn retry_all(&mut self) {
+        self.delayed = self.delayed.iter().map(|&(_, hash)| (Time::ZERO, hash)).collect();
+    }
+
+    pub(super) fn contains(&self, hash: &ContentHash) -> bool {
+        self.jobs.contains_key(hash)
+    }
+
+    pub(super) fn is_active(&self) -> bool {
+        !self.running.is_empty() || !self.ready.is_empty()
+    }
+
+    pub(super) fn count_running(&self) -> usize {
+        self.running.len()
+    }
+
+    /// Returns the number of missing copies, and of those that are unavailable or do not fit.
+    pub(super) fn count_missing(&self) -> (usize, usize) {
+        let is_unavailable = |job: &&Job| job.failure_count >= UNAVAILABLE_FAILURE_COUNT;
+        (self.jobs.len(), self.jobs.values().filter(is_unavailable).count())
+    }
+
+    fn start_attempt(&mut self, environment: &mut Environment<'_>, hash: ContentHash) {
+        let job = &self.jobs[&hash];
+        if !has_space(environment, job) {
+            return self.delay_job(environment, hash, false);
+        }
+        self.pace.record_start(environment.rng);
+        let resume = environment.storage.start_copy(hash, job.file.size);
+        let attempt = Attempt {
+            started_at: environment.now,
+            chunk_count: resume.as_ref().map_or(0, |resume| resume.verified.len()),
+            advanced_at: None,
+            is_committed: false,
+        };
+        self.running.insert(hash, attempt);
+        match resume {
+            Some(resume) => environment.actions.push(Action::StartCopy(hash, resume)),
+            None => self.handle_verified(environment, &hash),
+        }
+    }
+
+    fn check_attempt(
+        &mut self,
+        environment: &mut Environment<'_>,
+        hash: ContentHash,
+    ) -> Option<()> {
+        let (now, attempt) = (environment.now, self.running.get_mut(&hash)?);
+        if environment.storage.get_state(&hash).is_some_and(|state| state != CopyState::Partial) {
+            self.running.remove(&hash);
+            self.has_new_listing |= self.jobs.remove(&hash)?.kind <= CopyKind::Shard;
+            return None;
+        }
+        let chunk_count = environment.storage.count_partial_chunks(&hash);
+        if chunk_count > attempt.chunk_count {
+            (attempt.chunk_count, attempt.advanced_at) = (chunk_count, Some(now));
+        }
+        let ends_at = match attempt.advanced_at {
+            Some(time) => (time + STALL_TIMEOUT).min(attempt.started_at + MAX_ATTEMPT_DURATION),
+            None => attempt.started_at + START_TIMEOUT,
+        };
+        if attempt.is_committed || now >= ends_at {
+            let has_advanced = self.running.remove(&hash)?.advanced_at.is_some();
+            environment.actions.push(Action::StopCopy(hash));
+            if chunk_count == 0 {
+                environment.storage.delete_copy(&hash);
+            }
+            self.failed_count += 1;
+            self.delay_job(environment, hash, has_advanced);
+        }
+        Some(())
+    }
+
+    fn delay_job(
+        &mut self,
+        environment: &mut Environment<'_>,
+        hash: ContentHash,
+        has_advanced: bool,
+    ) {
+        let Some(job) = self.jobs.get_mut(&hash) else { return };
+        job.failure_count = if has_advanced { 0 } else { job.failure_count + 1 };
+        let has_chunks = environment.storage.count_partial_chunks(&hash) > 0;
+        let mean_delay = (MIN_RETRY_DELAY / 2)
+            .saturating_mul(2u32.saturating_pow(job.failure_count))
+            .min(if has_chunks { MAX_RESUME_DELAY } else { MAX_RETRY_DELAY });
+        let delay = mean_delay.mul_f64(environment.rng.random_range(0.5..1.5));
+        self.delayed.insert((environment.now + delay, hash));
+    }
+}
+
+/// A catalog always has space, or one that has filled the mirror could never be replaced.
+fn has_space(environment: &Environment<'_>, job: &Job) -> bool {
+    let space = environment.storage.get_space().unwrap_or_default();
+    let limit_bytes = match job.kind {
+        CopyKind::Catalog => u64::MAX,
+        CopyKind::Shard => space.capacity_bytes,
+        _ => space.capacity_bytes - space.capacity_bytes / RESERVE_DIVISOR,
+    };
+    environment.storage.get_state(&job.file.hash).is_some()
+        || space.used_bytes + CopyState::Partial.compute_footprint(job.file.size) <= limit_bytes
+}

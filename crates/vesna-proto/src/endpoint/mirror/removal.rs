@@ -1,0 +1,151 @@
+//! What becomes of the copies that a catalog renames or no longer lists, and of those that no
+//! longer fit.
+//!
+//! The catalog's key may be seized, so its removals are slow and can be undone. An unlisted copy
+//! is first hidden, and is deleted after [`GRACE_PERIOD`]. Only a small part of the mirror can be
+//! hidden or recently renamed at one time, and the rest stays as it is.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::listing::{Copies, Listing};
+use super::queue::{CopyKind, RESERVE_DIVISOR};
+use super::{CopyState, MirrorStorage, Space, StoredCopy};
+use crate::ContentHash;
+
+/// The uptime for which a removal can be undone.
+pub(super) const GRACE_PERIOD: Duration = Duration::from_hours(30 * 24);
+
+/// One part in this many of the stored bytes, or one file, may be hidden or recently renamed.
+const BUDGET_DIVISOR: u64 = 20;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Removal {
+    /// The uptime at which each copy's grace period began.
+    expiring: BTreeMap<ContentHash, Duration>,
+    /// The uptime and the footprint of each recent rename.
+    renames: Vec<(Duration, u64)>,
+}
+
+struct Budget {
+    used_bytes: u64,
+    limit_bytes: u64,
+}
+
+impl Budget {
+    fn try_charge(&mut self, copy: &StoredCopy) -> bool {
+        let used_bytes = self.used_bytes + copy.compute_footprint();
+        let is_allowed = self.used_bytes == 0 || used_bytes <= self.limit_bytes;
+        if is_allowed {
+            self.used_bytes = used_bytes;
+        }
+        is_allowed
+    }
+}
+
+impl Removal {
+    /// Brings the complete `copies` as close to `listing` as the budget allows.
+    pub(super) fn apply_listing(
+        &mut self,
+        storage: &mut dyn MirrorStorage,
+        uptime: Duration,
+        copies: &Copies,
+        listing: &Listing,
+    ) {
+        self.renames.retain(|&(renamed_at, _)| uptime < renamed_at + GRACE_PERIOD);
+        let files = || copies.values().filter(|copy| copy.is_signed_file());
+        let mut budget = Budget {
+            used_bytes: self.renames.iter().map(|&(_, footprint)| footprint).sum(),
+            limit_bytes: files().map(StoredCopy::compute_footprint).sum::<u64>() / BUDGET_DIVISOR,
+        };
+        if listing.is_complete {
+            self.expire_unlisted(storage, uptime, copies, listing, &mut budget);
+        }
+        for (hash, listed) in &listing.files {
+            let Some(copy) = copies.get(hash).filter(|copy| copy.state != CopyState::Partial)
+            else {
+                continue;
+            };
+            let mut is_renamed = copy.file != listed.file && copy.file.size == listed.file.size;
+            if is_renamed && copy.is_signed_file() {
+                // A shard that is still missing may have a withdrawal, which goes first.
+                is_renamed =
+                    listing.is_complete && !listing.has_pending_shard && budget.try_charge(copy);
+                self.renames.extend(is_renamed.then(|| (uptime, copy.compute_footprint())));
+            }
+            if is_renamed || copy.state != CopyState::Offered {
+                self.expiring.remove(hash);
+                storage
+                    .commit_copy(if is_renamed { &listed.file } else { &copy.file }.clone(), true);
+            }
+        }
+    }
+
+    /// Offers every hidden file again.
+    pub(super) fn restore_hidden(&mut self, storage: &mut dyn MirrorStorage, copies: &Copies) {
+        self.expiring.clear();
+        for copy in copies.values().filter(|copy| copy.state == CopyState::Hidden) {
+            storage.commit_copy(copy.file.clone(), true);
+        }
+    }
+
+    fn expire_unlisted(
+        &mut self,
+        storage: &mut dyn MirrorStorage,
+        uptime: Duration,
+        copies: &Copies,
+        listing: &Listing,
+        budget: &mut Budget,
+    ) {
+        let previous = std::mem::take(&mut self.expiring);
+        let mut unlisted: Vec<_> = (copies.iter())
+            .filter(|(_, copy)| copy.state != CopyState::Legacy && !listing.contains(copy))
+            .collect();
+        unlisted.sort_by_cached_key(|&(hash, _)| {
+            (!listing.withdrawals.contains(&hash.into()), !previous.contains_key(hash))
+        });
+        for (hash, copy) in unlisted {
+            let since = previous.get(hash).copied().unwrap_or(uptime);
+            if copy.state == CopyState::Partial || uptime >= since + GRACE_PERIOD {
+                storage.delete_copy(hash);
+                continue;
+            }
+            // Replaced editions and shards stay offered, so that a catalog can be restored.
+            let is_hidden = copy.is_signed_file() && budget.try_charge(copy);
+            if is_hidden || !copy.is_signed_file() {
+                self.expiring.insert(*hash, since);
+            }
+            if copy.is_signed_file() && is_hidden == copy.state.is_offered() {
+                storage.commit_copy(copy.file.clone(), !is_hidden);
+            }
+        }
+    }
+}
+
+/// Returns the copies to delete so that the rest fit into `space`, the least useful first.
+///
+/// No copy starts unless it fits, so only the user and the disk can cause a file's eviction.
+pub(super) fn select_evicted(copies: &Copies, listing: &Listing, space: Space) -> Vec<ContentHash> {
+    let is_edition = |hash| matches!(listing.metadata.get(hash), Some((_, CopyKind::Catalog)));
+    let mut candidates: Vec<_> = copies.iter().filter(|(hash, _)| !is_edition(*hash)).collect();
+    candidates.sort_by_cached_key(|&(hash, copy)| {
+        let rank = listing.files.get(hash).map(|listed| listed.rank);
+        (listing.contains(copy), Reverse(rank), !copy.file.name.is_empty(), copy.state.is_offered())
+    });
+    let mut used_bytes: u64 = candidates.iter().map(|(_, copy)| copy.compute_footprint()).sum();
+    candidates.retain(|&(_, copy)| {
+        let limit_bytes = match copy.state {
+            // It may be the last copy of its file, and no catalog would bring it back.
+            CopyState::Legacy => space.quota_bytes,
+            _ if copy.is_signed_file() || listing.contains(copy) => space.capacity_bytes,
+            _ => space.capacity_bytes - space.capacity_bytes / RESERVE_DIVISOR / 2,
+        };
+        let is_evicted = used_bytes > limit_bytes;
+        used_bytes -= if is_evicted { copy.compute_footprint() } else { 0 };
+        is_evicted
+    });
+    candidates.into_iter().map(|(hash, _)| *hash).collect()
+}

@@ -1,0 +1,356 @@
+//! The catalogs that this node's user maintains.
+//!
+//! The library signs and offers each one's edition. Their shards are in a [`CopyStore`], and are
+//! offered by hash. A change stores its shards, then publishes the edition, and then deletes the
+//! shards that it replaced, so a crash leaves the old catalog or the new one.
+
+mod session;
+
+use std::collections::HashSet;
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use vesna_proto::mirror::{Catalog, CatalogTotals, CopyState, Shard, ShardSource};
+use vesna_proto::{ContentHash, FileInfo};
+
+use self::session::Session;
+pub use self::session::{CatalogChange, CatalogUpdate};
+use crate::directory::{CATALOG_DIRECTORY, SharedDocument, generate_bytes};
+use crate::error::IoResultExt;
+use crate::{
+    CopyDescription, CopyStore, DataDirectory, Edition, EditionKind, EditionTotals, Error,
+    ErrorKind, Library, StableLink,
+};
+
+/// A catalog that the user maintains.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnCatalog {
+    /// The title.
+    pub title: String,
+    /// The link that mirrors follow.
+    pub stable_link: StableLink,
+    /// The hash of the newest edition, from which the catalog can be restored.
+    pub hash: ContentHash,
+    /// The listed files.
+    #[serde(flatten)]
+    pub totals: CatalogTotals,
+    /// The size to which the catalog is expected to grow, in bytes.
+    pub planned_bytes: u64,
+}
+
+/// Why a catalog cannot be changed.
+#[derive(Debug, Serialize, thiserror::Error)]
+#[serde(tag = "reason", rename_all = "snake_case")]
+#[expect(missing_docs, reason = "the messages describe the variants")]
+pub enum CatalogError {
+    #[error("you maintain no such catalog; `vesna catalog create` starts one")]
+    CatalogUnknown,
+    #[error("you maintain {count} catalogs; name one with --catalog")]
+    CatalogAmbiguous { count: usize },
+    #[error("you have signed a collection as {title:?}; give the catalog another title")]
+    CatalogTitleTaken { title: String },
+    #[error("a part of the catalog is missing here; `vesna catalog restore LINK` fetches it")]
+    CatalogIncomplete,
+    #[error(
+        "{count} of the catalog's shards were not found; repeat the command later, or give up their files with --drop-missing"
+    )]
+    CatalogShardsNotFound { count: usize },
+    #[error("the catalog is damaged, or needs a newer version of Vesna")]
+    CatalogMalformed,
+    #[error("the file {hash} has no name, or an impossible size")]
+    CatalogInvalidFile { hash: ContentHash },
+    #[error("the catalog does not list the file {hash}")]
+    CatalogLacksFile { hash: ContentHash },
+}
+
+impl CatalogError {
+    pub(crate) fn kind(&self) -> ErrorKind {
+        match self {
+            Self::CatalogUnknown
+            | Self::CatalogShardsNotFound { .. }
+            | Self::CatalogLacksFile { .. } => ErrorKind::NotFound,
+            Self::CatalogTitleTaken { .. } | Self::CatalogIncomplete => ErrorKind::Conflict,
+            _ => ErrorKind::InvalidInput,
+        }
+    }
+}
+
+/// The user's catalogs. Its public methods block.
+pub struct Catalogs {
+    directory: DataDirectory,
+    library: Arc<Library>,
+    document: SharedDocument<Document>,
+    shards: OnceLock<Arc<CopyStore>>,
+    /// Held for each change. It caches the catalog that was last changed.
+    session: Mutex<Option<Session>>,
+    is_stopping: AtomicBool,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Document {
+    /// The key of the shards.
+    key: Option<[u8; 32]>,
+    titles: Vec<String>,
+    /// The files that were last removed. A hidden copy answers no search, so nothing else could
+    /// describe one that is added again.
+    removed: Vec<FileInfo>,
+}
+
+/// The most files in [`Document::removed`].
+const MAX_REMOVED_COUNT: usize = 10_000;
+
+impl Catalogs {
+    pub(crate) fn open(directory: DataDirectory, library: Arc<Library>) -> Result<Self, Error> {
+        Ok(Self {
+            document: SharedDocument::load(&directory, "catalogs".into())?,
+            directory,
+            library,
+            shards: OnceLock::new(),
+            session: Mutex::new(None),
+            is_stopping: AtomicBool::new(false),
+        })
+    }
+
+    /// Returns the catalogs, the newest last.
+    pub fn list_catalogs(&self) -> Vec<OwnCatalog> {
+        self.list_editions()
+            .iter()
+            .filter_map(|edition| self.describe_catalog(edition).ok())
+            .collect()
+    }
+
+    /// Starts the catalog `title`, or changes its planned size if it exists.
+    pub fn create_catalog(&self, title: &str, planned_bytes: u64) -> Result<OwnCatalog, Error> {
+        let _guard = self.session.lock();
+        let mut catalog = match self.check_title(title)? {
+            Some(edition) => decode_catalog(edition.body())?,
+            None => Catalog::default(),
+        };
+        catalog.planned_bytes = planned_bytes;
+        let totals =
+            self.library.find_own_edition(title).map(|edition| edition.announcement.totals);
+        self.publish_catalog(title, &catalog, totals.unwrap_or_default())
+    }
+
+    /// Applies `change` to the catalog `title`, or to the only one, and signs the next edition.
+    /// After an error, nothing has changed.
+    pub fn update_catalog(
+        &self,
+        title: Option<&str>,
+        change: CatalogChange,
+    ) -> Result<CatalogUpdate, Error> {
+        let mut cached_session = self.session.lock();
+        let (edition, shards) = (self.find_edition(title)?, self.open_shards()?);
+        let catalog = decode_catalog(edition.body())?;
+        let mut session = match cached_session.take() {
+            Some(session) if *session.editor.catalog() == catalog => session,
+            _ => Session::open(catalog.clone(), shards)?,
+        };
+        let (added_count, removed) = session.apply_change(shards, change)?;
+        self.store_shards(shards, &session.editor.finish())?;
+        self.document.update(|document| {
+            document.removed.retain(|file| !session.editor.is_listed(&file.hash));
+            document.removed.extend(removed.iter().cloned());
+            document.removed.drain(..document.removed.len().saturating_sub(MAX_REMOVED_COUNT));
+            Ok(())
+        })?;
+        let catalog = match *session.editor.catalog() == catalog {
+            true => self.describe_catalog(&edition)?,
+            false => self.publish_session(&edition.announcement.title, &session)?,
+        };
+        *cached_session = Some(session);
+        Ok(CatalogUpdate { catalog, added_count, removed_count: removed.len() })
+    }
+
+    /// Returns the description of the file `hash` that is known without asking the network.
+    pub fn find_own_description(&self, hash: &ContentHash) -> Option<FileInfo> {
+        let document = self.document.get_snapshot();
+        let removed = document.removed.iter().rfind(|file| file.hash == *hash).cloned();
+        removed.or_else(|| self.library.find_by_locator(&hash.to_locator())).filter(Shard::can_list)
+    }
+
+    /// Returns the link of `title`, if the user has a key but this node has no edition of it.
+    pub fn find_unused_link(&self, title: &str) -> Option<StableLink> {
+        let link = StableLink::new(self.library.publishers().get_own_key()?, title);
+        self.library.find_own_edition(title).is_none().then_some(link)
+    }
+
+    /// Signs the catalog in `body`, which any key may have signed, as the next edition of `title`.
+    ///
+    /// `fetch_shards` gets the hashes of the shards that are missing here, and returns the results
+    /// for the first ones. What has arrived is kept after an error, so that another call goes on.
+    /// With `drops_missing`, the catalog loses the shards that do not arrive.
+    pub fn restore_catalog(
+        &self,
+        title: &str,
+        body: &[u8],
+        drops_missing: bool,
+        mut fetch_shards: impl FnMut(&[ContentHash]) -> Vec<Option<Vec<u8>>>,
+    ) -> Result<OwnCatalog, Error> {
+        let _guard = self.session.lock();
+        self.check_title(title)?;
+        let (mut catalog, shards) = (decode_catalog(body)?, self.open_shards()?);
+        let missing: Vec<_> =
+            catalog.iter_shard_hashes().filter(|hash| !self.has_part(hash)).collect();
+        let mut remaining = &missing[..];
+        while !remaining.is_empty() {
+            let results = fetch_shards(remaining);
+            remaining = &remaining[results.len()..];
+            self.store_shards(shards, &Vec::from_iter(results.into_iter().flatten()))?;
+        }
+        if drops_missing {
+            catalog.retain_shards(|hash| self.has_part(hash));
+        }
+        if let count @ 1.. = catalog.iter_shard_hashes().filter(|hash| !self.has_part(hash)).count()
+        {
+            return Err(CatalogError::CatalogShardsNotFound { count }.into());
+        }
+        self.publish_session(title, &Session::open(catalog, shards)?)
+    }
+
+    /// Loads the shards, if there are any, so that they are offered.
+    pub(crate) fn load_shards(&self) {
+        let _guard = self.session.lock();
+        if self.is_loading() && self.open_shards().is_err() {
+            tracing::warn!("cannot load the shards of the catalogs");
+        }
+    }
+
+    /// Returns whether there are shards that have not been loaded.
+    pub(crate) fn is_loading(&self) -> bool {
+        self.shards().is_none() && self.document.get_snapshot().key.is_some()
+    }
+
+    /// Ends a running [`Self::load_shards`].
+    pub(crate) fn stop_loading(&self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns the shards, once they are loaded. It does not block.
+    pub(crate) fn shards(&self) -> Option<&Arc<CopyStore>> {
+        self.shards.get()
+    }
+
+    /// Returns whether `hash` is that of an edition or a shard. It does not block.
+    pub(crate) fn has_part(&self, hash: &ContentHash) -> bool {
+        self.shards().is_some_and(|shards| shards.find_by_locator(&hash.to_locator()).is_some())
+            || self.library.list_collection_files().iter().any(|(file, _)| file.hash == *hash)
+    }
+
+    /// Returns the content of an edition or a shard.
+    pub(crate) fn read_part(&self, hash: &ContentHash) -> Option<Vec<u8>> {
+        self.library.read_collection(hash).or_else(|| self.shards()?.read_content(hash).ok())
+    }
+
+    /// The caller holds `session`.
+    fn open_shards(&self) -> Result<&CopyStore, Error> {
+        if let Some(shards) = self.shards() {
+            return Ok(shards);
+        }
+        let path = self.directory.path().join(CATALOG_DIRECTORY);
+        let new_key = generate_bytes().add_context("encrypt", &path)?;
+        let key = self.document.update(|document| Ok(*document.key.get_or_insert(new_key)))?;
+        let shards = CopyStore::new(path, &key);
+        shards.load(&self.is_stopping).add_context("read", shards.path())?;
+        Ok(self.shards.get_or_init(|| shards.into()))
+    }
+
+    fn store_shards(&self, shards: &CopyStore, contents: &[Vec<u8>]) -> Result<(), Error> {
+        let write_shard = |content: &Vec<u8>| {
+            let file = FileInfo::new_unnamed(shards.write_content(content)?, content.len() as u64);
+            Ok(CopyDescription::new(file, CopyState::Offered))
+        };
+        (contents.iter().map(write_shard).collect::<io::Result<Vec<_>>>())
+            .and_then(|descriptions| shards.commit_copies(&descriptions))
+            .add_context("write in", shards.path())
+    }
+
+    fn publish_session(&self, title: &str, session: &Session) -> Result<OwnCatalog, Error> {
+        let CatalogTotals { file_count, total_size } = session.editor.totals();
+        let totals = EditionTotals { file_count: file_count as u32, total_size };
+        self.publish_catalog(title, session.editor.catalog(), totals)
+    }
+
+    fn publish_catalog(
+        &self,
+        title: &str,
+        catalog: &Catalog,
+        totals: EditionTotals,
+    ) -> Result<OwnCatalog, Error> {
+        let shards = self.open_shards()?;
+        self.document.update(|document| {
+            let previous = self.library.find_own_edition(title);
+            document.titles.retain(|other| {
+                let edition = self.library.find_own_edition(other);
+                edition.is_some() && edition != previous
+            });
+            document.titles.push(title.to_owned());
+            Ok(())
+        })?;
+        let edition = self.library.publish_catalog(title, totals, &catalog.encode())?;
+        let mut referenced = HashSet::new();
+        for edition in self.list_editions() {
+            referenced.extend(decode_catalog(edition.body())?.iter_shard_hashes());
+        }
+        for CopyDescription { file, .. } in shards.list_copies() {
+            if !referenced.contains(&file.hash) {
+                // The next edition tries again.
+                let _ = shards.delete_copy(&file.hash);
+            }
+        }
+        self.describe_catalog(&edition)
+    }
+
+    fn list_editions(&self) -> Vec<Edition> {
+        let document = self.document.get_snapshot();
+        document.titles.iter().filter_map(|title| self.check_title(title).ok()?).collect()
+    }
+
+    /// Returns the newest edition of the catalog `title`, or of the only one.
+    pub fn find_edition(&self, title: Option<&str>) -> Result<Edition, Error> {
+        let mut editions = match title {
+            Some(title) => Vec::from_iter(self.check_title(title)?),
+            None => self.list_editions(),
+        };
+        if let count @ 2.. = editions.len() {
+            return Err(CatalogError::CatalogAmbiguous { count }.into());
+        }
+        editions.pop().ok_or(CatalogError::CatalogUnknown.into())
+    }
+
+    /// Returns the edition of the catalog `title`, and refuses the title of a collection.
+    fn check_title(&self, title: &str) -> Result<Option<Edition>, Error> {
+        match self.library.find_own_edition(title) {
+            Some(edition) if edition.announcement.kind != EditionKind::Catalog => {
+                Err(CatalogError::CatalogTitleTaken { title: title.to_owned() }.into())
+            }
+            edition => Ok(edition),
+        }
+    }
+
+    fn describe_catalog(&self, edition: &Edition) -> Result<OwnCatalog, Error> {
+        let announcement = &edition.announcement;
+        let EditionTotals { file_count, total_size } = announcement.totals;
+        Ok(OwnCatalog {
+            title: announcement.title.clone(),
+            stable_link: self.library.find_root_link(announcement.to_stable_link()),
+            hash: announcement.hash,
+            totals: CatalogTotals { file_count: file_count.into(), total_size },
+            planned_bytes: decode_catalog(edition.body())?.planned_bytes,
+        })
+    }
+}
+
+fn decode_catalog(body: &[u8]) -> Result<Catalog, Error> {
+    Catalog::decode(body).map_err(|_| CatalogError::CatalogMalformed.into())
+}
+
+impl ShardSource for CopyStore {
+    fn read_shard(&self, hash: &ContentHash) -> io::Result<Shard> {
+        let content = self.read_content(hash).map_err(|_| io::ErrorKind::NotFound)?;
+        Shard::decode(&content).map_err(io::Error::other)
+    }
+}

@@ -1,0 +1,96 @@
+//! The routes of the catalogs that the user maintains.
+#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+
+use axum::extract::DefaultBodyLimit;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+use vesna_node::{
+    CatalogChange, CatalogUpdate, ContentHash, FileInfo, Link, OwnCatalog, gigabytes,
+};
+
+use super::error::ApiError;
+use super::routes::{App, AppRouter, Input, JsonResult};
+
+/// The longest body of a request to add files, in bytes.
+pub const MAX_ADDITION_LEN: usize = 32 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub struct CatalogList {
+    pub catalogs: Vec<OwnCatalog>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct CatalogRequest {
+    pub title: String,
+    #[serde(rename = "planned_gb", with = "gigabytes")]
+    pub planned_bytes: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CatalogAddition {
+    pub catalog: Option<String>,
+    pub links: Vec<String>,
+    pub files: Vec<FileInfo>,
+    pub withdrawn: bool,
+    pub priority: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct CatalogRemoval {
+    pub catalog: Option<String>,
+    pub hashes: Vec<ContentHash>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct CatalogRestoration {
+    pub link: String,
+    #[serde(default)]
+    pub drop_missing: bool,
+}
+
+pub(super) fn build_router() -> AppRouter {
+    Router::new()
+        .route("/api/catalogs", get(list_catalogs))
+        .route("/api/catalogs/create", post(create_catalog))
+        .route("/api/catalogs/add", post(add_files).layer(DefaultBodyLimit::max(MAX_ADDITION_LEN)))
+        .route("/api/catalogs/remove", post(remove_files))
+        .route("/api/catalogs/restore", post(restore_catalog))
+}
+
+async fn list_catalogs(app: App) -> JsonResult<CatalogList> {
+    Ok(Json(CatalogList { catalogs: app.node.list_catalogs().await? }))
+}
+
+async fn create_catalog(app: App, Input(request): Input<CatalogRequest>) -> JsonResult<OwnCatalog> {
+    if request.planned_bytes == 0 {
+        return Err(ApiError::invalid_input("the planned size must be above 0 GB"));
+    }
+    Ok(Json(app.node.create_catalog(request.title, request.planned_bytes).await?))
+}
+
+async fn add_files(app: App, Input(request): Input<CatalogAddition>) -> JsonResult<CatalogUpdate> {
+    let CatalogAddition { catalog, links, files, withdrawn, priority } = request;
+    let links = links.iter().map(|text| Link::find_all(text)).collect::<Result<Vec<_>, _>>();
+    let links = links.map_err(vesna_node::Error::from)?.concat();
+    let (added, named) = if withdrawn { (Vec::new(), files) } else { (files, Vec::new()) };
+    let change = CatalogChange { added, named, has_priority: priority, removed: Vec::new() };
+    Ok(Json(app.node.update_catalog(catalog, links, change).await?))
+}
+
+async fn remove_files(
+    app: App,
+    Input(request): Input<CatalogRemoval>,
+) -> JsonResult<CatalogUpdate> {
+    let change = CatalogChange { removed: request.hashes, ..CatalogChange::default() };
+    Ok(Json(app.node.update_catalog(request.catalog, Vec::new(), change).await?))
+}
+
+async fn restore_catalog(
+    app: App,
+    Input(request): Input<CatalogRestoration>,
+) -> JsonResult<OwnCatalog> {
+    let link = request.link.parse().map_err(vesna_node::Error::from)?;
+    Ok(Json(app.node.restore_catalog(link, request.drop_missing).await?))
+}
