@@ -43,6 +43,7 @@ async function findFilesContaining(directory, text) {
 
 test("the browser's profile holds no query, name, hash, invite or token", async (testContext) => {
   const profile = join(nodes[0].homeDirectory, ".profile");
+  await nodes[0].sendRequest("PATCH", "settings", { share_downloads: true });
   const hash = await nodes[1].getHash(FILE_NAME);
   const url = await nodes[0].runCommand("web", "--no-open", `vesna:${hash}`);
   const context = await chromium.launchPersistentContext(profile, LAUNCH_OPTIONS);

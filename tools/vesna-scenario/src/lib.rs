@@ -4,6 +4,7 @@
 //! processes or in the simulator. `docs/scenarios.md` defines both formats.
 
 mod content;
+mod deposits;
 mod entries;
 pub mod generate;
 mod graph;

@@ -14,6 +14,7 @@ use vesna_scenario::Id;
 
 use crate::catalog::{Catalog, FileIndex};
 
+mod deposit;
 mod mirror;
 
 /// The [`Storage`] of a simulated node.
@@ -35,6 +36,7 @@ pub struct Disk {
     pub mirror: Box<MemoryMirror>,
     /// The chunks that were written since the traffic counters were reset.
     pub(crate) written_count: u64,
+    pub(crate) deposits: Box<deposit::DepositDisk>,
     catalog: Arc<Catalog>,
     copies: HashMap<Locator, SharedCopy>,
     /// The editions and shards of the mirrors' catalog that the node offers, and whether it made them.
@@ -66,6 +68,7 @@ impl Disk {
             mirror: Box::default(),
             catalog_parts: HashMap::default(),
             is_maintainer: false,
+            deposits: Box::default(),
             catalog,
             copies: HashMap::default(),
             postings: Vec::new(),
@@ -87,7 +90,13 @@ impl Disk {
         self.partials.clear();
         self.encoded_keys = None;
         self.mirror.clear();
+        self.deposits.wipe();
         self.unshare_files(|copy| copy.is_downloaded);
+    }
+
+    /// Erases the chunks of all unfinished downloads.
+    pub(crate) fn discard_partials(&mut self) {
+        self.partials.clear();
     }
 
     /// Stops sharing every file, and turns the mirror off.

@@ -137,16 +137,25 @@ fn run_scenario(mut scenario: Scenario, tuning: &Tuning, seed: u64, progress: &P
     Run { history, summary: Summary::build(&network), scenario }
 }
 
-/// Lets the mirrors replicate until they are idle or `timeout` has passed, and prints their state.
+/// Lets holders deposit and mirrors replicate until all are idle or `timeout` has passed, and prints
+/// their state. A holder whose deposit is incomplete then serves its files itself.
 fn settle_mirrors(network: &mut Network, scenario: &Scenario, timeout: Duration) {
+    let custodians = scenario.list_custodians();
+    for (&publisher, custodian) in &custodians {
+        network.start_deposit(publisher, *custodian, scenario.mirror_bytes[custodian]);
+    }
+    let mut publishers = Vec::from_iter(custodians.keys().copied());
     while network.now() < timeout {
         network.run_until(timeout.min(network.now() + SETTLING_STEP));
         let replication = Replication::measure(network, scenario);
         eprintln!("replication {replication}");
-        if replication.is_settled() {
+        publishers.retain(|&publisher| !network.node(publisher).is_deposit_complete());
+        if replication.is_settled() && publishers.is_empty() {
             break;
         }
     }
+    eprintln!("{} of {} deposits completed", custodians.len() - publishers.len(), custodians.len());
+    publishers.into_iter().for_each(|publisher| network.stop_deposit(publisher));
     network.reset_totals();
 }
 

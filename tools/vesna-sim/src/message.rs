@@ -40,11 +40,13 @@ pub enum MessageKind {
     Batch,
     /// A message of the Search lane on a client link.
     Client,
+    /// Any message of the deposit channel.
+    Deposit,
 }
 
 impl MessageKind {
     /// Every kind.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Hit,
         Self::Open,
         Self::Request,
@@ -53,6 +55,7 @@ impl MessageKind {
         Self::Error,
         Self::Batch,
         Self::Client,
+        Self::Deposit,
     ];
 }
 
@@ -65,6 +68,7 @@ impl Message {
     /// Returns the type of the message. An unknown cell counts as an error.
     pub fn get_kind(&self) -> MessageKind {
         match (self.lane, Kind::read(&self.bytes)) {
+            _ if self.get_channel() == Some(Channel::Deposit) => MessageKind::Deposit,
             (Lane::Search, _) if self.get_channel() == Some(Channel::Relay) => MessageKind::Batch,
             (Lane::Search, _) => MessageKind::Client,
             (_, Some(Kind::Hit)) => MessageKind::Hit,
@@ -78,7 +82,7 @@ impl Message {
 
     /// Decodes the start of a cell or an error.
     pub fn parse_header(&self) -> Option<CellHeader<'_>> {
-        CellHeader::decode(&self.bytes).ok().filter(|_| self.lane != Lane::Search)
+        CellHeader::decode(&self.bytes).ok().filter(|_| self.get_kind() < MessageKind::Batch)
     }
 
     /// Returns the label of a cell or an error: its circuit, or the ID of the query that it answers.

@@ -3,6 +3,7 @@
 //! Like the real node, it works in *turns*. A busy node reads what has arrived only once a tick,
 //! because wake-ups decide its CPU cost, and that wait is part of every hop's delay.
 
+mod deposit;
 mod fault;
 mod receive;
 mod send;
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use vesna_proto::deposit::Deposits;
 use vesna_proto::{Lane, LinkId, Protocol, Time, Tuning};
 use vesna_scenario::{Action, Fault, HistoryEvent, Line, NodeStats};
 
@@ -48,6 +50,8 @@ pub struct Node {
     rng: StdRng,
     now: Duration,
     process: Process,
+    /// Present while the process runs.
+    deposits: Option<Box<Deposits>>,
     paused_until: Duration,
     is_offline: bool,
     client: Client,
@@ -57,6 +61,10 @@ pub struct Node {
     entries: Vec<NodeId>,
     uplink: Uplink<BulkTransfer>,
     downlink: Downlink,
+    /// Whether other traffic keeps the buffer of the downlink full. That causes no loss.
+    pub(crate) is_downlink_full: bool,
+    /// When the last packet leaves that buffer.
+    buffered_until: Duration,
     tracer: Tracer,
     traffic: Traffic,
     /// IP bytes sent before the last reset of `traffic`.
@@ -131,6 +139,7 @@ impl Node {
             rng: StdRng::from_seed(seed),
             now: Duration::ZERO,
             process: Process::Stopped(Disk::new(catalog.clone(), files).into()),
+            deposits: None,
             paused_until: Duration::ZERO,
             is_offline: false,
             client: Client::new(id, catalog.clone()),
@@ -140,6 +149,8 @@ impl Node {
             entries: Vec::new(),
             uplink: Uplink::new(line.up_kbit),
             downlink: Downlink::new(line.down_kbit),
+            is_downlink_full: false,
+            buffered_until: Duration::ZERO,
             tracer: Tracer::default(),
             traffic: Traffic::default(),
             earlier_sent_bytes: 0,
@@ -345,6 +356,7 @@ impl Node {
             self.read_inbox();
         }
         self.close_silent_links();
+        self.run_deposits();
         if let Some(mut session) = self.process.open_session(self.now) {
             self.client.handle_timeout(&mut session);
             session.protocol.handle_timeout(session.uptime);
@@ -375,8 +387,10 @@ impl Node {
 
     fn get_next_timeout(&mut self) -> Duration {
         let now = self.now;
-        let protocol_timeout = (self.protocol_mut())
-            .and_then(|(protocol, uptime)| Some(now + (protocol.poll_timeout()? - uptime)));
+        let deposit_timeout = self.deposits.as_deref().and_then(Deposits::poll_timeout);
+        let protocol_timeout = self.protocol_mut().and_then(|(protocol, uptime)| {
+            Some(now + (protocol.poll_timeout().into_iter().chain(deposit_timeout).min()? - uptime))
+        });
         (self.links.iter().map(|link| link.connection.get_next_timeout()))
             .chain(protocol_timeout)
             .chain(self.interceptor.as_ref().and_then(|interceptor| interceptor.poll_timeout()))

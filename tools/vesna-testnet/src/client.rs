@@ -55,7 +55,12 @@ impl Client {
         self.get(path).await?.read_json().await
     }
 
-    async fn send(&self, method: Method, path: &str, body: Vec<u8>) -> Result<Response, ApiError> {
+    pub(crate) async fn send(
+        &self,
+        method: Method,
+        path: &str,
+        body: Vec<u8>,
+    ) -> Result<Response, ApiError> {
         let request = (Request::builder().method(method).uri(path))
             .header(HOST, self.endpoint.address.to_string())
             .header(AUTHORIZATION, format!("Bearer {}", self.endpoint.token))

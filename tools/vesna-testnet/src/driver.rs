@@ -17,6 +17,7 @@ use vesna_scenario::{
 };
 
 use crate::catalog::Catalog;
+use crate::deposits::run_deposits;
 use crate::operations::{Fetcher, perform_search};
 use crate::recorder::{Record, Recorder};
 use crate::session::Session;
@@ -168,6 +169,9 @@ impl<'a> Driver<'a> {
         let settle_time = Duration::from_secs_f64(self.scenario.header.settle_s?);
         let deadline =
             start.map_or(began + settle_time, |start| start - STATUS_TIMEOUT - STOP_TIME);
+        let deposits = run_deposits(self.scenario, &self.nodes, deadline).await;
+        let deposits =
+            deposits.inspect_err(|error| self.recorder.warn(format!("a deposit failed: {error}")));
         let mut poll_at = if start.is_some() { deadline } else { began };
         loop {
             sleep_until(poll_at).await;
@@ -175,8 +179,9 @@ impl<'a> Driver<'a> {
                 .fetch_from_nodes("/api/mirror", self.scenario.mirror_bytes.keys().copied())
                 .await;
             let statuses: Vec<_> = statuses.into_values().collect();
-            let settling = Settling::new(&statuses, began.elapsed().as_secs_f64());
+            let mut settling = Settling::new(&statuses, began.elapsed().as_secs_f64());
             if settling.is_settled() || poll_at == deadline {
+                settling.deposits = deposits.unwrap_or_default();
                 return Some(settling);
             }
             poll_at = deadline.min(Instant::now() + SETTLING_POLL_INTERVAL);

@@ -62,6 +62,8 @@ enum MirrorMode {
     Off,
     /// They have a quota, and replicate by the protocol before time 0
     Replicated,
+    /// The generator moves their clients' files to them, as deposits do
+    Deposited,
     /// The generator fills their quotas as a catalog would, and the report says so
     Placed,
 }
@@ -164,6 +166,7 @@ impl GenerateArgs {
             mirrors: match self.mirrors {
                 MirrorMode::Off => Mirrors::Off,
                 MirrorMode::Replicated => Mirrors::Replicated { settle_s: self.settle_s.into() },
+                MirrorMode::Deposited => Mirrors::Deposited,
                 MirrorMode::Placed => Mirrors::Placed { priority_share: self.priority_share },
             },
             has_arbitrary_entries: self.arbitrary_entries,

@@ -5,6 +5,7 @@
 mod audit;
 mod catalog;
 mod client;
+mod deposits;
 mod disk;
 mod driver;
 mod generate;

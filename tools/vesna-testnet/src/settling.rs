@@ -5,6 +5,8 @@ use std::fmt::{self, Display, Formatter};
 use serde::{Deserialize, Serialize};
 use vesna_node::MirrorStatus;
 
+use crate::deposits::DepositCounts;
+
 /// Replication has settled when this share of the mirrors is idle.
 const SETTLED_SHARE: f64 = 0.99;
 
@@ -15,6 +17,8 @@ pub(crate) struct Settling {
     idle_count: u64,
     copy_count: u64,
     used_bytes: u64,
+    #[serde(default)]
+    pub(crate) deposits: DepositCounts,
     /// The time from the moment at which the nodes were ready until time 0.
     duration_s: f64,
 }
@@ -29,6 +33,7 @@ impl Settling {
             idle_count: sum(|status| status.progress.is_idle.into()),
             copy_count: sum(|status| status.progress.copy_count as u64),
             used_bytes: sum(|status| status.used_bytes),
+            deposits: DepositCounts::default(),
             duration_s,
         }
     }
@@ -40,6 +45,7 @@ impl Settling {
             idle_count: self.idle_count + other.idle_count,
             copy_count: self.copy_count + other.copy_count,
             used_bytes: self.used_bytes + other.used_bytes,
+            deposits: self.deposits.merge(other.deposits),
             duration_s: self.duration_s.max(other.duration_s),
         }
     }
@@ -56,8 +62,10 @@ impl Display for Settling {
         write!(
             f,
             "replication {state} after {duration_s:.0} s: {idle_count} of {mirror_count} mirrors \
-             idle, with {copy_count} copies in {:.2} GB",
+             idle, with {copy_count} copies in {:.2} GB; {} of {} deposits completed",
             self.used_bytes as f64 / 1e9,
+            self.deposits.completed_count,
+            self.deposits.requested_count,
         )
     }
 }

@@ -197,8 +197,7 @@ impl Ledger {
     pub(super) fn record_released(&mut self, released_serial: u64) -> bool {
         if self.last_serial == 0 && released_serial > 0 {
             // This ledger replaces a lost one, whose backlog is released. The rest may be embargoed.
-            self.is_backlog_closed = true;
-            self.records.values_mut().for_each(|record| record.is_backlog = false);
+            self.cancel_backlog();
         }
         self.due_serial = self.due_serial.max(released_serial);
         std::mem::replace(&mut self.released_serial, released_serial) != released_serial
@@ -239,6 +238,12 @@ impl Ledger {
                 self.due_serial = self.due_serial.max(record.serial.unwrap_or(0));
             }
         }
+    }
+
+    /// Makes the backlog follow the schedule.
+    pub(super) fn cancel_backlog(&mut self) {
+        self.is_backlog_closed = true;
+        self.records.values_mut().for_each(|record| record.is_backlog = false);
     }
 
     /// Returns the serial up to which files are due, unless they are released.

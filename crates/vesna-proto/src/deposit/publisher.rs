@@ -166,7 +166,7 @@ impl Publisher {
         Ok(())
     }
 
-    /// Sets when files are released. The custodian learns it as soon as both are online.
+    /// Sets when files are released, those of an unreleased backlog too.
     pub fn set_schedule(
         &mut self,
         storage: &mut impl PublisherStorage,
@@ -174,7 +174,8 @@ impl Publisher {
     ) -> io::Result<()> {
         storage.save_choice(&Choice { schedule, ..self.choice.clone() })?;
         (self.choice.schedule, self.session.has_presented_key) = (schedule, false);
-        Ok(())
+        self.ledger.cancel_backlog();
+        storage.save_ledger(&self.ledger)
     }
 
     /// Releases the stored files now, and the queued ones as soon as they are all stored.

@@ -1,7 +1,7 @@
 //! Mirrors, and copies that are placed on them as a settled catalog would place them.
 
 use std::cmp::Reverse;
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -38,6 +38,8 @@ pub enum Mirrors {
         /// The most time that replication gets.
         settle_s: f64,
     },
+    /// The generator moves their clients' files to them, as deposits do. There is no catalog.
+    Deposited,
     /// The generator fills their quotas, and makes them holders.
     Placed {
         /// The share of the files that are in priority shards, because an earlier day's searches
@@ -86,6 +88,24 @@ pub(super) fn place_copies(
         }
     }
     copy_count as f64 / file_count as f64
+}
+
+/// Replaces each holder by its custodian, except for a file that the custodian fetches.
+pub(super) fn place_deposits(
+    catalog: &mut Catalog,
+    custodians: &BTreeMap<NodeId, NodeId>,
+    fetches: &[Fetch],
+) {
+    let fetched: HashSet<_> = fetches.iter().map(|fetch| (&fetch.file, fetch.node)).collect();
+    for file in &mut catalog.files {
+        for holder in &mut file.holders {
+            let custodian =
+                custodians.get(holder).filter(|&&node| !fetched.contains(&(&file.id, node)));
+            *holder = *custodian.unwrap_or(holder);
+        }
+        file.holders.sort_unstable();
+        file.holders.dedup();
+    }
 }
 
 /// Returns the file indexes: the `priority_len` most searched first, and both parts shuffled.

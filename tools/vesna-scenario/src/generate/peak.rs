@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::catalog::{Catalog, UNFETCHED_SIZE, draw_size};
 use super::faults::FaultPlan;
-use super::mirrors::{QUOTA_BYTES, draw_mirror_nodes, place_copies};
+use super::mirrors::{QUOTA_BYTES, draw_mirror_nodes, place_copies, place_deposits};
 use super::names::{BROAD_QUERY, Subject};
 use super::network::add_fiber_links;
 use super::variants::{add_bottleneck, add_series, draw_arbitrary_entries, draw_true_sizes};
@@ -153,6 +153,11 @@ impl Peak {
             Mirrors::Replicated { settle_s } => {
                 scenario.header.settle_s = Some(settle_s);
                 scenario.mirror_bytes.extend(mirror_nodes.iter().map(|&node| (node, QUOTA_BYTES)));
+            }
+            Mirrors::Deposited => {
+                let custodians =
+                    scenario.find_mirror_entries(|node| mirror_nodes.binary_search(&node).is_ok());
+                place_deposits(&mut catalog, &custodians, &fetches);
             }
             Mirrors::Placed { priority_share } => {
                 let copy_count =

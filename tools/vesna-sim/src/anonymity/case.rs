@@ -16,6 +16,8 @@ pub(super) enum Role {
     Holder,
     /// It downloads a file from the observer.
     Baited,
+    /// It has deposited a file that the observer asks for.
+    Depositor,
 }
 
 /// A number that an observer can measure. Times are in seconds, and rates in Mbit/s.

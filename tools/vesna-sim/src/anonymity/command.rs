@@ -26,6 +26,9 @@ pub struct Arguments {
     /// Runs each experiment again without virtual hops and random holds.
     #[arg(long)]
     undefended: bool,
+    /// Takes a random half of the nodes offline.
+    #[arg(long)]
+    evening: bool,
     /// Seeds the network and the workloads.
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -46,7 +49,8 @@ impl Arguments {
         }
         rayon::ThreadPoolBuilder::new().num_threads(self.threads).build_global()?;
 
-        let benchmark = Benchmark::new(self.nodes, self.seed);
+        let benchmark =
+            Benchmark { is_evening: self.evening, ..Benchmark::new(self.nodes, self.seed) };
         let is_selected =
             |it: &&Experiment| self.experiments.is_empty() || self.experiments.contains(it);
         for &experiment in Experiment::value_variants().iter().filter(is_selected) {
@@ -56,6 +60,11 @@ impl Arguments {
             for (name, setting) in settings {
                 let started_at = Instant::now();
                 println!("## {experiment:?}, {name}\n\n{}\n", benchmark.run(experiment, &setting));
+                if experiment.tests_line() {
+                    let findings =
+                        Benchmark { has_deposits: true, ..benchmark }.run(experiment, &setting);
+                    println!("## {experiment:?} with deposits, {name}\n\n{findings}\n");
+                }
                 eprintln!("simulated in {:.1} s", started_at.elapsed().as_secs_f64());
             }
         }

@@ -1,7 +1,7 @@
 //! The guessers: which role each one attributes, and from which features.
 
 use super::case::Feature::{self, *};
-use super::case::Role::{self, Baited, Downloader, Holder, Searcher, Source};
+use super::case::Role::{self, Baited, Depositor, Downloader, Holder, Searcher, Source};
 
 pub(super) struct Guesser {
     pub(super) role: Role,
@@ -60,5 +60,6 @@ pub(super) const GUESSERS: &[Guesser] = &[
     define(Holder, "late delivery", &[REPEATS, LATE_DELIVERY]),
     define(Holder, "all", &[REPEATS, LATE_DELIVERY, ANSWERS, TIMING, MARKS, RATES]),
     grant_entry(Holder, &[ANSWERS, TIMING, MARKS, RATES]),
+    grant_entry(Depositor, &[ANSWERS, TIMING, MARKS, RATES]),
     grant_entry(Baited, &[ANSWERS, TIMING, RATES]),
 ];

@@ -34,7 +34,7 @@ const DRAIN_TIME: Duration = Duration::from_secs(8);
 const LATE_DELAY: Duration = Duration::from_millis(650);
 
 /// The sizes of a file that may be downloaded, and of one that is not.
-const FILE_SIZE: u64 = 5_000_000;
+pub(super) const FILE_SIZE: u64 = 5_000_000;
 const UNFETCHED_SIZE: u64 = 32;
 
 /// One observer's plan.
@@ -56,8 +56,7 @@ struct Hit {
 }
 
 pub(super) fn run(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
-    let observer_count = (OBSERVER_SHARE * f64::from(testbed.node_count())) as usize;
-    let observers = testbed.draw_observers(observer_count.min(MAX_OBSERVER_COUNT));
+    let observers = draw_observers(testbed);
     let plans: Vec<Plan> =
         observers.iter().map(|&it| Plan::draw(testbed, it, &observers)).collect();
     let add_bait = |&observer: &NodeId| (observer, testbed.add_file(None, observer, FILE_SIZE));
@@ -77,9 +76,11 @@ pub(super) fn run(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
     let true_cases = cases.iter().filter(|case| testbed.is_entry_case(case));
     let mut baited_cases: Vec<Case> =
         true_cases.map(|it| testbed.create_case(it.act, it.observer, it.neighbour)).collect();
-    measure_transfers(testbed, &mut network, &mut cases, |case| (case.observer, case.act.index));
+    measure_transfers(testbed, &mut network, Role::Holder, &mut cases, |case| {
+        (case.observer, case.act.index)
+    });
     let find_bait = |case: &Case| (case.act.user, bait_files[&case.observer]);
-    measure_transfers(testbed, &mut network, &mut baited_cases, find_bait);
+    measure_transfers(testbed, &mut network, Role::Baited, &mut baited_cases, find_bait);
 
     let watchers = plans.iter().flat_map(|plan| {
         let watchers = plan.holders.values().flat_map(|&(act, _)| testbed.list_watchers(act));
@@ -90,6 +91,11 @@ pub(super) fn run(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
         Evidence { role, cases, watched_acts, coverage }
     });
     (evidence.into(), format!("{} observers.", observers.len()))
+}
+
+pub(super) fn draw_observers(testbed: &mut Testbed) -> Vec<NodeId> {
+    let observer_count = (OBSERVER_SHARE * f64::from(testbed.node_count())) as usize;
+    testbed.draw_observers(observer_count.min(MAX_OBSERVER_COUNT))
 }
 
 impl Plan {

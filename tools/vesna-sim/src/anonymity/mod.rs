@@ -7,14 +7,18 @@
 //! link is the user's entry, and then which friend of the entry the user is.
 //! `docs/threat-model.md` has the results.
 
+mod backlog;
 mod case;
 mod circuit_log;
 mod circuits;
 mod classifier;
 mod command;
+mod depositors;
 mod fields;
+mod flags;
 mod guesser;
 mod holders;
+mod line_probes;
 mod naming;
 mod report;
 mod scripted_relay;
@@ -22,13 +26,16 @@ mod searches;
 mod shared_line;
 mod testbed;
 mod transfers;
+mod trial;
 
 use rayon::prelude::*;
 use vesna_proto::Tuning;
 
 pub use self::command::Arguments;
 pub use self::fields::build_query;
+pub use self::flags::{FlagCount, Flags};
 use self::guesser::GUESSERS;
+use self::line_probes::Probe;
 pub use self::report::{Findings, Guesses, Outcome, Row};
 pub use self::scripted_relay::{Log, ScriptedRelay};
 use self::testbed::Testbed;
@@ -44,6 +51,23 @@ pub enum Experiment {
     Holders,
     /// Observers watch a friend's uplink while an accomplice downloads a file.
     SharedLine,
+    /// Observers time a friend's packets and answers while an accomplice downloads in bursts.
+    Pings,
+    /// Observers fill a friend's downlink in bursts while an accomplice times a file's hits.
+    FullDownlink,
+    /// An accomplice downloads a friend's file, while another downloads a second file in bursts.
+    FilePairs,
+    /// Observers download from a custodian, and time its other friends.
+    Depositors,
+    /// Observers time a friend's packets and answers before and after a backlog is released.
+    Backlog,
+}
+
+impl Experiment {
+    /// Returns whether the experiment can run both with and without deposits.
+    pub fn tests_line(self) -> bool {
+        matches!(self, Self::SharedLine | Self::Pings | Self::FullDownlink | Self::FilePairs)
+    }
 }
 
 /// Returns `tuning` without virtual hops and random holds.
@@ -58,9 +82,16 @@ pub fn remove_defences(tuning: &Tuning) -> Tuning {
 }
 
 /// A reference network on which experiments run.
+#[derive(Clone, Copy)]
 pub struct Benchmark {
-    node_count: u32,
-    seed: u64,
+    /// The number of nodes, offline ones included.
+    pub node_count: u32,
+    /// Seeds the network and the workloads.
+    pub seed: u64,
+    /// Whether half of the nodes are offline.
+    pub is_evening: bool,
+    /// Whether the publishers have custodians, in the experiments that [test a line](Experiment::tests_line).
+    pub has_deposits: bool,
 }
 
 impl Benchmark {
@@ -69,7 +100,7 @@ impl Benchmark {
 
     /// Describes a network of `node_count` nodes, at least [`Self::MIN_NODE_COUNT`], on mixed lines.
     pub fn new(node_count: u32, seed: u64) -> Self {
-        Self { node_count, seed }
+        Self { node_count, seed, is_evening: false, has_deposits: false }
     }
 
     /// Runs `experiment` with `tuning` on every node, and evaluates its guessers.
@@ -77,16 +108,29 @@ impl Benchmark {
     /// Nothing carries over from one run to the next: priors come from the run's own cases.
     pub fn run(&self, experiment: Experiment, tuning: &Tuning) -> Findings {
         let mut testbed = Testbed::generate(self.node_count, self.seed, tuning);
+        testbed.has_deposits = self.has_deposits;
+        if self.is_evening {
+            testbed.remove_offline_nodes(0.5);
+        }
         let (evidence, notes) = match experiment {
             Experiment::Searches => searches::run(&mut testbed),
             Experiment::Circuits => circuits::run(&mut testbed),
             Experiment::Holders => holders::run(&mut testbed),
-            Experiment::SharedLine => (Vec::new(), shared_line::run(&mut testbed)),
+            Experiment::SharedLine => return shared_line::run(&mut testbed).into(),
+            Experiment::Pings => return line_probes::run(&mut testbed, Probe::Pings).into(),
+            Experiment::FullDownlink => {
+                return line_probes::run(&mut testbed, Probe::FullDownlink).into();
+            }
+            Experiment::FilePairs => {
+                return line_probes::run(&mut testbed, Probe::FilePairs).into();
+            }
+            Experiment::Depositors => depositors::run(&mut testbed),
+            Experiment::Backlog => return backlog::run(&mut testbed).into(),
         };
         let rows = GUESSERS.par_iter().filter_map(|guesser| {
             let evidence = evidence.iter().find(|it| it.role == guesser.role)?;
             Some(naming::evaluate_guesser(&testbed, evidence, guesser))
         });
-        Findings { rows: rows.collect(), notes }
+        Findings { flags: None, rows: rows.collect(), notes }
     }
 }

@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use super::Flags;
+
 /// The shares of the nodes that collude, for the last columns.
 const COLLUDING_SHARES: [f64; 2] = [0.01, 0.05];
 
@@ -61,16 +63,27 @@ pub struct Row {
 }
 
 /// The results of one experiment in one setting. It displays as a Markdown table.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Findings {
+    /// The results of an experiment that tests lines.
+    pub flags: Option<Flags>,
     /// One for each guesser.
     pub rows: Vec<Row>,
     /// The workload and its speed, or the results of an experiment that has no guessers.
     pub notes: String,
 }
 
+impl From<Flags> for Findings {
+    fn from(flags: Flags) -> Self {
+        Self { flags: Some(flags), ..Self::default() }
+    }
+}
+
 impl fmt::Display for Findings {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(flags) = &self.flags {
+            return flags.fmt(formatter);
+        }
         if self.rows.is_empty() {
             return formatter.write_str(&self.notes);
         }

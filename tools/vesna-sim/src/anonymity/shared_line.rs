@@ -4,8 +4,6 @@
 //! through a friend's relay, while an accomplice elsewhere starts to download a file. If the
 //! observer's rate falls, that friend sends the file: as its holder, or as a relay.
 
-use std::collections::BTreeMap;
-use std::fmt::Write;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -13,6 +11,7 @@ use rand::seq::IndexedRandom;
 use vesna_scenario::{Action, Fetch, Id, LineClass, Link};
 
 use super::fields::format_word;
+use super::flags::Flags;
 use super::testbed::{OBSERVER_LINE, Testbed};
 use crate::{Network, NodeId};
 
@@ -34,19 +33,19 @@ const MAX_RATE_SHARE: f64 = 0.85;
 struct Trial {
     observer: NodeId,
     friend: NodeId,
-    /// Whether the friend holds the file. Otherwise a random node does.
-    is_holder: bool,
+    /// The friend, or else a random node.
+    publisher: NodeId,
     cover_file: Id,
 }
 
-/// Returns a table of the flagged friends, by their line.
-pub(super) fn run(testbed: &mut Testbed) -> String {
+pub(super) fn run(testbed: &mut Testbed) -> Flags {
     let node_count = testbed.node_count();
     let observer_count = (OBSERVER_SHARE * f64::from(node_count)) as usize;
     let observers = testbed.draw_observers(observer_count.min(MAX_OBSERVER_COUNT));
-    let add_trial = |(index, &observer)| Trial::add(testbed, observer, index % 3 != 0);
+    let add_trial = |(index, &observer)| Trial::add(testbed, observer, &observers, index % 3 != 0);
     let trials: Vec<Trial> = observers.iter().enumerate().map(add_trial).collect();
-    let mut network = testbed.create_network(&observers);
+    let publishers = Vec::from_iter(trials.iter().map(|trial| trial.publisher));
+    let mut network = testbed.create_publishing_network(&observers, &publishers);
     let [idle_bytes, probed_bytes] = WINDOW_STARTS_S.map(|start_s| {
         network.run_until(Duration::from_secs(start_s));
         let earlier: Vec<_> = trials.iter().map(|it| it.count_verified_bytes(&network)).collect();
@@ -55,24 +54,19 @@ pub(super) fn run(testbed: &mut Testbed) -> String {
         later.zip(earlier).map(|(later, earlier)| later - earlier).collect::<Vec<_>>()
     });
 
-    let mut flags = BTreeMap::<LineClass, [Vec<bool>; 2]>::new();
+    let mut flags = Flags::default();
     for (index, trial) in trials.iter().enumerate() {
-        let class = testbed.scenario.lines[trial.friend as usize].classify();
         let is_flagged = probed_bytes[index] < MAX_RATE_SHARE * idle_bytes[index];
-        flags.entry(class).or_default()[usize::from(!trial.is_holder)].push(is_flagged);
+        let (line, is_publisher) =
+            (testbed.get_line(trial.friend), trial.publisher == trial.friend);
+        flags.record_trial("Slower relaying", line, is_publisher, is_flagged);
     }
-    let mut table = "| Line | Holders flagged | Others flagged |\n| --- | --- | --- |".to_owned();
-    for (class, flags) in flags {
-        let [holders, others] =
-            flags.map(|it| format!("{} of {}", it.iter().filter(|&&it| it).count(), it.len()));
-        write!(table, "\n| {class:?} | {holders} | {others} |").expect("a string takes any text");
-    }
-    table
+    flags
 }
 
 impl Trial {
     /// Adds the files, the fetches, and a second node of the observer that holds its cover file.
-    fn add(testbed: &mut Testbed, observer: NodeId, is_holder: bool) -> Self {
+    fn add(testbed: &mut Testbed, observer: NodeId, observers: &[NodeId], is_holder: bool) -> Self {
         let friend = *testbed.graph.friends(observer).choose(&mut testbed.rng).expect("it has 6");
         let cover_source = testbed.scenario.lines.len() as NodeId;
         testbed.scenario.lines.push(OBSERVER_LINE);
@@ -84,7 +78,9 @@ impl Trial {
         let is_fiber =
             |&it: &NodeId| testbed.scenario.lines[it as usize].classify() == LineClass::Fiber;
         let accomplice = nodes.find(is_fiber).expect("the sequence is endless");
-        let holder = nodes.next().filter(|_| !is_holder).unwrap_or(friend);
+        let other_user = nodes.find(|node| !observers.contains(node));
+        let publisher = other_user.filter(|_| !is_holder).unwrap_or(friend);
+        let holder = testbed.get_server(publisher);
 
         let bytes_per_s = testbed.scenario.lines[friend as usize].up_kbit * 125.0;
         let mut add_fetch = |at_s, node, holder| {
@@ -97,7 +93,7 @@ impl Trial {
         };
         let cover_file = add_fetch(COVER_START_S, observer, cover_source);
         add_fetch(PROBE_START_S, accomplice, holder);
-        Self { observer, friend, is_holder, cover_file }
+        Self { observer, friend, publisher, cover_file }
     }
 
     fn count_verified_bytes(&self, network: &Network) -> f64 {

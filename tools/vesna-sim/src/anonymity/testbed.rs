@@ -1,5 +1,6 @@
 //! The lines, the friend graph and the entries that an experiment runs on.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use vesna_proto::Tuning;
 use vesna_scenario::generate::{LineMix, generate_lines, generate_links};
-use vesna_scenario::{File, Graph, Header, Line, Scenario};
+use vesna_scenario::{File, Graph, Header, Line, Link, Scenario};
 
 use super::case::{Act, Case, Feature, Features};
 use super::fields::format_word;
@@ -29,7 +30,12 @@ pub(super) const OBSERVER_LINE: Line = Line {
 /// Enough for the experiments' queries, and small enough for 10,000 nodes.
 const FILTER_BUCKET_COUNT: usize = 2048;
 
+/// More than the fastest line deposits during any experiment.
+const QUEUED_FILE_SIZE: u64 = 400_000_000;
+
 pub(super) struct Testbed {
+    /// Whether the tested users' files are served by their custodians.
+    pub(super) has_deposits: bool,
     /// The experiment adds its files and actions.
     pub(super) scenario: Scenario,
     pub(super) graph: Graph,
@@ -50,6 +56,7 @@ impl Testbed {
             ..Scenario::default()
         };
         Self {
+            has_deposits: false,
             graph: Graph::new(scenario.lines.len(), &scenario.links),
             entries: scenario.list_entries(),
             active_entries: Vec::new(),
@@ -57,6 +64,36 @@ impl Testbed {
             scenario,
             rng,
         }
+    }
+
+    /// Removes a random `offline_share` of the nodes, and then those that have no entry left. So
+    /// observers know who is online.
+    pub(super) fn remove_offline_nodes(&mut self, offline_share: f64) {
+        let mut nodes = Vec::from_iter(0..self.node_count());
+        nodes.retain(|_| !self.rng.random_bool(offline_share));
+        let renumber =
+            |nodes: &[NodeId], node| nodes.binary_search(&node).ok().map(|index| index as NodeId);
+        let entries = loop {
+            let list_entries = |&node: &NodeId| {
+                Vec::from_iter(
+                    self.entries[node as usize].iter().filter_map(|&entry| renumber(&nodes, entry)),
+                )
+            };
+            let entries = Vec::from_iter(nodes.iter().map(list_entries));
+            if !entries.iter().any(Vec::is_empty) {
+                break entries;
+            }
+            let users = nodes.into_iter().zip(entries).filter(|(_, entries)| !entries.is_empty());
+            nodes = users.map(|(node, _)| node).collect();
+        };
+        let Scenario { lines, links, .. } = &mut self.scenario;
+        let renumber_link =
+            |link: &Link| Some(Link { a: renumber(&nodes, link.a)?, b: renumber(&nodes, link.b)? });
+        *links = links.iter().filter_map(renumber_link).collect();
+        *lines = nodes.iter().map(|&node| lines[node as usize]).collect();
+        self.graph = Graph::new(lines.len(), links);
+        self.scenario.entries = (0..).zip(entries.clone()).collect();
+        self.entries = entries;
     }
 
     pub(super) fn node_count(&self) -> u32 {
@@ -102,6 +139,58 @@ impl Testbed {
             false => self.tuning.clone(),
         };
         Network::with_catalog(&self.scenario, catalog, get_tuning, self.rng.random())
+    }
+
+    /// Returns the entry with which `user` deposits, if it does: the fastest.
+    pub(super) fn get_custodian(&self, user: NodeId) -> NodeId {
+        self.entries[user as usize][0]
+    }
+
+    /// Returns the node that serves the released files of `user`.
+    pub(super) fn get_server(&self, user: NodeId) -> NodeId {
+        if self.has_deposits { self.get_custodian(user) } else { user }
+    }
+
+    pub(super) fn iter_clients(&self, custodian: NodeId) -> impl Iterator<Item = NodeId> {
+        let friends = self.graph.friends(custodian).iter().copied();
+        friends.filter(move |&friend| self.get_custodian(friend) == custodian)
+    }
+
+    /// Gives `publishers` a file whose deposit outlasts the experiment.
+    pub(super) fn add_queued_file(&mut self, publishers: impl Iterator<Item = NodeId>) {
+        let index = self.add_file(None, 0, QUEUED_FILE_SIZE);
+        self.scenario.files[index].holders = BTreeSet::from_iter(publishers).into_iter().collect();
+    }
+
+    pub(super) fn start_deposit(&self, network: &mut Network, publisher: NodeId) {
+        network.start_deposit(publisher, self.get_custodian(publisher), u64::MAX);
+    }
+
+    /// Like [`Self::create_network`]. With deposits, `publishers` keep depositing throughout.
+    pub(super) fn create_publishing_network(
+        &mut self,
+        observers: &[NodeId],
+        publishers: &[NodeId],
+    ) -> Network {
+        if !self.has_deposits {
+            return self.create_network(observers);
+        }
+        self.add_queued_file(publishers.iter().copied());
+        let mut network = self.create_network(observers);
+        let released_count = self.scenario.files.len() - 1;
+        for &publisher in publishers {
+            network
+                .node_mut(publisher)
+                .disk_mut()
+                .treat_as_copies(|index| (index as usize) < released_count);
+            self.start_deposit(&mut network, publisher);
+        }
+        network
+    }
+
+    /// Makes the guessers look for a user among the friends of its custodian.
+    pub(super) fn treat_custodians_as_active_entries(&mut self) {
+        self.active_entries = (0..self.node_count()).map(|node| self.get_custodian(node)).collect();
     }
 
     /// Runs `network` until [`START_TIME`], and records each node's active entry.
@@ -188,7 +277,7 @@ impl Testbed {
         others.map(|&node| (node, 1.0 / self.graph.friends(node).len() as f32))
     }
 
-    fn get_line(&self, node: NodeId) -> &Line {
+    pub(super) fn get_line(&self, node: NodeId) -> &Line {
         &self.scenario.lines[node as usize]
     }
 }

@@ -10,7 +10,7 @@ use vesna_proto::wire::MAX_ID;
 use vesna_scenario::{Action, Fetch};
 
 use super::ScriptedRelay;
-use super::case::{Case, Samples, Transfer};
+use super::case::{Case, Role, Samples, Transfer};
 use super::circuit_log::CircuitLog;
 use super::fields::format_word;
 use super::testbed::Testbed;
@@ -33,6 +33,7 @@ pub(super) struct Observer {
 pub(super) fn measure_transfers(
     testbed: &Testbed,
     network: &mut Network,
+    role: Role,
     cases: &mut [Case],
     plan_fetch: impl Fn(&Case) -> (NodeId, usize),
 ) {
@@ -43,6 +44,9 @@ pub(super) fn measure_transfers(
     while queues.values().any(|queue| !queue.is_empty()) {
         let round: Vec<&mut Case> = queues.values_mut().filter_map(Vec::pop).collect();
         let start = network.now() + IDLE_TIME;
+        let depositors = round.iter().map(|case| case.act.user).filter(|_| role == Role::Depositor);
+        let depositors = Vec::from_iter(depositors);
+        depositors.iter().for_each(|&user| testbed.start_deposit(network, user));
         for case in &round {
             prepare_observer(testbed, network, case, start + TRANSFER_TIME);
             let (downloader, file) = plan_fetch(case);
@@ -56,8 +60,10 @@ pub(super) fn measure_transfers(
             let hash = network.catalog().get_info(&file.into()).hash;
             let (protocol, uptime) = network.node_mut(downloader).protocol_mut().expect("it runs");
             protocol.stop_download(uptime, &hash);
-            case.transfer = Some(Box::new(read_transfer(network, case, start)));
+            let other_end = if role == Role::Depositor { case.neighbour } else { case.act.user };
+            case.transfer = Some(Box::new(read_transfer(network, case, other_end, start)));
         }
+        depositors.into_iter().for_each(|user| network.stop_deposit(user));
         network.run_for(IDLE_TIME);
     }
 }
@@ -77,10 +83,15 @@ fn prepare_observer(testbed: &Testbed, network: &mut Network, case: &Case, end: 
     }
 }
 
-fn read_transfer(network: &mut Network, case: &Case, start: Duration) -> Transfer {
+fn read_transfer(
+    network: &mut Network,
+    case: &Case,
+    other_end: NodeId,
+    start: Duration,
+) -> Transfer {
     let Observer { relay, circuits } = get_observer(network, case.observer);
     let mut features = case.features;
-    if let Some(flow) = circuits.flows.values().find(|flow| flow.user == Some(case.act.user)) {
+    if let Some(flow) = circuits.flows.values().find(|flow| flow.user == Some(other_end)) {
         flow.write_features(&mut features);
     }
     let mut delays = BTreeMap::<NodeId, [Vec<f32>; 2]>::new();

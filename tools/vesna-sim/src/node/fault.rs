@@ -24,6 +24,7 @@ impl Node {
             Some(encoded_keys) => KeyRing::decode(encoded_keys).expect("saved keys decode"),
             None => KeyRing::generate(&mut self.rng),
         };
+        self.deposits = Some(disk.deposits.load_deposits().into());
         let uptime = keys.uptime();
         let mut protocol =
             Protocol::new(keys, (**disk).clone(), self.rng.random(), self.tuning.clone())
@@ -50,6 +51,7 @@ impl Node {
     /// Ends the process without warning. Only its disk remains.
     pub fn kill(&mut self) {
         self.process = Process::Stopped(self.disk_mut().clone().into());
+        self.deposits = None;
         self.paused_until = Duration::ZERO;
         self.inbox.clear();
         self.uplink.retain_bulk(|_| false);

@@ -47,7 +47,10 @@ impl Node {
                 (readable_at, Some(message))
             }
         };
-        let serial = self.take_serial();
+        if self.is_downlink_full {
+            self.buffered_until = self.now + Duration::from_secs_f64(self.line.buffer_ms / 1000.0);
+        }
+        let (time, serial) = (time.max(self.buffered_until), self.take_serial());
         self.inbox.push(Scheduled { time, serial, item: Received { link_index, header, message } });
     }
 

@@ -15,6 +15,9 @@ const FRAME_OVERHEAD: usize = 8;
 /// The acknowledgements of one Bulk message: about two packets.
 const ACK_LEN: usize = 2 * PACKET_OVERHEAD;
 
+/// The jitter of a good line, on which a friend times this node's packets.
+const FRIEND_JITTER_MS: f64 = 0.5;
+
 /// A Bulk message that is leaving on the uplink.
 pub(super) struct BulkTransfer {
     pub(super) link_index: usize,
@@ -55,6 +58,15 @@ impl Node {
             .chain(self.uplink.get_next_finish_time())
             .min()
             .unwrap_or(Duration::MAX)
+    }
+
+    /// Draws the variable delay of a packet to a friend. It is the least that a pacer can achieve:
+    /// jitter, and the wait for a Bulk packet that is on the wire.
+    pub(crate) fn draw_packet_delay_s(&self, rng: &mut impl rand::Rng) -> f64 {
+        let packet_s = (PACKET_PAYLOAD_LEN + PACKET_OVERHEAD) as f64 / (self.line.up_kbit * 125.0);
+        let is_sending_bulk = self.uplink.get_next_finish_time().is_some();
+        let wait_s = if is_sending_bulk { packet_s * rng.random::<f64>() } else { 0.0 };
+        wait_s + (self.line.jitter_ms + FRIEND_JITTER_MS) / 1000.0 * rng.random::<f64>()
     }
 
     fn poll_message(&mut self, lane: Lane) -> Option<(usize, Message)> {

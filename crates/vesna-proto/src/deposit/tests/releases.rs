@@ -65,8 +65,8 @@ fn later_files_are_released_on_mondays_in_constant_batches_without_their_publish
 }
 
 #[test]
-fn daily_schedule_releases_at_its_minute() {
-    let mut testbed = deposit_backlog();
+fn daily_schedule_releases_at_its_minute_and_replaces_the_backlog() {
+    let mut testbed = Testbed::start_deposit();
     let schedule = Schedule { daily_minute_utc: Some(18 * 60), max_file_count: 1 };
     testbed
         .publisher
@@ -75,7 +75,7 @@ fn daily_schedule_releases_at_its_minute() {
         .set_schedule(&mut testbed.publisher.disk, schedule)
         .unwrap();
     ["b", "c", "d"].into_iter().for_each(|name| testbed.add_file(name, 1));
-    for (hour, expected) in [(0, "a"), (17, "a"), (18, "a b"), (41, "a b"), (42, "a b c")] {
+    for (hour, expected) in [(0, ""), (17, ""), (18, "b"), (41, "b"), (42, "b c")] {
         testbed.unix_s = START_UNIX_S + hour * 3600;
         testbed.run_until_idle();
         assert_eq!(testbed.list_offered(), expected, "hour {hour}");

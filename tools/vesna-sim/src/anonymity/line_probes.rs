@@ -1,0 +1,198 @@
+//! The experiments in which an observer switches a stimulus on and off, and tests for a response.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::SliceRandom;
+use vesna_proto::{Event, SearchId};
+use vesna_scenario::LineClass;
+
+use super::ScriptedRelay;
+use super::case::Samples;
+use super::fields::format_word;
+use super::flags::{Flags, WINDOW_PAIR_COUNT, is_significant};
+use super::testbed::{START_TIME, Testbed};
+use super::trial::{PING_INTERVAL, PING_RESPONSES, Trial};
+use crate::{Context, Interceptor, Network, NodeId};
+
+/// A window has this many steps of [`PING_INTERVAL`]. Pings start once a download is running, and
+/// searches end in time for their hits.
+const STEP_COUNT: u32 = 330;
+const FIRST_PING_STEP: u32 = 150;
+const LAST_SEARCH_STEP: u32 = 210;
+const STEPS_PER_SEARCH: u32 = 30;
+
+/// The size of a file that is only searched for.
+const UNFETCHED_SIZE: u64 = 32;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Probe {
+    /// The stimulus is a download of the file, and the response is the friend's delay.
+    Pings,
+    /// The stimulus fills the friend's downlink, and the response is the delay of the file's hits.
+    FullDownlink,
+    /// The stimulus is a download of the file, and the response is the rate of one of the friend's.
+    FilePairs,
+}
+
+struct Test {
+    probe: Probe,
+    trial: Trial,
+    /// An accomplice and the index of its file: the publisher's, and then one of the friend's.
+    fetches: [(NodeId, usize); 2],
+    is_stimulated: bool,
+    /// For each response and pair of windows, its mean with the stimulus less its mean without.
+    differences: BTreeMap<&'static str, [f32; WINDOW_PAIR_COUNT]>,
+}
+
+/// Records the time from each search to its first hit.
+#[derive(Default)]
+struct HitTimer {
+    start_times: BTreeMap<SearchId, Duration>,
+    delays_s: Vec<f32>,
+}
+
+pub(super) fn run(testbed: &mut Testbed, probe: Probe) -> Flags {
+    let (observers, trials) = Trial::draw_all(testbed);
+    let publishers = Vec::from_iter(trials.iter().map(|trial| trial.publisher));
+    let mut tests = plan_tests(testbed, probe, &observers, trials);
+    let mut network = testbed.create_publishing_network(&observers, &publishers);
+    for test in &tests {
+        network.node_mut(test.trial.observer).set_interceptor(ScriptedRelay::default());
+        network.node_mut(test.fetches[0].0).set_interceptor(HitTimer::default());
+    }
+    network.run_until(START_TIME);
+    for window_index in 0..2 * WINDOW_PAIR_COUNT {
+        for test in &mut tests {
+            test.is_stimulated =
+                if window_index % 2 == 0 { testbed.rng.random() } else { !test.is_stimulated };
+            test.start_window(&mut network);
+        }
+        for step in 0..STEP_COUNT {
+            tests.iter_mut().for_each(|test| test.run_step(testbed, &mut network, step));
+            network.run_for(PING_INTERVAL);
+        }
+        tests.iter_mut().for_each(|test| test.finish_window(&mut network, window_index / 2));
+    }
+
+    let mut flags = Flags::default();
+    for Test { trial, differences, .. } in &tests {
+        for (response, differences) in differences {
+            let line = testbed.get_line(trial.friend);
+            flags.record_trial(
+                response,
+                line,
+                trial.is_friend_publisher(),
+                is_significant(differences),
+            );
+        }
+    }
+    flags
+}
+
+/// Adds the files, and gives each trial two accomplices on fiber for as long as there are any.
+fn plan_tests(
+    testbed: &mut Testbed,
+    probe: Probe,
+    observers: &[NodeId],
+    trials: Vec<Trial>,
+) -> Vec<Test> {
+    let users = trials.iter().flat_map(|trial| [trial.friend, trial.publisher]);
+    let users_and_servers = users.flat_map(|user| [user, testbed.get_server(user)]);
+    let used_nodes: BTreeSet<NodeId> = users_and_servers.chain(observers.iter().copied()).collect();
+    let mut accomplices = Vec::from_iter(0..testbed.node_count());
+    accomplices.retain(|&node| {
+        testbed.get_line(node).classify() == LineClass::Fiber && !used_nodes.contains(&node)
+    });
+    accomplices.shuffle(&mut testbed.rng);
+    let mut plan_fetch = |user, is_fetched| {
+        let server = testbed.get_server(user);
+        let window_bytes =
+            testbed.get_line(server).up_kbit * 125.0 * (PING_INTERVAL * STEP_COUNT).as_secs_f64();
+        let size = if is_fetched { window_bytes as u64 } else { UNFETCHED_SIZE };
+        Some((accomplices.pop()?, testbed.add_file(None, server, size)))
+    };
+    let plan_test = |trial: Trial| {
+        let fetches = [
+            plan_fetch(trial.publisher, probe != Probe::FullDownlink)?,
+            plan_fetch(trial.friend, probe == Probe::FilePairs)?,
+        ];
+        Some(Test { probe, trial, fetches, is_stimulated: false, differences: BTreeMap::new() })
+    };
+    trials.into_iter().map_while(plan_test).collect()
+}
+
+impl Test {
+    fn start_window(&self, network: &mut Network) {
+        if self.probe == Probe::FullDownlink {
+            network.node_mut(self.trial.friend).is_downlink_full = self.is_stimulated;
+            return;
+        }
+        let states = [self.is_stimulated, self.probe == Probe::FilePairs];
+        for ((accomplice, file_index), is_running) in self.fetches.into_iter().zip(states) {
+            let hash = network.catalog().get_info(&file_index.into()).hash;
+            let (protocol, now) = network.node_mut(accomplice).protocol_mut().expect("it runs");
+            protocol.stop_download(now, &hash);
+            protocol.storage_mut().discard_partials();
+            if is_running {
+                protocol.start_download(now, hash, None);
+            }
+        }
+    }
+
+    fn run_step(&mut self, testbed: &mut Testbed, network: &mut Network, step: u32) {
+        match self.probe {
+            Probe::Pings if step >= FIRST_PING_STEP => self.trial.send_ping(testbed, network),
+            Probe::FullDownlink
+                if step.is_multiple_of(STEPS_PER_SEARCH) && step <= LAST_SEARCH_STEP =>
+            {
+                let ((accomplice, file_index), now) = (self.fetches[0], network.now());
+                let (protocol, uptime) =
+                    network.node_mut(accomplice).protocol_mut().expect("it runs");
+                let search = protocol.start_search(uptime, &format_word(file_index));
+                self.get_hit_timer(network)
+                    .start_times
+                    .insert(search.expect("the word is valid"), now);
+            }
+            _ => {}
+        }
+    }
+
+    fn finish_window(&mut self, network: &mut Network, pair_index: usize) {
+        let means = match self.probe {
+            Probe::Pings => {
+                PING_RESPONSES.into_iter().zip(self.trial.take_ping_means(network)).collect()
+            }
+            Probe::FullDownlink => {
+                let delays_s = std::mem::take(self.get_hit_timer(network)).delays_s;
+                vec![("Hit delay", Samples::from_iter(delays_s).compute_mean())]
+            }
+            Probe::FilePairs => {
+                let (accomplice, file_index) = self.fetches[1];
+                let hash = network.catalog().get_info(&file_index.into()).hash;
+                let protocol = network.node(accomplice).protocol().expect("it runs");
+                let status = protocol.get_download_status(&hash);
+                vec![("Lower rate", -status.map_or(0.0, |status| status.verified_bytes as f32))]
+            }
+        };
+        for (response, mean) in means {
+            let difference = &mut self.differences.entry(response).or_default()[pair_index];
+            *difference += if self.is_stimulated { mean } else { -mean };
+        }
+    }
+
+    fn get_hit_timer<'a>(&self, network: &'a mut Network) -> &'a mut HitTimer {
+        network.node_mut(self.fetches[0].0).get_interceptor_mut().expect("the accomplice has one")
+    }
+}
+
+impl Interceptor for HitTimer {
+    fn on_event(&mut self, context: &mut Context, event: &Event) {
+        if let Event::SearchResult { search, .. } = event
+            && let Some(started_at) = self.start_times.remove(search)
+        {
+            self.delays_s.push((context.now - started_at).as_secs_f32());
+        }
+    }
+}
