@@ -123,11 +123,18 @@ test("the list follows a rename, and the filter matches a part of a word", async
   await page.getByRole("heading", { name: "3 files" }).waitFor();
 });
 
-test("the list follows a new tag", async () => {
+test("an edit of a file with a location is listed once it is accepted", async () => {
   const path = resolvePath("Radio/Интервью.m4a");
   const content = await readFile(path);
   content.write("Утро", content.indexOf("Эфир"));
   await writeFile(path, content);
+  await page.getByText("that you have not accepted: 1").waitFor();
+  await clickButton(page, "4 left out");
+  await clickButton(findRow(dialog, "Интервью.m4a"), "Share…");
+  await dialog.getByText("Location: +55.7558+037.6173").waitFor();
+  await clickButton(dialog.last(), "Share");
+  await findRow(dialog, "Интервью.m4a").waitFor({ state: "detached" });
+  await clickButton(dialog.first(), "Close");
   await findRow(page, "Утро").waitFor();
   assert.equal(await findRow(page, "Эфир").count(), 0);
 });
@@ -198,7 +205,7 @@ test("the library and the preview fit a phone, in Russian", async () => {
   await findRow(phone, "02.wav").waitFor();
   await checkLayout(phone, "library-phone");
   await clickButton(phone, "Что получат другие");
-  await phone.getByText("Место записи").waitFor();
+  await phone.getByText("Место записи").first().waitFor();
   await checkLayout(phone, "share-preview-phone");
 });
 

@@ -65,6 +65,7 @@ pub use self::omission::{Omission, OmissionPage, OmissionReason};
 use self::policy::Rules;
 pub use self::policy::{Offer, ShareOptions, provision_shares};
 pub use self::presence::Presence;
+use self::preview::PreviewedFiles;
 pub use self::preview::{Preview, PreviewFile, PreviewItem};
 use self::reader::OpenFile;
 use self::schedule::Schedule;
@@ -84,6 +85,8 @@ pub struct Library {
     /// The files that are being served, and the catalog's revision when they were opened.
     open_files: Mutex<(Lru<OpenFile>, u64)>,
     collections: Collections,
+    /// The files that the last preview showed.
+    previewed_files: Mutex<Arc<PreviewedFiles>>,
     schedule: Arc<Schedule>,
     share_downloads: AtomicBool,
     clock: RwLock<fn() -> SystemTime>,
@@ -105,6 +108,7 @@ impl Library {
             has_unsaved_rules,
             open_files: Mutex::new((Lru::new(), 0)),
             collections: Collections::load(&directory)?,
+            previewed_files: Mutex::default(),
             schedule: Arc::new(Schedule::new(policy)),
             share_downloads: AtomicBool::new(share_downloads),
             clock: RwLock::new(SystemTime::now),

@@ -41,6 +41,15 @@ impl Handle {
         })
     }
 
+    /// Opens a recording that the last preview showed.
+    pub fn open_previewed_file(&self, path: PathBuf) -> Reply<std::fs::File> {
+        self.query_library(move |library| {
+            library
+                .open_previewed_file(&path)
+                .ok_or_else(|| DownloadCommandError::FileNotHeld.into())
+        })
+    }
+
     /// Returns a number that changes whenever a file starts or stops being offered.
     pub fn get_library_revision(&self) -> Reply<u64> {
         self.query_library(|library| Ok(library.get_revision()))

@@ -12,6 +12,7 @@ use super::entry::Stamp;
 use super::fingerprint::Subject;
 use super::index::Index;
 use super::policy::{Policy, Rules, ShareRule};
+use super::preview::PreviewedFiles;
 use super::restrictions::{Consent, DecisionId, Restrictions, Verdict};
 use super::walk::{Item, walk_tree};
 use super::{Library, ShareOptions, rules};
@@ -34,11 +35,14 @@ impl Draft {
     }
 
     /// Shares the canonical `root`, and returns the share that then covers it.
+    ///
+    /// With `shown_files`, the command is no consent for any other file.
     pub(super) fn add_share(
         &mut self,
         index: &Index,
         root: &Path,
         options: &ShareOptions,
+        shown_files: Option<&PreviewedFiles>,
     ) -> ShareRule {
         let old_shares = self.rules.shares.iter().map(|share| share.path.clone());
         let old_roots: Vec<PathBuf> = old_shares.filter(|path| path.starts_with(root)).collect();
@@ -56,7 +60,7 @@ impl Draft {
         }
         self.restore_inner_shares(root);
         self.withdraw_paths(index, &options.exclude);
-        self.record_consents(root, &old_roots, &named_paths);
+        self.record_consents(root, &old_roots, &named_paths, shown_files);
         share
     }
 
@@ -158,10 +162,14 @@ impl Draft {
         root: &Path,
         old_roots: &[PathBuf],
         named_paths: &HashMap<&Path, Vec<Consent>>,
+        shown_files: Option<&PreviewedFiles>,
     ) {
         let (policy, mut ids) = (self.build_policy(), HashMap::new());
         for item in walk_tree(&policy, root) {
             let Item::File(path, stamp) = item else { continue };
+            if shown_files.is_some_and(|files| !files.contains(stamp)) {
+                continue;
+            }
             let named = path.ancestors().filter_map(|ancestor| named_paths.get(ancestor));
             let mut consents: Vec<Consent> = named.flatten().copied().collect();
             if !old_roots.iter().any(|old_root| path.starts_with(old_root)) {

@@ -119,6 +119,9 @@ pub(super) struct Stamp {
     changed_ns: u64,
 }
 
+/// See [`Stamp::state`].
+pub(super) type FileState = ((u64, u64, u64), u64);
+
 impl Stamp {
     pub(super) fn new(metadata: &Metadata) -> Self {
         let (device, inode) = platform::get_device_and_inode(metadata);
@@ -157,7 +160,7 @@ impl Stamp {
     }
 
     /// Returns the part that only the same file has, and only until anything about it changes.
-    pub(super) fn state(&self) -> ((u64, u64, u64), u64) {
+    pub(super) fn state(&self) -> FileState {
         (self.identity(), self.changed_ns)
     }
 

@@ -65,6 +65,8 @@ pub struct ShareOptions {
     pub include: Vec<PathBuf>,
     /// Whether the downloads that are now in the share join the library.
     pub downloads: bool,
+    /// Whether a new share accepts the metadata of only those files that the last preview showed.
+    pub previewed: bool,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,23 +1,24 @@
 //! Shows what a share would offer, before anything is offered.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::File;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, FileInfo, Tags};
 
-use super::entry::{Entry, Stamp};
+use super::entry::{Entry, FileState, Stamp};
 use super::fingerprint::Subject;
 use super::open::open_regular_file;
-use super::paths::serialize_path_lossily;
+use super::paths::{resolve_path, serialize_path_lossily};
 use super::policy::{Policy, ShareRule};
 use super::restrictions::Restrictions;
 use super::walk::{Item, walk_tree};
-use super::{Disclosure, Library, Omission, OmissionReason, ShareOptions, tags};
+use super::{Disclosure, Library, Omission, OmissionReason, ShareOptions, rules, tags};
 use crate::Error;
 
 /// What [`Library::add_share`] would store. It holds no lock and changes nothing.
@@ -28,6 +29,17 @@ pub struct Preview {
     share: ShareRule,
     /// The entries below `root`, without their tags.
     entries: HashMap<Arc<OsStr>, Entry>,
+    shown_files: Arc<PreviewedFiles>,
+}
+
+/// The files that a preview has shown, in the states in which it read them.
+#[derive(Default)]
+pub(super) struct PreviewedFiles(Mutex<HashSet<FileState>>);
+
+impl PreviewedFiles {
+    pub(super) fn contains(&self, stamp: Stamp) -> bool {
+        self.0.lock().contains(&stamp.state())
+    }
 }
 
 /// A line of a [`Preview`]. In JSON, the field `item` names the variant.
@@ -82,7 +94,7 @@ pub struct PreviewFile {
 impl Library {
     /// Prepares the preview of [`Self::add_share`], and refuses the paths that it refuses.
     pub fn preview_share(&self, path: &Path, options: ShareOptions) -> Result<Preview, Error> {
-        let (draft, root, share) = self.draft_share(path, options)?;
+        let (draft, root, share) = self.draft_share(path, options, None)?;
         let mut entries = HashMap::new();
         self.index.visit_slots(&[], |slot, _| {
             let Entry { ref path, stamp, needs_review, .. } = slot.entry;
@@ -91,13 +103,18 @@ impl Library {
                 entries.insert(path.clone(), Entry { needs_review, ..entry });
             }
         });
-        Ok(Preview {
-            policy: draft.build_policy(),
-            restrictions: draft.restrictions,
-            root,
-            share,
-            entries,
-        })
+        let shown_files = Arc::<PreviewedFiles>::default();
+        *self.previewed_files.lock() = shown_files.clone();
+        let (policy, restrictions) = (draft.build_policy(), draft.restrictions);
+        Ok(Preview { policy, restrictions, root, share, entries, shown_files })
+    }
+
+    /// Opens a recording that the last preview showed, so that the user can listen to it.
+    pub fn open_previewed_file(&self, path: &Path) -> Option<File> {
+        let file =
+            open_regular_file(&resolve_path(path)).ok().filter(|_| rules::is_recording(path))?;
+        let stamp = Stamp::new(&file.metadata().ok()?);
+        self.previewed_files.lock().contains(stamp).then_some(file)
     }
 }
 
@@ -110,37 +127,44 @@ impl Preview {
         let ShareRule { all_files, directory_names, .. } = self.share;
         let (path, is_directory) = (self.root.clone(), self.root.is_dir());
         visit(PreviewItem::Start { path, is_directory, all_files, directory_names })?;
-        let mut restrictions = self.restrictions.clone();
-        walk_tree(&self.policy, &self.root)
-            .try_for_each(|item| visit(self.convert_item(item, &mut restrictions)))?;
+        let (mut restrictions, mut withheld_files) = (self.restrictions.clone(), Vec::new());
+        for item in walk_tree(&self.policy, &self.root) {
+            visit(match item {
+                Item::File(path, stamp) => match self.examine_file(&path, stamp, &mut restrictions)
+                {
+                    Some((file, entry)) if restrictions.find_reason(&entry).is_some() => {
+                        // The consent for a later file with the same content would offer this one.
+                        withheld_files.push((file, entry));
+                        continue;
+                    }
+                    Some((file, _)) => PreviewItem::File(file),
+                    None => build_omission(path, OmissionReason::Unreadable, None),
+                },
+                Item::Omitted(path, reason) => build_omission(path, reason, None),
+                Item::Withdrawn(path, stamp) => {
+                    let file = self.describe_file(&path, stamp);
+                    build_omission(path, OmissionReason::Withdrawn, file)
+                }
+                Item::Unreadable(path, _) => build_omission(path, OmissionReason::Unreadable, None),
+            })?;
+        }
+        for (file, entry) in withheld_files {
+            visit(match restrictions.find_reason(&entry) {
+                None => PreviewItem::File(file),
+                Some(reason @ OmissionReason::Changed) => build_omission(file.path, reason, None),
+                Some(reason) => build_omission(file.path.clone(), reason, Some(file)),
+            })?;
+        }
         visit(PreviewItem::End)
     }
 
-    fn convert_item(&self, item: Item, restrictions: &mut Restrictions) -> PreviewItem {
-        let (path, reason, file) = match item {
-            Item::File(path, stamp) => match self.examine_file(&path, stamp, restrictions) {
-                Some((file, None)) => return PreviewItem::File(file),
-                Some((_, Some(OmissionReason::Changed))) => (path, OmissionReason::Changed, None),
-                Some((file, Some(reason))) => (path, reason, Some(file)),
-                None => (path, OmissionReason::Unreadable, None),
-            },
-            Item::Omitted(path, reason) => (path, reason, None),
-            Item::Withdrawn(path, stamp) => {
-                let file = self.describe_file(&path, stamp);
-                (path, OmissionReason::Withdrawn, file)
-            }
-            Item::Unreadable(path, _) => (path, OmissionReason::Unreadable, None),
-        };
-        PreviewItem::Omission { omission: Omission { reason, path }, file }
-    }
-
-    /// Describes a file, and returns the reason for which a scan would withhold it.
+    /// Describes a file, and updates `restrictions` as a scan would.
     fn examine_file(
         &self,
         path: &Path,
         stamp: Stamp,
         restrictions: &mut Restrictions,
-    ) -> Option<(PreviewFile, Option<OmissionReason>)> {
+    ) -> Option<(PreviewFile, Entry)> {
         let file = self.describe_file(path, stamp)?;
         let previous = self.entries.get(path.as_os_str());
         let entry = match previous.filter(|previous| previous.stamp.state() == stamp.state()) {
@@ -157,7 +181,7 @@ impl Preview {
         };
         restrictions.restrict_edit(&entry, previous);
         restrictions.apply_consents(&entry);
-        Some((file, restrictions.find_reason(&entry)))
+        Some((file, entry))
     }
 
     fn describe_file(&self, path: &Path, stamp: Stamp) -> Option<PreviewFile> {
@@ -169,8 +193,13 @@ impl Preview {
         };
         let FileInfo { name, directory, size, tags, .. } = entry.to_file_info();
         let disclosures = tags::read_disclosures(&file, path);
+        self.shown_files.0.lock().insert(stamp.state());
         Some(PreviewFile { path: path.to_owned(), name, directory, size, tags, disclosures })
     }
+}
+
+fn build_omission(path: PathBuf, reason: OmissionReason, file: Option<PreviewFile>) -> PreviewItem {
+    PreviewItem::Omission { omission: Omission { reason, path }, file }
 }
 
 fn hash_file(path: &Path) -> Option<ContentHash> {

@@ -11,6 +11,7 @@ use super::draft::Draft;
 use super::fingerprint::Subject;
 use super::paths::resolve_path;
 use super::policy::{Policy, ShareRule};
+use super::preview::PreviewedFiles;
 use super::restrictions::{Consent, Verdict};
 use super::{Library, LocalFile, Offer, OmissionReason, ShareOptions, rules};
 use crate::{Error, Event, Progress};
@@ -60,8 +61,10 @@ impl Library {
     /// Returns the canonical path of the share that covers `path`, for [`Self::observe_share`].
     pub fn add_share(&self, path: &Path, options: ShareOptions) -> Result<PathBuf, Error> {
         let mut transaction = self.begin_transaction();
-        let (draft, _, share) = self.draft_share(path, options)?;
+        let shown_files = options.previewed.then(|| self.previewed_files.lock().clone());
+        let (draft, _, share) = self.draft_share(path, options, shown_files.as_deref())?;
         transaction.commit_draft(draft)?;
+        *self.previewed_files.lock() = Arc::default();
         self.request_scan(&share.path);
         Ok(share.path)
     }
@@ -71,6 +74,7 @@ impl Library {
         &self,
         path: &Path,
         mut options: ShareOptions,
+        shown_files: Option<&PreviewedFiles>,
     ) -> Result<(Draft, PathBuf, ShareRule), Error> {
         let root =
             rules::check_share(&if path.exists() { path.to_owned() } else { resolve_path(path) })?;
@@ -87,7 +91,7 @@ impl Library {
                 .ok_or_else(|| Error::InclusionNotInShare { path: path.clone() })?;
         }
         let mut draft = self.create_draft();
-        let share = draft.add_share(&self.index, &root, &options);
+        let share = draft.add_share(&self.index, &root, &options, shown_files);
         // A share's own path is stored as text. A path in another share can be offered again.
         match share.path.to_str() {
             Some(_) => Ok((draft, root, share)),

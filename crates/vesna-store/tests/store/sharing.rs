@@ -19,6 +19,7 @@ const ALL_FILES: ShareOptions = ShareOptions {
     exclude: Vec::new(),
     include: Vec::new(),
     downloads: false,
+    previewed: false,
 };
 
 impl Fixture {

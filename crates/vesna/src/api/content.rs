@@ -9,16 +9,17 @@ use std::ops::Range;
 
 use axum::Router;
 use axum::body::Body;
-use axum::extract::Path;
+use axum::extract::{Path, Query};
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use futures_util::stream;
 use tokio::task::spawn_blocking;
-use vesna_node::{ContentHash, ContentReader};
+use vesna_node::ContentHash;
 
 use super::error::ApiError;
-use super::routes::{App, AppRouter};
+use super::routes::{App, AppRouter, resolve_path};
+use super::types::PathRequest;
 
 /// How much of a range is verified before its status is sent. A player asks for the whole rest of
 /// the file at each seek, and must not wait for gigabytes. Damage beyond this aborts the response.
@@ -27,7 +28,9 @@ const MAX_PRECHECK_LEN: u64 = 64 << 20;
 const BLOCK_LEN: u64 = 256 << 10;
 
 pub(super) fn build_router() -> AppRouter {
-    Router::new().route("/api/content/{hash}", get(get_content))
+    Router::new()
+        .route("/api/content/{hash}", get(get_content))
+        .route("/api/content/preview", get(get_previewed_file))
 }
 
 async fn get_content(
@@ -35,8 +38,28 @@ async fn get_content(
     Path(hash): Path<ContentHash>,
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
-    let mut reader = app.node.open_content(hash).await?;
+    let reader = app.node.open_content(hash).await?;
     let (size, media_type) = (reader.file().file.size, get_media_type(&reader.file().path));
+    send_content(reader, size, media_type, &headers).await
+}
+
+/// The file has no hash yet, so it is sent as it is.
+async fn get_previewed_file(
+    app: App,
+    Query(PathRequest { path }): Query<PathRequest>,
+    headers: HeaderMap,
+) -> Result<Response, ApiError> {
+    let file = app.node.open_previewed_file(resolve_path("path", &path)?).await?;
+    let size = file.metadata().map_err(ApiError::io)?.len();
+    send_content(file, size, get_media_type(&path), &headers).await
+}
+
+async fn send_content(
+    mut reader: impl Read + Seek + Send + 'static,
+    size: u64,
+    media_type: &str,
+    headers: &HeaderMap,
+) -> Result<Response, ApiError> {
     let range = match headers.get(header::RANGE).map(|value| parse_range(value, size)) {
         Some(None) => {
             let headers = [(header::CONTENT_RANGE, format!("bytes */{size}"))];
@@ -75,8 +98,8 @@ fn parse_range(value: &HeaderValue, size: u64) -> Option<Range<u64>> {
     }
 }
 
-fn stream_blocks(reader: io::Take<ContentReader>) -> Body {
-    let read_block = |mut reader: io::Take<ContentReader>| {
+fn stream_blocks<R: Read + Send + 'static>(reader: io::Take<R>) -> Body {
+    let read_block = |mut reader: io::Take<R>| {
         let mut block = Vec::new();
         reader.by_ref().take(BLOCK_LEN).read_to_end(&mut block)?;
         io::Result::Ok((!block.is_empty()).then_some((block, reader)))

@@ -103,6 +103,7 @@ impl ShareArguments {
             exclude: self.exclude.iter().map(|path| make_absolute(path)).collect::<Result<_>>()?,
             include: self.include.iter().map(|path| make_absolute(path)).collect::<Result<_>>()?,
             downloads: self.downloads,
+            previewed: false,
         };
         Ok(ShareRequest { path: make_absolute(&self.path)?, options })
     }
@@ -117,6 +118,7 @@ pub(super) fn run_command(client: &Client, command: ShareCommand, format: Format
             if is_asked {
                 super::deposit::print_serving_notice(client)?;
                 request.path = preview::confirm_share(client, &request)?;
+                request.options.previewed = true;
             }
             let progress = add_share(client, &request)?;
             report_share(client, &progress, format, is_asked)?;

@@ -67,7 +67,7 @@ media.onerror = () => {
 };
 position.oninput = () => (media.currentTime = position.valueAsNumber);
 
-/** @param {FileReference} file */
+/** @param {Pick<FileReference, "name">} file */
 export function isPlayable({ name }) {
   return PLAYABLE_NAME.test(name ?? "");
 }

@@ -34,6 +34,12 @@ export const SHARES = {
     one: "Others can still get the same content from {count} other file.",
     other: "Others can still get the same content from {count} other files.",
   },
+  "shares.withdrawnCopies": {
+    one: "{count} other file has the same content, and is no longer shared either.",
+    other: "{count} other files have the same content, and are no longer shared either.",
+  },
+  "shares.unsaved":
+    "Sharing has stopped, but Vesna could not save that, so a restart would undo it. Free some space on its disk before you quit.",
   "shares.removeCopies": "Stop sharing these too",
 
   "picker.path": "Folder",
@@ -43,6 +49,9 @@ export const SHARES = {
   "picker.more": "More files: {count}",
 
   "preview.include": "Share {name}",
+  "preview.filter": "Find a file or a folder",
+  "preview.unplayable": "This file cannot be played here.",
+  "preview.directories": "Folders",
   "preview.files": "Files",
   "preview.reading": "Checking files: {count}…",
   "preview.summary": {

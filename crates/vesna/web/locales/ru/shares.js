@@ -38,6 +38,13 @@ export const SHARES = {
     few: "То же содержимое всё ещё можно скачать из {count} других файлов.",
     many: "То же содержимое всё ещё можно скачать из {count} других файлов.",
   },
+  "shares.withdrawnCopies": {
+    one: "Закрыт доступ ещё к {count} файлу с тем же содержимым.",
+    few: "Закрыт доступ ещё к {count} файлам с тем же содержимым.",
+    many: "Закрыт доступ ещё к {count} файлам с тем же содержимым.",
+  },
+  "shares.unsaved":
+    "Доступ закрыт, но сохранить это не удалось: после перезапуска он откроется снова. Освободите место на диске Vesna, прежде чем выходить.",
   "shares.removeCopies": "Закрыть доступ и к ним",
 
   "picker.path": "Папка",
@@ -46,7 +53,10 @@ export const SHARES = {
   "picker.empty": "Папка пуста",
   "picker.more": "Ещё файлов: {count}",
 
-  "preview.include": "Поделиться файлом {name}",
+  "preview.include": "Открыть доступ: {name}",
+  "preview.filter": "Найти файл или папку",
+  "preview.unplayable": "Этот файл здесь не воспроизводится.",
+  "preview.directories": "Папки",
   "preview.files": "Файлы",
   "preview.reading": "Проверяем файлы: {count}…",
   "preview.summary": {

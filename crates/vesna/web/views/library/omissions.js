@@ -23,7 +23,7 @@ const SHAREABLE_REASONS = [
  * @param {Omission} omission
  * @param {string} root The path of the share.
  */
-export function createOmissionLines({ reason, path }, root) {
+function createOmissionLines({ reason, path }, root) {
   const name = path.length > root.length ? path.slice(root.length + 1) : path;
   return [
     createElement("p", { className: "row-title" }, sanitizeText(name)),

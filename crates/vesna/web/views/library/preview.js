@@ -4,7 +4,6 @@ import { ApiError, readStream } from "../../lib/api.js";
 import { createBox, createElement, setChildren, setText } from "../../lib/dom.js";
 import { formatSize, sanitizeText } from "../../lib/format.js";
 import { translate } from "../../lib/i18n.js";
-import { Pager } from "../../lib/pager.js";
 import { downloads } from "../../lib/resources.js";
 import {
   Dialog,
@@ -18,25 +17,18 @@ import {
 } from "../../lib/widgets.js";
 import { createServingNotice } from "../deposits/own.js";
 import { DirectoryPicker } from "../directory-picker.js";
-import { createOmissionLines } from "./omissions.js";
+import { PreviewList } from "./preview-list.js";
+import { Selection, isWarning } from "./selection.js";
 import { refreshLibrary } from "./state.js";
 
-/** @import { FileInfo } from "../../lib/api.js" */
-/** @import { Omission, ShareOptions } from "./state.js" */
+/** @import { Item } from "./selection.js" */
+/** @import { ShareOptions } from "./state.js" */
 
-/** In the order of their gravity. */
-const DISCLOSURE_KINDS = /** @type {const} */ ([
-  "location",
-  "comment",
-  "owner",
-  "picture",
-  "unchecked",
-  "encoder",
-]);
-
-/** @typedef {{ kind: (typeof DISCLOSURE_KINDS)[number], text: string }} Disclosure */
-/** @typedef {{ path: string, directory: string, disclosures: Disclosure[] }} PreviewFields */
-/** @typedef {Omit<FileInfo, "hash"> & PreviewFields} PreviewFile */
+/**
+ * The options that the user chose for each directory, and that the node has not been told of.
+ * @type {Map<string, ShareOptions>}
+ */
+const chosenOptions = new Map();
 
 export async function openShareDialog() {
   const dialog = new Dialog(translate("shares.add"));
@@ -46,7 +38,7 @@ export async function openShareDialog() {
     fields: [picker.element],
     submitLabel: "shares.next",
     onSubmit: async () =>
-      new Preview(dialog, await picker.confirmPath(), () => dialog.show(form)).load({}),
+      new Preview(dialog, await picker.confirmPath(), () => dialog.show(form)).load(),
   });
   dialog.show(form);
 }
@@ -55,37 +47,37 @@ export async function openShareDialog() {
 export function openPreviewDialog(path) {
   const dialog = new Dialog(translate("shares.options"));
   dialog.signal.addEventListener("abort", () => downloads.refresh());
-  return new Preview(dialog, path, () => dialog.close()).load({});
+  return new Preview(dialog, path, () => dialog.close()).load();
 }
 
 class Preview {
   #dialog;
   #path;
   #controller = new AbortController();
-  /** The options of the preview that is shown, once it is complete. @type {ShareOptions | undefined} */
-  #shownOptions;
-  /** @type {PreviewFile[]} */
-  #files = [];
-  /** @type {Omission[]} */
-  #omissions = [];
-  /** The paths of the files that the user has unchecked. @type {Set<string>} */
-  #excluded = new Set();
+  /** The request whose preview is shown, once that is complete. @type {object | undefined} */
+  #shownRequest;
+  #selection = new Selection();
   #title = createElement("p", { className: "row-title" });
   #summary = createElement("p", { role: "status" });
   #warning = createBox("");
-  #list = createElement("ul", {
-    className: "preview-list",
-    tabIndex: 0,
-    ariaLabel: translate("preview.files"),
+  #list = new PreviewList(this.#selection, (item, isChecked) => {
+    const needsReload = this.#selection.setChecked(item, isChecked);
+    this.#render();
+    return needsReload && this.load();
   });
-  #pager = new Pager(() => this.#showPage());
-  #allFiles = createInput({ type: "checkbox", onchange: () => this.#reload() });
-  #directoryNames = createInput({ type: "checkbox", onchange: () => this.#reload() });
+  #allFiles = createInput({ type: "checkbox", onchange: () => this.#changeOptions() });
+  #directoryNames = createInput({ type: "checkbox", onchange: () => this.#changeOptions() });
   #optionFields = createBox(
     "stack preview",
     createField("shares.allFiles", this.#allFiles),
     createField("shares.directoryNames", this.#directoryNames),
     createElement("p", { className: "muted" }, translate("shares.directoryWarning")),
+  );
+  #choices = createElement(
+    "fieldset",
+    { className: "stack preview" },
+    this.#list.element,
+    this.#optionFields,
   );
   #progress = createElement("progress", { hidden: true, ariaLabel: translate("shares.busy") });
   #alert = createElement("div", { className: "error", role: "alert" });
@@ -121,9 +113,7 @@ class Preview {
       "stack preview",
       createBox("", this.#title, this.#summary),
       this.#warning,
-      this.#list,
-      this.#pager.element,
-      this.#optionFields,
+      this.#choices,
       createElement("p", { className: "muted" }, translate("shares.warning")),
       createServingNotice(dialog.signal),
       this.#progress,
@@ -132,30 +122,25 @@ class Preview {
     );
   }
 
-  /**
-   * Rejects if the node refuses the path. Otherwise it replaces the dialog's content.
-   * @param {ShareOptions} options
-   */
-  async load(options) {
+  /** Rejects if the node refuses the path. Otherwise it replaces the dialog's content. */
+  async load() {
     this.#controller.abort();
     const { signal } = (this.#controller = new AbortController());
-    this.#shownOptions = undefined;
+    this.#shownRequest = undefined;
     this.#submit.disabled = true;
-    this.#files = [];
-    this.#omissions = [];
+    const include = [...this.#selection.includedPaths];
+    const request = { path: this.#path, ...chosenOptions.get(this.#path), include };
+    /** @type {Item[]} */
+    const items = [];
     setChildren(this.#alert);
     try {
-      for await (const item of readStream(
-        "/api/shares/preview",
-        { path: this.#path, ...options },
-        signal,
-      )) {
+      for await (const item of readStream("/api/shares/preview", request, signal)) {
         if (signal.aborted) return;
         if (item.item === "start") this.#start(item);
-        else if (item.item === "file") this.#files.push(item);
-        else if (item.item === "omission") this.#omissions.push(item);
-        else return this.#finish(options);
-        setText(this.#summary, translate("preview.reading", { count: this.#files.length }));
+        else if (item.item === "file") items.push({ path: item.path, file: item });
+        else if (item.item === "omission") items.push(item);
+        else return this.#finish({ ...request, path: this.#path }, items);
+        setText(this.#summary, translate("preview.reading", { count: items.length }));
       }
       throw new ApiError("stopped");
     } catch (error) {
@@ -165,16 +150,17 @@ class Preview {
     }
   }
 
-  #reload() {
-    return this.load({
+  #changeOptions() {
+    chosenOptions.set(this.#path, {
       all_files: this.#allFiles.checked,
       directory_names: this.#directoryNames.checked,
     });
+    return this.load();
   }
 
   /** @param {{ path: string, is_directory: boolean } & Required<ShareOptions>} share */
   #start({ path, is_directory, all_files, directory_names }) {
-    this.#path = path;
+    this.#path = this.#selection.root = path;
     this.#allFiles.checked = all_files;
     this.#directoryNames.checked = directory_names;
     this.#optionFields.hidden = !is_directory;
@@ -184,76 +170,41 @@ class Preview {
     (is_directory ? this.#allFiles : this.#backButton).focus({ preventScroll: true });
   }
 
-  /** @param {ShareOptions} options */
-  #finish(options) {
-    const collator = new Intl.Collator(undefined, { numeric: true });
-    this.#files.sort(
-      (left, right) =>
-        rankFile(left) - rankFile(right) ||
-        collator.compare(left.directory, right.directory) ||
-        collator.compare(left.name, right.name),
-    );
-    this.#pager.offset = 0;
-    this.#showPage();
-    this.#showSummary();
-    this.#shownOptions = options;
+  /**
+   * @param {object} request
+   * @param {Item[]} items
+   */
+  #finish(request, items) {
+    this.#selection.setItems(items);
+    this.#render();
+    this.#shownRequest = request;
     this.#submit.disabled = false;
   }
 
-  #showSummary() {
-    const files = this.#files.filter(({ path }) => !this.#excluded.has(path));
+  #render() {
+    this.#list.render();
+    const { items } = this.#selection;
+    const files = items.flatMap((item) => (this.#selection.isChecked(item) && item.file) || []);
     const size = formatSize(files.reduce((sum, file) => sum + file.size, 0));
-    const omittedCount = this.#omissions.length + this.#files.length - files.length;
+    const omittedCount = items.length - files.length;
     const parts = [
       translate("preview.summary", { count: files.length, size }),
       omittedCount > 0 && translate("omissions.count", { count: omittedCount }),
     ];
     setText(this.#summary, parts.filter(Boolean).join(" · "));
-    const count = files.filter(({ disclosures }) => disclosures.length > 0).length;
+    const count = files.filter(({ disclosures }) => disclosures.some(isWarning)).length;
     setChildren(this.#warning, count > 0 && createNotice(translate("preview.flagged", { count })));
     this.#warning.hidden = count === 0;
   }
 
-  #showPage() {
-    const rows = this.#pager
-      .selectPage([...this.#files, ...this.#omissions])
-      .map((item) =>
-        "reason" in item
-          ? createElement("li", { className: "omitted" }, ...createOmissionLines(item, this.#path))
-          : this.#createFileRow(item),
-      );
-    setChildren(this.#list, ...rows);
-    this.#list.scrollTop = 0;
-  }
-
-  /** @param {PreviewFile} file */
-  #createFileRow(file) {
-    const checkbox = createInput({
-      type: "checkbox",
-      checked: !this.#excluded.has(file.path),
-      ariaLabel: translate("preview.include", { name: sanitizeText(file.name) }),
-      onchange: () => {
-        if (checkbox.checked) this.#excluded.delete(file.path);
-        else this.#excluded.add(file.path);
-        this.#showSummary();
-      },
-    });
-    // A share that is one file is left out by going back.
-    return createElement(
-      "li",
-      { className: "included" },
-      file.path !== this.#path && checkbox,
-      createBox("", ...createPreviewLines(file)),
-    );
-  }
-
   async #addShare() {
-    if (!this.#shownOptions) return;
-    this.#allFiles.disabled = this.#directoryNames.disabled = true;
+    if (!this.#shownRequest) return;
+    // From here on the node acts on the request, so no control may suggest otherwise.
+    this.#choices.disabled = this.#backButton.hidden = true;
     for await (const event of readStream("/api/shares/add", {
-      path: this.#path,
-      ...this.#shownOptions,
-      exclude: [...this.#excluded],
+      ...this.#shownRequest,
+      exclude: this.#selection.listExcludedPaths(),
+      previewed: true,
     })) {
       if (event.is_done) {
         showToast(translate("shares.added", { count: event.indexed_file_count }));
@@ -268,40 +219,15 @@ class Preview {
       };
       setText(this.#summary, translate("shares.progress", amounts));
     }
+    this.#selection.clearExcludedPaths();
+    chosenOptions.delete(this.#path);
     this.#dialog.close();
     refreshLibrary();
   }
 
   /** @param {unknown} error */
   #showError(error) {
-    this.#allFiles.disabled = this.#directoryNames.disabled = false;
+    this.#choices.disabled = this.#backButton.hidden = false;
     setChildren(this.#alert, ...describeError(error));
   }
-}
-
-/** @param {PreviewFile} file The node sorts its disclosures by their gravity. */
-function rankFile({ disclosures: [gravest] }) {
-  return gravest ? DISCLOSURE_KINDS.indexOf(gravest.kind) : DISCLOSURE_KINDS.length;
-}
-
-/** @param {PreviewFile} file */
-function createPreviewLines({ directory, name, title, artist, album, date, disclosures }) {
-  const tags = [title, artist, album, date].filter(Boolean);
-  return [
-    createElement("p", {}, sanitizeText(directory ? `${directory}/${name}` : name)),
-    createElement(
-      "p",
-      { className: "muted tags" },
-      ...tags.map((tag) => createElement("bdi", {}, sanitizeText(tag))),
-    ),
-    ...disclosures.map(({ kind, text }) =>
-      createElement(
-        "p",
-        { className: "muted warning" },
-        translate(`disclosure.${kind}`),
-        text && ": ",
-        createElement("bdi", {}, sanitizeText(text)),
-      ),
-    ),
-  ];
 }

@@ -90,16 +90,27 @@ export function confirmWithdrawal(paths) {
       : createElement("p", { className: "row-title" }, sanitizeText(paths[0]));
 
   async function withdrawPath() {
-    /** @type {{ copy_count: number, copies: { path: string }[] }} */
-    const { copy_count: count, copies } = await sendRequest("POST", "/api/shares/remove", {
+    /** @type {{ copy_count: number, copies: { path: string }[], withdrawn_copy_count: number, is_saved: boolean }} */
+    const {
+      copy_count: count,
+      copies,
+      withdrawn_copy_count,
+      is_saved,
+    } = await sendRequest("POST", "/api/shares/remove", {
       path: select.value,
     });
     refreshLibrary();
-    if (count === 0) return dialog.close();
+    const notices = [
+      !is_saved && translate("shares.unsaved"),
+      withdrawn_copy_count > 0 &&
+        translate("shares.withdrawnCopies", { count: withdrawn_copy_count }),
+    ].flatMap((text) => (text ? createNotice(text) : []));
+    if (count === 0) return notices.length > 0 ? dialog.show(...notices) : dialog.close();
     const rows = copies.map(({ path }) => createElement("li", {}, sanitizeText(path)));
     dialog.show(
       createForm({
         fields: [
+          ...notices,
           createNotice(translate("shares.copies", { count })),
           createElement("ul", { className: "preview-list", tabIndex: 0 }, ...rows),
         ],

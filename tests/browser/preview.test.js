@@ -1,0 +1,139 @@
+// What the preview shows is what the node does.
+
+import assert from "node:assert/strict";
+import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import { dirname, join } from "node:path";
+import { afterEach, beforeEach, test } from "node:test";
+import { checkLayout, clickButton, openView, useBrowser } from "./support/browser.js";
+import { TestNode, createWave, waitUntil } from "./support/network.js";
+
+const SAMPLES = new URL("../../crates/vesna-store/tests/samples/disclosures/", import.meta.url);
+const TAGGED_MP3 = readFileSync(new URL("full.mp3", SAMPLES));
+
+const openPage = useBrowser();
+let node;
+let page;
+let dialog;
+
+beforeEach(async () => (node = await TestNode.create()));
+afterEach(async () => {
+  await page.close();
+  await node.destroy();
+});
+
+function writeRecording(path, content) {
+  const fullPath = join(node.homeDirectory, "Radio", path);
+  mkdirSync(dirname(fullPath), { recursive: true });
+  writeFileSync(fullPath, content);
+}
+
+/** Returns a short WAV file that names its encoder. */
+function createEncodedWave(number) {
+  const info = Buffer.from("LIST\x14\0\0\0INFOISFT\x08\0\0\0Lavf61\0\0", "latin1");
+  const content = Buffer.concat([createWave(0.01), info]);
+  content.writeUInt32LE(content.length - 8, 4);
+  content.writeUInt32LE(number, 44);
+  return content;
+}
+
+async function openPreview() {
+  writeRecording("episode.wav", createWave(1, 300));
+  writeRecording("memo.wav", createWave(30, 400));
+  page = await openPage(node);
+  dialog = page.getByRole("dialog");
+  await openView(page, "library");
+  await clickButton(page, "Share a folder");
+  await showPreview();
+}
+
+async function showPreview() {
+  await dialog.getByLabel("Folder", { exact: true }).fill("~/Radio");
+  await clickButton(dialog, "Show what will be shared");
+  await dialog.getByText("Others will get").waitFor();
+}
+
+async function listOfferedNames() {
+  await dialog.waitFor({ state: "detached" });
+  return (await node.sendRequest("GET", "library")).files.map(({ name }) => name);
+}
+
+test("going back and stopping the share both keep the choices", async () => {
+  await openPreview();
+  const checkboxes = ["Share memo.wav", "Show the names of subfolders"].map((label) =>
+    dialog.getByLabel(label),
+  );
+  const readCheckboxes = () => Promise.all(checkboxes.map((checkbox) => checkbox.isChecked()));
+  for (const checkbox of checkboxes) await checkbox.uncheck();
+  await clickButton(dialog, "Go back");
+  await showPreview();
+  assert.deepEqual(await readCheckboxes(), [false, false]);
+  await clickButton(dialog, "Share");
+  assert.deepEqual(await listOfferedNames(), ["episode.wav"]);
+
+  await node.runCommand("share", "remove", "~/Radio");
+  writeRecording("copy.wav", createWave(30, 400));
+  await clickButton(page, "Share a folder");
+  await showPreview();
+  assert.deepEqual(await readCheckboxes(), [false, false]);
+  await dialog.getByText("A copy of a file that you left out").waitFor();
+
+  // The node offers content, so the copy comes with the memo until it is unchecked.
+  await checkboxes[0].check();
+  await dialog.getByText("Others will get 3 files").waitFor();
+  await dialog.getByLabel("Share copy.wav").uncheck();
+  await clickButton(dialog, "Share");
+  assert.deepEqual(await listOfferedNames(), ["episode.wav", "memo.wav"]);
+});
+
+test("nothing can be unchecked while the node reads the share", async () => {
+  await openPreview();
+  const routes = [];
+  await page.route("**/api/shares/add", (route) => routes.push(route));
+  await clickButton(dialog, "Share");
+  const route = await waitUntil("the request is sent", () => routes[0]);
+  assert.equal(await dialog.getByLabel("Share memo.wav").isDisabled(), true);
+  assert.equal(await dialog.getByRole("button", { name: "Go back" }).isVisible(), false);
+  await route.continue();
+  assert.deepEqual(await listOfferedNames(), ["episode.wav", "memo.wav"]);
+});
+
+test("a location that the preview did not show is withheld", async () => {
+  await openPreview();
+  writeRecording("late.mp3", TAGGED_MP3);
+  await clickButton(dialog, "Share");
+  assert.deepEqual(await listOfferedNames(), ["episode.wav", "memo.wav"]);
+  await page.getByText("that you have not accepted: 1").waitFor();
+});
+
+test("one memo among 30,000 files is found, played and left out, and so is a directory", async (context) => {
+  for (let index = 0; index < 29_997; index++) {
+    writeRecording(`Archive/${1960 + (index % 30)}/${index}.wav`, createEncodedWave(index));
+  }
+  writeRecording("Voice/Кухня.mp3", TAGGED_MP3);
+  const start = performance.now();
+  await openPreview();
+  context.diagnostic(`page and preview after ${Math.round(performance.now() - start)} ms`);
+  const rows = dialog.getByRole("list", { name: "Files" }).getByRole("listitem");
+  assert.match(await dialog.getByText("more than a name and tags").innerText(), /^1 file/);
+  assert.match(await rows.first().innerText(), /Кухня/);
+  await checkLayout(page, "large-preview");
+  await dialog.getByLabel("Share Voice", { exact: true }).uncheck();
+  assert.equal(await rows.first().getByRole("checkbox").isChecked(), false);
+
+  const filterStart = performance.now();
+  await dialog.getByRole("searchbox").fill("MEM");
+  assert.equal(await rows.count(), 1);
+  context.diagnostic(`filtered after ${Math.round(performance.now() - filterStart)} ms`);
+  await clickButton(rows, "Play");
+  await page.waitForFunction(() => document.querySelector("dialog audio").currentTime > 0);
+  await rows.getByRole("checkbox").uncheck();
+  await dialog.getByText("Others will get 29,998 files").waitFor();
+  await checkLayout(page, "filtered-preview");
+  await clickButton(dialog, "Share");
+  await page.getByText("29,998 files are now shared").waitFor();
+  const { omissions } = await node.sendRequest("GET", "shares/omissions");
+  assert.deepEqual(
+    omissions.map(({ path }) => path.split("/").pop()),
+    ["Voice", "memo.wav"],
+  );
+});
