@@ -9,6 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from network import PORT, Network, wait_until
 
+CURL_TIMEOUT_STATUS = 28
+
 
 def wait_for_link(first, second):
     description = f"{first.friend_name} and {second.friend_name} are connected"
@@ -234,9 +236,7 @@ def test_proxy_hides_the_address_of_its_user(network):
     anna, vera = network.add_home_host("anna"), network.add_public_host("vera")
     proxy = network.add_public_host("proxy")
     proxy.set_host_names({"vera.example": vera.public_ip})
-    rule = f"ip saddr {anna.router.public_ip} counter"
-    chain = f"chain input {{ type filter hook input priority filter; {rule}; }}"
-    vera.run("nft", f"table inet observer {{ {chain}; }}")
+    vera.start_counter(f"ip saddr {anna.router.public_ip}")
     anna.start(proxy=f"socks5://{proxy.public_ip}:1080")
     vera.start(advertised_addresses=["vera.example"])
     anna.accept_invite(vera, vera.create_invite(anna))
@@ -246,19 +246,57 @@ def test_proxy_hides_the_address_of_its_user(network):
     proxy.spawn("microsocks", "-p", "1080", stderr=subprocess.DEVNULL)
     wait_for_transport(anna, vera, "tcp")
     fetch_file(vera, anna)
-    assert "packets 0 " in vera.run("nft", "list", "table", "inet", "observer")
+    assert vera.read_counter() == 0
     assert anna.get_status()["addresses"] == []
 
 
-def test_tcp_port_answers_as_a_web_server_without_content(network):
+def test_friend_cannot_bypass_the_proxy(network):
+    anna, vera = network.add_public_host("anna"), network.add_public_host("vera")
+    anna.start()
+    vera.start()
+    make_friends(anna, vera)
+    anna.stop()
+    anna.start(proxy="127.0.0.1:1080", port_mapping=True)
+    wait_until(
+        lambda: anna.get_friend(vera)["problem"] == "proxy_unreachable", "the proxy is reported"
+    )
+    anna.start_counter(f"tcp dport {PORT} tcp flags syn")
+    wait_until(lambda: anna.read_counter() >= 3, "Vera has dialed over TCP")
+    assert not anna.get_friend(vera)["online"]
+    assert anna.get_status()["port_mapping"]["state"] == "disabled"
+
+
+def test_tcp_dial_leaves_from_the_listen_address(network):
+    anna, vera = network.add_public_host("anna"), network.add_public_host("vera")
+    anna.configure("address add 203.0.113.99/24 dev wan")
+    vera.start_counter(f"ip saddr {anna.public_ip}")
+    vera.drop_udp()
+    anna.start(listen=f"203.0.113.99:{PORT}")
+    vera.start()
+    make_friends(vera, anna)
+    fetch_file(vera, anna)
+    assert vera.read_counter() == 0
+
+
+def test_tcp_port_sends_nothing_to_a_stranger(network):
     vera, client = network.add_public_host("vera"), network.add_public_host("client")
     vera.start()
-    url = f"https://{vera.public_ip}:{PORT}/"
-    for options in (["--tlsv1.3"], ["--tls-max", "1.2"]):
-        curl = ["curl", "--noproxy", "*", "--insecure", "--verbose", "--stderr", "-"]
-        output = client.run(*curl, *options, url)
-        assert "HTTP/1.1 404 Not Found" in output
-        assert "vesna" not in output.lower()
+    # No segment without data is longer than a SYN.
+    client.start_counter(f"tcp sport {PORT} ip length > 60")
+    for scheme, options in (("https", "--tlsv1.3"), ("https", "--tls-max 1.2"), ("http", "")):
+        url = f"{scheme}://{vera.public_ip}:{PORT}/"
+        curl = f"curl --noproxy '*' --insecure --max-time 3 {options} {url}"
+        assert client.run("sh", "-c", f"{curl}; echo $?").strip() == str(CURL_TIMEOUT_STATUS)
+    assert client.read_counter() == 0
+
+
+def test_throttled_udp_moves_to_tcp(network):
+    anna, vera = network.add_home_host("anna"), network.add_public_host("vera")
+    anna.router.throttle_udp(kilobytes_per_s=16)
+    anna.start()
+    vera.start()
+    make_friends(vera, anna)
+    fetch_file(vera, anna, 3_000_000, lambda: wait_for_transport(anna, vera, "tcp"))
 
 
 def test_invite_has_no_address_that_a_vpn_hides(network):

@@ -96,6 +96,20 @@ class Namespace:
         """Drops UDP in both directions, as a censor on the line does."""
         self.run("nft", "-f", "-", stdin_text=CENSOR_RULES)
 
+    def throttle_udp(self, kilobytes_per_s):
+        """Drops the UDP above a rate in each direction."""
+        rules = CENSOR_RULES.replace("drop", f"limit rate over {kilobytes_per_s} kbytes/second drop")
+        self.run("nft", "-f", "-", stdin_text=rules)
+
+    def start_counter(self, match):
+        """Counts the incoming packets for which the nftables expression `match` holds."""
+        chain = f"chain input {{ type filter hook input priority filter; {match} counter; }}"
+        self.run("nft", f"table inet observer {{ {chain}; }}")
+
+    def read_counter(self):
+        table = self.run("nft", "list", "table", "inet", "observer")
+        return int(re.search(r"packets (\d+)", table)[1])
+
     def pass_udp(self):
         self.run("nft", "delete", "table", "inet", "censor")
 
@@ -172,8 +186,9 @@ class Host(Namespace):
         )
 
     def start(self, **settings):
+        settings = {"listen": f"[::]:{PORT}"} | settings
         lines = [f"{name} = {json.dumps(value)}\n" for name, value in settings.items()]
-        (self.directory / "config.toml").write_text(f'listen = "[::]:{PORT}"\n' + "".join(lines))
+        (self.directory / "config.toml").write_text("".join(lines))
         self.process = self.spawn(*self.build_command("run", "--log-level", "warn"))
         wait_until((self.directory / "api.json").exists, f"{self.friend_name} has started")
 

@@ -9,13 +9,15 @@ use rand::rngs::StdRng;
 
 use crate::congestion::uplink::Uplink;
 use crate::event::{Event, Stats};
+use crate::friend::record::SERIAL_EPOCH_LEN;
 use crate::transport::quic::session::Session;
 use crate::transport::quic::tls::TlsIdentity;
-use crate::transport::tcp::tls::OuterTls;
 
 pub(crate) struct Context {
     pub(crate) identity: TlsIdentity,
-    pub(crate) outer_tls: OuterTls,
+    /// The links that run on TCP, and the TCP connections of all handshakes.
+    pub(crate) tcp_link_count: usize,
+    pub(crate) handshake_stream_count: usize,
     /// The SOCKS5 proxy for all dials. With one, UDP is not used.
     pub(crate) proxy: Option<SocketAddr>,
     /// Whether traffic is scarce, so that offline friends are dialed rarely.
@@ -43,10 +45,12 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    /// Returns a serial number above `last`. It follows the wall clock, in microseconds, so that it
-    /// also grows across a restart that lost `last`. The two friends' clocks are never compared.
+    /// Returns a serial number above `last`. Within its epoch it follows the wall clock, in
+    /// microseconds, so that it also grows across a restart that lost `last`. The two friends'
+    /// clocks are never compared.
     pub(crate) fn get_next_serial(&self, now: Instant, last: u64) -> u64 {
         let unix_time = self.clock.1 + now.saturating_duration_since(self.clock.0);
-        last.saturating_add(1).max(unix_time.as_micros() as u64)
+        last.saturating_add(1)
+            .max(last - last % SERIAL_EPOCH_LEN + unix_time.as_micros() as u64 % SERIAL_EPOCH_LEN)
     }
 }

@@ -29,7 +29,7 @@ pub use friend::address::{Address, ParseAddressError};
 pub use friend::identity::{Fingerprint, Identity};
 pub use friend::invite::{Invite, InviteError};
 pub use friend::record::Friend;
-pub use io::socket::{ByteStream, ReceivedBatch, SendBatch, Socket};
+pub use io::socket::{ByteStream, ReceivedBatch, SendBatch, Socket, TcpMode};
 pub use io::tcp::UdpTcpSocket;
 pub use io::udp::UdpSocket;
 pub use links::{Links, MessageSource};

@@ -75,6 +75,7 @@ fn signals_have_fixed_bytes() {
         sent_serial: 4,
         received_serial: 5,
         instance: 6,
+        is_udp_throttled: false,
         secret,
     });
     let report = ProbeReport { probe_index: 1, packet_count: 2, last_stamp: 3, gap_nanos: 4 };

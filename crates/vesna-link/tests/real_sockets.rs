@@ -121,8 +121,9 @@ fn junk_and_plain_quic_get_no_reply() {
     stranger.receive(&mut |batch| panic!("reply of {} bytes", batch.contents.len())).unwrap();
 }
 
-/// Serves SOCKS5 requests for any target by connecting to `destination`, and reports the targets.
-fn start_proxy(destination: SocketAddr) -> (SocketAddr, mpsc::Receiver<Vec<u8>>) {
+/// Serves SOCKS5 requests for any target by connecting to `destination` after `delay`, and reports
+/// the targets.
+fn start_proxy(destination: SocketAddr, delay: Duration) -> (SocketAddr, mpsc::Receiver<Vec<u8>>) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (address, (sender, requests)) = (listener.local_addr().unwrap(), mpsc::channel());
     let serve = move |mut client: TcpStream| {
@@ -131,6 +132,7 @@ fn start_proxy(destination: SocketAddr) -> (SocketAddr, mpsc::Receiver<Vec<u8>>)
         client.write_all(&[5, 0])?;
         let len = client.read(&mut buffer)?;
         let _ = sender.send(buffer[..len].to_vec());
+        thread::sleep(delay);
         let server = TcpStream::connect(destination)?;
         client.write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0])?;
         for (mut from, mut to) in [(client.try_clone()?, server.try_clone()?), (server, client)] {
@@ -138,14 +140,19 @@ fn start_proxy(destination: SocketAddr) -> (SocketAddr, mpsc::Receiver<Vec<u8>>)
         }
         io::Result::Ok(())
     };
-    thread::spawn(move || listener.incoming().flatten().for_each(|client| drop(serve(client))));
+    thread::spawn(move || {
+        listener.incoming().flatten().for_each(|client| {
+            let serve = serve.clone();
+            thread::spawn(move || serve(client));
+        })
+    });
     (address, requests)
 }
 
 #[test]
-fn messages_cross_a_socks5_proxy_that_resolves_the_name() {
+fn messages_cross_a_slow_socks5_proxy_that_resolves_the_name() {
     let sockets = [bind_socket("127.0.0.1:0"), bind_socket("127.0.0.1:0")];
-    let (proxy, requests) = start_proxy(sockets[0].get_local_address());
+    let (proxy, requests) = start_proxy(sockets[0].get_local_address(), Duration::from_secs(12));
     let mut nodes = create_nodes(sockets, "127.0.0.1");
     let Node { links, friend, .. } = &mut nodes[1];
     friend.addresses = vec!["friend.invalid:258".parse().unwrap()];

@@ -38,6 +38,15 @@ pub(crate) fn list_interface_addresses(listen: SocketAddr) -> Vec<SocketAddr> {
     ips.into_iter().map(|ip| SocketAddr::new(ip, listen.port())).collect()
 }
 
+/// Returns whether a socket that is not bound, as those of DNS and UPnP are not, would use another
+/// interface than the one that `listen` selects.
+pub(crate) fn bypasses_listen_address(listen: SocketAddr) -> bool {
+    let any_address = SocketAddr::new(Ipv6Addr::UNSPECIFIED.into(), listen.port());
+    !listen.ip().is_unspecified()
+        && !listen.ip().is_loopback()
+        && !list_interface_addresses(any_address).contains(&listen)
+}
+
 /// Looks `destination` up in the routing table, and returns the source address. Nothing is sent.
 pub(crate) fn find_source_ip(destination: IpAddr) -> io::Result<IpAddr> {
     let unspecified: IpAddr = match destination {

@@ -8,7 +8,7 @@ use igd_next::PortMappingProtocol::{TCP, UDP};
 use igd_next::{Gateway, SearchOptions};
 
 use crate::PortMapping;
-use crate::interfaces::find_source_ip;
+use crate::interfaces::{bypasses_listen_address, find_source_ip};
 
 /// After a crash, the entry stays in the router for this long at most.
 const LEASE_DURATION_S: u32 = 20 * 60;
@@ -27,16 +27,17 @@ pub(crate) struct PortMapper {
 }
 
 impl PortMapper {
-    /// Maps `port`, and calls `report` with the result of every attempt.
-    pub(crate) fn start(port: u16, report: impl Fn(PortMapping) + Send + 'static) -> Self {
+    /// Maps the port of `listen`, and calls `report` with the result of every attempt.
+    pub(crate) fn start(listen: SocketAddr, report: impl Fn(PortMapping) + Send + 'static) -> Self {
         let (stop_sender, stop_receiver) = flume::bounded(1);
         let (exit_sender, exit_receiver) = flume::bounded(0);
         thread::spawn(move || {
             let _exit_sender = exit_sender;
             let mut mapping: Option<(Gateway, SocketAddr)> = None;
             loop {
-                let external_port = mapping.as_ref().map_or(port, |(_, address)| address.port());
-                match add_mapping(port, external_port) {
+                let external_port =
+                    mapping.as_ref().map_or(listen.port(), |(_, address)| address.port());
+                match add_mapping(listen, external_port) {
                     Ok((gateway, address)) => {
                         mapping = Some((gateway, address));
                         report(PortMapping::Mapped { address });
@@ -65,14 +66,17 @@ impl PortMapper {
     }
 }
 
-/// Maps `external_port` to `port`, or any external port if that one is taken.
+/// Maps `external_port` to `listen`, or any external port if that one is taken.
 fn add_mapping(
-    port: u16,
+    listen: SocketAddr,
     external_port: u16,
 ) -> Result<(Gateway, SocketAddr), Box<dyn std::error::Error>> {
+    if bypasses_listen_address(listen) {
+        return Err("`listen` is not an address of the default route, on which UPnP runs".into());
+    }
     let gateway = igd_next::search_gateway(SearchOptions::default())
         .map_err(|error| format!("no router answers UPnP: {error}"))?;
-    let local_address = SocketAddr::new(find_source_ip(gateway.addr.ip())?, port);
+    let local_address = SocketAddr::new(find_source_ip(gateway.addr.ip())?, listen.port());
     let external_ip = gateway.get_external_ip()?;
     // Routers show and log the descriptions, so these do not name the program.
     let external_port = gateway

@@ -15,7 +15,7 @@ use crate::beacons::{BeaconSchedule, QueryTotals, Trigger};
 use crate::context::Context;
 use crate::error::system::SystemError;
 use crate::friends::Friends;
-use crate::interfaces::list_interface_addresses;
+use crate::interfaces::{bypasses_listen_address, list_interface_addresses};
 use crate::port_mapping::PortMapper;
 use crate::{Config, Error, PortMapping};
 
@@ -88,6 +88,9 @@ impl Reachability {
         self.advertised_addresses = addresses.collect::<Result<_, _>>()?;
         self.has_proxy = proxy.is_some();
         context.links.set_proxy(context.now, proxy);
+        let is_onion =
+            |address: &_| matches!(address, Address::Host(host, _) if host.ends_with(".onion"));
+        context.links.set_onion_service(self.advertised_addresses.iter().any(is_onion));
         Ok(())
     }
 
@@ -129,13 +132,13 @@ impl Reachability {
     }
 
     pub(crate) fn set_port_mapping_enabled(&mut self, is_enabled: bool) {
-        if !is_enabled {
+        if !is_enabled || self.has_proxy {
             (self.port_mapper, self.port_mapping) = (None, PortMapping::Disabled);
         } else if self.port_mapper.is_none() {
             let reports = self.reports.clone();
             let report = move |port_mapping| reports.push(Report::PortMapping(port_mapping));
             self.port_mapping = PortMapping::Pending;
-            self.port_mapper = Some(PortMapper::start(self.listen.port(), report));
+            self.port_mapper = Some(PortMapper::start(self.listen, report));
         }
     }
 
@@ -151,9 +154,12 @@ impl Reachability {
         if !self.lookups.insert((link, host.clone())) {
             return;
         }
-        let reports = self.reports.clone();
+        let (reports, listen) = (self.reports.clone(), self.listen);
         thread::spawn(move || {
-            let addresses = (host.as_str(), port).to_socket_addrs().into_iter().flatten().collect();
+            let addresses = match bypasses_listen_address(listen) {
+                true => Vec::new(),
+                false => (host.as_str(), port).to_socket_addrs().into_iter().flatten().collect(),
+            };
             reports.push(Report::Lookup { link, host, addresses });
         });
     }

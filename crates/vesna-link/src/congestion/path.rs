@@ -76,6 +76,11 @@ impl Path {
         self.controller.get_capacity().min(self.friend_limit)
     }
 
+    /// Returns the rate that this link could carry by itself if neither owner had set a limit.
+    pub(crate) fn get_line_rate(&self, uplink: &Uplink) -> f64 {
+        self.controller.get_capacity().min(uplink.controller.get_capacity())
+    }
+
     pub(crate) fn set_friend_limit(&mut self, bytes_per_s: u32) {
         self.friend_limit = f64::from(bytes_per_s).max(MIN_FRIEND_LIMIT);
     }

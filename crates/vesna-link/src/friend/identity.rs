@@ -24,6 +24,10 @@ impl Identity {
         Self(draw_bytes(rng))
     }
 
+    pub(crate) fn from_seed(seed: [u8; 32]) -> Self {
+        Self(seed)
+    }
+
     /// Returns the hash by which friends recognize this identity.
     pub fn get_fingerprint(&self) -> Fingerprint {
         Fingerprint::from_spki(&self.encode_spki())

@@ -2,8 +2,9 @@
 //!
 //! Behind a NAT, a node learns its public address from its friends. One of them could report an
 //! address of its own, and so learn who the other friends are when they dial it. A report is
-//! therefore passed on only if a second friend agrees. The one exception is an IPv4 address from a
-//! trusted friend, while no other friend is able to judge it.
+//! therefore passed on only if a second friend agrees, also on the port: behind a VPN or a carrier's
+//! NAT, another port of the same IP address may be the friend's. The one exception is an IPv4
+//! address from a trusted friend, while no other friend observes another IP address.
 
 use std::net::{IpAddr, SocketAddr};
 
@@ -15,6 +16,12 @@ pub(crate) struct Observation {
     pub(crate) observer: SocketAddr,
     pub(crate) observed: SocketAddr,
     pub(crate) is_trusted: bool,
+}
+
+impl Observation {
+    fn is_in_one_realm(&self) -> bool {
+        get_realm(self.observed) == get_realm(self.observer)
+    }
 }
 
 /// Returns the credible observed addresses, then `mapped_address`, then the local ones.
@@ -34,8 +41,10 @@ pub(crate) fn select_addresses(
     };
     let is_credible = |report: &&Observation| {
         let (judge_count, report_count) = count_reports(report.observed);
-        let is_exempt = report.is_trusted && report.observed.is_ipv4() && judge_count == 1;
-        get_realm(report.observed) == get_realm(report.observer) && (report_count > 1 || is_exempt)
+        let is_exempt =
+            report.is_trusted && report.observed.is_ipv4() && judge_count == report_count;
+        let is_same = |one: &&Observation| one.observed == report.observed && one.is_in_one_realm();
+        report.is_in_one_realm() && (observations.iter().filter(is_same).count() > 1 || is_exempt)
     };
     let mapped_address = mapped_address.filter(|&address| {
         let (judge_count, report_count) = count_reports(address);
@@ -111,6 +120,18 @@ mod tests {
             assert!(select_from(&[HONEST[0], report], false, None).is_empty());
             assert!(select_from(&[report], false, None).is_empty());
         }
+    }
+
+    #[test]
+    fn one_friend_cannot_insert_a_port() {
+        let observe = |port| Observation {
+            observer: ([192, 0, 2, 1], 1).into(),
+            observed: ([203, 0, 113, 9], port).into(),
+            is_trusted: false,
+        };
+        let observations = [666, 4710, 4710].map(observe);
+        assert_eq!(select_addresses(&observations, None, &[]), [observations[1].observed]);
+        assert_eq!(select_addresses(&observations[..2], None, &[]), []);
     }
 
     #[test]

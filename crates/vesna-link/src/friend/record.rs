@@ -16,6 +16,9 @@ use super::address::Address;
 use super::identity::{Fingerprint, Identity, InviteKey, Secret, draw_bytes};
 use super::invite::{Invite, InviteError};
 
+/// The serial numbers between two restores of a backup: 285 years of microseconds.
+pub(crate) const SERIAL_EPOCH_LEN: u64 = 1 << 53;
+
 /// Everything that must be stored to connect to one friend.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Friend {
@@ -127,6 +130,13 @@ impl Friend {
             received_serial: 0,
             received_beacon_serial: 0,
         }
+    }
+
+    /// Skips the serial numbers that may have been used since this record was put into a backup,
+    /// whatever any clock has said. The friend would take them for replays.
+    pub fn skip_used_serials(&mut self) {
+        self.sent_serial =
+            self.sent_serial.checked_add(SERIAL_EPOCH_LEN).unwrap_or(self.sent_serial);
     }
 
     /// Returns the link number.

@@ -42,10 +42,24 @@ pub trait Socket {
         Err(io::ErrorKind::Unsupported.into())
     }
 
+    /// Opens or closes the TCP port as `mode` requires. It is cheap if the mode is unchanged.
+    fn set_tcp_mode(&mut self, _mode: TcpMode) {}
+
     /// Returns an incoming TCP connection and its source, or `WouldBlock`.
     fn accept_tcp(&mut self) -> io::Result<(Box<dyn ByteStream>, SocketAddr)> {
         Err(io::ErrorKind::WouldBlock.into())
     }
+}
+
+/// Where a node's TCP connections lead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TcpMode {
+    /// To and from the friends.
+    Direct,
+    /// To a proxy. The TCP port is closed.
+    Proxied,
+    /// To Tor's proxy, and from its onion service. The TCP port is open on `127.0.0.1` only.
+    OnionService,
 }
 
 /// A TCP connection whose calls fail with `WouldBlock` instead of blocking. Dropping it closes it.

@@ -1,7 +1,7 @@
 //! The operating system's TCP sockets, beside its UDP socket.
 
 use std::io::{self, IoSlice, Read, Write};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Instant;
@@ -11,7 +11,7 @@ use mio::net::{TcpListener, TcpStream};
 use socket2::Type;
 
 use super::poller::Readiness;
-use super::socket::{ByteStream, ReceivedBatch, SendBatch, Socket};
+use super::socket::{ByteStream, ReceivedBatch, SendBatch, Socket, TcpMode};
 use super::udp::{UdpSocket, create_socket};
 
 const LISTEN_BACKLOG: i32 = 128;
@@ -28,6 +28,7 @@ const MAX_UNSENT_LEN: u32 = 8 << 10;
 pub struct UdpTcpSocket {
     udp: UdpSocket,
     listener: Option<(TcpListener, Arc<Readiness>)>,
+    mode: TcpMode,
 }
 
 struct PolledStream {
@@ -40,21 +41,27 @@ impl UdpTcpSocket {
     /// over TCP, and logs a warning.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let mut remaining_count = if address.port() == 0 { MAX_PORT_RETRY_COUNT } else { 0 };
-        let (mut udp, listener) = loop {
+        let (udp, listener) = loop {
             let udp = UdpSocket::bind(address)?;
             match bind_listener(udp.get_local_address()) {
                 Err(_) if remaining_count > 0 => remaining_count -= 1,
                 listener => break (udp, listener),
             }
         };
+        let mut socket = Self { udp, listener: None, mode: TcpMode::Direct };
+        socket.start_listening(listener);
+        Ok(socket)
+    }
+
+    fn start_listening(&mut self, listener: io::Result<TcpListener>) {
         let listener = listener.and_then(|mut listener| {
-            let readiness = udp.poller.register(&mut listener, Interest::READABLE)?;
+            let readiness = self.udp.poller.register(&mut listener, Interest::READABLE)?;
             Ok((listener, readiness))
         });
         if let Err(error) = &listener {
             tracing::warn!(%error, "cannot listen on TCP; friends without UDP cannot dial this node");
         }
-        Ok(Self { udp, listener: listener.ok() })
+        self.listener = listener.ok();
     }
 
     fn register_stream(&mut self, mut stream: TcpStream) -> io::Result<Box<dyn ByteStream>> {
@@ -93,11 +100,33 @@ impl Socket for UdpTcpSocket {
     }
 
     fn connect_tcp(&mut self, address: SocketAddr) -> io::Result<Box<dyn ByteStream>> {
-        // As on UDP, a node that listens on IPv4 does not use IPv6, which a VPN may not carry.
-        if address.is_ipv6() && self.get_local_address().is_ipv4() {
-            return Err(io::ErrorKind::AddrNotAvailable.into());
+        let (socket, own_ip) =
+            (create_socket(address, Type::STREAM)?, self.get_local_address().ip());
+        // A connection leaves from the address of the UDP socket, which may select a VPN, and fails
+        // if that is of the other family. Loopback cannot be joined to any other address.
+        let crosses_loopback =
+            self.mode != TcpMode::Direct && (own_ip.is_loopback() || address.ip().is_loopback());
+        if !crosses_loopback && own_ip != Ipv6Addr::UNSPECIFIED {
+            socket.bind(&SocketAddr::new(own_ip, 0).into())?;
         }
-        self.register_stream(TcpStream::connect(address)?)
+        // A connection in progress is reported by an error that has no stable `ErrorKind`. Any other
+        // error shows again at the first read, or as a timeout.
+        let _ = socket.connect(&address.into());
+        self.register_stream(TcpStream::from_std(socket.into()))
+    }
+
+    fn set_tcp_mode(&mut self, mode: TcpMode) {
+        if std::mem::replace(&mut self.mode, mode) == mode {
+            return;
+        }
+        self.listener = None;
+        let mut address = self.get_local_address();
+        match mode {
+            TcpMode::Direct => {}
+            TcpMode::Proxied => return,
+            TcpMode::OnionService => address.set_ip(Ipv4Addr::LOCALHOST.into()),
+        }
+        self.start_listening(bind_listener(address));
     }
 
     fn accept_tcp(&mut self) -> io::Result<(Box<dyn ByteStream>, SocketAddr)> {

@@ -25,7 +25,6 @@ use crate::io::socket::Socket;
 use crate::peer::Peer;
 use crate::transport::quic::tls::TlsIdentity;
 use crate::transport::tcp::listener::Listener;
-use crate::transport::tcp::tls::OuterTls;
 
 /// The shortest sleep for a pacer. It is below the shortest burst, so the line does not run dry.
 const MIN_PACER_SLEEP: Duration = Duration::from_millis(8);
@@ -41,6 +40,7 @@ pub struct Links {
     peers: Vec<Peer>,
     context: Context,
     listener: Listener,
+    has_onion_service: bool,
     local_addresses: Vec<SocketAddr>,
     mapped_address: Option<SocketAddr>,
     trusted_links: Vec<LinkId>,
@@ -63,7 +63,8 @@ impl Links {
         let context = Context {
             identity: TlsIdentity::new(identity),
             versions: vesna_proto::wire::VERSIONS,
-            outer_tls: OuterTls::new(wall_time, &mut rng),
+            tcp_link_count: 0,
+            handshake_stream_count: 0,
             proxy: None,
             is_iteration_due: true,
             instance: rng.next_u64(),
@@ -82,6 +83,7 @@ impl Links {
             peers: Vec::new(),
             context,
             listener: Listener::default(),
+            has_onion_service: false,
             local_addresses: Vec::new(),
             mapped_address: None,
             trusted_links: Vec::new(),
@@ -170,13 +172,20 @@ impl Links {
     /// Sets the SOCKS5 proxy through which all friends are dialed, and reconnects if it has
     /// changed.
     ///
-    /// With a proxy, the node neither uses UDP nor resolves names, and tells its friends only the
-    /// addresses of [`Self::set_local_addresses`].
+    /// With a proxy, the node neither uses UDP, listens on TCP nor resolves names, and tells its
+    /// friends only the addresses of [`Self::set_local_addresses`].
     pub fn set_proxy(&mut self, now: Instant, proxy: Option<SocketAddr>) {
         if std::mem::replace(&mut self.context.proxy, proxy) != proxy {
+            self.listener = Listener::default();
+            self.context.closed_sessions.clear();
             self.peers.iter_mut().for_each(|peer| peer.reconnect(now, &mut self.context));
             self.context.is_iteration_due = true;
         }
+    }
+
+    /// Sets whether a node with a proxy accepts TCP from an onion service on this machine.
+    pub fn set_onion_service(&mut self, has_onion_service: bool) {
+        (self.has_onion_service, self.context.is_iteration_due) = (has_onion_service, true);
     }
 
     /// Sets the external address that a router reports for its port mapping.
@@ -301,11 +310,7 @@ impl Links {
                 peer.get_dial_timeout(&self.context),
             ]
         };
-        iter_unpaused(&mut self.peers, &self.paused_links)
-            .flat_map(get_timeouts)
-            .flatten()
-            .chain(self.listener.get_timeout())
-            .min()
+        iter_unpaused(&mut self.peers, &self.paused_links).flat_map(get_timeouts).flatten().min()
     }
 }
 

@@ -6,12 +6,12 @@ use std::time::Instant;
 
 use super::{Links, iter_unpaused};
 use crate::congestion::rate::EPOCH;
-use crate::event::Event;
-use crate::io::socket::{ReceivedBatch, Socket};
+use crate::event::{Event, Transport};
+use crate::io::socket::{ReceivedBatch, Socket, TcpMode};
 use crate::links::download_limit::{DIVISION_INTERVAL, divide_limit};
+use crate::peer::Peer;
 use crate::transport::carrier::count_udp_bytes;
 use crate::transport::signal::Signal;
-use crate::transport::tcp::listener::accept_streams;
 
 /// An iteration stops reading after this many bytes or calls, so that a flood of datagrams cannot
 /// keep the node from sending.
@@ -36,7 +36,7 @@ impl Links {
             }
         }
         self.read_schedule.record_iteration(now, batch_count, len);
-        self.advance_listener(now, socket);
+        self.advance_tcp(now, socket);
         for peer in iter_unpaused(&mut self.peers, &self.paused_links) {
             peer.advance(now, socket, &mut self.context);
         }
@@ -58,14 +58,23 @@ impl Links {
         Ok(())
     }
 
-    fn advance_listener(&mut self, now: Instant, socket: &mut impl Socket) {
+    fn advance_tcp(&mut self, now: Instant, socket: &mut impl Socket) {
         let Self { peers, context, listener, .. } = self;
-        let (streams, has_more) = accept_streams(now, &context.outer_tls, socket);
-        context.is_iteration_due |= has_more;
-        listener.advance(now, streams, &mut |datagram, stream| {
-            let mut peers = peers.iter_mut();
-            peers.try_fold(stream, |stream, peer| peer.claim_stream(now, datagram, stream, context))
+        socket.set_tcp_mode(match context.proxy {
+            None => TcpMode::Direct,
+            Some(_) if self.has_onion_service => TcpMode::OnionService,
+            Some(_) => TcpMode::Proxied,
         });
+        let has_more = listener.advance(socket, &mut |stream| {
+            peers
+                .iter_mut()
+                .try_fold(stream, |stream, peer| peer.claim_stream(now, stream, context))
+        });
+        context.is_iteration_due |= has_more;
+        let connections = peers.iter().filter_map(|peer| peer.connection.as_ref());
+        context.tcp_link_count =
+            connections.filter(|connection| connection.get_transport() == Transport::Tcp).count();
+        context.handshake_stream_count = peers.iter_mut().map(Peer::count_handshake_streams).sum();
     }
 
     fn handle_batch(&mut self, batch: ReceivedBatch<'_>) {

@@ -140,8 +140,14 @@ fn any_common_version_brings_a_link_up() {
 #[test]
 fn the_highest_common_version_is_selected() {
     for (versions, expected) in [(2..=2, 2), (2..=3, 3), (3..=4, 3), (1..=9, 3)] {
-        let hello =
-            Hello { versions, sent_serial: 0, received_serial: 0, instance: 0, secret: None };
+        let hello = Hello {
+            versions,
+            sent_serial: 0,
+            received_serial: 0,
+            instance: 0,
+            is_udp_throttled: false,
+            secret: None,
+        };
         assert_eq!(hello.select_version(&(2..=3)), Ok(expected));
     }
 }

@@ -12,8 +12,11 @@
 use std::net::SocketAddr;
 use std::time::Instant;
 
+use rand::RngExt;
+
 use super::Peer;
 use super::handshake::Handshake;
+use super::schedule::DIAL_TIMEOUT;
 use crate::context::Context;
 use crate::event::{Event, OfflineReason, Transport};
 use crate::friend::address::Address;
@@ -23,17 +26,26 @@ use crate::io::socket::Socket;
 use crate::links::download_limit::DownloadShare;
 use crate::transport::carrier::{Carrier, Class};
 use crate::transport::connection::Connection;
-use crate::transport::quic::envelope::HandshakePacket;
 use crate::transport::quic::framing::SIGNAL_STREAM;
 use crate::transport::quic::session::{Dial, Session};
 use crate::transport::signal::{Hello, Signal};
 use crate::transport::tcp::group::StreamGroup;
 use crate::transport::tcp::stream::Route;
+use crate::transport::tcp::tls::OuterTls;
 
 /// The most addresses kept from beacons, name lookups and the friend's dials.
 const MAX_CANDIDATE_COUNT: usize = 8;
 
+/// No TCP dial starts while the handshakes of all friends have this many connections, each of which
+/// takes a descriptor.
+const MAX_DIAL_STREAM_COUNT: usize = 112;
+
 impl Peer {
+    pub(crate) fn count_handshake_streams(&mut self) -> usize {
+        let groups = self.handshakes.iter_mut().filter_map(|one| one.session.carrier.as_tcp());
+        groups.map(|group| group.count_streams()).sum()
+    }
+
     pub(crate) fn add_candidates(&mut self, now: Instant, addresses: &[SocketAddr]) {
         if self.store_candidates(addresses.iter().copied()) {
             self.dial_now(now);
@@ -97,25 +109,23 @@ impl Peer {
             if self.get_dial_time(transport, context).is_none_or(|time| now < time) {
                 continue;
             }
-            self.schedule.record_dial(now, transport, context.is_metered);
-            let carrier = match transport {
-                Transport::Udp => self.create_udp_carrier(context),
-                Transport::Tcp => self.create_tcp_carrier(now, socket, context),
-            };
-            if let Some(carrier) = carrier
-                && let Some(secret) = self.keys.select_dial_secret(transport)
+            if transport == Transport::Tcp
+                && context.handshake_stream_count >= MAX_DIAL_STREAM_COUNT
             {
-                let serial = self.take_serial(now, context);
-                self.start_handshake(now, (&secret, serial, true), carrier, context);
+                // A random delay gives every friend the same chance.
+                self.schedule.postpone_tcp(now + DIAL_TIMEOUT.mul_f64(context.rng.random()));
+                continue;
             }
+            self.schedule.record_dial(now, transport, context.is_metered);
+            self.start_dial(now, transport, socket, context);
         }
     }
 
-    /// Returns whether `packet` starts a dial that is no replay, and that may be answered.
-    pub(super) fn is_new_dial(&self, packet: &HandshakePacket<'_>) -> bool {
+    /// Returns whether the friend's dial with `serial` is no replay, and may be answered.
+    pub(super) fn is_new_dial(&self, serial: u64) -> bool {
         let has_chosen =
             self.friend.is_inviter && self.handshakes.iter().any(|one| one.is_verified);
-        packet.is_from_dialer && packet.serial > self.friend.received_serial && !has_chosen
+        serial > self.friend.received_serial && !has_chosen
     }
 
     /// Answers the dial with `serial`, for which [`Self::is_new_dial`] holds.
@@ -126,7 +136,7 @@ impl Peer {
         serial: u64,
         carrier: Carrier,
         context: &mut Context,
-    ) -> &mut Handshake {
+    ) {
         self.friend.received_serial = serial;
         self.report_change(false, context);
         if let Some(source) = carrier.get_udp_address() {
@@ -135,7 +145,7 @@ impl Peer {
             }
             self.store_candidates([source].into_iter());
         }
-        self.start_handshake(time, (secret, serial, false), carrier, context)
+        self.start_handshake(time, (secret, serial, false), carrier, context);
     }
 
     pub(super) fn advance_handshakes(&mut self, now: Instant, context: &mut Context) {
@@ -173,6 +183,31 @@ impl Peer {
             .any(|one| (one.get_transport(), one.is_dialer) == (transport, is_dialer))
     }
 
+    /// Returns `None` if there is nothing to dial.
+    fn start_dial(
+        &mut self,
+        now: Instant,
+        transport: Transport,
+        socket: &mut dyn Socket,
+        context: &mut Context,
+    ) -> Option<()> {
+        let secret = self.keys.select_dial_secret(transport)?;
+        let serial = self.take_serial(now, context);
+        let carrier = match transport {
+            Transport::Udp => self.create_udp_carrier(context)?,
+            Transport::Tcp => {
+                let (routes, tls) =
+                    (self.list_routes(context), OuterTls::new(&secret, self.friend.is_inviter));
+                let group =
+                    StreamGroup::connect(now, routes, (tls, serial), socket, &mut context.rng)?;
+                context.handshake_stream_count += group.count_streams();
+                Carrier::Tcp(group)
+            }
+        };
+        self.start_handshake(now, (&secret, serial, true), carrier, context);
+        Some(())
+    }
+
     /// Also has the friend's host names resolved, for this transport and for TCP.
     fn create_udp_carrier(&self, context: &mut Context) -> Option<Carrier> {
         for address in &self.friend.addresses {
@@ -184,14 +219,9 @@ impl Peer {
         (!addresses.is_empty()).then_some(Carrier::Udp(addresses))
     }
 
-    fn create_tcp_carrier(
-        &self,
-        now: Instant,
-        socket: &mut dyn Socket,
-        context: &Context,
-    ) -> Option<Carrier> {
+    fn list_routes(&self, context: &Context) -> Vec<Route> {
         let addresses = self.list_candidates().into_iter();
-        let routes: Vec<_> = match context.proxy {
+        match context.proxy {
             None => addresses.map(Route::Dialed).collect(),
             Some(proxy) => {
                 let hosts =
@@ -199,8 +229,7 @@ impl Peer {
                 let targets = hosts.cloned().chain(addresses.map(Address::Ip));
                 targets.map(|target| Route::Proxied { proxy, target }).collect()
             }
-        };
-        StreamGroup::connect(now, routes, &context.outer_tls, socket).map(Carrier::Tcp)
+        }
     }
 
     /// Replaces the handshake that has the same transport and direction.
@@ -210,13 +239,13 @@ impl Peer {
         (secret, serial, is_dialer): (&Secret, u64, bool),
         carrier: Carrier,
         context: &mut Context,
-    ) -> &mut Handshake {
+    ) {
         let Friend { fingerprint, is_inviter, .. } = self.friend;
         let dial = Dial { secret, fingerprint, serial, is_inviter, is_dialer };
         let kind = (carrier.get_transport(), is_dialer);
         self.handshakes.retain(|other| (other.get_transport(), other.is_dialer) != kind);
         let is_eager = self.schedule.is_eager(now);
-        self.handshakes.push_mut(Handshake::new(now, dial, carrier, is_eager, context))
+        self.handshakes.push(Handshake::new(now, dial, carrier, is_eager, context));
     }
 
     /// Returns the friend's `Hello` and the wire version, once that has arrived.
@@ -260,6 +289,7 @@ impl Peer {
             sent_serial,
             received_serial: friend.received_serial,
             instance: context.instance,
+            is_udp_throttled: self.schedule.is_udp_throttled,
             secret: friend
                 .secret
                 .clone()
@@ -298,6 +328,7 @@ impl Peer {
         self.friend.received_beacon_serial =
             self.friend.received_beacon_serial.max(hello.sent_serial);
         let transport = session.carrier.get_transport();
+        self.schedule.is_udp_throttled |= hello.is_udp_throttled;
         self.schedule.record_up(now, transport);
         self.connection = Some(Box::new(Connection::new(now, self.link, session)));
         self.instance = hello.instance;

@@ -9,7 +9,7 @@ use crate::event::{OfflineReason, Transport};
 use crate::transport::carrier::Carrier;
 use crate::transport::quic::envelope::{Envelope, HandshakePacket};
 use crate::transport::quic::session::{Dial, Session};
-use crate::transport::tcp::stream::STALL_TIMEOUT;
+use crate::transport::tcp::stream::{PROXY_TIMEOUT, STALL_TIMEOUT};
 
 /// A handshake that has had a reply ends after this long without progress.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(4);
@@ -35,13 +35,18 @@ impl Handshake {
         context: &mut Context,
     ) -> Self {
         let is_udp = carrier.get_transport() == Transport::Udp;
+        let timeout = match (is_udp, context.proxy) {
+            (true, _) => DIAL_TIMEOUT,
+            (false, None) => STALL_TIMEOUT,
+            (false, Some(_)) => PROXY_TIMEOUT + STALL_TIMEOUT,
+        };
         Self {
             session: Box::new(Session::new(now, dial, carrier, context)),
             is_dialer: dial.is_dialer,
             has_reply: !dial.is_dialer,
             is_verified: false,
             is_retransmitting: is_eager && is_udp,
-            expiry_time: now + if is_udp { DIAL_TIMEOUT } else { STALL_TIMEOUT },
+            expiry_time: now + timeout,
         }
     }
 
@@ -51,7 +56,8 @@ impl Handshake {
 
     pub(super) fn get_timeout(&mut self) -> Instant {
         let quic_time = self.session.get_timeout().filter(|_| self.is_retransmitting);
-        quic_time.map_or(self.expiry_time, |time| time.min(self.expiry_time))
+        let tcp_time = self.session.carrier.as_tcp().and_then(|group| group.get_timeout());
+        quic_time.into_iter().chain(tcp_time).fold(self.expiry_time, Instant::min)
     }
 
     /// Returns whether `datagram` is a masked packet of this handshake.

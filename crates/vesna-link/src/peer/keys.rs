@@ -87,11 +87,21 @@ impl Keyring {
         datagram: &[u8],
         buffer: &mut Vec<u8>,
     ) -> Option<(Secret, bool)> {
-        let all = [(&self.permanent, true), (&self.pairing, true), (&self.invite, self.is_inviter)];
-        all.into_iter().find_map(|(keys, is_dial_allowed)| {
-            let keys = keys.as_ref()?;
+        self.iter_keys().find_map(|(keys, is_dial_allowed)| {
             keys.seal.open(datagram, buffer).map(|_| (keys.secret.clone(), is_dial_allowed))
         })
+    }
+
+    /// Returns the secrets with which the friend may dial.
+    pub(super) fn iter_accepted_secrets(&self) -> impl Iterator<Item = &Secret> {
+        self.iter_keys()
+            .filter_map(|(keys, is_dial_allowed)| is_dial_allowed.then_some(&keys.secret))
+    }
+
+    fn iter_keys(&self) -> impl Iterator<Item = (&Keys, bool)> {
+        let all = [(&self.permanent, true), (&self.pairing, true), (&self.invite, self.is_inviter)];
+        all.into_iter()
+            .filter_map(|(keys, is_dial_allowed)| Some((keys.as_ref()?, is_dial_allowed)))
     }
 
     pub(super) fn seal_beacon(

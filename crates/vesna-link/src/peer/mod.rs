@@ -170,6 +170,7 @@ impl Peer {
         let Some(connection) = &mut self.connection else { return Ok(()) };
         connection.receive_tcp(now, socket, context);
         connection.advance(now, context)?;
+        self.schedule.is_udp_throttled = connection.is_udp_throttled();
         let mut advertised = None;
         while let Some(signal) = connection.session.signals.pop_front() {
             match signal {
@@ -180,6 +181,11 @@ impl Peer {
                 }
                 Signal::ProbeReport(report) => connection.handle_probe_report(report, context),
                 Signal::RateLimit(rate) => connection.path.set_friend_limit(rate),
+                Signal::StreamLimit(limit) => {
+                    if let Some(group) = connection.session.carrier.as_tcp() {
+                        (group.friend_limit, context.is_iteration_due) = (limit, true);
+                    }
+                }
             }
         }
         if advertised.is_some() {

@@ -8,10 +8,13 @@ use vesna_proto::wire::DecodeError;
 use super::Peer;
 use crate::context::Context;
 use crate::event::{OfflineReason, Transport};
+use crate::friend::identity::Secret;
 use crate::transport::carrier::Carrier;
 use crate::transport::quic::envelope::{ENVELOPE_VERSION, Envelope};
 use crate::transport::tcp::group::StreamGroup;
-use crate::transport::tcp::stream::TlsStream;
+use crate::transport::tcp::listener::UnclaimedStream;
+use crate::transport::tcp::tls::OuterTls;
+use crate::transport::tcp::token::Token;
 
 impl Peer {
     /// Returns whether the UDP `datagram` is from this friend.
@@ -46,36 +49,30 @@ impl Peer {
         is_sealed
     }
 
-    /// Takes an accepted TCP connection whose first `datagram` is a new dial of this friend, or a
-    /// new packet of its connection. Otherwise returns `stream`.
+    /// Takes `stream` if it has a new token of this friend: that of a dial, or of a further
+    /// connection of the link. Otherwise returns it.
     pub(crate) fn claim_stream(
         &mut self,
         now: Instant,
-        datagram: &mut [u8],
-        stream: TlsStream,
+        mut stream: UnclaimedStream,
         context: &mut Context,
-    ) -> Option<TlsStream> {
-        if let Some(connection) = &mut self.connection
-            && connection.get_transport() == Transport::Tcp
-            && let Some(Some(trailer)) = connection.session.handle_masked(now, datagram)
-        {
-            connection.handle_trailer(now, trailer, context);
-            if let Carrier::Tcp(group) = &mut connection.session.carrier {
-                group.add_stream(stream);
+    ) -> Option<UnclaimedStream> {
+        if let Some(group) = self.connection.as_mut().and_then(|up| up.session.carrier.as_tcp()) {
+            stream = group.claim_stream(now, stream)?;
+        }
+        let open_token = |secret: &Secret| {
+            let tls = OuterTls::new(secret, !self.friend.is_inviter);
+            Some((tls.open_token(&stream.hello)?, tls, secret.clone()))
+        };
+        let opened = self.keys.iter_accepted_secrets().find_map(open_token);
+        match opened {
+            Some((Token { serial, stream_number: 0 }, tls, secret)) if self.is_new_dial(serial) => {
+                let group = StreamGroup::accept(now, stream, (tls, serial))?;
+                self.accept_dial(now, &secret, serial, Carrier::Tcp(group), context);
+                None
             }
-            return None;
+            _ => Some(stream),
         }
-        let mut buffer = Vec::new();
-        if let Some((secret, true)) = self.keys.open_datagram(datagram, &mut buffer)
-            && let Ok(Envelope::Handshake(packet)) = Envelope::decode(&buffer)
-            && self.is_new_dial(&packet)
-        {
-            let carrier = Carrier::Tcp(StreamGroup::accept(stream));
-            self.accept_dial(now, &secret, packet.serial, carrier, context)
-                .handle_packet(now, packet);
-            return None;
-        }
-        Some(stream)
     }
 
     /// Returns whether this friend sealed `datagram`.
@@ -99,7 +96,7 @@ impl Peer {
         };
         match Envelope::decode(buffer) {
             Ok(Envelope::Handshake(packet)) => {
-                if is_dial_allowed && self.is_new_dial(&packet) {
+                if is_dial_allowed && packet.is_from_dialer && self.is_new_dial(packet.serial) {
                     self.accept_dial(
                         time,
                         &secret,

@@ -1,7 +1,7 @@
 //! When a friend is dialed, and on which transport.
 //!
-//! UDP is preferred. TCP is dialed beside it once a UDP dial has gone unanswered, and a link that
-//! runs on TCP keeps dialing UDP, less and less often, until that replaces it.
+//! UDP is preferred. TCP is dialed beside it once a UDP dial has gone unanswered, or while UDP is
+//! throttled. A link that runs on TCP keeps dialing UDP, less and less often, until that replaces it.
 
 use std::time::{Duration, Instant};
 
@@ -50,6 +50,8 @@ pub(super) struct DialSchedule {
     eager_end_time: Instant,
     /// The UDP connections in a row that timed out within [`SHORT_LIFETIME`].
     udp_failure_count: u32,
+    /// Whether the last connection ran on UDP that was throttled, which is suspect at once.
+    pub(super) is_udp_throttled: bool,
 }
 
 impl DialSchedule {
@@ -61,6 +63,7 @@ impl DialSchedule {
             next_tcp_time: now + DIAL_TIMEOUT,
             eager_end_time: now + EAGER_PERIOD,
             udp_failure_count: 0,
+            is_udp_throttled: false,
         }
     }
 
@@ -69,7 +72,8 @@ impl DialSchedule {
         match (transport, self.transport) {
             (Transport::Udp, None | Some(Transport::Tcp)) => Some(self.next_udp_time),
             (Transport::Tcp, None) => Some(self.next_tcp_time),
-            _ => None,
+            (Transport::Tcp, Some(_)) => self.is_udp_throttled.then_some(self.next_tcp_time),
+            (Transport::Udp, Some(Transport::Udp)) => None,
         }
     }
 
@@ -82,6 +86,10 @@ impl DialSchedule {
         self.next_udp_time = now;
         self.next_tcp_time = self.next_tcp_time.min(now + DIAL_TIMEOUT);
         self.eager_end_time = now + EAGER_PERIOD;
+    }
+
+    pub(super) fn postpone_tcp(&mut self, dial_time: Instant) {
+        self.next_tcp_time = dial_time;
     }
 
     pub(super) fn record_dial(&mut self, now: Instant, transport: Transport, is_metered: bool) {
@@ -99,6 +107,9 @@ impl DialSchedule {
 
     pub(super) fn record_up(&mut self, now: Instant, transport: Transport) {
         (self.transport, self.change_time) = (Some(transport), now);
+        if std::mem::take(&mut self.is_udp_throttled) {
+            self.udp_failure_count = self.udp_failure_count.max(SUSPECT_FAILURE_COUNT);
+        }
         let [min_backoff, max_backoff] = SUSPECT_BACKOFFS;
         self.next_udp_time = match self.udp_failure_count.checked_sub(SUSPECT_FAILURE_COUNT) {
             Some(count) => now + (min_backoff * (1 << count.min(8))).min(max_backoff),

@@ -30,6 +30,13 @@ impl Carrier {
         }
     }
 
+    pub(crate) fn as_tcp(&mut self) -> Option<&mut StreamGroup> {
+        match self {
+            Self::Udp(_) => None,
+            Self::Tcp(group) => Some(group),
+        }
+    }
+
     pub(crate) fn get_udp_address(&self) -> Option<SocketAddr> {
         match self {
             Self::Udp(addresses) => addresses.first().copied(),

@@ -20,8 +20,10 @@ const HELLO: u8 = 0;
 const ADDRESSES: u8 = 1;
 const PROBE_REPORT: u8 = 2;
 const RATE_LIMIT: u8 = 3;
+const STREAM_LIMIT: u8 = 4;
 
 const SECRET_OPTION: u8 = 0;
+const THROTTLED_OPTION: u8 = 1;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Signal {
@@ -35,6 +37,8 @@ pub(crate) enum Signal {
     ProbeReport(ProbeReport),
     /// The receiver's share of the sender's download limit, in bytes per second.
     RateLimit(u32),
+    /// How many TCP connections for bulk the sender allows on this link.
+    StreamLimit(u8),
 }
 
 /// The fields up to `instance`, then a list of options: kind (1 byte), length (2), value.
@@ -50,6 +54,8 @@ pub(crate) struct Hello {
     pub(crate) instance: u64,
     /// The friendship's permanent secret, from an inviter that still accepts the invite's.
     pub(crate) secret: Option<Secret>,
+    /// Whether the sender has found the UDP connection that this one replaces throttled.
+    pub(crate) is_udp_throttled: bool,
 }
 
 impl Signal {
@@ -61,11 +67,14 @@ impl Signal {
                 output.extend(hello.sent_serial.to_be_bytes());
                 output.extend(hello.received_serial.to_be_bytes());
                 output.extend(hello.instance.to_be_bytes());
-                output.push(hello.secret.is_some().into());
+                output.push(u8::from(hello.secret.is_some()) + u8::from(hello.is_udp_throttled));
                 if let Some(secret) = &hello.secret {
                     output.push(SECRET_OPTION);
                     output.extend((secret.0.len() as u16).to_be_bytes());
                     output.extend(secret.0);
+                }
+                if hello.is_udp_throttled {
+                    output.extend([THROTTLED_OPTION, 0, 0]);
                 }
             }
             Self::Addresses { observed, own } => {
@@ -80,6 +89,7 @@ impl Signal {
                 output.extend(fields.map(u16::to_be_bytes).as_flattened());
                 output.extend(report.gap_nanos.to_be_bytes());
             }
+            Self::StreamLimit(count) => output.extend([STREAM_LIMIT, *count]),
             Self::RateLimit(rate) => {
                 output.push(RATE_LIMIT);
                 output.extend(rate.to_be_bytes());
@@ -106,6 +116,7 @@ impl Signal {
                 gap_nanos: reader.read_u32()?,
             }),
             RATE_LIMIT => Self::RateLimit(reader.read_u32()?),
+            STREAM_LIMIT => Self::StreamLimit(reader.read_u8()?),
             _ => return Ok(None),
         }))
     }
@@ -127,14 +138,16 @@ impl Hello {
     fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let versions = reader.read_u8()?..=reader.read_u8()?;
         let (sent_serial, received_serial) = (reader.read_u64()?, reader.read_u64()?);
-        let (instance, mut secret) = (reader.read_u64()?, None);
+        let (instance, mut secret, mut is_udp_throttled) = (reader.read_u64()?, None, false);
         for _ in 0..reader.read_u8()? {
             let (kind, len) = (reader.read_u8()?, reader.read_u16()?);
             let mut value = Reader::new(reader.read_slice(len.into())?);
-            if kind == SECRET_OPTION {
-                secret = Some(Secret(value.read_array()?));
+            match kind {
+                SECRET_OPTION => secret = Some(Secret(value.read_array()?)),
+                THROTTLED_OPTION => is_udp_throttled = true,
+                _ => {}
             }
         }
-        Ok(Self { versions, sent_serial, received_serial, instance, secret })
+        Ok(Self { versions, sent_serial, received_serial, instance, secret, is_udp_throttled })
     }
 }

@@ -270,3 +270,19 @@ fn a_path_with_a_small_mtu_carries_bulk() {
         assert_eq!(network.get_friend(ends[1]).received_bulk_len, 200 * 17_000);
     }
 }
+
+#[test]
+fn a_restored_record_is_answered_whatever_the_clocks_have_said() {
+    for (earlier_hours, restored_hours) in [(0, -24 * 365), (24 * 365, 0)] {
+        let (mut network, ends) = connect_pair(15, CLEAN_LINE);
+        let mut backup = network.get_friend(ends[1]).record.clone();
+        network.restart(1, earlier_hours);
+        network.run_for(60.0);
+        backup.skip_used_serials();
+        network.get_friend(ends[1]).record = backup;
+        network.nodes[1].socket.address.set_port(1);
+        network.restart(1, restored_hours);
+        network.run_for(1.0);
+        assert_connected(&mut network, ends);
+    }
+}

@@ -1,12 +1,13 @@
 //! The fallback to TCP and the return to UDP. `Network::cuts` drops only UDP.
 
+use std::io::Write;
 use std::time::Duration;
 
 use vesna_link::Transport::{self, Tcp, Udp};
 use vesna_link::{Friend, OfflineReason, RateLimits};
 use vesna_proto::Lane;
 
-use crate::network::{End, Network, TcpConnection};
+use crate::network::{End, Line, Network, PipeEnd, Star, TcpConnection};
 use crate::{CLEAN_LINE, assert_connected};
 
 const BOTH_WAYS: [(usize, usize); 2] = [(0, 1), (1, 0)];
@@ -221,4 +222,109 @@ fn with_a_proxy_nothing_leaves_but_connections_to_the_proxy() {
     network.nodes[0].links.set_proxy(network.now, None);
     network.run_for(1.0);
     assert_transport(&mut network, ends, Udp, 1);
+}
+
+/// Sends `input` to the TCP port of `node`, and asserts that the port neither answers nor closes.
+#[track_caller]
+fn assert_silence(network: &mut Network, node: usize, input: &[u8]) {
+    let [mut client, server] = PipeEnd::create_pair();
+    client.write_all(input).unwrap();
+    network.nodes[node].socket.incoming.push_back((server, ([198, 51, 100, 1], 1).into()));
+    network.run_for(0.5);
+    let response = client.0[1].lock().unwrap();
+    assert_eq!((response.capture.len(), response.is_closed), (0, false));
+}
+
+#[test]
+fn port_answers_neither_a_stranger_nor_a_replay() {
+    let (mut network, ends) = connect_pair(11, &BOTH_WAYS);
+    // Enough further connections that the first ones leave the replay window.
+    for _ in 0..7 {
+        network.run_for(25.0);
+        network.get_friend(ends[0]).bulk_count = 1;
+    }
+    network.run_for(1.0);
+    let recordings: Vec<_> = (network.tcp_connections.iter())
+        .map(|connection| connection.pipes[0].lock().unwrap().capture.clone())
+        .collect();
+    assert!(recordings.len() > 90);
+    for up_count in [1, 2] {
+        for node in 0..2 {
+            for recording in &recordings {
+                let hello_len = 5 + usize::from(u16::from_be_bytes([recording[3], recording[4]]));
+                assert_silence(&mut network, node, &recording[..hello_len]);
+            }
+            for input in [&b""[..], b"GET / HTTP/1.1\r\n\r\n", &[0; 5], &[22; 100_000]] {
+                assert_silence(&mut network, node, input);
+            }
+        }
+        assert_transport(&mut network, ends, Tcp, up_count);
+        (0..2).for_each(|node| network.restart(node, 0));
+        network.run_for(3.0);
+    }
+}
+
+#[test]
+fn a_hundred_friends_on_tcp_need_under_half_of_1024_descriptors() {
+    for is_center_dialing in [false, true] {
+        let mut network = Network::new(12, &[CLEAN_LINE; 101]);
+        network.max_datagram_len = 0;
+        for (index, node) in network.nodes.iter_mut().enumerate() {
+            node.socket.has_tcp = (index == 0) == is_center_dialing;
+            // The pipes have no rate of their own.
+            let limits = RateLimits { upload_bits_per_s: Some(900_000), ..RateLimits::default() };
+            node.links.set_rate_limits(limits);
+        }
+        let all_ends: Vec<_> = (1..=100).map(|friend| network.add_friendship(0, friend)).collect();
+        all_ends.iter().for_each(|ends| network.get_friend(ends[1]).bulk_count = 3);
+        for _ in 0..60 {
+            network.run_for(0.1);
+            let connection_count = list_open_connections(&network).len();
+            assert!(connection_count < 512, "{connection_count} connections");
+        }
+        assert!(
+            all_ends.iter().all(|ends| network.get_friend(ends[0]).received_bulk_len == 51_000)
+        );
+    }
+}
+
+#[test]
+fn throttled_udp_moves_to_tcp_and_returns_when_it_is_free() {
+    for (rate, is_policed) in
+        [8e3, 16e3, 50e3].into_iter().flat_map(|rate| [(rate, false), (rate, true)])
+    {
+        let (mut network, ends) = connect_pair(13, &[]);
+        match is_policed {
+            true => network.policed_rate = Some(rate),
+            false => network.nodes[0].line.up_mbit = rate * 8e-6,
+        }
+        network.get_friend(ends[0]).bulk_count = 1000;
+        network.run_for(90.0);
+        let received_len = network.get_friend(ends[1]).received_bulk_len;
+        // The messages under way are lost when the transport changes.
+        assert!(received_len > 900 * 17_000, "rate {rate}, is_policed {is_policed}");
+        assert_transport(&mut network, ends, Tcp, 2);
+
+        (network.policed_rate, network.nodes[0].line) = (None, CLEAN_LINE);
+        network.run_for(90.0);
+        assert_transport(&mut network, ends, Udp, 3);
+    }
+}
+
+#[test]
+fn busy_home_lines_stay_on_udp() {
+    for line in [Line::SLOW_ADSL, Line::MOBILE] {
+        let mut star = Star::new(14, line, &[Line::CABLE; 9]);
+        star.network.nodes.iter_mut().for_each(|node| node.socket.has_tcp = true);
+        star.network.run_for(10.0);
+        star.network.tcp_connections.clear();
+        for side in 0..2 {
+            star.set_bulk(side, 9);
+            for _ in 0..120 {
+                star.network.run_for(1.0);
+                assert_eq!(star.network.tcp_connections.len(), 0, "{line:?}, side {side}");
+            }
+            star.set_bulk(side, 0);
+        }
+    }
 }

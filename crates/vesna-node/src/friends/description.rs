@@ -116,7 +116,10 @@ pub enum ConnectionProblem {
          with --same-person"
     )]
     InviterUnreachable,
-    #[error("the friend's host name does not resolve; check the name and your DNS settings")]
+    #[error(
+        "the friend's host name does not resolve; check the name and your DNS settings, and that \
+         `listen` is an address of the default route"
+    )]
     HostNotFound,
     #[error(
         "the friend does not answer; their node may be stopped, they may have removed you, or both \

@@ -3,6 +3,7 @@
 mod liveness;
 mod peak_rate;
 mod send;
+mod throttling;
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -12,6 +13,7 @@ use vesna_proto::{Lane, LinkId};
 use liveness::Liveness;
 use peak_rate::PeakRate;
 pub(crate) use send::MAX_SEND_QUOTA;
+use throttling::ThrottleDetector;
 
 use super::carrier::Carrier;
 use super::quic::endpoint::AckCounters;
@@ -52,6 +54,7 @@ pub(crate) struct Connection {
     unacked_len: usize,
     has_input: bool,
     liveness: Liveness,
+    throttling: ThrottleDetector,
     /// When the link came up, or bulk last moved on it in either direction.
     last_bulk_time: Instant,
     repeated_probe_count: u8,
@@ -82,6 +85,7 @@ impl Connection {
             unacked_len: 0,
             has_input: true,
             liveness: Liveness::new(now),
+            throttling: ThrottleDetector::new(now),
             last_bulk_time: now,
             repeated_probe_count: 0,
             last_send_time: now,
@@ -153,10 +157,10 @@ impl Connection {
             }
         }
         if let Carrier::Tcp(group) = &mut self.session.carrier {
-            group.adjust_streams(now, self.last_bulk_time, &context.outer_tls, socket);
-            if group.has_new_stream() {
-                self.send_ping(now);
-                context.is_iteration_due = true;
+            let changed_limit = group.update_own_limit(context.tcp_link_count);
+            group.adjust_streams(now, self.last_bulk_time, socket, &mut context.rng);
+            if let Some(limit) = changed_limit {
+                self.session.push_signal(&Signal::StreamLimit(limit));
             }
         }
     }
@@ -201,6 +205,7 @@ impl Connection {
         if self.liveness.is_expired(now) || self.session.carrier.is_closed() {
             return Err(OfflineReason::NoReply);
         }
+        self.throttling.advance(now, &self.counters, self.path.get_line_rate(&context.uplink));
         if self.liveness.is_ping_due(now) {
             self.send_ping(now);
         }
@@ -225,6 +230,10 @@ impl Connection {
             self.repeated_probe_count += 1;
             self.path.restart_probes();
         }
+    }
+
+    pub(crate) fn is_udp_throttled(&self) -> bool {
+        self.get_transport() == Transport::Udp && self.throttling.is_throttled()
     }
 
     /// Returns whether the link has carried a message lately.

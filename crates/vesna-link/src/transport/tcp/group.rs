@@ -5,16 +5,28 @@
 //! down at every lost packet, so one connection cannot fill a lossy line. QUIC resends what a
 //! connection that closes or stalls has not delivered.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use rand::Rng;
+
+use super::listener::UnclaimedStream;
 use super::stream::{Route, TlsStream};
 use super::tls::OuterTls;
+use super::token::Token;
 use crate::io::socket::Socket;
 use crate::transport::carrier::Class;
 
 /// With CUBIC, one connection carries under 3 Mbit/s at 0.5% loss and a round trip of 50 ms. See
 /// `journal/tcp-transport.md`.
-const MAX_STREAM_COUNT: usize = 13;
+const MAX_BULK_STREAM_COUNT: usize = 12;
+
+/// The further connections of all links together. With the first connections of 200 friends, the
+/// dials and the unclaimed connections, that leaves a third of 1,024 descriptors.
+const TOTAL_BULK_STREAM_COUNT: usize = 240;
+
+/// How many further connections may overtake one, which otherwise counts as a replay.
+const REPLAY_WINDOW_LEN: usize = 64;
 
 /// The further connections close this long after the last bulk, before a NAT could forget them.
 const BULK_STREAM_LINGER: Duration = Duration::from_secs(20);
@@ -25,33 +37,55 @@ const REDIAL_INTERVAL: Duration = Duration::from_secs(5);
 pub(crate) struct StreamGroup {
     /// Until the friend replies, one for each candidate address. Never empty.
     streams: Vec<TlsStream>,
+    tls: OuterTls,
+    serial: u64,
+    /// The highest values of [`Token::stream_number`] that have been used. Never empty.
+    stream_numbers: BTreeSet<u64>,
+    /// The further connections that this node allows, and that the friend allows.
+    own_limit: u8,
+    pub(crate) friend_limit: u8,
     has_reply: bool,
     last_bulk_index: usize,
     last_dial_time: Option<Instant>,
 }
 
 impl StreamGroup {
-    /// Dials all of `routes`. Returns `None` if none of them can be dialed.
+    /// Sends the dial `serial` to all of `routes`. Returns `None` if none of them can be dialed.
     pub(crate) fn connect(
         now: Instant,
         routes: Vec<Route>,
-        tls: &OuterTls,
+        (tls, serial): (OuterTls, u64),
         socket: &mut dyn Socket,
+        rng: &mut impl Rng,
     ) -> Option<Self> {
-        let streams: Vec<_> = routes
-            .into_iter()
-            .filter_map(|route| TlsStream::connect(now, route, tls, socket).ok())
-            .collect();
-        (!streams.is_empty()).then_some(Self {
+        let token = Token { serial, stream_number: 0 };
+        let connect = |route| TlsStream::connect(now, route, (&tls, token), socket, rng).ok();
+        let streams: Vec<_> = routes.into_iter().filter_map(connect).collect();
+        (!streams.is_empty()).then(|| Self::new(streams, tls, serial))
+    }
+
+    /// Answers `stream`, in which `tls` has found the new dial `serial`.
+    pub(crate) fn accept(
+        now: Instant,
+        stream: UnclaimedStream,
+        (tls, serial): (OuterTls, u64),
+    ) -> Option<Self> {
+        let streams = vec![TlsStream::accept(now, stream, &tls)?];
+        Some(Self { has_reply: true, ..Self::new(streams, tls, serial) })
+    }
+
+    fn new(streams: Vec<TlsStream>, tls: OuterTls, serial: u64) -> Self {
+        Self {
             streams,
+            tls,
+            serial,
+            stream_numbers: [0].into(),
+            own_limit: 0,
+            friend_limit: 0,
             has_reply: false,
             last_bulk_index: 0,
             last_dial_time: None,
-        })
-    }
-
-    pub(crate) fn accept(stream: TlsStream) -> Self {
-        Self { streams: vec![stream], has_reply: true, last_bulk_index: 0, last_dial_time: None }
+        }
     }
 
     pub(crate) fn get_route(&self) -> &Route {
@@ -64,12 +98,36 @@ impl StreamGroup {
         self.has_reply = true;
     }
 
-    /// Adds a connection that the friend has dialed. If there are too many, the oldest is dead.
-    pub(crate) fn add_stream(&mut self, stream: TlsStream) {
-        if self.streams.len() == MAX_STREAM_COUNT {
+    /// Takes `stream` if it is a further connection of this session and no replay. Otherwise
+    /// returns it.
+    pub(crate) fn claim_stream(
+        &mut self,
+        now: Instant,
+        stream: UnclaimedStream,
+    ) -> Option<UnclaimedStream> {
+        let is_new = self.tls.open_token(&stream.hello).is_some_and(|token| {
+            matches!(self.get_route(), Route::Accepted(_))
+                && token.serial == self.serial
+                && self.record_stream_number(token.stream_number)
+        });
+        if !is_new {
+            return Some(stream);
+        }
+        self.streams.extend(TlsStream::accept(now, stream, &self.tls));
+        // The friend keeps to the limit, so the oldest is dead.
+        if self.streams.len() > 1 + usize::from(self.own_limit) {
             self.streams.remove(1);
         }
-        self.streams.push(stream);
+        None
+    }
+
+    /// Takes this link's share of the further connections, of a node that has `tcp_link_count`
+    /// links on TCP. Returns the share if it has changed, for the friend.
+    pub(crate) fn update_own_limit(&mut self, tcp_link_count: usize) -> Option<u8> {
+        let share = TOTAL_BULK_STREAM_COUNT / tcp_link_count.max(1);
+        let limit = share.clamp(1, MAX_BULK_STREAM_COUNT) as u8;
+        self.streams.truncate(1 + usize::from(limit));
+        (std::mem::replace(&mut self.own_limit, limit) != limit).then_some(limit)
     }
 
     /// Opens or closes the further connections, if this end is the dialer.
@@ -77,12 +135,11 @@ impl StreamGroup {
         &mut self,
         now: Instant,
         last_bulk_time: Instant,
-        tls: &OuterTls,
         socket: &mut dyn Socket,
+        rng: &mut impl Rng,
     ) {
-        let route = self.get_route().clone();
-        let missing_count = MAX_STREAM_COUNT.saturating_sub(self.streams.len());
-        if matches!(route, Route::Accepted(_)) {
+        let missing_count = self.get_full_count().saturating_sub(self.streams.len());
+        if matches!(self.get_route(), Route::Accepted(_)) {
             return;
         }
         if now >= last_bulk_time + BULK_STREAM_LINGER {
@@ -91,8 +148,19 @@ impl StreamGroup {
             && self.last_dial_time.is_none_or(|time| now >= time + REDIAL_INTERVAL)
         {
             self.last_dial_time = Some(now);
-            let connect = |_| TlsStream::connect(now, route.clone(), tls, socket).ok();
-            self.streams.extend((0..missing_count).filter_map(connect));
+            let first_number = self.stream_numbers.last().map_or(0, |last| last + 1);
+            for stream_number in (first_number..).take(missing_count) {
+                self.record_stream_number(stream_number);
+                let (route, token) =
+                    (self.get_route().clone(), Token { serial: self.serial, stream_number });
+                self.streams.extend(TlsStream::connect(
+                    now,
+                    route,
+                    (&self.tls, token),
+                    socket,
+                    rng,
+                ));
+            }
         }
     }
 
@@ -114,8 +182,7 @@ impl StreamGroup {
         let count = self.streams.len();
         let indices = match class {
             _ if !self.has_reply => 0..count,
-            // The listener assigns a new connection to this link by its first datagram.
-            Class::Priority => self.find_new_stream().map_or(0..1, |index| index..index + 1),
+            Class::Priority => 0..1,
             Class::Bulk => {
                 self.last_bulk_index = self.select_bulk_stream();
                 self.last_bulk_index..self.last_bulk_index + 1
@@ -130,9 +197,12 @@ impl StreamGroup {
         ip_len
     }
 
-    /// Returns whether a connection waits for its first datagram, which must be a masked one.
-    pub(crate) fn has_new_stream(&self) -> bool {
-        self.find_new_stream().is_some()
+    pub(crate) fn get_timeout(&self) -> Option<Instant> {
+        self.streams.iter().filter_map(TlsStream::get_timeout).min()
+    }
+
+    pub(crate) fn count_streams(&self) -> usize {
+        self.streams.len()
     }
 
     pub(crate) fn is_bulk_ready(&self) -> bool {
@@ -140,8 +210,8 @@ impl StreamGroup {
     }
 
     pub(crate) fn is_complete_and_writable(&self) -> bool {
-        let is_usable = |stream: &TlsStream| stream.is_identified && stream.is_writable();
-        self.streams.len() == MAX_STREAM_COUNT && self.streams.iter().all(is_usable)
+        self.streams.len() >= self.get_full_count().max(2)
+            && self.streams.iter().all(TlsStream::is_writable)
     }
 
     pub(crate) fn is_closed(&self) -> bool {
@@ -153,17 +223,27 @@ impl StreamGroup {
         self.streams.iter().all(TlsStream::is_proxy_silent)
     }
 
-    fn find_new_stream(&self) -> Option<usize> {
-        self.streams.iter().position(|stream| !stream.is_identified && stream.is_writable())
+    fn get_full_count(&self) -> usize {
+        1 + usize::from(self.own_limit.min(self.friend_limit))
+    }
+
+    /// Returns whether `stream_number` is new.
+    fn record_stream_number(&mut self, stream_number: u64) -> bool {
+        let numbers = &mut self.stream_numbers;
+        let is_new = numbers.first() < Some(&stream_number) && numbers.insert(stream_number);
+        if numbers.len() > REPLAY_WINDOW_LEN {
+            numbers.pop_first();
+        }
+        is_new
     }
 
     /// Returns the next further connection in turn that is writable, or else any. Bulk uses the
     /// first connection only while there is no other.
     fn select_bulk_stream(&self) -> usize {
         let (count, start) = (self.streams.len(), self.last_bulk_index + 1);
-        let indices = (start..start + count).map(|index| index % count).filter(|&index| {
-            index > 0 && self.streams[index].is_identified && !self.streams[index].is_closed()
-        });
+        let indices = (start..start + count)
+            .map(|index| index % count)
+            .filter(|&index| index > 0 && self.streams[index].is_established());
         indices.min_by_key(|&index| !self.streams[index].is_writable()).unwrap_or(0)
     }
 }

@@ -1,204 +1,116 @@
 //! Accepted TCP connections that no friend has claimed.
 //!
-//! A friend's first TLS record is a whole datagram. To everything else the port is a web server
-//! without content, whose behavior depends on HTTP's syntax alone and never on ours.
+//! A friend's first TLS record has a [token](super::token). Any other connection gets no byte. It
+//! is read for as long as it lasts and never times out, so no length and no time is characteristic
+//! of Vesna.
 
 use std::io;
-use std::time::{Duration, Instant};
+use std::net::SocketAddr;
 
-use super::stream::{STALL_TIMEOUT, TlsStream, split_datagram};
-use super::tls::OuterTls;
-use crate::io::socket::Socket;
+use crate::io::socket::{ByteStream, Socket};
 
 /// Beyond this many, the IP address that has the most connections loses its oldest.
-const MAX_VISITOR_COUNT: usize = 128;
+const MAX_UNCLAIMED_COUNT: usize = 128;
 
-/// Bounds the time that one iteration spends on TLS handshakes.
+/// Bounds the time that one iteration spends on new connections.
 const MAX_ACCEPT_COUNT: usize = 8;
 
-const REQUEST_TIMEOUT: Duration = STALL_TIMEOUT;
-const MAX_REQUEST_LEN: usize = 8 << 10;
-const MAX_HEADER_COUNT: usize = 100;
+/// Above the length of a friend's first record.
+const MAX_HELLO_LEN: usize = 4096;
+const RECORD_HEADER_LEN: usize = 5;
 
 #[derive(Default)]
 pub(crate) struct Listener {
     /// Oldest first.
-    visitors: Vec<Visitor>,
+    streams: Vec<UnclaimedStream>,
 }
 
-struct Visitor {
-    stream: TlsStream,
-    expiry_time: Instant,
-    /// Whether its first plaintext was not a friend's.
-    is_stranger: bool,
+pub(crate) struct UnclaimedStream {
+    pub(super) io: Box<dyn ByteStream>,
+    pub(super) source: SocketAddr,
+    /// The input so far. It is a whole record when the stream is offered to the friends.
+    pub(crate) hello: Vec<u8>,
+    /// Whether the input is known not to be a friend's.
+    is_refused: bool,
 }
+
+/// Returns the stream unless a friend sent its `hello`.
+type Claim<'a> = dyn FnMut(UnclaimedStream) -> Option<UnclaimedStream> + 'a;
 
 impl Listener {
-    /// Adds `streams`, and reads all connections. `claim` gets each one's first datagram, and
-    /// returns the connection unless a friend sent that.
-    pub(crate) fn advance(
-        &mut self,
-        now: Instant,
-        streams: Vec<TlsStream>,
-        claim: &mut dyn FnMut(&mut [u8], TlsStream) -> Option<TlsStream>,
-    ) {
-        streams.into_iter().for_each(|stream| self.add_visitor(now, stream));
-        let visitors = std::mem::take(&mut self.visitors).into_iter();
-        self.visitors = visitors.filter_map(|visitor| visitor.advance(now, claim)).collect();
-    }
-
-    pub(crate) fn get_timeout(&self) -> Option<Instant> {
-        self.visitors.first().map(|visitor| visitor.expiry_time)
-    }
-
-    fn add_visitor(&mut self, now: Instant, stream: TlsStream) {
-        self.visitors.push(Visitor {
-            stream,
-            expiry_time: now + REQUEST_TIMEOUT,
-            is_stranger: false,
-        });
-        if self.visitors.len() > MAX_VISITOR_COUNT {
-            let ips: Vec<_> =
-                self.visitors.iter().map(|one| one.stream.route.get_next_hop().ip()).collect();
-            let count_others = |&index: &usize| ips.iter().filter(|&&ip| ip != ips[index]).count();
-            self.visitors.remove((0..ips.len()).min_by_key(count_others).unwrap_or(0));
-        }
-    }
-}
-
-impl Visitor {
-    /// Returns `None` once the connection has been claimed or has ended.
-    fn advance(
-        mut self,
-        now: Instant,
-        claim: &mut dyn FnMut(&mut [u8], TlsStream) -> Option<TlsStream>,
-    ) -> Option<Self> {
-        self.stream.advance(now);
-        if !self.is_stranger && !self.stream.input.is_empty() {
-            self.is_stranger = true;
-            let input = self.stream.input.clone();
-            if let Some((datagram, rest)) = split_datagram(&input) {
-                self.stream.input = rest.to_vec();
-                self.stream = claim(&mut datagram.to_vec(), self.stream)?;
-                self.stream.input = input;
-            }
-        }
-        let mut headers = [httparse::EMPTY_HEADER; MAX_HEADER_COUNT];
-        let status = match httparse::Request::new(&mut headers).parse(&self.stream.input) {
-            Ok(httparse::Status::Complete(_)) => "404 Not Found",
-            Ok(httparse::Status::Partial) if self.stream.input.len() < MAX_REQUEST_LEN => {
-                return (!self.stream.is_closed() && now < self.expiry_time).then_some(self);
-            }
-            _ => "400 Bad Request",
-        };
-        let response =
-            format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: 0\r\n\r\n");
-        self.stream.send_plaintext(now, response.as_bytes());
-        None
-    }
-}
-
-/// Returns the connections that have arrived, and whether more may be waiting.
-pub(crate) fn accept_streams(
-    now: Instant,
-    tls: &OuterTls,
-    socket: &mut dyn Socket,
-) -> (Vec<TlsStream>, bool) {
-    let mut streams = Vec::new();
-    while streams.len() < MAX_ACCEPT_COUNT {
-        match TlsStream::accept(now, tls, socket) {
-            Ok(stream) => streams.push(stream),
-            Err(error) => {
-                if error.kind() != io::ErrorKind::WouldBlock {
-                    tracing::debug!(kind = %error.kind(), "failed to accept a TCP connection");
+    /// Accepts and reads connections. Returns whether more may be waiting.
+    pub(crate) fn advance(&mut self, socket: &mut dyn Socket, claim: &mut Claim<'_>) -> bool {
+        let mut has_more = self.accept_streams(socket);
+        for mut stream in std::mem::take(&mut self.streams) {
+            let mut buffer = [0; MAX_HELLO_LEN];
+            match stream.io.read(&mut buffer) {
+                Ok(len @ 1..) => {
+                    has_more = true;
+                    self.streams.extend(stream.handle_input(&buffer[..len], claim));
                 }
-                return (streams, false);
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    self.streams.push(stream)
+                }
+                Ok(0) | Err(_) => {}
             }
         }
+        has_more
     }
-    (streams, true)
+
+    fn accept_streams(&mut self, socket: &mut dyn Socket) -> bool {
+        for _ in 0..MAX_ACCEPT_COUNT {
+            match socket.accept_tcp() {
+                Ok((io, source)) => self.add_stream(io, source),
+                Err(error) => {
+                    if error.kind() != io::ErrorKind::WouldBlock {
+                        tracing::debug!(kind = %error.kind(), "failed to accept a TCP connection");
+                    }
+                    return false;
+                }
+            }
+        }
+        true
+    }
+
+    fn add_stream(&mut self, io: Box<dyn ByteStream>, source: SocketAddr) {
+        self.streams.push(UnclaimedStream { io, source, hello: Vec::new(), is_refused: false });
+        if self.streams.len() > MAX_UNCLAIMED_COUNT {
+            let ips: Vec<_> = self.streams.iter().map(|stream| stream.source.ip()).collect();
+            let count_others = |&index: &usize| ips.iter().filter(|&&ip| ip != ips[index]).count();
+            self.streams.remove((0..ips.len()).min_by_key(count_others).unwrap_or(0));
+        }
+    }
+}
+
+impl UnclaimedStream {
+    /// Returns `None` if a friend has claimed the stream.
+    fn handle_input(mut self, input: &[u8], claim: &mut Claim<'_>) -> Option<Self> {
+        if self.is_refused {
+            return Some(self);
+        }
+        self.hello.extend(input);
+        let [_, _, _, high, low, ..] = self.hello[..] else { return Some(self) };
+        let record_len = RECORD_HEADER_LEN + usize::from(u16::from_be_bytes([high, low]));
+        if self.hello.len() < record_len.min(MAX_HELLO_LEN) {
+            return Some(self);
+        }
+        Some(Self { hello: Vec::new(), is_refused: true, ..claim(self)? })
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::SystemTime;
-
-    use rand::SeedableRng;
-    use rand::rngs::StdRng;
-
     use super::*;
-    use crate::transport::tcp::stream::Route;
-    use crate::{Identity, Links, UdpTcpSocket};
-
-    /// A node, and TLS connections to it. Time stands still, so nothing times out.
-    struct Fixture {
-        now: Instant,
-        links: Links,
-        socket: UdpTcpSocket,
-        tls: OuterTls,
-        clients: Vec<TlsStream>,
-    }
-
-    impl Fixture {
-        fn new() -> Self {
-            let (now, mut rng) = (Instant::now(), StdRng::seed_from_u64(1));
-            Self {
-                now,
-                links: Links::new(&Identity::generate(&mut rng), [0; 32], now, SystemTime::now()),
-                socket: UdpTcpSocket::bind(([127, 0, 0, 1], 0).into()).unwrap(),
-                tls: OuterTls::new(SystemTime::now(), &mut rng),
-                clients: Vec::new(),
-            }
-        }
-
-        fn add_client(&mut self, request: &[u8]) {
-            let route = Route::Dialed(self.socket.get_local_address());
-            let stream = TlsStream::connect(self.now, route, &self.tls, &mut self.socket).unwrap();
-            self.clients.push_mut(stream).send_plaintext(self.now, request);
-        }
-
-        fn run_until(&mut self, is_done: impl Fn(&[TlsStream]) -> bool) {
-            let deadline = Instant::now() + Duration::from_secs(60);
-            while !is_done(&self.clients) {
-                assert!(Instant::now() < deadline, "timed out");
-                self.socket.wait(Some(Instant::now() + Duration::from_millis(1)), true).unwrap();
-                self.links.receive(self.now, &mut self.socket).unwrap();
-                self.clients.iter_mut().for_each(|client| _ = client.advance(self.now));
-            }
-        }
-    }
 
     #[test]
-    fn the_response_depends_on_http_syntax_alone() {
-        let endless_header = [&b"GET / HTTP/1.1\r\na: "[..], &[b'a'; MAX_REQUEST_LEN]].concat();
-        let requests: [(&[u8], &str); 5] = [
-            (b"GET /index.html HTTP/1.1\r\nhost: a\r\n\r\n", "404 Not Found"),
-            (&endless_header, "400 Bad Request"),
-            // An empty, a whole and an incomplete datagram.
-            (&[0, 0], "400 Bad Request"),
-            (&[0, 3, 1, 2, 3], "400 Bad Request"),
-            (&[0, 4, 1, 2, 3], "400 Bad Request"),
-        ];
-        let mut fixture = Fixture::new();
-        requests.iter().for_each(|(request, _)| fixture.add_client(request));
-        fixture.run_until(|clients| clients.iter().all(TlsStream::is_closed));
-        for (client, (_, status)) in fixture.clients.iter().zip(requests) {
-            let expected =
-                format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: 0\r\n\r\n");
-            assert_eq!(String::from_utf8_lossy(&client.input), expected);
+    fn one_address_cannot_displace_the_connections_of_another() {
+        let mut listener = Listener::default();
+        let first_source = SocketAddr::from(([192, 0, 2, 1], 1));
+        listener.add_stream(Box::new(io::empty()), first_source);
+        for port in 0..1000 {
+            listener.add_stream(Box::new(io::empty()), ([192, 0, 2, 2], port).into());
         }
-    }
-
-    #[test]
-    fn idle_connections_are_bounded_in_number_and_time() {
-        let mut fixture = Fixture::new();
-        for _ in 0..=MAX_VISITOR_COUNT {
-            fixture.add_client(b"GET");
-            fixture.run_until(|clients| clients[clients.len() - 1].is_writable());
-        }
-        fixture.run_until(|clients| clients[0].is_closed());
-        assert!(!fixture.clients[1..].iter().any(TlsStream::is_closed));
-        fixture.now += REQUEST_TIMEOUT;
-        fixture.run_until(|clients| clients.iter().all(|it| it.is_closed() && it.input.is_empty()));
+        assert_eq!(listener.streams.len(), MAX_UNCLAIMED_COUNT);
+        assert_eq!(listener.streams[0].source, first_source);
     }
 }

@@ -5,17 +5,21 @@ use std::io::{self, Read, Write};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use rustls::pki_types::ServerName;
-use rustls::{ClientConnection, Connection, ServerConnection};
+use rand::Rng;
+use rustls::Connection;
 
+use super::listener::UnclaimedStream;
 use super::socks::SocksHandshake;
 use super::tls::OuterTls;
+use super::token::Token;
 use crate::friend::address::Address;
 use crate::io::socket::{ByteStream, Socket};
 
-/// A stream that cannot send for this long is closed. Its handshakes count as that, and a proxy
-/// such as Tor may need most of this time for them.
+/// A stream that cannot send for this long is closed. Each of its handshakes counts as that.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How long a proxy that has answered may take to connect. Tor builds a circuit first.
+pub(crate) const PROXY_TIMEOUT: Duration = Duration::from_secs(60);
 
 const PREFIX_LEN: usize = 2;
 
@@ -34,18 +38,18 @@ pub(crate) enum Route {
     Proxied { proxy: SocketAddr, target: Address },
 }
 
-pub(crate) struct TlsStream {
-    pub(crate) route: Route,
+pub(super) struct TlsStream {
+    pub(super) route: Route,
     io: Box<dyn ByteStream>,
     socks: Option<SocksHandshake>,
+    /// The rest of a dialer's first record, which precedes the output of `tls`.
+    unsent_hello: Vec<u8>,
     tls: Connection,
     /// Plaintext that has not been taken yet.
-    pub(super) input: Vec<u8>,
+    input: Vec<u8>,
     /// Since when the stream has been unable to take more data.
     blocked_time: Option<Instant>,
     is_closed: bool,
-    /// Whether the listener can tell which link the stream belongs to.
-    pub(super) is_identified: bool,
 }
 
 impl Route {
@@ -65,48 +69,54 @@ impl Route {
 }
 
 impl TlsStream {
-    pub(crate) fn connect(
+    pub(super) fn connect(
         now: Instant,
         route: Route,
-        tls: &OuterTls,
+        (tls, token): (&OuterTls, Token),
         socket: &mut dyn Socket,
+        rng: &mut impl Rng,
     ) -> io::Result<Self> {
         let io = socket.connect_tcp(route.get_next_hop())?;
-        // With an IP address as the name, no server name is sent, as in a browser.
-        let name = ServerName::from(route.get_next_hop().ip());
-        let tls = ClientConnection::new(tls.get_client_config(), name).map_err(io::Error::other)?;
-        Ok(Self::new(now, route, io, tls.into()))
+        let (client, hello) = tls.create_client(route.get_next_hop().ip(), token, rng)?;
+        let mut stream = Self::new(now, route, io, client.into(), hello);
+        stream.advance(now);
+        Ok(stream)
     }
 
-    pub(super) fn accept(
+    /// Answers `stream`, whose token `tls` has opened.
+    pub(super) fn accept(now: Instant, stream: UnclaimedStream, tls: &OuterTls) -> Option<Self> {
+        let server = tls.create_server(&stream.hello).ok()?;
+        let route = Route::Accepted(stream.source);
+        Some(Self::new(now, route, stream.io, server.into(), Vec::new()))
+    }
+
+    fn new(
         now: Instant,
-        tls: &OuterTls,
-        socket: &mut dyn Socket,
-    ) -> io::Result<Self> {
-        let (io, source) = socket.accept_tcp()?;
-        let tls = ServerConnection::new(tls.get_server_config()).map_err(io::Error::other)?;
-        Ok(Self::new(now, Route::Accepted(source), io, tls.into()))
-    }
-
-    fn new(now: Instant, route: Route, io: Box<dyn ByteStream>, mut tls: Connection) -> Self {
+        route: Route,
+        io: Box<dyn ByteStream>,
+        mut tls: Connection,
+        unsent_hello: Vec<u8>,
+    ) -> Self {
         // The link's window bounds what is written.
         tls.set_buffer_limit(None);
-        let (socks, is_identified) = match &route {
-            Route::Accepted(_) => (None, true),
-            Route::Dialed(_) => (None, false),
-            Route::Proxied { target, .. } => (Some(SocksHandshake::new(target)), false),
+        let socks = match &route {
+            Route::Accepted(_) | Route::Dialed(_) => None,
+            Route::Proxied { target, .. } => Some(SocksHandshake::new(target)),
         };
-        let blocked_time = Some(now);
-        Self {
-            route,
-            io,
-            socks,
-            tls,
-            input: Vec::new(),
-            blocked_time,
-            is_closed: false,
-            is_identified,
-        }
+        let (input, blocked_time) = (Vec::new(), Some(now));
+        Self { route, io, socks, unsent_hello, tls, input, blocked_time, is_closed: false }
+    }
+
+    /// Returns whether the handshakes are complete, and the stream is still open.
+    pub(super) fn is_established(&self) -> bool {
+        !self.tls.is_handshaking() && !self.is_closed
+    }
+
+    /// Returns when the stream is closed unless it makes progress.
+    pub(super) fn get_timeout(&self) -> Option<Instant> {
+        let is_proxy_connecting = self.socks.as_ref().is_some_and(SocksHandshake::is_greeted);
+        let timeout = if is_proxy_connecting { PROXY_TIMEOUT } else { STALL_TIMEOUT };
+        self.blocked_time.filter(|_| !self.is_closed).map(|time| time + timeout)
     }
 
     pub(super) fn is_closed(&self) -> bool {
@@ -125,21 +135,16 @@ impl TlsStream {
 
     /// Reads and writes what it can. Returns whether more may be waiting to be read.
     pub(super) fn advance(&mut self, now: Instant) -> bool {
-        let result = if self.is_closed { Ok(()) } else { self.read() };
+        let result = if self.is_closed { Ok(()) } else { self.read(now) };
         self.record_result(&result);
         self.flush(now);
-        self.is_closed |= self.blocked_time.is_some_and(|time| now >= time + STALL_TIMEOUT);
+        self.is_closed |= self.get_timeout().is_some_and(|timeout| now >= timeout);
         result.is_ok() && !self.is_closed
     }
 
     pub(super) fn send_datagram(&mut self, now: Instant, datagram: &[u8]) {
-        self.is_identified = true;
-        self.send_plaintext(now, &[&(datagram.len() as u16).to_be_bytes(), datagram].concat());
-    }
-
-    /// Sends `bytes` as one TLS record.
-    pub(super) fn send_plaintext(&mut self, now: Instant, bytes: &[u8]) {
-        let result = self.tls.writer().write_all(bytes);
+        let record = [&(datagram.len() as u16).to_be_bytes(), datagram].concat();
+        let result = self.tls.writer().write_all(&record);
         self.record_result(&result);
         self.flush(now);
     }
@@ -155,10 +160,14 @@ impl TlsStream {
         datagrams
     }
 
-    fn read(&mut self) -> io::Result<()> {
+    fn read(&mut self, now: Instant) -> io::Result<()> {
         if let Some(socks) = &mut self.socks {
             socks.advance(&mut self.io)?;
-            self.socks = None;
+            (self.socks, self.blocked_time) = (None, Some(now));
+        }
+        while !self.unsent_hello.is_empty() {
+            let len = self.io.write(&self.unsent_hello)?;
+            self.unsent_hello = self.unsent_hello.split_off(len);
         }
         let mut read_len = 0;
         while read_len < MAX_READ_LEN {
@@ -204,7 +213,7 @@ impl Drop for TlsStream {
 }
 
 /// Returns the datagram at the start of `input` and what follows it, if it is complete.
-pub(super) fn split_datagram(input: &[u8]) -> Option<(&[u8], &[u8])> {
+fn split_datagram(input: &[u8]) -> Option<(&[u8], &[u8])> {
     let (&prefix, rest) = input.split_first_chunk::<PREFIX_LEN>()?;
     rest.split_at_checked(u16::from_be_bytes(prefix).into())
 }

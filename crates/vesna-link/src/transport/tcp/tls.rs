@@ -1,88 +1,153 @@
-//! The outer TLS: rustls's defaults, as an HTTPS client and a self-signed HTTPS server use them.
+//! The outer TLS of one direction of a friendship.
+//!
+//! The dialer shows the friendship's secret by a [`Token`], and the listener by signing with a key
+//! that is derived from it. TLS 1.3 encrypts the certificate, so that is only padding.
 
-use std::sync::{Arc, OnceLock};
-use std::time::{Duration, SystemTime};
+use std::io;
+use std::net::IpAddr;
+use std::ops::Range;
+use std::sync::Arc;
 
-use rand::{Rng, RngExt};
-use rcgen::{CertificateParams, DistinguishedName, DnType, KeyPair};
+use rand::Rng;
 use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::crypto::{CryptoProvider, verify_tls12_signature, verify_tls13_signature};
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::{ClientConfig, DigitallySignedStruct, Error, ServerConfig, SignatureScheme};
+use rustls::crypto::ring::{kx_group, sign};
+use rustls::crypto::{CryptoProvider, verify_tls13_signature_with_raw_key};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::{
+    ClientConfig, ClientConnection, DigitallySignedStruct, Error, PeerIncompatible, ServerConfig,
+    ServerConnection, SignatureScheme,
+};
 
+use super::key_exchange::X25519MlKem768;
+use super::token::{HelloRandom, Token, TokenKey, restore_hello, with_hello_nonce};
+use crate::friend::identity::{Identity, Secret, draw_bytes};
 use crate::transport::create_crypto_provider;
 
-/// The most common name in self-signed certificates.
-const COMMON_NAME: &str = "localhost";
+/// From one self-signed certificate to a chain. Each friendship has its own length.
+const CERTIFICATE_LENS: Range<u16> = 700..3500;
 
-/// The certificate's age is random, so that it does not tell when the node started.
-const MAX_CERTIFICATE_AGE: Duration = Duration::from_hours(2 * 365 * 24);
-const CERTIFICATE_LIFETIME: Duration = Duration::from_hours(10 * 365 * 24);
+/// What rustls's default provider offers, in its order.
+const OFFERED_SCHEMES: [SignatureScheme; 13] = [
+    SignatureScheme::ECDSA_NISTP384_SHA384,
+    SignatureScheme::ECDSA_NISTP256_SHA256,
+    SignatureScheme::ECDSA_NISTP521_SHA512,
+    SignatureScheme::ED25519,
+    SignatureScheme::RSA_PSS_SHA512,
+    SignatureScheme::RSA_PSS_SHA384,
+    SignatureScheme::RSA_PSS_SHA256,
+    SignatureScheme::RSA_PKCS1_SHA512,
+    SignatureScheme::RSA_PKCS1_SHA384,
+    SignatureScheme::RSA_PKCS1_SHA256,
+    SignatureScheme::ML_DSA_44,
+    SignatureScheme::ML_DSA_65,
+    SignatureScheme::ML_DSA_87,
+];
 
-/// Both configurations, each built when it is first needed.
 pub(crate) struct OuterTls {
-    certificate_time: SystemTime,
-    client: OnceLock<Arc<ClientConfig>>,
-    server: OnceLock<Arc<ServerConfig>>,
+    secret: Secret,
+    is_dialed_by_inviter: bool,
 }
 
 impl OuterTls {
-    pub(crate) fn new(wall_time: SystemTime, rng: &mut impl Rng) -> Self {
-        let certificate_time = wall_time - MAX_CERTIFICATE_AGE.mul_f64(rng.random());
-        Self { certificate_time, client: OnceLock::new(), server: OnceLock::new() }
+    pub(crate) fn new(secret: &Secret, is_dialed_by_inviter: bool) -> Self {
+        Self { secret: secret.clone(), is_dialed_by_inviter }
     }
 
-    pub(super) fn get_client_config(&self) -> Arc<ClientConfig> {
-        let build = || build_client_config().expect("the TLS settings are constant").into();
-        self.client.get_or_init(build).clone()
+    /// Returns the token in the record `hello`, if it is the dialer's.
+    pub(crate) fn open_token(&self, hello: &[u8]) -> Option<Token> {
+        self.derive_token_key().open(hello)
     }
 
-    pub(super) fn get_server_config(&self) -> Arc<ServerConfig> {
-        let build = || {
-            build_server_config(self.certificate_time)
-                .expect("the TLS settings are constant")
-                .into()
-        };
-        self.server.get_or_init(build).clone()
+    /// Returns a connection to `ip`, and its first record, which has `token`.
+    pub(super) fn create_client(
+        &self,
+        ip: IpAddr,
+        token: Token,
+        rng: &mut impl Rng,
+    ) -> io::Result<(ClientConnection, Vec<u8>)> {
+        // With an IP address as the name, no server name is sent, as in a browser.
+        let connect = || ClientConnection::new(self.build_client_config()?.into(), ip.into());
+        let mut client = with_hello_nonce(draw_bytes(rng), connect).map_err(io::Error::other)?;
+        let mut hello = Vec::new();
+        client.write_tls(&mut hello)?;
+        self.derive_token_key().seal(token, &mut hello).ok_or(io::ErrorKind::Unsupported)?;
+        Ok((client, hello))
+    }
+
+    /// Returns a connection that answers `hello`, which [`Self::open_token`] has accepted.
+    pub(super) fn create_server(&self, hello: &[u8]) -> io::Result<ServerConnection> {
+        let config = self.build_server_config().map_err(io::Error::other)?;
+        let mut server = ServerConnection::new(config.into()).map_err(io::Error::other)?;
+        let mut unread = &restore_hello(hello)[..];
+        while !unread.is_empty() && server.read_tls(&mut unread)? > 0 {}
+        server.process_new_packets().map_err(io::Error::other)?;
+        Ok(server)
+    }
+
+    fn build_client_config(&self) -> Result<ClientConfig, Error> {
+        let (provider, spki) = (create_provider(), self.derive_listener_key().encode_spki());
+        let mut config = ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()?
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(ListenerVerifier { spki, provider }))
+            .with_no_client_auth();
+        config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+        // A ticket would link this node's connections from different addresses.
+        config.resumption = Resumption::disabled();
+        Ok(config)
+    }
+
+    fn build_server_config(&self) -> Result<ServerConfig, Error> {
+        let pkcs8 = self.derive_listener_key().encode_pkcs8();
+        let key = sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(&pkcs8[..]))?;
+        let Range { start, end } = CERTIFICATE_LENS;
+        let len = start + u16::from_be_bytes(self.derive_key("vesna 2 tcp length")) % (end - start);
+        let key = CertifiedKey::new(vec![vec![0; len.into()].into()], key);
+        let mut config = ServerConfig::builder_with_provider(create_provider())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_no_client_auth()
+            .with_cert_resolver(Arc::new(SingleCertAndKey::from(key)));
+        config.alpn_protocols = vec![b"http/1.1".to_vec()];
+        config.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
+        Ok(config)
+    }
+
+    fn derive_token_key(&self) -> TokenKey {
+        TokenKey::new(&self.secret, self.is_dialed_by_inviter)
+    }
+
+    fn derive_listener_key(&self) -> Identity {
+        Identity::from_seed(self.derive_key("vesna 2 tcp listener"))
+    }
+
+    fn derive_key<const N: usize>(&self, context: &str) -> [u8; N] {
+        self.secret.derive_key(context, self.is_dialed_by_inviter, 0)
     }
 }
 
-fn build_client_config() -> Result<ClientConfig, Error> {
-    let provider = Arc::new(create_crypto_provider());
-    let mut config = ClientConfig::builder_with_provider(provider.clone())
-        .with_safe_default_protocol_versions()?
-        .dangerous()
-        .with_custom_certificate_verifier(Arc::new(AnyCertificate(provider)))
-        .with_no_client_auth();
-    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-    // A ticket would link this node's connections from different addresses.
-    config.resumption = Resumption::disabled();
-    Ok(config)
+fn create_provider() -> Arc<CryptoProvider> {
+    Arc::new(CryptoProvider {
+        kx_groups: vec![
+            &X25519MlKem768,
+            kx_group::SECP384R1,
+            kx_group::X25519,
+            kx_group::SECP256R1,
+        ],
+        secure_random: &HelloRandom,
+        ..create_crypto_provider()
+    })
 }
 
-/// The key is new at each start, and unrelated to the node's identity.
-fn build_server_config(issue_time: SystemTime) -> Result<ServerConfig, Box<dyn std::error::Error>> {
-    let key = KeyPair::generate()?;
-    let mut parameters = CertificateParams::new([COMMON_NAME.into()])?;
-    parameters.distinguished_name = DistinguishedName::new();
-    parameters.distinguished_name.push(DnType::CommonName, COMMON_NAME);
-    parameters.not_before = issue_time.into();
-    parameters.not_after = (issue_time + CERTIFICATE_LIFETIME).into();
-    let certificate = parameters.self_signed(&key)?;
-    let mut config = ServerConfig::builder_with_provider(create_crypto_provider().into())
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(vec![certificate.into()], key.into())?;
-    config.alpn_protocols = vec![b"http/1.1".to_vec()];
-    Ok(config)
-}
-
-/// Accepts every certificate, since the handshake inside authenticates the friend.
+/// Ignores the certificate, and accepts only a handshake that is signed with the key `spki`.
 #[derive(Debug)]
-struct AnyCertificate(Arc<CryptoProvider>);
+struct ListenerVerifier {
+    spki: Vec<u8>,
+    provider: Arc<CryptoProvider>,
+}
 
-impl ServerCertVerifier for AnyCertificate {
+impl ServerCertVerifier for ListenerVerifier {
     fn verify_server_cert(
         &self,
         _certificate: &CertificateDer<'_>,
@@ -96,33 +161,24 @@ impl ServerCertVerifier for AnyCertificate {
 
     fn verify_tls12_signature(
         &self,
-        message: &[u8],
-        certificate: &CertificateDer<'_>,
-        signature: &DigitallySignedStruct,
+        _message: &[u8],
+        _certificate: &CertificateDer<'_>,
+        _signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        verify_tls12_signature(
-            message,
-            certificate,
-            signature,
-            &self.0.signature_verification_algorithms,
-        )
+        Err(PeerIncompatible::ServerTlsVersionIsDisabledByOurConfig.into())
     }
 
     fn verify_tls13_signature(
         &self,
         message: &[u8],
-        certificate: &CertificateDer<'_>,
+        _certificate: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        verify_tls13_signature(
-            message,
-            certificate,
-            signature,
-            &self.0.signature_verification_algorithms,
-        )
+        let algorithms = &self.provider.signature_verification_algorithms;
+        verify_tls13_signature_with_raw_key(message, &self.spki[..].into(), signature, algorithms)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        self.0.signature_verification_algorithms.supported_schemes()
+        OFFERED_SCHEMES.to_vec()
     }
 }

@@ -17,13 +17,15 @@ use vesna_proto::LinkId;
 pub use line::Line;
 use line::convert_millis;
 pub use node::{FriendState, Node};
-pub use pipe::TcpConnection;
+pub use pipe::{PipeEnd, TcpConnection};
 
 /// A turn takes this long, so that a loop that never sleeps cannot stop the clock.
 const TURN_DURATION: Duration = Duration::from_micros(100);
 
 /// A node wakes this long after input on a TCP connection.
 const TCP_DELAY: Duration = Duration::from_millis(10);
+
+const POLICER_BURST: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct Datagram {
@@ -47,6 +49,10 @@ pub struct Network {
     pub cuts: Vec<(usize, usize)>,
     /// Directed pairs of nodes, and the percentage that is lost between them.
     pub lossy_paths: Vec<(usize, usize, f64)>,
+    /// The rate in bytes per second, if any, above which a censor drops node 0's datagrams to node 1.
+    pub policed_rate: Option<f64>,
+    /// When the censor's token bucket is full again.
+    policer_time: Instant,
     /// Every datagram sent, while this is `Some`.
     pub capture: Option<Vec<Datagram>>,
     /// Whether jitter may reorder packets.
@@ -75,6 +81,8 @@ impl Network {
             rng,
             cuts: Vec::new(),
             lossy_paths: Vec::new(),
+            policed_rate: None,
+            policer_time: now,
             capture: None,
             is_reordering: false,
             max_datagram_len: 1472,
@@ -215,6 +223,10 @@ impl Network {
             || len > self.max_datagram_len
         {
             return None;
+        }
+        if let Some(rate) = self.policed_rate.filter(|_| (sender, receiver) == (0, 1)) {
+            let time = self.policer_time.max(self.now) + Duration::from_secs_f64(len as f64 / rate);
+            self.policer_time = Some(time).filter(|&time| time < self.now + POLICER_BURST)?;
         }
         let time =
             departure_time + convert_millis(line.delay_ms + self.nodes[receiver].line.delay_ms);

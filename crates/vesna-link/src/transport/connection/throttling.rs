@@ -1,0 +1,61 @@
+//! Recognizes UDP that gets through, but more slowly than any home line.
+//!
+//! A shaper shows as a low estimate of the rate. A policer has no queue, so it shows as heavy loss.
+
+use std::time::{Duration, Instant};
+
+use crate::transport::quic::endpoint::AckCounters;
+
+/// In bytes per second: 560 kbit/s, below the 800 of a slow ADSL uplink.
+const MAX_THROTTLED_RATE: f64 = 70e3;
+
+const WINDOW: Duration = Duration::from_secs(2);
+
+/// A window is lossy with this many lost bytes, and one part in this many of the delivered ones.
+const MIN_LOST_BYTES: u64 = 4000;
+const LOSS_DIVISOR: u64 = 5;
+
+/// A friend's downlink that many senders share leaves one link less than [`MAX_THROTTLED_RATE`] for
+/// many seconds, but rarely less than this.
+const MIN_SHARED_RATE: f64 = 24e3;
+
+/// That is 8 s of heavy loss or of a rate below [`MIN_SHARED_RATE`], or 40 s of any other low rate.
+const THROTTLED_SCORE: u8 = 20;
+const SEVERE_SCORE: u8 = 5;
+
+pub(super) struct ThrottleDetector {
+    start_time: Instant,
+    /// The acknowledged and the lost bytes at `start_time`.
+    start_bytes: [u64; 2],
+    score: u8,
+}
+
+impl ThrottleDetector {
+    pub(super) fn new(now: Instant) -> Self {
+        Self { start_time: now, start_bytes: [0; 2], score: 0 }
+    }
+
+    /// `line_rate` is the estimate for this link alone, without any owner's limit.
+    pub(super) fn advance(&mut self, now: Instant, counters: &AckCounters, line_rate: f64) {
+        if now < self.start_time + WINDOW {
+            return;
+        }
+        let acked_bytes = counters.acked_bytes - self.start_bytes[0];
+        let lost_bytes = counters.lost_bytes - self.start_bytes[1];
+        let is_lossy = lost_bytes >= MIN_LOST_BYTES.max(acked_bytes / LOSS_DIVISOR);
+        let delivered_rate = acked_bytes as f64 / (now - self.start_time).as_secs_f64();
+        let score = match line_rate {
+            _ if delivered_rate >= MAX_THROTTLED_RATE => 0,
+            _ if is_lossy => self.score + SEVERE_SCORE,
+            ..MIN_SHARED_RATE => self.score + SEVERE_SCORE,
+            MIN_SHARED_RATE..MAX_THROTTLED_RATE => self.score + 1,
+            _ => self.score.saturating_sub(1),
+        };
+        self.score = score.min(THROTTLED_SCORE);
+        (self.start_time, self.start_bytes) = (now, [counters.acked_bytes, counters.lost_bytes]);
+    }
+
+    pub(super) fn is_throttled(&self) -> bool {
+        self.score == THROTTLED_SCORE
+    }
+}
