@@ -1,4 +1,4 @@
-//! An identity, its friends and its publishing key as one encrypted file.
+//! An identity, its friends, its settings and its publishing key as one encrypted file.
 //!
 //! A backup cannot know whom the user removed after it was made. So an import contacts no friend
 //! until the user has confirmed that friend, and drops the open invites.
@@ -15,8 +15,11 @@ use vesna_store::{
 use zeroize::Zeroizing;
 
 use crate::Error;
+use crate::context::get_unix_time;
+use crate::documents::Document;
 use crate::error::system::SystemError;
 use crate::friends::format::{self, StoredFriends};
+use crate::quota::StoredUsage;
 
 /// The content of a backup of version 1. `friends` is version 2 of that document.
 #[derive(Serialize, Deserialize)]
@@ -29,14 +32,29 @@ struct Backup {
     custodian: Option<Choice>,
     /// The accepted deposits, which their publishers fill again.
     accounts: Option<Accounts>,
+    /// Absent in the backups of 12702c6, as `usage` is.
+    settings: Option<String>,
+    #[serde(default)]
+    usage: StoredUsage,
+}
+
+/// The result of [`import_backup`].
+#[derive(Debug)]
+pub struct ImportedBackup {
+    /// The names of the friends.
+    pub friend_names: Vec<String>,
+    /// What was passed to [`export_backup`], for the caller to store.
+    pub settings: Option<String>,
 }
 
 /// Returns a backup of `data_directory`, whose node may be running, encrypted under
-/// `backup_passphrase`. `passphrase` is the directory's own.
+/// `backup_passphrase`. `passphrase` is the directory's own, and `settings` is the caller's stored
+/// form of its [`crate::Config`].
 pub fn export_backup(
     data_directory: &Path,
     passphrase: Option<&str>,
     backup_passphrase: &str,
+    settings: Option<String>,
 ) -> Result<Vec<u8>, Error> {
     let identity = read_document(data_directory, IDENTITY.into(), passphrase)?
         .ok_or_else(|| vesna_store::Error::NotInitialized { path: data_directory.to_owned() })?;
@@ -44,25 +62,40 @@ pub fn export_backup(
     let publishers = read_document(data_directory, PUBLISHERS, passphrase)?;
     let custodian = read_document(data_directory, CUSTODIAN.into(), passphrase)?;
     let accounts = read_document(data_directory, ACCOUNTS.into(), passphrase)?;
-    let json = serde_json::to_vec(&Backup { identity, friends, publishers, custodian, accounts })
-        .map_err(|error| SystemError::from_failure("encode the backup", error))?;
+    let mut usage: StoredUsage =
+        read_document(data_directory, Document::Usage.get_format(), passphrase)?
+            .unwrap_or_default();
+    usage.updated_at_unix_s = get_unix_time();
+    let json = serde_json::to_vec(&Backup {
+        identity,
+        friends,
+        publishers,
+        custodian,
+        accounts,
+        settings,
+        usage,
+    })
+    .map_err(|error| SystemError::from_failure("encode the backup", error))?;
     Ok(vesna_store::seal_archive(&Zeroizing::new(json), backup_passphrase, data_directory)?)
 }
 
-/// Creates `data_directory` from the backup `content`, which was read from `path`, and returns the
-/// names of its friends. The directory is encrypted under the backup's `passphrase`.
+/// Creates `data_directory` from the backup `content`, which was read from `path`.
+/// The directory is encrypted under the backup's `passphrase`.
 pub fn import_backup(
     data_directory: &Path,
     content: &[u8],
     path: &Path,
     passphrase: &str,
-) -> Result<Vec<String>, Error> {
+) -> Result<ImportedBackup, Error> {
     let json = vesna_store::unseal_archive(content, passphrase, path)?;
-    let Backup { identity, mut friends, publishers, custodian, accounts } =
+    let Backup { identity, mut friends, publishers, custodian, accounts, settings, usage } =
         serde_json::from_slice(&json)
             .map_err(|_| vesna_store::Error::Damaged { path: path.to_owned() })?;
     friends.records.retain(|record| record.link.get_invite_expiry_time().is_none());
-    friends.records.iter_mut().for_each(|record| record.is_held = true);
+    for record in &mut friends.records {
+        record.is_held = true;
+        record.link.skip_used_serials();
+    }
     // The vacancies of that time may have been filled since.
     if !friends.records.is_empty() {
         friends.trust.entry_vacancy_count = 0;
@@ -73,8 +106,10 @@ pub fn import_backup(
     publishers.map_or(Ok(()), |document| directory.save(PUBLISHERS, &document))?;
     custodian.map_or(Ok(()), |document| directory.save(CUSTODIAN, &document))?;
     accounts.map_or(Ok(()), |document| directory.save(ACCOUNTS, &document))?;
+    directory.save(Document::Usage.get_format(), &usage)?;
     directory.save(IDENTITY, &identity)?;
-    Ok(friends.records.into_iter().map(|record| record.name).collect())
+    let friend_names = friends.records.into_iter().map(|record| record.name).collect();
+    Ok(ImportedBackup { friend_names, settings })
 }
 
 fn read_document<T: DeserializeOwned>(

@@ -10,6 +10,9 @@ use vesna_proto::Time;
 /// The least difference between the two clocks that counts as a suspension.
 const MIN_SLEEP: Duration = Duration::from_secs(30);
 
+/// Above the hour by which a wrong daylight saving rule moves a clock.
+const MAX_CLOCK_ERROR: Duration = Duration::from_hours(2);
+
 pub(crate) struct ProtocolClock {
     start_time: Time,
     start: Reading,
@@ -34,6 +37,20 @@ pub(crate) fn convert_deadline(now: Instant, time: Time, deadline: Time) -> Inst
 /// Returns whether the computer was suspended between two readings of both clocks.
 pub(crate) fn has_slept(earlier: (Instant, Time), later: (Instant, Time)) -> bool {
     later.1 - earlier.1 >= (later.0 - earlier.0) + MIN_SLEEP
+}
+
+/// Returns whether the wall clock's `unix_s` is far from the friends' `network_unix_s` or, while no
+/// friend is online, far before the `previous_unix_s` of the last run.
+pub(crate) fn is_clock_wrong(
+    unix_s: u64,
+    network_unix_s: Option<u64>,
+    previous_unix_s: u64,
+) -> bool {
+    let error_s = match network_unix_s {
+        Some(network_unix_s) => network_unix_s.abs_diff(unix_s),
+        None => previous_unix_s.saturating_sub(unix_s),
+    };
+    error_s > MAX_CLOCK_ERROR.as_secs()
 }
 
 cfg_select! {
@@ -63,6 +80,13 @@ cfg_select! {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn friends_decide_whether_the_clock_is_wrong_and_otherwise_the_last_run_does() {
+        assert!(is_clock_wrong(90_000, Some(0), 0) && is_clock_wrong(0, Some(90_000), 0));
+        assert!(!is_clock_wrong(0, Some(3600), 90_000));
+        assert!(is_clock_wrong(0, None, 90_000) && !is_clock_wrong(90_000, None, 0));
+    }
 
     #[test]
     fn suspension_is_detected_and_makes_deadlines_due() {

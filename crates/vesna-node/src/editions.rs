@@ -31,7 +31,9 @@ pub(crate) enum EditionError {
     EditionNotFound { title: String },
     #[error("no reachable node has this collection; try again later")]
     CollectionNotFound,
-    #[error("no entry friend is online, so the link cannot be looked up")]
+    #[error(
+        "no entry friend is online or the monthly quota is used up, so the link cannot be looked up"
+    )]
     EditionOffline,
     #[error("the link is that of a catalog, which `vesna mirror follow` takes")]
     UnexpectedCatalog,

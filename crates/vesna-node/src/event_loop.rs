@@ -65,6 +65,8 @@ pub(crate) struct EventLoop {
 
     started_at: Instant,
     clock: ProtocolClock,
+    /// The wall clock at the end of the previous run.
+    previous_unix_s: u64,
     housekeeping_time: Instant,
     /// The stored uplink rate, and when it was stored.
     saved_uplink: (u64, Instant),

@@ -34,7 +34,7 @@ mod searches;
 mod status;
 mod traffic;
 
-pub use backup::{export_backup, import_backup};
+pub use backup::{ImportedBackup, export_backup, import_backup};
 pub use channel::{Reply, Subscription};
 pub use config::{Config, DEFAULT_PORT};
 pub use content_link::{ContentLink, Link, LinkError};

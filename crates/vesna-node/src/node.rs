@@ -70,6 +70,8 @@ impl Node {
         config: Config,
         socket: impl Socket + Send + 'static,
     ) -> Result<Self, Error> {
+        #[cfg(unix)]
+        raise_descriptor_limit();
         let waker = socket.create_waker();
         let commands = EventQueue::from_waker(waker.clone());
         let (exit_sender, exit_receiver) = flume::bounded(0);
@@ -121,4 +123,21 @@ fn open_directories(
         vesna_store::check_download_directory(&directory, &config.download_directory)?;
     }
     Ok(directory)
+}
+
+/// Raises the soft limit, which is 256 on macOS and too low for many links on TCP.
+#[cfg(unix)]
+fn raise_descriptor_limit() {
+    use rustix::process::{Resource, getrlimit, setrlimit};
+
+    /// What 200 friends on TCP, the open files and the API need together, and a margin.
+    const MIN_LIMIT: u64 = 1024;
+    const PREFERRED_LIMIT: u64 = 4096;
+
+    let mut limits = getrlimit(Resource::Nofile);
+    let limit = limits.maximum.map_or(PREFERRED_LIMIT, |maximum| maximum.min(PREFERRED_LIMIT));
+    limits.current = limits.current.map(|current| current.max(limit));
+    if setrlimit(Resource::Nofile, limits).is_err() || limit < MIN_LIMIT {
+        tracing::warn!("cannot raise the limit on open files to {MIN_LIMIT}; TCP links may fail");
+    }
 }

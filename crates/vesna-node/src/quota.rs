@@ -16,14 +16,25 @@ const SAVE_DIVISOR: u64 = 100;
 /// whole of a small quota within days, and leave the user offline.
 const RELAY_DIVISOR: u64 = 2;
 
-/// The stored count.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// The counts that are kept beside the current one, in case a wrong clock has ended their month.
+const MAX_OTHER_MONTH_COUNT: usize = 3;
+
+/// The stored counts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StoredUsage {
-    /// The year and the month in UTC.
-    month: (i16, i8),
+    month: Month,
     /// The IP bytes sent and received in `month`.
     used_bytes: u64,
+    /// The same for the months that the clock showed before, the latest first.
+    #[serde(default)]
+    other_months: Vec<(Month, u64)>,
+    /// The clock's last reading.
+    #[serde(default)]
+    pub(crate) updated_at_unix_s: u64,
 }
+
+/// The year and the month in UTC.
+type Month = (i16, i8);
 
 /// What the monthly quota still allows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,13 +55,13 @@ pub(crate) struct Quota {
     quota_bytes: u64,
     /// The links' total when it was last added to `usage`.
     counted_bytes: u64,
-    /// What was last saved, and when.
-    saved: (StoredUsage, Instant),
+    /// The count that was last saved, and when.
+    saved: (u64, Instant),
 }
 
 impl Quota {
     pub(crate) fn new(now: Instant, usage: StoredUsage) -> Self {
-        Self { usage, quota_bytes: 0, counted_bytes: 0, saved: (usage, now) }
+        Self { quota_bytes: 0, counted_bytes: 0, saved: (usage.used_bytes, now), usage }
     }
 
     pub(crate) fn set_quota(&mut self, quota_bytes: u64) {
@@ -58,7 +69,7 @@ impl Quota {
     }
 
     pub(crate) fn to_document(&self) -> StoredUsage {
-        self.usage
+        self.usage.clone()
     }
 
     pub(crate) fn used_bytes(&self) -> u64 {
@@ -74,26 +85,36 @@ impl Quota {
         }
     }
 
-    /// Starts a new count if `unix_s` is in another month.
+    /// Selects the count of the month of `unix_s`. Only a new and later month starts at zero.
     pub(crate) fn set_wall_clock(&mut self, unix_s: u64) {
         let date =
             Offset::UTC.to_datetime(Timestamp::from_second(unix_s as i64).unwrap_or_default());
         let month = (date.year(), date.month());
-        if month != self.usage.month {
-            self.usage = StoredUsage { month, used_bytes: 0 };
+        let usage = &mut self.usage;
+        usage.updated_at_unix_s = unix_s;
+        if month == usage.month {
+            return;
         }
+        let used_bytes = match usage.other_months.iter().position(|other| other.0 == month) {
+            Some(index) => usage.other_months.remove(index).1,
+            None if month < usage.month => usage.used_bytes,
+            None => 0,
+        };
+        usage.other_months.insert(0, (usage.month, usage.used_bytes));
+        usage.other_months.truncate(MAX_OTHER_MONTH_COUNT);
+        (usage.month, usage.used_bytes) = (month, used_bytes);
     }
 
     /// Counts the links' `total_bytes` since the start, and returns whether a save is due.
     pub(crate) fn count_traffic(&mut self, now: Instant, total_bytes: u64) -> bool {
         self.usage.used_bytes += total_bytes.saturating_sub(self.counted_bytes);
         self.counted_bytes = total_bytes;
-        let (saved, save_time) = self.saved;
-        let unsaved_bytes = self.usage.used_bytes.abs_diff(saved.used_bytes);
+        let (saved_bytes, save_time) = self.saved;
+        let unsaved_bytes = self.usage.used_bytes.abs_diff(saved_bytes);
         let is_save_due = (unsaved_bytes > 0 && save_time + SAVE_INTERVAL <= now)
             || (self.quota_bytes > 0 && unsaved_bytes > self.quota_bytes / SAVE_DIVISOR);
         if is_save_due {
-            self.saved = (self.usage, now);
+            self.saved = (self.usage.used_bytes, now);
         }
         is_save_due
     }
@@ -105,6 +126,20 @@ mod tests {
 
     /// The last second of January 2027.
     const MONTH_END_UNIX_S: u64 = 1_801_439_999;
+
+    #[test]
+    fn wrong_clock_erases_no_count() {
+        let now = Instant::now();
+        let mut quota = Quota::new(now, StoredUsage::default());
+        quota.set_wall_clock(MONTH_END_UNIX_S);
+        quota.count_traffic(now, 700);
+        quota.set_wall_clock(0);
+        assert_eq!(quota.used_bytes(), 700);
+        quota.set_wall_clock(2 * MONTH_END_UNIX_S);
+        let mut restarted = Quota::new(now, quota.to_document());
+        restarted.set_wall_clock(MONTH_END_UNIX_S);
+        assert_eq!(restarted.used_bytes(), 700);
+    }
 
     #[test]
     fn quota_stops_relaying_then_everything_until_the_next_month() {

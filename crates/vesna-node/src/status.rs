@@ -54,6 +54,9 @@ pub struct Status {
     /// Whether the route keys cannot be saved, as on a read-only disk.
     #[serde(default)]
     pub is_key_save_failing: bool,
+    /// Whether the computer's clock is hours away from the friends', or has gone back.
+    #[serde(default)]
+    pub is_clock_wrong: bool,
     /// The latest circuit breaks of the last 10 minutes, at either end, oldest first.
     pub recent_breaks: Vec<CircuitBreak>,
     /// The protocol's aggregate counters, for diagnosis. Their names are not stable.

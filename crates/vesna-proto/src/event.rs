@@ -131,7 +131,7 @@ pub enum DownloadError {
 pub enum StallReason {
     #[error("waiting for other downloads to finish")]
     Queued,
-    #[error("no entry friend is online")]
+    #[error("no entry friend is online, or the monthly quota is used up")]
     Offline,
     #[error("searching for a source")]
     Searching,

@@ -158,6 +158,18 @@ pub(crate) fn save_changes(data_directory: &Path, old: &Config, new: &Config) ->
     Ok(())
 }
 
+/// Returns the file's text, for a backup.
+pub(crate) fn export_text(data_directory: &Path) -> Result<Option<String>> {
+    load(data_directory)?;
+    read_text(data_directory)
+}
+
+/// Replaces the file with a backup's `text`.
+pub(crate) fn import_text(data_directory: &Path, text: &str) -> Result<()> {
+    write_text(data_directory, text)
+        .with_context(|| format!("cannot write {}", get_path(data_directory).display()))
+}
+
 /// Replaces `target`, and keeps the comment at the end of its line.
 fn replace_value(target: &mut Item, mut item: Item) {
     if let (Some(old), Some(new)) = (target.as_value(), item.as_value_mut()) {

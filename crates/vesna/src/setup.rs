@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use serde::Serialize;
-use vesna_node::{Cause, ErrorKind, Node};
+use vesna_node::{Cause, Config, ErrorKind, ImportedBackup, Node};
 
 use crate::api::types::{BackupUpload, StartupRequest};
 use crate::cli::choose_config;
@@ -52,10 +52,12 @@ pub(crate) fn start_node(
     if !vesna_store::is_initialized(data_directory) {
         let (old, new) = choose_config(data_directory, is_default_directory, None)
             .map_err(convert_config_error)?;
-        config::save_changes(data_directory, &old, &new)?;
         match &request.backup {
-            Some(backup) => import_backup(data_directory, backup, passphrase)?,
-            None => vesna_node::init(data_directory, passphrase)?,
+            Some(backup) => import_backup(data_directory, backup, passphrase, (old, new))?,
+            None => {
+                config::save_changes(data_directory, &old, &new)?;
+                vesna_node::init(data_directory, passphrase)?;
+            }
         }
     }
     let config = config::load_existing(data_directory).map_err(convert_config_error)?;
@@ -84,13 +86,42 @@ pub(crate) fn wipe_without_passphrase(data_directory: &Path) -> Result<Option<Pa
     Ok(download_directory.ok().filter(|directory| directory.exists()))
 }
 
+/// Stores the settings of `backup`. `old` and `chosen` are the result of [`choose_config`].
+pub(crate) fn restore_settings(
+    data_directory: &Path,
+    backup: &ImportedBackup,
+    (old, chosen): (Config, Config),
+    has_listen_option: bool,
+) -> Result<()> {
+    let Some(text) = &backup.settings else {
+        return config::save_changes(data_directory, &old, &chosen);
+    };
+    config::import_text(data_directory, text)?;
+    let restored = config::load(data_directory)?;
+    let mut new = restored.clone();
+    if has_listen_option {
+        new.listen = chosen.listen;
+    }
+    if !chosen.proxy.is_empty() {
+        new.proxy = chosen.proxy;
+    }
+    // The path may be one of another computer.
+    if !restored.download_directory.is_dir() {
+        new.download_directory = chosen.download_directory;
+    }
+    config::save_changes(data_directory, &restored, &new)
+}
+
 fn import_backup(
     data_directory: &Path,
     backup: &BackupUpload,
     passphrase: Option<&str>,
-) -> Result<(), vesna_node::Error> {
+    configs: (Config, Config),
+) -> Result<()> {
     let passphrase = passphrase.unwrap_or_default();
-    vesna_node::import_backup(data_directory, &backup.content, &backup.name, passphrase)?;
+    let imported =
+        vesna_node::import_backup(data_directory, &backup.content, &backup.name, passphrase)?;
+    restore_settings(data_directory, &imported, configs, false)?;
     if let Some(new_passphrase) = backup.get_new_passphrase() {
         vesna_store::change_passphrase(data_directory, passphrase, new_passphrase)?;
     }

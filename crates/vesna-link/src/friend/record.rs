@@ -45,6 +45,10 @@ pub struct Friend {
     pub(crate) sent_serial: u64,
     /// The friend's dials up to this serial number are replays.
     pub(crate) received_serial: u64,
+    /// The same for the epoch before the friend last restored a backup. A node that still runs in
+    /// that epoch must connect, or nobody would notice that the identity runs in two places.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) previous_epoch_serial: Option<u64>,
     /// The friend's beacons up to this serial number are replays.
     pub(crate) received_beacon_serial: u64,
 }
@@ -128,6 +132,7 @@ impl Friend {
             invite_expiry_time: None,
             sent_serial: 0,
             received_serial: 0,
+            previous_epoch_serial: None,
             received_beacon_serial: 0,
         }
     }
@@ -137,6 +142,21 @@ impl Friend {
     pub fn skip_used_serials(&mut self) {
         self.sent_serial =
             self.sent_serial.checked_add(SERIAL_EPOCH_LEN).unwrap_or(self.sent_serial);
+    }
+
+    /// Returns whether the friend's dial with `serial` is no replay.
+    pub(crate) fn is_new_serial(&self, serial: u64) -> bool {
+        let is_later = |previous| serial > previous && is_same_epoch(serial, previous);
+        serial > self.received_serial || self.previous_epoch_serial.is_some_and(is_later)
+    }
+
+    /// Makes the friend's dials up to `serial` replays.
+    pub(crate) fn record_serial(&mut self, serial: u64) {
+        if !is_same_epoch(serial, self.received_serial) {
+            let lower = Some(serial.min(self.received_serial));
+            self.previous_epoch_serial = self.previous_epoch_serial.max(lower);
+        }
+        self.received_serial = self.received_serial.max(serial);
     }
 
     /// Returns the link number.
@@ -155,6 +175,10 @@ impl Friend {
     pub fn get_invite_expiry_time(&self) -> Option<u64> {
         self.invite_expiry_time
     }
+}
+
+fn is_same_epoch(serial: u64, other: u64) -> bool {
+    serial / SERIAL_EPOCH_LEN == other / SERIAL_EPOCH_LEN
 }
 
 impl fmt::Debug for Friend {

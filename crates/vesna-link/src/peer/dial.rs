@@ -125,7 +125,7 @@ impl Peer {
     pub(super) fn is_new_dial(&self, serial: u64) -> bool {
         let has_chosen =
             self.friend.is_inviter && self.handshakes.iter().any(|one| one.is_verified);
-        serial > self.friend.received_serial && !has_chosen
+        self.friend.is_new_serial(serial) && !has_chosen
     }
 
     /// Answers the dial with `serial`, for which [`Self::is_new_dial`] holds.
@@ -137,7 +137,7 @@ impl Peer {
         carrier: Carrier,
         context: &mut Context,
     ) {
-        self.friend.received_serial = serial;
+        self.friend.record_serial(serial);
         self.report_change(false, context);
         if let Some(source) = carrier.get_udp_address() {
             if self.has_handshake(Transport::Udp, false) {
@@ -316,10 +316,11 @@ impl Peer {
         if friend.secret.is_some() && friend.invite_secret.take().is_some() {
             // Anyone who saw the code could have raised these, and its packets are void now.
             (friend.received_serial, friend.received_beacon_serial) = (hello.sent_serial, 0);
+            friend.previous_epoch_serial = None;
             (friend.invite_key, friend.invite_expiry_time) = (None, None);
             self.report_new_keys(context);
         } else {
-            friend.received_serial = friend.received_serial.max(hello.sent_serial);
+            friend.record_serial(hello.sent_serial);
             friend.sent_serial = friend.sent_serial.max(hello.received_serial);
         }
         if !self.friend.is_inviter {

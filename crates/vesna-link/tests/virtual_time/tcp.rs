@@ -7,7 +7,8 @@ use vesna_link::Transport::{self, Tcp, Udp};
 use vesna_link::{Friend, OfflineReason, RateLimits};
 use vesna_proto::Lane;
 
-use crate::network::{End, Line, Network, PipeEnd, Star, TcpConnection};
+use crate::network::pipe::PipeEnd;
+use crate::network::{End, Line, Network, Star, TcpConnection};
 use crate::{CLEAN_LINE, assert_connected};
 
 const BOTH_WAYS: [(usize, usize); 2] = [(0, 1), (1, 0)];

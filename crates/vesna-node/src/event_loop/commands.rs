@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use vesna_link::RateLimits;
 
 use super::EventLoop;
+use crate::clock::is_clock_wrong;
 use crate::command::Command;
+use crate::context::get_unix_time;
 use crate::documents::Document;
 use crate::error::check_path;
 use crate::error::deposits::DepositError;
@@ -125,6 +127,11 @@ impl EventLoop {
             month_bytes: self.quota.used_bytes(),
             quota_state: self.quota.get_state(),
             is_key_save_failing: self.route_keys.is_save_failing(context.now),
+            is_clock_wrong: is_clock_wrong(
+                get_unix_time(),
+                context.protocol.get_network_time(context.time),
+                self.previous_unix_s,
+            ),
             recent_breaks: self.recent_breaks.list_breaks(),
             counters,
         }

@@ -23,7 +23,7 @@ use crate::editions::{Editions, Resolver};
 use crate::friends::Friends;
 use crate::library::Library;
 use crate::mirror::Mirror;
-use crate::quota::Quota;
+use crate::quota::{Quota, StoredUsage};
 use crate::reachability::Reachability;
 use crate::route_keys::{RouteKeys, create_key_error, wait_for_keys};
 use crate::searches::Searches;
@@ -54,8 +54,8 @@ impl EventLoop {
         // The rate is a hint, and lost route keys cost routes only, so neither stops the node.
         let uplink_rate: Option<u64> =
             directory.load(Document::UplinkRate.get_format()).ok().flatten();
-        let usage = directory.load(Document::Usage.get_format())?.unwrap_or_default();
         let subscription = directory.load(Document::Mirror.get_format())?.flatten();
+        let usage: StoredUsage = directory.load(Document::Usage.get_format())?.unwrap_or_default();
         let stored_keys = directory.load_keys()?.and_then(|bytes| KeyRing::decode(&bytes).ok());
         let keys = stored_keys.unwrap_or_else(|| KeyRing::generate(&mut rng));
 
@@ -93,6 +93,7 @@ impl EventLoop {
             editions: Editions::new(),
             traffic: TrafficHistory::new(),
             recent_breaks: RecentBreaks::default(),
+            previous_unix_s: usage.updated_at_unix_s,
             quota: Quota::new(now, usage),
             route_keys: RouteKeys::default(),
             started_at: now,

@@ -107,11 +107,11 @@ pub enum ConnectionProblem {
          computer: ask them to invite you too, or turn on port mapping"
     )]
     InvitePending,
-    #[error("the invite has expired; make a new one")]
+    #[error("the invite has expired; make a new one, or check this computer's clock")]
     InviteExpired,
     #[error(
-        "the inviter does not answer; check that their node is running and that the code is \
-         unused; if both of you are behind routers, turn on port mapping, or remove the invite, set \
+        "the inviter does not answer; their node may be stopped, they may have revoked the code, \
+         or somebody else may have used it; if both of you are behind routers, turn on port mapping, or remove the invite, set \
          `advertised_addresses` to each router's public IP address, invite each other, and accept \
          with --same-person"
     )]

@@ -24,6 +24,10 @@ impl NetworkClock {
         self.friends.retain(|(other, _)| *other != link);
     }
 
+    pub(super) fn has_friends(&self) -> bool {
+        !self.friends.is_empty()
+    }
+
     /// Returns the median of the friends' clocks, in seconds since 1970. The own one breaks a tie.
     pub(super) fn get_unix_time(&self, now: Time) -> u64 {
         let own = self.friends.len().is_multiple_of(2).then_some(&self.own);

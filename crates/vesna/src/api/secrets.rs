@@ -79,8 +79,13 @@ async fn set_passphrase(app: App, Input(request): Input<PassphraseRequest>) -> J
 async fn export_backup(app: App, Input(request): Input<PassphraseRequest>) -> JsonResult<Backup> {
     run_to_completion(move || {
         let (directory, current) = (app.data_directory.blocking_lock(), request.current.as_deref());
-        let content =
-            vesna_node::export_backup(&directory, current.map(String::as_str), &request.new)?;
+        let settings = crate::config::export_text(&directory).map_err(ApiError::io)?;
+        let content = vesna_node::export_backup(
+            &directory,
+            current.map(String::as_str),
+            &request.new,
+            settings,
+        )?;
         Ok(Backup { content })
     })
     .await

@@ -14,13 +14,14 @@ use super::output::{format_count, print_notice};
 use super::passphrase::{PassphraseSource, require_new};
 use crate::config;
 use crate::paths::stage_file;
+use crate::setup::restore_settings;
 
 /// Far above the size of a backup with the most friends that a node can have.
 const MAX_BACKUP_LEN: u64 = 16 * 1024 * 1024;
 
 #[derive(clap::Subcommand)]
 pub(super) enum BackupCommand {
-    /// Save the identity and the friends as one encrypted file
+    /// Save the identity, the friends and the settings as one encrypted file
     Export(ExportArguments),
     /// Create the data directory from such a file, instead of `init`
     Import(ImportArguments),
@@ -41,7 +42,7 @@ pub(super) struct ExportArguments {
 pub(super) struct ImportArguments {
     /// The file from `backup export`
     path: PathBuf,
-    /// The address for friends, as in `init`
+    /// The address for friends, instead of the backup's
     #[arg(long, value_name = "ADDRESS", value_parser = parse_listen_address)]
     listen: Option<SocketAddr>,
     #[command(flatten)]
@@ -58,14 +59,17 @@ pub(super) fn export_backup(data_directory: &Path, arguments: ExportArguments) -
         "Passphrase for the backup: ",
     )?;
     let passphrase = passphrase.as_deref().map(String::as_str);
-    let content = vesna_node::export_backup(data_directory, passphrase, &backup_passphrase)?;
+    let settings = config::export_text(data_directory)?;
+    let content =
+        vesna_node::export_backup(data_directory, passphrase, &backup_passphrase, settings)?;
     stage_file(path.parent().unwrap_or(&path), &content)
         .and_then(|file| {
             file.as_file().sync_all().and_then(|()| Ok(file.persist_noclobber(&path)?))
         })
         .with_context(|| format!("cannot write {}", path.display()))?;
     print_notice(format_args!(
-        "Saved {}. Keep it away from this computer, and export again when your friends change.",
+        "Saved {}. Keep it away from this computer, and export again when your friends or \
+         settings change.",
         path.display()
     ));
     Ok(())
@@ -82,14 +86,19 @@ pub(super) fn import_backup(
         .and_then(|file| file.take(MAX_BACKUP_LEN).read_to_end(&mut content))
         .with_context(|| format!("cannot read {}", path.display()))?;
     let (old, new) = choose_config(data_directory, is_default_directory, arguments.listen)?;
-    let names = arguments.passphrase.unlock(|passphrase| {
+    let backup = arguments.passphrase.unlock(|passphrase| {
         let passphrase = passphrase.ok_or(vesna_store::Error::PassphraseRequired)?;
         vesna_node::import_backup(data_directory, &content, &path, passphrase)
     })?;
-    config::save_changes(data_directory, &old, &new)?;
+    restore_settings(data_directory, &backup, (old, new), arguments.listen.is_some())?;
+    if backup.settings.is_none() {
+        print_notice(
+            "Warning: this backup has no settings. If you used a proxy, set it again first.",
+        );
+    }
     print_notice(format_args!(
         "Restored the identity and {} in {}, encrypted with the backup's passphrase.",
-        format_count(names.len() as u64, "friend"),
+        format_count(backup.friend_names.len() as u64, "friend"),
         data_directory.display()
     ));
     print_notice(

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use clap::Subcommand;
-use vesna_node::{EntryList, Friend, Status};
+use vesna_node::{ConnectionProblem, EntryList, Friend, QuotaState, Status};
 
 use super::output::{Format, format_rate, print_notice};
 use crate::api::Client;
@@ -44,10 +44,13 @@ pub(super) fn run_command(client: &Client, command: EntryCommand, format: Format
     report_missing_entry(client)
 }
 
-/// Says so if friends are online but no entry is, or if the entries reach little of the network.
+/// Says so if the quota is used up, if friends are online but no entry is, or if the entries reach
+/// little of the network.
 pub(super) fn report_missing_entry(client: &Client) -> Result<()> {
     let StatusResponse { status, .. } = client.get("status")?;
-    if status.friends.online_entry_count == 0 && status.online_friend_count > 0 {
+    if status.quota_state == QuotaState::Exhausted {
+        print_notice(format_args!("Offline: {}.", ConnectionProblem::OverQuota));
+    } else if status.friends.online_entry_count == 0 && status.online_friend_count > 0 {
         print_notice(
             "No entry friend is online, so searches and downloads wait. If you completely trust a \
              friend who is online, run `vesna entry add NAME`.",
@@ -63,6 +66,9 @@ pub(super) fn describe_entries(status: &Status) -> String {
     match (&status.friends.active_entry, status.friends.entry_count) {
         (Some(name), 1) => name.clone(),
         (Some(name), entry_count) => format!("{name}, and {} in reserve", entry_count - 1),
+        (None, _) if status.quota_state == QuotaState::Exhausted => {
+            "none, because the monthly quota is used up".to_owned()
+        }
         (None, _) if status.friend_count == 0 => {
             "none; your first two friends become entries".to_owned()
         }

@@ -26,7 +26,7 @@ use crate::api::{Client, ClientError};
 /// How long a line in a pipe waits for the other hits of its holder, to be sorted with them.
 const PIPE_DELAY: Duration = Duration::from_millis(100);
 
-const OFFLINE_MESSAGE: &str = "the network was not searched, because no entry friend is online";
+const OFFLINE_MESSAGE: &str = "the network was not searched, because no entry friend is online or the monthly quota is used up";
 
 #[derive(Args)]
 pub(super) struct SearchArguments {

@@ -51,6 +51,11 @@ pub(super) fn show_status(client: &Client, format: Format) -> Result<()> {
         ("Warning", format!("the identity of {name} runs in two places; see `vesna friend list`"))
     }));
     rows.extend(status.friends.is_partitioned.then(|| ("Warning", PARTITION_WARNING.to_owned())));
+    if status.is_clock_wrong {
+        let text =
+            "this computer's clock differs from your friends', or has gone back; check the date";
+        rows.push(("Warning", text.to_owned()));
+    }
     if status.is_key_save_failing {
         rows.push((
             "Warning",

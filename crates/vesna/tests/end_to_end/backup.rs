@@ -78,3 +78,16 @@ fn identity_that_runs_in_two_places_is_reported_to_its_friend() {
     friend.expect_success(&["friend", "verify", "next", row["safety_number"].as_str().unwrap()]);
     assert_eq!(find_friend(&friend, "next")["is_duplicated"], false);
 }
+
+#[test]
+fn backup_keeps_the_port_and_the_proxy_but_no_absent_download_directory() {
+    let node = TestNode::new();
+    node.init(&[]);
+    let settings = "listen = \"127.0.0.2:20471\"\nproxy = \"127.0.0.1:9050\"\nrelay = false\n";
+    let text = format!("{settings}download_directory = \"/absent/disk\"\n");
+    node.write_file("data/config.toml", text.as_bytes());
+    let copy = export_to_new_home(&node);
+    copy.expect_success(&[&["backup", "import", "backup"][..], &PASSPHRASE].concat());
+    let restored = String::from_utf8(copy.read_file("data/config.toml")).unwrap();
+    assert_eq!(restored, format!("{settings}download_directory = \"downloads\"\n"));
+}

@@ -5,6 +5,7 @@ mod api;
 mod backup;
 mod catalogs;
 mod commands;
+mod connections;
 mod demo;
 mod deposits;
 mod downloads;

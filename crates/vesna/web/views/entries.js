@@ -117,6 +117,7 @@ function listAlerts(current) {
   for (const name of current.duplicated_friends.map(sanitizeText)) {
     alerts.push([translate("alert.duplicated", { name }), "#friends", "alert.review"]);
   }
+  if (current.is_clock_wrong) alerts.push([translate("alert.clock"), "#friends", "nav.friends"]);
   if (current.is_key_save_failing)
     alerts.push([translate("alert.keySave"), "#settings", "nav.settings"]);
   if (current.held_friend_count > 0)

@@ -3,7 +3,7 @@
 
 mod line;
 mod node;
-mod pipe;
+pub mod pipe;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -17,7 +17,7 @@ use vesna_proto::LinkId;
 pub use line::Line;
 use line::convert_millis;
 pub use node::{FriendState, Node};
-pub use pipe::{PipeEnd, TcpConnection};
+pub use pipe::TcpConnection;
 
 /// A turn takes this long, so that a loop that never sleeps cannot stop the clock.
 const TURN_DURATION: Duration = Duration::from_micros(100);

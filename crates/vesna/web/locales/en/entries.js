@@ -43,6 +43,8 @@ export const ENTRIES = {
   "alert.review": "See your friends",
   "alert.changeQuota": "Change the quota",
   "error.not_an_entry": "“{name}” is not an entry.",
+  "alert.clock":
+    "This computer’s clock differs from your friends’ clocks, or has gone back. Check its date and time.",
   "alert.keySave":
     "Vesna cannot write to its data folder, so old keys stay on the disk. Check whether the disk is full or read-only.",
 };

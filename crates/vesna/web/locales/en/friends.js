@@ -12,9 +12,9 @@ export const FRIENDS = {
   "friend.connecting": "Connecting…",
   "friend.invite_pending":
     "The invite has not been used yet. If your friend has already entered it, they cannot reach this computer: ask them to invite you too, or let Vesna open a port in Settings.",
-  "friend.invite_expired": "The invite has expired. Remove it and make a new one.",
+  "friend.invite_expired": "The invite has expired. Remove it and make a new one, or check this computer’s clock.",
   "friend.inviter_unreachable":
-    "No answer yet. Check that your friend’s Vesna is running and that nobody else has used the invite. If so, the routers block the connection. Both of you: remove this invite, copy the public IP address from your router’s status page into “My address for invites” in Settings, invite the other, and enter the other’s code under the same name. If that fails too, one of you lets Vesna open a port in Settings, clears that address, and makes a new invite.",
+    "No answer yet. Your friend’s Vesna may be off, they may have revoked the invite, or somebody else may have used it: ask them. Otherwise the routers may block the connection. Then both of you: remove this invite, copy the public IP address from your router’s status page into “My address for invites” in Settings, invite the other, and enter the other’s code under the same name. If that fails too, one of you lets Vesna open a port in Settings, clears that address, and makes a new invite.",
   "friend.host_not_found":
     "Your friend’s host name cannot be found. Ask them to check it, and check your internet connection.",
   "friend.no_response":
