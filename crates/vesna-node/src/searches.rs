@@ -138,7 +138,7 @@ impl Searches {
         let collection = CollectionClaim::extract(&mut file);
         let publisher_key = collection.as_ref().and_then(|claim| claim.publisher_key);
         let publisher = publisher_key.and_then(|key| store.library().publishers().find_name(&key));
-        let is_held = store.find_file(&file.hash).is_some();
+        let is_held = store.library().has_file(&file.hash);
         search.results.add_hit(Hit { file, collection, publisher, is_held, source_count });
         self.publish_updates(context, id);
     }

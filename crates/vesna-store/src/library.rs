@@ -40,6 +40,7 @@ mod scan;
 mod schedule;
 mod serving;
 mod shares;
+mod stamp_checker;
 mod tags;
 pub(crate) mod term_index;
 mod walk;
@@ -70,6 +71,7 @@ pub use self::preview::{Preview, PreviewFile, PreviewItem};
 use self::reader::OpenFile;
 use self::schedule::Schedule;
 pub use self::shares::{Share, ShareRemoval};
+use self::stamp_checker::StampChecker;
 pub use self::tags::{Disclosure, DisclosureKind};
 use crate::error::IoResultExt;
 use crate::event::EventQueue;
@@ -88,6 +90,7 @@ pub struct Library {
     /// The files that the last preview showed.
     previewed_files: Mutex<Arc<PreviewedFiles>>,
     schedule: Arc<Schedule>,
+    stamp_checker: StampChecker,
     share_downloads: AtomicBool,
     clock: RwLock<fn() -> SystemTime>,
 }
@@ -109,6 +112,7 @@ impl Library {
             open_files: Mutex::new((Lru::new(), 0)),
             collections: Collections::load(&directory)?,
             previewed_files: Mutex::default(),
+            stamp_checker: StampChecker::new(),
             schedule: Arc::new(Schedule::new(policy)),
             share_downloads: AtomicBool::new(share_downloads),
             clock: RwLock::new(SystemTime::now),

@@ -102,7 +102,8 @@ impl Indexer<'_> {
         schedule.update_shares(|control| reporter.start(control, &jobs))?;
         self.announce_changes();
         Hashing { index, is_cancelled: &schedule.is_cancelled, reporter: &reporter }.run_jobs(jobs);
-        self.library.check_downloads();
+        // Another scan at once would not help with a download that this one could not read.
+        self.library.update_presences();
         let is_collected = self.collect_garbage();
         self.announce_changes();
         schedule.update_shares(|control| reporter.finish(control))?;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 use vesna_proto::{ContentHash, FileInfo, terms};
 
+use super::catalog::{Slot, State};
 use super::entry::Entry;
 use super::paths::{resolve_path, serialize_path_lossily};
 use super::{Library, Offer, Omission, OmissionPage, Totals};
@@ -103,8 +104,19 @@ impl Library {
     }
 
     pub(super) fn find_held_copy(&self, hash: &ContentHash) -> Option<(Entry, Offer)> {
-        self.find_copy(hash.to_locator(), |slot, offer| offer != Offer::None || slot.is_download)
+        self.find_copy(hash.to_locator(), is_held, Entry::is_unchanged_on_disk)
     }
+
+    /// Returns whether the index has a file for [`Self::find_file`]. It does not read the disk.
+    pub fn has_file(&self, hash: &ContentHash) -> bool {
+        (self.index.catalog.read().find_by_hash(hash)).any(|slot| {
+            slot.state == State::Present && is_held(slot, self.resolve_offer(slot.offer))
+        })
+    }
+}
+
+fn is_held(slot: &Slot, offer: Offer) -> bool {
+    offer != Offer::None || slot.is_download
 }
 
 /// Orders paths by their bytes, except that a shorter number precedes a longer one.

@@ -35,16 +35,26 @@ impl Library {
     /// Looks at the file of every download, and queues an [`Event::DownloadChanged`] for each
     /// change. An edit that keeps the size is reported later, when a scan has hashed the file.
     pub fn check_downloads(&self) {
+        if !self.update_presences() {
+            self.schedule.report_change();
+        }
+    }
+
+    /// Updates each record, and returns whether the index agrees with all of their files.
+    pub(super) fn update_presences(&self) -> bool {
         let records = self.index.restrictions.read().list_downloads();
+        let mut is_index_current = true;
         for (path, record) in records {
-            if self.examine_download(&path, &record).as_ref() == Some(&record) {
+            let stamp = Stamp::read(Path::new(&path));
+            is_index_current &= self.check_entry(&path, stamp);
+            if self.examine_download(&path, stamp, &record).as_ref() == Some(&record) {
                 continue;
             }
             // The node itself may be saving, moving or deleting the file.
             let _transaction = self.begin_transaction();
             let record = self.index.restrictions.read().get_download(&path).cloned();
             let Some(record) = record else { continue };
-            let updated = self.examine_download(&path, &record);
+            let updated = self.examine_download(&path, Stamp::read(Path::new(&path)), &record);
             let presence = updated.as_ref().map(|updated| updated.presence);
             self.index.set_download(&path, updated);
             if matches!(presence, None | Some(Presence::Gone)) {
@@ -54,19 +64,29 @@ impl Library {
                 self.report_download(&record.saved_path, &path);
             }
         }
+        is_index_current
     }
 
-    /// Returns what `record` should be now, or `None` if it has expired.
-    fn examine_download(&self, path: &OsStr, record: &DownloadRecord) -> Option<DownloadRecord> {
-        let stamp = Stamp::read(Path::new(path));
-        let slot = (self.index.catalog.read().find_by_path(path))
-            .map(|(_, slot)| (slot.entry.clone(), slot.state));
-        let indexed = slot.as_ref().filter(|(_, state)| *state != State::Missing);
-        if indexed.map(|(entry, _)| entry.stamp.state()) != stamp.map(|stamp| stamp.state()) {
-            indexed.inspect(|(entry, _)| self.index.set_state(entry, State::Missing));
-            self.schedule.report_change();
+    /// Returns whether the index has `path` with `stamp`, and suspends an entry that differs.
+    fn check_entry(&self, path: &OsStr, stamp: Option<Stamp>) -> bool {
+        let entry = (self.index.catalog.read().find_by_path(path))
+            .and_then(|(_, slot)| (slot.state != State::Missing).then(|| slot.entry.clone()));
+        let is_current =
+            entry.as_ref().map(|entry| entry.stamp.state()) == stamp.map(|stamp| stamp.state());
+        if let Some(entry) = entry.filter(|_| !is_current) {
+            self.index.set_state(&entry, State::Missing);
         }
-        let content = slot.map(|(entry, _)| {
+        is_current
+    }
+
+    /// Returns what `record` should be for a file with `stamp`, or `None` if it has expired.
+    fn examine_download(
+        &self,
+        path: &OsStr,
+        stamp: Option<Stamp>,
+        record: &DownloadRecord,
+    ) -> Option<DownloadRecord> {
+        let content = self.index.get_entry(path).map(|entry| {
             self.index.restrictions.read().compute_fingerprint(Subject::Content(entry.hash()))
         });
         let presence = match stamp {

@@ -174,7 +174,8 @@ impl Preview {
                 // Only these files are hashed, because nothing depends on the content of the others.
                 let needs_hash = previous.is_some()
                     || (needs_review && !restrictions.has_consent(stamp))
-                    || !restrictions.find_restrictions(Subject::Size(stamp.size)).is_empty();
+                    || restrictions
+                        .is_marked(restrictions.compute_fingerprint(Subject::Size(stamp.size)));
                 let hash = if needs_hash { hash_file(path)? } else { ContentHash([0; 32]) };
                 Entry { needs_review, ..Entry::new(path.as_os_str().into(), hash, stamp) }
             }

@@ -227,7 +227,7 @@ impl Restrictions {
     }
 
     pub(super) fn is_marked(&self, fingerprint: Fingerprint) -> bool {
-        !self.find_by_fingerprint(fingerprint).is_empty()
+        self.marks.range((fingerprint, 0)..).next().is_some_and(|mark| mark.0 == fingerprint)
     }
 
     pub(super) fn has_decisions(&self) -> bool {

@@ -173,7 +173,7 @@ impl<'a> Scan<'a> {
             slot.state != State::Unverified
                 && slot.entry.stamp.state() == stamp.state()
                 && (slot.is_described() || share_index.is_none())
-                && !(slot.reason.is_some() && restrictions.has_consent(stamp))
+                && !restrictions.has_consent(stamp)
         });
         let Some((id, slot)) = known else {
             return self.jobs.push(Job::new(path, stamp, share_index, directory_depth));

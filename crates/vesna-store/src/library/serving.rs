@@ -24,7 +24,9 @@ impl Library {
     }
 
     pub(crate) fn find_by_locator(&self, locator: &Locator) -> Option<FileInfo> {
-        let Some(copy) = self.find_offered_copy(*locator) else {
+        let is_unchanged =
+            |entry: &Entry| self.find_changed_entries(vec![entry.clone()]).is_empty();
+        let Some(copy) = self.find_copy(*locator, is_offered, is_unchanged) else {
             return self.find_collections(|candidate, _| candidate == locator).pop();
         };
         Some(match copy {
@@ -43,16 +45,44 @@ impl Library {
         let collections = self.find_collections(|_, own_terms| {
             !terms.is_empty() && terms.iter().all(|term| own_terms.contains(term))
         });
-        let catalog = self.index.catalog.read();
-        let (matches, changed_entries) =
-            select_files(collections, catalog.find_by_terms(terms, seed), limit);
-        drop(catalog);
-        changed_entries.iter().for_each(|entry| self.suspend_entry(entry, State::Missing));
-        matches
+        let mut changed_count = 0;
+        loop {
+            let catalog = self.index.catalog.read();
+            let (mut matches, entries) =
+                select_files(collections.clone(), catalog.find_by_terms(terms, seed), limit);
+            drop(catalog);
+            let changed_entries = self.find_changed_entries(entries);
+            if changed_entries.is_empty() {
+                return matches;
+            }
+            changed_entries.iter().for_each(|entry| self.suspend_entry(entry, State::Missing));
+            changed_count += changed_entries.len();
+            if changed_count >= MAX_CHANGED_FILE_COUNT {
+                let hashes: HashSet<_> = changed_entries.iter().map(Entry::hash).collect();
+                matches.files.retain(|file| !hashes.contains(&file.hash));
+                return Matches { is_truncated: true, ..matches };
+            }
+        }
+    }
+
+    /// Returns those of `entries` whose files have changed, as far as the disk tells in time.
+    fn find_changed_entries(&self, mut entries: Vec<Entry>) -> Vec<Entry> {
+        if entries.is_empty() {
+            return entries;
+        }
+        let schedule = self.schedule.clone();
+        let check = move || {
+            entries.retain(|entry| !entry.is_unchanged_on_disk());
+            if !entries.is_empty() {
+                schedule.report_change();
+            }
+            entries
+        };
+        self.stamp_checker.run_check(check).unwrap_or_default()
     }
 
     fn find_offered_copy(&self, locator: Locator) -> Option<(Entry, Offer)> {
-        self.find_copy(locator, |_, offer| offer != Offer::None)
+        self.find_copy(locator, is_offered, Entry::is_unchanged_on_disk)
     }
 
     /// Returns an unchanged copy that `is_eligible` accepts, and prefers the widest offer.
@@ -60,6 +90,7 @@ impl Library {
         &self,
         locator: Locator,
         is_eligible: fn(&Slot, Offer) -> bool,
+        is_unchanged: impl Fn(&Entry) -> bool,
     ) -> Option<(Entry, Offer)> {
         let find_next = || {
             let catalog = self.index.catalog.read();
@@ -71,7 +102,7 @@ impl Library {
                 .map(|(slot, offer)| (slot.entry.clone(), offer))
         };
         std::iter::from_fn(find_next).take(MAX_CHANGED_FILE_COUNT).find(|(entry, _)| {
-            let is_unchanged = entry.is_unchanged_on_disk();
+            let is_unchanged = is_unchanged(entry);
             if !is_unchanged {
                 self.suspend_entry(entry, State::Missing);
             }
@@ -157,8 +188,12 @@ impl Library {
     }
 }
 
+fn is_offered(_: &Slot, offer: Offer) -> bool {
+    offer != Offer::None
+}
+
 /// Returns up to `limit` distinct files, first from `collections` and then from `entries`, and
-/// the entries that changed on disk.
+/// the entries among them.
 fn select_files<'a>(
     mut collections: Vec<FileInfo>,
     entries: impl Iterator<Item = &'a Entry>,
@@ -167,22 +202,18 @@ fn select_files<'a>(
     let is_truncated = collections.len() > limit;
     collections.truncate(limit);
     let mut matches = Matches { files: collections, is_truncated };
-    let (mut hashes, mut changed_entries) = (HashSet::new(), Vec::new());
+    let (mut hashes, mut selected_entries) = (HashSet::new(), Vec::new());
     for entry in entries {
         if hashes.contains(&entry.hash) {
             continue;
         }
-        if matches.files.len() == limit || changed_entries.len() == MAX_CHANGED_FILE_COUNT {
+        if matches.files.len() == limit {
             matches.is_truncated = true;
             break;
         }
-        match entry.is_unchanged_on_disk() {
-            true => {
-                hashes.insert(entry.hash);
-                matches.files.push(entry.to_file_info());
-            }
-            false => changed_entries.push(entry.clone()),
-        }
+        hashes.insert(entry.hash);
+        matches.files.push(entry.to_file_info());
+        selected_entries.push(entry.clone());
     }
-    (matches, changed_entries)
+    (matches, selected_entries)
 }

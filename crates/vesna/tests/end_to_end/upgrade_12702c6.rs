@@ -90,6 +90,24 @@ fn directories_open_whole() {
 }
 
 #[test]
+fn earlier_exclusions_and_downloads_are_recognized_by_their_content() {
+    let mut fixture = Fixture::extract();
+    fixture.run();
+    let node = &fixture.listener;
+    let downloads = read_objects(node, "downloads.jsonl");
+    let mut download_paths = downloads.iter().filter_map(|download| download["path"].as_str());
+    let download_path = download_paths.find(|path| Path::new(path).is_file()).unwrap();
+    let paths = ["radio/private/memo listener.wav", "radio/withdrawn listener.wav", download_path];
+    for (index, path) in paths.into_iter().enumerate() {
+        node.write_file(&format!("radio/copies/{index}.wav"), &node.read_file(path));
+    }
+    node.expect_success(&["share", "add", "radio"]);
+    let omissions = node.query_json(&["share", "omitted", "radio/copies"]);
+    let reasons = Vec::from_iter(omissions.iter().map(|omission| &omission["reason"]));
+    assert_eq!(reasons, ["withdrawn_copy", "withdrawn_copy", "download"]);
+}
+
+#[test]
 fn paused_downloads_and_collections_complete() {
     let mut fixture = Fixture::extract();
     fixture.run();

@@ -13,7 +13,7 @@ use super::CollectionState;
 use crate::collection::is_forbidden_in_path;
 use crate::library::catalog::Catalog;
 use crate::library::{Library, Offer, rules, tags};
-use crate::{Announcement, Collection, CollectionMember, Edition};
+use crate::{Announcement, Collection, CollectionMember, Edition, OmissionReason};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Record {
@@ -107,6 +107,9 @@ impl Offering {
             let listed_path = root.join(&member.path);
             let mut paths = copies.filter(|path| path.starts_with(root)).chain([&*listed_path]);
             paths.any(|path| catalog.policy().find_share(path).is_none())
+                || catalog
+                    .find_by_hash(&member.hash)
+                    .any(|slot| slot.reason == Some(OmissionReason::WithdrawnCopy))
         };
         // The list of a fetched collection is public already, and says nothing about this user.
         if self.members().is_empty()
