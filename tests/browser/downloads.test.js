@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { existsSync } from "node:fs";
-import { mkdir, readdir, rm, writeFile } from "node:fs/promises";
+import { appendFile, mkdir, readdir, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { ENGLISH } from "../../crates/vesna/web/locales/en.js";
@@ -191,4 +191,83 @@ test("a download directory that is a file is refused with the cause, in Russian 
     return result.catch((error) => describeError(error)[0].textContent);
   }, path);
   assert.match(text, /file.*папк/);
+});
+
+test("a retagged file keeps its path and Delete, which names its other copy", async () => {
+  await downloader.runCommand(
+    "get",
+    await source.getHash("Dangerous.wav"),
+    "-o",
+    getPath("Copy.wav"),
+  );
+  await appendFile(getPath("Dangerous.wav"), "TAG");
+  await openView(page, "search");
+  await openView(page, "downloads");
+  const row = findRow(page, `has changed since it was downloaded: ${getPath("Dangerous.wav")}`);
+  await clickButton(row, "Delete");
+  const dialog = page.getByRole("dialog");
+  await dialog.getByText("Your changes will be deleted too").waitFor();
+  await dialog.getByText(getPath("Copy.wav")).waitFor();
+  assert.equal(await dialog.getByText("nobody will be able").count(), 0);
+  await checkLayout(page, "downloads-delete-copies");
+  await dialog.getByLabel("Remove these copies too").check();
+  await clickButton(dialog, "Delete");
+  await dialog.waitFor({ state: "detached" });
+  await assertNotServed("Dangerous.wav");
+  assert.ok(!existsSync(getPath("Copy.wav")));
+});
+
+test("the filter matches as a search does, and all that it shows are deleted at once", async () => {
+  await page.getByRole("searchbox", { name: "Filter by name" }).fill("vypuski");
+  await page.getByText("Completed: 3").waitFor();
+  await findRow(page, "Выпуск 1.wav")
+    .getByText(/intact · .*20\d\d/)
+    .waitFor();
+  await clickButton(page, "Delete all shown");
+  await clickButton(page.getByRole("dialog", { name: "Delete 3 downloads?" }), "Delete");
+  await page.getByText(ENGLISH["downloads.noMatch"]).waitFor();
+  assert.deepEqual(await readdir(getPath("")), ["Kept.wav"]);
+  await page.getByRole("searchbox", { name: "Filter by name" }).fill("");
+});
+
+test("a collection that is cancelled after 1 of 8 files says so, and goes on", async () => {
+  const directory = join(source.homeDirectory, "Lectures");
+  await mkdir(directory);
+  for (let number = 1; number <= 8; number++) {
+    await writeFile(
+      join(directory, `${number}.wav`),
+      createWave(number > 1 ? 200 : 1, 600 + number),
+    );
+  }
+  await source.runCommand("share", "add", directory);
+  const hash = await source.runCommand("collection", "create", directory, "--title", "Lectures");
+  await downloader.sendRequest("PATCH", "settings", { download_limit_kbit: 600 });
+  await downloader.sendRequest("POST", "downloads", { hash, members: ["1.wav"] });
+  await openView(page, "search");
+  await openView(page, "downloads");
+  const row = findRow(page, "Lectures");
+  await clickButton(row, "Download the rest");
+  await row.getByText(/left/).waitFor();
+  await clickButton(row, "Cancel download");
+  await clickButton(page.getByRole("dialog"), "Cancel download");
+  await row.getByText("Cancelled").waitFor();
+  await row.getByText("1 of 8 files").waitFor();
+  await checkLayout(page, "downloads-cancelled");
+  await downloader.sendRequest("PATCH", "settings", { download_limit_kbit: null });
+  await clickButton(row, "Resume");
+  await row.getByText("8 of 8 files").waitFor();
+});
+
+test("the wipe names a recording that it has left", async () => {
+  await appendFile(getPath("Kept.wav"), "TAG");
+  await clickButton(page, "Clear list");
+  await page.getByText("No downloads yet").waitFor();
+  await openView(page, "settings");
+  await clickButton(page, ENGLISH["wipe.open"]);
+  await page.getByLabel(ENGLISH["wipe.downloads"]).check();
+  await clickButton(page.getByRole("dialog"), ENGLISH["wipe.confirm"]);
+  await page.getByRole("heading", { name: "files remain" }).waitFor();
+  await page.getByText(getPath("Kept.wav")).waitFor();
+  await checkLayout(page, "wipe-remainder");
+  assert.deepEqual(await readdir(getPath("")), ["Kept.wav"]);
 });

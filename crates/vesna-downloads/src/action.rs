@@ -34,7 +34,7 @@ pub enum Action {
     },
     /// Delete the partial download.
     DiscardPartial(ContentHash),
-    /// Erase the storage's records of `file`, and answer with `handle_removed`.
+    /// Delete `file` or end its offer, and answer with `handle_removed`.
     Remove {
         /// The request.
         id: u64,
@@ -42,8 +42,8 @@ pub enum Action {
         hash: ContentHash,
         /// Absent if the request has no file of its own. The answer is then only a barrier.
         file: Option<SavedFile>,
-        /// Whether to delete `file` too.
-        deletes_file: bool,
+        /// How to delete `file`. Without it, only the file's offer ends.
+        deletion: Option<Deletion>,
     },
     /// Move files of one collection, and answer with `handle_moved`.
     MoveFiles(Vec<FileMove>),
@@ -111,6 +111,15 @@ pub struct SavedFile {
     pub size: u64,
     /// The number of directories above `path` that have their names from the request.
     pub directory_count: usize,
+}
+
+/// Which files [`Action::Remove`] refuses to delete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deletion {
+    /// One that has another size and may be the user's own, and one whose disk is absent.
+    Checked,
+    /// None. Of a file whose disk is absent, only the records are erased.
+    Forced,
 }
 
 /// The file of a member that a new edition has renamed or retracted.

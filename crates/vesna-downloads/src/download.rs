@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, StallReason};
 
+use crate::Presence;
+
 /// A request for a file or a collection. Requests for one hash to several paths share one transfer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Download {
@@ -22,6 +24,8 @@ pub struct Download {
     pub path: Option<PathBuf>,
     /// The stage.
     pub state: DownloadState,
+    /// What is at `path`, once the download has been completed.
+    pub presence: Option<Presence>,
     /// The bytes that are verified and stored.
     pub verified_bytes: u64,
     /// The recent rate, in bytes per second.
@@ -44,6 +48,8 @@ pub struct Download {
     ///
     /// The state machine leaves this field and those below it to its caller.
     pub offered_until_unix_s: Option<u64>,
+    /// When the newest file was saved, in seconds since the Unix epoch.
+    pub saved_at_unix_s: Option<u64>,
     /// Whether the user has added the completed file to the library, where searches find it.
     pub is_in_library: bool,
     /// The user's name for the known publisher who has signed the collection.
@@ -64,7 +70,7 @@ pub enum DownloadState {
     Completed,
     /// Stopped by a cause that waiting cannot end. It can be resumed.
     Failed,
-    /// Completed, but the file is gone or has other content. The request will be forgotten.
+    /// Completed, but the file is gone, altered or on an absent disk.
     Missing,
 }
 

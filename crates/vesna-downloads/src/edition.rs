@@ -16,8 +16,8 @@ use vesna_proto::{ContentHash, Time};
 
 use crate::collection::Collection;
 use crate::{
-    Change, CollectionListing, DownloadState, Downloads, Label, Member, Membership, Removal,
-    Selection,
+    Change, CollectionListing, DownloadState, Downloads, Label, Member, Membership, Presence,
+    Removal, Selection,
 };
 
 /// Recognizes a path or a hash that an edition has listed. It is stored for every file alike, so it
@@ -40,10 +40,12 @@ impl Fingerprint {
 #[derive(Default)]
 struct EarlierEdition {
     fingerprints: BTreeSet<Fingerprint>,
-    /// Of the files that are members, and are neither missing nor retracted.
+    /// Of the files that are members, and are neither gone nor retracted.
     kept_fingerprints: BTreeSet<Fingerprint>,
     /// The IDs of the members that the new edition has not taken over, by hash and path.
     member_ids: BTreeMap<(ContentHash, String), u64>,
+    /// The retracted members whose files are altered, and which no edition takes back.
+    altered_ids: Vec<u64>,
 }
 
 impl EarlierEdition {
@@ -83,6 +85,7 @@ impl Downloads {
             let is_reloaded = request.collection.is_some();
             let default_selection = if is_reloaded { Selection::All } else { Selection::Added };
             request.label = Label { name: listing.title.clone(), ..Label::default() };
+            request.tags = None;
             request.collection = Some(build_collection(&listing, directory).into());
             (request.state, request.selection.take().unwrap_or(default_selection))
         }) else {
@@ -112,7 +115,8 @@ impl Downloads {
             });
             self.report_change(member_id, Change::State);
         }
-        for (member_id, index) in earlier.member_ids.into_values().zip(file_count..) {
+        let unlisted_ids = earlier.member_ids.into_values().chain(earlier.altered_ids);
+        for (member_id, index) in unlisted_ids.zip(file_count..) {
             self.retract_member(now, member_id, Membership { id, index }, is_signed);
         }
         if state == DownloadState::Running {
@@ -132,10 +136,14 @@ impl Downloads {
             for member in self.requests.iter_members(request.id).filter(|it| it.removal.is_none()) {
                 let path = member.label.to_path();
                 let fingerprints = Fingerprint::from_file(&member.hash, &path);
-                if !member.is_retracted && member.state != DownloadState::Missing {
+                if !member.is_retracted && member.presence != Presence::Gone {
                     earlier.kept_fingerprints.extend(fingerprints);
                 }
-                earlier.member_ids.insert((member.hash, path), member.id);
+                if member.is_retracted && member.state == DownloadState::Missing {
+                    earlier.altered_ids.push(member.id);
+                } else {
+                    earlier.member_ids.insert((member.hash, path), member.id);
+                }
             }
         }
         earlier

@@ -22,13 +22,16 @@ mod request;
 mod selection;
 mod transfer;
 
-pub use action::{Action, Change, FileMove, Recovery, SaveError, SavedFile, Target, TargetKind};
+pub use action::{
+    Action, Change, Deletion, FileMove, Recovery, SaveError, SavedFile, Target, TargetKind,
+};
 pub use collection::{CollectionListing, Member, Origin};
 pub use download::{
     CollectionSummary, Download, DownloadFailure, DownloadState, FailureCause, Membership,
 };
 pub use list::StoredRequests;
 pub use machine::{Downloads, MAX_UNFINISHED_COUNT, RequestError};
+pub use presence::Presence;
 pub use removal::Removal;
 pub use request::{Label, NewRequest};
 pub use selection::Selection;

@@ -8,7 +8,7 @@ use vesna_proto::ContentHash;
 
 use crate::members::Members;
 use crate::request::Request;
-use crate::{DownloadState, Label, SavedFile};
+use crate::{Label, Presence, SavedFile};
 
 /// The document from which [`crate::Downloads::new`] restores the requests.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -47,7 +47,8 @@ impl RequestList {
 
     /// The name of a file that the user has deleted is not stored again.
     pub(crate) fn to_stored(&self) -> StoredRequests {
-        let requests = self.iter().filter(|request| request.state != DownloadState::Missing);
+        let is_gone = |it: &Request| it.state.is_finished() && it.presence == Presence::Gone;
+        let requests = self.iter().filter(|request| !is_gone(request));
         StoredRequests { last_id: self.last_id, requests: requests.cloned().collect() }
     }
 

@@ -5,13 +5,13 @@ use std::path::Path;
 use std::time::Duration;
 
 use serde::Serialize;
-use vesna_proto::{ContentHash, StallReason, Time};
+use vesna_proto::{ContentHash, FileInfo, StallReason, Time};
 
 use crate::list::RequestList;
 use crate::request::{Activity, Request};
 use crate::transfer::Transfer;
 use crate::{
-    Action, Change, Download, DownloadFailure, DownloadState, NewRequest, Selection,
+    Action, Change, Download, DownloadFailure, DownloadState, Label, NewRequest, Selection,
     StoredRequests, Target, TargetKind,
 };
 
@@ -41,9 +41,7 @@ pub struct Downloads {
     pub(crate) actions: VecDeque<Action>,
     /// The members whose files the storage is moving.
     pub(crate) moving_ids: BTreeSet<u64>,
-    /// When each request that has gone missing is removed, by its ID.
-    pub(crate) expiry_times: BTreeMap<u64, Time>,
-    /// The time of the next progress report, while a request is running or missing.
+    /// The time of the next progress report, while a request is running.
     pub(crate) report_time: Option<Time>,
 }
 
@@ -55,7 +53,6 @@ impl Downloads {
             transfers: BTreeMap::new(),
             actions: VecDeque::new(),
             moving_ids: BTreeSet::new(),
-            expiry_times: BTreeMap::new(),
             report_time: None,
         };
         let collections = downloads.iter_collections();
@@ -90,6 +87,26 @@ impl Downloads {
     pub fn list_downloads(&self) -> Vec<Download> {
         let requests = self.requests.iter().filter(|request| !request.is_hidden);
         requests.map(|request| self.describe_request(request)).collect()
+    }
+
+    /// Returns the requests for the file `hash`, oldest first.
+    pub fn list_by_hash(&self, hash: ContentHash) -> Vec<Download> {
+        let requests = self.requests.iter_by_hash(hash);
+        let files = requests.filter(|request| !request.is_hidden && request.collection.is_none());
+        files.map(|request| self.describe_request(request)).collect()
+    }
+
+    /// Returns the ID of each request, and the text by which a search would find it.
+    pub fn list_descriptions(&self) -> Vec<(u64, FileInfo)> {
+        let describe_file = |request: &Request| {
+            let Label { name, mut directory, size } = request.label.clone();
+            if let Some(collection) = request.member_of.and_then(|it| self.requests.get(it.id)) {
+                directory = format!("{}/{directory}", collection.label.name);
+            }
+            let tags = request.tags.as_deref().cloned().unwrap_or_default();
+            FileInfo { hash: request.hash, name, directory, size: size.unwrap_or(0), tags }
+        };
+        self.requests.iter().map(|request| (request.id, describe_file(request))).collect()
     }
 
     /// Returns the number of running requests for files.
@@ -179,22 +196,26 @@ impl Downloads {
         let hash = request.hash;
         match (request.state, request.activity.stall) {
             (DownloadState::Failed, _) if request.needs_move => {
-                self.change_state(now, id, DownloadState::Completed);
+                self.change_state(now, id, request.presence.to_state());
             }
-            _ if request.is_retracted => {}
+            _ if request.is_retracted || request.needs_move => {}
             (DownloadState::Running, Some(StallReason::NotFound)) => {
                 self.stop_receiving(hash);
                 self.change_state(now, id, DownloadState::Running);
                 self.advance_transfer(now, hash);
             }
             (DownloadState::Running, _) => {}
-            _ => self.change_state(now, id, DownloadState::Running),
+            _ => {
+                self.detach_altered_file(id);
+                self.change_state(now, id, DownloadState::Running);
+            }
         }
     }
 
     pub(crate) fn change_state(&mut self, now: Time, id: u64, state: DownloadState) {
         let Some(hash) = self.requests.update(id, |request| {
-            if request.state == DownloadState::Missing || state == DownloadState::Cancelled {
+            use DownloadState::{Cancelled, Missing, Running};
+            if let (Missing, Running) | (_, Cancelled) = (request.state, state) {
                 request.verified_bytes = 0;
             }
             request.set_state(state);
@@ -244,7 +265,7 @@ impl Downloads {
     /// Returns the ID of the request that `new` repeats, or of a new paused one.
     fn add_request(&mut self, new: NewRequest) -> u64 {
         let same_id = self.find_same_request(&new);
-        let NewRequest { hash, output_path, label, default_label, selection } = new;
+        let NewRequest { hash, output_path, label, default_label, tags, selection } = new;
         let id = same_id.unwrap_or_else(|| {
             let label = label.clone().or(default_label).unwrap_or_default();
             self.requests.add(hash, output_path, label)
@@ -252,6 +273,7 @@ impl Downloads {
         self.requests.update(id, |request| {
             if request.is_renamable() {
                 request.add_selection(selection);
+                request.set_default_tags(&tags);
                 if let Some(label) = label {
                     (request.label.name, request.label.directory) = (label.name, label.directory);
                 }
@@ -341,6 +363,7 @@ impl Downloads {
             size: request.label.size,
             path: directory.or(saved_path).or(request.output_path.as_deref()).map(Into::into),
             state: request.state,
+            presence: request.state.is_finished().then_some(request.presence),
             verified_bytes: request.verified_bytes,
             bytes_per_s,
             remaining_s: (request.count_remaining_bytes())
@@ -352,6 +375,7 @@ impl Downloads {
             member_of: request.member_of,
             is_retracted: request.is_retracted,
             offered_until_unix_s: None,
+            saved_at_unix_s: None,
             is_in_library: false,
             publisher_name: None,
         }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use vesna_proto::{StallReason, Time};
 
 use crate::request::{Activity, Request};
-use crate::{Change, CollectionSummary, DownloadState, Downloads};
+use crate::{Change, CollectionSummary, DownloadState, Downloads, Presence};
 
 /// Members start in order, while fewer than this many are running or the running ones lack fewer
 /// than [`WINDOW_BYTES`]. The first episodes are so the first to be playable, and the next member's
@@ -36,8 +36,10 @@ pub(crate) enum MemberStage {
     Failed,
     Cancelled,
     Completed,
+    /// Its file is altered, or on an absent disk.
     Missing,
     Retracted,
+    Gone,
 }
 
 impl MemberStage {
@@ -48,6 +50,7 @@ impl MemberStage {
             _ if member.removal.is_some() => Self::Removing,
             DownloadState::Failed if member.needs_move => Self::MoveFailed,
             _ if member.needs_move => Self::Moving,
+            DownloadState::Missing if member.presence == Presence::Gone => Self::Gone,
             _ if member.is_retracted => Self::Retracted,
             DownloadState::Running => match stall {
                 _ if is_deferred && has_all_bytes => Self::AwaitingVerification,
@@ -185,7 +188,9 @@ impl Downloads {
             ..Activity::default()
         };
         let figures = (activity, Some(members.size), members.verified_bytes);
+        let presence = first.presence;
         let change = match state {
+            DownloadState::Missing if request.presence != presence => Change::State,
             _ if request.state == state => Change::Progress,
             DownloadState::Completed => Change::Completed,
             DownloadState::Failed => Change::Failed,
@@ -197,7 +202,7 @@ impl Downloads {
         if has_changed {
             self.requests.update(id, |request| {
                 (request.activity, request.label.size, request.verified_bytes) = figures;
-                (request.state, request.failure) = (state, failure);
+                (request.state, request.failure, request.presence) = (state, failure, presence);
             });
             self.report_change(id, change);
         }

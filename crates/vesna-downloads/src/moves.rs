@@ -7,7 +7,10 @@ use vesna_proto::Time;
 
 use crate::members::MemberStage;
 use crate::request::Request;
-use crate::{Action, Change, DownloadFailure, Downloads, FileMove, Target, TargetKind};
+use crate::{
+    Action, Change, DownloadFailure, DownloadState, Downloads, FileMove, Presence, Target,
+    TargetKind,
+};
 
 /// Makes the name of the directory for retracted files, which lies beside the collection's own.
 const RETRACTED_SUFFIX: &str = " (retracted)";
@@ -22,7 +25,16 @@ impl Downloads {
         for (file_move, result) in results {
             let Target { id, hash, .. } = file_move.retracted_target;
             self.moving_ids.remove(&id);
-            self.requests.update(id, |member| member.file = Some(file_move.file.clone()));
+            self.requests.update(id, |member| {
+                // After a crash, the file may have been looked for at its old path.
+                if member.presence == Presence::Gone
+                    && member.file.as_ref() != Some(&file_move.file)
+                {
+                    member.presence = Presence::Present;
+                    member.set_state(DownloadState::Completed);
+                }
+                member.file = Some(file_move.file.clone());
+            });
             match result {
                 Ok(()) => {
                     // Another edition may have arrived in the meantime.

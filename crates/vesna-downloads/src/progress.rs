@@ -67,8 +67,7 @@ impl Downloads {
                 self.report_transfer(now, hash, get_status(&hash));
             }
             self.remove_oldest_completed(now);
-            self.remove_missing(now);
-            if !self.expiry_times.is_empty() || !self.transfers.is_empty() {
+            if !self.transfers.is_empty() {
                 self.schedule_report(now);
             }
         }

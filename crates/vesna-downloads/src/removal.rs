@@ -3,13 +3,13 @@
 //! A request leaves the list last, after the storage has erased its data. So a crash or a failure
 //! never leaves a file behind that the list no longer shows. A collection goes with its last member.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use vesna_proto::{ContentHash, Time};
 
 use crate::members::Members;
 use crate::request::Request;
-use crate::{Action, Change, DownloadState, Downloads, RequestError};
+use crate::{Action, Change, Deletion, DownloadState, Downloads, RequestError};
 
 /// The completed requests that stay listed. The oldest is removed first; its file stays.
 const MAX_COMPLETED_COUNT: usize = 10_000;
@@ -25,8 +25,10 @@ pub enum Removal {
     /// The user has seen the request unfinished. If it has created its file since, that is deleted.
     /// The files of a collection stay.
     DeleteIfNew,
-    /// The file is deleted.
+    /// The file is deleted, with [`Deletion::Checked`].
     DeleteFile,
+    /// The file is deleted, with [`Deletion::Forced`].
+    ForceDelete,
 }
 
 #[derive(Clone, Copy)]
@@ -48,29 +50,43 @@ impl Downloads {
         ids.iter().try_for_each(|&id| self.get_request(id).map(drop))?;
         let (collection_ids, mut file_ids): (BTreeSet<u64>, BTreeSet<u64>) =
             ids.iter().partition(|&&id| self.requests.get_members(id).is_some());
-        let mut kept_ids = BTreeSet::new();
-        for id in collection_ids {
-            let is_unfinished = self.requests.iter_members(id).any(Request::needs_content)
-                || self.requests.get(id).is_some_and(Request::needs_content);
-            self.stop_reloading(now, id);
-            let member_ids = self.requests.list_member_ids(id);
-            if removal == Removal::DeleteFile {
-                file_ids.extend(member_ids);
-            } else if is_unfinished && self.requests.iter_members(id).any(Request::has_file) {
-                member_ids.into_iter().for_each(|id| self.cancel_member(now, id));
-            } else {
-                kept_ids.extend(member_ids);
-            }
-        }
-        if removal == Removal::DeleteFile {
-            let paths = file_ids.iter().filter_map(|&id| self.requests.get(id)?.saved_path());
-            let same_files = paths.flat_map(|path| self.requests.iter_by_path(path));
-            file_ids.extend(same_files.map(|request| request.id).collect::<Vec<_>>());
+        let mut member_ids = BTreeSet::new();
+        if let Removal::DeleteFile | Removal::ForceDelete = removal {
+            file_ids = self.list_deleted_requests(ids)?.into_keys().collect();
+            collection_ids.into_iter().for_each(|id| self.stop_reloading(now, id));
+        } else {
+            member_ids
+                .extend(collection_ids.into_iter().flat_map(|id| self.cancel_collection(now, id)));
         }
         self.start_removals(now, &file_ids, removal);
-        self.start_removals(now, &kept_ids, Removal::KeepFile);
+        self.start_removals(now, &member_ids, Removal::KeepFile);
         self.refresh_collections(now);
-        Ok(file_ids.union(&kept_ids).copied().collect())
+        Ok(file_ids.union(&member_ids).copied().collect())
+    }
+
+    /// Returns the hashes, by ID, of the requests for files that deleting `ids` removes: they, their
+    /// members, and all others that have one of their files.
+    pub fn list_deleted_requests(
+        &self,
+        ids: &[u64],
+    ) -> Result<BTreeMap<u64, ContentHash>, RequestError> {
+        let ids = self.list_with_members(ids, |it| self.requests.get_members(it.id).is_none())?;
+        let requests = ids.iter().filter_map(|&id| self.requests.get(id));
+        let paths = requests.clone().filter_map(Request::saved_path);
+        let same_files = paths.flat_map(|path| self.requests.iter_by_path(path));
+        Ok(requests.chain(same_files).map(|request| (request.id, request.hash)).collect())
+    }
+
+    /// Stops the collection `id`, and returns its members if it is to leave the list.
+    fn cancel_collection(&mut self, now: Time, id: u64) -> Vec<u64> {
+        let is_unfinished = self.requests.iter_members(id).any(Request::needs_content)
+            || self.requests.get(id).is_some_and(Request::needs_content);
+        self.stop_reloading(now, id);
+        let mut member_ids = self.requests.list_member_ids(id);
+        if is_unfinished && self.requests.iter_members(id).any(Request::has_file) {
+            member_ids.drain(..).for_each(|id| self.cancel_member(now, id));
+        }
+        member_ids
     }
 
     /// Handles the answer to [`Action::Remove`]. Without `is_removed`, the request stays listed.
@@ -78,7 +94,7 @@ impl Downloads {
         let Some(request) = self.requests.get(id) else { return };
         let is_running = request.state == DownloadState::Running;
         let is_kept_member =
-            request.member_of.is_some() && request.has_file() && !request.deletes_file();
+            request.member_of.is_some() && request.has_file() && request.find_deletion().is_none();
         if is_removed && !is_kept_member {
             self.drop_request(id);
         } else {
@@ -98,7 +114,7 @@ impl Downloads {
         let Some(member) = self.requests.get(id) else { return };
         let state = match member.state {
             state if state.is_finished() => state,
-            _ if member.has_file() => DownloadState::Completed,
+            _ if member.has_file() => member.presence.to_state(),
             _ => DownloadState::Cancelled,
         };
         self.change_state(now, id, state);
@@ -160,17 +176,14 @@ impl Downloads {
         for id in self.requests.list_ids(hash, is_pending) {
             let request = self.requests.get(id).filter(|_| !self.moving_ids.contains(&id));
             let Some(request) = request else { continue };
-            let deletes_file = request.deletes_file();
+            let deletion = request.find_deletion();
             let file = request.file.clone().filter(|file| {
-                let is_path_listed =
-                    self.requests.iter_by_path(&file.path).any(|other| other.removal.is_none());
-                // The library keeps its record of a file whose disk may come back.
-                !is_path_listed && (deletes_file || request.state != DownloadState::Missing)
+                self.requests.iter_by_path(&file.path).all(|other| other.removal.is_some())
             });
             self.requests.update(id, |request| {
                 request.removal.iter_mut().for_each(|stage| stage.is_started = true);
             });
-            self.actions.push_back(Action::Remove { id, hash, file, deletes_file });
+            self.actions.push_back(Action::Remove { id, hash, file, deletion });
         }
     }
 
@@ -197,11 +210,12 @@ impl Downloads {
 }
 
 impl Request {
-    fn deletes_file(&self) -> bool {
-        self.removal.is_some_and(|stage| match stage.removal {
-            Removal::KeepFile => false,
-            Removal::DeleteIfNew => self.has_new_file,
-            Removal::DeleteFile => true,
-        })
+    fn find_deletion(&self) -> Option<Deletion> {
+        match self.removal?.removal {
+            Removal::KeepFile => None,
+            Removal::DeleteIfNew => self.has_new_file.then_some(Deletion::Checked),
+            Removal::DeleteFile => Some(Deletion::Checked),
+            Removal::ForceDelete => Some(Deletion::Forced),
+        }
     }
 }

@@ -4,11 +4,11 @@ use std::ops::Not;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use vesna_proto::{ContentHash, StallReason};
+use vesna_proto::{ContentHash, StallReason, Tags};
 
 use crate::collection::Collection;
 use crate::removal::RemovalStage;
-use crate::{DownloadFailure, DownloadState, Membership, SavedFile, Selection};
+use crate::{DownloadFailure, DownloadState, Membership, Presence, SavedFile, Selection};
 
 /// An argument of [`crate::Downloads::start_requests`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,6 +21,8 @@ pub struct NewRequest {
     pub label: Option<Label>,
     /// The description for a request that has none, such as that of a recent search result.
     pub default_label: Option<Label>,
+    /// The tags of a recent search result, by which the request can be found again.
+    pub tags: Tags,
     /// The files to fetch, if the content is a collection. The default is [`Selection::Added`] for
     /// a new edition of a collection that the node has, and otherwise [`Selection::All`].
     pub selection: Option<Selection>,
@@ -28,7 +30,14 @@ pub struct NewRequest {
 
 impl From<ContentHash> for NewRequest {
     fn from(hash: ContentHash) -> Self {
-        Self { hash, output_path: None, label: None, default_label: None, selection: None }
+        Self {
+            hash,
+            output_path: None,
+            label: None,
+            default_label: None,
+            tags: Tags::default(),
+            selection: None,
+        }
     }
 }
 
@@ -60,6 +69,9 @@ pub(crate) struct Request {
     pub(crate) output_path: Option<PathBuf>,
     /// `label.name` is empty until somebody has given one.
     pub(crate) label: Label,
+    /// Those of a hit, which may have the words by which the user found the file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) tags: Option<Box<Tags>>,
     pub(crate) state: DownloadState,
     pub(crate) verified_bytes: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -67,6 +79,8 @@ pub(crate) struct Request {
     /// Stays while a completed request is verified again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) file: Option<SavedFile>,
+    #[serde(default, skip_serializing_if = "Presence::is_present")]
+    pub(crate) presence: Presence,
     /// Whether the last completion created `file`, and did not find it there.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub(crate) has_new_file: bool,
@@ -131,10 +145,12 @@ impl Request {
             hash,
             output_path,
             label,
+            tags: None,
             state: DownloadState::Paused,
             verified_bytes: 0,
             failure: None,
             file: None,
+            presence: Presence::Present,
             has_new_file: false,
             selection: None,
             collection: None,
@@ -178,6 +194,13 @@ impl Request {
         (self.state, self.failure, self.activity) = (state, None, Activity::default());
     }
 
+    /// Takes `tags`, unless the request has some.
+    pub(crate) fn set_default_tags(&mut self, tags: &Tags) {
+        if self.tags.is_none() && *tags != Tags::default() {
+            self.tags = Some(tags.clone().into());
+        }
+    }
+
     pub(crate) fn count_remaining_bytes(&self) -> Option<u64> {
         Some(self.label.size?.saturating_sub(self.verified_bytes))
     }
@@ -188,7 +211,7 @@ impl Request {
 
     /// Returns whether `file` is believed to exist, even if it is being verified again.
     pub(crate) fn has_file(&self) -> bool {
-        self.state != DownloadState::Missing
+        self.presence != Presence::Gone
             && self.file.as_ref().is_some_and(|file| file.size == self.verified_bytes)
     }
 }

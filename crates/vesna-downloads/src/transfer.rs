@@ -16,7 +16,8 @@ use vesna_proto::{ContentHash, DownloadStatus, FileInfo, StallReason, Time};
 use crate::progress::RateMeter;
 use crate::request::{Activity, Request};
 use crate::{
-    Action, Change, DownloadFailure, DownloadState, Downloads, Recovery, SaveError, SavedFile,
+    Action, Change, DownloadFailure, DownloadState, Downloads, Presence, Recovery, SaveError,
+    SavedFile,
 };
 
 /// The wait before another attempt to save a file on a full disk.
@@ -84,6 +85,7 @@ impl Downloads {
         self.set_default_label(file.hash, &file.name, &file.directory);
         self.set_proved_size(file.hash, file.size);
         for id in self.requests.list_ids(file.hash, Request::is_active) {
+            self.requests.update(id, |request| request.set_default_tags(&file.tags));
             self.report_change(id, Change::Started);
         }
         self.advance_transfer(now, file.hash);
@@ -113,7 +115,7 @@ impl Downloads {
         };
         match result {
             Ok((file, is_new)) => {
-                self.release_path(now, hash, &file.path);
+                self.release_path(now, &file.path, Some(hash));
                 self.complete_request(id, file, is_new);
             }
             Err(SaveError::Corrupt) if *corruption_count < MAX_CORRUPTION_COUNT => {
@@ -140,7 +142,7 @@ impl Downloads {
     fn complete_request(&mut self, id: u64, file: SavedFile, is_new: bool) {
         let is_listed = self.requests.update(id, |request| {
             request.set_state(DownloadState::Completed);
-            request.verified_bytes = file.size;
+            (request.verified_bytes, request.presence) = (file.size, Presence::Present);
             if request.label.name.is_empty() {
                 let name = file.path.file_name().unwrap_or_default();
                 request.label.name = name.to_string_lossy().into_owned();

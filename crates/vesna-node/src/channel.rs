@@ -100,7 +100,10 @@ impl<T: 'static> Responder<T> {
     }
 
     /// Returns a responder that sends what `convert` makes of its value.
-    pub(crate) fn map<U: 'static>(self, convert: fn(U) -> T) -> Responder<U> {
+    pub(crate) fn map<U: 'static>(
+        self,
+        convert: impl FnOnce(U) -> T + Send + 'static,
+    ) -> Responder<U> {
         Responder(Box::new(move |result| self.send(result.map(convert))))
     }
 }

@@ -162,7 +162,6 @@ impl EventLoop {
         self.friends.sync_links(&mut self.context);
         self.recent_breaks.expire_breaks(self.context.now);
         self.reachability.refresh_local_addresses(&mut self.context, &self.friends);
-        self.downloads.check_all_files();
         self.context.protocol.storage_mut().check_mirror_disk();
         self.save_changed_uplink_rate();
     }

@@ -39,7 +39,7 @@ pub use channel::{Reply, Subscription};
 pub use config::{Config, DEFAULT_PORT};
 pub use content_link::{ContentLink, Link, LinkError};
 pub use deposits::{DepositPage, DepositStatus, OwnDeposit, StoredDeposit};
-pub use downloads::REQUESTS;
+pub use downloads::{CopyKind, DeleteOptions, OtherCopy, REQUESTS};
 pub use editions::{EditionListing, FollowStatus, ListedFile, Resolved};
 pub use error::{Cause, Error, ErrorKind};
 pub use event::{CircuitBreak, Event, ShareProgress};
@@ -54,7 +54,7 @@ pub use searches::{
 pub use status::{PortMapping, Status, TrafficSample};
 pub use vesna_downloads::{
     CollectionSummary, Download, DownloadFailure, DownloadState, FailureCause, Label, Membership,
-    NewRequest, Removal, SavedFile, Selection, StoredRequests,
+    NewRequest, Presence, Removal, Selection, StoredRequests,
 };
 pub use vesna_link::Transport;
 pub use vesna_proto::deposit::{

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use vesna_proto::terms::Query;
-use vesna_proto::{ContentHash, FileInfo, SearchId, SearchState as PagingState};
+use vesna_proto::{FileInfo, SearchId, SearchState as PagingState};
 use vesna_store::CollectionClaim;
 
 use self::results::{Hit, Results};
@@ -75,11 +75,14 @@ struct Claim {
 }
 
 impl Searches {
-    /// Returns the name under which a recent search showed `hash`.
-    pub(crate) fn find_label(&self, hash: &ContentHash) -> Option<Label> {
-        let Claim { file, .. } = self.claims.iter().rfind(|claim| claim.file.hash == *hash)?;
-        let FileInfo { name, directory, size, .. } = file.clone();
-        Some(Label { name, directory, size: Some(size) })
+    /// Adds to `request` the name and the tags under which a recent search showed its hash.
+    pub(crate) fn describe_request(&self, request: &mut crate::NewRequest) {
+        let claim = self.claims.iter().rfind(|claim| claim.file.hash == request.hash);
+        if let Some(Claim { file, .. }) = claim {
+            let FileInfo { name, directory, size, tags, .. } = file.clone();
+            request.default_label = Some(Label { name, directory, size: Some(size) });
+            request.tags = tags;
+        }
     }
 
     /// Forgets the text and the results of every search that has ended.

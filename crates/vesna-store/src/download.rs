@@ -10,6 +10,7 @@ mod operations;
 mod partial;
 mod publish;
 mod saved;
+mod space;
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
@@ -17,16 +18,15 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use vesna_downloads::{FileMove, Recovery, SavedFile, Target};
+use vesna_downloads::{Deletion, FileMove, Recovery, SavedFile, Target};
 use vesna_proto::{ContentHash, WriteError, WriteStatus};
 
 pub use self::collection::expects_collection;
-use self::destination::Destination;
 pub use self::destination::{OutputKind, check_download_directory};
 use self::directories::Directories;
 use self::operations::Operations;
 use self::partial::{OpenPartials, PartialPaths};
-pub use self::saved::{delete_saved_file, is_file_present};
+pub use self::saved::RecordedFile;
 use crate::chunk_io::ChunkWriter;
 use crate::directory::{PARTIAL_DIRECTORY, list_content_files};
 use crate::event::EventQueue;
@@ -45,7 +45,11 @@ pub(crate) struct Downloads {
     /// Where a target without an output path is saved.
     download_directory: PathBuf,
     writer: ChunkWriter<OpenPartials>,
-    jobs: JobQueue<ContentHash>,
+    /// The jobs that hash nothing, so that a new download waits for no other to be verified.
+    probes: JobQueue,
+    /// The checks of the completed files.
+    checks: JobQueue,
+    jobs: Arc<JobQueue<ContentHash>>,
     /// The downloads that were written since `flushed_at`.
     unflushed: HashSet<ContentHash>,
     flushed_at: Instant,
@@ -80,6 +84,8 @@ pub enum DownloadEvent {
     /// The answer to [`crate::Store::move_downloads`]: each move with the place where its file now
     /// is, and why it got no further.
     Moved(Vec<(FileMove, Result<(), Error>)>),
+    /// The answer to [`crate::Store::check_downloads`], which follows the events of the changes.
+    Checked,
     /// The answer to [`crate::Store::remove_download`].
     Removed {
         /// The request.
@@ -107,7 +113,9 @@ impl Downloads {
             operations,
             download_directory: PathBuf::new(),
             writer,
-            jobs: JobQueue::new("download", MAX_THREAD_COUNT),
+            probes: JobQueue::new("probe", 1),
+            checks: JobQueue::new("check", 1),
+            jobs: JobQueue::new("download", MAX_THREAD_COUNT).into(),
             unflushed: HashSet::new(),
             flushed_at: Instant::now(),
         }
@@ -147,10 +155,27 @@ impl Downloads {
         self.download_directory = directory.join("");
     }
 
-    pub(crate) fn check_output_path(&self, path: Option<&Path>) -> Result<OutputKind, Error> {
-        let path = path.unwrap_or(&self.download_directory);
-        self.operations.directories.check_unreserved(path)?;
-        destination::check_output_path(&self.operations.directory, path)
+    pub(crate) fn create_output_check(
+        &self,
+    ) -> impl Fn(Option<&Path>) -> Result<OutputKind, Error> + use<> {
+        let (operations, default_path) = (self.operations.clone(), self.download_directory.clone());
+        move |path| {
+            let path = path.unwrap_or(&default_path);
+            operations.directories.check_unreserved(path)?;
+            destination::check_output_path(&operations.directory, path)
+        }
+    }
+
+    pub(crate) fn check_files(&self, unrecorded_files: Vec<(SavedFile, ContentHash)>) {
+        let operations = self.operations.clone();
+        self.checks.submit((), move || {
+            // The list keeps these files, so a record that is not flushed is imported again.
+            for (file, hash) in unrecorded_files {
+                operations.library.import_download(&file, hash);
+            }
+            operations.library.check_downloads();
+            operations.report(DownloadEvent::Checked);
+        });
     }
 
     /// Stores the chunks of the copy in `copies` as downloaded. The network provides any that fail.
@@ -162,34 +187,23 @@ impl Downloads {
         });
     }
 
-    /// Answers at once if nothing needs hashing, so that a new download waits for no other.
     pub(crate) fn recover(&mut self, mut target: Target) {
-        let (hash, operations) = (target.hash, &self.operations);
+        let (hash, operations, jobs) = (target.hash, self.operations.clone(), self.jobs.clone());
         // The failures of an earlier attempt must not pause this one.
         self.writer.poll_writes(&hash);
         target.output_path.get_or_insert_with(|| self.download_directory.clone());
-        let is_new = || {
-            let PartialPaths { content, tree } = PartialPaths::new(&operations.directory, &hash);
-            !content.exists()
-                && !tree.exists()
-                && target.sibling_path.is_none()
-                && Destination::resolve(&operations.directories, &target)
-                    .iter_existing_paths()
-                    .next()
-                    .is_none()
-        };
-        if !self.jobs.has_job(&hash)
-            && let Some(recovery) = operations
-                .find_held_copy(&target)
-                .or_else(|| is_new().then_some(Recovery::Partial(None)))
-        {
-            self.writer.submit(move |partials| partials.close_partial(&hash));
-            return operations.report(DownloadEvent::Recovered { hash, recovery });
-        }
-        self.submit_job(hash, move |operations| {
-            let held = operations.find_held_copy(&target);
-            let recovery = held.unwrap_or_else(|| operations.recover(&target));
-            operations.report(DownloadEvent::Recovered { hash, recovery });
+        let closed = self.close_partial(hash);
+        self.probes.submit((), move || {
+            let _ = closed.recv();
+            if !jobs.has_job(&hash)
+                && let Some(recovery) = operations.probe_content(&target)
+            {
+                return operations.report(DownloadEvent::Recovered { hash, recovery });
+            }
+            jobs.submit(hash, move || {
+                let recovery = operations.recover(&target);
+                operations.report(DownloadEvent::Recovered { hash, recovery });
+            });
         });
     }
 
@@ -232,11 +246,11 @@ impl Downloads {
         id: u64,
         hash: ContentHash,
         file: Option<SavedFile>,
-        deletes_file: bool,
+        deletion: Option<Deletion>,
     ) {
         let operations = self.operations.clone();
         self.jobs.submit(hash, move || {
-            let result = file.map_or(Ok(()), |file| operations.remove(&file, deletes_file));
+            let result = file.map_or(Ok(()), |file| operations.remove(file, deletion));
             operations.report(DownloadEvent::Removed { id, result });
         });
     }
@@ -262,16 +276,21 @@ impl Downloads {
 
     /// Runs `job` when the queued chunks of `hash` are written, and its files are closed.
     fn submit_job(&mut self, hash: ContentHash, job: impl FnOnce(&Operations) + Send + 'static) {
-        let (operations, (closed_sender, closed)) =
-            (self.operations.clone(), mpsc::channel::<()>());
-        self.writer.submit(move |partials| {
-            partials.close_partial(&hash);
-            drop(closed_sender);
-        });
+        let (operations, closed) = (self.operations.clone(), self.close_partial(hash));
         self.jobs.submit(hash, move || {
             let _ = closed.recv();
             job(&operations);
         });
+    }
+
+    /// Returns a channel that disconnects when the queued chunks of `hash` are written.
+    fn close_partial(&mut self, hash: ContentHash) -> mpsc::Receiver<()> {
+        let (sender, receiver) = mpsc::channel();
+        self.writer.submit(move |partials| {
+            partials.close_partial(&hash);
+            drop(sender);
+        });
+        receiver
     }
 }
 

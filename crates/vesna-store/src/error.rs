@@ -74,8 +74,14 @@ pub enum Error {
     SavingAmongKeys { path: PathBuf },
     #[error("{path:?} holds a collection and no other download; choose another directory")]
     SavingInCollection { path: PathBuf },
-    #[error("{path:?} has changed since it was downloaded, so it was not deleted")]
+    #[error(
+        "{path:?} has changed since it was downloaded, so it was not deleted; --force deletes it"
+    )]
     DownloadChanged { path: PathBuf },
+    #[error(
+        "{path:?} was not deleted, because its disk or directory is absent; connect it, or erase only the records with --force"
+    )]
+    DownloadDiskAbsent { path: PathBuf },
     #[error("the stored data does not match the hash")]
     ContentMismatch,
     #[error("cannot {action} {path:?}: {cause}")]
@@ -137,7 +143,7 @@ impl Error {
             Self::SavingAmongKeys { .. } | Self::SavingInCollection { .. } => {
                 ErrorKind::InvalidInput
             }
-            Self::DownloadChanged { .. } => ErrorKind::Conflict,
+            Self::DownloadChanged { .. } | Self::DownloadDiskAbsent { .. } => ErrorKind::Conflict,
             Self::Collection(_)
             | Self::CollectionNotInShare { .. }
             | Self::CollectionNeedsDirectoryNames { .. } => ErrorKind::InvalidInput,

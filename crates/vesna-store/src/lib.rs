@@ -38,8 +38,7 @@ pub use directory::{
     is_initialized, seal_archive, unseal_archive, wipe,
 };
 pub use download::{
-    DownloadEvent, OutputKind, check_download_directory, delete_saved_file, expects_collection,
-    is_file_present,
+    DownloadEvent, OutputKind, RecordedFile, check_download_directory, expects_collection,
 };
 pub use error::{Error, ErrorKind};
 pub use event::{Event, EventQueue, Progress};

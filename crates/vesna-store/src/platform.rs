@@ -88,6 +88,14 @@ pub(crate) fn get_device_and_inode(metadata: &Metadata) -> (u64, u64) {
     }
 }
 
+/// Returns the bytes that a file, which may be sparse, takes on its disk.
+pub(crate) fn get_allocated_len(metadata: &Metadata) -> u64 {
+    cfg_select! {
+        unix => metadata.blocks() * 512,
+        _ => metadata.len(),
+    }
+}
+
 /// Returns the bytes that are free on the file system of `file`, if the system reports them.
 pub(crate) fn get_free_space(file: &File) -> Option<u64> {
     cfg_select! {

@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::thread::JoinHandle;
 use std::time::Instant;
 
-use vesna_downloads::{FileMove, SavedFile, Target};
+use vesna_downloads::{Deletion, FileMove, SavedFile, Target};
 use vesna_proto::mirror::MirrorStorage;
 use vesna_proto::{
     ContentHash, FileInfo, Locator, Matches, ReadError, Storage, Term, WriteError, WriteStatus,
@@ -137,6 +137,11 @@ impl Store {
         DepositStore::new(self.directory.clone(), self.sources.clone())
     }
 
+    /// Returns whether a friend's deposit has a released copy of `hash`.
+    pub fn has_deposited_copy(&self, hash: &ContentHash) -> bool {
+        self.sources.has_released_copy(hash)
+    }
+
     /// Returns whether the mirror is on, and stores a friend's deposit.
     pub fn has_deposits(&self) -> bool {
         self.sources.has_deposits()
@@ -194,9 +199,18 @@ impl Store {
         crate::check_download_directory(&self.directory, directory)
     }
 
-    /// Interprets an output path, or else the download directory, and refuses an unusable one.
-    pub fn check_output_path(&self, path: Option<&Path>) -> Result<OutputKind, Error> {
-        self.downloads.check_output_path(path)
+    /// Returns a blocking function that interprets an output path, or else the download directory,
+    /// and refuses an unusable one.
+    pub fn create_output_check(
+        &self,
+    ) -> impl Fn(Option<&Path>) -> Result<OutputKind, Error> + use<> {
+        self.downloads.create_output_check()
+    }
+
+    /// Has the library record `unrecorded_files` and look at the file of every download. Answers
+    /// with [`crate::DownloadEvent::Checked`].
+    pub fn check_downloads(&self, unrecorded_files: Vec<(SavedFile, ContentHash)>) {
+        self.downloads.check_files(unrecorded_files);
     }
 
     /// Finds what is stored of a download, and answers with [`crate::DownloadEvent::Recovered`].
@@ -234,16 +248,16 @@ impl Store {
         self.downloads.move_files(moves);
     }
 
-    /// Ends the offer of `file` and erases its records, after all earlier operations on `hash`.
+    /// Deletes `file` and its records, or ends its offer, after all earlier operations on `hash`.
     /// Answers with [`crate::DownloadEvent::Removed`].
     pub fn remove_download(
         &mut self,
         id: u64,
         hash: ContentHash,
         file: Option<SavedFile>,
-        deletes_file: bool,
+        deletion: Option<Deletion>,
     ) {
-        self.downloads.remove(id, hash, file, deletes_file);
+        self.downloads.remove(id, hash, file, deletion);
     }
 
     /// Deletes the partial download of `hash`, if there is one.

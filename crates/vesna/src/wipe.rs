@@ -1,12 +1,15 @@
 //! The steps of a wipe that the command and the API share. Both destroy the keys first.
 
+mod downloads;
+
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use vesna_node::SavedFile;
 
+pub(crate) use self::downloads::DownloadRecords;
+pub use self::downloads::{RemainingFile, WipeReport};
 use crate::api::{ENDPOINT_FILE_NAMES, LOCK_FILE_NAME};
 use crate::{autostart, config, login_file, process};
 
@@ -34,13 +37,6 @@ pub(crate) fn delete_directory(data_directory: &Path) -> Result<()> {
 pub(crate) fn remove_empty_directories(data_directory: &Path) {
     let _ = fs::remove_dir(data_directory.join(config::DEFAULT_DOWNLOAD_DIRECTORY));
     let _ = fs::remove_dir(data_directory);
-}
-
-/// Deletes `files`, and returns their number.
-pub(crate) fn delete_downloads(files: &[SavedFile]) -> Result<u64> {
-    // A failure does not spare the other files.
-    let results: Vec<_> = files.iter().map(vesna_store::delete_saved_file).collect();
-    Ok(results.into_iter().try_fold(0, |count, result| result.map(|()| count + 1))?)
 }
 
 fn delete_file(path: &Path) -> Result<()> {

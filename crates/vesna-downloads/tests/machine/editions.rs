@@ -1,7 +1,8 @@
 use std::path::{Path, PathBuf};
 
 use vesna_downloads::{
-    Action, CollectionListing, DownloadFailure, DownloadState, FileMove, Removal, Selection,
+    Action, CollectionListing, DownloadFailure, DownloadState, FileMove, Presence, Removal,
+    Selection,
 };
 
 use crate::collections::{
@@ -168,4 +169,21 @@ fn unsigned_update_moves_no_file_and_fetches_the_same_whatever_was_deleted() {
     open_collection(&mut harness, 1001, listing);
     assert_transfers(&harness, [51, 52]);
     assert!(!harness.pending.iter().any(|action| matches!(action, Action::MoveFiles(_))));
+}
+
+#[test]
+fn altered_episode_gives_up_the_signed_name_when_it_is_fetched_again() {
+    let (mut harness, id) = fetch_first_edition();
+    harness.set_presence(id + 2, Presence::Altered);
+    assert_eq!(get_progress(&harness, id), (DownloadState::Completed, 2, 3));
+    harness.downloads.resume_requests(harness.now, &[id]).unwrap();
+    assert_eq!(
+        answer_moves(&mut harness, Ok(())),
+        [Path::new("/downloads/Series (retracted)/1.mp3")]
+    );
+    complete_episodes(&mut harness, 1..2);
+
+    let id = open_collection(&mut harness, 1002, create_edition(2, 3));
+    assert_eq!(get_progress(&harness, id), (DownloadState::Completed, 3, 3));
+    assert_eq!(harness.downloads.list_downloads().len(), 5);
 }

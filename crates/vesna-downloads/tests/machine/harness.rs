@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use vesna_downloads::{
-    Action, Download, DownloadState, Downloads, Label, NewRequest, Recovery, SavedFile,
+    Action, Download, DownloadState, Downloads, Label, NewRequest, Presence, Recovery, SavedFile,
     StoredRequests, Target,
 };
 use vesna_proto::{ContentHash, DownloadStatus, FileInfo, StallReason, Tags, Time};
@@ -147,14 +147,21 @@ impl Harness {
         id
     }
 
+    pub(crate) fn set_presence(&mut self, id: u64, presence: Presence) {
+        let Download { path, size, .. } = self.get(id);
+        let file = SavedFile { path: path.unwrap(), size: size.unwrap(), directory_count: 0 };
+        self.downloads.handle_file_change(&file.path, &file, presence);
+        self.advance_clock(0);
+    }
+
     /// Confirms every [`Action::Remove`], and returns the paths that were to be deleted.
     pub(crate) fn confirm_removals(&mut self) -> Vec<PathBuf> {
         self.run_actions();
         let mut paths = Vec::new();
         for action in std::mem::take(&mut self.pending) {
             match action {
-                Action::Remove { id, file, deletes_file, .. } => {
-                    paths.extend(file.filter(|_| deletes_file).map(|file| file.path));
+                Action::Remove { id, file, deletion, .. } => {
+                    paths.extend(file.filter(|_| deletion.is_some()).map(|file| file.path));
                     self.downloads.handle_removed(self.now, id, true);
                 }
                 action => self.pending.push(action),

@@ -1,6 +1,6 @@
 use std::path::Path;
 
-use vesna_downloads::{Action, DownloadState, Removal, SavedFile};
+use vesna_downloads::{Action, DownloadState, Presence, Removal, SavedFile};
 
 use crate::harness::{Harness, create_hash, create_request};
 
@@ -67,19 +67,18 @@ fn partial_download_is_discarded_with_its_last_request() {
 }
 
 #[test]
-fn missing_file_is_shown_but_not_stored_and_then_forgotten() {
+fn file_that_is_gone_is_shown_but_not_stored_and_then_removed() {
     let mut harness = Harness::new();
     let [gone, returned] = [(1, "gone.mp3"), (2, "back.mp3")].map(|(number, name)| {
         let id = harness.download_file(number, name);
-        harness.downloads.handle_file_check(harness.now, id, false);
+        harness.set_presence(id, Presence::Gone);
         id
     });
-    harness.advance_clock(60);
     assert_eq!(harness.get_state(gone), DownloadState::Missing);
     assert!(!harness.serialize_list().contains(".mp3"));
 
-    harness.downloads.handle_file_check(harness.now, returned, true);
-    harness.advance_clock(60);
+    harness.set_presence(returned, Presence::Present);
+    harness.downloads.handle_file_expiry(harness.now, Path::new("/downloads/gone.mp3"));
     assert!(harness.confirm_removals().is_empty());
     assert!(harness.downloads.get_download(gone).is_err());
     assert_eq!(harness.get_state(returned), DownloadState::Completed);
@@ -87,10 +86,23 @@ fn missing_file_is_shown_but_not_stored_and_then_forgotten() {
 }
 
 #[test]
+fn altered_file_can_be_deleted_after_a_restart_and_after_it_was_fetched_again() {
+    let mut harness = Harness::new();
+    let id = harness.download_file(1, "a.mp3");
+    harness.set_presence(id, Presence::Altered);
+    harness.restart();
+    assert_eq!(harness.start(create_request(1, "a.mp3")), id);
+    let altered = harness.downloads.list_downloads().remove(1);
+    assert_eq!(altered.presence, Some(Presence::Altered));
+    harness.downloads.remove_requests(harness.now, &[altered.id], Removal::ForceDelete).unwrap();
+    assert_eq!(harness.confirm_removals(), [Path::new("/downloads/a.mp3")]);
+    assert_eq!(harness.get_state(id), DownloadState::Running);
+}
+
+#[test]
 fn deleting_an_old_request_spares_the_file_that_took_its_path() {
     let mut harness = Harness::new();
     let [old, new] = [1, 2].map(|number| harness.download_file(number, "01.mp3"));
-    assert_eq!(harness.get_state(old), DownloadState::Missing);
     harness.downloads.remove_requests(harness.now, &[old], Removal::DeleteFile).unwrap();
     assert!(harness.confirm_removals().is_empty());
     assert_eq!(harness.get_state(new), DownloadState::Completed);

@@ -33,13 +33,14 @@ impl Downloads {
             }
             Action::Publish { target, size, needs_stored_list: true } => {
                 // If the list cannot be stored, the file is still saved.
-                let ready_publications = self.ready_publications.clone();
-                let publish = move |_| ready_publications.push((target, size));
+                let publish = self.jobs.create_callback(move |_, context, _| {
+                    context.protocol.storage_mut().publish_download(target, size);
+                });
                 context.documents.run_after_save(context.now, Document::Downloads, publish);
             }
             Action::DiscardPartial(hash) => store.discard_download(hash),
-            Action::Remove { id, hash, file, deletes_file } => {
-                store.remove_download(id, hash, file, deletes_file);
+            Action::Remove { id, hash, file, deletion } => {
+                store.remove_download(id, hash, file, deletion);
             }
             Action::MoveFiles(moves) => store.move_downloads(moves),
             Action::ReserveDirectory(path) => store.reserve_directory(path),
@@ -80,6 +81,7 @@ impl Downloads {
                 let results = results.map(|(file_move, it)| (file_move, it.map_err(to_failure)));
                 self.machine.handle_moved(context.time, results.collect());
             }
+            DownloadEvent::Checked => self.queries.handle_check_end(),
             DownloadEvent::Removed { id, result } => {
                 self.handle_removed(context, id, result.map_err(Error::from));
             }

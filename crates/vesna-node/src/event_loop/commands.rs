@@ -40,12 +40,8 @@ impl EventLoop {
                 );
             }
             Command::StartDownloads(mut requests, responder) => {
-                for request in requests.iter_mut().filter(|request| request.label.is_none()) {
-                    request.default_label = self.searches.find_label(&request.hash);
-                }
-                let result = self.downloads.start_downloads(context, requests);
-                let document = Document::Downloads;
-                context.documents.reply_after_save(context.now, document, responder, result);
+                requests.iter_mut().for_each(|request| self.searches.describe_request(request));
+                self.downloads.start_downloads(context, requests, responder);
             }
             Command::GetStatus(responder) => responder.send(Ok(self.get_status())),
             Command::GetTraffic(responder) => responder.send(Ok(self.traffic.get_samples())),

@@ -116,7 +116,9 @@ impl EventLoop {
         let context = &mut self.context;
         while let Some(event) = context.protocol.storage_mut().poll_event() {
             match event {
-                StoreEvent::DownloadChanged { .. } => self.downloads.check_all_files(),
+                StoreEvent::DownloadChanged { path, download } => {
+                    self.downloads.handle_file_change(context, &path, download);
+                }
                 StoreEvent::LibraryChanged => {
                     self.deposits.handle_library_change();
                     context.events.publish(Event::LibraryChanged);

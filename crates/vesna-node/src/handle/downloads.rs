@@ -3,19 +3,23 @@
 use std::path::PathBuf;
 
 use vesna_proto::{ContentHash, ReadError};
+use vesna_store::RecordedFile;
 
+use crate::channel::Responder;
 use crate::command::Command;
 use crate::context::Context;
 use crate::documents::Document;
 use crate::downloads::Downloads;
 use crate::error::downloads::DownloadCommandError;
-use crate::{ContentReader, Download, Error, Handle, NewRequest, Removal, Reply};
+use crate::{
+    ContentReader, DeleteOptions, Download, Error, Handle, NewRequest, OtherCopy, Removal, Reply,
+};
 
 impl Handle {
-    /// Returns the files that downloads have saved.
-    pub fn list_saved_files(&self) -> Reply<Vec<crate::SavedFile>> {
-        self.call(Command::Downloads, |downloads, _| {
-            Ok(downloads.to_stored().iter_saved_files().cloned().collect())
+    /// Returns every file that a download has saved, whether or not it is still listed.
+    pub fn list_recorded_files(&self) -> Reply<Vec<RecordedFile>> {
+        self.request(|responder| {
+            Command::Downloads(Box::new(|it, context| it.list_recorded_files(context, responder)))
         })
     }
 
@@ -51,6 +55,13 @@ impl Handle {
         self.query_downloads(None, |downloads, context| Ok(downloads.list_downloads(context)))
     }
 
+    /// Returns the requests that a search for `text` would find, oldest first.
+    pub fn find_downloads(&self, text: String) -> Reply<Vec<Download>> {
+        self.run_when_current(None, |downloads, _, responder| {
+            downloads.find_downloads(text, responder)
+        })
+    }
+
     /// Pauses the requests `ids`, and returns them.
     pub fn pause_downloads(&self, ids: Vec<u64>) -> Reply<Vec<Download>> {
         self.call_and_save(Command::Downloads, Document::Downloads, move |downloads, context| {
@@ -65,8 +76,20 @@ impl Handle {
         })
     }
 
-    /// Erases the requests `ids`, their partial data, their offers and the library's records of
-    /// them. `removal` says whether completed files are deleted too.
+    /// Returns the copies that [`Self::delete_downloads`] would leave, without `all_copies`.
+    pub fn list_other_copies(&self, ids: Vec<u64>) -> Reply<Vec<OtherCopy>> {
+        self.query_downloads(None, move |it, context| it.list_other_copies(context, &ids))
+    }
+
+    /// Deletes the files of `ids` and every record of them, and returns the copies that remain.
+    pub fn delete_downloads(&self, ids: Vec<u64>, options: DeleteOptions) -> Reply<Vec<OtherCopy>> {
+        self.run_when_current(None, move |downloads, context, responder| {
+            downloads.delete_downloads(context, ids, options, responder);
+        })
+    }
+
+    /// Takes the requests `ids` off the list, deletes their partial data and ends their offers.
+    /// `removal` says whether completed files are deleted too.
     pub fn remove_downloads(&self, ids: Vec<u64>, removal: Removal) -> Reply<()> {
         self.request(|responder| {
             Command::Downloads(Box::new(move |downloads, context| {
@@ -92,11 +115,18 @@ impl Handle {
         id: Option<u64>,
         query: impl FnOnce(&Downloads, &Context) -> Result<T, Error> + Send + 'static,
     ) -> Reply<T> {
+        self.run_when_current(id, |it, context, responder| responder.send(query(it, context)))
+    }
+
+    /// Runs `command` when the request `id`, or else every request, agrees with the disk.
+    fn run_when_current<T: Send>(
+        &self,
+        id: Option<u64>,
+        command: impl FnOnce(&mut Downloads, &mut Context, Responder<T>) + Send + 'static,
+    ) -> Reply<T> {
         self.request(|responder| {
             Command::Downloads(Box::new(move |downloads, context| {
-                downloads.run_query(context, id, |downloads, context| {
-                    responder.send(query(downloads, context));
-                });
+                downloads.run_query(context, id, |it, context| command(it, context, responder));
             }))
         })
     }

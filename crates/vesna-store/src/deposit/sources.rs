@@ -50,6 +50,10 @@ impl Sources {
         self.has_mirror.load(Ordering::SeqCst) && !self.deposits.read().is_empty()
     }
 
+    pub(crate) fn has_released_copy(&self, hash: &ContentHash) -> bool {
+        self.deposits.read().values().any(|it| it.find_by_locator(&hash.to_locator()).is_some())
+    }
+
     pub(crate) fn get_deposit_bytes(&self) -> u64 {
         self.deposits.read().values().map(|store| store.get_usage().used_bytes).sum()
     }

@@ -2,12 +2,15 @@
 //!
 //! Every step first looks for its own result, so a batch can be repeated after a crash.
 
+use std::io;
+
 use vesna_downloads::{FileMove, SavedFile, Target};
 
 use super::destination::Destination;
 use super::operations::Operations;
 use super::saved::remove_empty_directories;
 use crate::Error;
+use crate::error::IoResultExt;
 
 impl Operations {
     /// Returns each of `moves` with the place where its file now is, and why it got no further.
@@ -37,6 +40,9 @@ impl Operations {
 
     /// Moves `file` even if the user has changed it. One that is gone is left to be reported missing.
     fn move_file(&self, file: &mut SavedFile, target: &Target) -> Result<(), Error> {
+        if self.library.find_recorded_file(&file.path).is_some_and(|it| it.is_disk_absent) {
+            return Err(io::ErrorKind::NotFound.into()).add_context("move", &file.path);
+        }
         if !file.path.is_file() {
             self.find_moved_file(file, target).into_iter().for_each(|found| *file = found);
             return Ok(());

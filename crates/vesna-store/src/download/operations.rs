@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use vesna_downloads::{Recovery, SavedFile, Target, TargetKind};
+use vesna_downloads::{Deletion, Recovery, SavedFile, Target, TargetKind};
 use vesna_proto::Resume;
 
 use super::destination::Destination;
@@ -12,7 +12,7 @@ use super::directories::Directories;
 use super::name;
 use super::partial::{self, PartialPaths};
 use super::publish::Publication;
-use super::saved::delete_saved_file;
+use super::saved::{RecordedFile, delete_saved_file};
 use crate::event::EventQueue;
 use crate::library::Library;
 use crate::{DataDirectory, Error};
@@ -27,8 +27,19 @@ pub(super) struct Operations {
 }
 
 impl Operations {
+    /// Returns what is stored of `target`, if that is known without hashing.
+    pub(super) fn probe_content(&self, target: &Target) -> Option<Recovery> {
+        let is_new = || {
+            let PartialPaths { content, tree } = PartialPaths::new(&self.directory, &target.hash);
+            let destination = Destination::resolve(&self.directories, target);
+            let has_saved_file = destination.iter_existing_paths().next().is_some();
+            !(content.exists() || tree.exists() || has_saved_file || target.sibling_path.is_some())
+        };
+        self.find_held_copy(target).or_else(|| is_new().then_some(Recovery::Partial(None)))
+    }
+
     /// Returns a complete copy in the library, which publishing verifies.
-    pub(super) fn find_held_copy(&self, target: &Target) -> Option<Recovery> {
+    fn find_held_copy(&self, target: &Target) -> Option<Recovery> {
         if !target.kind.allows_local_copy() {
             return None;
         }
@@ -42,6 +53,9 @@ impl Operations {
     /// Looks at the destination first: a crash may have followed the rename, and an earlier
     /// version of a collection may have put the file there.
     pub(super) fn recover(&self, target: &Target) -> Recovery {
+        if let Some(recovery) = self.find_held_copy(target) {
+            return recovery;
+        }
         let name = find_invented_name(target).unwrap_or_else(|| target.name.clone());
         let target = &Target { name, ..target.clone() };
         let destination = Destination::resolve(&self.directories, target);
@@ -122,14 +136,21 @@ impl Operations {
         Err(Error::ContentMismatch)
     }
 
-    /// Ends the offer of `file`, and perhaps deletes it with the library's record of it.
-    pub(super) fn remove(&self, file: &SavedFile, deletes_file: bool) -> Result<(), Error> {
-        if deletes_file {
-            delete_saved_file(file)?;
-            self.library.forget_download(&file.path)?;
-        } else {
-            self.library.end_download_offer(&file.path);
+    /// Deletes `file` and the library's record of it or, without a `deletion`, ends its offer.
+    pub(super) fn remove(&self, file: SavedFile, deletion: Option<Deletion>) -> Result<(), Error> {
+        let path = file.path.clone();
+        match deletion {
+            Some(Deletion::Forced) => delete_saved_file(&file)?,
+            Some(Deletion::Checked) => {
+                let recorded = self.library.find_recorded_file(&path);
+                recorded.unwrap_or_else(|| RecordedFile::examine(file)).delete()?;
+            }
+            None => {
+                self.library.end_download_offer(&path);
+                return self.library.flush();
+            }
         }
+        self.library.forget_download(&path)?;
         self.library.flush()
     }
 

@@ -12,21 +12,19 @@ use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use positioned_io::ReadAt;
 use vesna_proto::{ChunkSet, ContentHash, tree};
 
 use super::content_file::{self, ContentFile};
+use super::space::SpaceAllocator;
 use crate::chunk_io::ChunkSink;
 use crate::copy_store::CopyFile;
 use crate::directory::PARTIAL_DIRECTORY;
 use crate::lru::Lru;
 use crate::tree_file::TreeFile;
 use crate::{DataDirectory, platform};
-
-/// The space, in bytes, that downloads leave free. The node must still be able to save its friends
-/// and its list of downloads, if only to cancel one.
-const RESERVED_SPACE: u64 = 512 * 1024;
 
 /// The longest gap, in bytes, that writing the last chunk may leave in the content.
 const MAX_GAP_LEN: u64 = 2 << 20;
@@ -62,15 +60,17 @@ impl PartialPaths {
 pub(super) struct OpenPartials {
     directory: DataDirectory,
     partials: Lru<Partial>,
+    allocator: SpaceAllocator,
 }
 
 impl OpenPartials {
     pub(super) fn new(directory: DataDirectory) -> Self {
-        Self { directory, partials: Lru::new() }
+        Self { directory, partials: Lru::new(), allocator: SpaceAllocator::default() }
     }
 
     pub(super) fn close_partial(&mut self, hash: &ContentHash) {
         self.partials.remove(hash);
+        self.allocator.remove_download(hash);
     }
 }
 
@@ -83,7 +83,14 @@ impl ChunkSink for OpenPartials {
         encoded_chunk: &[u8],
     ) -> io::Result<()> {
         let open_partial = || Partial::open(&self.directory, hash, size);
-        self.partials.get_or_open(hash, open_partial)?.write_chunk(index, encoded_chunk)
+        let partial = self.partials.get_or_open(hash, open_partial)?;
+        let file = partial.content.file();
+        let remaining_bytes = size.saturating_sub(platform::get_allocated_len(&file.metadata()?));
+        let free_bytes = platform::get_free_space(file).unwrap_or(u64::MAX);
+        if !self.allocator.request_chunk(Instant::now(), *hash, remaining_bytes, free_bytes) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        partial.write_chunk(index, encoded_chunk)
     }
 }
 
@@ -117,10 +124,6 @@ impl Partial {
 
     /// Stores the verified `encoded_chunk`.
     pub(super) fn write_chunk(&mut self, index: u32, encoded_chunk: &[u8]) -> io::Result<()> {
-        if platform::get_free_space(self.content.file()).is_some_and(|space| space < RESERVED_SPACE)
-        {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
         let size = self.tree.content_size();
         let (proof, data) = (encoded_chunk.split_at_checked(tree::get_proof_len(size, index)))
             .ok_or(io::ErrorKind::InvalidInput)?;
@@ -149,12 +152,12 @@ pub(super) fn import_copy(
     copy: &CopyFile,
     is_cancelled: &AtomicBool,
 ) -> io::Result<()> {
-    let mut partial = Partial::open(directory, hash, copy.size())?;
+    let mut partials = OpenPartials::new(directory.clone());
     let indexes = 0..tree::count_chunks(copy.size());
     indexes.take_while(|_| !is_cancelled.load(Ordering::Relaxed)).try_for_each(|index| {
         let mut encoded_chunk = Vec::new();
         copy.read_chunk(index, &mut encoded_chunk)?;
-        partial.write_chunk(index, &encoded_chunk)
+        partials.write_chunk(hash, copy.size(), index, &encoded_chunk)
     })
 }
 

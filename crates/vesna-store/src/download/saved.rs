@@ -2,27 +2,47 @@
 
 use std::fs;
 
+use serde::{Deserialize, Serialize};
 use vesna_downloads::SavedFile;
 
 use crate::error::IoResultExt;
 use crate::{Error, platform};
 
-/// Returns whether `file` exists with the size that it was saved with.
-pub fn is_file_present(file: &SavedFile) -> bool {
-    fs::symlink_metadata(&file.path).is_ok_and(|data| data.is_file() && data.len() == file.size)
+/// A file that a download has saved, whether or not the list of downloads still has it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordedFile {
+    /// Where it was saved.
+    #[serde(flatten)]
+    pub file: SavedFile,
+    /// Whether it may still exist on a disk that is absent or unreadable.
+    pub is_disk_absent: bool,
 }
 
-/// Durably deletes `file`, and those of its own directories that become empty.
-///
-/// A file of another size may be the user's own, so it is an error and stays.
-pub fn delete_saved_file(file: &SavedFile) -> Result<(), Error> {
-    let path = file.path.as_path();
-    if fs::symlink_metadata(path).allow_missing().add_context("delete", path)?.is_some() {
-        if !is_file_present(file) {
-            return Err(Error::DownloadChanged { path: path.to_owned() });
-        }
-        fs::remove_file(path).add_context("delete", path)?;
+impl RecordedFile {
+    /// Describes `file`, of which the library has no record.
+    pub fn examine(file: SavedFile) -> Self {
+        let output_directory = file.path.ancestors().nth(1 + file.directory_count);
+        Self { is_disk_absent: output_directory.is_some_and(|path| !path.exists()), file }
     }
+
+    /// Durably deletes the file, and those of its own directories that become empty.
+    ///
+    /// A file of another size may be the user's own, so it is an error and stays.
+    pub fn delete(&self) -> Result<(), Error> {
+        let path = self.file.path.clone();
+        match fs::symlink_metadata(&path) {
+            Ok(metadata) if !metadata.is_file() || metadata.len() != self.file.size => {
+                Err(Error::DownloadChanged { path })
+            }
+            Err(_) if self.is_disk_absent => Err(Error::DownloadDiskAbsent { path }),
+            _ => delete_saved_file(&self.file),
+        }
+    }
+}
+
+/// Durably deletes `file` whatever its content, and those of its own directories that become empty.
+pub(super) fn delete_saved_file(file: &SavedFile) -> Result<(), Error> {
+    fs::remove_file(&file.path).allow_missing().add_context("delete", &file.path)?;
     remove_empty_directories(file)
 }
 

@@ -18,7 +18,7 @@ use super::policy::DOWNLOAD_OFFER_DURATION_S;
 use super::restrictions::{DownloadRecord, Verdict, decode_restrictions};
 use super::{Library, LocalFile, Offer, OmissionReason, Presence};
 use crate::directory::{RESTRICTIONS, generate_bytes};
-use crate::{DetachedDocument, Error, Event};
+use crate::{DetachedDocument, Error, Event, RecordedFile};
 
 /// A file that a download has saved, whether or not the list of downloads still has it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -234,6 +234,17 @@ impl Library {
         records.iter().map(|(path, record)| self.describe_download(path, record)).collect()
     }
 
+    /// Returns every recorded download, with what the disk now says of it.
+    pub fn list_recorded_files(&self) -> Vec<RecordedFile> {
+        let records = self.index.restrictions.read().list_downloads();
+        records.iter().map(|(path, record)| record.to_recorded_file(path)).collect()
+    }
+
+    /// Returns the download that was saved as `path`, with what the disk now says of it.
+    pub(crate) fn find_recorded_file(&self, path: &Path) -> Option<RecordedFile> {
+        self.find_record(path).map(|(path, record)| record.to_recorded_file(&path))
+    }
+
     fn describe_download(&self, path: &OsStr, record: &DownloadRecord) -> SavedDownload {
         let offer =
             self.index.catalog.read().find_by_path(path).map(|(_, slot)| slot.current_offer());
@@ -294,6 +305,11 @@ impl DownloadRecord {
         SavedFile { path: (&*self.saved_path).into(), size, directory_count }
     }
 
+    fn to_recorded_file(&self, path: &OsStr) -> RecordedFile {
+        let is_disk_absent = !Path::new(path).exists() && self.is_disk_absent(Path::new(path));
+        RecordedFile { file: self.to_saved_file(), is_disk_absent }
+    }
+
     /// Returns the directory that the user chose for the download at `path`.
     pub(super) fn get_output_directory<'a>(&self, path: &'a Path) -> &'a Path {
         path.ancestors().take(2 + self.directory_count).last().unwrap_or(path)
@@ -310,14 +326,14 @@ impl DetachedDownloads {
     }
 
     /// Returns the saved files. There are none if only an earlier release has run in the directory.
-    pub fn decode(&self, passphrase: Option<&str>) -> Result<Vec<SavedFile>, Error> {
+    pub fn decode(&self, passphrase: Option<&str>) -> Result<Vec<RecordedFile>, Error> {
         let Some(document) = &self.0 else { return Ok(Vec::new()) };
         document.decode_with(passphrase, |content, cipher, path| {
             if super::migration::is_old_index(content, &path) {
                 return Ok(Vec::new());
             }
             let records = decode_restrictions(content, cipher, &path)?.0.list_downloads();
-            Ok(records.iter().map(|(_, record)| record.to_saved_file()).collect())
+            Ok(records.iter().map(|(path, record)| record.to_recorded_file(path)).collect())
         })
     }
 }

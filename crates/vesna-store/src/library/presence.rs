@@ -4,7 +4,7 @@ use std::ffi::OsStr;
 use std::path::Path;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+pub use vesna_downloads::Presence;
 
 use super::Library;
 use super::catalog::State;
@@ -16,20 +16,6 @@ use crate::Event;
 /// For how long the path of a deleted download stays in memory, in seconds. Its content stays
 /// restricted.
 const GONE_RETENTION_S: u64 = 2 * 60;
-
-/// What is at the path of a download.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Presence {
-    /// The downloaded content.
-    Present,
-    /// A file with other content, as after its tags were edited.
-    Altered,
-    /// Nothing can be said, because its disk or its output directory is absent or unreadable.
-    DiskAbsent,
-    /// No file.
-    Gone,
-}
 
 impl Library {
     /// Looks at the file of every download, and queues an [`Event::DownloadChanged`] for each

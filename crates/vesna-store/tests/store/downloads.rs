@@ -198,14 +198,17 @@ fn unusable_output_path_is_rejected_early() {
         "data/partial/",
         &"a".repeat(300),
     ] {
-        assert!(fixture.store.check_output_path(Some(&fixture.get_path(path))).is_err(), "{path}");
+        assert!(
+            fixture.store.create_output_check()(Some(&fixture.get_path(path))).is_err(),
+            "{path}"
+        );
     }
     for (path, expected) in [
         ("new/newer/", OutputKind::Directory),
         ("data/downloads/", OutputKind::Directory),
         ("share/a.ogg", OutputKind::File),
     ] {
-        let kind = fixture.store.check_output_path(Some(&fixture.get_path(path)));
+        let kind = fixture.store.create_output_check()(Some(&fixture.get_path(path)));
         assert_eq!(kind.unwrap(), expected, "{path}");
     }
     assert!(!fixture.get_path("new").exists());

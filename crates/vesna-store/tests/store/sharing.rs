@@ -418,7 +418,12 @@ fn download_can_be_withdrawn_and_forgotten() {
     );
 
     let file = SavedFile { path, size: recording.info.size, directory_count: 0 };
-    fixture.store.remove_download(1, recording.info.hash, Some(file), true);
+    fixture.store.remove_download(
+        1,
+        recording.info.hash,
+        Some(file),
+        Some(vesna_downloads::Deletion::Checked),
+    );
     fixture.wait_for_event(|event| matches!(event, Event::Download(_)).then_some(()));
     fixture.restart(|root| {
         for path in crate::fixture::list_files(&root.join("data")) {

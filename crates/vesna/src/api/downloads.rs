@@ -7,7 +7,9 @@ use axum::extract::{DefaultBodyLimit, Path};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use vesna_node::{ContentLink, Download, Label, NewRequest, Removal, Selection};
+use vesna_node::{
+    ContentLink, DeleteOptions, Download, Label, NewRequest, OtherCopy, Removal, Selection,
+};
 
 use super::error::ApiError;
 use super::follows::resolve_stable_links;
@@ -52,6 +54,23 @@ pub struct DownloadList {
     pub downloads: Vec<Download>,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct DownloadFilter {
+    pub filter: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct DeleteRequest {
+    pub ids: Vec<u64>,
+    #[serde(flatten)]
+    pub options: DeleteOptions,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct OtherCopyList {
+    pub copies: Vec<OtherCopy>,
+}
+
 pub(super) fn build_router() -> AppRouter {
     let batch_routes = Router::new()
         .route("/api/downloads/batch", post(start_downloads))
@@ -60,9 +79,11 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/downloads/cancel", post(cancel_downloads))
         .route("/api/downloads/abort", post(abort_downloads))
         .route("/api/downloads/delete", post(delete_downloads))
+        .route("/api/downloads/copies", post(list_other_copies))
         .layer(DefaultBodyLimit::max(MAX_BATCH_BODY_LEN));
     Router::new()
         .route("/api/downloads", get(list_downloads).post(start_download))
+        .route("/api/downloads/find", post(find_downloads))
         .route("/api/downloads/{id}", get(get_download).delete(cancel_download))
         .route("/api/downloads/{id}/pause", post(pause_download))
         .route("/api/downloads/{id}/resume", post(resume_download))
@@ -84,7 +105,7 @@ impl DownloadItem {
             return Err(ApiError::invalid_input("members must have at least one path"));
         }
         let label = name.map(|name| Label { name, directory, size: self.size });
-        Ok(NewRequest { hash, output_path, label, default_label: None, selection: self.members })
+        Ok(NewRequest { output_path, label, selection: self.members, ..hash.into() })
     }
 }
 
@@ -94,6 +115,14 @@ fn resolve_output(output: Option<PathBuf>) -> Result<Option<PathBuf>, ApiError> 
 
 async fn list_downloads(app: App) -> JsonResult<DownloadList> {
     Ok(Json(DownloadList { downloads: app.node.list_downloads().await? }))
+}
+
+async fn find_downloads(app: App, Input(body): Input<DownloadFilter>) -> JsonResult<DownloadList> {
+    if body.filter.len() > MAX_LABEL_LEN {
+        let message = format!("filter must have at most {MAX_LABEL_LEN} bytes");
+        return Err(ApiError::invalid_input(message));
+    }
+    Ok(Json(DownloadList { downloads: app.node.find_downloads(body.filter).await? }))
 }
 
 async fn start_download(
@@ -151,10 +180,22 @@ async fn abort_downloads(app: App, Input(body): Input<DownloadIds>) -> JsonResul
     Ok(Json(app.node.remove_downloads(body.ids, Removal::DeleteIfNew).await?))
 }
 
-async fn delete_download(app: App, Path(id): Path<u64>) -> JsonResult<()> {
-    Ok(Json(app.node.remove_downloads(vec![id], Removal::DeleteFile).await?))
+async fn delete_download(
+    app: App,
+    Path(id): Path<u64>,
+    Input(options): Input<Option<DeleteOptions>>,
+) -> JsonResult<OtherCopyList> {
+    let options = options.unwrap_or_default();
+    delete_downloads(app, Input(DeleteRequest { ids: vec![id], options })).await
 }
 
-async fn delete_downloads(app: App, Input(body): Input<DownloadIds>) -> JsonResult<()> {
-    Ok(Json(app.node.remove_downloads(body.ids, Removal::DeleteFile).await?))
+async fn delete_downloads(
+    app: App,
+    Input(body): Input<DeleteRequest>,
+) -> JsonResult<OtherCopyList> {
+    Ok(Json(OtherCopyList { copies: app.node.delete_downloads(body.ids, body.options).await? }))
+}
+
+async fn list_other_copies(app: App, Input(body): Input<DownloadIds>) -> JsonResult<OtherCopyList> {
+    Ok(Json(OtherCopyList { copies: app.node.list_other_copies(body.ids).await? }))
 }

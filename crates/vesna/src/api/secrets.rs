@@ -4,12 +4,14 @@
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use vesna_node::{Node, SavedFile};
+use vesna_node::Node;
+use vesna_store::RecordedFile;
 use zeroize::Zeroizing;
 
 use super::error::ApiError;
 use super::routes::{App, AppRouter, Input, JsonResult};
 use crate::wipe;
+pub use crate::wipe::{RemainingFile, WipeReport};
 
 #[derive(Serialize, Deserialize)]
 pub struct PassphraseState {
@@ -32,7 +34,7 @@ pub struct Backup {
 
 #[derive(Serialize, Deserialize)]
 pub struct SavedFileList {
-    pub files: Vec<SavedFile>,
+    pub files: Vec<RecordedFile>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -92,23 +94,20 @@ async fn export_backup(app: App, Input(request): Input<PassphraseRequest>) -> Js
 }
 
 async fn list_saved_files(app: App) -> JsonResult<SavedFileList> {
-    Ok(Json(SavedFileList { files: app.node.list_saved_files().await? }))
+    Ok(Json(SavedFileList { files: app.node.list_recorded_files().await? }))
 }
 
-async fn wipe_node(app: App, Input(request): Input<WipeRequest>) -> JsonResult<()> {
+async fn wipe_node(app: App, Input(request): Input<WipeRequest>) -> JsonResult<WipeReport> {
     run_to_completion(move || {
         let directory = app.data_directory.blocking_lock();
+        let records = wipe::DownloadRecords::read(&directory);
         // The rest of the wipe tries again, and reports a failure.
         let _ = vesna_store::destroy_keys(&directory);
-        let files = app.node.list_saved_files().wait();
+        let files = request.delete_downloads.then(|| app.node.list_recorded_files().wait());
         app.node.shut_down().wait()?;
-        let delete_downloads = || wipe::delete_downloads(&files?).map(drop);
-        request
-            .delete_downloads
-            .then(delete_downloads)
-            .unwrap_or(Ok(()))
-            .and(wipe::delete_directory(&directory))
-            .map_err(|error| ApiError::io(format!("{error:#}")))
+        let report = files.transpose().map(|it| records.delete_files(&it.unwrap_or_default()));
+        wipe::delete_directory(&directory).map_err(|error| ApiError::io(format!("{error:#}")))?;
+        Ok(report?)
     })
     .await
 }

@@ -5,16 +5,21 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use indicatif::HumanDuration;
-use vesna_node::{Download, DownloadState};
+use jiff::Timestamp;
+use vesna_node::{CopyKind, DeleteOptions, Download, DownloadState, OtherCopy, Presence};
 
-use super::output::{Format, format_count, format_size};
+use super::output::{Format, format_count, format_size, print_notice};
 use crate::api::Client;
-use crate::api::types::{DownloadIds, DownloadList};
+use crate::api::types::{DeleteRequest, DownloadFilter, DownloadIds, DownloadList, OtherCopyList};
 
 #[derive(Subcommand)]
 pub(super) enum DownloadCommand {
     /// List the downloads
-    List,
+    List {
+        /// List only the downloads that a search for these words would find
+        #[arg(value_name = "WORD")]
+        words: Vec<String>,
+    },
     /// Pause downloads, and keep their verified data
     Pause(IdArguments),
     /// Resume stopped or missing downloads in the background, or fetch the rest of a collection
@@ -22,7 +27,17 @@ pub(super) enum DownloadCommand {
     /// Take downloads off the list and delete their partial data; completed files are kept
     Cancel(IdArguments),
     /// Delete the files of downloads, and every record of them
-    Delete(IdArguments),
+    Delete {
+        #[command(flatten)]
+        targets: IdArguments,
+        /// Also delete other downloads and the mirror's copy of the same content, and stop sharing
+        /// your own copies
+        #[arg(long)]
+        all_copies: bool,
+        /// Also delete a file that has changed, and erase the records of one on an absent disk
+        #[arg(long)]
+        force: bool,
+    },
 }
 
 #[derive(Args)]
@@ -35,20 +50,54 @@ pub(super) struct IdArguments {
 pub(super) fn run_command(client: &Client, command: DownloadCommand, format: Format) -> Result<()> {
     let to_body = |IdArguments { ids }| DownloadIds { ids };
     let DownloadList { downloads } = match command {
-        DownloadCommand::List => client.get("downloads")?,
+        DownloadCommand::List { words } if words.is_empty() => client.get("downloads")?,
+        DownloadCommand::List { words } => {
+            client.post("downloads/find", &DownloadFilter { filter: words.join(" ") })?
+        }
         DownloadCommand::Pause(ids) => client.post("downloads/pause", &to_body(ids))?,
         DownloadCommand::Resume(ids) => client.post("downloads/resume", &to_body(ids))?,
         DownloadCommand::Cancel(ids) => return Ok(client.post("downloads/cancel", &to_body(ids))?),
-        DownloadCommand::Delete(ids) => return Ok(client.post("downloads/delete", &to_body(ids))?),
+        DownloadCommand::Delete { targets: IdArguments { ids }, all_copies, force } => {
+            let request = DeleteRequest { ids, options: DeleteOptions { all_copies, force } };
+            let OtherCopyList { copies } = client.post("downloads/delete", &request)?;
+            copies.iter().map(describe_copy).for_each(print_notice);
+            return Ok(());
+        }
     };
     downloads.iter().try_for_each(|download| print_download(download, format))
+}
+
+/// Says where a remaining `copy` is, and how to remove it.
+fn describe_copy(copy: &OtherCopy) -> String {
+    let path = copy.path.as_deref().unwrap_or("an unfinished download");
+    let (location, remedy) = match (copy.kind, copy.id) {
+        (CopyKind::Mirror, _) => {
+            ("the mirror", format!("`vesna mirror purge {}` deletes it", copy.hash))
+        }
+        (CopyKind::Deposit, _) => {
+            ("a friend's deposit", "`vesna deposit delete` deletes all of that".to_owned())
+        }
+        (_, Some(id)) => (path, format!("`vesna download delete {id}` deletes it")),
+        _ if copy.is_offered => (path, "`vesna share remove PATH` stops that".to_owned()),
+        _ => (path, "delete it yourself".to_owned()),
+    };
+    let offer = if copy.is_offered { ", and others can fetch it" } else { "" };
+    format!("A copy remains in {location}{offer}; {remedy}.")
 }
 
 fn print_download(download: &Download, format: Format) -> Result<()> {
     let (id, label) = (download.id, describe_name(download));
     let (amount, state) = (describe_amount(download), describe_state(download));
     let signature = describe_signature(download).map_or(String::new(), |text| format!(", {text}"));
-    format.print_result(download, format_args!("{id:>4}  {label}  {amount}, {state}{signature}"))
+    let date = download.saved_at_unix_s.and_then(format_date).unwrap_or_default();
+    let text = format_args!("{id:>4}  {label}  {date}{amount}, {state}{signature}");
+    format.print_result(download, text)
+}
+
+/// Returns the date and time of `unix_s`, and the separator that follows it.
+fn format_date(unix_s: u64) -> Option<String> {
+    let time = Timestamp::from_second(unix_s.try_into().ok()?).ok()?;
+    Some(time.strftime("%F %R UTC, ").to_string())
 }
 
 /// Says who has signed `download`, if it is a collection.
@@ -117,7 +166,11 @@ pub(super) fn describe_state(download: &Download) -> String {
             None if download.is_in_library => "completed, in the library".to_owned(),
             None => "completed".to_owned(),
         },
-        (DownloadState::Missing, _) => "missing: the file was deleted, moved or changed".to_owned(),
+        (DownloadState::Missing, _) => match download.presence {
+            Some(Presence::Altered) => "changed since it was downloaded".to_owned(),
+            Some(Presence::DiskAbsent) => "missing: its disk or directory is absent".to_owned(),
+            _ => "missing: the file was deleted or moved".to_owned(),
+        },
         (DownloadState::Paused, _) => "paused".to_owned(),
         (DownloadState::Cancelled, _) => {
             format!("cancelled; `download resume {}` goes on", download.id)

@@ -7,8 +7,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use vesna_node::StoredRequests;
-use vesna_store::DetachedDocument;
 
 use super::lifecycle::{STOP_TIMEOUT, wait_until_released};
 use super::output::{confirm_action, format_count, print_notice};
@@ -16,7 +14,7 @@ use super::passphrase::{PassphraseSource, can_prompt};
 use crate::api::types::SavedFileList;
 use crate::api::{Client, Endpoint};
 use crate::process::{NodeSignal, signal_node};
-use crate::wipe;
+use crate::wipe::{self, DownloadRecords, RemainingFile, WipeReport};
 
 /// How long the node gets to close its links and exit, before it is killed.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -40,7 +38,7 @@ pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Resu
         let question = format!("Destroy the identity and the friend list in {path} for good?");
         ensure!(confirm_action(&question)?, "nothing was wiped");
     }
-    let requests = DetachedDocument::read(data_directory, vesna_node::REQUESTS);
+    let records = DownloadRecords::read(data_directory);
     // The rest of the wipe tries again, and reports any other failure.
     if let Err(error @ vesna_store::Error::NotInitialized { .. }) =
         vesna_store::destroy_keys(data_directory)
@@ -51,28 +49,41 @@ pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Resu
     let wipe_result =
         end_process(data_directory).and_then(|()| wipe::delete_directory(data_directory));
     // A running node's list is newer than the stored one, and needs no passphrase.
-    let file_list = file_list.try_recv().ok();
-    let may_have_files =
-        file_list.as_ref().map_or(matches!(requests, Ok(Some(_))), |list| !list.files.is_empty());
+    let files = file_list.try_recv().ok().map(|list| list.files);
+    let files = files.or_else(|| records.decode_files(None).ok());
+    let may_have_files = files.as_ref().is_none_or(|files| !files.is_empty());
     let question = "The keys are destroyed. Delete the completed downloads too?";
     if !(arguments.downloads || (may_have_files && !arguments.yes && confirm_action(question)?)) {
         wipe_result?;
         print_notice("Wiped. Shared files and completed downloads are still on disk.");
-        return Ok(());
+        return print_remainder(&records.report_undeleted());
     }
-    let delete_downloads = || {
-        if let Some(SavedFileList { files }) = file_list {
-            return wipe::delete_downloads(&files);
-        }
-        let Some(document) = requests? else { return Ok(0) };
-        let requests: StoredRequests =
-            arguments.passphrase.unlock(|passphrase| document.decode(passphrase))?;
-        wipe::delete_downloads(&Vec::from_iter(requests.iter_saved_files().cloned()))
-    };
-    let deletion_result = delete_downloads().context("wiped, but not every download is deleted");
+    let decode_files = || arguments.passphrase.unlock(|it| records.decode_files(it));
+    let files = files.map_or_else(decode_files, Ok);
+    let report = records.delete_files(files.as_deref().unwrap_or_default());
     wipe::remove_empty_directories(data_directory);
-    let downloads = format_count(wipe_result.and(deletion_result)?, "download");
+    let remainder_result = print_remainder(&report);
+    wipe_result.and(files.context("wiped, but no download is deleted")).and(remainder_result)?;
+    let downloads = format_count(report.deleted_count, "download");
     print_notice(format_args!("Wiped, and deleted {downloads}. Shared files are still on disk."));
+    Ok(())
+}
+
+/// Names what is left, and fails if that is a download which was to be deleted.
+fn print_remainder(report: &WipeReport) -> Result<()> {
+    for RemainingFile { path, reason } in &report.remaining_files {
+        let cause = match reason.as_str() {
+            "download_changed" => "it has changed since it was downloaded".to_owned(),
+            "download_disk_absent" => "its disk or directory is absent".to_owned(),
+            reason => reason.replace('_', " "),
+        };
+        print_notice(format_args!("Not deleted: {path} ({cause})"));
+    }
+    if let Some(directory) = &report.remaining_directory {
+        print_notice(format_args!("Files remain in the download directory {directory}"));
+    }
+    let count = format_count(report.remaining_files.len() as u64, "download");
+    ensure!(report.remaining_files.is_empty(), "wiped, but {count} must be deleted by hand");
     Ok(())
 }
 

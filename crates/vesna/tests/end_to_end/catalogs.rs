@@ -6,17 +6,17 @@ use crate::harness::{TestNode, generate_content, start_line, wait_until};
 use crate::mirror::get_mirror_status;
 
 /// Creates a catalog that one mirror can hold, and returns its link.
-fn create_catalog(maintainer: &TestNode) -> String {
+pub(crate) fn create_catalog(maintainer: &TestNode) -> String {
     let output = maintainer.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
     output.trim().to_owned()
 }
 
-fn start_mirror(mirror: &TestNode, link: &str) {
+pub(crate) fn start_mirror(mirror: &TestNode, link: &str) {
     mirror.expect_success(&["mirror", "quota", "0.1"]);
     mirror.expect_success(&["mirror", "follow", link]);
 }
 
-fn wait_for_mirror(mirror: &TestNode, field: &str, expected: impl Into<Value>) {
+pub(crate) fn wait_for_mirror(mirror: &TestNode, field: &str, expected: impl Into<Value>) {
     let expected = expected.into();
     wait_until(|| get_mirror_status(mirror)[field] == expected);
 }

@@ -15,7 +15,7 @@ fn get_status(node: &TestNode) -> Value {
 /// Waits until the deposit of `publisher` is in `state`, with `expected_counts` of files that are
 /// queued, waiting, released and missing.
 #[track_caller]
-fn wait_for_deposit(publisher: &TestNode, state: &str, expected_counts: [u64; 4]) {
+pub(crate) fn wait_for_deposit(publisher: &TestNode, state: &str, expected_counts: [u64; 4]) {
     wait_until(|| {
         let own = &get_status(publisher)["own"];
         let counts =
@@ -25,7 +25,7 @@ fn wait_for_deposit(publisher: &TestNode, state: &str, expected_counts: [u64; 4]
 }
 
 /// Makes `custodian`, which is the next in a line, store the library of `publisher`.
-fn start_deposit(publisher: &TestNode, custodian: &TestNode) {
+pub(crate) fn start_deposit(publisher: &TestNode, custodian: &TestNode) {
     custodian.expect_success(&["mirror", "quota", "1"]);
     publisher.expect_success(&["deposit", "request", "next"]);
     wait_until(|| get_status(custodian)["requests"] == json!(["previous"]));

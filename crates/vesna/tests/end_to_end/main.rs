@@ -6,6 +6,7 @@ mod backup;
 mod catalogs;
 mod commands;
 mod connections;
+mod deletion;
 mod demo;
 mod deposits;
 mod downloads;

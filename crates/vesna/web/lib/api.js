@@ -34,6 +34,8 @@
  * @property {CollectionSummary | null} collection
  * @property {{ id: number, index: number } | null} member_of
  * @property {boolean} is_retracted
+ * @property {"present" | "altered" | "disk_absent" | "gone" | null} presence
+ * @property {number | null} saved_at_unix_s
  * @property {string | null} publisher_name
  */
 

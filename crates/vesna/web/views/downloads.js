@@ -1,11 +1,13 @@
 // The download list, with its filter, its order and the commands on many downloads.
 
+import { ApiError, sendRequest } from "../lib/api.js";
 import { KeyedList, createBox, createElement, setText } from "../lib/dom.js";
 import { translate } from "../lib/i18n.js";
 import { Pager } from "../lib/pager.js";
 import { downloads } from "../lib/resources.js";
 import { createButton, createEmptyState, createInput, createViewHeader } from "../lib/widgets.js";
 import { confirmCancel, sendCommand } from "./downloads/commands.js";
+import { confirmDelete } from "./downloads/delete.js";
 import { ORDERS, groupDownloads, hasEnded, isFinished } from "./downloads/list.js";
 import { createDownloadRow } from "./downloads/row.js";
 
@@ -40,12 +42,15 @@ export class DownloadsView {
       applies: isFinished,
       run: (targets) => sendCommand("cancel", targets),
     },
+    { label: "downloads.deleteAll", applies: isFinished, run: confirmDelete },
   ]);
+  /** What the node has found for the filter. `key` identifies the filter and the list. */
+  #found = { key: "", ids: new Set() };
   #filter = createInput({
     type: "search",
     ariaLabel: translate("downloads.filter"),
     placeholder: translate("downloads.filterPlaceholder"),
-    oninput: () => this.#changeSelection(),
+    oninput: () => this.#changeFilter(),
   });
   #order = createElement(
     "select",
@@ -70,6 +75,32 @@ export class DownloadsView {
     downloads.subscribe(() => this.#render(), signal);
   }
 
+  #changeFilter() {
+    this.#found = { key: "", ids: new Set() };
+    this.#changeSelection();
+  }
+
+  /**
+   * Asks the node which downloads a search for the filter would find, if that may have changed.
+   * @param {Download[]} list
+   */
+  async #findDownloads(list) {
+    const filter = this.#filter.value.trim();
+    const key = JSON.stringify([filter, list.at(-1)?.id, list.filter(isFinished).length]);
+    if (!filter || key === this.#found.key) return;
+    this.#found.key = key;
+    try {
+      /** @type {{ downloads: Download[] }} */
+      const found = await sendRequest("POST", "/api/downloads/find", { filter });
+      if (key !== this.#found.key) return;
+      this.#found.ids = new Set(found.downloads.map(({ id }) => id));
+      this.#render();
+    } catch (error) {
+      if (!(error instanceof ApiError)) throw error;
+      this.#found.key = "";
+    }
+  }
+
   #changeSelection() {
     this.#unfinished.showFirstPage();
     this.#completed.showFirstPage();
@@ -79,7 +110,8 @@ export class DownloadsView {
   #render() {
     const list = downloads.value ?? [];
     const order = /** @type {Order} */ (this.#order.value);
-    const groups = groupDownloads(list, this.#filter.value, order);
+    void this.#findDownloads(list);
+    const groups = groupDownloads(list, this.#filter.value, order, this.#found.ids);
     const completed = groups.filter(({ download }) => isFinished(download));
     this.#unfinished.setGroups(groups.filter(({ download }) => !isFinished(download)));
     this.#completed.setGroups(order === "time" ? completed.reverse() : completed);
@@ -98,7 +130,12 @@ class DownloadSection {
   #list = new KeyedList(
     // A row's buttons depend on these fields.
     (/** @type {import("./downloads/row.js").DownloadItem} */ item) =>
-      JSON.stringify([item.id, hasEnded(item) && item.state, Boolean(item.collection)]),
+      JSON.stringify([
+        item.id,
+        hasEnded(item) && item.state,
+        item.presence,
+        Boolean(item.collection),
+      ]),
     (item) => createDownloadRow(item, () => this.#toggleMembers(item.id)),
   );
   #pager = new Pager(() => this.setGroups(this.#groups));

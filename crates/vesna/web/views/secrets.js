@@ -1,6 +1,6 @@
 // What protects the user if the computer is seized: the passphrase, a backup, locking and wiping.
 
-import { ApiError, logOutOtherTabs, lockPages, sendRequest } from "../lib/api.js";
+import { ApiError, lockPages, sendRequest } from "../lib/api.js";
 import { createBox, createElement, setChildren, setText } from "../lib/dom.js";
 import { translate } from "../lib/i18n.js";
 import {
@@ -14,7 +14,7 @@ import {
   setButtonLabel,
   showToast,
 } from "../lib/widgets.js";
-import { createGate } from "./gate.js";
+import { openWipeDialog } from "./wipe.js";
 
 /** @import { Child } from "../lib/dom.js" */
 /** @import { MessageKey } from "../lib/i18n.js" */
@@ -36,7 +36,12 @@ export class SecretsCard {
       "backup.hint",
     ),
     createActionRow(createButton("privacy.lock", lockPages), "privacy.lockHint"),
-    createActionRow(createButton("wipe.open", openWipeDialog, { variant: "danger" }), "wipe.hint"),
+    createActionRow(
+      createButton("wipe.open", () => openWipeDialog({ canDeleteDownloads: true }), {
+        variant: "danger",
+      }),
+      "wipe.hint",
+    ),
   );
 
   activate() {
@@ -116,28 +121,5 @@ function createActionRow(button, hint) {
     "action-row",
     button,
     createElement("p", { className: "muted" }, translate(hint)),
-  );
-}
-
-function openWipeDialog() {
-  const deleteDownloads = createInput({ type: "checkbox" });
-  const dialog = new Dialog(translate("wipe.title"));
-  dialog.show(
-    createForm({
-      fields: [
-        createElement("p", {}, translate("wipe.text")),
-        createField("wipe.downloads", deleteDownloads),
-      ],
-      submitLabel: "wipe.confirm",
-      variant: "danger",
-      async onSubmit() {
-        // The node stops before it answers, which must not hide a failure in this dialog.
-        dialog.keepOpenWhenStopped();
-        await sendRequest("POST", "/api/wipe", { delete_downloads: deleteDownloads.checked });
-        logOutOtherTabs();
-        setChildren(document.body, createGate("gate.wiped", ["gate.wipedText"]));
-      },
-      onCancel: () => dialog.close(),
-    }),
   );
 }

@@ -32,11 +32,30 @@ export const DOWNLOADS = {
     "Unfinished files will be deleted. The files of a collection that are complete will stay.",
   "downloads.delete": "Delete",
   "downloads.deleteTitle": "Delete “{name}”?",
-  "downloads.deleteText":
-    "The file will be deleted from this computer, with Vesna’s records of it. Nobody will be able to get it from you.",
-  "downloads.deleteCollectionText":
-    "All files of this collection will be deleted from this computer, with Vesna’s records of them. Nobody will be able to get them from you.",
+  "downloads.deleteAll": "Delete all shown",
+  "downloads.deleteAllTitle": {
+    one: "Delete {count} download?",
+    other: "Delete {count} downloads?",
+  },
+  "downloads.deleteText": {
+    one: "{count} file will be deleted from this computer, with Vesna’s records of it.",
+    other: "{count} files will be deleted from this computer, with Vesna’s records of them.",
+  },
+  "downloads.deleteNoCopy": "Vesna has no other copy, so nobody will be able to get this from you.",
+  "downloads.deleteAltered":
+    "These files have changed since they were downloaded. Your changes will be deleted too:",
+  "downloads.deleteAbsent":
+    "These files will stay, because their disk or folder is absent. Vesna will only forget them:",
+  "downloads.deleteCopies":
+    "The same recordings are also here, and others may still get them from you:",
+  "downloads.mirrorCopy": "Your mirror",
+  "downloads.depositCopy": "A friend’s deposit, which stays until you delete all of it",
+  "downloads.unfinishedCopy": "An unfinished download",
+  "downloads.allCopies": "Remove these copies too",
+  "downloads.allCopiesHint": "Your own files are not deleted; they are only no longer shared.",
   "downloads.missing": "The file was deleted, moved or changed. This entry will disappear soon.",
+  "downloads.presence.altered": "The file has changed since it was downloaded: {path}",
+  "downloads.presence.disk_absent": "Its disk or folder is absent: {path}",
   "downloads.filter": "Filter by name",
   "downloads.filterPlaceholder": "Filter",
   "downloads.noMatch": "No download has such a name.",
@@ -104,7 +123,7 @@ export const DOWNLOADS = {
   "error.saving_among_keys": "“{path}” holds Vesna’s keys. Choose another folder.",
   "error.saving_in_collection":
     "“{path}” holds a collection and no other download. Choose another folder.",
-  "error.download_changed":
-    "“{path}” has changed since it was downloaded, so it was not deleted. Delete it yourself.",
+  "error.download_changed": "“{path}” has changed since it was downloaded, so it was not deleted.",
+  "error.download_disk_absent": "“{path}” was not deleted, because its disk or folder is absent.",
   "error.content_mismatch": "The file has changed on disk since it was verified.",
 };

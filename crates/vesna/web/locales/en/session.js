@@ -44,6 +44,13 @@ export const SESSION = {
   "wipe.text":
     "This cannot be undone. Unfinished downloads, the mirror and the settings go too. Files in your shared folders stay.",
   "wipe.downloads": "Also delete the recordings that I downloaded",
+  "wipe.incomplete": "Your keys are destroyed, but files remain",
+  "wipe.keptDownloads": "The recordings that you downloaded were not deleted.",
+  "wipe.absentFiles":
+    "The disk or folder of these recordings is absent. Connect it, and delete them yourself:",
+  "wipe.undeletedFiles":
+    "These recordings have changed, or could not be deleted. Delete them yourself:",
+  "wipe.remainingDirectory": "Files remain in the download folder:",
   "wipe.confirm": "Destroy",
   "error.passphrases_differ": "The two passphrases differ.",
   "backup.restore": "Restore a backup",

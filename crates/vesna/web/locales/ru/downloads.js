@@ -33,11 +33,34 @@ export const DOWNLOADS = {
     "Недокачанные файлы будут удалены. Полностью скачанные файлы подборки останутся.",
   "downloads.delete": "Удалить",
   "downloads.deleteTitle": "Удалить «{name}»?",
-  "downloads.deleteText":
-    "Файл и все сведения о нём в Vesna будут удалены с этого компьютера. Получить его у вас будет нельзя.",
-  "downloads.deleteCollectionText":
-    "Все файлы подборки и сведения о них в Vesna будут удалены с этого компьютера. Получить их у вас будет нельзя.",
+  "downloads.deleteAll": "Удалить все показанные",
+  "downloads.deleteAllTitle": {
+    one: "Удалить {count} загрузку?",
+    few: "Удалить {count} загрузки?",
+    many: "Удалить {count} загрузок?",
+  },
+  "downloads.deleteText": {
+    one: "С этого компьютера будет удалён {count} файл вместе со всеми сведениями в Vesna.",
+    few: "С этого компьютера будут удалены {count} файла вместе со всеми сведениями в Vesna.",
+    many: "С этого компьютера будет удалено {count} файлов вместе со всеми сведениями в Vesna.",
+  },
+  "downloads.deleteNoCopy": "Других копий в Vesna нет, и получить это у вас будет нельзя.",
+  "downloads.deleteAltered":
+    "Эти файлы изменились после загрузки. Ваши изменения тоже будут удалены:",
+  "downloads.deleteAbsent":
+    "Эти файлы останутся: их диск или папка недоступны. Vesna только забудет о них:",
+  "downloads.deleteCopies":
+    "Те же записи есть ещё здесь, и другие, возможно, по-прежнему смогут получить их у вас:",
+  "downloads.mirrorCopy": "Ваше зеркало",
+  "downloads.depositCopy":
+    "Записи друга у вас на хранении: они останутся, пока вы не удалите их все",
+  "downloads.unfinishedCopy": "Незавершённая загрузка",
+  "downloads.allCopies": "Убрать и эти копии",
+  "downloads.allCopiesHint":
+    "Ваши собственные файлы не удаляются: они только перестанут раздаваться.",
   "downloads.missing": "Файл удалён, перемещён или изменён. Эта строка скоро исчезнет.",
+  "downloads.presence.altered": "Файл изменился после загрузки: {path}",
+  "downloads.presence.disk_absent": "Диск или папка недоступны: {path}",
   "downloads.filter": "Найти в загрузках",
   "downloads.filterPlaceholder": "Фильтр",
   "downloads.noMatch": "Загрузок с таким названием нет.",
@@ -110,7 +133,7 @@ export const DOWNLOADS = {
   "error.saving_among_keys": "В «{path}» хранятся ключи Vesna. Выберите другую папку.",
   "error.saving_in_collection":
     "В «{path}» хранится подборка, и других загрузок там быть не может. Выберите другую папку.",
-  "error.download_changed":
-    "Файл «{path}» изменился после загрузки и поэтому не удалён. Удалите его самостоятельно.",
+  "error.download_changed": "Файл «{path}» изменился после загрузки и поэтому не удалён.",
+  "error.download_disk_absent": "Файл «{path}» не удалён: его диск или папка недоступны.",
   "error.content_mismatch": "Файл изменился на диске после проверки.",
 };

@@ -1,22 +1,22 @@
-// The commands on downloads, and the questions that precede those that delete something.
+// The commands on downloads, and the question that precedes a cancellation.
 
 import { sendRequest } from "../../lib/api.js";
 import { translate } from "../../lib/i18n.js";
 import { downloads, status } from "../../lib/resources.js";
 import { confirmAction } from "../../lib/widgets.js";
 import { formatName } from "../file.js";
-import { closePlayerOf } from "../player.js";
 
 /** @import { Download } from "../../lib/api.js" */
 
 /**
  * @param {"pause" | "resume" | "cancel" | "abort" | "delete"} command
  * @param {Download[]} targets
+ * @param {object} [options] Further fields of the request's body.
  */
-export async function sendCommand(command, targets) {
-  if (command === "delete") closePlayerOf([...targets, ...listMembers(targets)]);
+export async function sendCommand(command, targets, options) {
+  const ids = targets.map(({ id }) => id);
   try {
-    await sendRequest("POST", `/api/downloads/${command}`, { ids: targets.map(({ id }) => id) });
+    await sendRequest("POST", `/api/downloads/${command}`, { ids, ...options });
   } finally {
     downloads.refresh();
     status.refresh();
@@ -42,20 +42,4 @@ export function confirmCancel(targets) {
     submitLabel: "downloads.cancel",
     onConfirm: () => sendCommand("abort", targets),
   });
-}
-
-/** @param {Download} download */
-export function confirmDelete(download) {
-  confirmAction({
-    title: translate("downloads.deleteTitle", { name: formatName(download) }),
-    text: download.collection ? "downloads.deleteCollectionText" : "downloads.deleteText",
-    submitLabel: "downloads.delete",
-    onConfirm: () => sendCommand("delete", [download]),
-  });
-}
-
-/** @param {Download[]} collections */
-function listMembers(collections) {
-  const ids = new Set(collections.map(({ id }) => id));
-  return (downloads.value ?? []).filter(({ member_of }) => member_of && ids.has(member_of.id));
 }

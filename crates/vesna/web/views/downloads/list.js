@@ -35,17 +35,19 @@ export function hasEnded(download) {
 }
 
 /**
- * Returns the groups of `list` in which a name has every word of `filter`, or a part of a word.
+ * Returns the groups of `list` in which a name has every word of `filter`, or a part of a word, or
+ * which have one of `foundIds`.
  * @param {Download[]} list
  * @param {string} filter
  * @param {Order} order
+ * @param {Set<number>} [foundIds] The downloads that a search for `filter` would find.
  * @returns {Group[]}
  */
-export function groupDownloads(list, filter, order) {
+export function groupDownloads(list, filter, order, foundIds) {
   const words = foldText(filter).split(/\s+/).filter(Boolean);
   const matches = (/** @type {Download[]} */ ...path) => {
     const text = words.length > 0 ? foldText(path.map(getFullName).join("/")) : "";
-    return words.every((word) => text.includes(word));
+    return words.every((word) => text.includes(word)) || path.some(({ id }) => foundIds?.has(id));
   };
   /** @type {Map<number | undefined, Download[]>} */
   const byCollection = new Map();

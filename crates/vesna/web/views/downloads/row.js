@@ -14,7 +14,8 @@ import {
 import { COLLECTION_SUFFIX, createCopyLinkButton, formatName } from "../file.js";
 import { openPreviewDialog } from "../library/preview.js";
 import { isPlayable, playFile } from "../player.js";
-import { confirmCancel, confirmDelete, sendCommand } from "./commands.js";
+import { confirmCancel, sendCommand } from "./commands.js";
+import { confirmDelete } from "./delete.js";
 import { groupDownloads, hasEnded, isFinished } from "./list.js";
 
 /** @import { Download } from "../../lib/api.js" */
@@ -23,6 +24,8 @@ import { groupDownloads, hasEnded, isFinished } from "./list.js";
 
 /** The stalls that every download passes through, which are not displayed as warnings. */
 const ROUTINE_STALLS = ["queued", "searching", "connecting"];
+
+const DATE_FORMAT = new Intl.DateTimeFormat(LANGUAGE, { dateStyle: "medium", timeStyle: "short" });
 
 /**
  * @param {DownloadItem} initial
@@ -120,16 +123,19 @@ function createActions(initial, getCurrent, toggle) {
     sendCommand("cancel", [getCurrent()]),
   );
   const isCompleted = initial.state === "completed";
-  if (!isCompleted && !initial.collection?.completed_file_count) return [toggle, copyLink, remove];
+  const hasFile = initial.state === "cancelled" ? initial.collection : initial.presence !== "gone";
+  if (!hasFile) return [toggle, copyLink, remove];
   const play = () => {
     const file = findFirstPlayable(getCurrent());
     if (file) playFile(file);
   };
   return [
-    findFirstPlayable(initial) && createButton("player.play", play, { icon: "play" }),
+    initial.state !== "missing" &&
+      findFirstPlayable(initial) &&
+      createButton("player.play", play, { icon: "play" }),
     !isCompleted && toggle,
     copyLink,
-    createIconButton("downloads.delete", "trash", () => confirmDelete(getCurrent())),
+    createIconButton("downloads.delete", "trash", () => confirmDelete([getCurrent()])),
     remove,
   ];
 }
@@ -163,6 +169,7 @@ function describeAmounts(download) {
     const [done, total] = [verified_bytes, size].map(formatSize);
     parts.push(translate("common.progress", { done, total }));
   }
+  if (download.saved_at_unix_s) parts.push(DATE_FORMAT.format(download.saved_at_unix_s * 1000));
   if (state === "running" && stall === null && bytes_per_s > 0) {
     parts.push(formatRate(bytes_per_s));
     if (remaining_s !== null) {
@@ -173,13 +180,15 @@ function describeAmounts(download) {
 }
 
 /** @param {Download} download */
-function describeState({ state, path, stall, failure, member_of, is_retracted }) {
+function describeState({ state, path, stall, failure, member_of, is_retracted, presence }) {
   switch (state) {
     case "completed":
       if (is_retracted) return translate("downloads.retracted", { path: sanitizeText(path ?? "") });
       return member_of ? "" : sanitizeText(path ?? "");
     case "missing":
-      return translate("downloads.missing");
+      return presence === "altered" || presence === "disk_absent"
+        ? translate(`downloads.presence.${presence}`, { path: sanitizeText(path ?? "") })
+        : translate("downloads.missing");
     case "paused":
       return translate("downloads.paused");
     case "cancelled":

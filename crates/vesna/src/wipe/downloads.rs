@@ -1,0 +1,92 @@
+//! Deletes the completed downloads of a wiped node, and reports those that remain.
+#![expect(missing_docs, reason = "docs/api.md describes the fields")]
+
+use std::collections::HashSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use vesna_node::StoredRequests;
+use vesna_store::{DetachedDocument, DetachedDownloads, Error, RecordedFile};
+
+use crate::config;
+
+/// What a wipe has done with the completed downloads.
+#[derive(Default, Serialize, Deserialize)]
+pub struct WipeReport {
+    pub deleted_count: u64,
+    pub remaining_files: Vec<RemainingFile>,
+    /// The download directory, if it still has any file.
+    pub remaining_directory: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct RemainingFile {
+    pub path: String,
+    /// The error's stable identifier, such as `download_changed`.
+    pub reason: String,
+}
+
+/// What a data directory knows of its downloads. It is read before the wipe destroys it.
+pub(crate) struct DownloadRecords {
+    /// The list is needed if only an earlier release has run in the directory.
+    documents: Option<(DetachedDownloads, Option<DetachedDocument>)>,
+    data_directory: PathBuf,
+    download_directory: Option<PathBuf>,
+}
+
+impl DownloadRecords {
+    /// Nothing may prevent a wipe, so a failure shows only in [`Self::decode_files`].
+    pub(crate) fn read(data_directory: &Path) -> Self {
+        let records = DetachedDownloads::read(data_directory).ok();
+        let list = DetachedDocument::read(data_directory, vesna_node::REQUESTS).ok();
+        Self {
+            documents: records.zip(list),
+            data_directory: data_directory.to_owned(),
+            download_directory: config::load(data_directory).ok().map(|it| it.download_directory),
+        }
+    }
+
+    /// Returns the downloaded files of a node that was not running.
+    pub(crate) fn decode_files(
+        &self,
+        passphrase: Option<&str>,
+    ) -> Result<Vec<RecordedFile>, Error> {
+        let Some((records, list)) = &self.documents else {
+            return Err(Error::Damaged { path: self.data_directory.clone() });
+        };
+        let mut files = records.decode(passphrase)?;
+        if let Some(list) = list {
+            let mut paths: HashSet<PathBuf> = files.iter().map(|it| it.file.path.clone()).collect();
+            let requests: StoredRequests = list.decode(passphrase)?;
+            let listed_files =
+                requests.iter_saved_files().filter(|it| paths.insert(it.path.clone()));
+            files.extend(listed_files.cloned().map(RecordedFile::examine));
+        }
+        Ok(files)
+    }
+
+    /// Deletes `files`. A failure does not spare the others.
+    pub(crate) fn delete_files(&self, files: &[RecordedFile]) -> WipeReport {
+        let (mut deleted_count, mut remaining_files) = (0, Vec::new());
+        for recorded in files {
+            match recorded.delete() {
+                Ok(()) => deleted_count += 1,
+                Err(error) => remaining_files.push(RemainingFile {
+                    path: recorded.file.path.display().to_string(),
+                    reason: vesna_node::Error::from(error).reason,
+                }),
+            }
+        }
+        WipeReport { deleted_count, remaining_files, ..self.report_undeleted() }
+    }
+
+    /// Returns the report of a wipe that deletes no download.
+    pub(crate) fn report_undeleted(&self) -> WipeReport {
+        let has_files =
+            |path: &&PathBuf| fs::read_dir(path).is_ok_and(|mut it| it.next().is_some());
+        let directory = self.download_directory.as_ref().filter(has_files);
+        let remaining_directory = directory.map(|path| path.display().to_string());
+        WipeReport { remaining_directory, ..WipeReport::default() }
+    }
+}

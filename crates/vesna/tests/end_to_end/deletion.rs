@@ -1,0 +1,177 @@
+//! Delete and the wipe leave nothing that they do not report.
+
+use std::fs;
+use std::path::Path;
+use std::time::SystemTime;
+
+use crate::catalogs::{create_catalog, start_mirror, wait_for_mirror};
+use crate::deposits::{start_deposit, wait_for_deposit};
+use crate::downloads::{list_downloads, share_downloads};
+use crate::harness::{TestNode, start_line, wait_until};
+use crate::mirror::get_mirror_status;
+
+/// Runs a command, and returns its exit status and its stderr.
+fn run_command(node: &TestNode, arguments: &[&str]) -> (Option<i32>, String) {
+    let output = node.build_command(arguments).output().unwrap();
+    (output.status.code(), String::from_utf8(output.stderr).unwrap())
+}
+
+/// Returns a node that has downloaded `usb/a.mp3` and `usb/b.mp3`, with the IDs 1 and 2.
+fn download_two_files() -> TestNode {
+    let [downloader, source] = start_line();
+    for name in ["a.mp3", "b.mp3"] {
+        let link = format!("vesna:{}?name={name}", source.share_file(name, name.as_bytes()));
+        downloader.expect_success(&["get", &link, "--output", "usb/"]);
+    }
+    downloader
+}
+
+fn restart_node(node: &mut TestNode) {
+    node.expect_success(&["stop"]);
+    node.expect_clean_exit();
+    node.run(&[]);
+}
+
+fn rename_path(node: &TestNode, old_path: &str, new_path: &str) {
+    fs::rename(node.resolve_path(old_path), node.resolve_path(new_path)).unwrap();
+}
+
+#[test]
+fn wipe_deletes_downloads_that_have_left_the_list() {
+    for is_running in [true, false] {
+        let mut node = download_two_files();
+        node.expect_success(&["download", "cancel", "1", "2"]);
+        if !is_running {
+            node.kill();
+        }
+        node.expect_success(&["wipe", "--yes", "--downloads"]);
+        assert_eq!(fs::read_dir(node.resolve_path("usb")).unwrap().count(), 0);
+    }
+}
+
+#[test]
+fn wipe_deletes_downloads_whose_disk_was_absent_at_a_start() {
+    let mut node = download_two_files();
+    rename_path(&node, "usb", "unplugged");
+    restart_node(&mut node);
+    wait_until(|| list_downloads(&node).iter().all(|it| it["state"] == "missing"));
+    restart_node(&mut node);
+    rename_path(&node, "unplugged", "usb");
+    node.expect_success(&["wipe", "--yes", "--downloads"]);
+    assert_eq!(fs::read_dir(node.resolve_path("usb")).unwrap().count(), 0);
+}
+
+#[test]
+fn delete_and_the_wipe_name_the_files_on_an_absent_disk() {
+    let node = download_two_files();
+    rename_path(&node, "usb", "unplugged");
+    node.expect_failure(&["download", "delete", "1"], "is absent");
+    node.expect_success(&["download", "delete", "1", "--force"]);
+    let (status, stderr) = run_command(&node, &["wipe", "--yes", "--downloads"]);
+    assert!(status == Some(1) && stderr.contains("b.mp3 (its disk"), "{stderr}");
+    assert!(!stderr.contains("a.mp3"), "{stderr}");
+}
+
+#[test]
+fn wipe_names_each_changed_file_and_a_download_directory_that_is_not_empty() {
+    let node = download_two_files();
+    for path in ["usb/a.mp3", "usb/b.mp3", "data/downloads/renamed.mp3"] {
+        node.write_file(path, b"the user's own work");
+    }
+    let (status, stderr) = run_command(&node, &["wipe", "--yes", "--downloads"]);
+    assert_eq!(status, Some(1));
+    for expected in ["a.mp3", "b.mp3", "remain in the download directory"] {
+        assert!(stderr.contains(expected), "{stderr}");
+    }
+}
+
+#[test]
+fn retagged_download_keeps_its_entry_and_can_be_deleted() {
+    let mut node = download_two_files();
+    node.write_file("usb/a.mp3", b"ID3 a.mp3");
+    wait_until(|| list_downloads(&node)[0]["state"] == "missing");
+    restart_node(&mut node);
+    let download = list_downloads(&node).remove(0);
+    assert_eq!(download["path"], node.resolve_path("usb/a.mp3").to_str().unwrap());
+    assert_eq!(download["presence"], "altered");
+
+    node.expect_failure(&["download", "delete", "1"], "--force");
+    node.expect_success(&["download", "delete", "1", "--force"]);
+    assert!(!node.resolve_path("usb/a.mp3").exists());
+}
+
+#[test]
+fn delete_names_the_other_copies_and_removes_them_on_request() {
+    let [downloader, source] = &start_line();
+    share_downloads(downloader);
+    let hash = source.share_file("episode.mp3", b"episode");
+    let link = source.expect_success(&["collection", "create", "radio", "--title", "Series"]);
+    let directory = downloader.expect_success(&["get", link.trim_end()]);
+    downloader.share_file("own.mp3", b"episode");
+    downloader.expect_success(&["share", "add", "radio/own.mp3"]);
+    for name in ["first.mp3", "second.mp3", "unlisted.mp3"] {
+        downloader.expect_success(&["get", &hash, "--output", name]);
+    }
+    downloader.expect_success(&["download", "cancel", "5"]);
+
+    let (status, stderr) = run_command(downloader, &["download", "delete", "3"]);
+    assert_eq!((status, stderr.lines().count()), (Some(0), 4), "{stderr}");
+    for expected in
+        ["download delete 2", "download delete 4", "unlisted.mp3", "own.mp3, and others"]
+    {
+        assert!(stderr.contains(expected), "{stderr}");
+    }
+
+    downloader.expect_success(&["download", "delete", "4", "--all-copies"]);
+    assert!(!Path::new(directory.trim_end()).exists() && list_downloads(downloader).is_empty());
+    assert!(!downloader.resolve_path("unlisted.mp3").exists());
+    assert_eq!(downloader.expect_success(&["share", "files"]), "");
+    assert_eq!(downloader.read_file("radio/own.mp3"), b"episode");
+}
+
+#[test]
+fn delete_names_the_mirrors_copy_and_purges_it_on_request() {
+    let [maintainer, mirror] = &start_line();
+    start_mirror(mirror, &create_catalog(maintainer));
+    let hash = maintainer.share_file("episode.mp3", b"episode");
+    maintainer.expect_success(&["catalog", "add", &hash]);
+    wait_for_mirror(mirror, "copy_count", 1);
+
+    mirror.expect_success(&["get", &hash]);
+    let (_, stderr) = run_command(mirror, &["download", "delete", "1"]);
+    assert!(stderr.contains(&format!("mirror purge {hash}")), "{stderr}");
+    mirror.expect_success(&["get", &hash]);
+    let result = run_command(mirror, &["download", "delete", "2", "--all-copies"]);
+    assert_eq!(result, (Some(0), String::new()));
+    assert_eq!(get_mirror_status(mirror)["copy_count"], 0);
+}
+
+#[test]
+fn delete_names_a_copy_in_a_friends_deposit() {
+    let [publisher, custodian, other_holder] = &start_line();
+    let [hash, _] = [publisher, other_holder].map(|node| node.share_file("a.mp3", b"episode"));
+    custodian.expect_success(&["get", &hash]);
+    start_deposit(publisher, custodian);
+    wait_for_deposit(publisher, "complete", [0, 0, 1, 0]);
+    let (_, stderr) = run_command(custodian, &["download", "delete", "1", "--all-copies"]);
+    assert!(stderr.contains("a friend's deposit, and others can fetch it"), "{stderr}");
+}
+
+#[test]
+fn list_has_dates_and_is_filtered_by_the_words_that_found_a_download() {
+    let [downloader, source] = &start_line();
+    source.share_file("Интервью с Сахаровым.mp3", b"interview");
+    let frame = [&b"\xff\xfb\x90\0"[..], &[0; 413]].concat();
+    let tagged =
+        [&b"ID3\x03\0\0\0\0\0\x12TPE1\0\0\0\x08\0\0\0Brodsky"[..], &frame.repeat(8)].concat();
+    source.share_file("0412.mp3", &tagged);
+    for (word, name) in [("sakharov", "Интервью с Сахаровым.mp3"), ("brodsky", "0412.mp3")]
+    {
+        wait_until(|| run_command(downloader, &["get", "--search", word]).0 == Some(0));
+        let saved_at_unix_s = list_downloads(downloader).pop().unwrap()["saved_at_unix_s"].as_u64();
+        let now_unix_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+        assert!(saved_at_unix_s.is_some_and(|time| now_unix_s.abs_diff(time) < 3600));
+        let found = downloader.query_json(&["download", "list", word]);
+        assert_eq!(Vec::from_iter(found.iter().map(|download| &download["name"])), [name]);
+    }
+}

@@ -1,0 +1,64 @@
+// The dialog that says what deleting downloads would leave, and can remove that too.
+
+import { sendRequest } from "../../lib/api.js";
+import { createElement } from "../../lib/dom.js";
+import { translate } from "../../lib/i18n.js";
+import { Dialog, createField, createForm, createInput } from "../../lib/widgets.js";
+import { formatName } from "../file.js";
+import { createPathList } from "../path-list.js";
+import { closePlayerOf } from "../player.js";
+import { sendCommand } from "./commands.js";
+
+/** @import { Download } from "../../lib/api.js" */
+/** @typedef {{ kind: "download" | "own_file" | "mirror" | "deposit", path: string | null }} OtherCopy */
+
+/** @param {Download[]} targets */
+export async function confirmDelete(targets) {
+  const ids = new Set(targets.map(({ id }) => id));
+  /** @type {[{ copies: OtherCopy[] }, { downloads: Download[] }]} */
+  const [{ copies }, { downloads }] = await Promise.all([
+    sendRequest("POST", "/api/downloads/copies", { ids: [...ids] }),
+    sendRequest("GET", "/api/downloads"),
+  ]);
+  const files = downloads.filter(
+    ({ id, collection, member_of }) => !collection && (ids.has(id) || ids.has(member_of?.id ?? id)),
+  );
+  const [alteredPaths, absentPaths] = ["altered", "disk_absent"].map((expected) =>
+    files.filter(({ presence }) => presence === expected).map(({ path }) => path ?? ""),
+  );
+  const leavesNothing = copies.length === 0 && absentPaths.length === 0;
+  const allCopies = createInput({ type: "checkbox" });
+  const dialog = new Dialog(
+    targets.length === 1
+      ? translate("downloads.deleteTitle", { name: formatName(targets[0]) })
+      : translate("downloads.deleteAllTitle", { count: targets.length }),
+  );
+  dialog.show(
+    createForm({
+      fields: [
+        createElement("p", {}, translate("downloads.deleteText", { count: files.length })),
+        leavesNothing && createElement("p", {}, translate("downloads.deleteNoCopy")),
+        createPathList("downloads.deleteAltered", alteredPaths),
+        createPathList("downloads.deleteAbsent", absentPaths),
+        createPathList("downloads.deleteCopies", [...new Set(copies.map(describeCopy))]),
+        copies.length > 0 &&
+          createField("downloads.allCopies", allCopies, { hint: "downloads.allCopiesHint" }),
+      ],
+      submitLabel: "downloads.delete",
+      variant: "danger",
+      async onSubmit() {
+        closePlayerOf(files);
+        const force = alteredPaths.length + absentPaths.length > 0;
+        await sendCommand("delete", targets, { all_copies: allCopies.checked, force });
+        dialog.close();
+      },
+      onCancel: () => dialog.close(),
+    }),
+  );
+}
+
+/** @param {OtherCopy} copy */
+function describeCopy({ kind, path }) {
+  if (kind === "mirror" || kind === "deposit") return translate(`downloads.${kind}Copy`);
+  return path ?? translate("downloads.unfinishedCopy");
+}

@@ -1,0 +1,62 @@
+// The wipe's dialog, and the screen that says what the wipe has left.
+
+import { logOutOtherTabs, sendRequest } from "../lib/api.js";
+import { createElement, setChildren } from "../lib/dom.js";
+import { translate } from "../lib/i18n.js";
+import { Dialog, createField, createForm, createInput } from "../lib/widgets.js";
+import { createGate } from "./gate.js";
+import { createPathList } from "./path-list.js";
+
+/**
+ * @typedef {object} WipeReport
+ * @property {{ path: string, reason: string }[]} remaining_files
+ * @property {string | null} remaining_directory
+ */
+
+/** @param {{ canDeleteDownloads: boolean }} options A locked node cannot read their records. */
+export function openWipeDialog({ canDeleteDownloads }) {
+  const deleteDownloads = createInput({ type: "checkbox" });
+  const dialog = new Dialog(translate("wipe.title"));
+  dialog.show(
+    createForm({
+      fields: [
+        createElement("p", {}, translate("wipe.text")),
+        canDeleteDownloads && createField("wipe.downloads", deleteDownloads),
+      ],
+      submitLabel: "wipe.confirm",
+      variant: "danger",
+      async onSubmit() {
+        // The node stops before it answers, which must not hide a failure in this dialog.
+        dialog.keepOpenWhenStopped();
+        const body = { delete_downloads: deleteDownloads.checked };
+        const report = await sendRequest("POST", "/api/wipe", body);
+        logOutOtherTabs();
+        setChildren(document.body, createReport(report, deleteDownloads.checked));
+      },
+      onCancel: () => dialog.close(),
+    }),
+  );
+}
+
+/**
+ * @param {WipeReport} report
+ * @param {boolean} hasDeletedDownloads
+ */
+function createReport({ remaining_files, remaining_directory }, hasDeletedDownloads) {
+  const listPaths = (/** @type {boolean} */ isDiskAbsent) =>
+    remaining_files
+      .filter(({ reason }) => (reason === "download_disk_absent") === isDiskAbsent)
+      .map(({ path }) => path);
+  const lists = [
+    createPathList("wipe.absentFiles", listPaths(true)),
+    createPathList("wipe.undeletedFiles", listPaths(false)),
+    createPathList("wipe.remainingDirectory", remaining_directory ? [remaining_directory] : []),
+  ].filter((list) => list !== undefined);
+  const isIncomplete = hasDeletedDownloads && lists.length > 0;
+  const gate = createGate(isIncomplete ? "wipe.incomplete" : "gate.wiped", ["gate.wipedText"]);
+  const notes = hasDeletedDownloads
+    ? []
+    : [createElement("p", {}, translate("wipe.keptDownloads"))];
+  gate.querySelector("h1")?.after(...notes, ...lists);
+  return gate;
+}
