@@ -31,7 +31,9 @@ lines with five entries each, among those that have a fiber entry, with that mea
 | 2 times | 0.5 | 0.0 |
 | 1 time | 3.7 | 0.0 |
 
-2 would do in the model. 4 leaves room for probes that share a downlink, as when all links come up at once.
+2 would do in the model. 4 leaves room for probes that share a downlink, as when all links come up at once. On 50 real processes
+with emulated mixed lines, all started together, 44 had a fiber entry. It was active at 31 of them after 1 s, 43 after 3 s, and all after
+10 s.
 
 After start-up, switches for speed come from one bucket: three, then one per 5 minutes. A fixed interval was rejected, since a node
 whose ADSL friend connects 30 s before its fiber friend would be slow for 5 minutes. A ban on an entry that has just gone offline was
@@ -65,6 +67,13 @@ Seconds from the cut until the download moves, in the simulator, on 33 nodes. It
 | The entry's only other link, in an idle network | at most 9.5 (11 seeds) | 6.25–8.75 (5) |
 | One link further, at 40 searches a second | at most 10 (11 seeds) | 7.75–11 (5) |
 
+On seven real processes, for a user who relays nothing and a relay killed two hops behind the entry, the download moved after 6.1 and 8.1 s in two runs.
+With 12702c6 it had not moved after 40 s.
+
+**The cost of switching.** The anonymity benchmark's `switches` experiment, on 10,000 nodes and one seed, grants a friend each entry
+of the user that it also knows. One switch names 0.5% of the holdings, and a switch to every trusted friend 5.8%. With two entries the
+first figure was the limit, so longer lists cost a factor of about ten, for nodes that serve files.
+
 **What remains.** An entry can still win among entries of the same standing by claiming queries, while the true rate is below 100 a
 second. Bounding that claim by the node's usual rate would disable the failover of every new node, and after every quiet period.
 
@@ -73,3 +82,7 @@ second. Bounding that claim by the node's usual rate would disable the failover 
 Each is one mean with a weight, exact at first and exponential over 72 running hours. The usual rate of queries is a geometric mean.
 An arithmetic one would warn in a small network for hours after one large collection: 10 minutes at 400 a second and 30 idle ones
 give 100, against 3.5.
+
+On real nodes the notice at first never came. A relay did not announce a change of less than 3 queries a second, so a partition could
+stay at 3 for ever, which is more than a tenth of a small network's rate. A fall to zero is now always announced, and the notice
+came 4.7 s after the cut.

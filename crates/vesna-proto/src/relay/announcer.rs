@@ -108,6 +108,7 @@ impl Status for EntryStatus {
 
     fn has_drifted(&self, sent: &Self) -> bool {
         differs(self.query_rate.into(), sent.query_rate.into(), 10)
+            || (self.query_rate == 0 && sent.query_rate > 0)
             || self.sample_bits != sent.sample_bits
             || differs(self.locator_rate.into(), sent.locator_rate.into(), 20)
     }

@@ -24,6 +24,7 @@ mod report;
 mod scripted_relay;
 mod searches;
 mod shared_line;
+mod switches;
 mod testbed;
 mod transfers;
 mod trial;
@@ -61,6 +62,8 @@ pub enum Experiment {
     Depositors,
     /// Observers time a friend's packets and answers before and after a backlog is released.
     Backlog,
+    /// Entries are killed, and observers intersect the friends of those that a user has used.
+    Switches,
 }
 
 impl Experiment {
@@ -126,6 +129,7 @@ impl Benchmark {
             }
             Experiment::Depositors => depositors::run(&mut testbed),
             Experiment::Backlog => return backlog::run(&mut testbed).into(),
+            Experiment::Switches => (Vec::new(), switches::run(&mut testbed)),
         };
         let rows = GUESSERS.par_iter().filter_map(|guesser| {
             let evidence = evidence.iter().find(|it| it.role == guesser.role)?;
