@@ -111,7 +111,7 @@ test("after Lock, a new address asks for the passphrase and opens nothing else",
   await submitPassphrase(page, "wrong");
   await page.getByText("The passphrase is wrong").waitFor();
   const { authorization } = (await request).headers();
-  const response = await fetch(new URL("/api/friends", page.url()), { headers: { authorization } });
+  const response = await fetch(new URL("/api/wipe", page.url()), { headers: { authorization } });
   assert.equal((await response.json()).reason, "page_locked");
   await submitPassphrase(page, PASSPHRASE);
   await page.getByRole("searchbox").waitFor();

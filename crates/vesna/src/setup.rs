@@ -1,6 +1,6 @@
-//! What the page can do to a data directory whose node does not run: create, restore, open or wipe it.
+//! What the page can do to a data directory whose node does not run: create, restore or open it.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::Result;
 use serde::Serialize;
@@ -8,7 +8,7 @@ use vesna_node::{Cause, Config, ErrorKind, ImportedBackup, Node};
 
 use crate::api::types::{BackupUpload, StartupRequest};
 use crate::cli::choose_config;
-use crate::{config, wipe};
+use crate::config;
 
 /// Why the page cannot use the node, or cannot start it.
 #[derive(Debug, Serialize, thiserror::Error)]
@@ -75,15 +75,6 @@ pub(crate) fn check_replacement(
     }
     vesna_store::unseal_archive(&backup.content, passphrase.unwrap_or_default(), &backup.name)?;
     Ok(())
-}
-
-/// Wipes the directory of a stopped node. The list of downloads is encrypted, so they remain.
-///
-/// Returns the download directory, if it is known and still exists.
-pub(crate) fn wipe_without_passphrase(data_directory: &Path) -> Result<Option<PathBuf>> {
-    let download_directory = config::load(data_directory).map(|config| config.download_directory);
-    wipe::delete_directory(data_directory)?;
-    Ok(download_directory.ok().filter(|directory| directory.exists()))
 }
 
 /// Stores the settings of `backup`. `old` and `chosen` are the result of [`choose_config`].

@@ -29,7 +29,8 @@ const LOGIN_CODE_LIFETIME: Duration = Duration::from_secs(600);
 const MAX_LOGIN_CODE_COUNT: usize = 64;
 
 /// What the screen that asks for the passphrase needs.
-const LOCKED_PAGE_RESOURCES: [&str; 3] = ["startup", "startup/wipe", "login-codes"];
+const LOCKED_PAGE_ROUTES: [(&str, &str); 4] =
+    [("GET", "startup"), ("POST", "startup"), ("POST", "wipe"), ("POST", "login-codes")];
 
 /// The headers of every response that does not set them itself, refusals included.
 const DEFAULT_HEADERS: [(&str, &str); 4] = [
@@ -55,7 +56,7 @@ struct PageAccess {
     /// Opens content only, because an `<audio>` element has to carry it in a URL.
     content_token: String,
     login_codes: VecDeque<PendingLogin>,
-    /// Whether `token` opens only [`LOCKED_PAGE_RESOURCES`].
+    /// Whether `token` opens only [`LOCKED_PAGE_ROUTES`].
     is_locked: bool,
     /// Its receivers end the responses that are still being sent when it is dropped.
     revocation: watch::Sender<()>,
@@ -176,7 +177,9 @@ impl Guard {
         if is_secret_equal(token, &page.token)
             || (has_content_token && resource.starts_with("content/"))
         {
-            if page.is_locked && !LOCKED_PAGE_RESOURCES.contains(&resource) {
+            if page.is_locked
+                && !LOCKED_PAGE_ROUTES.contains(&(request.method().as_str(), resource))
+            {
                 return Err(StartupError::PageLocked.into());
             }
             return Ok(Caller::Page(page.revocation.subscribe()));

@@ -17,6 +17,7 @@ use super::error::ApiError;
 use super::routes::{App, AppRouter, Input, JsonResult};
 use super::secrets::run_to_completion;
 use crate::setup::{self, StartupError};
+use crate::wipe::{self, DownloadRecords, WipeReport};
 use crate::{autostart, config};
 
 /// Holds, in hexadecimal, a backup with the most friends that a node can have.
@@ -58,11 +59,6 @@ pub struct BackupUpload {
 #[serde(deny_unknown_fields)]
 pub struct Autostart {
     pub is_enabled: bool,
-}
-
-#[derive(Serialize)]
-struct StartupWipeResponse {
-    download_directory: Option<PathBuf>,
 }
 
 impl StartupRequest {
@@ -109,7 +105,7 @@ impl Startup {
                     .post(start_node)
                     .layer(DefaultBodyLimit::max(MAX_REQUEST_LEN)),
             )
-            .route("/api/startup/wipe", post(wipe_waiting_node))
+            .route("/api/wipe", post(wipe_waiting_node))
             .route("/api/shutdown", post(shut_down))
             .route("/api/{*path}", any(async || ApiError::from(StartupError::NodeNotStarted)))
             .with_state(self)
@@ -125,7 +121,6 @@ pub(super) fn build_router() -> AppRouter {
                 .post(unlock_pages)
                 .layer(DefaultBodyLimit::max(MAX_REQUEST_LEN)),
         )
-        .route("/api/startup/wipe", post(wipe_running_node))
         .route("/api/lock", post(lock_pages))
         .route("/api/autostart", get(get_autostart).put(set_autostart))
 }
@@ -199,26 +194,16 @@ fn check_repeated_request(data_directory: &Path, request: &StartupRequest) -> Re
     Ok(vesna_store::check_passphrase(data_directory, request.get_passphrase())?)
 }
 
-async fn wipe_waiting_node(State(startup): State<Arc<Startup>>) -> JsonResult<StartupWipeResponse> {
+/// The records of downloads are encrypted, so this deletes none, and reports their directory.
+async fn wipe_waiting_node(State(startup): State<Arc<Startup>>) -> JsonResult<WipeReport> {
     run_to_completion(move || {
         // Another tab may just have started the node.
         let mut node = startup.node.blocking_lock();
         *node = None;
-        let result = setup::wipe_without_passphrase(&startup.data_directory);
+        let report = DownloadRecords::read(&startup.data_directory).report_undeleted();
+        let result = wipe::delete_directory(&startup.data_directory);
         startup.end.notify_one();
-        Ok(StartupWipeResponse { download_directory: result.map_err(convert_error)? })
-    })
-    .await
-}
-
-async fn wipe_running_node(app: App) -> JsonResult<StartupWipeResponse> {
-    run_to_completion(move || {
-        let directory = app.data_directory.blocking_lock();
-        // The rest of the wipe tries again, and reports a failure.
-        let _ = vesna_store::destroy_keys(&directory);
-        app.node.shut_down().wait()?;
-        let result = setup::wipe_without_passphrase(&directory);
-        Ok(StartupWipeResponse { download_directory: result.map_err(convert_error)? })
+        result.map(|()| report).map_err(convert_error)
     })
     .await
 }

@@ -1,7 +1,7 @@
 // What works without the passphrase: restoring a backup, and the wipe.
 
-import { ApiError, logOutOtherTabs, sendRequest } from "../lib/api.js";
-import { createBox, createElement, setChildren } from "../lib/dom.js";
+import { ApiError, sendRequest } from "../lib/api.js";
+import { createBox, createElement } from "../lib/dom.js";
 import { translate } from "../lib/i18n.js";
 import {
   Dialog,
@@ -11,7 +11,7 @@ import {
   createInput,
   createNotice,
 } from "../lib/widgets.js";
-import { createGate } from "./gate.js";
+import { openWipeDialog } from "./wipe.js";
 
 /** In bytes. */
 const MAX_BACKUP_SIZE = 500_000;
@@ -27,7 +27,7 @@ export function createRecoveryOptions(state, onStart) {
     createBox(
       "cluster",
       createButton("backup.restore", () => openRestoreDialog(onStart, { isReplacing: true })),
-      createButton("wipe.open", openWipeDialog),
+      createButton("wipe.open", () => openWipeDialog({ canDeleteDownloads: false })),
     ),
   );
 }
@@ -69,27 +69,6 @@ export function openRestoreDialog(onStart, { isReplacing = false, typedPassphras
         dialog.close();
         onStart(result);
       },
-    }),
-  );
-}
-
-function openWipeDialog() {
-  const dialog = new Dialog(translate("wipe.title"));
-  dialog.show(
-    createForm({
-      fields: [createElement("p", {}, translate("recovery.wipeText"))],
-      submitLabel: "wipe.confirm",
-      variant: "danger",
-      async onSubmit() {
-        const { download_directory } = await sendRequest("POST", "/api/startup/wipe");
-        logOutOtherTabs();
-        const remainder = download_directory ? "recovery.remainIn" : "recovery.remain";
-        setChildren(
-          document.body,
-          createGate("gate.wiped", [remainder, download_directory], ["gate.wipedText"]),
-        );
-      },
-      onCancel: () => dialog.close(),
     }),
   );
 }

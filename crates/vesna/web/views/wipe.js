@@ -21,7 +21,9 @@ export function openWipeDialog({ canDeleteDownloads }) {
     createForm({
       fields: [
         createElement("p", {}, translate("wipe.text")),
-        canDeleteDownloads && createField("wipe.downloads", deleteDownloads),
+        canDeleteDownloads
+          ? createField("wipe.downloads", deleteDownloads)
+          : createElement("p", {}, translate("recovery.wipeText")),
       ],
       submitLabel: "wipe.confirm",
       variant: "danger",

@@ -23,10 +23,7 @@ export const STARTUP = {
   "recovery.replaceText":
     "This destroys the identity on this computer for good, with its shares, its mirror and any friends added after the backup. Your recordings stay on disk, and Vesna will no longer know of them.",
   "recovery.wipeText":
-    "This cannot be undone. Recordings that you downloaded stay on disk: you will have to delete them yourself.",
-  "recovery.remain": "Any recordings that you downloaded were not deleted. Delete them yourself.",
-  "recovery.remainIn":
-    "The recordings that you downloaded were not deleted. Delete them yourself, from this folder and any other that you chose:",
+    "Recordings that you downloaded stay on disk: you will have to delete them yourself.",
   "settings.autosave": "Each change is saved at once.",
   "settings.notSaved": "This change is not in effect.",
 
