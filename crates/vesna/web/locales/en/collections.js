@@ -69,7 +69,8 @@ export const COLLECTIONS = {
   "error.edition_not_found":
     "Nobody who is online has “{title}”. Check the link, or try again later.",
   "error.collection_not_found": "Nobody who is online has this collection. Try again later.",
-  "error.edition_offline": "No entry friend is online, or your monthly traffic limit is used up, so the link cannot be opened.",
+  "error.edition_offline":
+    "No entry friend is online, or your monthly traffic limit is used up, so the link cannot be opened.",
   "error.unexpected_catalog": "This is the link of a catalog. It is meant for a mirror.",
   "error.damaged_stable_link": "The link is incomplete or mistyped. Copy it again.",
   "error.unexpected_stable_link": "This is a permanent link. The link of one file is needed here.",

@@ -74,7 +74,8 @@ export const DOWNLOADS = {
   "downloads.unsigned": "Not signed: anyone could have made this collection",
 
   "stall.queued": "Waiting for other downloads to finish.",
-  "stall.offline": "No entry friend is online, or your monthly traffic limit is used up. The download continues when an entry friend connects.",
+  "stall.offline":
+    "No entry friend is online, or your monthly traffic limit is used up. The download continues when an entry friend connects.",
   "stall.not_found": "Nobody who has this recording is online. Waiting for them to return…",
   "stall.searching": "Looking for someone who has this recording…",
   "stall.connecting": "Connecting to a source…",

@@ -12,7 +12,8 @@ export const FRIENDS = {
   "friend.connecting": "Connecting…",
   "friend.invite_pending":
     "The invite has not been used yet. If your friend has already entered it, they cannot reach this computer: ask them to invite you too, or let Vesna open a port in Settings.",
-  "friend.invite_expired": "The invite has expired. Remove it and make a new one, or check this computer’s clock.",
+  "friend.invite_expired":
+    "The invite has expired. Remove it and make a new one, or check this computer’s clock.",
   "friend.inviter_unreachable":
     "No answer yet. Your friend’s Vesna may be off, they may have revoked the invite, or somebody else may have used it: ask them. Otherwise the routers may block the connection. Then both of you: remove this invite, copy the public IP address from your router’s status page into “My address for invites” in Settings, invite the other, and enter the other’s code under the same name. If that fails too, one of you lets Vesna open a port in Settings, clears that address, and makes a new invite.",
   "friend.host_not_found":

@@ -19,7 +19,8 @@ export const SEARCH = {
   "search.sources": { one: "{count} source", other: "{count} sources" },
   "search.held": "you have it",
   "search.link": "From a link. Anyone can write any name into a link.",
-  "search.offline": "No entry friend is online, or your monthly traffic limit is used up, so the search has not left this computer.",
+  "search.offline":
+    "No entry friend is online, or your monthly traffic limit is used up, so the search has not left this computer.",
   "search.incomplete": "This list is incomplete. Add a word to narrow the search.",
   "search.continue": "Find more",
   "search.claims": "Names, sizes and source counts come from strangers, and may be false.",
