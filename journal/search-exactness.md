@@ -64,3 +64,30 @@ A cut hit may lack the word that its holder matched. Accepting all such hits let
 words; 0.1.0 did that for every name of 252 bytes. Rejecting them loses long Cyrillic titles. They are ranked last and labelled,
 and those without any visible word are capped at 20. A holder could instead keep the matching words when it cuts. That needs
 the position of every term in the text, and was not built.
+
+## Variants, datives and national romanizations
+
+Users' queries missed `Боннэр`, `Наталья`, `Шевченкові`, `Sacharow` and dates that are divided among directories, and `Иван` found
+`ИВАНОВ`. Folding more spellings into one key would have been the smallest change, but it changes the terms of queries, and a node
+of the previous release would then silently miss files. So only files gained keys, and the searcher's judgement changed.
+
+| Fault | Rule |
+| --- | --- |
+| `э` and `е`, `ья` and `ия`, doubled consonants | The terms were equal already. The judgement now folds them from 5 or 6 letters on. Folding a doubled first letter matched `ведение` with `введение`, and was taken back. |
+| `Sacharow` | A Cyrillic word had keys for its romanizations, but a Latin word had none for its readings. One table now gives both. German `s` for `з` would confuse `Sorin` and `Зорин`, so a national table applies only to a word that has one of its marks, such as `w`. |
+| `Шевченкові` | A file's word also has the key of its stem. A name has the key of its dative, which a query passes only if it ends in `ві`, or `Іванов` would find `Іван`. |
+| `ИВАНОВ` | A word that was not capitalized counted as a genitive plural. Now lower case is evidence only beside capitals, or if the query has none either. |
+
+The rules were checked on the 10,000 most frequent words, and measured once on ranks 20,001 to 60,000 and on the place names.
+
+| | Before | After |
+| --- | --- | --- |
+| Ukrainian nouns found by their lemma | 94.6% | 95.9% |
+| Russian nouns found by their lemma | 97.8% | 98.1% |
+| German, French and Polish place names found by the Russian one, of 89 | 68 | 76 |
+| Russian lemmas that find an unrelated lemma | 2.4% | 3.1% |
+| Russian words that find one of 20,000 German words, loanwords included | 9.4% | 9.8% |
+| English words that find another | 13.1% | 13.2% |
+| Terms for each Russian word in the index | 1.46 | 1.82 |
+
+The dictionary counts two spellings of one name as unrelated lemmas, so the 3.1% includes the intended matches.

@@ -1,11 +1,12 @@
 """Measures how often a query finds a word when it should, and when it should not.
 
 Run from the repository's root, after
-`pip install iuliia pymorphy3 pymorphy3-dicts-uk snowballstemmer wordfreq`.
+`pip install iuliia pycountry pymorphy3 pymorphy3-dicts-uk snowballstemmer wordfreq`.
 """
 
 import argparse
 import collections
+import gettext
 import itertools
 import random
 import re
@@ -13,6 +14,7 @@ import subprocess
 from collections.abc import Callable, Iterable
 
 import iuliia  # type: ignore
+import pycountry
 import pymorphy3  # type: ignore
 import snowballstemmer  # type: ignore
 import wordfreq
@@ -27,6 +29,7 @@ SCHEMAS = [
     "gost_779_alt",
     "scientific",
 ]
+COUNTRIES = ["BG", "BY", "KG", "KZ", "MK", "MN", "RS", "RU", "TJ", "UA"]
 PATTERNS = {"ru": "[а-яё]{3,}", "uk": "[а-щьюяєіїґ]{3,}", "en": "[a-z]{3,}"}
 
 Pair = tuple[str, str]
@@ -135,6 +138,40 @@ def measure_inflection(language: str, words: list[str], example_count: int) -> N
     )
 
 
+def measure_place_names(example_count: int) -> None:
+    """Compares the Russian names of ISO 3166-2 regions with their translations."""
+
+    def translate(language: str) -> list[str]:
+        catalog = gettext.translation("iso3166-2", pycountry.LOCALES_DIR, [language])
+        regions = itertools.chain(*(pycountry.subdivisions.get(country_code=c) for c in COUNTRIES))
+        return [catalog.gettext(name) for name in sorted(region.name for region in regions)]
+
+    for language in ("de", "fr", "pl"):
+        pairs = sorted(
+            (russian, latin)
+            for russian, latin in set(zip(translate("ru"), translate(language), strict=True))
+            if re.fullmatch("[А-Яа-яё]+", russian) and latin.isalpha()
+        )
+        measure_recall(f"{language} place names, Russian query", pairs, example_count)
+        reversed_pairs = [(latin, russian) for russian, latin in pairs]
+        measure_recall(f"Russian place names, {language} query", reversed_pairs, example_count)
+
+
+def measure_foreign_matches(queries: list[str], language: str, example_count: int) -> None:
+    """Prints the share of Russian `queries` that find a frequent word of `language`."""
+    names = [word for word in wordfreq.top_n_list(language, 20_000) if word.isalpha()]
+    terms = extract_terms(queries + names)
+    names_by_term = collections.defaultdict(set)
+    for name in names:
+        for term in terms[name][1]:
+            names_by_term[term].add(name)
+    accepted = select_accepted(
+        [(query, name) for query in queries for name in names_by_term[min(terms[query][0])]]
+    )
+    print(f"finds a word of {language}: {len(dict(accepted)) / len(queries):.1%}")
+    print_examples(accepted, example_count)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--skip", type=int, default=0, help="most frequent words to leave out")
@@ -151,6 +188,9 @@ def main() -> None:
     for name in SCHEMAS:
         pairs = [(iuliia.schemas.get(name).translate(word), word) for word in list_words("ru")]
         measure_recall(f"romanized by {name}", pairs, arguments.examples)
+    measure_place_names(arguments.examples)
+    for language in ("en", "de"):
+        measure_foreign_matches(list_words("ru"), language, arguments.examples)
     measure_confusion("English words", list_words("en"), str.__eq__, arguments.examples)
 
 

@@ -6,18 +6,21 @@
 //!
 //! [`Query::judge`] then compares the query with a candidate's full text, on the searcher's node.
 //!
-//! Terms are on the wire, so a change to them or to the two Unicode dependencies is a change of the
-//! protocol version, and the library must derive its stored terms again. The judgement can change
-//! freely.
+//! A query's terms are on the wire, so a change to them or to the two Unicode dependencies is a
+//! change of the protocol version. A file may gain terms, if the library derives its stored ones
+//! again. The judgement can change freely.
 
 mod date;
 mod fields;
 mod file_text;
 mod inflection;
 mod items;
+mod path_date;
 mod query;
+mod romanization;
 mod spelling;
 mod stem;
+mod title;
 mod tokens;
 mod vocabulary;
 mod word;
@@ -27,6 +30,7 @@ use std::num::NonZeroU32;
 pub(crate) use self::fields::{cut_text, is_cut, list_fields};
 use self::file_text::FileText;
 pub use self::query::{Mismatch, Query, Rank};
+pub use self::title::{Ordinal, Title};
 use crate::{FileInfo, Term};
 
 /// Returns the distinct terms of a query, the most selective first.

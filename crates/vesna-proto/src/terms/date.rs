@@ -19,8 +19,8 @@ const FIRST_UNAMBIGUOUS_SHORT_YEAR: u32 = 60;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Date {
     pub(super) year: Option<u32>,
-    month: u32,
-    day: Option<u32>,
+    pub(super) month: u32,
+    pub(super) day: Option<u32>,
 }
 
 /// A date at the start of a list of tokens.
@@ -33,7 +33,7 @@ pub(super) struct DateMatch {
 }
 
 impl Date {
-    fn new(year: Option<u32>, month: u32, day: Option<u32>) -> Option<Self> {
+    pub(super) fn new(year: Option<u32>, month: u32, day: Option<u32>) -> Option<Self> {
         let is_valid = year.is_none_or(|year| YEARS.contains(&year))
             && (1..=12).contains(&month)
             && day.is_none_or(|day| (1..=31).contains(&day));
@@ -159,14 +159,14 @@ pub(super) fn is_space(separator: &str) -> bool {
     separator.ends_with(char::is_whitespace)
 }
 
-fn parse_year(token: &Token<'_>) -> Option<u32> {
+pub(super) fn parse_year(token: &Token<'_>) -> Option<u32> {
     token.parse_number(4..=4)
 }
 
-fn parse_short_number(token: &Token<'_>) -> Option<u32> {
+pub(super) fn parse_short_number(token: &Token<'_>) -> Option<u32> {
     token.parse_number(1..=2)
 }
 
-fn parse_month_name(token: &Token<'_>) -> Option<u32> {
+pub(super) fn parse_month_name(token: &Token<'_>) -> Option<u32> {
     (token.kind == TokenKind::Word).then(|| find_month(&Word::new(token.text, false)))?
 }

@@ -3,10 +3,11 @@
 use super::date::Date;
 use super::fields::list_fields;
 use super::items::{Item, ItemKind, MAX_INITIAL_COUNT, Part, group_tokens, remove_number_markers};
+use super::path_date::find_path_date;
 use super::spelling::{expand_carons, is_ukrainian_text};
 use super::tokens::{Token, TokenKind, join_tokens, normalize_text, split_compound, split_tokens};
 use super::vocabulary::find_label;
-use super::word::Word;
+use super::word::{Case, Word};
 use crate::FileInfo;
 
 /// Leading zeros are part of a longer number, such as a catalogue's. Shorter ones are padding.
@@ -35,7 +36,8 @@ impl FileText {
         Self::parse_fields(&list_fields(file))
     }
 
-    pub(super) fn parse_fields(fields: &[&str]) -> Self {
+    /// `fields` are in the order of [`list_fields`].
+    pub(super) fn parse_fields(fields: &[&str; 6]) -> Self {
         // Normalization removes the carons that one romanization needs.
         let expanded_fields = fields.iter().filter_map(|field| expand_carons(field));
         let texts: Vec<String> = (fields.iter().map(|field| normalize_text(field)))
@@ -44,12 +46,19 @@ impl FileText {
         let is_ukrainian = texts.iter().any(|text| is_ukrainian_text(text));
         let mut file_text = Self { is_ukrainian, ..Self::default() };
         for text in &texts {
-            let tokens = split_tokens(text, true);
+            let (tokens, word_count) = (split_tokens(text, true), file_text.words.len());
             if tokens.iter().any(|token| token.kind == TokenKind::Identifier) {
                 file_text.add_tokens(split_tokens(text, false));
             }
             file_text.add_tokens(tokens);
+            let words = &mut file_text.words[word_count..];
+            if words.iter().any(|word| word.case == Case::Capitalized) {
+                let lower_words = words.iter_mut().filter(|word| word.case == Case::Lower);
+                lower_words.for_each(|word| word.case = Case::LowerBesideCapitals);
+            }
         }
+        let path_date = find_path_date(&texts[1], &texts[0]);
+        file_text.dates.extend(path_date.into_iter().flat_map(Date::list_generalizations));
         file_text
     }
 

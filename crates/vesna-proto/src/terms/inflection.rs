@@ -19,7 +19,7 @@ const DECLENSIONS: &[Declension] = &[
         stem_endings: &[], endings: "- а у ом е ы и ов ам ами ах і ів ові"
     },
     Declension { stem_endings: &[], endings: "а ы и е у ой ою - ам ами ах і" },
-    Declension { stem_endings: &[], endings: "о а у ом е - ам ами ах і" },
+    Declension { stem_endings: &[], endings: "о а у ом е - ам ами ах і ові" },
     // врач, улица, солнце, ночь
     Declension {
         stem_endings: SIBILANTS, endings: "- а у е ы и і ем ей ев ею ам ами ах"
@@ -34,7 +34,7 @@ const DECLENSIONS: &[Declension] = &[
     Declension { stem_endings: &["н"], endings: "я и е ю ей - ям ями ях" },
     // музей, Россия, здание, статья
     Declension {
-        stem_endings: VOWELS, endings: "й я ю ем е и ев ей ям ями ях і ів єм єю"
+        stem_endings: VOWELS, endings: "й я ю ем е и ев ей ям ями ях і ів єм єю єві"
     },
     Declension { stem_endings: &["ь"], endings: "я ю ем е и ев ей ям ями ях" },
     // новый, Чайковский, синий

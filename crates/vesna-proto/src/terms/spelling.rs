@@ -5,7 +5,7 @@
 
 use unicode_normalization::UnicodeNormalization;
 
-use super::tokens::APOSTROPHES;
+use super::inflection::is_vowel;
 
 /// What Ukrainian and Belarusian have, after normalization, and Russian lacks.
 const UKRAINIAN_LETTERS: [char; 6] = ['і', 'І', 'є', 'Є', 'ґ', 'Ґ'];
@@ -17,12 +17,6 @@ pub(super) const RUSSIAN_ONLY_LETTERS: [char; 3] = ['ъ', 'ы', 'э'];
 /// Latin and Cyrillic letters that look alike in upper or lower case, at equal indexes.
 const LATIN_HOMOGLYPHS: &str = "abcehikmoptxy";
 const CYRILLIC_HOMOGLYPHS: &str = "авсенікмортху";
-
-/// The romanization of `а` to `я`.
-const RUSSIAN_LETTERS: [&str; 32] = [
-    "a", "b", "v", "g", "d", "e", "zh", "z", "i", "i", "k", "l", "m", "n", "o", "p", "r", "s", "t",
-    "u", "f", "kh", "ts", "ch", "sh", "shch", "", "i", "", "e", "iu", "ia",
-];
 
 /// Spellings of one sound. The first rule that matches at a position applies.
 const CONSONANT_RULES: &[(&str, &str)] = &[
@@ -47,33 +41,10 @@ const CONSONANT_RULES: &[(&str, &str)] = &[
     ("y", "i"),
 ];
 
-/// A way of writing Cyrillic in Latin letters that cannot be folded into the others, because its
-/// letter already stands for another sound.
-#[derive(Clone, Copy)]
-pub(super) enum Romanization {
-    Standard,
-    /// The standard one, except for one lower-case letter.
-    Replacing(char, &'static str),
-    /// The scientific one (`Čajkovskij`), as it looks once its diacritics are removed.
-    Scientific,
-}
-
-/// A shorter word would too often become another one without its carons: `шок` and `сок`.
-const MIN_SCIENTIFIC_LETTER_COUNT: usize = 7;
-
-impl Romanization {
-    /// Returns the other romanizations that spell lower-case `word` differently.
-    pub(super) fn list_alternatives(word: &str, is_ukrainian: bool) -> impl Iterator<Item = Self> {
-        let has_carons = word.contains(['ж', 'ч', 'ш', 'щ'])
-            && word.chars().count() >= MIN_SCIENTIFIC_LETTER_COUNT;
-        [('ж', "j"), ('х', "x"), ('х', "ch")]
-            .into_iter()
-            .chain(is_ukrainian.then_some(('г', "h")))
-            .filter(move |&(letter, _)| word.contains(letter))
-            .map(|(letter, latin)| Self::Replacing(letter, latin))
-            .chain(has_carons.then_some(Self::Scientific))
-    }
-}
+/// Shorter words that differ in `э` and `е`, or in a doubled letter, are often different ones:
+/// `мэр` and `мер`, `балл` and `бал`.
+const MIN_VARIABLE_VOWEL_LETTER_COUNT: usize = 5;
+const MIN_VARIABLE_DOUBLE_LETTER_COUNT: usize = 6;
 
 pub(super) fn is_ukrainian_text(text: &str) -> bool {
     text.contains(UKRAINIAN_LETTERS) || UKRAINIAN_ENDINGS.iter().any(|ending| text.contains(ending))
@@ -107,30 +78,25 @@ pub(super) fn replace_homoglyphs(word: String) -> String {
     convert(is_mostly_cyrillic).or_else(|| convert(!is_mostly_cyrillic)).unwrap_or(word)
 }
 
-/// Returns normalized `word` in lower case, and in ASCII if its script has letter case.
-pub(super) fn romanize(word: &str, romanization: Romanization) -> String {
-    let mut output = String::with_capacity(word.len());
-    for character in word.chars().flat_map(char::to_lowercase) {
-        match (character, romanization) {
-            (_, Romanization::Replacing(letter, latin)) if character == letter => output += latin,
-            ('ж', Romanization::Scientific) => output += "z",
-            ('ч', Romanization::Scientific) => output += "c",
-            ('ш', Romanization::Scientific) => output += "s",
-            ('щ', Romanization::Scientific) => output += "sc",
-            _ if APOSTROPHES.contains(&character) => {}
-            ('а'..='я', _) => output += RUSSIAN_LETTERS[character as usize - 'а' as usize],
-            // Arabic and Persian keyboards give different code points for these letters.
-            ('ي' | 'ى', _) => output.push('ی'),
-            ('ك', _) => output.push('ک'),
-            _ if character.is_lowercase() || character.is_numeric() => {
-                let ascii = any_ascii::any_ascii_char(character).chars();
-                output.extend(ascii.filter(char::is_ascii_alphanumeric));
-            }
-            _ => output.push(character),
-        }
+/// Removes the differences between common spellings of lower-case Cyrillic `word`.
+pub(super) fn fold_cyrillic(word: &str) -> String {
+    let mut letters: Vec<char> = word.chars().collect();
+    let has_variable_vowels = letters.len() >= MIN_VARIABLE_VOWEL_LETTER_COUNT;
+    // A doubled first letter is a prefix, as in `введение`.
+    if letters.len() >= MIN_VARIABLE_DOUBLE_LETTER_COUNT && letters[0] != letters[1] {
+        letters.dedup_by(|letter, previous| letter == previous && !is_vowel(*letter));
     }
-    output.make_ascii_lowercase();
-    output
+    let fold_letter = |(index, &letter): (usize, &char)| match letter {
+        'ы' if letters[..index].ends_with(&['ц']) => 'и',
+        'э' if has_variable_vowels => 'е',
+        'ь' | 'ъ'
+            if has_variable_vowels && letters.get(index + 1).copied().is_some_and(is_vowel) =>
+        {
+            'и'
+        }
+        _ => letter,
+    };
+    letters.iter().enumerate().map(fold_letter).collect()
 }
 
 /// Returns `text` with `č`, `š` and `ž` spelled as in English, if it has any of them.

@@ -44,7 +44,16 @@ pub(super) fn reduce_to_stem(mut word: Vec<u8>) -> String {
 
 /// Returns lower-case `word` without the `ов` or `ев` of a genitive plural.
 pub(super) fn strip_genitive_plural(word: &str) -> Option<&str> {
-    let stem = ["ов", "ев", "ів"].iter().find_map(|ending| word.strip_suffix(ending))?;
+    strip_any_ending(word, &["ов", "ев", "ів"])
+}
+
+/// Returns lower-case `word` without the `ові` of a Ukrainian dative.
+pub(super) fn strip_dative(word: &str) -> Option<&str> {
+    strip_any_ending(word, &["ові", "еві", "єві"])
+}
+
+fn strip_any_ending<'a>(word: &'a str, endings: &[&str]) -> Option<&'a str> {
+    let stem = endings.iter().find_map(|ending| word.strip_suffix(ending))?;
     (stem.chars().count() >= MIN_STEM_LEN).then_some(stem)
 }
 

@@ -249,6 +249,104 @@ fn ukrainian_forms_and_romanizations_match() {
 }
 
 #[test]
+fn spelling_variants_of_a_word_match() {
+    for variants in [
+        "Боннэр, Боннер",
+        "Наталья, Наталия, Наталии, Натальей",
+        "Кирилл, Кирил",
+        "Тэтчер, Тетчер",
+        "Софья, София",
+        "объявление, обьявление",
+    ] {
+        assert_matches(true, &Vec::from_iter(variants.split(", ").map(|name| (name, variants))));
+    }
+    assert_matches(false, &[("мэр", "мер, мера"), ("балл", "бал"), ("введение", "ведение")]);
+}
+
+#[test]
+fn first_name_does_not_find_the_surname_in_any_letter_case() {
+    for name in ["Иванов", "ИВАНОВ", "Интервью ИВАНОВ", "IVANOV"] {
+        assert_matches(false, &[(name, "Иван, иван, ИВАН, Ивана, Ivan, ivan")]);
+    }
+    assert_matches(false, &[("интервью_иванов.mp3", "Иван, Ivan")]);
+    assert_matches(
+        true,
+        &[("Хор студентов", "студент, Студент"), ("ХОР СТУДЕНТОВ", "студенты, Студенты")],
+    );
+}
+
+#[test]
+fn ukrainian_dative_matches() {
+    assert_matches(
+        true,
+        &[
+            ("Пам'ятник Шевченкові", "Шевченко, Шевченка, Shevchenko"),
+            ("Шевченко", "Шевченкові"),
+            ("Лист Василеві Стусові", "Василь Стус"),
+            ("Андрієві", "Андрій"),
+        ],
+    );
+    assert_matches(false, &[("Шевченко", "Шевченков"), ("Шевченков", "Шевченко")]);
+}
+
+#[test]
+fn national_romanizations_match_in_both_directions() {
+    for (cyrillic, romanizations) in [
+        ("Сахаров", "Sacharow, Sacharov, Saxarov"),
+        ("Солженицын", "Solschenizyn, Soljenitsyne, Sołżenicyn"),
+        ("Зиновьев", "Sinowjew, Zinoviev"),
+        ("Ельцин", "Jelzin, Eltsine, Jelcyn"),
+        ("Пушкин", "Puschkin, Pouchkine, Puszkin"),
+        ("Хрущёв", "Chruschtschow, Khrouchtchev, Chruszczow"),
+        ("Чехов", "Tschechow, Tchekhov, Czechow"),
+        ("Голодомор", "Holodomor"),
+        ("Бах", "Bach"),
+    ] {
+        assert_matches(true, &[(cyrillic, romanizations)]);
+        let cases = romanizations.split(", ").map(|name| (name, cyrillic));
+        assert_matches(true, &Vec::from_iter(cases));
+    }
+    assert_matches(true, &[("Sacharow", "Sakharov"), ("Čechov", "Чехов")]);
+    assert_matches(
+        false,
+        &[
+            ("Sorin", "Зорин"),
+            ("Зорин", "Sorin"),
+            ("cheating", "heating"),
+            ("chopping", "shopping"),
+        ],
+    );
+}
+
+#[test]
+fn date_may_be_divided_among_directories() {
+    let describe_path = |path: &str| {
+        let (directory, name) = path.rsplit_once('/').unwrap();
+        FileInfo { directory: directory.into(), ..describe_file(name) }
+    };
+    for path in [
+        "2027/январь/07 эфир.mp3",
+        "2027/01/07.mp3",
+        "Архив 2027/01 Январь/07/эфир.mp3",
+        "2027-01/07_эфир.mp3",
+        "Январь 2027 года/7-го, эфир.mp3",
+        "2027/Эфиры/эфир 7 января.mp3",
+        "2027/эфир 07.01.mp3",
+        "2027/7 января/01 эфир.mp3",
+    ] {
+        let file = describe_path(path);
+        for query in ["7 января 2027", "2027-01-07", "январь 2027", "7 января"] {
+            assert!(is_match(query, &file), "{path}, {query}");
+        }
+        for query in ["1 января 2027", "1 июля 2027", "7 января 2026"] {
+            assert!(!is_match(query, &file), "{path}, {query}");
+        }
+    }
+    assert!(!is_match("7 января 2027", &describe_path("2027/январь/Концерт/07 песня.mp3")));
+    assert!(!is_match("июль 2027", &describe_path("2027/07 песня.mp3")));
+}
+
+#[test]
 fn abbreviations_and_letters_of_the_other_script_match() {
     assert_matches(
         true,

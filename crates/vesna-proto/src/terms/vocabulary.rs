@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use super::inflection::list_forms;
-use super::spelling::Romanization;
+use super::romanization::Romanization;
 use super::word::{Word, fold_word};
 
 const MONTHS: [&str; 12] = [
@@ -106,7 +106,7 @@ impl Table {
             for word in words.map(str::to_owned).chain(forms) {
                 // The romanization of a short abbreviation is too often another word.
                 if word.chars().count() > 2 {
-                    indexes.insert(fold_word(&word, Romanization::Standard), index);
+                    indexes.insert(fold_word(&word, Romanization::STANDARD), index);
                 }
                 indexes.insert(word, index);
             }
@@ -117,7 +117,7 @@ impl Table {
     fn find(&self, word: &Word) -> Option<usize> {
         let find_romanized = || match word.is_cyrillic() {
             true => None,
-            false => self.0.get(&fold_word(&word.text, Romanization::Standard)),
+            false => self.0.get(&fold_word(&word.text, Romanization::STANDARD)),
         };
         self.0.get(&word.text).or_else(find_romanized).copied()
     }

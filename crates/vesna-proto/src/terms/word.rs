@@ -2,20 +2,26 @@
 
 use std::iter;
 
-use super::inflection::{list_forms, list_irregular_forms, list_ukrainian_alternations};
+use super::inflection::{is_vowel, list_forms, list_irregular_forms, list_ukrainian_alternations};
 use super::query::Rank;
+use super::romanization::Romanization;
 use super::spelling::{
-    RUSSIAN_ONLY_LETTERS, Romanization, fold_spelling, is_cyrillic, is_ukrainian_text,
-    replace_homoglyphs, romanize,
+    RUSSIAN_ONLY_LETTERS, fold_cyrillic, fold_spelling, is_cyrillic, is_ukrainian_text,
+    replace_homoglyphs,
 };
-use super::stem::{reduce_to_stem, strip_genitive_plural};
+use super::stem::{reduce_to_stem, strip_dative, strip_genitive_plural};
 use super::tokens::APOSTROPHES;
 
 /// From this length on, words that sound alike are rarely different ones.
 const MIN_LOOSE_LETTER_COUNT: usize = 7;
 
-/// From this length on, `h` for `г` rarely spells another word, as it does in `год` and `ход`.
-const MIN_UNMARKED_UKRAINIAN_LETTER_COUNT: usize = 6;
+/// From these lengths on, another sound for a letter rarely gives another word, as `h` does in
+/// `год` and `ход`. The second is for a capitalized word.
+const MIN_DISTINCT_LETTER_COUNT: usize = 6;
+const MIN_DISTINCT_NAME_LETTER_COUNT: usize = 4;
+
+/// The endings of a plural other than the genitive, after `fold_word`.
+const PLURAL_ENDINGS: [&str; 3] = ["i", "am", "ah"];
 
 /// Shorter words in Latin letters are more often English, like `car` and `care`, than inflected.
 const MIN_INFLECTED_LATIN_LETTER_COUNT: usize = 5;
@@ -24,10 +30,19 @@ const MIN_INFLECTED_LATIN_LETTER_COUNT: usize = 5;
 pub(super) struct Word {
     /// In lower case and in one script, without apostrophes.
     pub(super) text: String,
-    /// Whether only the first letter was a capital, which marks a name.
-    pub(super) is_capitalized: bool,
+    pub(super) case: Case,
     /// Whether the word is from a text that has letters of Ukrainian.
     is_ukrainian: bool,
+}
+
+/// A word's letter case, as evidence of whether it is a name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Case {
+    Capitalized,
+    Upper,
+    Lower,
+    /// In a text that would have capitalized a name.
+    LowerBesideCapitals,
 }
 
 impl Word {
@@ -35,12 +50,13 @@ impl Word {
     pub(super) fn new(token: &str, is_ukrainian: bool) -> Self {
         let letters = token.chars().filter(|letter| !APOSTROPHES.contains(letter));
         let text = replace_homoglyphs(letters.flat_map(char::to_lowercase).collect());
-        Self {
-            is_capitalized: token.starts_with(char::is_uppercase)
-                && !token.ends_with(char::is_uppercase),
-            is_ukrainian: is_ukrainian || is_ukrainian_text(&text),
-            text,
-        }
+        let case =
+            match (token.starts_with(char::is_uppercase), token.ends_with(char::is_uppercase)) {
+                (true, false) => Case::Capitalized,
+                (true, true) => Case::Upper,
+                (false, _) => Case::Lower,
+            };
+        Self { case, is_ukrainian: is_ukrainian || is_ukrainian_text(&text), text }
     }
 
     pub(super) fn is_cyrillic(&self) -> bool {
@@ -49,17 +65,17 @@ impl Word {
 
     /// Returns the key of the word in a query.
     pub(super) fn derive_key(&self) -> String {
-        derive_key(&self.text, Romanization::Standard)
+        derive_key(&self.text, Romanization::STANDARD)
     }
 
     /// Returns the keys of the word in a file: those of all queries that may find it.
     pub(super) fn list_keys(&self) -> Vec<String> {
         if !self.is_cyrillic() {
-            return vec![self.derive_key()];
+            return iter::once(self.derive_key()).chain(self.iter_reading_keys(|_| true)).collect();
         }
-        let singular = strip_genitive_plural(&self.text).filter(|_| !self.is_capitalized);
-        let mut keys = Vec::new();
-        let other_forms = list_irregular_forms(&self.text).chain(singular.map(str::to_owned));
+        let mut keys = Vec::from_iter(self.derive_dative_key());
+        let stems = self.strip_plural().into_iter().chain(strip_dative(&self.text));
+        let other_forms = list_irregular_forms(&self.text).chain(stems.map(str::to_owned));
         for form in self.iter_stem_variants().chain(other_forms) {
             keys.extend(self.iter_romanizations(&form).map(|spelling| derive_key(&form, spelling)));
         }
@@ -71,46 +87,98 @@ impl Word {
         if self.text == other.text {
             return Some(Rank::Exact);
         }
-        if !other.list_keys().contains(&self.derive_key()) {
+        let key = self.derive_key();
+        if !other.list_keys().contains(&key) || self.differs_by_surname_suffix(&key, other) {
             return None;
         }
         let is_similar = match (self.is_cyrillic(), other.is_cyrillic()) {
             (true, true) => other.has_form(self),
             (true, false) => self.has_romanized_form(other),
             (false, true) => other.has_romanized_form(self),
-            (false, false) => {
+            (false, false) if key == other.derive_key() => {
                 let [left, right] = [self, other].map(Self::romanize);
                 if left == right {
                     return Some(Rank::Exact);
                 }
                 are_latin_words_similar(&left, &right)
             }
+            // One of the words must show that it is romanized, unlike `heating` and `cheating`.
+            (false, false) => {
+                let is_romanized = ["kh", "zh"].iter().any(|digraph| self.text.contains(digraph));
+                let mut keys =
+                    other.iter_reading_keys(|spelling| is_romanized || spelling.has_marks());
+                self.count_letters() >= MIN_LOOSE_LETTER_COUNT && keys.any(|other| other == key)
+            }
         };
         is_similar.then_some(Rank::Similar)
     }
 
     pub(super) fn romanize(&self) -> String {
-        romanize(&self.text, Romanization::Standard)
+        Romanization::STANDARD.romanize(&self.text)
+    }
+
+    /// Returns whether an `ов` that only one of the words has is likelier a surname's suffix than
+    /// an ending. `key` is this word's, and `other` is a word of a file.
+    fn differs_by_surname_suffix(&self, key: &str, other: &Self) -> bool {
+        let sound = fold_word(&self.text, Romanization::STANDARD);
+        if other.derive_dative_key().is_some_and(|dative_key| dative_key == key) {
+            return !sound.ends_with("vi");
+        }
+        let is_common_noun = other.case == Case::LowerBesideCapitals
+            || (other.case, self.case) == (Case::Lower, Case::Lower)
+            || PLURAL_ENDINGS.iter().any(|ending| sound.ends_with(ending));
+        let is_stem = |stem| derive_key(stem, Romanization::STANDARD) == key;
+        !is_common_noun && other.strip_plural().is_some_and(is_stem)
+    }
+
+    /// Returns the stem of the word, if it may be a genitive plural.
+    fn strip_plural(&self) -> Option<&str> {
+        strip_genitive_plural(&self.text).filter(|_| self.case != Case::Capitalized)
+    }
+
+    /// Returns the key of the Ukrainian dative in `ові`, if the word may be a name that has one.
+    fn derive_dative_key(&self) -> Option<String> {
+        let is_name = self.text.ends_with("енко")
+            || (self.case == Case::Capitalized
+                && (self.text.ends_with("ко")
+                    || (self.is_ukrainian && !self.text.ends_with(is_vowel))));
+        let stem = self.text.trim_end_matches(['о', 'ь', 'й']);
+        is_name.then(|| derive_key(&format!("{stem}ові"), Romanization::STANDARD))
+    }
+
+    /// Returns the keys of this Latin word's readings in the romanizations that are `is_allowed`.
+    fn iter_reading_keys(
+        &self,
+        is_allowed: impl Fn(Romanization) -> bool,
+    ) -> impl Iterator<Item = String> {
+        let ascii = Some(self.romanize()).filter(|text| text.is_ascii() && self.is_distinct());
+        Romanization::list_for_latin(&self.text)
+            .filter(move |&spelling| is_allowed(spelling))
+            .filter_map(move |spelling| Some(spelling.list_readings(ascii.as_ref()?)))
+            .flatten()
+            .map(|reading| derive_key(&reading, Romanization::STANDARD))
     }
 
     fn has_form(&self, other: &Self) -> bool {
         // Russian and Ukrainian spell the same names differently.
         let is_loose = self.is_ukrainian != other.is_ukrainian
-            && (self.is_capitalized || other.count_letters() >= MIN_LOOSE_LETTER_COUNT);
-        let other_sound = fold_word(&other.text, Romanization::Standard);
+            && (self.case == Case::Capitalized || other.count_letters() >= MIN_LOOSE_LETTER_COUNT);
+        let other_spelling = fold_cyrillic(&other.text);
+        let other_sound = fold_word(&other.text, Romanization::STANDARD);
         self.iter_forms().any(|form| {
-            // `Солженицын` is often spelled with `ци`.
-            form.replace("цы", "ци") == other.text.replace("цы", "ци")
-                || (is_loose && fold_word(&form, Romanization::Standard) == other_sound)
+            fold_cyrillic(&form) == other_spelling
+                || (is_loose && fold_word(&form, Romanization::STANDARD) == other_sound)
         })
     }
 
     fn has_romanized_form(&self, latin: &Self) -> bool {
-        let sound = fold_word(&latin.text, Romanization::Standard);
+        let sound = fold_word(&latin.text, Romanization::STANDARD);
         // English adds a vowel to `Александр` and `Пётр`.
         let english_form = self.text.strip_suffix('р').map(|start| format!("{start}ер"));
         self.iter_forms().chain(english_form).any(|form| {
-            self.iter_romanizations(&form).any(|spelling| fold_word(&form, spelling) == sound)
+            self.iter_romanizations(&form).any(|spelling| {
+                spelling.accepts(&latin.text) && fold_word(&form, spelling) == sound
+            })
         })
     }
 
@@ -128,12 +196,18 @@ impl Word {
 
     /// Returns the romanizations that may be used for `form`, a form of this word.
     fn iter_romanizations(&self, form: &str) -> impl Iterator<Item = Romanization> {
-        let may_be_ukrainian = self.is_ukrainian
-            || (!self.text.contains(RUSSIAN_ONLY_LETTERS)
-                && (self.count_letters() >= MIN_UNMARKED_UKRAINIAN_LETTER_COUNT
-                    || (self.is_capitalized && self.count_letters() > "год".chars().count())));
-        iter::once(Romanization::Standard)
-            .chain(Romanization::list_alternatives(form, may_be_ukrainian))
+        let may_be_ukrainian =
+            self.is_ukrainian || (!self.text.contains(RUSSIAN_ONLY_LETTERS) && self.is_distinct());
+        iter::once(Romanization::STANDARD)
+            .chain(Romanization::list_for_cyrillic(form, may_be_ukrainian))
+    }
+
+    fn is_distinct(&self) -> bool {
+        self.count_letters()
+            >= match self.case {
+                Case::Capitalized => MIN_DISTINCT_NAME_LETTER_COUNT,
+                _ => MIN_DISTINCT_LETTER_COUNT,
+            }
     }
 
     fn count_letters(&self) -> usize {
@@ -157,7 +231,7 @@ fn transform_romanized(
     romanization: Romanization,
     transform: fn(Vec<u8>) -> String,
 ) -> String {
-    let romanized = romanize(word, romanization);
+    let romanized = romanization.romanize(word);
     let is_roman_numeral = word.chars().all(|character| "ivx".contains(character));
     if is_roman_numeral || !romanized.bytes().all(|byte| byte.is_ascii_lowercase()) {
         return romanized;
@@ -176,7 +250,7 @@ fn are_latin_words_similar(left: &str, right: &str) -> bool {
         return false;
     }
     let [left_sound, right_sound] =
-        [left, right].map(|word| fold_word(word, Romanization::Standard));
+        [left, right].map(|word| fold_word(word, Romanization::STANDARD));
     if left_sound == right_sound {
         return true;
     }

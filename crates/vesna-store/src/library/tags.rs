@@ -26,6 +26,8 @@ enum Field {
     Artist,
     Album,
     Date,
+    /// The `DDMM` that ID3v2.3 keeps apart from the year.
+    DayAndMonth,
     Disclosure(DisclosureKind),
 }
 
@@ -47,6 +49,7 @@ impl Field {
             "ALBUMARTIST" | "TPE2" | "TP2" => Some(Self::Artist),
             "ALBUM" | "ALBUMTITLE" | "TALB" | "TAL" | "IPRD" => Some(Self::Album),
             "DATE" | "DATERECORDED" | "YEAR" | "TDRC" | "TYER" | "TYE" | "ICRD" => Some(Self::Date),
+            "TDAT" | "TDA" => Some(Self::DayAndMonth),
             key => DisclosureKind::from_key(key).map(Self::Disclosure),
         }
     }
@@ -55,7 +58,7 @@ impl Field {
 /// Returns the tags of `file`, or `None` if it has none or is not in a known audio format.
 pub(crate) fn read_tags(file: &File, path: &Path) -> Option<Box<Tags>> {
     let raw_tags = read_raw_tags(file, path)?;
-    let fields = [Field::Title, Field::Artist, Field::Album, Field::Date];
+    let fields = [Field::Title, Field::Artist, Field::Album, Field::Date, Field::DayAndMonth];
     let values = fields.map(|field| raw_tags.list_values(field));
     let legacy_texts: Vec<_> = values.iter().flatten().filter_map(|text| to_bytes(text)).collect();
     let encoding = detect_encoding(&legacy_texts.join(&b' '));
@@ -63,15 +66,34 @@ pub(crate) fn read_tags(file: &File, path: &Path) -> Option<Box<Tags>> {
         Some(bytes) => encoding.decode_without_bom_handling(&bytes).0.into_owned(),
         None => text.to_owned(),
     };
-    let [title, artist, album, date] =
+    let [title, artist, album, date, day_and_month] =
         values.map(|texts| join_values(texts.into_iter().map(decode)));
+    let date = join_date(&date, &day_and_month).unwrap_or(date);
     let tags = Tags { title, artist, album, date, duration_s: raw_tags.duration_s.round() as u32 };
     (tags != Tags::default()).then(|| Box::new(tags))
 }
 
+/// Returns the ISO date of a `year` of four digits and a valid `DDMM`.
+fn join_date(year: &str, day_and_month: &str) -> Option<String> {
+    let parse = |digits: &str| digits.parse::<u16>().ok().filter(|_| digits.len() == 4);
+    let (year, day, month) =
+        (parse(year)?, parse(day_and_month)? / 100, parse(day_and_month)? % 100);
+    ((1..=31).contains(&day) && (1..=12).contains(&month))
+        .then(|| format!("{year}-{month:02}-{day:02}"))
+}
+
 /// ID3 calls 8-bit text Latin-1, but taggers wrote it in the system's encoding.
+///
+/// A field of fixed length may end inside a UTF-8 sequence, which is removed.
 fn to_bytes(text: &str) -> Option<Vec<u8>> {
-    text.chars().map(u8::try_from).collect::<Result<_, _>>().ok()
+    let mut bytes: Vec<u8> = text.chars().map(u8::try_from).collect::<Result<_, _>>().ok()?;
+    if let Err(error) = str::from_utf8(&bytes)
+        && error.error_len().is_none()
+        && !bytes[..error.valid_up_to()].is_ascii()
+    {
+        bytes.truncate(error.valid_up_to());
+    }
+    Some(bytes)
 }
 
 /// Decodes one value without the evidence of any other.

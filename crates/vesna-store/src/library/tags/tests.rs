@@ -119,3 +119,23 @@ fn overlong_tag_ends_in_an_ellipsis() {
     let title = parse_tags(&build_mp3(&[("TIT2", &frame)])).title;
     assert!(title.starts_with("слово") && title.ends_with('…') && title.len() <= MAX_TAG_LEN);
 }
+
+#[test]
+fn id3v2_3_year_and_day_are_one_date() {
+    for (day, expected) in [(&b"\x000701"[..], "2027-01-07"), (b"\x004013", "2027")] {
+        let frames = [("TYER", &b"\x002027"[..]), ("TDAT", day)];
+        assert_eq!(parse_tags(&build_mp3(&frames)).date, expected);
+    }
+}
+
+#[test]
+fn id3v1_text_that_is_cut_inside_a_utf_8_letter_is_read() {
+    for title in ["Интервью Сахарова в Горьком", "Вечерний разговор о Пражской весне"]
+    {
+        let mut id3v1 = [0; 128];
+        id3v1[..33].copy_from_slice(&[b"TAG", &title.as_bytes()[..30]].concat());
+        id3v1[33..43].copy_from_slice("Галич".as_bytes());
+        let tags = parse_tags(&[&build_mp3(&[])[10..], &id3v1].concat());
+        assert_eq!((tags.title.as_str(), tags.artist.as_str()), (&title[..29], "Галич"));
+    }
+}
