@@ -33,6 +33,11 @@ impl TokenBucket {
         self.tokens
     }
 
+    /// Returns the balance as of the last refill.
+    pub(crate) fn get_balance(&self) -> f64 {
+        self.tokens
+    }
+
     /// Takes `amount` tokens, whether or not the bucket has them.
     pub(crate) fn take(&mut self, amount: f64) {
         self.tokens -= amount;

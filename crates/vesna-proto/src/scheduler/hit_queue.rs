@@ -1,102 +1,88 @@
 //! One link's queue of hits: the most informative one leaves first, and the least is dropped.
 //!
-//! A hit's *rank* counts what the queue already holds of its query, of its file and from its
-//! friend. So a narrow query never loses its hit to a broad one, nor a rare file to a popular one.
-//! The counts describe queued hits only, and go with them.
+//! Hits are ordered by their class, and then by a *rank* that counts what the queue already holds
+//! of their query, of their file and from their friend. So a narrow query never loses its hit to a
+//! broad one, nor a rare file to a popular one. The counts go with the queued hits.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
+use crate::wire::hit::{FILE_TAG_COUNT, HitClass};
 use crate::wire::{Cell, Label};
 use crate::{LinkId, MAX_QUEUE_DELAY, Time};
 
-/// The most hits that wait for one file of a query.
+/// The most hits of one class that wait for one file of a query from one friend.
 const MAX_FILE_COUNT: u32 = 6;
-
-/// For each weight class, the most hits that wait for one query from one friend, and how many of
-/// them raise the rank of the next by one. The classes are narrow queries, pages, broad samples
-/// and background.
-const QUERY_LIMITS: [(u32, u32); 4] = [(48, 8), (48, 2), (12, 1), (24, 1)];
-
-/// What a rank gains for each queued hit of the same file, and for less than the full weight.
-const FILE_PENALTY: u32 = 32;
-const CLASS_PENALTY: u32 = 24;
-
-/// The lowest weight class ranks below all other hits.
-const BACKGROUND_CLASS: usize = QUERY_LIMITS.len() - 1;
-const BACKGROUND_PENALTY: u32 = 1 << 16;
 
 /// The hits of one class from one friend that raise the rank of its next by one.
 const HITS_PER_FRIEND_PENALTY: u32 = 64;
 
-/// Which part of the uplink a hit may use.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Priority {
-    /// The only queued hit of its file for a narrow query. Losing it would lose a result.
-    Essential,
-    Normal,
-    /// Of the lowest weight: for a common word.
-    Background,
-}
-
-/// A set of queued hits.
+/// A set of queued hits of one class from one friend.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Group {
     File(Label, u32),
-    Query(Label, LinkId),
-    Friend(LinkId, u8),
+    Query(Label),
+    All,
 }
 
 struct QueuedHit {
     queued_at: Time,
-    groups: [Group; 3],
-    priority: Priority,
+    groups: [(Group, LinkId, HitClass); 3],
     cell: Cell,
 }
 
 #[derive(Default)]
 pub(super) struct HitQueue {
-    /// By rank, and then in the order of arrival.
-    hits: BTreeMap<(u32, u64), Box<QueuedHit>>,
-    counts: BTreeMap<Group, u32>,
+    /// By class and rank, and then in the order of arrival.
+    hits: BTreeMap<(HitClass, u32, u64), Box<QueuedHit>>,
+    counts: BTreeMap<(Group, LinkId, HitClass), u32>,
     sequence: u64,
     queued_bytes: usize,
-    pub(super) essential_bytes: usize,
+}
+
+/// Returns the most hits of `class` that wait for one query from one friend, and how many of them
+/// raise the rank of the next by one.
+fn get_query_limits(class: HitClass) -> (u32, u32) {
+    match class {
+        HitClass::Narrow => (48, 8),
+        HitClass::Page => (48, 2),
+        HitClass::Redundant => (24, 1),
+        HitClass::Broad | HitClass::Background => (12, 1),
+    }
 }
 
 impl HitQueue {
     /// Adds a hit, keeps the queue within `max_bytes`, and returns the number of dropped hits.
-    pub(super) fn push(&mut self, now: Time, arrival: LinkId, cell: Cell, max_bytes: usize) -> u64 {
-        let class = cell.marks.get_weight_class().min(QUERY_LIMITS.len() as u8 - 1);
-        let groups = [
-            Group::File(cell.label, cell.counter),
-            Group::Query(cell.label, arrival),
-            Group::Friend(arrival, class),
-        ];
+    pub(super) fn push(
+        &mut self,
+        now: Time,
+        arrival: LinkId,
+        cell: Cell,
+        (class, duplicate_count): (HitClass, u32),
+        max_bytes: usize,
+    ) -> u64 {
+        let groups = [Group::File(cell.label, cell.counter), Group::Query(cell.label), Group::All]
+            .map(|group| (group, arrival, class));
         let [file_count, query_count, friend_count] =
             groups.map(|group| self.counts.get(&group).copied().unwrap_or(0));
-        let (max_query_count, hits_per_query_penalty) = QUERY_LIMITS[usize::from(class)];
-        if file_count >= MAX_FILE_COUNT || query_count >= max_query_count {
+        let (position, copy_count) = match class {
+            // The lowest tags pass, from which the searcher estimates the number of holders.
+            HitClass::Background => {
+                (query_count * (cell.counter % FILE_TAG_COUNT) / FILE_TAG_COUNT, 0)
+            }
+            _ => (query_count, file_count.max(duplicate_count)),
+        };
+        let (max_position, hits_per_penalty) = get_query_limits(class);
+        if file_count >= MAX_FILE_COUNT || position >= max_position {
             return 1;
         }
-        let rank = query_count / hits_per_query_penalty
-            + FILE_PENALTY * file_count
-            + CLASS_PENALTY * u32::from(class > 0)
-            + friend_count / HITS_PER_FRIEND_PENALTY;
-        let (priority, rank) = match (usize::from(class), file_count) {
-            (0, 0) => (Priority::Essential, rank),
-            (BACKGROUND_CLASS, _) => (Priority::Background, rank + BACKGROUND_PENALTY),
-            _ => (Priority::Normal, rank),
-        };
-        self.essential_bytes +=
-            usize::from(priority == Priority::Essential) * cell.get_encoded_len();
+        let rank =
+            position / hits_per_penalty + copy_count + friend_count / HITS_PER_FRIEND_PENALTY;
         groups.into_iter().for_each(|group| *self.counts.entry(group).or_default() += 1);
         self.queued_bytes += cell.get_encoded_len();
         self.sequence += 1;
-        self.hits.insert(
-            (rank, self.sequence),
-            Box::new(QueuedHit { queued_at: now, groups, priority, cell }),
-        );
+        let hit = QueuedHit { queued_at: now, groups, cell };
+        self.hits.insert((class, rank, self.sequence), Box::new(hit));
 
         let mut dropped_count = 0;
         while self.queued_bytes > max_bytes
@@ -108,14 +94,9 @@ impl HitQueue {
         dropped_count
     }
 
-    /// Returns the rank of the next hit, and when it was queued.
-    pub(super) fn peek(&self) -> Option<(u32, Time)> {
-        self.hits.first_key_value().map(|(&(rank, _), hit)| (rank, hit.queued_at))
-    }
-
-    /// Returns the priority of the next hit.
-    pub(super) fn peek_priority(&self) -> Option<Priority> {
-        self.hits.first_key_value().map(|(_, hit)| hit.priority)
+    /// Returns the class and the rank of the next hit, and when it was queued.
+    pub(super) fn peek(&self) -> Option<(HitClass, u32, Time)> {
+        self.hits.first_key_value().map(|(&(class, rank, _), hit)| (class, rank, hit.queued_at))
     }
 
     pub(super) fn pop(&mut self) -> Option<Cell> {
@@ -137,9 +118,7 @@ impl HitQueue {
     }
 
     fn release(&mut self, hit: &QueuedHit) {
-        let len = hit.cell.get_encoded_len();
-        self.queued_bytes -= len;
-        self.essential_bytes -= usize::from(hit.priority == Priority::Essential) * len;
+        self.queued_bytes -= hit.cell.get_encoded_len();
         for group in hit.groups {
             if let Entry::Occupied(mut count) = self.counts.entry(group) {
                 *count.get_mut() -= 1;
@@ -155,19 +134,19 @@ impl HitQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::{Body, Kind, Marks, Route};
+    use crate::wire::{Body, Kind, Route};
 
     const FRIENDS: [LinkId; 2] = [LinkId::from_bytes([1; 6]), LinkId::from_bytes([2; 6])];
 
     /// Room for 200 hits.
     const MAX_BYTES: usize = 200 * Cell::HEADER_LEN;
 
-    fn push(queue: &mut HitQueue, friend: usize, (label, file_tag): (Label, u32), weight: f64) {
+    fn push(queue: &mut HitQueue, friend: usize, (label, file_tag): (Label, u32), class: HitClass) {
         let (forward, reverse) = (Route([0; Route::LEN]), Route([0; Route::LEN]));
-        let (marks, body) = (Marks::new(weight), Body::with_capacity(0));
+        let (marks, body) = (class.to_marks(), Body::with_capacity(0));
         let cell =
             Cell { kind: Kind::Hit, label, counter: file_tag, forward, reverse, marks, body };
-        queue.push(Time::ZERO, FRIENDS[friend], cell, MAX_BYTES);
+        queue.push(Time::ZERO, FRIENDS[friend], cell, (class, 0), MAX_BYTES);
     }
 
     fn find_position(queue: &mut HitQueue, hit: (Label, u32)) -> Option<usize> {
@@ -177,31 +156,31 @@ mod tests {
     #[test]
     fn narrow_query_precedes_a_full_queue_of_broad_ones() {
         let queue = &mut HitQueue::default();
-        (1..1000).for_each(|label| push(queue, 0, (label, 0), 0.25));
-        (0..8).for_each(|file_tag| push(queue, 0, (0, file_tag), 1.0));
+        (1..1000).for_each(|label| push(queue, 0, (label, 0), HitClass::Broad));
+        (0..8).for_each(|file_tag| push(queue, 0, (0, file_tag), HitClass::Narrow));
         assert_eq!(find_position(queue, (0, 7)), Some(7));
     }
 
     #[test]
     fn rare_file_precedes_the_further_holders_of_a_popular_one() {
         let queue = &mut HitQueue::default();
-        (0..1000).for_each(|_| push(queue, 0, (0, 1), 1.0));
-        push(queue, 0, (0, 2), 1.0);
+        (0..1000).for_each(|_| push(queue, 0, (0, 1), HitClass::Narrow));
+        push(queue, 0, (0, 2), HitClass::Narrow);
         assert_eq!(find_position(queue, (0, 2)), Some(1));
     }
 
     #[test]
     fn friend_that_fills_the_queue_displaces_no_hit_of_another() {
         let queue = &mut HitQueue::default();
-        (1..1000).for_each(|label| push(queue, 0, (label, 0), 1.0));
-        push(queue, 1, (0, 0), 1.0);
+        (1..1000).for_each(|label| push(queue, 0, (label, 0), HitClass::Narrow));
+        push(queue, 1, (0, 0), HitClass::Narrow);
         assert_eq!(find_position(queue, (0, 0)), Some(HITS_PER_FRIEND_PENALTY as usize));
     }
 
     #[test]
     fn nothing_remains_of_expired_hits() {
         let queue = &mut HitQueue::default();
-        (0..10).for_each(|label| push(queue, 0, (label, 0), 1.0));
+        (0..10).for_each(|label| push(queue, 0, (label, 0), HitClass::Narrow));
         assert_eq!(queue.drop_expired(Time::ZERO + MAX_QUEUE_DELAY), 10);
         assert!(queue.counts.is_empty() && queue.get_queued_bytes() == 0);
     }

@@ -5,18 +5,24 @@
 //! scheduler, so that the marks of one show nothing of the other's traffic.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use self::hit_queue::{HitQueue, Priority};
+use self::hit_budget::HitBudget;
+use self::hit_filter::HitFilter;
+use self::hit_queue::HitQueue;
 use self::queue::FairQueue;
 use self::shedder::Shedder;
 use self::usage::Usage;
 use crate::rate::{RateMeter, TokenBucket};
+use crate::wire::hit::HitClass;
 use crate::wire::{Cell, Kind, Label, RouteError};
 use crate::{BreakReason, CHUNK_LEN, Lane, LinkId, MAX_MESSAGE_LEN, MAX_QUEUE_DELAY, Time};
 
+mod hit_budget;
+mod hit_filter;
 mod hit_queue;
+#[cfg(test)]
+mod hit_tests;
 mod queue;
 mod shedder;
 #[cfg(test)]
@@ -36,11 +42,6 @@ pub(crate) const PAYLOAD_SHARE: f64 = 0.94;
 /// The shares of the uplink for errors, and for requests and keepalives.
 const ERROR_SHARE: f64 = 0.15;
 const CONTROL_SHARE: f64 = 0.25;
-
-/// The further share for essential hits, while they would fill the uplink for this many seconds.
-/// That backlog is what holds back the further holders of their files.
-const OVERDUE_HIT_SHARE: f64 = 0.35;
-const OVERDUE_BACKLOG_S: f64 = 0.25;
 
 /// The bounds of the bytes of hits that wait for one link.
 const HIT_QUEUE_LIMITS: (usize, usize) = (64 << 10, 1 << 20);
@@ -71,15 +72,13 @@ impl Class {
 enum Budget {
     Error,
     Control,
-    Hit,
-    /// A result that would otherwise be lost is worth more of the line.
-    OverdueHit,
-    BackgroundHit,
 }
 
 /// The queues of a link that is up.
 struct LinkQueues {
     id: LinkId,
+    /// Keys the fingerprints of the hits for this link.
+    key: u128,
     /// For each [`Class`].
     queues: [FairQueue; 2],
     /// For each [`Class`], the virtual time at which this link is served next.
@@ -98,7 +97,9 @@ pub(crate) struct Scheduler {
     uplink_rate: f64,
     usage: Usage,
     /// For each [`Budget`].
-    budgets: [TokenBucket; 5],
+    budgets: [TokenBucket; 2],
+    hit_budget: HitBudget,
+    hit_filter: HitFilter,
     expire_at: Option<Time>,
     dropped_count: u64,
     sent_hits: RateMeter,
@@ -112,6 +113,8 @@ impl Scheduler {
             uplink_rate: 0.0,
             usage: Usage::new(),
             budgets: std::array::from_fn(|_| TokenBucket::new(1.0, 0.0)),
+            hit_budget: HitBudget::new(),
+            hit_filter: HitFilter::default(),
             expire_at: None,
             dropped_count: 0,
             sent_hits: RateMeter::new(Duration::from_secs(1)),
@@ -121,6 +124,7 @@ impl Scheduler {
     pub(crate) fn add_link(&mut self, id: LinkId, key: u128) {
         self.links.push(LinkQueues {
             id,
+            key,
             queues: Default::default(),
             start_tags: [0.0; 2],
             hits: HitQueue::default(),
@@ -144,25 +148,24 @@ impl Scheduler {
         !self.links.is_empty()
     }
 
-    pub(crate) fn set_uplink_rate(&mut self, rate: f64, hit_share: f64) {
+    pub(crate) fn set_uplink_rate(&mut self, rate: f64) {
         self.uplink_rate = rate * PAYLOAD_SHARE;
-        for (budget, budget_rate) in [
-            (Budget::Error, rate * ERROR_SHARE),
-            (Budget::Control, rate * CONTROL_SHARE),
-            (Budget::Hit, rate * hit_share),
-            (Budget::BackgroundHit, rate * hit_share),
-            (Budget::OverdueHit, rate * OVERDUE_HIT_SHARE),
-        ] {
-            self.budgets[budget as usize].set_rate(budget_rate, budget_rate);
+        for (budget, share) in [(Budget::Error, ERROR_SHARE), (Budget::Control, CONTROL_SHARE)] {
+            self.budgets[budget as usize].set_rate(rate * share, rate * share);
         }
+        self.hit_budget.set_uplink_rate(self.uplink_rate);
     }
 
-    /// Sets the bytes per second for hits of the lowest weight, until the uplink's rate changes.
-    pub(crate) fn set_background_rate(&mut self, rate: f64) {
-        self.budgets[Budget::BackgroundHit as usize].set_rate(rate, rate);
+    /// Returns the bytes per second that hits of `class` get while there are no others.
+    pub(crate) fn get_hit_capacity(&self, class: HitClass) -> f64 {
+        self.uplink_rate * hit_budget::get_share(class)
     }
 
-    /// Returns the bytes per second of the other hits that were sent lately.
+    pub(crate) fn count_hit_fingerprints(&self) -> usize {
+        self.hit_filter.count_entries()
+    }
+
+    /// Returns the bytes per second of the hits that were sent lately.
     pub(crate) fn get_hit_rate(&self, now: Time) -> f64 {
         self.sent_hits.get_rate(now)
     }
@@ -232,7 +235,8 @@ impl Scheduler {
         if cell.kind.is_hit() {
             let limit = (link.rate.min(uplink_rate) as usize * 2 / 3)
                 .clamp(HIT_QUEUE_LIMITS.0, HIT_QUEUE_LIMITS.1);
-            self.dropped_count += link.hits.push(now, arrival, cell, limit);
+            let priority = self.hit_filter.classify_hit(now, link.key, &cell, uplink_rate);
+            self.dropped_count += link.hits.push(now, arrival, cell, priority, limit);
             return;
         }
         link.queues[class as usize].push(now, arrival, cell);
@@ -283,29 +287,18 @@ impl Scheduler {
         if lane == Lane::Bulk {
             return self.pop_cell(now, Class::Bulk, is_ready);
         }
-        [Budget::Error, Budget::Control, Budget::Hit, Budget::OverdueHit, Budget::BackgroundHit]
-            .into_iter()
-            .find_map(|budget| {
-                if self.budgets[budget as usize].refill(now) < 0.0 {
-                    return None;
-                }
-                let (id, message) = match budget {
-                    Budget::Error => self.pop_error(is_ready),
-                    Budget::Control => self.pop_cell(now, Class::Control, is_ready),
-                    Budget::Hit => {
-                        self.pop_hit(now, Priority::Essential..=Priority::Normal, is_ready)
-                    }
-                    Budget::OverdueHit if self.has_overdue_hits() => {
-                        self.pop_hit(now, Priority::Essential..=Priority::Essential, is_ready)
-                    }
-                    Budget::OverdueHit => None,
-                    Budget::BackgroundHit => {
-                        self.pop_hit(now, Priority::Background..=Priority::Background, is_ready)
-                    }
-                }?;
-                self.budgets[budget as usize].take(message.len() as f64);
-                Some((id, message))
-            })
+        let polled = [Budget::Error, Budget::Control].into_iter().find_map(|budget| {
+            if self.budgets[budget as usize].refill(now) < 0.0 {
+                return None;
+            }
+            let (id, message) = match budget {
+                Budget::Error => self.pop_error(is_ready),
+                Budget::Control => self.pop_cell(now, Class::Control, is_ready),
+            }?;
+            self.budgets[budget as usize].take(message.len() as f64);
+            Some((id, message))
+        });
+        polled.or_else(|| self.pop_hit(now, is_ready))
     }
 
     /// Records a message of any lane, for the estimate of spare capacity.
@@ -317,6 +310,7 @@ impl Scheduler {
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Time) {
+        self.hit_filter.handle_timeout(now);
         if self.expire_at.is_none_or(|expire_at| now < expire_at) {
             return;
         }
@@ -338,9 +332,12 @@ impl Scheduler {
     }
 
     pub(crate) fn poll_timeout(&self, now: Time) -> Option<Time> {
+        let Some(expire_at) = self.expire_at else { return self.hit_filter.poll_timeout() };
         // Only sending empties a budget, so an empty one usually has more messages waiting.
         let refill_times = self.budgets.iter().map(|budget| budget.get_ready_time(1.0));
-        Some(refill_times.filter(|&at| at > now).fold(self.expire_at?, Time::min))
+        let refill_times = refill_times.chain(self.hit_budget.iter_ready_times());
+        let timeouts = refill_times.filter(|&at| at > now).chain(self.hit_filter.poll_timeout());
+        Some(timeouts.fold(expire_at, Time::min))
     }
 
     pub(crate) fn get_queued_bytes(&self) -> usize {
@@ -371,28 +368,23 @@ impl Scheduler {
         link.errors.pop_front().map(|(_, error)| (link.id, error.encode()))
     }
 
-    fn has_overdue_hits(&self) -> bool {
-        let bytes: usize = self.links.iter().map(|link| link.hits.essential_bytes).sum();
-        bytes as f64 > self.uplink_rate * OVERDUE_BACKLOG_S
-    }
-
     fn pop_hit(
         &mut self,
         now: Time,
-        priorities: RangeInclusive<Priority>,
         is_ready: &dyn Fn(LinkId) -> bool,
     ) -> Option<(LinkId, Vec<u8>)> {
-        let is_eligible = |priority| priorities.contains(&priority);
-        let (_, link) = (self.links.iter_mut())
-            .filter_map(|link| Some((link.hits.peek()?, link)))
-            .filter(|(_, link)| {
-                link.hits.peek_priority().is_some_and(is_eligible) && is_ready(link.id)
-            })
-            .min_by_key(|(priority, _)| *priority)?;
-        let mut cell = link.hits.pop()?;
-        if !priorities.contains(&Priority::Background) {
-            self.sent_hits.record(now, cell.get_encoded_len());
+        let ((class, ..), index) = (self.links.iter().enumerate())
+            .filter_map(|(index, link)| Some((link.hits.peek()?, index)))
+            .filter(|&(_, index)| is_ready(self.links[index].id))
+            .min()?;
+        if self.hit_budget.find_blocked_class(now).is_some_and(|blocked| class >= blocked) {
+            return None;
         }
+        let is_idle = self.links.iter().all(|link| link.queues[Class::Bulk as usize].is_empty());
+        let link = &mut self.links[index];
+        let mut cell = link.hits.pop()?;
+        self.hit_budget.charge_hit(class, cell.get_encoded_len() as f64, is_idle);
+        self.sent_hits.record(now, cell.get_encoded_len());
         // A hit stands for a new circuit.
         let rate = self.usage.estimate_initial_rate(now, self.uplink_rate);
         let rate = rate.min(link.usage.estimate_initial_rate(now, link.rate));

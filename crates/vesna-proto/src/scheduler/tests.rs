@@ -33,7 +33,7 @@ impl Testbed {
         for link in [NEXT, HONEST, FLOODER] {
             scheduler.add_link(link, 1);
         }
-        scheduler.set_uplink_rate(1e6, 0.3);
+        scheduler.set_uplink_rate(1e6);
         Self { now: Time::ZERO, scheduler }
     }
 
@@ -118,7 +118,7 @@ fn idle_scheduler_forgets_its_circuits_and_admits_all() {
 #[test]
 fn full_queue_is_marked_as_a_long_delay_before_its_cells_are_late() {
     let mut testbed = Testbed::new();
-    testbed.scheduler.set_uplink_rate(1e9, 0.3);
+    testbed.scheduler.set_uplink_rate(1e9);
     testbed.scheduler.record_sent(Time::ZERO, NEXT, 100 << 20);
     (0..1000).for_each(|label| _ = testbed.push_data(HONEST, label % 10));
     let delay = testbed.run_tick(true).unwrap().marks.get_queue_delay();

@@ -7,7 +7,7 @@
 //!
 //! The texts are name, directory, title, artist, album and date, each after a length byte. If they
 //! do not fit, the longest are cut and end in an ellipsis, or in one and their extension. The flags
-//! are *more* in bit 0 and *common* in bit 3.
+//! are *more* in bit 0, *common* in bit 3 and *end* in bit 4.
 //!
 //! The holder's entry adds the padding, because a weak holder's uplink limits what it can answer.
 //! Beyond that entry, all hits have one length.
@@ -21,8 +21,7 @@ use rand::rngs::StdRng;
 
 use crate::endpoint::transfer::AccessToken;
 use crate::terms::{cut_text, is_cut, list_fields};
-use crate::wire::Body;
-use crate::wire::{DecodeError, Reader};
+use crate::wire::{Body, DecodeError, Marks, Reader};
 use crate::{ContentHash, FileInfo, MAX_FILE_SIZE, Tags};
 
 const TEXTS_LEN: usize = 480;
@@ -32,6 +31,49 @@ const TAG_LEN: usize = 16;
 const PADDED_BODY_LEN: usize = KEY_LEN + size_of::<u16>() + MAX_PLAINTEXT_LEN + 2 * TAG_LEN;
 
 const INFO: &[u8] = b"vesna 2 hit";
+
+/// The number of values of a file's tag.
+pub(crate) const FILE_TAG_COUNT: u32 = 1 << 12;
+
+/// How much a hit is worth of a line, the most important first.
+///
+/// The holder chooses it. A relay lowers it, in its own queue only, for a hit that is a duplicate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum HitClass {
+    /// One of the few matches of its holder. Losing it may lose a result.
+    Narrow,
+    /// It says that its holder has many matches. Losing it may lose a series.
+    Broad,
+    /// On a page. Losing it costs a round.
+    Page,
+    /// A further holder of a file, or one of very many matches of a query.
+    Redundant,
+    /// A further holder of many matches, or any such holder for a common query.
+    Background,
+}
+
+impl HitClass {
+    /// Reads the class from the field that has the weight of a circuit's cell.
+    pub(crate) fn from_marks(marks: Marks) -> Self {
+        match marks.get_weight_class() {
+            0 => Self::Narrow,
+            1 => Self::Page,
+            2 => Self::Broad,
+            3 => Self::Redundant,
+            _ => Self::Background,
+        }
+    }
+
+    pub(crate) fn to_marks(self) -> Marks {
+        Marks::new(match self {
+            Self::Narrow => 1.0,
+            Self::Page => 0.5,
+            Self::Broad => 0.25,
+            Self::Redundant => 0.125,
+            Self::Background => 0.0,
+        })
+    }
+}
 
 /// The key pair of one query.
 pub(crate) struct QueryKey(<Kem as hpke::Kem>::PrivateKey);
@@ -57,15 +99,17 @@ pub(crate) struct HitFlags {
     pub(crate) has_more: bool,
     /// Whether the query is so frequent that holders answer only some of its repeats.
     pub(crate) is_common: bool,
+    /// Whether the source has many matches, and has sent all that the page query asked for.
+    pub(crate) is_end: bool,
 }
 
 impl HitFlags {
     fn encode(self) -> u8 {
-        u8::from(self.has_more) | u8::from(self.is_common) << 3
+        u8::from(self.has_more) | u8::from(self.is_common) << 3 | u8::from(self.is_end) << 4
     }
 
     pub(super) fn decode(bits: u8) -> Self {
-        Self { has_more: bits & 1 != 0, is_common: bits & 8 != 0 }
+        Self { has_more: bits & 1 != 0, is_common: bits & 8 != 0, is_end: bits & 16 != 0 }
     }
 }
 
@@ -165,7 +209,7 @@ impl Hit {
 /// It differs for each query, and is too short to identify a file among all.
 pub(crate) fn compute_file_tag(public_key: &[u8; 32], hash: &ContentHash) -> u32 {
     let digest = blake3::derive_key("vesna 2 file tag", &[*public_key, hash.0].concat());
-    digest[0].into()
+    u32::from(u16::from_le_bytes([digest[0], digest[1]])) % FILE_TAG_COUNT
 }
 
 /// Returns the greatest length to which texts of `lens` can be cut so that all of them fit.

@@ -12,12 +12,13 @@ use crate::ContentHash;
 
 const SHARE_SCALE: f64 = 65_536.0;
 
-/// These give a false positive for one file in 300.
-const BITS_PER_FILE: usize = 12;
+/// These give a false positive for one file in 1,700, until the filter has its greatest length.
+const BITS_PER_FILE: usize = 16;
 const HASH_COUNT: usize = 8;
+const MAX_FILTER_LEN: usize = MAX_EXTENSION_LEN - 2;
 
-/// The most files that a request can leave out.
-pub(crate) const MAX_EXCLUDED_COUNT: usize = (MAX_EXTENSION_LEN - 2) * 8 / BITS_PER_FILE;
+/// The most files that a search lists. A filter of them has a false positive for one file in 16.
+pub(crate) const MAX_LISTED_COUNT: usize = 5000;
 
 /// The unit of a filter's length. A short filter would have more false positives than planned.
 const FILTER_UNIT_LEN: usize = 32;
@@ -35,8 +36,7 @@ impl<'a> PageRequest<'a> {
         public_key: &[u8; 32],
         excluded: impl ExactSizeIterator<Item = &'h ContentHash>,
     ) -> Box<[u8]> {
-        let len = (excluded.len() * BITS_PER_FILE / 8 + 1).next_multiple_of(FILTER_UNIT_LEN);
-        let mut filter = vec![0; len.min(MAX_EXTENSION_LEN - 2)];
+        let mut filter = vec![0; compute_filter_len(excluded.len())];
         for hash in excluded {
             for (index, mask) in list_bits(public_key, hash, filter.len()) {
                 filter[index] |= mask;
@@ -58,6 +58,16 @@ impl<'a> PageRequest<'a> {
     }
 }
 
+/// Returns the probability that a request which leaves out `file_count` files hides another one.
+pub(crate) fn compute_false_positive_rate(file_count: usize) -> f64 {
+    let load = (file_count * HASH_COUNT) as f64 / (8 * compute_filter_len(file_count)) as f64;
+    (1.0 - (-load).exp()).powi(HASH_COUNT as i32)
+}
+
+fn compute_filter_len(file_count: usize) -> usize {
+    (file_count * BITS_PER_FILE / 8 + 1).next_multiple_of(FILTER_UNIT_LEN).min(MAX_FILTER_LEN)
+}
+
 /// Returns the byte index and the mask of each of a file's bits.
 fn list_bits(key: &[u8; 32], hash: &ContentHash, filter_len: usize) -> [(usize, u8); HASH_COUNT] {
     let digest = blake3::keyed_hash(key, &hash.0);
@@ -74,7 +84,7 @@ mod tests {
     #[test]
     fn filter_excludes_the_known_files_and_few_others() {
         let create_hash = |index: usize| ContentHash(blake3::hash(&index.to_be_bytes()).into());
-        for count in [0, 1, 300, MAX_EXCLUDED_COUNT] {
+        for count in [0, 1, 300, 2700, MAX_LISTED_COUNT] {
             let known: Vec<_> = (0..count).map(create_hash).collect();
             let extension = PageRequest::encode(0.25, &[1; 32], known.iter());
             assert!(extension.len() <= MAX_EXTENSION_LEN);
@@ -83,7 +93,9 @@ mod tests {
             assert!(known.iter().all(|hash| request.excludes(hash)));
             let others = (count..count + 20_000).map(create_hash);
             let false_count = others.filter(|hash| request.excludes(hash)).count();
-            assert!(false_count <= 100, "{false_count} false positives beside {count} files");
+            let expected = 20_000.0 * compute_false_positive_rate(count);
+            assert!(count > 2700 || false_count <= 100, "{false_count} beside {count} files");
+            assert!((false_count as f64 - expected).abs() <= 1.0 + 4.0 * expected.sqrt());
         }
     }
 }

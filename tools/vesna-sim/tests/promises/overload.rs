@@ -126,3 +126,29 @@ fn popular_file_hides_no_rare_file_that_matches_too() {
         assert!(found_count >= 90, "10 searches found {found_count} of 100 rare files");
     });
 }
+
+#[test]
+fn common_word_in_a_small_library_takes_few_bytes_and_hides_no_popular_file() {
+    check_seeds(1, |rng| {
+        let mut scenario = build_chain(rng, 3, 1);
+        scenario.lines.iter_mut().for_each(|line| (line.up_kbit, line.down_kbit) = (1e4, 1e5));
+        for index in 1..=8usize {
+            let name = format!("Interview {index}.mp3");
+            scenario.files.push(File { id: index.into(), name, size: 1, holders: vec![3] });
+        }
+        // The common word asks for more hits than the holder seals.
+        scenario.actions.extend((0..2000).map(|id| {
+            let query = if id % 20 == 0 { QUERY } else { "interview" };
+            create_search(id, 1.0 + id as f64 / 200.0, 0, query)
+        }));
+        let mut network = start_network(rng, &scenario);
+        network.run_until(to_duration(15.0));
+        let files = network.collect_history().into_iter().filter_map(|event| match event {
+            HistoryEvent::Result { file, .. } => file,
+            _ => None,
+        });
+        let (popular, others): (Vec<_>, Vec<_>) = files.partition(|file| *file == FILE);
+        assert_eq!(popular.len(), 100);
+        assert!((500..2000).contains(&others.len()), "{} other results", others.len());
+    });
+}

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use vesna_proto::{ContentHash, Event, SearchId, SearchState};
-use vesna_scenario::{File, Scenario};
+use vesna_scenario::{FaultAction, File, Scenario};
 use vesna_sim::{Context, Interceptor, Message, MessageKind, Network, NodeId, Verdict};
 
 use crate::support::*;
@@ -42,12 +42,20 @@ fn build_series(
     list_holders: impl Fn(usize) -> Vec<NodeId>,
 ) -> Scenario {
     let mut scenario = build_mesh(rng, 70, &[1], 1);
+    add_series(&mut scenario, episode_count, list_holders);
+    scenario.actions.push(create_search(0, rng.random_range(0.0..1.0), 0, "night reading"));
+    scenario
+}
+
+fn add_series(
+    scenario: &mut Scenario,
+    episode_count: usize,
+    list_holders: impl Fn(usize) -> Vec<NodeId>,
+) {
     scenario.files.extend((1..=episode_count).map(|index| {
         let name = format!("Night Reading {index}.mp3");
         File { id: index.into(), name, size: 32, holders: list_holders(index) }
     }));
-    scenario.actions.push(create_search(0, rng.random_range(0.0..1.0), 0, "night reading"));
-    scenario
 }
 
 fn run_search(rng: &mut StdRng, scenario: &Scenario, loss_interval: usize) -> Network {
@@ -107,4 +115,78 @@ fn long_list_is_reported_incomplete_and_continues() {
         let Results { hashes, state, .. } = get_results(&network);
         assert_eq!((hashes.len(), *state), (1600, Some(SearchState::Complete)));
     });
+}
+
+/// Returns a chain whose node 2 is paused for `pause_s` when node 0 gets the first hit of a series.
+fn pause_relay_after_first_hit(rng: &mut StdRng, holders: &[NodeId], pause_s: f64) -> Network {
+    let mut scenario = build_chain(rng, 4, 1);
+    add_series(&mut scenario, 300, |index| vec![holders[index % holders.len()]]);
+    scenario.entries.insert(1, vec![0]);
+    scenario.actions.push(create_search(0, 1.0, 0, "night reading"));
+    let mut network = start_network(rng, &scenario);
+    network.node_mut(0).set_interceptor(Results::default());
+    wait_until(&mut network, 10.0, "each holder answers", |network| {
+        get_results(network).hashes.len() == holders.len()
+    });
+    network.schedule(create_fault(network.now().as_secs_f64(), FaultAction::Pause, 2, pause_s));
+    wait_for_end(&mut network);
+    network
+}
+
+fn wait_for_end(network: &mut Network) {
+    wait_until(network, 120.0, "the search ends", |network| {
+        get_results(network).state.is_some_and(|state| state != SearchState::Paging)
+    });
+}
+
+#[test]
+fn paused_relay_delays_a_series_and_hides_no_episode() {
+    check_seeds(4, |rng| {
+        let network = pause_relay_after_first_hit(rng, &[4], 8.0);
+        let Results { hashes, state, .. } = get_results(&network);
+        assert_eq!((hashes.len(), *state), (300, Some(SearchState::Complete)));
+    });
+}
+
+#[test]
+fn list_is_incomplete_while_a_holder_that_had_more_is_silent() {
+    for holders in [&[4][..], &[1, 4]] {
+        check_seeds(2, |rng| {
+            let mut network = pause_relay_after_first_hit(rng, holders, 60.0);
+            assert_eq!(get_results(&network).state, Some(SearchState::Incomplete));
+            network.run_until(to_duration(70.0));
+            continue_search(&mut network);
+            let Results { hashes, state, .. } = get_results(&network);
+            assert_eq!((hashes.len(), *state), (300, Some(SearchState::Complete)));
+        });
+    }
+}
+
+/// Asks for more, waits for the next end, and returns whether the search could continue.
+fn continue_search(network: &mut Network) -> bool {
+    let (protocol, now) = network.node_mut(0).protocol_mut().unwrap();
+    let is_running = protocol.continue_search(now, SearchId(1));
+    network.run_for(to_duration(1.0));
+    wait_for_end(network);
+    is_running
+}
+
+#[test]
+fn continued_search_lists_up_to_5000_files_and_calls_more_incomplete() {
+    for (episode_count, expected) in [
+        (3000, SearchState::Complete),
+        (5000, SearchState::Complete),
+        (6000, SearchState::Incomplete),
+    ] {
+        check_seeds(1, |rng| {
+            let mut scenario = build_chain(rng, 3, 1);
+            scenario.lines.iter_mut().for_each(|line| (line.up_kbit, line.down_kbit) = (2e4, 2e4));
+            add_series(&mut scenario, episode_count, |_| vec![3]);
+            scenario.actions.push(create_search(0, 1.0, 0, "night reading"));
+            let mut network = run_search(rng, &scenario, 0);
+            while continue_search(&mut network) {}
+            let Results { hashes, state, .. } = get_results(&network);
+            assert_eq!((hashes.len().min(5000), *state), (episode_count.min(5000), Some(expected)));
+        });
+    }
 }

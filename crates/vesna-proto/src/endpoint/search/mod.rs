@@ -1,5 +1,6 @@
 //! The two ends of a search. Nothing here is stored on disk.
 
+mod holder_count;
 mod pages;
 mod paging;
 mod recent;

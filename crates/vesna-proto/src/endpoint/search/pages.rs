@@ -3,25 +3,26 @@
 //! Each match is on a page or not by its own random draw, so no page shows that two files have one
 //! holder. Pages with different matches take turns on the line, so repeating a common word delays
 //! a series and does not hide it.
+//!
+//! The last hit of a page says whether the holder has more. It names any match, even one that the
+//! query leaves out: a choice among the others would show which of them this holder lacks.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 
-use super::responder::{COMMON_WEIGHT, Delivery, HIT_LEN, send_hit};
+use super::responder::{Delivery, send_hit};
 use crate::endpoint::Context;
 use crate::rate::TokenBucket;
 use crate::wire::Query;
-use crate::wire::hit::HitFlags;
-use crate::wire::page::{MAX_EXCLUDED_COUNT, PageRequest};
+use crate::wire::hit::{HitClass, HitFlags};
+use crate::wire::page::{MAX_LISTED_COUNT, PageRequest};
 use crate::{FileInfo, LinkId, Matches, Time};
 
 /// The time over which a page's hits are spread, so that those of many holders fit into one queue.
 pub(super) const PAGE_SPREAD: Duration = Duration::from_millis(2000);
-
-/// The weight of a page's hits in queues.
-const PAGE_WEIGHT: f64 = 0.5;
 
 /// The most hits of one page, and how long they may wait for the line.
 const MAX_PAGE_LEN: usize = 600;
@@ -31,8 +32,7 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_PAGE_COUNT: usize = 12;
 const MAX_SAME_COUNT: usize = 3;
 
-/// The share of the uplink and the most hits per second for all pages together.
-const PAGE_SHARE: f64 = 0.3;
+/// The most hits per second for all pages together.
 const MAX_HIT_RATE: f64 = 300.0;
 
 /// The hits that leave together.
@@ -50,7 +50,8 @@ struct Page {
     link: LinkId,
     query: Query,
     files: Vec<FileInfo>,
-    flags: HitFlags,
+    last_hit: Option<(FileInfo, HitFlags)>,
+    is_common: bool,
     expires_at: Time,
 }
 
@@ -70,23 +71,20 @@ impl Pages {
         }
     }
 
-    pub(super) fn set_uplink_rate(&mut self, rate: f64) {
-        self.hit_budget.set_rate((rate * PAGE_SHARE / HIT_LEN).min(MAX_HIT_RATE), HIT_BURST);
+    pub(super) fn set_hit_rate(&mut self, rate: f64) {
+        self.hit_budget.set_rate(rate.min(MAX_HIT_RATE), HIT_BURST);
     }
 
-    /// Starts the page for a query from the entry `link`.
-    ///
-    /// If there is no room for it, returns a match with which to tell the searcher so.
+    /// Starts the page for a query from the entry `link`. Returns `false` if too many are running.
     pub(super) fn start_page(
         &mut self,
         context: &mut Context<'_>,
-        link: LinkId,
-        query: &Query,
+        (link, query): (LinkId, &Query),
+        request: &PageRequest<'_>,
         is_common: bool,
-    ) -> Option<FileInfo> {
-        let request = PageRequest::decode(&query.body.extension, &query.body.public_key)?;
+    ) -> bool {
         let limit = match self.listing_budget.refill(context.now) > 0.0 {
-            true => MAX_EXCLUDED_COUNT + MAX_PAGE_LEN,
+            true => MAX_LISTED_COUNT + MAX_PAGE_LEN,
             false => MIN_LISTED_COUNT,
         };
         let Matches { mut files, is_truncated } = context.storage.find_by_terms(
@@ -97,34 +95,44 @@ impl Pages {
         self.listing_budget.take(files.len() as f64);
         let digests = files.iter().map(|file| u64::from_be_bytes(file.hash.0.as_chunks().0[0]));
         let match_digest = if is_truncated { 0 } else { digests.fold(0, u64::wrapping_add) };
-        let unlisted = files.first().filter(|_| is_truncated).cloned();
+        let last_file = files.choose(context.rng).cloned();
 
-        files
-            .retain(|file| context.rng.random_bool(request.share) && !request.excludes(&file.hash));
-        if files.is_empty() || !self.make_room(match_digest, files.len()) {
-            return files.pop().or(unlisted);
-        }
+        select_page_files(context, request, &mut files);
         let has_more = is_truncated || files.len() > MAX_PAGE_LEN;
-        let flags = HitFlags { has_more, is_common };
+        let is_end = !has_more && request.share == 1.0;
+        let flags = HitFlags { has_more, is_common, is_end };
+        let last_hit = last_file.filter(|_| has_more || is_end).map(|file| (file, flags));
+        if files.is_empty() && last_hit.is_none() {
+            return true;
+        }
+        if !self.try_reserve(match_digest, files.len()) {
+            return false;
+        }
         files.truncate(MAX_PAGE_LEN);
         files.shrink_to_fit();
         let (query, expires_at) = (query.clone(), context.now + PAGE_TIMEOUT);
-        self.pages.push_back(Page { match_digest, link, query, files, flags, expires_at });
-        None
+        let page = Page { match_digest, link, query, files, last_hit, is_common, expires_at };
+        self.pages.push_back(page);
+        true
     }
 
-    /// Sends the hits that the line has room for.
+    /// Sends the hits that the line has capacity for.
     pub(super) fn handle_timeout(&mut self, context: &mut Context<'_>) {
         self.pages.retain(|page| context.now < page.expires_at);
         while !self.pages.is_empty()
             && self.hit_budget.try_take_one(context.now)
             && let Some(mut page) = self.pages.pop_front()
-            && let Some(file) = page.files.pop()
         {
-            let weight = if page.flags.is_common { COMMON_WEIGHT } else { PAGE_WEIGHT };
-            let delivery = Delivery { weight, spread: PAGE_SPREAD };
-            send_hit(context, (page.link, &page.query), file, page.flags, &delivery);
-            self.pages.extend(Some(page).filter(|page| !page.files.is_empty()));
+            let class = if page.is_common { HitClass::Redundant } else { HitClass::Page };
+            if let Some(file) = page.files.pop() {
+                let flags = HitFlags { is_common: page.is_common, ..HitFlags::default() };
+                let delivery = Delivery { class, delay: PAGE_SPREAD.mul_f64(context.rng.random()) };
+                send_hit(context, (page.link, &page.query), file, flags, &delivery);
+                self.pages.push_back(page);
+            } else if let Some((file, flags)) = page.last_hit {
+                let delivery = Delivery { class, delay: PAGE_SPREAD };
+                send_hit(context, (page.link, &page.query), file, flags, &delivery);
+            }
         }
     }
 
@@ -133,7 +141,7 @@ impl Pages {
     }
 
     /// Returns whether a page of `len` hits may start. It displaces a longer one if it must.
-    fn make_room(&mut self, match_digest: u64, len: usize) -> bool {
+    fn try_reserve(&mut self, match_digest: u64, len: usize) -> bool {
         if self.pages.iter().filter(|page| page.match_digest == match_digest).count()
             >= MAX_SAME_COUNT
         {
@@ -148,4 +156,13 @@ impl Pages {
         }
         self.pages.len() < MAX_PAGE_COUNT
     }
+}
+
+/// Keeps those of the matching `files` that are on the page for `request`.
+pub(super) fn select_page_files(
+    context: &mut Context<'_>,
+    request: &PageRequest<'_>,
+    files: &mut Vec<FileInfo>,
+) {
+    files.retain(|file| context.rng.random_bool(request.share) && !request.excludes(&file.hash));
 }

@@ -2,15 +2,19 @@
 //!
 //! A search goes in *rounds* of one query each. The first is a sample, in which a holder of many
 //! matches sends one hit that says so. Each later round excludes the files found so far, and asks
-//! for the share of the others that fills a page. A round that brings nothing new ends the search, so a
-//! lost hit costs a round and not a result.
+//! for the share of the others that fills a page. A round that brings nothing new ends the search,
+//! so a lost hit costs a round and not a result. Silence proves nothing: in that round, the holders
+//! that had more must each say that they have no more.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::holder_count::estimate_holder_count;
 use super::pages::PAGE_SPREAD;
+use super::responder::MAX_SAMPLE_LEN;
+use crate::wire::QueryId;
 use crate::wire::hit::HitFlags;
-use crate::wire::page::MAX_EXCLUDED_COUNT;
+use crate::wire::page::{MAX_LISTED_COUNT, compute_false_positive_rate};
 use crate::{ContentHash, SearchState, Time};
 
 /// The hits that all holders together send for one page.
@@ -29,11 +33,23 @@ const COMMON_ROUND_ALLOWANCE: u32 = 3;
 /// Above this many holders with more, a query is broad, unless their hits repeat each other.
 const MAX_HOLDER_COUNT: usize = 64;
 
-/// The same for a common query, which only a part of its holders answer.
-const MAX_COMMON_HOLDER_COUNT: usize = 10;
+/// Above this many hits, a common query is broad. Only a part of its holders answer it.
+const MAX_COMMON_HIT_COUNT: usize = 10;
 
 /// The files in a sample from which the loss of one is likely enough to be checked for.
 const MIN_CHECKED_COUNT: usize = 24;
+
+/// A longer silence between two hits of a sample shows a stalled relay, which may have lost others.
+const MAX_SILENCE: Duration = Duration::from_secs(4);
+
+/// The holders whose confirmation is enough, if their matches repeat each other.
+const MIN_QUORUM: usize = 16;
+
+/// The probability that the filter has hidden a given file from the rounds that confirm a list.
+const MAX_MISS_PROBABILITY: f64 = 0.001;
+
+/// The rounds in a row without a new file or a confirmation after which a search is incomplete.
+const MAX_FAILED_ROUND_COUNT: u32 = 3;
 
 /// A round lasts as long as the first hit took, and this much more, but at least the minimum.
 const ROUND_MARGIN: Duration = Duration::from_millis(1500);
@@ -44,13 +60,18 @@ const MAX_LATENCY: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 struct Round {
+    query_id: QueryId,
     started_at: Time,
     last_hit_at: Time,
     hit_count: usize,
     new_count: usize,
-    /// The hits whose holder has more matches than it has sent, and those of a known file.
-    truncated_count: usize,
+    /// The file tags of the hits whose holders have more matches than they have sent.
+    truncated_tags: Vec<u32>,
+    /// The number of those hits that name a known file.
     repeated_count: usize,
+    /// The holders of many matches that have sent all of them.
+    end_count: usize,
+    has_stalled: bool,
     /// The hits that call the query common.
     common_count: usize,
 }
@@ -63,8 +84,11 @@ pub(super) struct Paging {
     /// The share of the matches that the round asks for, or `None` for the sample.
     pub(super) share: Option<f64>,
     latency: Option<Duration>,
-    /// Whether a holder had more in the previous round.
-    was_truncated: bool,
+    /// The most holders of many matches that one round has heard from.
+    holder_count: usize,
+    /// The probability that the confirmed rounds since the last new file have missed a given one.
+    miss_probability: f64,
+    failed_round_count: u32,
     max_file_count: usize,
     max_round_count: u32,
 }
@@ -77,31 +101,50 @@ impl Paging {
             round_count: 0,
             share: None,
             latency: None,
-            was_truncated: false,
+            holder_count: 0,
+            miss_probability: 1.0,
+            failed_round_count: 0,
             max_file_count: FILE_ALLOWANCE,
             max_round_count: ROUND_ALLOWANCE,
         }
     }
 
     /// Records that the round's query has been sent, or sent again.
-    pub(super) fn start_round(&mut self, now: Time) {
-        self.round.started_at = now;
+    pub(super) fn start_round(&mut self, now: Time, query_id: QueryId) {
+        // Holders answer a query that is sent again, and must not count twice.
+        let Round { new_count, truncated_tags, end_count, .. } = std::mem::take(&mut self.round);
+        self.holder_count = self.holder_count.max(truncated_tags.len() + end_count);
+        self.round = Round { query_id, started_at: now, new_count, ..Round::default() };
     }
 
     /// Records a hit that passes the searcher's virtual hops at `now`.
-    pub(super) fn record_hit(&mut self, now: Time, hash: ContentHash, flags: HitFlags) {
-        let HitFlags { has_more, is_common, .. } = flags;
-        self.latency.get_or_insert((now - self.round.started_at).min(MAX_LATENCY));
+    pub(super) fn record_hit(
+        &mut self,
+        now: Time,
+        (query_id, file_tag): (QueryId, u32),
+        hash: ContentHash,
+        flags: HitFlags,
+    ) {
+        let HitFlags { has_more, is_common, is_end, .. } = flags;
+        let round = &mut self.round;
+        self.latency.get_or_insert((now - round.started_at).min(MAX_LATENCY));
         let is_new = !self.found.contains(&hash);
-        if self.found.len() < MAX_EXCLUDED_COUNT {
+        if self.found.len() <= MAX_LISTED_COUNT {
             self.found.insert(hash);
         }
-        self.round.last_hit_at = self.round.last_hit_at.max(now);
-        self.round.hit_count += 1;
-        self.round.new_count += usize::from(is_new);
-        self.round.truncated_count += usize::from(has_more);
-        self.round.common_count += usize::from(is_common);
-        self.round.repeated_count += usize::from(has_more && !is_new);
+        round.has_stalled |= round.hit_count > 0 && now > round.last_hit_at + MAX_SILENCE;
+        round.last_hit_at = round.last_hit_at.max(now);
+        round.hit_count += 1;
+        round.new_count += usize::from(is_new);
+        round.common_count += usize::from(is_common);
+        if query_id == round.query_id {
+            round.truncated_tags.extend(has_more.then_some(file_tag));
+            round.repeated_count += usize::from(has_more && !is_new);
+            round.end_count += usize::from(is_end);
+        } else {
+            // The holder of this late hit may answer the current query too.
+            self.holder_count = self.holder_count.max(has_more.into());
+        }
     }
 
     pub(super) fn get_round_end(&self) -> Time {
@@ -110,48 +153,72 @@ impl Paging {
         (self.round.started_at + round_time + spread).max(self.round.last_hit_at + ROUND_MARGIN)
     }
 
-    /// Judges the round. If the result is [`SearchState::Paging`], the next one is due.
+    /// Ends the round. If the result is [`SearchState::Paging`], the next one is due.
     pub(super) fn end_round(&mut self) -> SearchState {
-        let Round { hit_count, new_count, truncated_count, repeated_count, common_count, .. } =
-            self.round;
-        let is_sample = self.share.is_none();
-        let is_settled = match self.share {
-            None => new_count < MIN_CHECKED_COUNT,
-            // A holder that had more and is now silent may have missed the query.
-            Some(share) => share == 1.0 && new_count == 0 && !self.was_truncated,
-        };
-        if is_settled && truncated_count == 0 {
+        if self.confirm_list() {
             return SearchState::Complete;
         }
-        let share = match self.share {
-            None => PAGE_LEN as f64 / (truncated_count * ASSUMED_MATCH_COUNT) as f64,
+        let mut round = std::mem::take(&mut self.round);
+        let is_common = 2 * round.common_count > round.hit_count;
+        let (share, is_broad) = match self.share {
+            None => {
+                let holder_count =
+                    estimate_holder_count(&mut round.truncated_tags).max(self.holder_count);
+                let share = PAGE_LEN as f64 / (holder_count * ASSUMED_MATCH_COUNT) as f64;
+                // Among n random draws from m files, a share of about n / 2m repeats an earlier one.
+                let has_many_files = holder_count * round.truncated_tags.len()
+                    > 2 * round.repeated_count * FILE_ALLOWANCE;
+                if is_common {
+                    self.max_round_count = COMMON_ROUND_ALLOWANCE;
+                    (share, holder_count.max(round.hit_count) > MAX_COMMON_HIT_COUNT)
+                } else {
+                    (share, holder_count > MAX_HOLDER_COUNT && has_many_files)
+                }
+            }
             // The more the hits repeat each other, the less is left to find.
-            Some(share) => share * (PAGE_LEN * hit_count.max(1)) as f64 / new_count.pow(2) as f64,
+            Some(share) => {
+                let page_hit_count = (round.hit_count - round.end_count).max(1);
+                (share * (PAGE_LEN * page_hit_count) as f64 / round.new_count.pow(2) as f64, false)
+            }
         };
         self.share = Some(share.min(1.0));
-        let is_common = 2 * common_count > hit_count;
-        if is_sample && is_common {
-            self.max_round_count = COMMON_ROUND_ALLOWANCE;
-        }
-        // Among n random draws from m files, about n² / 2m repeat an earlier one.
-        let has_many_files = truncated_count.pow(2) > 2 * repeated_count * FILE_ALLOWANCE;
-        let is_broad = is_sample
-            && match is_common {
-                true => truncated_count > MAX_COMMON_HOLDER_COUNT,
-                false => truncated_count > MAX_HOLDER_COUNT && has_many_files,
-            };
         self.round_count += 1;
-        self.was_truncated = truncated_count > 0;
-        self.round = Round::default();
-        let is_exhausted =
-            self.found.len() >= self.max_file_count || self.round_count >= self.max_round_count;
+        let is_exhausted = self.found.len() >= self.max_file_count
+            || self.round_count >= self.max_round_count
+            || self.failed_round_count >= MAX_FAILED_ROUND_COUNT;
         if is_broad || is_exhausted { SearchState::Incomplete } else { SearchState::Paging }
     }
 
     /// Renews the allowances, and returns whether another page can exclude all that is found.
     pub(super) fn extend(&mut self) -> bool {
-        self.max_file_count = (self.found.len() + PAGE_LEN / 2).min(MAX_EXCLUDED_COUNT);
+        self.max_file_count = (self.found.len() + PAGE_LEN / 2).min(MAX_LISTED_COUNT + 1);
         self.max_round_count = self.round_count + ROUND_ALLOWANCE;
-        self.found.len() < MAX_EXCLUDED_COUNT
+        self.failed_round_count = 0;
+        self.found.len() <= MAX_LISTED_COUNT
+    }
+
+    /// Adds the round to the evidence that the list is complete, and returns whether that suffices.
+    fn confirm_list(&mut self) -> bool {
+        let Round { new_count, end_count, has_stalled, .. } = self.round;
+        let truncated_count = self.round.truncated_tags.len();
+        self.holder_count = self.holder_count.max(truncated_count + end_count);
+        let Some(share) = self.share else {
+            return self.holder_count == 0 && new_count < MIN_CHECKED_COUNT && !has_stalled;
+        };
+        // Each of these holders has more files than a sample, so a quorum has some of them twice.
+        let quorum = (self.found.len() / MAX_SAMPLE_LEN + 1).max(MIN_QUORUM);
+        if new_count > 0 {
+            (self.miss_probability, self.failed_round_count) = (1.0, 0);
+        } else if share == 1.0 && truncated_count == 0 && end_count >= self.holder_count.min(quorum)
+        {
+            self.miss_probability *= compute_false_positive_rate(self.found.len());
+            return self.miss_probability <= MAX_MISS_PROBABILITY;
+        } else {
+            self.failed_round_count += 1;
+        }
+        false
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,39 +1,38 @@
-//! What a holder has answered in the last seconds, so that a repeat can yield to something new.
+//! The targets that a holder has matched in the last seconds, so that a repeat can yield to others.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::Time;
+use crate::wire::Target;
 
 const MAX_LEN: usize = 128;
 const LIFETIME: Duration = Duration::from_secs(2);
 
-pub(super) struct Recent<K>(VecDeque<(Time, K, u32)>);
+#[derive(Default)]
+pub(super) struct RecentTargets(VecDeque<(Time, Target, u32)>);
 
-impl<K: PartialEq> Recent<K> {
-    pub(super) fn new() -> Self {
-        Self(VecDeque::new())
-    }
-
-    /// Records `key`, and returns whether it is a repeat.
-    pub(super) fn record(&mut self, now: Time, key: K) -> bool {
-        if let Some((.., count)) =
-            self.0.iter_mut().rfind(|(at, other, _)| *other == key && now - *at < LIFETIME / 2)
+impl RecentTargets {
+    /// Records `target`, and returns its new [`Self::count`].
+    pub(super) fn record(&mut self, now: Time, target: Target) -> u32 {
+        let target = target.normalize();
+        match self.0.iter_mut().rfind(|(at, other, _)| *other == target && now - *at < LIFETIME / 2)
         {
-            *count += 1;
-            return true;
+            Some((.., count)) => *count += 1,
+            None => {
+                if self.0.len() == MAX_LEN {
+                    self.0.pop_front();
+                }
+                self.0.push_back((now, target, 1));
+            }
         }
-        let is_repeat = self.count(&key) > 0;
-        if self.0.len() == MAX_LEN {
-            self.0.pop_front();
-        }
-        self.0.push_back((now, key, 1));
-        is_repeat
+        self.count(target)
     }
 
-    /// Returns how often `key` was recorded in the last 1 to 2 s.
-    pub(super) fn count(&self, key: &K) -> u32 {
-        self.0.iter().filter(|(_, other, _)| other == key).map(|&(.., count)| count).sum()
+    /// Returns how often the terms of `target` were recorded in the last 1 to 2 s.
+    pub(super) fn count(&self, target: Target) -> u32 {
+        let target = target.normalize();
+        self.0.iter().filter(|(_, other, _)| *other == target).map(|&(.., count)| count).sum()
     }
 
     pub(super) fn remove_expired(&mut self, now: Time) {

@@ -153,7 +153,7 @@ impl Searcher {
         let (key, public_key) = QueryKey::generate(context.rng);
         let body = QueryBody::new(Scope::LOCATOR, public_key, Target(hash.to_locator().0));
         match self.send_query(context, Goal::File(hash), key, body) {
-            Some(()) => self.sent_locator_count += 1,
+            Some(_) => self.sent_locator_count += 1,
             None => self.due_locators.push(hash),
         }
     }
@@ -205,7 +205,12 @@ impl Searcher {
                 if let Some(search) = self.searches.get_mut(id) {
                     // The next round's query must not show the true round trip to the hit's sender.
                     let arrived_at = context.now + query.hops.draw_hit_delay(context.rng);
-                    search.paging.record_hit(arrived_at, hit.file.hash, hit.flags);
+                    search.paging.record_hit(
+                        arrived_at,
+                        (cell.label, cell.counter),
+                        hit.file.hash,
+                        hit.flags,
+                    );
                     if search.phase == Phase::Idle && search.state == Some(SearchState::Complete) {
                         search.phase = Phase::Collecting;
                     }
@@ -264,13 +269,17 @@ impl Searcher {
                 body.extension =
                     PageRequest::encode(share, &public_key, search.paging.found.iter());
             }
-            search.paging.start_round(now);
             (search.phase, search.expires_at) = (Phase::Collecting, now + HIT_TIMEOUT);
             query = Some((Goal::Terms { search: id, terms: search.terms.clone() }, key, body));
         }
+        let query_id =
+            query.and_then(|(goal, key, body)| self.send_query(context, goal, key, body));
+        let search = self.searches.get_mut(&id)?;
+        if let Some(query_id) = query_id {
+            search.paging.start_round(now, query_id);
+        }
         self.poll_at = self.poll_at.into_iter().chain([search.get_timeout()]).min();
-        let (goal, key, body) = query?;
-        self.send_query(context, goal, key, body)
+        Some(())
     }
 
     fn send_query(
@@ -279,7 +288,7 @@ impl Searcher {
         goal: Goal,
         key: QueryKey,
         body: QueryBody,
-    ) -> Option<()> {
+    ) -> Option<QueryId> {
         let (id, entry, hops) = context.flood(body)?;
         self.sent_query_count += 1;
         if self.sent.len() == MAX_QUERY_COUNT
@@ -289,7 +298,7 @@ impl Searcher {
         }
         self.queries.insert(id, OwnQuery { goal, key, hops, entry, hits: BTreeSet::new() });
         self.sent.push_back((context.now, id));
-        Some(())
+        Some(id)
     }
 }
 

@@ -33,7 +33,7 @@ impl Node {
         router.add_link(LINK);
         let mut resources = Resources::new(router, MemoryStorage::default(), tuning, rng);
         resources.scheduler.add_link(LINK, seed.into());
-        resources.scheduler.set_uplink_rate(2.5e6, resources.tuning.hit_share);
+        resources.scheduler.set_uplink_rate(2.5e6);
         Self { now: Time::ZERO, locator_rate: 0.0, resources }
     }
 

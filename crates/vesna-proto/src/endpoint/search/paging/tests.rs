@@ -1,0 +1,55 @@
+use std::ops::Range;
+
+use super::*;
+use crate::wire::hit::FILE_TAG_COUNT;
+
+/// Runs a round with one hit for each of `files`, whose tags are `tag_step` apart.
+fn run_round(paging: &mut Paging, files: Range<u8>, tag_step: u32, flags: HitFlags) -> SearchState {
+    paging.start_round(Time::ZERO, 1);
+    for (index, file) in (1..).zip(files) {
+        let tag = index * tag_step % FILE_TAG_COUNT;
+        paging.record_hit(Time::ZERO, (1, tag), ContentHash([file; 32]), flags);
+    }
+    paging.end_round()
+}
+
+#[test]
+fn sample_with_only_low_tags_or_many_common_hits_is_broad() {
+    let flags = HitFlags { has_more: true, ..HitFlags::default() };
+    let common_flags = HitFlags { is_common: true, ..flags };
+    for (files, tag_step, flags, expected) in [
+        (0..20, 200, flags, SearchState::Paging),
+        (0..20, 2, flags, SearchState::Incomplete),
+        (0..9, 400, common_flags, SearchState::Paging),
+        (0..20, 200, common_flags, SearchState::Incomplete),
+    ] {
+        assert_eq!(run_round(&mut Paging::new(), files, tag_step, flags), expected);
+    }
+}
+
+#[test]
+fn many_holders_of_the_same_files_need_not_all_confirm() {
+    for (file_count, end_count, expected) in [
+        (100, 15, SearchState::Paging),
+        (100, 16, SearchState::Complete),
+        // These holders could each have 9 files of their own.
+        (200, 22, SearchState::Paging),
+    ] {
+        let (paging, flags) = (&mut Paging::new(), HitFlags::default());
+        run_round(paging, 0..40, 100, HitFlags { has_more: true, ..flags });
+        run_round(paging, 0..file_count, 1, flags);
+        run_round(paging, 0..0, 1, flags);
+        assert_eq!(
+            run_round(paging, 0..end_count, 1, HitFlags { is_end: true, ..flags }),
+            expected
+        );
+    }
+}
+
+#[test]
+fn hit_after_a_long_silence_starts_another_round() {
+    let (mut paging, flags) = (Paging::new(), HitFlags::default());
+    assert_eq!(run_round(&mut paging, 0..1, 1, flags), SearchState::Complete);
+    paging.record_hit(Time::ZERO + 2 * MAX_SILENCE, (1, 0), ContentHash([1; 32]), flags);
+    assert_eq!(paging.end_round(), SearchState::Paging);
+}

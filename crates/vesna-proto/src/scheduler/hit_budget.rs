@@ -1,0 +1,67 @@
+//! The shares of the uplink that hits may take.
+//!
+//! The limits are nested: each covers one class together with all less important ones. So a class
+//! can use what those leave, and all hits together stay within the outermost limit.
+
+use crate::Time;
+use crate::rate::TokenBucket;
+use crate::wire::hit::HitClass;
+
+/// The share of the uplink for each class and all that follow it.
+const LIMITS: [(HitClass, f64); 4] = [
+    (HitClass::Narrow, 0.8),
+    (HitClass::Broad, 0.34),
+    (HitClass::Redundant, 0.08),
+    (HitClass::Background, 0.03),
+];
+
+/// The first of those shares while data waits for the uplink.
+const BUSY_LINE_SHARE: f64 = 0.4;
+
+/// The least burst of each limit, in bytes. Otherwise a burst is one second of its rate.
+const MIN_BURST: f64 = 32_000.0;
+
+pub(super) struct HitBudget([TokenBucket; 4]);
+
+/// Returns the share of the uplink that hits of `class` get while there are no others.
+pub(super) fn get_share(class: HitClass) -> f64 {
+    LIMITS[count_limits(class) - 1].1
+}
+
+fn count_limits(class: HitClass) -> usize {
+    LIMITS.partition_point(|&(first_class, _)| first_class <= class)
+}
+
+impl HitBudget {
+    pub(super) fn new() -> Self {
+        Self(std::array::from_fn(|_| TokenBucket::new(1.0, MIN_BURST)))
+    }
+
+    pub(super) fn set_uplink_rate(&mut self, rate: f64) {
+        for (bucket, (_, share)) in self.0.iter_mut().zip(LIMITS) {
+            bucket.set_rate(rate * share, (rate * share).max(MIN_BURST));
+        }
+    }
+
+    /// Returns the most important class that must wait, as all that follow it must.
+    pub(super) fn find_blocked_class(&mut self, now: Time) -> Option<HitClass> {
+        let balances = self.0.each_mut().map(|bucket| bucket.refill(now));
+        balances.iter().position(|&balance| balance < 0.0).map(|index| LIMITS[index].0)
+    }
+
+    /// Charges a hit of `len` bytes. `is_line_idle` means that no data waits for the uplink.
+    pub(super) fn charge_hit(&mut self, class: HitClass, len: f64, is_line_idle: bool) {
+        let [total, shared, ..] = &mut self.0;
+        total.take(if is_line_idle { len } else { len * LIMITS[0].1 / BUSY_LINE_SHARE });
+        if class == HitClass::Narrow {
+            // Narrow hits use up the second limit too. They alone may exceed it, and leave no debt.
+            shared.take(len.min(shared.get_balance() + len).max(0.0));
+        }
+        self.0[1..count_limits(class)].iter_mut().for_each(|bucket| bucket.take(len));
+    }
+
+    /// Returns when each limit has a balance again.
+    pub(super) fn iter_ready_times(&self) -> impl Iterator<Item = Time> {
+        self.0.iter().map(|bucket| bucket.get_ready_time(1.0))
+    }
+}

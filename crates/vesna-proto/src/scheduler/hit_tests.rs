@@ -1,0 +1,106 @@
+//! The hits that a relay with an uplink of 8 Mbit/s forwards.
+
+use std::time::Duration;
+
+use super::{PAYLOAD_SHARE, Scheduler};
+use crate::route::Route;
+use crate::wire::hit::{FILE_TAG_COUNT, HitClass};
+use crate::wire::{Body, Cell, CellHeader, Kind, Label};
+use crate::{Lane, LinkId, Time};
+
+const NEXT: LinkId = LinkId::from_bytes([2; LinkId::LEN]);
+const ARRIVAL: LinkId = LinkId::from_bytes([4; LinkId::LEN]);
+
+/// The uplink carries one hit in each millisecond.
+const HIT_LEN: usize = 1000;
+
+fn create_hit(class: HitClass, label: Label, file_tag: u32) -> Cell {
+    let mut body = Body::with_capacity(HIT_LEN);
+    body.as_output().resize(HIT_LEN, 0);
+    let (mut forward, reverse) = (Route([0; Route::LEN]), Route([0; Route::LEN]));
+    forward.0[..8].copy_from_slice(&label.to_be_bytes());
+    let (counter, marks) = (file_tag % FILE_TAG_COUNT, class.to_marks());
+    Cell { kind: Kind::Hit, label, counter, forward, reverse, marks, body }
+}
+
+/// Pushes the cells of each millisecond for 20 s, and returns the label and tag of each sent hit.
+fn forward_hits(list_cells: impl Fn(u32) -> Vec<Cell>) -> Vec<(Label, u32)> {
+    let (mut scheduler, mut now, mut sent) = (Scheduler::new(), Time::ZERO, Vec::new());
+    scheduler.add_link(NEXT, 1);
+    scheduler.set_uplink_rate(1e6 / PAYLOAD_SHARE);
+    for millisecond in 0..20_000 {
+        now = now + Duration::from_millis(1);
+        scheduler.handle_timeout(now);
+        for cell in list_cells(millisecond) {
+            scheduler.push_cell(now, ARRIVAL, NEXT, cell);
+        }
+        while let Some((_, message)) = scheduler.poll_message(now, Lane::Control, &|_| true) {
+            let header = CellHeader::decode(&message).unwrap();
+            sent.push((header.label, header.counter));
+        }
+    }
+    let erased_by = now + Duration::from_secs(4);
+    while let Some(timeout) = scheduler.poll_timeout(now).filter(|&at| at <= erased_by) {
+        now = timeout;
+        scheduler.handle_timeout(now);
+    }
+    assert_eq!(scheduler.count_hit_fingerprints(), 0);
+    sent
+}
+
+#[track_caller]
+fn assert_share(sent: &[(Label, u32)], expected: f64) {
+    let share = sent.len() as f64 / 20_000.0;
+    assert!((share - expected).abs() < 0.01, "{share}");
+}
+
+#[test]
+fn each_class_gets_its_share_of_an_idle_line() {
+    for (class, expected) in [
+        (HitClass::Narrow, 0.8),
+        (HitClass::Broad, 0.34),
+        (HitClass::Page, 0.34),
+        (HitClass::Redundant, 0.08),
+        (HitClass::Background, 0.03),
+    ] {
+        assert_share(&forward_hits(|index| vec![create_hit(class, index.into(), 0)]), expected);
+    }
+}
+
+#[test]
+fn all_classes_together_leave_waiting_data_most_of_the_line() {
+    let sent = forward_hits(|index| {
+        let classes = [HitClass::Narrow, HitClass::Page, HitClass::Redundant, HitClass::Background];
+        let mut cells = Vec::from(classes.map(|class| create_hit(class, index.into(), 0)));
+        cells.push(Cell { kind: Kind::Data, label: 0, ..cells[0].clone() });
+        cells
+    });
+    assert_share(&sent, 0.4);
+}
+
+#[test]
+fn further_holders_of_a_file_are_redundant_after_the_first_hit_has_left() {
+    // Each query has ten hits for one file, a millisecond apart.
+    let sent = forward_hits(|index| vec![create_hit(HitClass::Narrow, (index / 10).into(), 0)]);
+    assert!((0..2000).all(|label| sent.contains(&(label, 0))));
+    assert_share(&sent, 0.1 + 0.08);
+}
+
+#[test]
+fn query_with_very_many_narrow_hits_is_redundant() {
+    let sent =
+        forward_hits(|index| vec![create_hit(HitClass::Narrow, (index / 500).into(), index)]);
+    assert_share(&sent, 0.04 + 0.08);
+}
+
+#[test]
+fn broad_query_keeps_its_first_hit_and_its_lowest_tags() {
+    // Each query has 1,024 hits with different tags, in a scrambled order.
+    let sent = forward_hits(|index| {
+        vec![create_hit(HitClass::Broad, (index / 1024).into(), 4000 + 4 * 633 * index)]
+    });
+    for label in 0..18 {
+        assert!([4000, 0, 4, 8, 12, 16, 20].iter().all(|&tag| sent.contains(&(label, tag))));
+    }
+    assert_share(&sent, 0.03);
+}
