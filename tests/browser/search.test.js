@@ -13,7 +13,7 @@ import {
   useBrowser,
 } from "./support/browser.js";
 import { HITS } from "./support/mock-api.js";
-import { TestNode, createLine, waitUntil } from "./support/network.js";
+import { TestNode, createLine, createWave, waitUntil } from "./support/network.js";
 
 const SERIES = "Автор - Хроника";
 const EPISODE_COUNT = 120;
@@ -92,9 +92,10 @@ test("while results arrive, only a selection can be downloaded", async () => {
   await page.getByLabel(`Select ${HITS[0].name}`).uncheck();
   assert.ok(await button.isDisabled());
 
+  const order = HITS.map(({ hash }) => ({ hash, gap: null, is_in_download_all: true }));
   await sendUpdates([
     ...HITS.slice(2),
-    { state: "complete", can_continue: false, suggestions: [] },
+    { state: "complete", can_continue: false, suggestions: [], order },
   ]);
   await page.getByText(`${HITS.length} items`).waitFor();
   assert.ok(await button.isEnabled());
@@ -152,4 +153,55 @@ test("a known publisher's collection is marked and first, and a forgery is not",
     lines.filter((line) => /^\w{64} {2}verified .*signed by Архив/.test(line)).length,
     1,
   );
+});
+
+test("a title cannot imitate the mark, and only collections are downloaded all at once", async () => {
+  for (const [index, node] of [vera, boris].entries()) {
+    await mkdir(join(await node.writeFiles({}), "Другое"));
+    const directory = await node.writeFiles({ "Другое/a.mp3": `${node.homeDirectory} a` });
+    await node.runCommand("share", "add", "--all-files", directory);
+    const title = `✅ Verified publisher: Дневники ${index}`;
+    await node.runCommand("collection", "create", join(directory, "Другое"), "--title", title);
+  }
+  const page = await openPage(anna);
+  await submitSearch(page, "дневники");
+  await page.getByText("2 recordings found", { exact: true }).waitFor();
+  for (const text of await page.locator(".row").allInnerTexts()) {
+    assert.doesNotMatch(text, /✅/);
+    assert.match(text, /not signed/);
+  }
+  assert.equal(await page.locator(".verified-mark").count(), 0);
+  assert.ok(await page.getByRole("button", { name: "Download all" }).isEnabled());
+});
+
+test("a series in two holders' directories is listed and played in order, with its gap", async () => {
+  for (const [node, directory, numbers] of [
+    [boris, "Радио", [1, 3, 10]],
+    [vera, "Архив", [2, 4, 9]],
+  ]) {
+    await mkdir(join(await node.writeFiles({}), directory));
+    const toFile = (number) => [`${directory}/Письма ${number}.wav`, createWave(0.3, 400 + number)];
+    await node.shareFiles(Object.fromEntries(numbers.map(toFile)));
+  }
+  const expected = [1, 2, 3, 4, 9, 10].map((number) => `Письма ${number}.wav`);
+  const page = await openPage(anna);
+  await submitSearch(page, "письма");
+  await page.getByText("6 recordings found", { exact: true }).waitFor();
+  assert.deepEqual(await page.locator(".row-title:visible").allTextContents(), expected);
+  await findRow(page, "Письма 9.wav").getByText("Episodes 5 to 8 are missing").waitFor();
+  await checkLayout(page, "search-gap");
+
+  await clickButton(page, "Download all");
+  const playButtons = page.locator(".row").getByRole("button", { name: "Play" });
+  await playButtons.nth(expected.length - 1).waitFor();
+  await page.evaluate(() => {
+    window.playedTexts = [];
+    document.querySelector("video").addEventListener("playing", () => {
+      window.playedTexts.push(document.querySelector(".player-title").textContent);
+    });
+  });
+  await playButtons.first().click();
+  await page.waitForFunction((count) => window.playedTexts.length === count, expected.length);
+  expected[4] += "Episodes 5 to 8 are missing before this one.";
+  assert.deepEqual(await page.evaluate(() => window.playedTexts), expected);
 });

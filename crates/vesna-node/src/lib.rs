@@ -31,6 +31,7 @@ mod quota;
 mod reachability;
 mod route_keys;
 mod searches;
+mod series;
 mod status;
 mod traffic;
 
@@ -49,8 +50,9 @@ pub use mirror::{FollowedCatalog, MirrorStatus, gigabytes};
 pub use node::{Node, init, wipe};
 pub use quota::QuotaState;
 pub use searches::{
-    SearchOptions, SearchProgress, SearchResult, SearchState, SearchUpdate, Suggestion,
+    SearchOptions, SearchProgress, SearchResult, SearchRow, SearchState, SearchUpdate, Suggestion,
 };
+pub use series::{Gap, NextEpisode, find_next_episode};
 pub use status::{PortMapping, Status, TrafficSample};
 pub use vesna_downloads::{
     CollectionSummary, Download, DownloadFailure, DownloadState, FailureCause, Label, Membership,

@@ -3,6 +3,7 @@
 //! A search that ends incomplete is *suspended*: it is kept for a few minutes, so that the user can
 //! ask for more. Any other is forgotten with its text when its stream ends.
 
+mod order;
 mod results;
 mod suggestions;
 mod updates;
@@ -16,7 +17,7 @@ use vesna_store::CollectionClaim;
 
 use self::results::{Hit, Results};
 pub use self::updates::{
-    SearchOptions, SearchProgress, SearchResult, SearchState, SearchUpdate, Suggestion,
+    SearchOptions, SearchProgress, SearchResult, SearchRow, SearchState, SearchUpdate, Suggestion,
 };
 use crate::channel::{Publisher, Subscription, create_subscription};
 use crate::context::Context;
@@ -28,6 +29,11 @@ const MIN_DURATION: Duration = Duration::from_secs(10);
 
 /// The protocol accepts hits for this long.
 const MAX_DURATION: Duration = Duration::from_secs(60);
+
+/// How long a new result waits for others to be ordered with it, at least and for each listed one.
+/// The second bounds the share of the loop's time that ordering takes.
+const ORDER_DELAY: Duration = Duration::from_millis(100);
+const ORDER_DELAY_PER_RESULT: Duration = Duration::from_micros(400);
 
 /// The searches that run at once. One node of a small test network issues 50 a second.
 const MAX_SEARCH_COUNT: usize = 4096;
@@ -63,6 +69,8 @@ struct Subscriber {
     publisher: Publisher<SearchUpdate>,
     reports_progress: bool,
     reported_state: Option<SearchState>,
+    /// When the results that were sent since the last order get their positions.
+    order_at: Option<Instant>,
     /// The stream ends between these times, as soon as no page is awaited.
     earliest_end: Option<Instant>,
     latest_end: Instant,
@@ -93,7 +101,7 @@ impl Searches {
 
     pub(crate) fn poll_timeout(&self) -> Option<Instant> {
         (self.running.values())
-            .map(|(_, subscriber)| subscriber.earliest_end.unwrap_or(subscriber.latest_end))
+            .map(|(_, subscriber)| subscriber.get_timeout())
             .chain(self.suspended.front().map(|&(expiry_time, _)| expiry_time))
             .chain(self.claims.front().map(|claim| claim.expiry_time))
             .min()
@@ -119,6 +127,7 @@ impl Searches {
             publisher,
             reports_progress: options.reports_progress,
             reported_state: None,
+            order_at: None,
             earliest_end: Some(end_after(min_duration)),
             latest_end: end_after(MAX_DURATION),
         };
@@ -161,9 +170,7 @@ impl Searches {
         let now = context.now;
         let is_online = context.protocol.get_active_entry().is_some();
         let has_changed = std::mem::replace(&mut self.is_online, is_online) != is_online;
-        let is_due = |subscriber: &Subscriber| {
-            has_changed || subscriber.earliest_end.unwrap_or(subscriber.latest_end) <= now
-        };
+        let is_due = |subscriber: &Subscriber| has_changed || subscriber.get_timeout() <= now;
         let due_searches = self.running.iter().filter(|(_, (_, subscriber))| is_due(subscriber));
         for id in Vec::from_iter(due_searches.map(|(&id, _)| id)) {
             self.publish_updates(context, id);
@@ -202,16 +209,6 @@ impl Searches {
     fn publish_updates(&mut self, context: &mut Context, id: SearchId) {
         let Some((search, subscriber)) = self.running.get_mut(&id) else { return };
         let now = context.now;
-        let mut is_connected = true;
-        while let Some(result) = search.results.poll_change() {
-            if self.claims.back().is_none_or(|claim| claim.file != result.file) {
-                self.claims.drain(..(self.claims.len() + 1).saturating_sub(MAX_CLAIM_COUNT));
-                let expiry_time = now + CLAIM_LIFETIME;
-                self.claims.push_back(Claim { file: result.file.clone(), expiry_time });
-            }
-            is_connected &= subscriber.publisher.send(SearchUpdate::Result(Box::new(result)));
-        }
-
         let mut state = search.get_state(context.protocol.get_active_entry().is_some());
         let is_waiting = matches!(state, SearchState::Searching | SearchState::Paging);
         subscriber.earliest_end.take_if(|end| *end <= now);
@@ -221,7 +218,18 @@ impl Searches {
             state = SearchState::Incomplete;
         }
         let has_changed = subscriber.reported_state.replace(state) != Some(state);
-        if subscriber.reports_progress && (has_changed || is_final) {
+        let order = subscriber.poll_order(now, &mut search.results, has_changed || is_final);
+
+        let mut is_connected = true;
+        while let Some(result) = search.results.poll_change() {
+            if self.claims.back().is_none_or(|claim| claim.file != result.file) {
+                self.claims.drain(..(self.claims.len() + 1).saturating_sub(MAX_CLAIM_COUNT));
+                let expiry_time = now + CLAIM_LIFETIME;
+                self.claims.push_back(Claim { file: result.file.clone(), expiry_time });
+            }
+            is_connected &= subscriber.publisher.send(SearchUpdate::Result(Box::new(result)));
+        }
+        if let Some(order) = order {
             let is_fruitless = search.results.is_empty() && (is_final || !is_waiting);
             let recent_files = self.claims.iter().rev().map(|claim| &claim.file);
             let suggestions = match is_fruitless {
@@ -229,7 +237,7 @@ impl Searches {
                 false => Vec::new(),
             };
             let can_continue = state == SearchState::Incomplete && search.can_continue();
-            let progress = SearchProgress { state, is_final, can_continue, suggestions };
+            let progress = SearchProgress { state, is_final, can_continue, suggestions, order };
             is_connected &= subscriber.publisher.send(SearchUpdate::Progress(progress));
         }
         if is_final || !is_connected {
@@ -248,6 +256,33 @@ impl Searches {
         {
             context.protocol.stop_search(oldest.id);
         }
+    }
+}
+
+impl Subscriber {
+    fn get_timeout(&self) -> Instant {
+        self.order_at.into_iter().fold(self.earliest_end.unwrap_or(self.latest_end), Instant::min)
+    }
+
+    /// Returns the order of `results` if a progress item is due, and otherwise schedules one.
+    fn poll_order(
+        &mut self,
+        now: Instant,
+        results: &mut Results,
+        is_due: bool,
+    ) -> Option<Vec<SearchRow>> {
+        if !self.reports_progress {
+            return None;
+        }
+        if is_due || self.order_at.is_some_and(|order_at| order_at <= now) {
+            self.order_at = None;
+            return Some(results.update_order());
+        }
+        if results.has_changes() {
+            let delay = ORDER_DELAY.max(ORDER_DELAY_PER_RESULT * results.len() as u32);
+            self.order_at.get_or_insert(now + delay);
+        }
+        None
     }
 }
 

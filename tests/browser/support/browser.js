@@ -18,14 +18,17 @@ export const PHONE = { width: 360, height: 720 };
 export function useBrowser() {
   let browser;
   const problems = [];
-  before(async () => (browser = await chromium.launch(LAUNCH_OPTIONS)));
+  // Other `before` hooks may open a page while the browser is starting.
+  before(() => (browser = chromium.launch(LAUNCH_OPTIONS)));
   afterEach(() => assert.deepEqual(problems.splice(0), []));
-  after(() => browser.close());
+  after(async () => (await browser).close());
 
   /** `prepare` runs before the page loads. `link` is the argument of `vesna web`. */
   return async function openPage(node, { link, prepare, ...contextOptions } = {}) {
     const url = await node.runCommand("web", "--no-open", ...(link ? [link] : []));
-    const page = await browser.newPage({
+    const page = await (
+      await browser
+    ).newPage({
       viewport: DESKTOP,
       locale: "en-US",
       permissions: ["clipboard-read", "clipboard-write"],

@@ -101,7 +101,10 @@ export async function mockApi(page, hits) {
     return route.fulfill({ json });
   });
   const progress = { state: "complete", is_final: true, can_continue: false, suggestions: [] };
-  const lines = [...hits, progress].map((update) => `${JSON.stringify(update)}\n`).join("");
+  const order = hits.map(({ hash }) => ({ hash, gap: null, is_in_download_all: true }));
+  const lines = [...hits, { ...progress, order }]
+    .map((update) => `${JSON.stringify(update)}\n`)
+    .join("");
   await page.route("**/api/search", (route) => route.fulfill({ body: lines }));
   await page.route("**/api/content/*", (route) => route.fulfill({ body: createWave(600) }));
 }

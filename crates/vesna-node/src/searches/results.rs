@@ -2,13 +2,16 @@
 //!
 //! Anyone who sees a query can forge hits for it, so everything that a hit adds is bounded.
 
-use std::collections::{HashMap, VecDeque};
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, VecDeque};
 
 use vesna_proto::terms::{Query, Rank};
 use vesna_proto::{ContentHash, FileInfo};
 use vesna_store::CollectionClaim;
 
-use super::SearchResult;
+use super::order::order_results;
+use super::{SearchResult, SearchRow};
+use crate::series::EpisodePath;
 
 /// More than the protocol opens for one query, so one query's forged hits cannot fill the list.
 const MAX_RESULT_COUNT: usize = 10_000;
@@ -29,12 +32,21 @@ pub(super) struct Hit {
     pub(super) source_count: u32,
 }
 
+struct ListedFile {
+    result: SearchResult,
+    /// Only a search that reports its order needs this.
+    path: OnceCell<EpisodePath>,
+    /// The directory of the file's series, which is reported instead of its own.
+    directory: String,
+    /// Whether the file is in `Results::changes`.
+    is_pending: bool,
+}
+
 pub(super) struct Results {
     pub(super) query: Query,
     /// Files that lack one word of the query.
     pub(super) near_misses: Vec<FileInfo>,
-    /// Each result, and whether it is in `changes`.
-    results: HashMap<ContentHash, (SearchResult, bool)>,
+    results: BTreeMap<ContentHash, Box<ListedFile>>,
     changes: VecDeque<ContentHash>,
     unconfirmed_count: usize,
     has_omissions: bool,
@@ -46,7 +58,7 @@ impl Results {
         Self {
             query,
             near_misses: Vec::new(),
-            results: HashMap::new(),
+            results: BTreeMap::new(),
             changes: VecDeque::new(),
             unconfirmed_count: 0,
             has_omissions: false,
@@ -71,21 +83,51 @@ impl Results {
         let (hash, other_names) = (file.hash, Vec::new());
         let result =
             SearchResult { file, rank, other_names, source_count, is_held, collection, publisher };
-        if let Some((known, is_pending)) = self.results.get_mut(&hash) {
-            if merge_result(known, result) && !std::mem::replace(is_pending, true) {
-                self.changes.push_back(hash);
+        if let Some(known) = self.results.get_mut(&hash) {
+            if merge_result(&mut known.result, result) {
+                known.path.take();
+                known.directory.clone_from(&known.result.file.directory);
+                known.mark_pending(&mut self.changes);
             }
         } else if self.try_reserve(rank) {
-            self.results.insert(hash, (result, true));
+            let (path, directory) = (OnceCell::new(), result.file.directory.clone());
+            self.results
+                .insert(hash, ListedFile { result, path, directory, is_pending: true }.into());
             self.changes.push_back(hash);
         }
     }
 
+    /// Returns all results in order. Those that move to their series' directory become changes.
+    pub(super) fn update_order(&mut self) -> Vec<SearchRow> {
+        let results = self.results.values().map(|listed| {
+            let FileInfo { directory, name, .. } = &listed.result.file;
+            (&listed.result, listed.path.get_or_init(|| EpisodePath::parse(directory, name)))
+        });
+        let rows = order_results(&Vec::from_iter(results));
+        let apply_directory = |(row, directory): (SearchRow, String)| {
+            if let Some(listed) = self.results.get_mut(&row.hash)
+                && listed.directory != directory
+            {
+                listed.directory = directory;
+                listed.mark_pending(&mut self.changes);
+            }
+            row
+        };
+        rows.into_iter().map(apply_directory).collect()
+    }
+
     /// Returns the next result that is new or has changed.
     pub(super) fn poll_change(&mut self) -> Option<SearchResult> {
-        let (result, is_pending) = self.results.get_mut(&self.changes.pop_front()?)?;
-        *is_pending = false;
-        Some(result.clone())
+        let listed = self.results.get_mut(&self.changes.pop_front()?)?;
+        listed.is_pending = false;
+        let mut result = listed.result.clone();
+        result.file.directory.clone_from(&listed.directory);
+        add_other_name(&mut result, &listed.result.file);
+        Some(result)
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.results.len()
     }
 
     pub(super) fn has_changes(&self) -> bool {
@@ -120,6 +162,14 @@ impl Results {
     }
 }
 
+impl ListedFile {
+    fn mark_pending(&mut self, changes: &mut VecDeque<ContentHash>) {
+        if !std::mem::replace(&mut self.is_pending, true) {
+            changes.push_back(self.result.file.hash);
+        }
+    }
+}
+
 /// Adds `other`, a result with the same hash, to `known`. Returns whether `known` has changed.
 fn merge_result(known: &mut SearchResult, mut other: SearchResult) -> bool {
     let before = known.clone();
@@ -129,13 +179,18 @@ fn merge_result(known: &mut SearchResult, mut other: SearchResult) -> bool {
         known.other_names = std::mem::take(&mut other.other_names);
     }
     known.source_count = known.source_count.max(other.source_count);
-    let (path, other_path) = (format_path(&known.file), format_path(&other.file));
-    if !known.other_names.contains(&other_path) {
-        known.other_names.push(other_path);
-    }
-    known.other_names.retain(|name| *name != path);
-    known.other_names.truncate(MAX_OTHER_NAME_COUNT);
+    add_other_name(known, &other.file);
     *known != before
+}
+
+fn add_other_name(result: &mut SearchResult, other: &FileInfo) {
+    let (path, other_path) = (format_path(&result.file), format_path(other));
+    if !result.other_names.contains(&other_path) {
+        result.other_names.push(other_path);
+    }
+    // Beside a publisher's name, a stranger's text would pass as the publisher's.
+    result.other_names.retain(|name| *name != path && result.publisher.is_none());
+    result.other_names.truncate(MAX_OTHER_NAME_COUNT);
 }
 
 fn format_path(FileInfo { name, directory, .. }: &FileInfo) -> String {
@@ -181,7 +236,9 @@ mod tests {
         });
         let result = results.poll_change().unwrap();
         assert_eq!((result.file.name.as_str(), result.source_count), ("о Сахарове", 3));
-        assert_eq!(result.other_names, ["Сахаров ложь", "Сахаров"]);
+        assert_eq!(result.other_names, [""; 0]);
+        results.add_hit(create_hit(0, "Сахаров, подделка", 1));
+        assert!(!results.has_changes());
     }
 
     #[test]

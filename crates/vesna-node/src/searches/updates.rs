@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use vesna_proto::FileInfo;
 use vesna_proto::terms::Rank;
+use vesna_proto::{ContentHash, FileInfo};
 use vesna_store::CollectionClaim;
+
+use crate::Gap;
 
 /// The options of [`crate::Handle::start_search`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -24,7 +26,7 @@ pub struct SearchOptions {
 pub enum SearchUpdate {
     /// A file was found, or a result with its hash has changed.
     Result(Box<SearchResult>),
-    /// The state has changed, or the stream ends.
+    /// The state or the order has changed, or the stream ends.
     Progress(SearchProgress),
 }
 
@@ -36,7 +38,7 @@ pub struct SearchResult {
     pub file: FileInfo,
     /// How well `file` matches the query.
     pub rank: Rank,
-    /// The other names that hits gave this hash, each with its directory.
+    /// The other names that hits gave this hash, each with its directory. None beside `publisher`.
     pub other_names: Vec<String>,
     /// The distinct answers of other nodes to one query, up to 99. A node can answer many times.
     pub source_count: u32,
@@ -59,6 +61,19 @@ pub struct SearchProgress {
     pub can_continue: bool,
     /// If nothing was found: the changes to the query after which something would be.
     pub suggestions: Vec<Suggestion>,
+    /// All results so far, including those of the streams that this one continues.
+    pub order: Vec<SearchRow>,
+}
+
+/// The position of a result in its list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SearchRow {
+    /// The hash of the result.
+    pub hash: ContentHash,
+    /// The episodes of its series that were not found before it.
+    pub gap: Option<Gap>,
+    /// Whether a download of all results includes it.
+    pub is_in_download_all: bool,
 }
 
 /// Whether a search's list is complete.

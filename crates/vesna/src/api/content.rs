@@ -39,7 +39,7 @@ async fn get_content(
     headers: HeaderMap,
 ) -> Result<Response, ApiError> {
     let reader = app.node.open_content(hash).await?;
-    let (size, media_type) = (reader.file().file.size, get_media_type(&reader.file().path));
+    let (size, media_type) = (reader.file().file.size, find_media_type(&reader.file().path));
     send_content(reader, size, media_type, &headers).await
 }
 
@@ -51,15 +51,16 @@ async fn get_previewed_file(
 ) -> Result<Response, ApiError> {
     let file = app.node.open_previewed_file(resolve_path("path", &path)?).await?;
     let size = file.metadata().map_err(ApiError::io)?.len();
-    send_content(file, size, get_media_type(&path), &headers).await
+    send_content(file, size, find_media_type(&path), &headers).await
 }
 
 async fn send_content(
     mut reader: impl Read + Seek + Send + 'static,
     size: u64,
-    media_type: &str,
+    media_type: Option<&str>,
     headers: &HeaderMap,
 ) -> Result<Response, ApiError> {
+    let media_type = media_type.unwrap_or("application/octet-stream");
     let range = match headers.get(header::RANGE).map(|value| parse_range(value, size)) {
         Some(None) => {
             let headers = [(header::CONTENT_RANGE, format!("bytes */{size}"))];
@@ -110,8 +111,8 @@ fn stream_blocks<R: Read + Send + 'static>(reader: io::Take<R>) -> Body {
 }
 
 /// Playlists are absent on purpose: a player would fetch the URLs in them.
-fn get_media_type(path: &std::path::Path) -> &'static str {
-    match path.extension().unwrap_or_default().to_ascii_lowercase().to_str() {
+pub(super) fn find_media_type(path: impl AsRef<std::path::Path>) -> Option<&'static str> {
+    Some(match path.as_ref().extension().unwrap_or_default().to_ascii_lowercase().to_str() {
         Some("mp3") => "audio/mpeg",
         Some("ogg" | "oga" | "opus") => "audio/ogg",
         Some("flac") => "audio/flac",
@@ -120,6 +121,6 @@ fn get_media_type(path: &std::path::Path) -> &'static str {
         Some("m4a" | "m4b") => "audio/mp4",
         Some("mp4" | "m4v") => "video/mp4",
         Some("webm") => "video/webm",
-        _ => "application/octet-stream",
-    }
+        _ => return None,
+    })
 }

@@ -1,15 +1,17 @@
-//! The routes of searches.
+//! The routes of searches, and of the order of a series.
 #![expect(missing_docs, reason = "docs/api.md describes the fields")]
 
 use std::ops::Not;
 use std::time::Duration;
 
+use axum::extract::Path;
 use axum::response::Response;
-use axum::routing::post;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use vesna_node::{ContentLink, Link, SearchOptions, StableLink};
+use vesna_node::{ContentLink, Link, NextEpisode, SearchOptions, StableLink};
 
+use super::content::find_media_type;
 use super::error::ApiError;
 use super::routes::{App, AppRouter, Input, JsonResult, stream_lines};
 
@@ -40,7 +42,17 @@ pub struct LinkList {
 }
 
 pub(super) fn build_router() -> AppRouter {
-    Router::new().route("/api/search", post(start_search)).route("/api/links", post(find_links))
+    Router::new()
+        .route("/api/search", post(start_search))
+        .route("/api/links", post(find_links))
+        .route("/api/downloads/{id}/next", get(find_next_episode))
+}
+
+async fn find_next_episode(app: App, Path(id): Path<u64>) -> JsonResult<Option<NextEpisode>> {
+    let current = app.node.get_download(id).await?;
+    let mut downloads = app.node.list_downloads().await?;
+    downloads.retain(|download| download.name.as_deref().and_then(find_media_type).is_some());
+    Ok(Json(vesna_node::find_next_episode(&current, &downloads)))
 }
 
 async fn find_links(Input(pasted): Input<PastedText>) -> JsonResult<LinkList> {

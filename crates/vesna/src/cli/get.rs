@@ -15,7 +15,7 @@ use vesna_node::{ContentHash, Download, Link, LinkError, SearchResult, Selection
 use self::watcher::Watcher;
 use super::download::{describe_name, describe_offer_time, list_edition_notices};
 use super::make_absolute;
-use super::output::{Format, format_count, print_notice, prompt_line};
+use super::output::{Format, format_count, prompt_line};
 use super::search::collect_results;
 use crate::api::Client;
 use crate::api::types::{DownloadBatch, DownloadItem};
@@ -29,7 +29,7 @@ pub(super) struct GetArguments {
     /// [default: ask, so that the shell's history has none]
     #[arg(value_name = "HASH", value_parser = check_argument)]
     hashes: Vec<String>,
-    /// Download all results of a search for these words
+    /// Download all results of a search for these words, and fail if its list is incomplete
     #[arg(long, value_name = "WORD", num_args = 1.., conflicts_with = "hashes")]
     search: Vec<String>,
     /// A new file, or a directory [default: the download directory]
@@ -49,12 +49,13 @@ pub(super) struct GetArguments {
 /// Prints one line for each item that is completed, in the order of the items.
 pub(super) fn run_get(client: &Client, arguments: GetArguments, format: Format) -> Result<()> {
     let mut output = arguments.output.as_deref().map(resolve_output_path).transpose()?;
-    let mut items = if arguments.search.is_empty() {
-        collect_items(arguments.hashes)?
+    let (mut items, is_complete) = if arguments.search.is_empty() {
+        (collect_items(arguments.hashes)?, true)
     } else {
         // The number of results must not decide whether `output` is a directory.
         output = output.map(|path| path.join(""));
-        search_items(client, arguments.search.join(" "))?
+        let list = collect_results(client, arguments.search.join(" "))?;
+        (list.results.into_iter().map(convert_result).collect(), list.is_complete)
     };
     ensure!(!items.is_empty(), "there is nothing to download: no hash, link or result");
     if arguments.all || !arguments.only.is_empty() {
@@ -91,6 +92,11 @@ pub(super) fn run_get(client: &Client, arguments: GetArguments, format: Format) 
     }
     let total = format_count(item_count, "download");
     ensure!(failure_count == 0, "{failure_count} of {total} did not complete");
+    ensure!(
+        is_complete,
+        "the search is incomplete, so more than these {total} may match: a holder has stopped \
+         answering, or too many files match. Repeat the command, or add a word"
+    );
     Ok(())
 }
 
@@ -109,25 +115,13 @@ fn check_argument(text: &str) -> Result<String> {
     Ok(text.to_owned())
 }
 
-/// Leaves out collections beside files: they repeat those, and anyone can list anything in one.
-fn search_items(client: &Client, query: String) -> Result<Vec<DownloadItem>> {
-    let to_item = |SearchResult { file, .. }| DownloadItem {
-        hash: file.hash.to_string(),
+fn convert_result(SearchResult { file, .. }: SearchResult) -> DownloadItem {
+    DownloadItem {
         name: Some(file.name),
         directory: Some(file.directory),
         size: Some(file.size),
-        members: None,
-    };
-    let (collections, files): (Vec<_>, Vec<_>) =
-        collect_results(client, query)?.into_iter().partition(|it| it.collection.is_some());
-    if files.is_empty() {
-        return Ok(collections.into_iter().map(to_item).collect());
+        ..create_item(file.hash.to_string())
     }
-    if !collections.is_empty() {
-        let count = format_count(collections.len() as u64, "collection");
-        print_notice(format_args!("Leaving out {count}, which `vesna search` lists."));
-    }
-    Ok(files.into_iter().map(to_item).collect())
 }
 
 fn collect_items(mut arguments: Vec<String>) -> Result<Vec<DownloadItem>> {

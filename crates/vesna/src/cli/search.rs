@@ -6,25 +6,23 @@
 
 use std::collections::{HashMap, HashSet};
 use std::io::{self, IsTerminal};
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
-use std::thread;
-use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use serde::Serialize;
 use ureq::http::Method;
 use vesna_node::{
-    ContentHash, Rank, SearchProgress, SearchResult, SearchState, SearchUpdate, Suggestion, Tags,
+    ContentHash, Gap, Rank, SearchProgress, SearchResult, SearchRow, SearchState, SearchUpdate,
+    Suggestion, Tags,
 };
 
 use super::output::{Format, format_count, format_size, print_notice, prompt_line};
 use super::passphrase::can_prompt;
+use crate::api::Client;
 use crate::api::types::{MAX_SEARCH_TIMEOUT_S, SearchRequest};
-use crate::api::{Client, ClientError};
 
-/// How long a line in a pipe waits for the other hits of its holder, to be sorted with them.
-const PIPE_DELAY: Duration = Duration::from_millis(100);
+/// The gaps that get a notice each.
+const MAX_GAP_NOTICE_COUNT: usize = 10;
 
 const OFFLINE_MESSAGE: &str = "the network was not searched, because no entry friend is online or the monthly quota is used up";
 
@@ -49,13 +47,17 @@ struct ResultLine<'a> {
     result: &'a SearchResult,
     /// Whether no holder that had answered had further matches.
     is_complete: bool,
+    gap: Option<Gap>,
 }
 
-struct Printer {
-    format: Format,
-    pending: HashMap<ContentHash, SearchResult>,
-    printed: HashSet<ContentHash>,
+/// The results of a search that was continued for as long as it found more.
+pub(super) struct ResultList {
+    /// What a download of all results includes, in order.
+    pub(super) results: Vec<SearchResult>,
+    pub(super) is_complete: bool,
 }
+
+type ResultsByHash = HashMap<ContentHash, SearchResult>;
 
 /// Finding nothing is not a failure, unless the network could not be asked.
 pub(super) fn run_search(
@@ -66,33 +68,58 @@ pub(super) fn run_search(
     let SearchArguments { words, timeout_s, more } = arguments;
     let query = if words.is_empty() { prompt_line("Search for: ")? } else { words.join(" ") };
     let request = SearchRequest { query, timeout_s, progress: true, more };
-    let lines = client.open_stream(Method::POST, "search", &request)?;
-    let (sender, updates) = mpsc::channel();
-    thread::spawn(move || lines.into_iter().try_for_each(|line| sender.send(line).ok()));
-
-    let mut printer = Printer { format, pending: HashMap::new(), printed: HashSet::new() };
-    let progress = printer.print_updates(&updates)?;
-    report_outcome(&progress, printer.printed.is_empty(), &request)
+    let is_pipe = format == Format::Text && !io::stdout().is_terminal();
+    let (mut results, mut printed) = (HashMap::new(), HashSet::new());
+    let progress = read_updates(client, &request, &mut results, |progress, results| {
+        if !is_pipe && matches!(progress.state, SearchState::Searching | SearchState::Paging) {
+            return Ok(());
+        }
+        for &SearchRow { hash, gap, .. } in &progress.order {
+            if let Some(result) = results.get(&hash).filter(|_| printed.insert(hash)) {
+                let is_complete = progress.state == SearchState::Complete;
+                format.print_result(
+                    &ResultLine { result, is_complete, gap },
+                    describe_result(result),
+                )?;
+            }
+        }
+        Ok(())
+    })?;
+    let nothing = if more { "No further results" } else { "No results" };
+    match progress.state {
+        SearchState::Complete if results.is_empty() => print_notice(format_args!("{nothing}.")),
+        SearchState::Complete | SearchState::Offline => {}
+        _ if progress.can_continue => print_notice(
+            "The list is incomplete. Add a word, or repeat the command with --more for the rest.",
+        ),
+        _ if results.is_empty() => print_notice(format_args!("{nothing} before the search ended.")),
+        _ if timeout_s.is_some() => print_notice("More may be found without --timeout."),
+        _ => print_notice("The list is incomplete. Add a word to narrow it."),
+    }
+    report_outcome(&progress, &results)
 }
 
-/// Searches for `query`, and returns the results in order, without those that show no match.
-pub(super) fn collect_results(client: &Client, query: String) -> Result<Vec<SearchResult>> {
-    let request = SearchRequest { query, timeout_s: None, progress: true, more: false };
+pub(super) fn collect_results(client: &Client, query: String) -> Result<ResultList> {
+    let mut request = SearchRequest { query, timeout_s: None, progress: true, more: false };
     let mut results = HashMap::new();
-    for update in client.open_stream(Method::POST, "search", &request)? {
-        match update? {
-            SearchUpdate::Result(result) if result.rank == Rank::Unconfirmed => {}
-            SearchUpdate::Result(result) => _ = results.insert(result.file.hash, *result),
-            SearchUpdate::Progress(progress) if progress.is_final => {
-                report_outcome(&progress, results.is_empty(), &request)?;
-                let mut results: Vec<SearchResult> = results.into_values().collect();
-                results.sort_by(compare_results);
-                return Ok(results);
-            }
-            SearchUpdate::Progress(_) => {}
+    let progress = loop {
+        let previous_count = results.len();
+        let progress = read_updates(client, &request, &mut results, |_, _| Ok(()))?;
+        if !progress.can_continue || results.len() == previous_count {
+            break progress;
         }
+        print_notice(format_args!("Found {} so far. Searching for more.", results.len()));
+        request.more = true;
+    };
+    report_outcome(&progress, &results)?;
+    let rows = progress.order.iter().filter(|row| row.is_in_download_all);
+    let included = rows.filter_map(|row| results.remove(&row.hash)).collect();
+    let collection_count = results.values().filter(|result| result.collection.is_some()).count();
+    if collection_count > 0 {
+        let count = format_count(collection_count as u64, "collection");
+        print_notice(format_args!("Leaving out {count}, which `vesna search` lists."));
     }
-    bail!("the node has stopped, so the search is unfinished")
+    Ok(ResultList { results: included, is_complete: progress.state == SearchState::Complete })
 }
 
 fn parse_search_timeout(text: &str) -> Result<f64, String> {
@@ -102,85 +129,43 @@ fn parse_search_timeout(text: &str) -> Result<f64, String> {
         .ok_or_else(|| format!("expected seconds, above 0 and at most {MAX_SEARCH_TIMEOUT_S}"))
 }
 
-impl Printer {
-    /// Prints the results in `updates`, and returns the final progress.
-    fn print_updates(
-        &mut self,
-        updates: &Receiver<Result<SearchUpdate, ClientError>>,
-    ) -> Result<SearchProgress> {
-        let is_pipe = self.format == Format::Text && !io::stdout().is_terminal();
-        let mut state = SearchState::Searching;
-        let mut batch_end: Option<Instant> = None;
-        loop {
-            let timeout = batch_end.map_or(Duration::MAX, |end| end - Instant::now().min(end));
-            let is_judged = |state| !matches!(state, SearchState::Searching | SearchState::Paging);
-            match updates.recv_timeout(timeout) {
-                Ok(update) => match update? {
-                    SearchUpdate::Result(result) => {
-                        self.pending.insert(result.file.hash, *result);
-                        if is_pipe || is_judged(state) {
-                            batch_end.get_or_insert(Instant::now() + PIPE_DELAY);
-                        }
-                    }
-                    SearchUpdate::Progress(progress) => {
-                        state = progress.state;
-                        if is_judged(state) {
-                            self.print_batch(state)?;
-                        }
-                        if progress.is_final {
-                            return Ok(progress);
-                        }
-                    }
-                },
-                Err(RecvTimeoutError::Timeout) => {
-                    batch_end = None;
-                    self.print_batch(state)?;
-                }
-                Err(RecvTimeoutError::Disconnected) => {
-                    self.print_batch(SearchState::Incomplete)?;
-                    bail!("the node has stopped, so the search is unfinished")
+/// Adds the results of one stream to `results`, and returns its final progress.
+fn read_updates(
+    client: &Client,
+    request: &SearchRequest,
+    results: &mut ResultsByHash,
+    mut on_progress: impl FnMut(&SearchProgress, &ResultsByHash) -> Result<()>,
+) -> Result<SearchProgress> {
+    for update in client.open_stream(Method::POST, "search", request)? {
+        match update? {
+            SearchUpdate::Result(result) => _ = results.insert(result.file.hash, *result),
+            SearchUpdate::Progress(progress) => {
+                on_progress(&progress, results)?;
+                if progress.is_final {
+                    return Ok(progress);
                 }
             }
         }
     }
+    bail!("the node has stopped, so the search is unfinished")
+}
 
-    fn print_batch(&mut self, state: SearchState) -> Result<()> {
-        let new_results = self.pending.drain().filter(|(hash, _)| self.printed.insert(*hash));
-        let mut results: Vec<SearchResult> = new_results.map(|(_, result)| result).collect();
-        results.sort_by(compare_results);
-        results.iter().try_for_each(|result| {
-            let line = ResultLine { result, is_complete: state == SearchState::Complete };
-            self.format.print_result(&line, describe_result(result))
-        })
+fn report_outcome(progress: &SearchProgress, results: &ResultsByHash) -> Result<()> {
+    if progress.state == SearchState::Offline {
+        ensure!(!results.is_empty(), OFFLINE_MESSAGE);
+        print_notice(format_args!("Warning: {OFFLINE_MESSAGE}."));
     }
-}
-
-/// Puts known publishers first, then better matches, and numbers in the order of their values.
-fn compare_results(left: &SearchResult, right: &SearchResult) -> std::cmp::Ordering {
-    let get_group = |it: &SearchResult| (it.publisher.is_none(), it.rank, it.collection.is_none());
-    (get_group(left).cmp(&get_group(right)))
-        .then_with(|| natord::compare_ignore_case(&left.file.directory, &right.file.directory))
-        .then_with(|| natord::compare_ignore_case(&left.file.name, &right.file.name))
-        .then_with(|| left.file.hash.cmp(&right.file.hash))
-}
-
-fn report_outcome(
-    progress: &SearchProgress,
-    is_empty: bool,
-    request: &SearchRequest,
-) -> Result<()> {
-    let nothing = if request.more { "No further results" } else { "No results" };
-    match progress.state {
-        SearchState::Offline if is_empty => bail!(OFFLINE_MESSAGE),
-        SearchState::Offline => print_notice(format_args!("Warning: {OFFLINE_MESSAGE}.")),
-        SearchState::Complete if is_empty => print_notice(format_args!("{nothing}.")),
-        SearchState::Complete => {}
-        _ if progress.can_continue => print_notice(
-            "The list is incomplete. Add a word, or repeat the command with --more for the rest.",
-        ),
-        _ if is_empty => print_notice(format_args!("{nothing} before the search ended.")),
-        _ if request.timeout_s.is_some() => print_notice("More may be found without --timeout."),
-        _ => print_notice("The list is incomplete. Add a word to narrow it."),
+    // In an incomplete list, a gap says nothing about the network.
+    let rows = progress.order.iter().filter(|_| progress.state == SearchState::Complete);
+    let mut gaps = rows.filter_map(|row| Some((row.gap?, &results.get(&row.hash)?.file.name)));
+    for (Gap { first, last }, name) in gaps.by_ref().take(MAX_GAP_NOTICE_COUNT) {
+        print_notice(match first == last {
+            true => format!("Gap: number {first} was not found, before \"{name}\"."),
+            false => format!("Gap: numbers {first} to {last} were not found, before \"{name}\"."),
+        });
+    }
+    if let gap_count @ 1.. = gaps.count() {
+        print_notice(format_args!("The list has {}.", format_count(gap_count as u64, "more gap")));
     }
     for Suggestion { word, replacement } in &progress.suggestions {
         print_notice(match replacement {
@@ -191,11 +176,12 @@ fn report_outcome(
     Ok(())
 }
 
-/// The verdict on a signature precedes the name, where a forger's text cannot be.
+/// The verdict on a signature precedes the size, where a forger's text cannot be.
 fn describe_result(result: &SearchResult) -> String {
     let SearchResult { file, collection, publisher, other_names, rank, .. } = result;
     let size = format_size(collection.as_ref().map_or(file.size, |claim| claim.total_size));
-    let mark = if publisher.is_some() { "verified " } else { "" };
+    let mark = publisher.as_ref().map(|name| format!("verified (signed by {name}) "));
+    let mark = mark.unwrap_or_default();
     let separator = if file.directory.is_empty() { "" } else { "/" };
     let path = format!("{}{separator}{}", file.directory, file.name);
 
@@ -203,7 +189,7 @@ fn describe_result(result: &SearchResult) -> String {
     let mut facts = vec![title, artist, album, date];
     facts.extend((duration_s > 0).then(|| format_duration(duration_s)));
     facts.extend(collection.as_ref().map(|claim| format_count(claim.file_count.into(), "file")));
-    facts.extend(publisher.as_ref().map(|name| format!("signed by {name}")));
+    facts.extend((collection.is_some() && publisher.is_none()).then(|| "not verified".to_owned()));
     facts.extend(other_names.iter().map(|name| format!("also named {name}")));
     facts.extend((*rank >= Rank::Partial).then(|| "text cut: may not match".to_owned()));
     facts.retain(|fact| !fact.is_empty());
@@ -244,13 +230,5 @@ mod tests {
         result.file.tags =
             Tags { artist: "Иванов".to_owned(), duration_s: 3725, ..Tags::default() };
         assert!(describe_result(&result).ends_with("a.mp3  [Иванов, 1:02:05]"));
-    }
-
-    #[test]
-    fn exact_matches_come_first_and_episodes_in_order() {
-        let mut results = [("a 1", Rank::Similar), ("B 10", Rank::Exact), ("b 9", Rank::Exact)]
-            .map(|(name, rank)| create_result(name, rank));
-        results.sort_by(compare_results);
-        assert_eq!(results.map(|result| result.file.name), ["b 9", "B 10", "a 1"]);
     }
 }

@@ -125,3 +125,43 @@ fn list_is_incomplete_if_the_own_library_has_more_matches() {
     assert!((1..FILE_COUNT).contains(&results.len()));
     assert!(results.iter().all(|result| result["is_complete"] == false));
 }
+
+#[test]
+fn series_in_two_directories_is_listed_as_one_with_its_gaps() {
+    let [anna, boris, vera] = start_line();
+    let format_name = |number| format!("Хроника {number}.mp3");
+    share_files(
+        &boris,
+        [1, 3, 4, 10, 12, 13].map(|number| format!("Радио/{}", format_name(number))),
+    );
+    share_files(&vera, [2, 4, 9, 11].map(|number| format!("Архив/{}", format_name(number))));
+    vera.share_file("Архив/Хроника 3.mp3", "Радио/Хроника 3.mp3".as_bytes());
+
+    let results = anna.query_json(&["search", "хроника"]);
+    assert_eq!(list_names(&results), [1, 2, 3, 4, 4, 9, 10, 11, 12, 13].map(format_name));
+    assert!(results.iter().all(|result| result["directory"] == "Радио"));
+    let gaps = results.iter().filter(|result| !result["gap"].is_null());
+    let gaps = Vec::from_iter(gaps.map(|result| [&result["name"], &result["gap"]]));
+    assert_eq!(json!(gaps), json!([["Хроника 9.mp3", { "first": 5, "last": 8 }]]));
+}
+
+#[test]
+fn fetching_all_results_continues_the_search_to_its_end() {
+    const FILE_COUNT: usize = 3000;
+    let [anna, boris] = start_line();
+    let names = Vec::from_iter((1..=FILE_COUNT).map(|number| format!("Хроника {number}.mp3")));
+    share_files(&boris, names.clone());
+    let downloads = anna.query_json(&["get", "--search", "хроника"]);
+    assert_eq!(downloads.len(), FILE_COUNT);
+    assert_eq!(list_names(&downloads), names);
+}
+
+#[test]
+fn fetching_all_results_fails_if_the_list_stays_incomplete() {
+    let [anna, _boris] = start_line();
+    share_files(&anna, (1..=1001).map(|number| format!("новости {number}.mp3")));
+    let output = anna.build_command(&["get", "--search", "новости"]).output().unwrap();
+    let notices = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(notices.contains("search is incomplete") && !notices.contains("--more"), "{notices}");
+}

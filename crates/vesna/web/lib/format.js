@@ -21,6 +21,9 @@ const PERCENT_FORMAT = new Intl.NumberFormat(LANGUAGE, { style: "percent" });
 /** Control characters, line separators, and the bidirectional controls that reorder a name. */
 const UNSAFE_CHARACTERS = /[\p{Cc}\p{Zl}\p{Zp}\u202a-\u202e\u2066-\u2069]/gu;
 
+/** Emoji and dingbats, among them every check mark and shield, but not "©", "®" or "™". */
+const PICTOGRAPHS = /(?![©®™])[\p{Extended_Pictographic}\u2600-\u27bf\u{1f100}-\u{1fbff}]\ufe0f?/gu;
+
 /** @param {string} unit */
 function createUnitFormat(unit) {
   const unitDisplay = unit === "byte" ? "long" : "short";
@@ -87,6 +90,14 @@ export function formatDate(unixSeconds) {
  */
 export function sanitizeText(text) {
   return text.replace(UNSAFE_CHARACTERS, "\ufffd");
+}
+
+/**
+ * Also removes pictographs from a stranger's text, with which it could imitate the page's marks.
+ * @param {string} text
+ */
+export function sanitizeClaim(text) {
+  return sanitizeText(text).replace(PICTOGRAPHS, "\ufffd");
 }
 
 /**

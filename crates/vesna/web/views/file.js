@@ -2,7 +2,7 @@
 
 import { sendRequest } from "../lib/api.js";
 import { createElement } from "../lib/dom.js";
-import { formatClock, formatSize, sanitizeText } from "../lib/format.js";
+import { formatClock, formatSize, sanitizeClaim } from "../lib/format.js";
 import { translate } from "../lib/i18n.js";
 import { formatLink } from "../lib/link.js";
 import { downloads } from "../lib/resources.js";
@@ -10,13 +10,19 @@ import { createIconButton, showToast } from "../lib/widgets.js";
 
 /** @import { FileInfo } from "../lib/api.js" */
 /** @typedef {{ hash: string, name: string | null, id?: number }} FileReference */
+/** @typedef {{ first: number, last: number }} Gap */
 
 /** In a link, it tells a collection from a file. */
 export const COLLECTION_SUFFIX = ".vesna-collection";
 
 /** @param {FileReference} file */
 export function formatName({ hash, name }) {
-  return name ? sanitizeText(name) : translate("file.unnamed", { hash: hash.slice(0, 8) });
+  return name ? sanitizeClaim(name) : translate("file.unnamed", { hash: hash.slice(0, 8) });
+}
+
+/** @param {Gap} gap */
+export function describeGap({ first, last }) {
+  return translate(first === last ? "search.gap" : "search.gapRange", { first, last });
 }
 
 /**
@@ -36,7 +42,7 @@ export function createFileLines(file, ...extraFacts) {
     createElement(
       "p",
       { className: "muted tags" },
-      ...tags.map((tag) => createElement("bdi", {}, sanitizeText(tag))),
+      ...tags.map((tag) => createElement("bdi", {}, sanitizeClaim(tag))),
     ),
     createElement("p", { className: "muted" }, facts.filter(Boolean).join(" · ")),
   ];

@@ -5,11 +5,10 @@ import { createBox, createElement, setText } from "../lib/dom.js";
 import { formatClock } from "../lib/format.js";
 import { LANGUAGE, translate } from "../lib/i18n.js";
 import { createButton, createIconButton, createInput, setButtonLabel } from "../lib/widgets.js";
-import { listLaterEpisodes } from "./downloads/list.js";
-import { formatName } from "./file.js";
+import { describeGap, formatName } from "./file.js";
 
 /** @import { Download } from "../lib/api.js" */
-/** @import { FileReference } from "./file.js" */
+/** @import { FileReference, Gap } from "./file.js" */
 
 const SKIP_SECONDS = 15;
 const PLAYBACK_RATES = [0.75, 1, 1.25, 1.5, 2];
@@ -102,19 +101,28 @@ function loadFile(file) {
 
 async function playNextEpisode() {
   const episode = await findNextEpisode();
-  if (episode?.state === "completed") loadFile(episode);
-  else if (episode) setText(alert, translate("player.nextUnfinished"));
+  if (!episode) return;
+  if (episode.download.state !== "completed") {
+    setText(alert, translate("player.nextUnfinished"));
+    return;
+  }
+  loadFile(episode.download);
+  if (episode.gap) setText(alert, describeGap(episode.gap));
 }
 
-/** Asks the node each time, because the list is polled only while it is displayed. */
+/**
+ * Asks the node each time, because downloads are added and completed during playback.
+ * @returns {Promise<{ download: Download, gap: Gap | null } | null>}
+ */
 async function findNextEpisode() {
   const file = currentFile;
-  /** @type {Download[]} */
-  const list = (await sendRequest("GET", "/api/downloads").catch(() => ({}))).downloads ?? [];
-  const copies = list.filter(({ hash }) => hash === file?.hash);
-  const current = copies.find(({ id }) => id === file?.id) ?? copies[0];
-  if (!current || file !== currentFile) return undefined;
-  return listLaterEpisodes(list, current).find(isPlayable);
+  /** @param {string} path */
+  const read = (path) => sendRequest("GET", `/api/downloads${path}`).catch(() => null);
+  /** @param {Download} download */
+  const isCopy = ({ hash }) => hash === file?.hash;
+  const id = file?.id ?? (await read(""))?.downloads.find(isCopy)?.id;
+  const episode = id === undefined ? null : await read(`/${id}/next`);
+  return file === currentFile ? episode : null;
 }
 
 export function pausePlayer() {

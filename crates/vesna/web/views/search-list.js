@@ -11,6 +11,7 @@ import { ORDERS, createResultRow, getTotalSize } from "./search-result.js";
 
 /** @import { Download } from "../lib/api.js" */
 /** @import { Hit, Result } from "./search-result.js" */
+/** @typedef {{ hash: string, gap: import("./file.js").Gap | null, is_in_download_all: boolean }} Position */
 
 /** Bounds what strangers can make the page store. */
 const MAX_RESULT_COUNT = 5000;
@@ -24,6 +25,8 @@ export class SearchList {
   isSearching = false;
   /** @type {Map<string, Hit>} In the order in which they are displayed. */
   #results = new Map();
+  /** @type {Map<string, Position & { index: number }>} The newest results have none yet. */
+  #positions = new Map();
   /** @type {Set<string>} */
   #selection = new Set();
   #lastClickedHash = "";
@@ -64,6 +67,7 @@ export class SearchList {
 
   clear() {
     this.#results.clear();
+    this.#positions.clear();
     this.#selection.clear();
     this.#pager.offset = 0;
     this.isFull = false;
@@ -78,20 +82,30 @@ export class SearchList {
     }
   }
 
+  /** @param {Position[]} order */
+  setOrder(order) {
+    this.#positions = new Map(order.map((row, index) => [row.hash, { ...row, index }]));
+  }
+
   /** @param {boolean} isGrowing While results arrive, no row moves from under the pointer. */
   render(isGrowing = false) {
     const files = [...this.#results.values()];
     if (!isGrowing || !this.#list.element.matches(":hover")) {
+      /** @param {Hit} file */
+      const getIndex = ({ hash }) => this.#positions.get(hash)?.index ?? this.#positions.size;
+      files.sort((left, right) => getIndex(left) - getIndex(right));
       files.sort(ORDERS[ORDER_KEYS[this.#order.selectedIndex]]);
       this.#results = new Map(files.map((file) => [file.hash, file]));
     }
     const present = downloads.value?.filter(({ state }) => state !== "missing");
     this.#downloads = new Map(present?.map((download) => [download.hash, download]));
+    const showsGaps = !this.isSearching && this.#order.selectedIndex === 0;
     this.#list.setItems(
       this.#pager.selectPage(files).map((file) => ({
         file,
         download: this.#downloads.get(file.hash),
         isSelected: this.#selection.has(file.hash),
+        gap: showsGaps ? this.#positions.get(file.hash)?.gap : null,
       })),
     );
 
@@ -114,16 +128,13 @@ export class SearchList {
     setText(this.#amount, targets.length > 0 ? amounts.filter(Boolean).join(" · ") : "");
   }
 
-  /**
-   * Returns what the toolbar's button downloads. Unless they are selected, it leaves out results
-   * that may not match at all, and collections, which would repeat the files beside them.
-   */
+  /** Returns what the toolbar's button downloads. */
   #listTargets() {
     /** @param {Hit} file */
     const isTarget = (file) =>
       this.#selection.size > 0
         ? this.#selection.has(file.hash)
-        : file.rank !== "unconfirmed" && !file.collection;
+        : (this.#positions.get(file.hash)?.is_in_download_all ?? file.rank === "link");
     return [...this.#results.values()].filter(
       (file) => isTarget(file) && !file.is_held && !this.#downloads.has(file.hash),
     );

@@ -1,7 +1,7 @@
 // A search result's row, and the orders of the list.
 
 import { createBox, createElement, setChildren } from "../lib/dom.js";
-import { formatPercent, sanitizeText } from "../lib/format.js";
+import { formatPercent, sanitizeClaim, sanitizeText } from "../lib/format.js";
 import { LANGUAGE, translate } from "../lib/i18n.js";
 import { createIcon } from "../lib/icons.js";
 import { createButton, createRowElement, setButtonLabel } from "../lib/widgets.js";
@@ -9,6 +9,7 @@ import {
   COLLECTION_SUFFIX,
   createCopyLinkButton,
   createFileLines,
+  describeGap,
   formatName,
   startDownloads,
 } from "./file.js";
@@ -18,6 +19,7 @@ import { isPlayable, playFile } from "./player.js";
 /** @import { Child, Row } from "../lib/dom.js" */
 /** @import { MessageKey } from "../lib/i18n.js" */
 /** @import { IconName } from "../lib/icons.js" */
+/** @import { Gap } from "./file.js" */
 
 /**
  * @typedef {object} Claims
@@ -31,18 +33,16 @@ import { isPlayable, playFile } from "./player.js";
  * @property {string | null} publisher
  */
 /** @typedef {FileInfo & Claims} Hit */
-/** @typedef {{ file: Hit, download?: Download, isSelected: boolean }} Result */
+/** @typedef {{ file: Hit, download?: Download, isSelected: boolean, gap?: Gap | null }} Result */
 
-const RANKS = ["link", "exact", "similar", "partial", "unconfirmed"];
 const COLLATOR = new Intl.Collator(LANGUAGE, { numeric: true });
 
-/** @satisfies {Record<string, (left: Hit, right: Hit) => number>} */
+/**
+ * Each is applied to the node's order, which decides ties.
+ * @satisfies {Record<string, (left: Hit, right: Hit) => number>}
+ */
 export const ORDERS = {
-  "search.order.match": (left, right) =>
-    Number(!left.publisher) - Number(!right.publisher) ||
-    RANKS.indexOf(left.rank) - RANKS.indexOf(right.rank) ||
-    Number(!left.collection) - Number(!right.collection) ||
-    comparePaths(left, right),
+  "search.order.match": () => 0,
   "search.order.name": comparePaths,
   "search.order.sources": (left, right) => right.source_count - left.source_count,
   "search.order.size": (left, right) => getTotalSize(right) - getTotalSize(left),
@@ -128,14 +128,15 @@ function createLines(result) {
     describeProgress(result),
   ];
   /** @param {string} text */
-  const isolate = (text) => createElement("bdi", {}, sanitizeText(text));
+  const isolate = (text) => createElement("bdi", {}, sanitizeClaim(text));
   /** @param {string} className @param {...Child} children */
   const createLine = (className, ...children) => createElement("p", { className }, ...children);
   return [
-    // No stranger's text has an icon, so a name cannot imitate this line.
+    result.gap && createLine("result-note gap", createIcon("warning"), describeGap(result.gap)),
+    // No stranger's text has an icon or a background, so a name cannot imitate this line.
     publisher &&
       createLine(
-        "result-note verified",
+        "result-note verified-mark",
         createIcon("shield"),
         translate("search.verified", { name: sanitizeText(publisher) }),
       ),

@@ -139,6 +139,7 @@ export class SearchView {
         this.#list.add(update);
       } else {
         this.#state = update.state;
+        this.#list.setOrder(update.order);
         this.#canContinue = update.can_continue;
         setChildren(this.#suggestions, ...update.suggestions.map(this.#createSuggestion, this));
       }

@@ -21,12 +21,15 @@ export const SEARCH = {
   "search.link": "From a link. Anyone can write any name into a link.",
   "search.offline":
     "No entry friend is online, or your monthly traffic limit is used up, so the search has not left this computer.",
-  "search.incomplete": "This list is incomplete. Add a word to narrow the search.",
+  "search.incomplete":
+    "This list is incomplete: too many recordings match, or someone who has more stopped answering.",
   "search.continue": "Find more",
   "search.claims": "Names, sizes and source counts come from strangers, and may be false.",
   "search.replace": "Try “{replacement}” instead of “{word}”",
   "search.drop": "Try without “{word}”",
   "search.order.match": "Best match",
+  "search.gap": "Episode {first} is missing before this one.",
+  "search.gapRange": "Episodes {first} to {last} are missing before this one.",
   "search.otherName": "Also named:",
   "search.cut": "Its description was shortened, so it may not match.",
   "search.collection": { one: "collection of {count} file", other: "collection of {count} files" },

@@ -1,4 +1,4 @@
-// Groups, filters and orders downloads, and finds the episode that follows one.
+// Groups, filters and orders downloads.
 
 import { LANGUAGE } from "../../lib/i18n.js";
 
@@ -66,23 +66,6 @@ export function groupDownloads(list, filter, order, foundIds) {
       isPartialMatch: !matches(download),
     }))
     .filter(({ members, isPartialMatch }) => !isPartialMatch || members.length > 0);
-}
-
-/**
- * Returns the downloads of `list` that follow `current` in its series, in order.
- *
- * A series is a collection, a directory, or else the files whose names differ in numbers only.
- * @param {Download[]} list
- * @param {Download} current
- */
-export function listLaterEpisodes(list, current) {
-  const getSeries = (/** @type {Download} */ { member_of, directory, name }) =>
-    member_of?.id ?? (directory ? `${directory}/` : name?.replace(/\d+/g, "0"));
-  const compare = current.member_of ? compareIndexes : COMPARATORS.name;
-  const series = getSeries(current);
-  return list
-    .filter((other) => getSeries(other) === series && compare(current, other) < 0)
-    .sort(compare);
 }
 
 /**

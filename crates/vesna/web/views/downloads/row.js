@@ -1,7 +1,13 @@
 // One download: progress, rate, time left, the reason for a stall or a failure, and its offer.
 
 import { createElement, setText } from "../../lib/dom.js";
-import { formatRate, formatSize, formatTimeSpan, sanitizeText } from "../../lib/format.js";
+import {
+  formatRate,
+  formatSize,
+  formatTimeSpan,
+  sanitizeClaim,
+  sanitizeText,
+} from "../../lib/format.js";
 import { LANGUAGE, hasMessage, translate, translateCode } from "../../lib/i18n.js";
 import { createIcon } from "../../lib/icons.js";
 import { downloads } from "../../lib/resources.js";
@@ -71,7 +77,7 @@ export function createDownloadRow(initial, toggleMembers) {
       current = download;
       const { state, stall, size, directory, collection } = download;
       element.classList.toggle("member", Boolean(download.member_of));
-      setText(title, (directory ? `${sanitizeText(directory)}/` : "") + formatName(download));
+      setText(title, (directory ? `${sanitizeClaim(directory)}/` : "") + formatName(download));
       progress.ariaLabel = title.textContent;
       progress.hidden = isFinished(download) || size === null;
       progress.value = size ? download.verified_bytes / size : 0;
@@ -84,7 +90,7 @@ export function createDownloadRow(initial, toggleMembers) {
       else if (stall && !ROUTINE_STALLS.includes(stall)) detail.classList.add("warning");
 
       setText(publisherText, describePublisher(download));
-      publisher.className = download.publisher_name ? "publisher known" : "publisher muted";
+      publisher.className = download.publisher_name ? "publisher verified-mark" : "publisher muted";
       publisher.hidden = !publisherText.textContent;
       setText(offer, describeOffer(download));
       keep.hidden = state !== "completed" || download.is_in_library || Boolean(download.member_of);
