@@ -94,6 +94,17 @@ impl Editions {
         if let Some(content) = context.protocol.storage().library().read_collection(&hash) {
             return responder.send(Ok(content));
         }
+        if let Some(copies) = context.protocol.storage().find_copy_store(&hash)
+            && copies
+                .find_by_locator(&hash.to_locator())
+                .is_some_and(|file| file.size <= vesna_store::MAX_COLLECTION_SIZE)
+        {
+            return self.jobs.submit((), move || {
+                responder.send(
+                    copies.read_content(&hash).map_err(|_| EditionError::CollectionNotFound.into()),
+                );
+            });
+        }
         context.protocol.start_fetch(context.time, hash);
         let fetch = Fetch { deadline: context.time + FETCH_TIMEOUT, responders: Vec::new() };
         self.fetches.entry(hash).or_insert(fetch).responders.push(responder);

@@ -195,14 +195,17 @@ impl CopyStore {
     /// Stores all of `content` as a partial copy, unless it has a complete one, and returns its hash.
     pub fn write_content(&self, content: &[u8]) -> io::Result<ContentHash> {
         let tree = tree::Tree::build(content);
-        if self.start_copy(tree.hash(), tree.size()).is_some() {
-            for index in 0..tree::count_chunks(tree.size()) {
-                let mut encoded_chunk = Vec::new();
-                tree.append_chunk(content, index, &mut encoded_chunk);
-                self.write_chunk(&tree.hash(), tree.size(), index, &encoded_chunk)?;
-            }
-        }
+        self.write_all_chunks(tree.hash(), tree.size(), |index, output| {
+            tree.append_chunk(content, index, output);
+            Ok(())
+        })?;
         Ok(tree.hash())
+    }
+
+    /// Stores all chunks of the copy of `hash` in `source` as a partial copy, unless it has a complete one.
+    pub(crate) fn import_copy(&self, source: &Self, hash: ContentHash) -> io::Result<()> {
+        let file = source.open_copy(&hash)?;
+        self.write_all_chunks(hash, file.size(), |index, output| file.read_chunk(index, output))
     }
 
     /// Completes partial copies that have all of their chunks, and replaces the descriptions of
@@ -271,6 +274,22 @@ impl CopyStore {
         let (id, size) = (copy.id, copy.description.file.size);
         drop(index);
         self.open_file(hash, id, size)
+    }
+
+    fn write_all_chunks(
+        &self,
+        hash: ContentHash,
+        size: u64,
+        append_chunk: impl Fn(u32, &mut Vec<u8>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        if self.start_copy(hash, size).is_some() {
+            for index in 0..tree::count_chunks(size) {
+                let mut encoded_chunk = Vec::new();
+                append_chunk(index, &mut encoded_chunk)?;
+                self.write_chunk(&hash, size, index, &encoded_chunk)?;
+            }
+        }
+        Ok(())
     }
 
     fn read_copy<T>(

@@ -20,7 +20,7 @@ use vesna_proto::mirror::CopyState;
 use vesna_proto::{CHUNK_LEN, ChunkSet, ContentHash};
 use zeroize::Zeroizing;
 
-pub(crate) use self::sources::Sources;
+pub(crate) use self::sources::{OpenDeposits, Sources};
 use crate::directory::{ACCOUNTS, CUSTODIAN, DEPOSIT_DIRECTORY, generate_bytes};
 use crate::{CopyDescription, CopyStore, DataDirectory, Error, platform};
 
@@ -65,7 +65,7 @@ impl DepositStore {
     }
 
     fn find_store(&self, id: DepositId) -> io::Result<Arc<CopyStore>> {
-        self.sources.deposits.read().get(&id).cloned().ok_or(io::ErrorKind::NotFound.into())
+        self.sources.deposits.0.read().get(&id).cloned().ok_or(io::ErrorKind::NotFound.into())
     }
 
     /// Returns the stored key, or a new one. The publishers replace the copies under a lost key.
@@ -94,7 +94,7 @@ impl CustodianStorage for DepositStore {
         let store = self.find_store(id).or_else(|_| {
             let store = Arc::new(CopyStore::new(self.get_path(id), &*self.load_key()?));
             store.load(&AtomicBool::new(false))?;
-            self.sources.deposits.write().insert(id, store.clone());
+            self.sources.deposits.0.write().insert(id, store.clone());
             io::Result::Ok(store)
         })?;
         let copies =
@@ -160,7 +160,7 @@ impl CustodianStorage for DepositStore {
     }
 
     fn delete_deposit(&mut self, id: DepositId) -> io::Result<()> {
-        self.sources.deposits.write().remove(&id);
+        self.sources.deposits.0.write().remove(&id);
         CopyStore::delete_directory(&self.get_path(id))?;
         // This succeeds only after the last deposit.
         match fs::remove_dir(self.directory.path().join(DEPOSIT_DIRECTORY)) {
@@ -201,6 +201,10 @@ impl PublisherStorage for DepositStore {
     fn is_withdrawn(&self, hash: &ContentHash, origin: &Origin) -> bool {
         self.sources.library.is_withdrawn_from_deposit(hash, origin)
             && !self.sources.catalogs.has_part(hash)
+    }
+
+    fn is_deleted(&self, origin: &Origin) -> bool {
+        matches!(origin, Origin::Path(path) if self.sources.library.is_in_present_share(Path::new(path)))
     }
 
     fn read_library_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>> {

@@ -18,6 +18,7 @@ use vesna_proto::{ContentHash, FileInfo, Resume, WriteError, WriteStatus};
 use zeroize::Zeroizing;
 
 use crate::chunk_io::{ChunkSink, ChunkWriter};
+use crate::deposit::OpenDeposits;
 use crate::directory::{MIRROR_DIRECTORY, MIRROR_KEY, generate_bytes};
 use crate::error::IoResultExt;
 use crate::{Catalogs, CopyDescription, CopyStore, DataDirectory, Edition, Error, platform};
@@ -34,6 +35,7 @@ pub(crate) struct Mirror {
     /// The part of the quota that deposits take.
     pub(crate) reserved_bytes: u64,
     own_catalogs: Arc<Catalogs>,
+    deposits: Arc<OpenDeposits>,
     shared: Arc<SharedMirror>,
     writer: ChunkWriter<Arc<SharedMirror>>,
 }
@@ -61,7 +63,11 @@ struct Cache {
 }
 
 impl Mirror {
-    pub(crate) fn new(directory: DataDirectory, own_catalogs: Arc<Catalogs>) -> Self {
+    pub(crate) fn new(
+        directory: DataDirectory,
+        own_catalogs: Arc<Catalogs>,
+        deposits: Arc<OpenDeposits>,
+    ) -> Self {
         let shared = Arc::new(SharedMirror {
             directory,
             job_count: AtomicUsize::new(0),
@@ -71,7 +77,7 @@ impl Mirror {
         let (mut writer, catalogs) = (ChunkWriter::new(shared.clone()), own_catalogs.clone());
         // This precedes the loading of the copies, so the first copy of an own shard finds it.
         writer.submit(move |_| catalogs.load_shards());
-        Self { quota_bytes: 0, reserved_bytes: 0, own_catalogs, shared, writer }
+        Self { quota_bytes: 0, reserved_bytes: 0, own_catalogs, deposits, shared, writer }
     }
 
     pub(crate) fn shared(&self) -> &Arc<SharedMirror> {
@@ -273,7 +279,11 @@ impl MirrorStorage for Mirror {
     }
 
     fn start_copy(&mut self, hash: ContentHash, size: u64) -> Option<Resume> {
-        // A node's own queries never reach it, and no other may have its catalog yet.
+        // A node's own queries never reach it, and no other may have its deposits or its catalog yet.
+        if let Some(deposit) = self.deposits.find_released(&hash) {
+            self.update_copies(move |copies| copies.import_copy(&deposit, hash));
+            return None;
+        }
         if !self.own_catalogs.has_part(&hash) {
             return self.shared.get_copies()?.start_copy(hash, size);
         }

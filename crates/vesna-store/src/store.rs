@@ -15,7 +15,7 @@ use vesna_proto::{
 };
 
 use crate::chunk_io::ChunkReader;
-use crate::deposit::{DepositStore, Sources};
+use crate::deposit::{DepositStore, OpenDeposits, Sources};
 use crate::download::Downloads;
 use crate::event::EventQueue;
 use crate::library::Library;
@@ -54,9 +54,15 @@ impl Store {
         let events = Arc::new(EventQueue::new(wake));
         let (library, indexer) = Library::open(directory.clone(), share_downloads, events.clone())?;
         let catalogs = Arc::new(Catalogs::open(directory.clone(), library.clone())?);
-        let mirror = Mirror::new(directory.clone(), catalogs.clone());
-        let sources =
-            Arc::new(Sources::new(library.clone(), catalogs, mirror.shared().clone(), &choice));
+        let deposits = Arc::new(OpenDeposits::default());
+        let mirror = Mirror::new(directory.clone(), catalogs.clone(), deposits.clone());
+        let sources = Arc::new(Sources::new(
+            library.clone(),
+            catalogs,
+            mirror.shared().clone(),
+            deposits,
+            &choice,
+        ));
         let downloads = Downloads::new(directory.clone(), library.clone(), events.clone());
         let source = sources.clone();
         let read_chunk =
@@ -139,7 +145,7 @@ impl Store {
 
     /// Returns whether a friend's deposit has a released copy of `hash`.
     pub fn has_deposited_copy(&self, hash: &ContentHash) -> bool {
-        self.sources.has_released_copy(hash)
+        self.sources.deposits.find_released(hash).is_some()
     }
 
     /// Returns whether the mirror is on, and stores a friend's deposit.
@@ -177,6 +183,12 @@ impl Store {
     /// Returns whether the mirror has a copy of `hash`, complete or not.
     pub fn has_mirror_copy(&self, hash: &ContentHash) -> bool {
         self.mirror.get_state(hash).is_some()
+    }
+
+    /// Returns the copies of a deposit that has released `hash`, or else the mirror's if it has it.
+    pub fn find_copy_store(&self, hash: &ContentHash) -> Option<Arc<CopyStore>> {
+        let mirrored = || self.get_mirror_copies().filter(|_| self.has_mirror_copy(hash));
+        self.sources.deposits.find_released(hash).or_else(mirrored)
     }
 
     /// Calls `notify` on another thread when all changes of the mirror have taken effect.
@@ -218,9 +230,8 @@ impl Store {
     /// Call it, and wait for the answer, each time before chunks of the hash start to be written.
     pub fn recover_download(&mut self, target: Target) {
         // A node's own queries never reach its mirror, which may have the only copy.
-        if target.kind.allows_local_copy()
-            && self.has_mirror_copy(&target.hash)
-            && let Some(copies) = self.get_mirror_copies()
+        if (target.kind.allows_local_copy() || self.has_deposited_copy(&target.hash))
+            && let Some(copies) = self.find_copy_store(&target.hash)
         {
             self.downloads.import_copy(target.hash, copies);
         }

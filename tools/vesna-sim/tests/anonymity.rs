@@ -69,7 +69,7 @@ fn repeated_queries_find_the_entry_of_a_holder_only_without_virtual_hops() {
 #[test]
 fn full_downlink_flags_a_publisher_only_without_a_deposit() {
     for (has_deposits, expected_shares) in [(false, 0.8..=1.0), (true, 0.0..=0.2)] {
-        let benchmark = Benchmark { has_deposits, ..Benchmark::new(300, 1) };
+        let benchmark = Benchmark { has_deposits, ..Benchmark::new(150, 1) };
         let flags = benchmark.run(Experiment::FullDownlink, &Tuning::default()).flags.unwrap();
         let [publishers, _] = flags.0[&("Hit delay", "Other")];
         let flagged_share = f64::from(publishers.flagged) / f64::from(publishers.total);

@@ -37,12 +37,12 @@ impl DepositCounts {
 /// Runs the deposits of this machine's publishers and custodians, until `deadline` at most.
 pub(crate) async fn run_deposits(
     scenario: &Scenario,
+    custodians: &BTreeMap<NodeId, NodeId>,
     nodes: &HashMap<NodeId, NodeHandle>,
     deadline: Instant,
 ) -> Result<DepositCounts, ApiError> {
-    let custodians = scenario.list_custodians();
     let mut client_names = BTreeMap::<NodeId, BTreeSet<String>>::new();
-    for (&publisher, &custodian) in &custodians {
+    for (&publisher, &custodian) in custodians {
         client_names.entry(custodian).or_default().insert(publisher.to_string());
     }
     let acceptances = client_names.into_iter().filter_map(|(custodian, names)| {

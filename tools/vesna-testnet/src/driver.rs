@@ -97,7 +97,11 @@ impl<'a> Driver<'a> {
     }
 
     /// Runs the scenario to its end. A resumed run has no `catalog` to publish.
-    pub(crate) async fn run(self, catalog: Option<Catalog>) -> Result<MachineReport> {
+    pub(crate) async fn run(
+        self,
+        catalog: Option<Catalog>,
+        custodians: BTreeMap<NodeId, NodeId>,
+    ) -> Result<MachineReport> {
         let mut operations = JoinSet::new();
         let (mut first_s, mut settling) = (0.0, None);
         if self.shard.is_resumed {
@@ -110,7 +114,7 @@ impl<'a> Driver<'a> {
             if let Some(catalog) = catalog {
                 catalog.publish(&self.nodes).await?;
             }
-            settling = self.wait_for_mirrors(start).await;
+            settling = self.wait_for_mirrors(start, &custodians).await;
             self.stop_offline_nodes().await;
             let time_zero = start.unwrap_or_else(Instant::now);
             sleep_until(time_zero).await;
@@ -162,14 +166,18 @@ impl<'a> Driver<'a> {
         eprintln!("{ready_count} nodes ready {elapsed_s:.1} s after their start");
     }
 
-    /// Lets the mirrors replicate until they are idle or `settle_s` has passed. Shards cannot tell
-    /// each other that, so with a `start` they replicate until then.
-    async fn wait_for_mirrors(&self, start: Option<Instant>) -> Option<Settling> {
+    /// Lets holders deposit and mirrors replicate until all are idle or `settle_s` has passed. Shards
+    /// cannot tell each other that, so with a `start` they replicate until then.
+    async fn wait_for_mirrors(
+        &self,
+        start: Option<Instant>,
+        custodians: &BTreeMap<NodeId, NodeId>,
+    ) -> Option<Settling> {
         let began = Instant::now();
         let settle_time = Duration::from_secs_f64(self.scenario.header.settle_s?);
         let deadline =
             start.map_or(began + settle_time, |start| start - STATUS_TIMEOUT - STOP_TIME);
-        let deposits = run_deposits(self.scenario, &self.nodes, deadline).await;
+        let deposits = run_deposits(self.scenario, custodians, &self.nodes, deadline).await;
         let deposits =
             deposits.inspect_err(|error| self.recorder.warn(format!("a deposit failed: {error}")));
         let mut poll_at = if start.is_some() { deadline } else { began };

@@ -109,7 +109,7 @@ impl Shard<'_> {
         }
         runtime.block_on(async {
             let outcome = tokio::select! {
-                report = driver.run(catalog) => report,
+                report = driver.run(catalog, whole_scenario.list_custodians()) => report,
                 Some(Ok(Err(error))) = supervisors.join_next() => Err(error),
                 _ = interrupts.recv() => Err(anyhow::anyhow!("interrupted")),
                 _ = terminations.recv() => Err(anyhow::anyhow!("terminated")),

@@ -143,3 +143,18 @@ fn no_node_outlives_harness() {
         wait_until(|| count_node_processes(directory.path()) == 0);
     }
 }
+
+#[test]
+fn unlisted_file_of_an_offline_holder_is_fetched_from_its_custodian() {
+    let directory = tempfile::tempdir().unwrap();
+    write_scenario(directory.path(), 3, 15, &[build_fetch(0)]);
+    let path = directory.path().join("input.jsonl");
+    let text = fs::read_to_string(&path).unwrap();
+    let mut records: Vec<Value> = text.lines().map(|line| line.parse().unwrap()).collect();
+    let [header, _, custodian, holder, .., file, _] = &mut records[..] else { unreachable!() };
+    (header["settle_s"], custodian["mirror_bytes"]) = (json!(120), json!(10 * FILE_SIZE));
+    (holder["is_offline"], file["is_listed"]) = (json!(true), json!(false));
+    fs::write(path, String::from_iter(records.iter().map(|record| format!("{record}\n")))).unwrap();
+    assert!(spawn_run(directory.path()).wait().unwrap().success());
+    assert_delivered(&load_history(directory.path()));
+}

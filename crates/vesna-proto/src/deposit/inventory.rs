@@ -156,6 +156,7 @@ impl Inventory {
         max_serial: u64,
         max_count: usize,
     ) -> io::Result<()> {
+        let max_serial = max_serial.min(StoredFile::WITHHELD_SERIAL - 1);
         let is_due = |stored: &&StoredFile| {
             self.released_serial < stored.serial && stored.serial <= max_serial
         };

@@ -20,6 +20,8 @@ pub enum FileState {
     Queued,
     /// The custodian has verified and flushed it, and does not offer it yet.
     Waiting,
+    /// The user deleted it before its release, so the custodian keeps it and does not release it.
+    Withheld,
     /// The custodian offers it.
     Released,
 }
@@ -70,6 +72,8 @@ struct Record {
     is_backlog: bool,
     /// Whether it is an edition that stays only until its successor is released.
     is_superseded: bool,
+    /// Whether the user has deleted it before its release.
+    is_withheld: bool,
 }
 
 impl Record {
@@ -82,6 +86,7 @@ impl Record {
             digest: None,
             is_backlog,
             is_superseded: false,
+            is_withheld: false,
         }
     }
 
@@ -89,9 +94,14 @@ impl Record {
         self.rank.is_none() && !self.is_superseded
     }
 
+    fn get_release_serial(&self) -> Option<u64> {
+        self.serial.filter(|&serial| serial != StoredFile::WITHHELD_SERIAL)
+    }
+
     fn get_state(&self, released_serial: u64) -> FileState {
         match self.digest.and(self.serial) {
             None => FileState::Queued,
+            Some(StoredFile::WITHHELD_SERIAL) => FileState::Withheld,
             Some(serial) if serial <= released_serial => FileState::Released,
             Some(_) => FileState::Waiting,
         }
@@ -113,7 +123,9 @@ impl Ledger {
     /// Returns whether the stored files are released as soon as the queue is empty.
     pub(super) fn has_backlog(&self) -> bool {
         !self.is_backlog_closed
-            || self.records.values().any(|record| record.is_backlog && record.digest.is_some())
+            || self.records.values().any(|record| {
+                record.is_backlog && record.get_state(self.released_serial) == FileState::Waiting
+            })
     }
 
     pub(super) fn count_files(&self) -> u32 {
@@ -149,6 +161,10 @@ impl Ledger {
                 self.withdrawals.insert(*hash);
                 return false;
             }
+            let is_waiting = record.get_state(self.released_serial) == FileState::Waiting;
+            record.is_withheld = origin.is_some_and(|origin| {
+                record.is_withheld || (is_waiting && storage.is_deleted(origin))
+            });
             record.rank.is_some() || record.serial.is_some()
         });
         self.started_hash.take_if(|hash| !self.records.contains_key(hash));
@@ -187,7 +203,9 @@ impl Ledger {
     }
 
     pub(super) fn record_stored(&mut self, stored: &StoredFile) {
-        self.last_serial = self.last_serial.max(stored.serial);
+        if stored.serial != StoredFile::WITHHELD_SERIAL {
+            self.last_serial = self.last_serial.max(stored.serial);
+        }
         if let Some(record) = self.records.get_mut(&stored.file.hash) {
             (record.serial, record.digest) = (Some(stored.serial), Some(stored.compute_digest()));
         }
@@ -203,17 +221,19 @@ impl Ledger {
         std::mem::replace(&mut self.released_serial, released_serial) != released_serial
     }
 
-    /// Returns the files to rename, and then those below `size_limit` to send. Files that were
-    /// stored before go first, in their order.
+    /// Returns the files to rename or withhold, and then those below `size_limit` to send: the one
+    /// that was started, those that were stored before, and the others.
     pub(super) fn build_queue(&self, size_limit: u64) -> VecDeque<ContentHash> {
-        let is_outdated = |record: &&Record| {
-            record.rank.is_some()
-                && (record.digest.is_some() || record.file.size < size_limit)
-                && record.digest != Some(self.to_stored(record).compute_digest())
+        let is_queued = |record: &&Record| match record.digest {
+            Some(digest) if record.rank.is_some() || record.is_withheld => {
+                digest != self.to_stored(record).compute_digest()
+            }
+            _ => record.rank.is_some() && record.file.size < size_limit,
         };
-        let mut records: Vec<_> = self.records.values().filter(is_outdated).collect();
+        let mut records: Vec<_> = self.records.values().filter(is_queued).collect();
         records.sort_by_key(|record| {
-            (record.digest.is_none(), record.serial.unwrap_or(u64::MAX), record.rank)
+            let is_started = self.started_hash == Some(record.file.hash);
+            (record.digest.is_none(), !is_started, record.serial.unwrap_or(u64::MAX), record.rank)
         });
         records.into_iter().map(|record| record.file.hash).collect()
     }
@@ -227,15 +247,19 @@ impl Ledger {
     pub(super) fn release_all(&mut self) {
         self.due_serial = self.due_serial.max(self.last_serial);
         self.is_backlog_closed = false;
-        self.records.values_mut().for_each(|record| record.is_backlog = record.digest.is_none());
+        self.records.values_mut().for_each(|record| {
+            record.is_backlog =
+                record.rank.is_some() && record.digest.and(record.get_release_serial()).is_none()
+        });
     }
 
     /// Makes the stored part of the backlog due. What did not fit stays a backlog.
     pub(super) fn close_backlog(&mut self) {
-        for record in self.records.values_mut().filter(|record| record.digest.is_some()) {
+        for record in self.records.values_mut() {
+            let Some(serial) = record.digest.and(record.get_release_serial()) else { continue };
             self.is_backlog_closed = true;
             if std::mem::take(&mut record.is_backlog) {
-                self.due_serial = self.due_serial.max(record.serial.unwrap_or(0));
+                self.due_serial = self.due_serial.max(serial);
             }
         }
     }
@@ -253,6 +277,10 @@ impl Ledger {
 
     fn to_stored(&self, record: &Record) -> StoredFile {
         let next_serial = self.last_serial.max(self.due_serial).saturating_add(1);
-        StoredFile { file: record.file.clone(), serial: record.serial.unwrap_or(next_serial) }
+        let serial = match record.is_withheld {
+            true => StoredFile::WITHHELD_SERIAL,
+            false => record.get_release_serial().unwrap_or(next_serial),
+        };
+        StoredFile { file: record.file.clone(), serial }
     }
 }

@@ -201,13 +201,8 @@ impl Session {
         Ok(())
     }
 
-    /// Queues the files that may fit. The one that was started goes on, since the custodian keeps
-    /// only one incomplete file.
     fn build_queue(&mut self, ledger: &Ledger) {
-        let mut queue = ledger.build_queue(self.refused_size.unwrap_or(u64::MAX));
-        if let Some(index) = queue.iter().position(|&hash| Some(hash) == ledger.started_hash) {
-            queue.make_contiguous()[..=index].rotate_right(1);
-        }
+        let queue = ledger.build_queue(self.refused_size.unwrap_or(u64::MAX));
         self.transfer.take_if(|transfer| queue.front() != Some(&transfer.hash));
         (self.queue, self.is_drained) = (Some(queue), false);
     }
@@ -216,11 +211,11 @@ impl Session {
         ledger.find_file(self.queue.as_ref()?.front()?)
     }
 
-    /// Returns the serial to release. The files that a custodian has lost are released together.
+    /// Returns the serial to release, once files are renamed and withheld, and lost ones are stored.
     fn find_due_serial(&self, ledger: &Ledger) -> Option<u64> {
         let serial = ledger.get_due_serial().filter(|&serial| serial > self.requested_serial)?;
         self.find_next_file(ledger)
-            .is_none_or(|(stored, _)| stored.serial > serial)
+            .is_none_or(|(stored, has_content)| !has_content && stored.serial > serial)
             .then_some(serial)
     }
 

@@ -16,6 +16,11 @@ pub struct StoredFile {
     pub serial: u64,
 }
 
+impl StoredFile {
+    /// The serial of a file that is stored, and that no release includes.
+    pub(super) const WITHHELD_SERIAL: u64 = u64::MAX;
+}
+
 /// The copies that a custodian stores. Each deposit has its own, also of a file that another has.
 pub trait CustodianStorage {
     /// Replaces the stored accounts, and returns when they would survive a power loss.
@@ -94,6 +99,9 @@ pub trait PublisherStorage {
     /// Returns whether the user has withdrawn or replaced a file that the library no longer lists.
     /// A file that has only vanished, as with its disk, is not withdrawn.
     fn is_withdrawn(&self, hash: &ContentHash, origin: &Origin) -> bool;
+
+    /// Returns whether a file that the library no longer lists has left a share that is still there.
+    fn is_deleted(&self, origin: &Origin) -> bool;
 
     /// Returns the verified, encoded chunk `index` of a file, unless the library has lost the file.
     fn read_library_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>>;

@@ -14,13 +14,24 @@ use vesna_proto::{ContentHash, FileInfo, Locator, Matches, ReadError, Term};
 use crate::mirror::SharedMirror;
 use crate::{Catalogs, CopyStore, Library};
 
+/// The copies of each deposit. The lock is never held across disk I/O.
+#[derive(Default)]
+pub(crate) struct OpenDeposits(pub(super) RwLock<BTreeMap<DepositId, Arc<CopyStore>>>);
+
+impl OpenDeposits {
+    /// Returns the copies of a deposit that has released `hash`.
+    pub(crate) fn find_released(&self, hash: &ContentHash) -> Option<Arc<CopyStore>> {
+        let locator = hash.to_locator();
+        self.0.read().values().find(|store| store.find_by_locator(&locator).is_some()).cloned()
+    }
+}
+
 pub(crate) struct Sources {
     pub(super) library: Arc<Library>,
     pub(crate) catalogs: Arc<Catalogs>,
     mirror: Arc<SharedMirror>,
     pub(super) has_custodian: AtomicBool,
-    /// The open deposits. The lock is never held across disk I/O.
-    pub(super) deposits: RwLock<BTreeMap<DepositId, Arc<CopyStore>>>,
+    pub(crate) deposits: Arc<OpenDeposits>,
     has_mirror: AtomicBool,
 }
 
@@ -29,6 +40,7 @@ impl Sources {
         library: Arc<Library>,
         catalogs: Arc<Catalogs>,
         mirror: Arc<SharedMirror>,
+        deposits: Arc<OpenDeposits>,
         choice: &Choice,
     ) -> Self {
         Self {
@@ -36,7 +48,7 @@ impl Sources {
             catalogs,
             mirror,
             has_custodian: choice.custodian.is_some().into(),
-            deposits: RwLock::default(),
+            deposits,
             has_mirror: false.into(),
         }
     }
@@ -47,15 +59,11 @@ impl Sources {
     }
 
     pub(crate) fn has_deposits(&self) -> bool {
-        self.has_mirror.load(Ordering::SeqCst) && !self.deposits.read().is_empty()
-    }
-
-    pub(crate) fn has_released_copy(&self, hash: &ContentHash) -> bool {
-        self.deposits.read().values().any(|it| it.find_by_locator(&hash.to_locator()).is_some())
+        self.has_mirror.load(Ordering::SeqCst) && !self.deposits.0.read().is_empty()
     }
 
     pub(crate) fn get_deposit_bytes(&self) -> u64 {
-        self.deposits.read().values().map(|store| store.get_usage().used_bytes).sum()
+        self.deposits.0.read().values().map(|store| store.get_usage().used_bytes).sum()
     }
 
     pub(crate) fn has_files(&self) -> bool {
@@ -109,7 +117,7 @@ impl Sources {
         let mut stores =
             Vec::from_iter(self.get_served_library().and(self.catalogs.shards().cloned()));
         if self.has_mirror.load(Ordering::SeqCst) {
-            stores.extend(self.deposits.read().values().cloned());
+            stores.extend(self.deposits.0.read().values().cloned());
             stores.extend(self.mirror.get_copies());
         }
         stores

@@ -22,6 +22,13 @@ impl Library {
         files.chain(collections).collect()
     }
 
+    /// Returns whether the share of `path` is on its disk, and has been scanned.
+    pub(crate) fn is_in_present_share(&self, path: &Path) -> bool {
+        let policy = self.get_policy();
+        !self.is_indexing()
+            && policy.find_share(path).is_some_and(|index| policy.shares()[index].is_present())
+    }
+
     /// Returns whether the user has withdrawn `hash` at `origin`, or has put other content there.
     pub(crate) fn is_withdrawn_from_deposit(&self, hash: &ContentHash, origin: &Origin) -> bool {
         let Origin::Path(path) = origin else { return !self.is_collection_still_shared(hash) };

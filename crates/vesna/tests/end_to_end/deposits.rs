@@ -70,6 +70,11 @@ fn stranger_fetches_a_signed_series_while_its_publisher_is_offline() {
         let path = format!("data/downloads/Серия/Эфир {number}.mp3");
         assert!(stranger.read_file(&path) == generate_content(len));
     }
+    // The custodian's own queries reach no other holder.
+    let link = collection["stable_link"].as_str().unwrap();
+    assert!(custodian.expect_success(&["collection", "show", link]).contains("Эфир 3.mp3"));
+    custodian.expect_success(&["get", link]);
+    assert!(custodian.read_file("data/downloads/Серия/Эфир 2.mp3") == generate_content(20_000));
     custodian.expect_success(&["wipe", "--yes"]);
     custodian.expect_clean_exit();
     assert!(!custodian.resolve_path("data/deposits").exists());
@@ -83,9 +88,14 @@ fn later_file_waits_for_its_release_and_only_a_withdrawal_removes_one() {
     wait_for_deposit(publisher, "complete", [0, 0, 1, 0]);
     publisher.share_file("Эфир 2.mp3", b"second");
     publisher.expect_success(&["collection", "create", "radio", "--title", "Серия"]);
-    wait_for_deposit(publisher, "complete", [0, 2, 1, 0]);
+    publisher.share_file("Эфир личный.mp3", b"memo");
+    wait_for_deposit(publisher, "complete", [0, 3, 1, 0]);
+    fs::remove_file(publisher.resolve_path("radio/Эфир личный.mp3")).unwrap();
+    wait_for_deposit(publisher, "complete", [0, 2, 1, 1]);
     assert_eq!(search_names(stranger), ["Эфир 1.mp3"]);
     publisher.expect_success(&["deposit", "release"]);
+    wait_for_deposit(publisher, "complete", [0, 0, 3, 1]);
+    publisher.expect_success(&["deposit", "withdraw", "--missing"]);
     wait_for_deposit(publisher, "complete", [0, 0, 3, 0]);
 
     let [path, unmounted_path] = ["radio", "unmounted"].map(|name| publisher.resolve_path(name));
@@ -195,4 +205,16 @@ fn publisher_never_serves_whatever_its_custodian_does() {
     publisher.expect_success(&["entry", "remove", "next"]);
     publisher.expect_failure(&["deposit", "request", "next"], "not an entry");
     wait_for_deposit(publisher, "not_entry", [2, 0, 0, 0]);
+}
+
+#[test]
+fn custodian_follows_a_catalog_that_is_deposited_with_it() {
+    let [maintainer, custodian] = &start_line();
+    let hash = maintainer.share_file("Эфир.mp3", &generate_content(100_000));
+    let link = maintainer.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
+    maintainer.expect_success(&["catalog", "add", &hash]);
+    start_deposit(maintainer, custodian);
+    wait_for_deposit(maintainer, "complete", [0, 0, 3, 0]);
+    custodian.expect_success(&["mirror", "follow", link.trim()]);
+    wait_until(|| custodian.query_json(&["mirror", "status"])[0]["copy_count"] == 1);
 }

@@ -168,6 +168,10 @@ impl PublisherStorage for Disk {
         false
     }
 
+    fn is_deleted(&self, _origin: &Origin) -> bool {
+        false
+    }
+
     fn read_library_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>> {
         let mut encoded_chunk = Vec::new();
         self.catalog

@@ -109,7 +109,7 @@ fn deposit_equals_the_library_after_random_faults() {
         let mut old_disk = testbed.custodian.disk.clone();
         for _ in 0..60 {
             let name = format!("file{}", rng.random_range(0..6));
-            match rng.random_range(0..12) {
+            match rng.random_range(0..14) {
                 0..3 => testbed.add_file(&name, rng.random_range(1..5)),
                 3 => _ = testbed.change_library().library.remove(&name),
                 4 => testbed.change_library().is_library_unmounted = rng.random_bool(0.3),
@@ -119,6 +119,8 @@ fn deposit_equals_the_library_after_random_faults() {
                 8 => testbed.connect(),
                 9 => old_disk = testbed.custodian.disk.clone(),
                 10 => testbed.unix_s += 7 * DAY_S,
+                11 => _ = testbed.change_library().deleted_names.insert(name),
+                12 => testbed.change_library().deleted_names.clear(),
                 _ => {
                     testbed.custodian.disk = old_disk.clone();
                     testbed.restart_custodian();
@@ -128,6 +130,7 @@ fn deposit_equals_the_library_after_random_faults() {
         }
         (testbed.custodian.disk.is_full, testbed.change_library().is_library_unmounted) =
             (false, false);
+        testbed.change_library().deleted_names.clear();
         testbed.run_until_idle();
         // A crash between a withdrawal and its record leaves a file that is shown as missing.
         testbed

@@ -156,3 +156,21 @@ fn custodian_that_is_no_longer_an_entry_only_gets_withdrawals() {
     assert_eq!(testbed.get_progress().state, SessionState::NotEntry);
     assert!(testbed.custodian.disk.copies.is_empty() && testbed.custodian.disk.partials.is_empty());
 }
+
+#[test]
+fn file_deleted_before_its_release_is_neither_released_nor_lost() {
+    let mut testbed = deposit_backlog();
+    ["memo", "news"].into_iter().for_each(|name| testbed.add_file(name, 1));
+    testbed.run_until_idle();
+    testbed.change_library().deleted_names.extend(["a".into(), "memo".into()]);
+    release_now(&mut testbed);
+    testbed.unix_s += 7 * DAY_S;
+    testbed.run_until_idle();
+    assert_eq!(
+        (&*testbed.list_offered(), testbed.get_progress().missing.file_count),
+        ("a news", 2)
+    );
+    testbed.change_library().deleted_names.clear();
+    release_now(&mut testbed);
+    assert_eq!((&*testbed.list_offered(), testbed.sent_chunk_count), ("a memo news", 3));
+}

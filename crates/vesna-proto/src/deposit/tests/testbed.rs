@@ -24,6 +24,8 @@ pub(super) struct Disk {
     pub(super) is_full: bool,
     pub(super) is_library_unmounted: bool,
     pub(super) library: BTreeMap<String, Vec<u8>>,
+    /// The files of `library` that are gone from the disk without a withdrawal.
+    pub(super) deleted_names: BTreeSet<String>,
     pub(super) ledger: Ledger,
     pub(super) choice: Choice,
     pub(super) accounts: Accounts,
@@ -120,6 +122,7 @@ impl PublisherStorage for Disk {
 
     fn list_library(&self) -> Vec<LibraryFile> {
         let files = self.library.iter().filter(|_| !self.is_library_unmounted);
+        let files = files.filter(|(name, _)| !self.deleted_names.contains(*name));
         let files = files.map(|(name, content)| LibraryFile {
             file: describe_file(name, content),
             origin: if name.ends_with(".list") { Origin::Collection } else { Origin::Path }(
@@ -132,6 +135,10 @@ impl PublisherStorage for Disk {
     fn is_withdrawn(&self, hash: &ContentHash, origin: &Origin) -> bool {
         let (Origin::Path(name) | Origin::Collection(name)) = origin;
         self.library.get(name).is_none_or(|content| blake3::hash(content) != hash.0)
+    }
+
+    fn is_deleted(&self, _: &Origin) -> bool {
+        !self.is_library_unmounted
     }
 
     fn read_library_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>> {

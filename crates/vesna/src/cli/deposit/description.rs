@@ -60,6 +60,7 @@ pub(super) fn describe_file(DepositedFile { file, state, is_missing }: &Deposite
         DepositedFileState::Queued if *is_missing => "lost",
         DepositedFileState::Queued => "queued",
         DepositedFileState::Waiting => "waiting",
+        DepositedFileState::Withheld => "withheld",
         DepositedFileState::Released => "released",
     };
     let note = if *is_missing { "  (missing from your library)" } else { "" };

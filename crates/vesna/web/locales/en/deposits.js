@@ -46,6 +46,7 @@ export const DEPOSITS = {
   "deposit.files": "Deposited files",
   "deposit.file.queued": "not with the custodian",
   "deposit.file.waiting": "waits for its release",
+  "deposit.file.withheld": "will not be released",
   "deposit.file.released": "released",
   "deposit.file.missing": "gone from your library",
 

@@ -48,6 +48,7 @@ export const DEPOSITS = {
   "deposit.files": "Файлы у хранителя",
   "deposit.file.queued": "нет у хранителя",
   "deposit.file.waiting": "ждёт выпуска",
+  "deposit.file.withheld": "не будет выпущен",
   "deposit.file.released": "выпущен",
   "deposit.file.missing": "пропал из фонотеки",
 

@@ -17,7 +17,7 @@ import { createCopyLinkButton } from "../file.js";
 import { changeDeposits, deposits } from "./state.js";
 
 /** @import { FileInfo } from "../../lib/api.js" */
-/** @typedef {FileInfo & { state: "queued" | "waiting" | "released", is_missing: boolean }} DepositedFile */
+/** @typedef {FileInfo & { state: "queued" | "waiting" | "withheld" | "released", is_missing: boolean }} DepositedFile */
 
 const MINUTE_MS = 60_000;
 const DAY_MINUTES = 24 * 60;
