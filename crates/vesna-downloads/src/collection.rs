@@ -53,6 +53,8 @@ pub enum Origin {
     Stranger,
     /// A publisher whom the user knows. Its members are offered like any other download.
     KnownPublisher,
+    /// A friend that has deposited it here. Its members may be copied from deposits, and from nothing else.
+    Depositor,
     /// The node serves the collection itself. Its members may also be copied from the node's files.
     Local,
 }

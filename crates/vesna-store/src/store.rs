@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::thread::JoinHandle;
 use std::time::Instant;
 
-use vesna_downloads::{Deletion, FileMove, SavedFile, Target};
+use vesna_downloads::{Deletion, FileMove, Origin, SavedFile, Target, TargetKind};
 use vesna_proto::mirror::MirrorStorage;
 use vesna_proto::{
     ContentHash, FileInfo, Locator, Matches, ReadError, Storage, Term, WriteError, WriteStatus,
@@ -230,7 +230,9 @@ impl Store {
     /// Call it, and wait for the answer, each time before chunks of the hash start to be written.
     pub fn recover_download(&mut self, target: Target) {
         // A node's own queries never reach its mirror, which may have the only copy.
-        if (target.kind.allows_local_copy() || self.has_deposited_copy(&target.hash))
+        let is_deposited_member = target.kind == TargetKind::Member(Origin::Depositor)
+            && self.has_deposited_copy(&target.hash);
+        if (target.kind.allows_local_copy() || is_deposited_member)
             && let Some(copies) = self.find_copy_store(&target.hash)
         {
             self.downloads.import_copy(target.hash, copies);

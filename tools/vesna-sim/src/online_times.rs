@@ -4,6 +4,8 @@
 //! grants it the online times of all users, and perfect counts. It is statistical, and runs none of
 //! the protocol.
 
+mod releases;
+
 use clap::Args;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -77,6 +79,7 @@ impl Arguments {
             });
             println!("{server_count}: {}", shares.join(", "));
         }
+        releases::print_table(&users, self.trials);
         Ok(())
     }
 }

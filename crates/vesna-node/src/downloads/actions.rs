@@ -19,16 +19,7 @@ impl Downloads {
     fn run_action(&mut self, context: &mut Context, action: Action) {
         let store = context.protocol.storage_mut();
         match action {
-            Action::Recover(target) => {
-                let hash = target.hash;
-                let needs_cover =
-                    !target.kind.allows_local_copy() && store.has_deposited_copy(&hash);
-                store.recover_download(target);
-                // Otherwise the absent locator would tell a collection's author who has opened it.
-                if needs_cover {
-                    context.protocol.send_locator(context.time, hash);
-                }
-            }
+            Action::Recover(target) => store.recover_download(target),
             Action::StartTransfer { hash, resume } => {
                 context.protocol.start_download(context.time, hash, resume);
                 self.copy_status(context, hash);

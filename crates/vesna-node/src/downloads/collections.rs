@@ -39,8 +39,11 @@ impl Downloads {
         let is_served =
             |hash| store.library().read_collection(&hash).is_some() || store.has_mirror_copy(&hash);
         let is_known = |key| store.library().publishers().find_name(&key).is_some();
-        if self.machine.get_download(id).is_ok_and(|download| is_served(download.hash)) {
+        let hash = self.machine.get_download(id).ok().map(|download| download.hash);
+        if hash.is_some_and(is_served) {
             Origin::Local
+        } else if hash.is_some_and(|hash| store.has_deposited_copy(&hash)) {
+            Origin::Depositor
         } else if collection.publisher_key.is_some_and(is_known) {
             Origin::KnownPublisher
         } else {
