@@ -53,6 +53,10 @@ class Node:
         fields = Path(f"/proc/{self.process.pid}/stat").read_text().rpartition(")")[2].split()
         return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
+    def read_written_mb(self) -> float:
+        counters = Path(f"/proc/{self.process.pid}/io").read_text().split()
+        return int(counters[counters.index("wchar:") + 1]) / 1e6
+
     def read_memory_mb(self) -> float:
         page_count = int(Path(f"/proc/{self.process.pid}/statm").read_text().split()[1])
         return page_count * os.sysconf("SC_PAGE_SIZE") / 1e6
@@ -60,11 +64,15 @@ class Node:
 
 @contextmanager
 def measure_step(node: Node, label: str) -> Iterator[None]:
-    start_time, start_cpu_s, process = time.monotonic(), node.read_cpu_time_s(), node.process
+    start_time = time.monotonic()
+    start_cpu_s, start_written_mb = node.read_cpu_time_s(), node.read_written_mb()
     yield
-    cpu_s = node.read_cpu_time_s() - (start_cpu_s if process is node.process else 0)
-    elapsed_s = time.monotonic() - start_time
-    print(f"{label:10} {elapsed_s:8.3f} s, CPU {cpu_s:6.2f} s, {node.read_memory_mb():.0f} MB")
+    print(
+        f"{label:10} {time.monotonic() - start_time:8.3f} s,",
+        f"CPU {node.read_cpu_time_s() - start_cpu_s:6.2f} s,",
+        f"wrote {node.read_written_mb() - start_written_mb:6.1f} MB,",
+        f"memory {node.read_memory_mb():.0f} MB",
+    )
 
 
 def wait_until(is_done: Callable[[], bool]) -> None:
@@ -72,12 +80,25 @@ def wait_until(is_done: Callable[[], bool]) -> None:
         time.sleep(0.05)
 
 
-def run_benchmark(nodes: list[Node], share: Path, is_batched: bool) -> None:
-    downloader, _, source = nodes
+def connect_nodes(nodes: list[Node]) -> None:
     for inviter, invitee in pairwise(nodes):
         code = inviter.run_command("friend", "invite", "next")
         invitee.run_command("friend", "accept", "previous", code)
-    source.run_command("share", "add", str(share))
+
+
+def fetch_collection(downloader: Node, source: Node, share: Path) -> None:
+    link = source.run_command("collection", "create", str(share), "--title", "Series")
+    with measure_step(downloader, "fetch"):
+        directory = Path(downloader.run_command("get", "--wait", link.strip()).strip())
+    assert all((directory / it.name).read_bytes() == it.read_bytes() for it in share.iterdir())
+    with measure_step(downloader, "verify"):
+        downloader.run_command("get", link.strip())
+    with measure_step(downloader, "delete"):
+        downloader.run_command("download", "delete", "1")
+    assert not directory.exists()
+
+
+def fetch_files(downloader: Node, source: Node, share: Path, is_batched: bool) -> None:
     files = map(json.loads, source.run_command("share", "files", "--json").splitlines())
     items = [{"hash": file["hash"], "name": file["name"]} for file in files]
     source.stop()
@@ -118,6 +139,7 @@ def main() -> None:
     parser.add_argument("--count", type=int, default=500, help="the number of files")
     parser.add_argument("--size", type=int, default=100_000, help="the size of each, in bytes")
     parser.add_argument("--one-at-a-time", action="store_true", help="use no batch request")
+    parser.add_argument("--collection", action="store_true", help="request one collection")
     arguments = parser.parse_args()
     with ExitStack() as stack:
         root = Path(stack.enter_context(tempfile.TemporaryDirectory()))
@@ -129,7 +151,13 @@ def main() -> None:
         for index in range(3):
             nodes.append(Node(arguments.binary.resolve(), root / str(index)))
             stack.callback(nodes[-1].stop)
-        run_benchmark(nodes, share, not arguments.one_at_a_time)
+        connect_nodes(nodes)
+        downloader, _, source = nodes
+        source.run_command("share", "add", str(share))
+        if arguments.collection:
+            fetch_collection(downloader, source, share)
+        else:
+            fetch_files(downloader, source, share, not arguments.one_at_a_time)
 
 
 if __name__ == "__main__":

@@ -64,3 +64,21 @@ single link, or a list of links, is still copied locally.
 Removing the unfinished members loses the count, and going on would need the collection's holder again. They now stay, as
 `cancelled` and without data. The page had its own rule for a file that completes while the dialog is open; that is now
 `Removal::DeleteIfNew`, by whether the request created the file.
+
+## What the first version got wrong
+
+A kill as the first file appeared left that file in `Series`, and the restarted collection in `Series (2)`: the directory was no
+longer empty, and its owner had not been stored. Members now start only after the list is stored.
+
+A test that runs random commands on three editions, and answers the storage's actions in random order, then found six more faults.
+
+| Seed | Fault |
+| --- | --- |
+| 15 | A file that had failed its verification was dropped, not retracted, and stayed in the directory. |
+| below 3,000 | Two members with one hash and path replaced each other in a map. |
+| below 3,000 | A member that was renamed during its verification saved a second file. |
+| 5,383 | Resuming a member that was being deleted gave its altered file a new row. |
+| 11,130 | A deletion that had waited for a batch of moves saw another member's old path, and spared the file. |
+| 15,718 | `--all` did not fetch a file again that was both altered and renamed. |
+
+100,000 seeds pass now, in 54 s. The test runs 5,000.

@@ -55,3 +55,37 @@ Beyond what the parser refuses:
 | 1 kB listed for a file of 60 GB | The first chunk proves the size, and the member fails. |
 
 While a collection of 10,000 files was opened, the slowest of 40 `status` commands took 0.23 s, in a debug build.
+
+## Members that block the others
+
+Members whose circuits kept breaking stayed in the window, so a holder that left with the first four files stopped the rest for 11
+minutes. Letting every broken member leave the window would start all 300 within minutes on one busy source, and disorder the series
+at each restart of a relay. A member now leaves it after 15 s without a chunk.
+
+On a data disk of 14 MB, four members of 6 MB filled it together and none ever completed. A plain batch has the same deadlock.
+
+| Option | Verdict |
+| --- | --- |
+| Discard the least advanced partial download | Loses verified chunks whenever another program fills the disk for a minute. |
+| Admit downloads by their claimed size | A bare hash has none, and a stranger's claim would block the others. |
+| Preallocate each file | A download whose holder has left keeps all of its space, and one chunk takes 60 GB. |
+| **Write a chunk only if the downloads nearer to completion still fit** | Chosen; the others were not built. One without a chunk for 15 s does not count. |
+
+The eight files of that test now complete in 30 s, where 12702c6 had not after 120 s. A refused download retries after 5 s and starts
+slowly, which is most of that time (not measured separately).
+
+## Linear time
+
+Each change of a member made several passes over all members, and the whole list was written every second. A window of 32 MiB also
+started all 10,000 small files at once, and the protocol polls each of its downloads. Members are now indexed by stage, with running
+sums, and at most 192 run. Progress may stay unstored for 6 ms per request, since a restart finds the files anyway. That keeps the
+rate of writes constant, as an append-only log would, without a second format and without purging names from it.
+
+    bench/downloads.py BINARY --collection --count 10000 --size 2000
+
+| Fetch, one run each, all four at once | CPU, 1,000 files | CPU, 10,000 | Written, 1,000 | Written, 10,000 |
+| --- | --- | --- | --- | --- |
+| 12702c6, release build | 7.3 s | 170 s | 12.7 MB | 843 MB |
+| Now, development build | 7.6 s | 72 s | 7.7 MB | 81 MB |
+
+The three changes were not measured separately. The time stays 250 s, which is the budget of 40 locators a second.

@@ -51,6 +51,8 @@ pub enum Action {
     ReserveDirectory(PathBuf),
     /// End the reservation of this directory.
     ReleaseDirectory(PathBuf),
+    /// Store the list of requests now, and answer with `handle_edition_stored` for this request.
+    StoreEdition(u64),
     /// Store the list of requests soon.
     StoreList {
         /// How much longer than usual this change may stay unstored.

@@ -99,6 +99,9 @@ impl Downloads {
         if is_accepted {
             self.open_edition(now, id, listing, &directory);
             self.mark_superseded_editions(id);
+            // After a crash, only the stored list says whose the files in the directory are.
+            self.unstored_ids.insert(id);
+            self.actions.push_back(Action::StoreEdition(id));
         }
         if !is_accepted || directory != vacant_directory {
             self.actions.push_back(Action::ReleaseDirectory(vacant_directory));
@@ -106,6 +109,13 @@ impl Downloads {
         self.end_publication(now, hash);
         self.refresh_collections(now);
         is_accepted.then_some(directory)
+    }
+
+    /// Handles the answer to [`Action::StoreEdition`].
+    pub fn handle_edition_stored(&mut self, now: Time, id: u64) {
+        self.unstored_ids.remove(&id);
+        self.requests.stale_collections.insert(id);
+        self.refresh_collections(now);
     }
 
     /// Returns the key that has signed the collection that `id` is or belongs to, unless a later

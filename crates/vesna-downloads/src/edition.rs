@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, Time};
 
 use crate::collection::Collection;
+use crate::list::RequestList;
+use crate::request::Request;
 use crate::{
     Change, CollectionListing, DownloadState, Downloads, Label, Member, Membership, Presence,
     Removal, Selection,
@@ -44,8 +46,8 @@ struct EarlierEdition {
     kept_fingerprints: BTreeSet<Fingerprint>,
     /// The IDs of the members that the new edition has not taken over, by hash and path.
     member_ids: BTreeMap<(ContentHash, String), u64>,
-    /// The retracted members whose files are altered, and which no edition takes back.
-    altered_ids: Vec<u64>,
+    /// The members that it cannot take over: duplicates, altered ones, and those being removed.
+    unusable_ids: Vec<u64>,
 }
 
 impl EarlierEdition {
@@ -64,10 +66,12 @@ impl EarlierEdition {
         self.member_ids.remove(&(member.hash, member.label.to_path()))
     }
 
-    fn take_member_with_hash(&mut self, hash: ContentHash) -> Option<u64> {
-        let (key, _) = self.member_ids.range((hash, String::new())..).next()?;
-        let key = Some(key.clone()).filter(|(found_hash, _)| *found_hash == hash)?;
-        self.member_ids.remove(&key)
+    /// Takes a member that has a file with `hash`. An unfinished one may be saving its file now.
+    fn take_renamed_member(&mut self, requests: &RequestList, hash: ContentHash) -> Option<u64> {
+        let candidates = self.member_ids.range((hash, String::new())..);
+        let (key, _) = (candidates.take_while(|((other_hash, _), _)| *other_hash == hash))
+            .find(|&(_, &id)| requests.get(id).is_some_and(Request::has_file))?;
+        self.member_ids.remove(&key.clone())
     }
 }
 
@@ -101,21 +105,17 @@ impl Downloads {
             let is_selected = selection.contains(&member.label)
                 && (selection != Selection::Added || earlier.is_addition(&member, is_signed));
             let Member { hash, label } = member;
+            let old_id = same_id.or_else(|| {
+                is_signed.then(|| earlier.take_renamed_member(&self.requests, hash))?
+            });
             // The trailing separator marks an output path as a directory.
             let add_request = || self.requests.add(hash, Some(directory.join("")), label.clone());
-            let member_id = same_id
-                .or_else(|| is_signed.then(|| earlier.take_member_with_hash(hash))?)
-                .or_else(|| is_selected.then(add_request));
-            let Some(member_id) = member_id else { continue };
-            self.requests.update(member_id, |member| {
-                let has_new_path = member.is_retracted || same_id.is_none();
-                member.needs_move |= is_signed && has_new_path && member.has_file();
-                (member.label, member.member_of) = (label, Some(Membership { id, index }));
-                (member.is_retracted, member.is_hidden) = (false, false);
-            });
-            self.report_change(member_id, Change::State);
+            let member_id = old_id.or_else(|| is_selected.then(add_request));
+            if let Some(member_id) = member_id {
+                self.assign_member(now, member_id, Membership { id, index }, label, is_signed);
+            }
         }
-        let unlisted_ids = earlier.member_ids.into_values().chain(earlier.altered_ids);
+        let unlisted_ids = earlier.member_ids.into_values().chain(earlier.unusable_ids);
         for (member_id, index) in unlisted_ids.zip(file_count..) {
             self.retract_member(now, member_id, Membership { id, index }, is_signed);
         }
@@ -133,20 +133,44 @@ impl Downloads {
             self.iter_collections().filter(|(_, collection)| collection.directory == directory)
         {
             earlier.fingerprints.extend(&collection.fingerprints);
-            for member in self.requests.iter_members(request.id).filter(|it| it.removal.is_none()) {
+            for member in self.requests.iter_members(request.id) {
+                let is_altered = member.is_retracted && member.state == DownloadState::Missing;
+                if is_altered || member.removal.is_some() {
+                    earlier.unusable_ids.push(member.id);
+                    continue;
+                }
                 let path = member.label.to_path();
                 let fingerprints = Fingerprint::from_file(&member.hash, &path);
                 if !member.is_retracted && member.presence != Presence::Gone {
                     earlier.kept_fingerprints.extend(fingerprints);
                 }
-                if member.is_retracted && member.state == DownloadState::Missing {
-                    earlier.altered_ids.push(member.id);
-                } else {
-                    earlier.member_ids.insert((member.hash, path), member.id);
-                }
+                let duplicate_id = earlier.member_ids.insert((member.hash, path), member.id);
+                earlier.unusable_ids.extend(duplicate_id);
             }
         }
         earlier
+    }
+
+    fn assign_member(
+        &mut self,
+        now: Time,
+        id: u64,
+        membership: Membership,
+        label: Label,
+        is_signed: bool,
+    ) {
+        let needs_move = self.requests.update(id, |member| {
+            let has_new_path = member.is_retracted || member.label.to_path() != label.to_path();
+            member.needs_move |= is_signed && has_new_path && member.has_file();
+            (member.is_retracted, member.is_hidden) = (false, false);
+            (member.label, member.member_of) = (label, Some(membership));
+            member.needs_move
+        });
+        match needs_move {
+            // A verification that is running would save a second file under the new name.
+            Some(true) => self.stop_member(now, id),
+            _ => self.report_change(id, Change::State),
+        }
     }
 
     fn retract_member(&mut self, now: Time, id: u64, membership: Membership, is_signed: bool) {
@@ -157,7 +181,7 @@ impl Downloads {
             member.has_file()
         });
         match has_file {
-            Some(true) => self.cancel_member(now, id),
+            Some(true) => self.stop_member(now, id),
             _ => self.start_removals(now, &[id].into(), Removal::KeepFile),
         }
     }

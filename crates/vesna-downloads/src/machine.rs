@@ -11,8 +11,8 @@ use crate::list::RequestList;
 use crate::request::{Activity, Request};
 use crate::transfer::Transfer;
 use crate::{
-    Action, Change, Download, DownloadFailure, DownloadState, Label, NewRequest, Selection,
-    StoredRequests, Target, TargetKind,
+    Action, Change, Download, DownloadFailure, DownloadState, Label, NewRequest, Presence,
+    Selection, StoredRequests, Target, TargetKind,
 };
 
 /// The most requests that are not completed. Every change rewrites the whole stored list.
@@ -39,6 +39,8 @@ pub struct Downloads {
     pub(crate) requests: RequestList,
     pub(crate) transfers: BTreeMap<ContentHash, Transfer>,
     pub(crate) actions: VecDeque<Action>,
+    /// The collections whose members wait for [`Action::StoreEdition`].
+    pub(crate) unstored_ids: BTreeSet<u64>,
     /// The members whose files the storage is moving.
     pub(crate) moving_ids: BTreeSet<u64>,
     /// The time of the next progress report, while a request is running.
@@ -52,6 +54,7 @@ impl Downloads {
             requests: RequestList::restore(stored),
             transfers: BTreeMap::new(),
             actions: VecDeque::new(),
+            unstored_ids: BTreeSet::new(),
             moving_ids: BTreeSet::new(),
             report_time: None,
         };
@@ -198,7 +201,9 @@ impl Downloads {
             (DownloadState::Failed, _) if request.needs_move => {
                 self.change_state(now, id, request.presence.to_state());
             }
-            _ if request.is_retracted || request.needs_move => {}
+            _ if request.is_retracted || request.removal.is_some() => {}
+            _ if self.moving_ids.contains(&id) => {}
+            _ if request.needs_move && request.presence != Presence::Altered => {}
             (DownloadState::Running, Some(StallReason::NotFound)) => {
                 self.stop_receiving(hash);
                 self.change_state(now, id, DownloadState::Running);

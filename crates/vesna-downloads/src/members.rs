@@ -138,6 +138,7 @@ impl Downloads {
                 Some(MemberStage::Removing) => {}
                 Some(stage) => {
                     match stage {
+                        _ if self.unstored_ids.contains(&id) => {}
                         // A file that has yet to be moved may have the name of a new member.
                         MemberStage::MoveFailed | MemberStage::Moving => self.start_moves(id),
                         _ => self.start_next_members(now, id),

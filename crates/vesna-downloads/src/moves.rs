@@ -22,8 +22,9 @@ impl Downloads {
         now: Time,
         results: Vec<(FileMove, Result<(), DownloadFailure>)>,
     ) {
+        let hashes = Vec::from_iter(results.iter().map(|(it, _)| it.retracted_target.hash));
         for (file_move, result) in results {
-            let Target { id, hash, .. } = file_move.retracted_target;
+            let id = file_move.retracted_target.id;
             self.moving_ids.remove(&id);
             self.requests.update(id, |member| {
                 // After a crash, the file may have been looked for at its old path.
@@ -45,8 +46,9 @@ impl Downloads {
                 }
                 Err(failure) => self.fail_request(id, failure),
             }
-            self.advance_transfer(now, hash);
         }
+        // The removals that have waited need the new paths of all files.
+        hashes.into_iter().for_each(|hash| self.advance_transfer(now, hash));
         self.refresh_collections(now);
     }
 
@@ -64,6 +66,14 @@ impl Downloads {
             self.moving_ids.extend(moves.iter().map(|file_move| file_move.retracted_target.id));
             self.actions.push_back(Action::MoveFiles(moves));
         }
+    }
+
+    /// Refreshes the collections whose moves may have waited for the storage.
+    pub(crate) fn retry_moves(&mut self) {
+        let has_moves = |&id: &u64| self.iter_stage(id, MemberStage::Moving).next().is_some();
+        let ids: Vec<u64> =
+            self.iter_collections().map(|(it, _)| it.id).filter(has_moves).collect();
+        self.requests.stale_collections.extend(ids);
     }
 
     fn build_move(&self, member: &Request) -> Option<FileMove> {

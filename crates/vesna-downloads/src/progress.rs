@@ -67,6 +67,7 @@ impl Downloads {
                 self.report_transfer(now, hash, get_status(&hash));
             }
             self.remove_oldest_completed(now);
+            self.retry_moves();
             if !self.transfers.is_empty() {
                 self.schedule_report(now);
             }

@@ -9,7 +9,7 @@ use vesna_proto::{ContentHash, Time};
 
 use crate::members::Members;
 use crate::request::Request;
-use crate::{Action, Change, Deletion, DownloadState, Downloads, RequestError};
+use crate::{Action, Change, Deletion, DownloadState, Downloads, Presence, RequestError};
 
 /// The completed requests that stay listed. The oldest is removed first; its file stays.
 const MAX_COMPLETED_COUNT: usize = 10_000;
@@ -84,7 +84,7 @@ impl Downloads {
         self.stop_reloading(now, id);
         let mut member_ids = self.requests.list_member_ids(id);
         if is_unfinished && self.requests.iter_members(id).any(Request::has_file) {
-            member_ids.drain(..).for_each(|id| self.cancel_member(now, id));
+            member_ids.drain(..).for_each(|id| self.stop_member(now, id));
         }
         member_ids
     }
@@ -100,7 +100,7 @@ impl Downloads {
         } else {
             self.requests.update(id, |request| request.removal = None);
             if is_removed {
-                self.cancel_member(now, id);
+                self.stop_member(now, id);
             } else if is_running {
                 self.change_state(now, id, DownloadState::Paused);
             }
@@ -110,14 +110,21 @@ impl Downloads {
     }
 
     /// Stops the member `id` and discards its partial data, but keeps it listed.
-    pub(crate) fn cancel_member(&mut self, now: Time, id: u64) {
-        let Some(member) = self.requests.get(id) else { return };
-        let state = match member.state {
-            state if state.is_finished() => state,
-            _ if member.has_file() => member.presence.to_state(),
-            _ => DownloadState::Cancelled,
-        };
-        self.change_state(now, id, state);
+    pub(crate) fn stop_member(&mut self, now: Time, id: u64) {
+        let state = self.requests.update(id, |member| {
+            // It was being fetched again, since its file had failed the verification.
+            if member.has_file()
+                && member.presence.is_present()
+                && member.count_remaining_bytes() > Some(0)
+            {
+                member.presence = Presence::Altered;
+            }
+            match member.state.is_finished() || member.has_file() {
+                true => member.presence.to_state(),
+                false => DownloadState::Cancelled,
+            }
+        });
+        state.into_iter().for_each(|state| self.change_state(now, id, state));
     }
 
     pub(crate) fn set_hidden(&mut self, id: u64, is_hidden: bool) {

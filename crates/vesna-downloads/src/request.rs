@@ -211,7 +211,6 @@ impl Request {
 
     /// Returns whether `file` is believed to exist, even if it is being verified again.
     pub(crate) fn has_file(&self) -> bool {
-        self.presence != Presence::Gone
-            && self.file.as_ref().is_some_and(|file| file.size == self.verified_bytes)
+        self.file.is_some() && self.presence != Presence::Gone
     }
 }

@@ -2,8 +2,8 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use vesna_downloads::{
-    CollectionListing, DownloadFailure, DownloadState, Label, Member, NewRequest, Origin, Removal,
-    Selection,
+    Action, CollectionListing, DownloadFailure, DownloadState, Label, Member, NewRequest, Origin,
+    Removal, Selection,
 };
 use vesna_proto::{BreakReason, StallReason};
 
@@ -49,12 +49,16 @@ pub(crate) fn deliver_collection(
     harness.run_actions();
     harness.receive_file(number, 1000);
     let id = harness.take_publication().0.id;
-    let candidates =
-        ["", " (2)", " (3)"].map(|suffix| PathBuf::from(DIRECTORY.to_owned() + suffix));
-    let vacant = candidates.into_iter().find(|it| harness.reserved_directories.insert(it.clone()));
-    harness.downloads.handle_collection(harness.now, id, listing, vacant.unwrap());
+    let vacant_directory = reserve_vacant_directory(harness);
+    harness.downloads.handle_collection(harness.now, id, listing, vacant_directory);
     harness.run_actions();
     id
+}
+
+pub(crate) fn reserve_vacant_directory(harness: &mut Harness) -> PathBuf {
+    let numbered = (2..u32::MAX).map(|number| format!("{DIRECTORY} ({number})"));
+    let mut paths = [DIRECTORY.to_owned()].into_iter().chain(numbered).map(PathBuf::from);
+    paths.find(|path| harness.reserved_directories.insert(path.clone())).unwrap()
 }
 
 pub(crate) fn start_selection(harness: &mut Harness, number: usize, selection: Selection) -> u64 {
@@ -103,6 +107,22 @@ fn members_start_in_order_across_a_pause_and_a_restart() {
     let download = harness.get(id);
     assert_eq!((download.state, download.path), (DownloadState::Completed, Some(DIRECTORY.into())));
     assert_eq!(download.collection.unwrap().completed_file_count, 300);
+}
+
+#[test]
+fn no_member_starts_before_the_directory_of_its_collection_is_stored() {
+    let mut harness = Harness::new();
+    let id = harness.start(create_request(1000, "series"));
+    harness.receive_file(1000, 1000);
+    let listing = create_listing(0..8, None);
+    harness.downloads.handle_collection(harness.now, id, listing, DIRECTORY.into());
+    let actions = Vec::from_iter(std::iter::from_fn(|| harness.downloads.poll_action()));
+    assert!(actions.contains(&Action::StoreEdition(id)));
+    assert!(!actions.iter().any(|action| matches!(action, Action::Recover(_))));
+
+    harness.downloads.handle_edition_stored(harness.now, id);
+    harness.run_actions();
+    assert_transfers(&harness, 0..4);
 }
 
 #[test]

@@ -1,8 +1,8 @@
 use std::path::{Path, PathBuf};
 
 use vesna_downloads::{
-    Action, CollectionListing, DownloadFailure, DownloadState, FileMove, Presence, Removal,
-    Selection,
+    Action, CollectionListing, DownloadFailure, DownloadState, FileMove, Presence, Recovery,
+    Removal, Selection,
 };
 
 use crate::collections::{
@@ -111,6 +111,21 @@ fn correction_starts_when_the_retracted_file_has_moved_also_after_a_crash() {
     assert!(retracted.is_retracted && retracted.path.as_deref() == Some(retracted_path));
     let keys = [id, retracted.id].map(|id| harness.downloads.find_publisher_key(id));
     assert_eq!(keys, [Some("key"), None]);
+}
+
+#[test]
+fn move_starts_when_the_verification_of_its_file_has_ended() {
+    let (mut harness, old_id) = fetch_first_edition();
+    harness.downloads.start_requests(harness.now, vec![create_hash(1001).into()]).unwrap();
+    // The storage does not answer yet.
+    while harness.downloads.poll_action().is_some() {}
+    open_collection(&mut harness, 1002, create_correction());
+    assert!(!harness.pending.iter().any(|action| matches!(action, Action::MoveFiles(_))));
+
+    let recovery = Recovery::Complete { name: "1.mp3".into(), size: EPISODE_SIZE };
+    harness.downloads.handle_recovered(harness.now, harness.get(old_id + 2).hash, recovery);
+    harness.advance_clock(1);
+    assert_eq!(answer_moves(&mut harness, Ok(())).len(), 1);
 }
 
 #[test]

@@ -92,6 +92,7 @@ impl Harness {
                     let time = self.now + extra_delay;
                     self.store_time = Some(self.store_time.map_or(time, |old| old.min(time)));
                 }
+                Action::StoreEdition(id) => self.downloads.handle_edition_stored(self.now, id),
                 Action::Notify(..) => {}
                 action => self.pending.push(action),
             }

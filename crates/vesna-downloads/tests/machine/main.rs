@@ -4,5 +4,6 @@
 mod collections;
 mod editions;
 mod harness;
+mod random;
 mod removal;
 mod requests;

@@ -45,6 +45,12 @@ impl Downloads {
             Action::MoveFiles(moves) => store.move_downloads(moves),
             Action::ReserveDirectory(path) => store.reserve_directory(path),
             Action::ReleaseDirectory(path) => self.release_directory(context, &path),
+            Action::StoreEdition(id) => {
+                let start_members = self.jobs.create_callback(move |downloads, context, _| {
+                    downloads.machine.handle_edition_stored(context.time, id);
+                });
+                context.documents.run_after_save(context.now, Document::Downloads, start_members);
+            }
             Action::StoreList { extra_delay } => {
                 context.documents.save_later(context.now + extra_delay, Document::Downloads);
             }

@@ -102,16 +102,24 @@ impl Publication<'_> {
     pub(super) fn move_saved_file(&self, source: &Path) -> Result<PathBuf, Error> {
         self.create_directory()?;
         self.take_free_path(|file| {
-            let rename = || platform::rename_without_replacing(source, &file.path);
+            let rename = || self.rename_file(source, &file.path);
             self.library.move_download(source, file, rename)
         })
     }
 
     fn rename_to_destination(&self, source: &Path) -> Result<PathBuf, Error> {
         self.take_free_path(|file| {
-            let rename = || platform::rename_without_replacing(source, &file.path);
+            let rename = || self.rename_file(source, &file.path);
             self.library.record_download(file, self.hash, rename)
         })
+    }
+
+    /// Fails once a wipe has begun, since that may already have listed the downloads.
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        if self.directory.has_wipe_mark() {
+            return Err(io::ErrorKind::Interrupted.into());
+        }
+        platform::rename_without_replacing(source, destination)
     }
 
     /// Returns the first of the destination's paths at which `create_file` finds no other file.

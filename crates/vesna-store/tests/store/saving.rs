@@ -87,3 +87,13 @@ fn crash_after_the_rename_of_a_file_without_a_name_loses_nothing() {
     assert_eq!(list_files(&fixture.get_path("share")).len(), 1);
     assert_eq!(fixture.serve(&recording), Ok(()));
 }
+
+#[test]
+fn no_file_is_saved_once_a_wipe_has_begun() {
+    let mut fixture = Fixture::new();
+    let recording = Recording::new("a.ogg", 100);
+    fixture.write_chunks(&recording, [0]);
+    vesna_store::destroy_keys(&fixture.get_path("data")).unwrap();
+    assert!(fixture.publish(&recording, fixture.get_path("downloads/")).is_err());
+    assert!(list_files(&fixture.get_path("downloads")).is_empty());
+}

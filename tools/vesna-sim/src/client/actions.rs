@@ -31,7 +31,10 @@ pub(super) fn execute_action(
         // No scenario cancels a download, and publishing has consumed the partial one.
         Action::DiscardPartial(_) | Action::StoreList { .. } => {}
         // No scenario has a collection.
-        Action::MoveFiles(_) | Action::ReserveDirectory(_) | Action::ReleaseDirectory(_) => {}
+        Action::MoveFiles(_)
+        | Action::StoreEdition(_)
+        | Action::ReserveDirectory(_)
+        | Action::ReleaseDirectory(_) => {}
         Action::Notify(change, download) => return Some((change, *download)),
     }
     None

@@ -1,0 +1,37 @@
+# Deleting, and the wipe
+
+## Problem
+
+On running nodes of 12702c6, a wipe with downloads reported success and left every recording whose row was gone: after "Clear list",
+or after one start without the download disk. Delete said that nobody could get the file, while a collection or the mirror still
+had it. A retagged file lost its path and its Delete button. In each case the row was the only record, and it went before the file.
+
+The library now keeps the record (`what-is-offered.md`), and the list only displays what the library reports.
+
+## Other copies
+
+| Option | Verdict |
+| --- | --- |
+| Delete every copy of the hash | A stranger's collection could list the user's recordings, and deleting it would delete them. Removing a duplicate would lose both. A purge also leaves a visible gap in the mirror. |
+| Refuse while there is another copy | Breaks scripts, and delays a user who is in a hurry. |
+| **Delete what was named, and name the rest** | Chosen. One option removes the rest too. The dialog promises that nobody can get the file only if there is no rest. |
+
+## A file that has changed
+
+A retagged recording and the user's own work under the same name look alike. A sample of the content would tell most of them apart,
+but not an edit that contains the recording, and not silence; it was not built. So the page names the file and deletes it on
+confirmation, the command needs `--force`, and the wipe, which cannot ask about each file, leaves it and names it.
+
+Fetching an altered file again used to point its row at the new file, and so lost the altered one. That now gets a row of its own.
+
+## What the wipe cannot know
+
+A file that was renamed outside a share, or cleared from the list by an earlier release, has no record. So the wipe also names the
+download directory if anything is left in it. A running collection could save files between the wipe's listing and the node's exit;
+the final rename now fails once the wipe has begun.
+
+## The filter
+
+The words that found a download may be in its tags. The library does not parse a stranger's file, so the request keeps the tags of
+the hit. The node matches them with the search's own code, off the loop. The page adds parts of words, which it can match while the
+user types.
