@@ -49,6 +49,8 @@ pub(crate) enum Command {
     GetTraffic(Responder<Vec<TrafficSample>>),
     GetConfig(Responder<Config>),
     SetConfig(Config, Responder<()>),
+    /// The second half of `SetConfig`, after the checks that read the disk.
+    ApplyConfig(Config, Responder<()>),
     RotateKey(Responder<()>),
     Subscribe(Publisher<Event>),
     ShutDown,

@@ -44,7 +44,7 @@ impl Document {
     }
 }
 
-/// Called on the worker's thread with the result of a write.
+/// Called on another thread with the result of a write.
 type Waiter = Box<dyn FnOnce(Result<(), Error>) + Send>;
 
 pub(crate) struct Documents {

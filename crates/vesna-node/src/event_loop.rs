@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use vesna_link::Socket;
 use vesna_proto::{LinkId, Time};
-use vesna_store::EventQueue;
+use vesna_store::{DataDirectory, EventQueue, JobQueue};
 
 use crate::breaks::RecentBreaks;
 use crate::clock::{ProtocolClock, convert_deadline, has_slept};
@@ -45,7 +45,9 @@ const MAX_COMMAND_COUNT: usize = 64;
 
 pub(crate) struct EventLoop {
     context: Context,
+    directory: DataDirectory,
     config: Config,
+    config_jobs: JobQueue,
     commands: Arc<EventQueue<Command>>,
 
     friends: Friends,

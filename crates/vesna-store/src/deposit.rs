@@ -5,7 +5,7 @@
 
 mod sources;
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -218,7 +218,7 @@ impl PublisherStorage for DepositStore {
 
 /// Fails unless the disk of `store` can spare `needed_bytes`.
 fn check_free_space(store: &CopyStore, needed_bytes: u64) -> io::Result<()> {
-    match File::open(store.path()).ok().and_then(|directory| platform::get_free_space(&directory)) {
+    match platform::get_free_space(store.path()) {
         Some(free_bytes) if free_bytes < RESERVED_SPACE + needed_bytes => {
             Err(io::ErrorKind::StorageFull.into())
         }

@@ -4,7 +4,6 @@
 //! only what is in memory, and one thread does all writing, in order.
 
 use std::collections::HashMap;
-use std::fs::File;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -213,8 +212,7 @@ impl SharedMirror {
     }
 
     fn measure_free_space(&self) -> u64 {
-        let directory = File::open(self.directory.path().join(MIRROR_DIRECTORY));
-        directory.ok().as_ref().and_then(platform::get_free_space).unwrap_or(u64::MAX)
+        platform::get_free_space(&self.directory.path().join(MIRROR_DIRECTORY)).unwrap_or(u64::MAX)
     }
 }
 

@@ -96,18 +96,10 @@ pub(crate) fn get_allocated_len(metadata: &Metadata) -> u64 {
     }
 }
 
-/// Returns the bytes that are free on the file system of `file`, if the system reports them.
-pub(crate) fn get_free_space(file: &File) -> Option<u64> {
-    cfg_select! {
-        unix => {
-            let status = rustix::fs::fstatvfs(file).ok().filter(|status| status.f_blocks > 0)?;
-            Some(status.f_bavail.saturating_mul(status.f_frsize))
-        }
-        _ => {
-            let _ = file;
-            None
-        }
-    }
+/// Returns the bytes that are free on the file system of `directory`, if the system reports them.
+pub(crate) fn get_free_space(directory: &Path) -> Option<u64> {
+    let status = fs4::statvfs(directory).ok().filter(|status| status.total_space() > 0)?;
+    Some(status.available_space())
 }
 
 /// Returns whether the file system marks the file as hidden, whatever its name.

@@ -206,11 +206,6 @@ impl Store {
         self.downloads.set_download_directory(directory);
     }
 
-    /// Refuses a `directory` in which no download can or should be saved. It need not exist yet.
-    pub fn check_download_directory(&self, directory: &Path) -> Result<(), Error> {
-        crate::check_download_directory(&self.directory, directory)
-    }
-
     /// Returns a blocking function that interprets an output path, or else the download directory,
     /// and refuses an unusable one.
     pub fn create_output_check(

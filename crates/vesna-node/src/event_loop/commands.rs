@@ -1,12 +1,14 @@
 //! Dispatches commands, and runs those that concern several components.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use vesna_link::RateLimits;
 
 use super::EventLoop;
+use crate::channel::Responder;
 use crate::clock::is_clock_wrong;
-use crate::command::Command;
+use crate::command::{Command, CommandSender};
 use crate::context::get_unix_time;
 use crate::documents::Document;
 use crate::error::check_path;
@@ -46,7 +48,8 @@ impl EventLoop {
             Command::GetStatus(responder) => responder.send(Ok(self.get_status())),
             Command::GetTraffic(responder) => responder.send(Ok(self.traffic.get_samples())),
             Command::GetConfig(responder) => responder.send(Ok(self.config.clone())),
-            Command::SetConfig(config, responder) => responder.send(self.set_config(config)),
+            Command::SetConfig(config, responder) => self.check_config(config, responder),
+            Command::ApplyConfig(config, responder) => responder.send(self.set_config(config)),
             Command::RotateKey(responder) => self.route_keys.request_rotation(responder),
             Command::Subscribe(publisher) => context.events.add(publisher),
             Command::ShutDown => self.stop_time = Some(self.context.now),
@@ -57,13 +60,26 @@ impl EventLoop {
         }
     }
 
+    /// Applies `config` once a job has checked its download directory, if that is new.
+    fn check_config(&mut self, config: Config, responder: Responder<()>) {
+        // A directory whose disk is absent must not prevent changes of other settings.
+        let is_new = config.download_directory != self.config.download_directory;
+        let (directory, commands) = (self.directory.clone(), CommandSender::new(&self.commands));
+        let check_directory = move |path: &Path| -> Result<(), Error> {
+            check_path(path, "download directory")?;
+            Ok(vesna_store::check_download_directory(&directory, path)?)
+        };
+        self.config_jobs.submit((), move || {
+            match is_new.then(|| check_directory(&config.download_directory)) {
+                Some(Err(error)) => responder.send(Err(error)),
+                _ => commands.send(Command::ApplyConfig(config, responder)),
+            }
+        });
+    }
+
     pub(super) fn set_config(&mut self, config: Config) -> Result<(), Error> {
         let context = &mut self.context;
         check_path(&config.download_directory, "download directory")?;
-        // A directory whose disk is absent must not prevent changes of other settings.
-        if config.download_directory != self.config.download_directory {
-            context.protocol.storage().check_download_directory(&config.download_directory)?;
-        }
         if config.mirror_quota_bytes == 0 && context.protocol.storage().has_deposits() {
             return Err(DepositError::MirrorHasDeposits.into());
         }

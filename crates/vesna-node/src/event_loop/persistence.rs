@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 use rand::RngExt;
 use vesna_link::{Identity, Links};
 use vesna_proto::{KeyRing, Protocol, Tuning};
-use vesna_store::{DataDirectory, EventQueue, Store};
+use vesna_store::{DataDirectory, EventQueue, JobQueue, Store};
 
 use super::EventLoop;
 use crate::breaks::RecentBreaks;
@@ -71,7 +71,7 @@ impl EventLoop {
         if let Some(bits_per_s) = uplink_rate {
             links.set_initial_uplink_rate(bits_per_s);
         }
-        let documents = Documents::new(directory, waker.clone());
+        let documents = Documents::new(directory.clone(), waker.clone());
         let events = Publishers::new();
         let resolver = Resolver::default();
         let mut context = Context { now, time, rng, protocol, resolver, links, documents, events };
@@ -80,7 +80,9 @@ impl EventLoop {
 
         let mut node = Self {
             context,
+            directory,
             config: config.clone(),
+            config_jobs: JobQueue::new("config", 1),
             commands,
             friends: Friends::new(now, identity, friends),
             saved_links: EventQueue::from_waker(waker.clone()),

@@ -1,9 +1,9 @@
 //! Reads the chunks that the node serves, while their requests wait in the virtual hops.
 
-use std::collections::HashMap;
-use std::collections::hash_map::Entry;
+use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -11,13 +11,15 @@ use vesna_proto::{ContentHash, ReadError};
 
 use crate::{EventQueue, JobQueue};
 
-/// Nothing is prefetched while this many chunks are buffered: 4 MB, or 350 ms at 100 Mbit/s.
-const MAX_PREFETCH_COUNT: usize = 256;
+/// Announced chunks wait unread while this many are buffered: 2 MB, or 170 ms at 100 Mbit/s.
+const MAX_PREFETCHED_COUNT: usize = 128;
 
-/// A miss also reads the chunks that follow, up to this many in all, unless the buffer has
-/// [`MAX_READ_AHEAD_COUNT`] chunks.
-const READ_AHEAD_LEN: u32 = 64;
-const MAX_READ_AHEAD_COUNT: usize = 384;
+/// A miss also reads the announced chunks that follow it, until this many are buffered.
+const MAX_BUFFERED_COUNT: usize = 256;
+const MAX_ANNOUNCED_COUNT: usize = 4096;
+
+/// The free slots for which a full buffer waits before it reads on. Each batch costs a wake-up.
+const REFILL_COUNT: usize = 32;
 
 /// A chunk that has not been taken for this long was dropped by the transmit queue.
 const CHUNK_LIFETIME: Duration = Duration::from_secs(1);
@@ -25,77 +27,96 @@ const CHUNK_LIFETIME: Duration = Duration::from_secs(1);
 /// Appends an encoded chunk to its last argument. It may block.
 type ReadChunk = dyn Fn(&ContentHash, u32, &mut Vec<u8>) -> Result<(), ReadError> + Send + Sync;
 
+type ChunkKey = (ContentHash, u32);
+type ReadResult = Result<Vec<u8>, ReadError>;
+
 pub(crate) struct ChunkReader {
+    slots: HashMap<ChunkKey, Slot>,
+    /// The chunks that may be in [`State::Announced`], oldest first.
+    announced: VecDeque<ChunkKey>,
+    /// The slots in any other state.
+    buffered_count: usize,
+    expiry_time: Instant,
     shared: Arc<Shared>,
     jobs: JobQueue,
-    expiry_time: Instant,
 }
 
 struct Shared {
     read_chunk: Box<ReadChunk>,
-    events: Arc<EventQueue>,
-    buffer: Mutex<Buffer>,
-}
-
-#[derive(Default)]
-struct Buffer {
-    slots: HashMap<(ContentHash, u32), Slot>,
+    results: Mutex<Vec<(ChunkKey, ReadResult)>>,
     /// Whether the loop has had a miss, and so must be woken after the next batch.
-    is_awaited: bool,
+    is_awaited: AtomicBool,
+    events: Arc<EventQueue>,
 }
 
-#[derive(Default)]
 struct Slot {
+    state: State,
     /// The announced reads that have not happened yet.
     request_count: u32,
-    /// The encoded chunk and when it was read, once it is.
-    result: Option<(Result<Vec<u8>, ReadError>, Instant)>,
+    changed_at: Instant,
+}
+
+enum State {
+    Announced,
+    Reading,
+    Ready(ReadResult),
 }
 
 impl ChunkReader {
     /// Creates a reader that calls `read_chunk` on its thread, and wakes the loop through `events`.
     pub(crate) fn new(events: Arc<EventQueue>, read_chunk: Box<ReadChunk>) -> Self {
-        let shared = Arc::new(Shared { read_chunk, events, buffer: Mutex::default() });
-        Self { shared, jobs: JobQueue::new("read", 1), expiry_time: Instant::now() }
+        let (results, is_awaited) = Default::default();
+        Self {
+            slots: HashMap::new(),
+            announced: VecDeque::new(),
+            buffered_count: 0,
+            expiry_time: Instant::now(),
+            shared: Arc::new(Shared { read_chunk, results, is_awaited, events }),
+            jobs: JobQueue::new("read", 1),
+        }
     }
 
-    pub(crate) fn prefetch_chunks(&self, hash: &ContentHash, chunks: Range<u32>) {
-        let buffer = &mut *self.shared.buffer.lock();
-        let free_count = MAX_PREFETCH_COUNT.saturating_sub(buffer.slots.len());
-        self.start_reads(buffer, *hash, chunks.take(free_count), 1);
+    pub(crate) fn prefetch_chunks(&mut self, hash: &ContentHash, chunks: Range<u32>) {
+        let now = Instant::now();
+        for index in chunks.take(MAX_ANNOUNCED_COUNT - self.announced.len()) {
+            self.announce_chunk(now, (*hash, index));
+            self.announced.push_back((*hash, index));
+        }
+        self.refill_buffer();
     }
 
     /// Appends a buffered chunk to `output`, or fails with [`ReadError::Pending`] and wakes the loop
     /// when that may have changed.
     pub(crate) fn take_chunk(
-        &self,
+        &mut self,
         hash: &ContentHash,
         index: u32,
         output: &mut Vec<u8>,
     ) -> Result<(), ReadError> {
-        let buffer = &mut *self.shared.buffer.lock();
-        match buffer.slots.get_mut(&(*hash, index)) {
-            Some(Slot { request_count, result: Some((Ok(chunk), _)) }) => {
-                output.extend_from_slice(chunk);
-                *request_count = request_count.saturating_sub(1);
-                if *request_count == 0 {
-                    buffer.slots.remove(&(*hash, index));
-                }
-                return Ok(());
-            }
-            Some(&mut Slot { result: Some((Err(error), _)), .. }) => {
-                buffer.slots.remove(&(*hash, index));
-                return Err(error);
-            }
-            Some(_) => {}
-            None => {
-                let free_count = MAX_READ_AHEAD_COUNT.saturating_sub(buffer.slots.len());
-                let chunks = index..=index.saturating_add(READ_AHEAD_LEN - 1);
-                self.start_reads(buffer, *hash, chunks.take(free_count.max(1)), 0);
+        let key = (*hash, index);
+        if !self.is_ready(&key) {
+            // The flag precedes the collection, so that no later result goes unnoticed.
+            let was_awaited = self.shared.is_awaited.swap(true, Ordering::SeqCst);
+            self.collect_results();
+            if self.is_ready(&key) && !was_awaited {
+                self.shared.is_awaited.store(false, Ordering::SeqCst);
             }
         }
-        buffer.is_awaited = true;
-        Err(ReadError::Pending)
+        let Some(Slot { state: State::Ready(result), request_count, .. }) =
+            self.slots.get_mut(&key)
+        else {
+            self.handle_miss(key);
+            return Err(ReadError::Pending);
+        };
+        let result =
+            result.as_ref().map(|chunk| output.extend_from_slice(chunk)).map_err(|&error| error);
+        *request_count -= 1;
+        if *request_count == 0 {
+            self.slots.remove(&key);
+            self.buffered_count -= 1;
+            self.refill_buffer();
+        }
+        result
     }
 
     /// Reads a chunk on the calling thread.
@@ -109,61 +130,102 @@ impl ChunkReader {
     }
 
     /// Discards the buffered content, because its file may no longer be offered.
-    pub(crate) fn discard_chunks(&self) {
-        self.shared.buffer.lock().slots.retain(|_, slot| !matches!(slot.result, Some((Ok(_), _))));
+    pub(crate) fn discard_chunks(&mut self) {
+        self.collect_results();
+        for slot in self.slots.values_mut().filter(|slot| matches!(slot.state, State::Ready(Ok(_))))
+        {
+            slot.state = State::Announced;
+            self.buffered_count -= 1;
+        }
     }
 
     pub(crate) fn remove_expired(&mut self, now: Instant) {
-        if now >= self.expiry_time {
-            self.expiry_time = now + CHUNK_LIFETIME / 4;
-            self.shared.buffer.lock().slots.retain(|_, slot| {
-                slot.result.as_ref().is_none_or(|(_, read_at)| now < *read_at + CHUNK_LIFETIME)
-            });
+        if now < self.expiry_time {
+            return;
+        }
+        self.expiry_time = now + CHUNK_LIFETIME / 4;
+        self.collect_results();
+        self.slots.retain(|_, slot| {
+            matches!(slot.state, State::Reading) || now < slot.changed_at + CHUNK_LIFETIME
+        });
+        self.announced.retain(|key| self.slots.contains_key(key));
+        self.buffered_count =
+            self.slots.values().filter(|slot| !matches!(slot.state, State::Announced)).count();
+    }
+
+    fn is_ready(&self, key: &ChunkKey) -> bool {
+        matches!(self.slots.get(key), Some(Slot { state: State::Ready(_), .. }))
+    }
+
+    fn announce_chunk(&mut self, now: Instant, key: ChunkKey) {
+        let new_slot = Slot { state: State::Announced, request_count: 0, changed_at: now };
+        let slot = self.slots.entry(key).or_insert(new_slot);
+        slot.request_count = slot.request_count.saturating_add(1);
+        // The file may be back.
+        if matches!(slot.state, State::Ready(Err(_))) {
+            slot.state = State::Announced;
+            self.buffered_count -= 1;
         }
     }
 
-    /// Adds `request_count` to the slots of `indexes`, and reads the chunks that had no slot
-    /// or had failed.
-    fn start_reads(
-        &self,
-        buffer: &mut Buffer,
-        hash: ContentHash,
-        indexes: impl Iterator<Item = u32>,
-        request_count: u32,
-    ) {
-        let add_slot = |&index: &u32| {
-            if buffer.slots.get(&(hash, index)).is_some_and(Slot::has_failed) {
-                buffer.slots.remove(&(hash, index));
-            }
-            let entry = buffer.slots.entry((hash, index));
-            let is_new = matches!(entry, Entry::Vacant(_));
-            entry.or_default().request_count += request_count;
-            is_new
+    fn handle_miss(&mut self, key @ (hash, index): ChunkKey) {
+        if !self.slots.contains_key(&key) {
+            self.announce_chunk(Instant::now(), key);
+        }
+        let max_len = MAX_BUFFERED_COUNT.saturating_sub(self.buffered_count).max(1);
+        let run = (index..=u32::MAX).take(max_len).map(|index| (hash, index));
+        let keys = run.take_while(|key| self.reserve_slot(key)).collect();
+        self.start_reads(keys);
+    }
+
+    fn refill_buffer(&mut self) {
+        if self.buffered_count + REFILL_COUNT > MAX_PREFETCHED_COUNT {
+            return;
+        }
+        let mut keys = Vec::new();
+        while self.buffered_count < MAX_PREFETCHED_COUNT
+            && let Some(key) = self.announced.pop_front()
+        {
+            keys.extend(self.reserve_slot(&key).then_some(key));
+        }
+        self.start_reads(keys);
+    }
+
+    /// Moves an announced chunk to [`State::Reading`], and returns whether `key` was one.
+    fn reserve_slot(&mut self, key: &ChunkKey) -> bool {
+        let Some(Slot { state: state @ State::Announced, .. }) = self.slots.get_mut(key) else {
+            return false;
         };
-        let (indexes, shared): (Vec<_>, _) = (indexes.filter(add_slot).collect(), &self.shared);
-        if !indexes.is_empty() {
-            let shared = shared.clone();
-            self.jobs.submit((), move || shared.fill_slots(hash, indexes));
+        *state = State::Reading;
+        self.buffered_count += 1;
+        true
+    }
+
+    fn start_reads(&self, keys: Vec<ChunkKey>) {
+        if !keys.is_empty() {
+            let shared = self.shared.clone();
+            self.jobs.submit((), move || shared.read_chunks(keys));
         }
     }
-}
 
-impl Slot {
-    fn has_failed(&self) -> bool {
-        matches!(self.result, Some((Err(_), _)))
+    fn collect_results(&mut self) {
+        let now = Instant::now();
+        for (key, result) in self.shared.results.lock().drain(..) {
+            if let Some(slot) = self.slots.get_mut(&key) {
+                (slot.state, slot.changed_at) = (State::Ready(result), now);
+            }
+        }
     }
 }
 
 impl Shared {
-    fn fill_slots(&self, hash: ContentHash, indexes: Vec<u32>) {
-        for index in indexes {
+    fn read_chunks(&self, keys: Vec<ChunkKey>) {
+        for key @ (hash, index) in keys {
             let mut chunk = Vec::new();
             let result = (self.read_chunk)(&hash, index, &mut chunk).map(|()| chunk);
-            if let Some(slot) = self.buffer.lock().slots.get_mut(&(hash, index)) {
-                slot.result = Some((result, Instant::now()));
-            }
+            self.results.lock().push((key, result));
         }
-        if std::mem::take(&mut self.buffer.lock().is_awaited) {
+        if self.is_awaited.swap(false, Ordering::SeqCst) {
             self.events.wake_loop();
         }
     }
@@ -188,10 +250,11 @@ mod tests {
         };
         let (mut reader, mut output) = (ChunkReader::new(events, Box::new(read_chunk)), Vec::new());
         reader.prefetch_chunks(&hash, 0..u32::MAX);
-        for index in [0, 1000, 2000, 3000, u32::MAX] {
+        for index in [0, 1000, 2000, u32::MAX] {
             assert_eq!(reader.take_chunk(&hash, index, &mut output), Err(ReadError::Pending));
         }
-        assert_eq!(reader.shared.buffer.lock().slots.len(), MAX_READ_AHEAD_COUNT + 2);
+        assert_eq!(reader.buffered_count, MAX_BUFFERED_COUNT + 2);
+        assert_eq!(reader.slots.len(), MAX_ANNOUNCED_COUNT + 1);
 
         drop(disk_guard);
         while reader.take_chunk(&hash, u32::MAX, &mut output).is_err() {
@@ -199,6 +262,6 @@ mod tests {
         }
         assert_eq!(output, [255; 4]);
         reader.remove_expired(Instant::now() + CHUNK_LIFETIME);
-        assert!(reader.shared.buffer.lock().slots.is_empty());
+        assert!(reader.slots.is_empty() && reader.announced.is_empty());
     }
 }

@@ -86,7 +86,8 @@ impl ChunkSink for OpenPartials {
         let partial = self.partials.get_or_open(hash, open_partial)?;
         let file = partial.content.file();
         let remaining_bytes = size.saturating_sub(platform::get_allocated_len(&file.metadata()?));
-        let free_bytes = platform::get_free_space(file).unwrap_or(u64::MAX);
+        let directory = self.directory.path().join(PARTIAL_DIRECTORY);
+        let free_bytes = platform::get_free_space(&directory).unwrap_or(u64::MAX);
         if !self.allocator.request_chunk(Instant::now(), *hash, remaining_bytes, free_bytes) {
             return Err(io::ErrorKind::StorageFull.into());
         }
