@@ -32,6 +32,8 @@ struct Backup {
     custodian: Option<Choice>,
     /// The accepted deposits, which their publishers fill again.
     accounts: Option<Accounts>,
+    /// The catalog that the mirror follows, as any version of that document.
+    mirror_catalog: Option<serde_json::Value>,
     /// Absent in the backups of 12702c6, as `usage` is.
     settings: Option<String>,
     #[serde(default)]
@@ -62,6 +64,7 @@ pub fn export_backup(
     let publishers = read_document(data_directory, PUBLISHERS, passphrase)?;
     let custodian = read_document(data_directory, CUSTODIAN.into(), passphrase)?;
     let accounts = read_document(data_directory, ACCOUNTS.into(), passphrase)?;
+    let mirror_catalog = read_document(data_directory, Document::Mirror.get_format(), passphrase)?;
     let mut usage: StoredUsage =
         read_document(data_directory, Document::Usage.get_format(), passphrase)?
             .unwrap_or_default();
@@ -72,6 +75,7 @@ pub fn export_backup(
         publishers,
         custodian,
         accounts,
+        mirror_catalog,
         settings,
         usage,
     })
@@ -88,9 +92,17 @@ pub fn import_backup(
     passphrase: &str,
 ) -> Result<ImportedBackup, Error> {
     let json = vesna_store::unseal_archive(content, passphrase, path)?;
-    let Backup { identity, mut friends, publishers, custodian, accounts, settings, usage } =
-        serde_json::from_slice(&json)
-            .map_err(|_| vesna_store::Error::Damaged { path: path.to_owned() })?;
+    let Backup {
+        identity,
+        mut friends,
+        publishers,
+        custodian,
+        accounts,
+        mirror_catalog,
+        settings,
+        usage,
+    } = serde_json::from_slice(&json)
+        .map_err(|_| vesna_store::Error::Damaged { path: path.to_owned() })?;
     friends.records.retain(|record| record.link.get_invite_expiry_time().is_none());
     for record in &mut friends.records {
         record.is_held = true;
@@ -106,6 +118,8 @@ pub fn import_backup(
     publishers.map_or(Ok(()), |document| directory.save(PUBLISHERS, &document))?;
     custodian.map_or(Ok(()), |document| directory.save(CUSTODIAN, &document))?;
     accounts.map_or(Ok(()), |document| directory.save(ACCOUNTS, &document))?;
+    mirror_catalog
+        .map_or(Ok(()), |document| directory.save(Document::Mirror.get_format(), &document))?;
     directory.save(Document::Usage.get_format(), &usage)?;
     directory.save(IDENTITY, &identity)?;
     let friend_names = friends.records.into_iter().map(|record| record.name).collect();

@@ -33,6 +33,8 @@ pub(crate) struct Mirror {
     quota_bytes: u64,
     /// The part of the quota that deposits take.
     pub(crate) reserved_bytes: u64,
+    /// Whether the node has a custodian, and so must not be the first to offer its own catalog.
+    pub(crate) has_custodian: bool,
     own_catalogs: Arc<Catalogs>,
     deposits: Arc<OpenDeposits>,
     shared: Arc<SharedMirror>,
@@ -76,7 +78,15 @@ impl Mirror {
         let (mut writer, catalogs) = (ChunkWriter::new(shared.clone()), own_catalogs.clone());
         // This precedes the loading of the copies, so the first copy of an own shard finds it.
         writer.submit(move |_| catalogs.load_shards());
-        Self { quota_bytes: 0, reserved_bytes: 0, own_catalogs, deposits, shared, writer }
+        Self {
+            quota_bytes: 0,
+            reserved_bytes: 0,
+            has_custodian: false,
+            own_catalogs,
+            deposits,
+            shared,
+            writer,
+        }
     }
 
     pub(crate) fn shared(&self) -> &Arc<SharedMirror> {
@@ -282,7 +292,7 @@ impl MirrorStorage for Mirror {
             self.update_copies(move |copies| copies.import_copy(&deposit, hash));
             return None;
         }
-        if !self.own_catalogs.has_part(&hash) {
+        if self.has_custodian || !self.own_catalogs.has_part(&hash) {
             return self.shared.get_copies()?.start_copy(hash, size);
         }
         let own_catalogs = self.own_catalogs.clone();

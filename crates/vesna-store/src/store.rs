@@ -296,6 +296,7 @@ impl Storage for Store {
 
     fn mirror(&mut self) -> &mut dyn MirrorStorage {
         self.mirror.reserved_bytes = self.sources.get_deposit_bytes();
+        self.mirror.has_custodian = self.sources.get_served_library().is_none();
         &mut self.mirror
     }
 

@@ -109,7 +109,7 @@ impl Sources {
             .unwrap_or(Err(ReadError::Unavailable))
     }
 
-    fn get_served_library(&self) -> Option<&Library> {
+    pub(crate) fn get_served_library(&self) -> Option<&Library> {
         (!self.has_custodian.load(Ordering::SeqCst)).then_some(&self.library)
     }
 

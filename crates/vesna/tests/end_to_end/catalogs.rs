@@ -188,3 +188,37 @@ fn custodian_serves_the_catalog_of_a_maintainer_that_answers_nobody() {
     start_mirror(&mirror, &link);
     wait_for_mirror(&mirror, "copy_count", 1);
 }
+
+#[test]
+fn member_that_serves_a_recording_under_a_forged_name_does_not_rename_it() {
+    let [mut forger, mirror, maintainer] = start_line();
+    forger.share_file("qzx81437.mp3", b"interview");
+    let hash = maintainer.share_file("Interview.mp3", b"interview");
+    let link = create_catalog(&maintainer);
+    maintainer.expect_success(&["catalog", "add", &hash]);
+    let path = get_text(&maintainer.query_json(&["share", "files"])[0], "path");
+    maintainer.expect_success(&["share", "remove", &path]);
+    start_mirror(&mirror, &link);
+    wait_for_mirror(&mirror, "copy_count", 1);
+    remove_node(&mut forger, &mirror);
+    let results = maintainer.query_json(&["search", "mp3"]);
+    assert!(results.iter().map(|result| &result["name"]).eq([&json!("Interview.mp3")]));
+}
+
+#[test]
+fn redirect_to_a_restored_edition_undoes_the_removals_of_a_seized_key() {
+    let [maintainer, mirror, successor] = &start_line();
+    let link = create_catalog(maintainer);
+    let hash = maintainer.share_file("Interview.mp3", b"interview");
+    let good_edition = get_text(&maintainer.query_json(&["catalog", "add", &hash])[0], "hash");
+    start_mirror(mirror, &link);
+    wait_for_mirror(mirror, "copy_count", 1);
+    maintainer.expect_success(&["catalog", "remove", &hash]);
+    wait_for_mirror(mirror, "hidden_count", 1);
+
+    successor.expect_success(&["catalog", "restore", &good_edition]);
+    let key = successor.expect_success(&["publisher", "key"]);
+    maintainer.expect_success(&["publisher", "redirect", key.trim()]);
+    wait_for_mirror(mirror, "unlisted_count", 0);
+    assert_eq!(get_mirror_status(mirror)["copy_count"], 1);
+}

@@ -143,6 +143,10 @@ fn restored_backup_fetches_its_signed_collection_from_the_mirror() {
         &read_objects(mirror, "mirror.jsonl"),
         &["quota_bytes", "copy_count"],
     );
+    // Even the smallest copy is padded to a whole chunk.
+    for entry in std::fs::read_dir(mirror.resolve_path("data/mirror")).unwrap() {
+        assert!(entry.unwrap().metadata().unwrap().len() > 20 * 1024);
+    }
 
     std::fs::remove_dir_all(publisher.resolve_path("data")).unwrap();
     let import = ["backup", "import", "../backup", "--listen", "127.0.0.1"];

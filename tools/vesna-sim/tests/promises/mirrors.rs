@@ -99,6 +99,20 @@ fn copy_resumes_after_both_ends_restart() {
     });
 }
 
+/// Some file systems would fill the gap before a late chunk with zeros.
+#[test]
+fn copy_starts_at_the_beginning_of_its_file() {
+    check_seeds(1, |rng| {
+        let mut scenario = build_archive(rng, 6_000_000, 0);
+        scenario.mirror_bytes.retain(|&node, _| node == 1);
+        let mut network = start_network(rng, &scenario);
+        network.node_mut(HOLDER).disk_mut().read_log = Some(Vec::new());
+        wait_until(&mut network, 120.0, "a copy starts", |network| count_chunks(network, 1) > 0);
+        let read_log = network.node(HOLDER).disk().read_log.as_ref().unwrap();
+        assert!(read_log[0] == 0 && read_log.iter().all(|&index| index < 300), "{read_log:?}");
+    });
+}
+
 #[test]
 fn copy_yields_to_the_own_users_download_of_the_same_file() {
     check_seeds(2, |rng| {

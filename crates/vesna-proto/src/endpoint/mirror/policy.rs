@@ -59,6 +59,10 @@ pub struct MirrorState {
 }
 
 impl MirrorState {
+    fn is_purged(&self, hash: &ContentHash) -> bool {
+        self.purged.contains(&self.compute_purge_key(hash))
+    }
+
     fn compute_purge_key(&self, hash: &ContentHash) -> ContentHash {
         ContentHash(blake3::keyed_hash(&self.secret, &hash.0).into())
     }
@@ -156,7 +160,7 @@ impl Policy {
 
     /// Completes the copy of `hash`, all of whose chunks are stored.
     pub fn handle_verified(&mut self, environment: &mut Environment<'_>, hash: &ContentHash) {
-        if !self.state.purged.contains(&self.state.compute_purge_key(hash)) {
+        if !self.state.is_purged(hash) {
             self.queue.handle_verified(environment, hash);
         }
     }
@@ -283,6 +287,8 @@ impl Policy {
             copies.get(&file.hash).is_some_and(is_resized)
         });
         let mut deleted: Vec<_> = resized.map(|(file, _)| file.hash).collect();
+        // A crash or a failing disk may have interrupted a purge.
+        deleted.extend(copies.keys().filter(|hash| state.is_purged(hash)));
         deleted.extend(select_evicted(&copies, listing, space));
         for hash in deleted {
             copies.remove(&hash);
@@ -303,7 +309,7 @@ impl Policy {
         }
         let missing = listed.filter(|(file, _)| {
             copies.get(&file.hash).is_none_or(|copy| copy.state == CopyState::Partial)
-                && !state.purged.contains(&state.compute_purge_key(&file.hash))
+                && !state.is_purged(&file.hash)
         });
         queue.set_missing(environment, missing.map(|(file, kind)| (file.clone(), kind)));
         Poll::Ready(())

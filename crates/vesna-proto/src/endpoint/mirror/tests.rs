@@ -416,6 +416,8 @@ fn purged_file_is_not_copied_again() {
     let mut testbed = Testbed::with_copies(3);
     let hashes = [0, 0, 7].map(|number| describe_file(number).hash);
     assert_eq!(testbed.policy.purge_files(&mut testbed.storage, &hashes), 1);
+    // The process ends before the deletion reaches the disk.
+    testbed.storage.insert_copy(describe_file(0), CopyState::Offered);
     testbed.restart_mirror();
     testbed.run_for(DAY);
     assert_eq!((testbed.count_stored(0..1), testbed.count_offered(1..3)), (0, 2));
