@@ -220,5 +220,6 @@ fn redirect_to_a_restored_edition_undoes_the_removals_of_a_seized_key() {
     let key = successor.expect_success(&["publisher", "key"]);
     maintainer.expect_success(&["publisher", "redirect", key.trim()]);
     wait_for_mirror(mirror, "unlisted_count", 0);
-    assert_eq!(get_mirror_status(mirror)["copy_count"], 1);
+    // The mirror now offers the redirect too.
+    wait_for_mirror(mirror, "copy_count", 2);
 }

@@ -14,7 +14,7 @@ use crate::{ContentHash, FileInfo};
 /// The footprint at which a shard is full, unless that gives the planned size fewer than
 /// [`MIN_PLANNED_SHARD_COUNT`] shards, or more than [`MAX_PLANNED_SHARD_COUNT`].
 const SHARD_BYTES: u64 = 2_000_000_000;
-const MIN_PLANNED_SHARD_COUNT: u64 = 1024;
+const MIN_PLANNED_SHARD_COUNT: u64 = 256;
 const MAX_PLANNED_SHARD_COUNT: u64 = 70_000;
 
 /// The stored shards of a catalog.
