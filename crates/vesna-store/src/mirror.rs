@@ -288,7 +288,9 @@ impl MirrorStorage for Mirror {
 
     fn start_copy(&mut self, hash: ContentHash, size: u64) -> Option<Resume> {
         // A node's own queries never reach it, and no other may have its deposits or its catalog yet.
-        if let Some(deposit) = self.deposits.find_released(&hash) {
+        if let Some(deposit) = self.deposits.find_released(&hash)
+            && deposit.get_description(&hash).is_some_and(|copy| copy.file.size == size)
+        {
             self.update_copies(move |copies| copies.import_copy(&deposit, hash));
             return None;
         }

@@ -289,11 +289,9 @@ impl Policy {
         let mut deleted: Vec<_> = resized.map(|(file, _)| file.hash).collect();
         // A crash or a failing disk may have interrupted a purge.
         deleted.extend(copies.keys().filter(|hash| state.is_purged(hash)));
-        deleted.extend(select_evicted(&copies, listing, space));
-        for hash in deleted {
-            copies.remove(&hash);
-            storage.delete_copy(&hash);
-        }
+        delete_copies(storage, &mut copies, deleted);
+        let evicted = select_evicted(&copies, listing, space);
+        delete_copies(storage, &mut copies, evicted);
         announce_edition(storage, &mut copies, listing, state);
         match publication.is_revoked {
             true => state.removal.restore_hidden(storage, &copies),
@@ -325,6 +323,13 @@ impl Policy {
         if repair.finish_round(*uptime, catalog, &self.listing.placement) {
             self.review_at = None;
         }
+    }
+}
+
+fn delete_copies(storage: &mut dyn MirrorStorage, copies: &mut Copies, hashes: Vec<ContentHash>) {
+    for hash in hashes {
+        copies.remove(&hash);
+        storage.delete_copy(&hash);
     }
 }
 

@@ -353,6 +353,20 @@ fn seized_key_fills_only_free_space_and_its_successor_takes_over() {
 }
 
 #[test]
+fn partial_copy_beyond_its_listed_size_evicts_nothing() {
+    let mut testbed = Testbed::with_copies(10);
+    testbed.unavailable.insert(describe_file(10).hash);
+    testbed.add_files(10..11);
+    testbed.run_for(MINUTE);
+    let oversized = FileInfo::new_unnamed(describe_file(10).hash, 100 * FILE_SIZE);
+    testbed.storage.insert_copy(oversized, CopyState::Partial);
+    testbed.unavailable.extend((0..10).map(|number| describe_file(number).hash));
+    testbed.restart_mirror();
+    testbed.run_for(MINUTE);
+    assert_eq!(testbed.count_offered(0..10), 10);
+}
+
+#[test]
 fn withheld_or_malformed_listing_removes_nothing() {
     let mut testbed = Testbed::with_copies(10);
     testbed.publish_content(b"\x02 a later format".to_vec());
