@@ -17,6 +17,9 @@ const SHARD_BYTES: u64 = 2_000_000_000;
 const MIN_PLANNED_SHARD_COUNT: u64 = 256;
 const MAX_PLANNED_SHARD_COUNT: u64 = 70_000;
 
+/// Replaces [`MIN_PLANNED_SHARD_COUNT`] for priority shards, so that about ten fill their share.
+const MIN_PRIORITY_SHARD_COUNT: u64 = 10 * PRIORITY_DIVISOR;
+
 /// The stored shards of a catalog.
 pub trait ShardSource {
     /// Returns the shard whose content has `hash`.
@@ -225,10 +228,10 @@ impl CatalogEditor {
         is_priority: bool,
     ) -> io::Result<ShardIndex> {
         let nominal_bytes = self.catalog.planned_bytes.max(self.totals.total_size);
-        let full_bytes = SHARD_BYTES.clamp(
-            nominal_bytes / MAX_PLANNED_SHARD_COUNT,
-            nominal_bytes / MIN_PLANNED_SHARD_COUNT,
-        );
+        let min_count =
+            if is_priority { MIN_PRIORITY_SHARD_COUNT } else { MIN_PLANNED_SHARD_COUNT };
+        let full_bytes =
+            SHARD_BYTES.clamp(nominal_bytes / MAX_PLANNED_SHARD_COUNT, nominal_bytes / min_count);
         if let Some(index) = self.last_indexes[usize::from(is_priority)] {
             let shard = self.edit_shard(source, index)?;
             if shard.count_entries() < MAX_ENTRY_COUNT && shard.sum_file_footprints() < full_bytes {
