@@ -14,6 +14,7 @@ file comes from a stranger, and making one links its files to each other.
 
 A collection has no time and no nonce, and Ed25519 is deterministic. Creating it again from the same files gives the same link, and
 says nothing about when its maker was online. The price is that two editions cannot be ordered, so a relay can replay an old one.
+Signed collections therefore gained a serial later: see [editions](editions.md).
 
 ## Verifying a result before it is fetched
 
@@ -33,10 +34,11 @@ title. The searcher drops the hit's other texts for the same reason. A title has
 | --- | --- |
 | Keep offering it | It would go on publishing the name and the hash of a file that the user has withdrawn. |
 | Rebuild and sign it automatically | The key would sign whatever lands in the directory, damage included, and the link would change unseen. |
-| Stop offering it, and say so | Chosen. |
+| Stop offering it, and say so | Shipped in 12702c6. Renaming one of 300 episodes ended the link of all. |
+| Stop only if the user has withdrawn a file; otherwise keep offering it, and say that it is incomplete | Chosen. The name of a renamed or deleted file stays public until the next `collection create`. |
 
 Whether all members are offered is computed when a query matches, and cached under the catalog's revision, so a withdrawal takes
-effect with no scan in between. An absent disk only suspends the collection. A withdrawal, a rename or a deletion also erases its
+effect with no scan in between. An absent disk only suspends the collection. A withdrawal also erases its
 list of names from the data directory.
 
 The collection lives in the data directory, not beside the recordings: a share may be read-only, and there the passphrase covers it.

@@ -149,7 +149,7 @@ test("a signed collection is made, and its key is named as a publisher's", async
   await clickButton(dialog, "Make the collection");
   await clickButton(dialog, "Copy link");
   const [collection] = (await node.sendRequest("GET", "collections")).collections;
-  assert.deepEqual([collection.link, collection.file_count], [await readClipboard(page), 2]);
+  assert.deepEqual([collection.stable_link, collection.file_count], [await readClipboard(page), 2]);
   await clickButton(dialog, "Close");
   await findRow(page, "Автор - Книга").getByText("signed").waitFor();
 

@@ -125,6 +125,11 @@ impl Downloads {
         self.find_collection(request).filter(|it| !it.is_superseded)?.publisher_key.as_deref()
     }
 
+    /// Returns the directory of each collection in the list.
+    pub fn list_collection_directories(&self) -> Vec<PathBuf> {
+        self.iter_collections().map(|(_, collection)| collection.directory.clone()).collect()
+    }
+
     /// Returns the targets of the requests that the transfer of `hash` serves.
     pub fn list_targets(&self, hash: ContentHash) -> Vec<Target> {
         let requests = self.requests.iter_by_hash(hash).filter(|request| request.is_active());

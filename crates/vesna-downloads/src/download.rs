@@ -129,7 +129,7 @@ pub struct CollectionSummary {
     pub publisher_key: Option<String>,
     /// Orders the editions that have one key and one title.
     pub serial: u64,
-    /// Whether the node has opened an edition with a higher serial.
+    /// Whether the node knows of a newer edition.
     pub is_superseded: bool,
 }
 

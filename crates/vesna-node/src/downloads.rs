@@ -22,10 +22,12 @@ use self::queries::Queries;
 use self::removal::PendingRemoval;
 pub use self::removal::{CopyKind, DeleteOptions, OtherCopy};
 use crate::context::Context;
+use crate::editions::FetchedCollections;
 use crate::{Download, DownloadState, Error};
 
 pub(crate) struct Downloads {
     machine: vesna_downloads::Downloads,
+    fetched_collections: FetchedCollections,
     queries: Queries,
     jobs: Jobs,
     removals: Vec<PendingRemoval>,
@@ -38,8 +40,12 @@ impl Downloads {
     pub(crate) fn load(context: &mut Context, stored: StoredRequests, waker: Waker) -> Self {
         let machine = vesna_downloads::Downloads::new(context.time, stored);
         context.protocol.storage_mut().discard_downloads_except(machine.iter_unfinished_hashes());
+        let fetched_collections = FetchedCollections::new();
+        // A crash may have come between the saves of the list and of the collections.
+        fetched_collections.retain_directories(context, machine.list_collection_directories());
         let mut downloads = Self {
             machine,
+            fetched_collections,
             queries: Queries::new(context.now),
             jobs: Jobs::new(waker),
             removals: Vec::new(),
@@ -98,7 +104,7 @@ impl Downloads {
         {
             download.stall = Some(StallReason::Offline);
         }
-        download.publisher_name = self.find_publisher_name(context, download.id);
+        self.annotate_edition(context, &mut download);
         if download.state != DownloadState::Running {
             let library = context.protocol.storage().library();
             let paths = self.machine.iter_saved_paths(download.id);
@@ -123,6 +129,7 @@ impl Downloads {
     pub(crate) fn handle_started(&mut self, context: &mut Context, file: &FileInfo) {
         let status = context.protocol.get_download_status(&file.hash);
         self.machine.handle_started(context.time, file, status);
+        self.fetched_collections.handle_started(file);
         self.check_collection_size(context, file);
         self.run_actions(context);
     }
@@ -134,6 +141,7 @@ impl Downloads {
 
     /// Runs what is due, and what other threads have made possible.
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
+        self.fetched_collections.handle_timeout(context);
         while let Some(continuation) = self.jobs.poll_continuation() {
             continuation(self, context);
         }

@@ -1,5 +1,6 @@
 //! The steps of the commands on collections that wait for the network or for the indexer.
 
+mod fetched;
 mod listing;
 mod polling;
 mod resolver;
@@ -11,6 +12,7 @@ use serde::Serialize;
 use vesna_proto::{ContentHash, StallReason, Time};
 use vesna_store::{Collection, JobQueue, Library, PublisherError};
 
+pub(crate) use self::fetched::FetchedCollections;
 pub use self::listing::{EditionListing, FollowStatus, ListedFile};
 pub(crate) use self::polling::poll_follows;
 pub(crate) use self::resolver::ResolutionId;

@@ -3,6 +3,7 @@
 //! A search that ends incomplete is *suspended*: it is kept for a few minutes, so that the user can
 //! ask for more. Any other is forgotten with its text when its stream ends.
 
+mod editions;
 mod order;
 mod results;
 mod suggestions;
@@ -13,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use vesna_proto::terms::Query;
 use vesna_proto::{FileInfo, SearchId, SearchState as PagingState};
-use vesna_store::CollectionClaim;
+use vesna_store::EditionStatus;
 
 use self::results::{Hit, Results};
 pub use self::updates::{
@@ -147,9 +148,10 @@ impl Searches {
     ) {
         let Some(search) = self.find_search(id) else { return };
         let store = context.protocol.storage();
-        let collection = CollectionClaim::extract(&mut file);
-        let publisher_key = collection.as_ref().and_then(|claim| claim.publisher_key);
-        let publisher = publisher_key.and_then(|key| store.library().publishers().find_name(&key));
+        let collection = store.library().extract_claim(&mut file);
+        let publisher = (collection.as_ref())
+            .filter(|claim| claim.edition_status == EditionStatus::Current)
+            .and_then(|claim| store.library().find_publisher_name(claim.publisher_key?));
         let is_held = store.library().has_file(&file.hash);
         search.results.add_hit(Hit { file, collection, publisher, is_held, source_count });
         self.publish_updates(context, id);

@@ -37,6 +37,8 @@ pub struct Status {
     pub deposit_request_count: usize,
     /// The number of downloads that are running or queued.
     pub active_download_count: usize,
+    /// The files that followed links have added since the user last opened them.
+    pub new_episode_count: usize,
     /// The number of circuits on which this node is the source.
     pub upload_count: usize,
     /// The rate at which the node allows itself to send, in kbit/s.

@@ -78,6 +78,8 @@ pub enum DownloadEvent {
         id: u64,
         /// The content.
         collection: Collection,
+        /// The bytes of its own file.
+        content: Vec<u8>,
         /// An unused directory for its files, which is reserved until the caller releases it.
         vacant_directory: PathBuf,
     },
@@ -212,10 +214,11 @@ impl Downloads {
         self.submit_job(target.hash, move |operations| {
             let id = target.id;
             let result = match operations.open_collection(&target, size) {
-                Ok(Some((collection, vacant_directory))) => {
+                Ok(Some((collection, content, vacant_directory))) => {
                     return operations.report(DownloadEvent::CollectionRead {
                         id,
                         collection,
+                        content,
                         vacant_directory,
                     });
                 }

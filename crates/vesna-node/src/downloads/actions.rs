@@ -57,6 +57,7 @@ impl Downloads {
             Action::Notify(change, download) => {
                 if change == Change::Removed {
                     self.removed_hashes.insert(download.hash);
+                    self.fetched_collections.remove_announcement(&download.hash);
                 }
                 let download = self.annotate_download(context, *download);
                 context.events.publish(create_event(change, download));
@@ -78,8 +79,8 @@ impl Downloads {
             DownloadEvent::Published { id, result } => {
                 self.machine.handle_published(context.time, id, result.map_err(to_save_error));
             }
-            DownloadEvent::CollectionRead { id, collection, vacant_directory } => {
-                self.open_collection(context, id, collection, vacant_directory);
+            DownloadEvent::CollectionRead { id, collection, content, vacant_directory } => {
+                self.open_collection(context, id, collection, content, vacant_directory);
             }
             DownloadEvent::Moved(results) => {
                 let to_failure = |error| DownloadFailure::SaveFailed(to_failure_cause(error));

@@ -9,16 +9,19 @@ use vesna_store::{Collection, CollectionMember};
 use super::Downloads;
 use super::actions::to_failure_cause;
 use crate::context::Context;
+use crate::{Download, EditionStatus, PublisherKey, StableLink};
 
 impl Downloads {
     /// Requests the members of `collection`, the content of `id`.
     pub(super) fn open_collection(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         id: u64,
         collection: Collection,
+        content: Vec<u8>,
         vacant_directory: PathBuf,
     ) {
+        let link = collection.to_stable_link();
         let listing = CollectionListing {
             origin: self.find_origin(context, id, &collection),
             title: collection.title,
@@ -26,19 +29,24 @@ impl Downloads {
             serial: collection.serial,
             members: collection.members.into_iter().map(to_member).collect(),
         };
-        self.machine.handle_collection(context.time, id, listing, vacant_directory);
+        let directory = self.machine.handle_collection(context.time, id, listing, vacant_directory);
+        if let Some(directory) = directory {
+            self.fetched_collections.keep_collection(context, directory, content, link);
+        }
     }
 
     /// Handles a `directory` that belongs to no collection any more.
     pub(super) fn release_directory(&self, context: &Context, directory: &Path) {
         context.protocol.storage().release_directory(directory);
+        self.fetched_collections
+            .retain_directories(context, self.machine.list_collection_directories());
     }
 
     fn find_origin(&self, context: &Context, id: u64, collection: &Collection) -> Origin {
         let store = context.protocol.storage();
         let is_served =
-            |hash| store.library().read_collection(&hash).is_some() || store.has_mirror_copy(&hash);
-        let is_known = |key| store.library().publishers().find_name(&key).is_some();
+            |hash| store.library().is_own_collection(&hash) || store.has_mirror_copy(&hash);
+        let is_known = |key| store.library().find_publisher_name(key).is_some();
         let hash = self.machine.get_download(id).ok().map(|download| download.hash);
         if hash.is_some_and(is_served) {
             Origin::Local
@@ -62,10 +70,22 @@ impl Downloads {
         }
     }
 
-    /// Returns the user's name for the publisher of the collection that `id` is or belongs to.
-    pub(super) fn find_publisher_name(&self, context: &Context, id: u64) -> Option<String> {
-        let key = self.machine.find_publisher_key(id)?.parse().ok()?;
-        context.protocol.storage().library().publishers().find_name(&key)
+    /// Marks `download` as verified if it is or belongs to a known publisher's newest edition.
+    pub(super) fn annotate_edition(
+        &self,
+        context: &Context,
+        download: &mut Download,
+    ) -> Option<()> {
+        let key = PublisherKey::from_stored(self.machine.find_publisher_key(download.id)?)?;
+        let id = download.member_of.map_or(download.id, |membership| membership.id);
+        let Download { name: title, collection, .. } = self.machine.get_download(id).ok()?;
+        let library = context.protocol.storage().library();
+        match library.get_edition_status(&StableLink::new(key, &title?), collection?.serial) {
+            EditionStatus::Current => download.publisher_name = library.find_publisher_name(key),
+            EditionStatus::Superseded => download.collection.as_mut()?.is_superseded = true,
+            EditionStatus::Revoked => {}
+        }
+        Some(())
     }
 }
 

@@ -103,7 +103,7 @@ impl EditionListing {
         });
         let retracted = (follow.retracted.iter())
             .map(|member| ListedFile { is_retracted: true, ..ListedFile::new(member) });
-        let listing = Self::new(&edition.title, edition.hash, current.chain(retracted).collect());
+        let listing = Self::new(&follow.title, edition.hash, current.chain(retracted).collect());
         let resolution = library.get_resolution(follow.link.clone());
         Some(listing.add_edition(library, resolution, edition.key, edition.serial))
     }
@@ -157,12 +157,12 @@ impl FollowStatus {
         let key = follow.edition.as_ref().map_or(follow.link.key, |edition| edition.key);
         Self {
             link: follow.link.clone(),
-            title: follow.link.title.clone(),
+            title: follow.title.clone(),
             publisher: library.find_publisher_name(key).filter(|_| !is_revoked),
             is_revoked,
             file_count: follow.members.len(),
             new_files: (follow.members.iter())
-                .filter(|member| !is_revoked && follow.new_hashes.contains(&member.hash))
+                .filter(|member| follow.new_hashes.contains(&member.hash))
                 .map(|member| ListedFile { is_new: true, ..ListedFile::new(member) })
                 .collect(),
             retracted_count: follow.retracted.len(),

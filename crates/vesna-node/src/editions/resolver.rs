@@ -4,10 +4,10 @@
 //! another follows if it has found a redirect. A round has a fixed duration: if the first hit ended
 //! it, a neighbour could win with a replayed edition, and learn its distance from the next query.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use vesna_proto::{FileInfo, Protocol, SearchId, SearchState, Time};
+use vesna_proto::{ContentHash, FileInfo, Protocol, SearchId, SearchState, Time};
 use vesna_store::{Announcement, Resolution, Store};
 
 /// With half of the network offline, 95% of the hits take less than 5.5 s.
@@ -15,6 +15,9 @@ const ROUND_DURATION: Duration = Duration::from_secs(8);
 
 /// One for each key of the longest chain.
 const MAX_ROUND_COUNT: usize = 4;
+
+/// How long a result spares the download of its edition another lookup: as long as its routes last.
+const RESULT_LIFETIME: Duration = Duration::from_secs(10 * 60);
 
 /// Identifies a resolution until its result is taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +38,8 @@ pub struct Resolved {
 pub(crate) struct Resolver {
     running: BTreeMap<ResolutionId, Task>,
     finished: BTreeMap<ResolutionId, Resolved>,
+    /// With their expiry times, oldest first.
+    recent: VecDeque<(Time, Resolution)>,
     started_count: u64,
 }
 
@@ -77,6 +82,12 @@ impl Resolver {
         self.finished.remove(&id)
     }
 
+    /// Returns the latest recent result whose edition has `hash`.
+    pub(crate) fn find_recent(&self, hash: &ContentHash) -> Option<&Resolution> {
+        let mut results = self.recent.iter().map(|(_, resolution)| resolution);
+        results.rfind(|result| result.edition.as_ref().is_some_and(|edition| edition.hash == *hash))
+    }
+
     pub(crate) fn handle_search_result(&mut self, id: SearchId, file: &FileInfo) {
         let has_search = |task: &&mut Task| task.searches.iter().any(|search| search.id == id);
         if let Some(Task { resolved, .. }) = self.running.values_mut().find(has_search)
@@ -102,12 +113,15 @@ impl Resolver {
             |_: &_, task: &mut Task| task.round_end <= now && !task.try_start_round(protocol, now);
         for (id, task) in Vec::from_iter(self.running.extract_if(.., is_finished)) {
             task.searches.iter().for_each(|search| protocol.stop_search(search.id));
+            self.recent.push_back((now + RESULT_LIFETIME, task.resolved.resolution.clone()));
             self.finished.insert(id, task.resolved);
         }
+        while self.recent.pop_front_if(|(expiry_time, _)| *expiry_time <= now).is_some() {}
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Time> {
-        self.running.values().map(|task| task.round_end).min()
+        let expiry_time = self.recent.front().map(|&(time, _)| time);
+        self.running.values().map(|task| task.round_end).chain(expiry_time).min()
     }
 }
 

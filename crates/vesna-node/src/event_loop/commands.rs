@@ -132,6 +132,7 @@ impl EventLoop {
                 .filter(|state| deposits.requesting_links.contains(&state.get_link()))
                 .count(),
             active_download_count: self.downloads.count_running(),
+            new_episode_count: store.library().count_new_episodes(),
             upload_count: protocol_stats.upload_count,
             uplink_kbit: link_stats.uplink_bits_per_s / 1000,
             sent_bytes: link_stats.sent_bytes,

@@ -9,6 +9,7 @@ use vesna_proto::terms::{Query, Rank};
 use vesna_proto::{ContentHash, FileInfo};
 use vesna_store::CollectionClaim;
 
+use super::editions::{NewestEditions, mark_superseded};
 use super::order::order_results;
 use super::{SearchResult, SearchRow};
 use crate::series::EpisodePath;
@@ -49,6 +50,7 @@ pub(super) struct Results {
     results: BTreeMap<ContentHash, Box<ListedFile>>,
     changes: VecDeque<ContentHash>,
     unconfirmed_count: usize,
+    newest_editions: NewestEditions,
     has_omissions: bool,
     is_exhausted: bool,
 }
@@ -61,6 +63,7 @@ impl Results {
             results: BTreeMap::new(),
             changes: VecDeque::new(),
             unconfirmed_count: 0,
+            newest_editions: NewestEditions::default(),
             has_omissions: false,
             is_exhausted: false,
         }
@@ -81,8 +84,9 @@ impl Results {
         // A copy in this node's mirror must look like any other node's.
         let source_count = source_count.clamp((!is_held).into(), MAX_SOURCE_COUNT);
         let (hash, other_names) = (file.hash, Vec::new());
-        let result =
+        let mut result =
             SearchResult { file, rank, other_names, source_count, is_held, collection, publisher };
+        self.compare_editions(&mut result);
         if let Some(known) = self.results.get_mut(&hash) {
             if merge_result(&mut known.result, result) {
                 known.path.take();
@@ -150,6 +154,18 @@ impl Results {
 
     pub(super) fn mark_exhausted(&mut self) {
         self.is_exhausted = true;
+    }
+
+    fn compare_editions(&mut self, result: &mut SearchResult) {
+        let Some((link, superseded_hashes)) = self.newest_editions.add_result(result) else {
+            return;
+        };
+        for hash in superseded_hashes {
+            if let Some(known) = self.results.get_mut(&hash) {
+                mark_superseded(&mut known.result, &link);
+                known.mark_pending(&mut self.changes);
+            }
+        }
     }
 
     fn try_reserve(&mut self, rank: Rank) -> bool {

@@ -56,6 +56,13 @@ impl PublisherKey {
         point.is_torsion_free().then_some((key, unchecked_rest?))
     }
 
+    /// Reads a key that this program has stored, without the checks for typed text. A document may
+    /// have a mistyped key from before those.
+    pub fn from_stored(text: &str) -> Option<Self> {
+        let digits = text.strip_prefix(Self::PREFIX)?.get(..KEY_DIGIT_COUNT)?;
+        hex::FromHex::from_hex(digits).ok().map(Self)
+    }
+
     /// Returns the checksum, if this key's text has one.
     fn compute_checksum(&self) -> Option<u32> {
         let digest = blake3::derive_key("vesna 2 publisher key checksum", &self.0);
@@ -103,13 +110,9 @@ impl Serialize for PublisherKey {
     }
 }
 
-/// Ignores the checksum: a document may have a mistyped key from before there were checksums.
 impl<'de> Deserialize<'de> for PublisherKey {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let text = String::deserialize(deserializer)?;
-        (text.strip_prefix(Self::PREFIX))
-            .and_then(|digits| hex::FromHex::from_hex(digits.get(..KEY_DIGIT_COUNT)?).ok())
-            .map(Self)
+        Self::from_stored(&String::deserialize(deserializer)?)
             .ok_or_else(|| serde::de::Error::custom(PublisherError::InvalidPublisherKey))
     }
 }

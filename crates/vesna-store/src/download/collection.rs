@@ -47,15 +47,16 @@ impl Operations {
         &self,
         target: &Target,
         size: u64,
-    ) -> Result<Option<(Collection, PathBuf)>, Error> {
-        let Some(collection) = self.read_collection(target, size)? else { return Ok(None) };
+    ) -> Result<Option<(Collection, Vec<u8>, PathBuf)>, Error> {
+        let Some(content) = self.read_collection(target, size)? else { return Ok(None) };
+        let collection = Collection::parse(&content)?;
         let parent = target.output_path.as_deref().unwrap_or(Path::new(""));
         self.directories.check_unreserved(parent)?;
         let directory = self.directories.reserve_vacant_directory(parent, &collection.title);
-        Ok(Some((collection, directory)))
+        Ok(Some((collection, content, directory)))
     }
 
-    fn read_collection(&self, target: &Target, size: u64) -> Result<Option<Collection>, Error> {
+    fn read_collection(&self, target: &Target, size: u64) -> Result<Option<Vec<u8>>, Error> {
         let has_magic = || self.read_header(&target.hash).starts_with(COLLECTION_MAGIC);
         if !expects_collection(target).unwrap_or_else(has_magic) {
             return Ok(None);
@@ -68,7 +69,7 @@ impl Operations {
             held.into_iter().for_each(|held| self.library.report_corruption(&held.path));
             return Err(Error::ContentMismatch);
         }
-        Ok(Some(Collection::parse(&bytes)?))
+        Ok(Some(bytes))
     }
 
     /// Returns the first bytes of the complete content of `hash`, unverified, or none on an error.

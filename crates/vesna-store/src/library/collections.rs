@@ -142,7 +142,7 @@ impl Library {
                 }
             });
             for offering in offerings {
-                if offering.get_state(self) == CollectionState::Outdated {
+                if offering.is_outdated(self) {
                     let record = Record { content: Vec::new(), ..offering.record.clone() };
                     *offering = Arc::new(record.into());
                 }

@@ -183,7 +183,7 @@ fn publish_revocation(
     }
     client.post::<()>("publishers/revoke", &revocation)?;
     print_notice(
-        "This node now offers the revocation. Keep it online, so that listeners learn of it.",
+        "Listeners learn of it while this node is online. With a custodian, run `vesna deposit release`.",
     );
     Ok(revocation.key)
 }

@@ -192,6 +192,11 @@ fn describe_result(result: &SearchResult) -> String {
     facts.extend((collection.is_some() && publisher.is_none()).then(|| "not verified".to_owned()));
     facts.extend(other_names.iter().map(|name| format!("also named {name}")));
     facts.extend((*rank >= Rank::Partial).then(|| "text cut: may not match".to_owned()));
+    facts.extend(collection.as_ref().map(|claim| match claim.edition_status {
+        vesna_node::EditionStatus::Current => String::new(),
+        vesna_node::EditionStatus::Superseded => "superseded".to_owned(),
+        vesna_node::EditionStatus::Revoked => "revoked key".to_owned(),
+    }));
     facts.retain(|fact| !fact.is_empty());
     let facts = if facts.is_empty() { String::new() } else { format!("  [{}]", facts.join(", ")) };
     format!("{}  {mark}{size:>9}  {path}{facts}", file.hash)

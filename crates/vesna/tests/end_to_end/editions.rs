@@ -9,7 +9,7 @@ use vesna_store::{
 };
 
 use crate::downloads::has_trace;
-use crate::harness::{TestNode, generate_content, start_line};
+use crate::harness::{TestNode, generate_content, start_line, wait_until};
 
 const COLLECTIONS: DocumentFormat = DocumentFormat::new("collections", &[Some]);
 
@@ -116,6 +116,71 @@ fn renamed_episode_leaves_the_collection_available() {
     for name in ["1.mp3", "2.mp3"] {
         assert_eq!(listener.read_file(&format!("data/downloads/Эфир/{name}")), name.as_bytes());
     }
+}
+
+#[test]
+fn fetched_collection_is_served_with_its_files() {
+    let [listener, mut holder, publisher] = start_line();
+    let edition = publish_episode(&publisher, "1.mp3");
+    let link = edition["link"].as_str().unwrap();
+    holder.expect_success(&["get", link, "--output", "archive/"]);
+    drop(publisher);
+    assert_eq!(holder.expect_success(&["collection", "list"]), "");
+    holder.expect_success(&["share", "add", "archive/Эфир"]);
+    stop_node(&mut holder);
+    holder.run(&[]);
+    listener.wait_for_friends();
+
+    listener.expect_success(&[
+        "publisher",
+        "add",
+        "Архив",
+        edition["publisher_key"].as_str().unwrap(),
+    ]);
+    let result: Value =
+        serde_json::from_str(&listener.search_first_line(&["эфир", "--json"])).unwrap();
+    assert_eq!((&result["hash"], &result["publisher"]), (&edition["hash"], &json!("Архив")));
+    for (link, output) in [(link, "first/"), (&get_stable_link(&edition), "second/")] {
+        assert_eq!(
+            listener.query_json(&["get", link, "--output", output])[0]["publisher_name"],
+            "Архив"
+        );
+        assert_eq!(listener.read_file(&format!("{output}Эфир/1.mp3")), b"1.mp3");
+    }
+}
+
+#[test]
+fn replayed_edition_of_a_corrected_episode_loses_its_mark() {
+    let [holder, listener, publisher] = &start_line();
+    let old_edition = publish_episode(publisher, "1.mp3");
+    let old_link = old_edition["link"].as_str().unwrap();
+    holder.expect_success(&["get", old_link, "--output", "archive/"]);
+    holder.expect_success(&["share", "add", "archive/Эфир"]);
+    publisher.write_file("radio/Эфир/1.mp3", b"corrected");
+    let edition = publisher.query_json(&["collection", "create", "radio/Эфир"]).remove(0);
+    listener.expect_success(&["publisher", "add", "Архив", &get_stable_link(&edition)]);
+
+    // A result is printed again when it changes.
+    let results = listener.query_json(&["search", "эфир"]);
+    for (edition, status, publisher) in
+        [(&old_edition, "superseded", Value::Null), (&edition, "current", json!("Архив"))]
+    {
+        let result = results.iter().rfind(|result| result["hash"] == edition["hash"]).unwrap();
+        assert_eq!(
+            (&result["collection"]["edition_status"], &result["publisher"]),
+            (&json!(status), &publisher)
+        );
+    }
+    listener.expect_success(&["get", old_link]);
+    wait_until(|| {
+        listener.query_json(&["download", "list"])[0]["collection"]["is_superseded"] == true
+    });
+    assert!(
+        listener
+            .query_json(&["download", "list"])
+            .iter()
+            .all(|row| row["publisher_name"].is_null())
+    );
 }
 
 #[test]

@@ -92,6 +92,7 @@
  * @property {import("../views/deposits/state.js").DepositState | null} deposit_state
  * @property {number} deposit_request_count
  * @property {number} active_download_count
+ * @property {number} new_episode_count
  * @property {number} sent_bytes
  * @property {number} received_bytes
  */

@@ -1,14 +1,14 @@
-// `vesna:` links, which name a recording by its hash. Only the node parses them.
+// `vesna:` links, which name a recording or a publisher's newest edition. Only the node parses them.
 
 import { sendRequest } from "./api.js";
 
 /**
  * Resolves to the links in `text`. Rejects if it has a damaged link or an invite.
  * @param {string} text
- * @returns {Promise<{ hash: string, name: string | null }[]>}
+ * @returns {Promise<{ links: { hash: string, name: string | null }[], stable_links?: string[] }>}
  */
-export async function findLinks(text) {
-  return (await sendRequest("POST", "/api/links", { text })).links;
+export function findLinks(text) {
+  return sendRequest("POST", "/api/links", { text });
 }
 
 /**

@@ -4,7 +4,13 @@ import { createBox, createElement, setChildren } from "../lib/dom.js";
 import { formatPercent, sanitizeClaim, sanitizeText } from "../lib/format.js";
 import { LANGUAGE, translate } from "../lib/i18n.js";
 import { createIcon } from "../lib/icons.js";
-import { createButton, createRowElement, setButtonLabel } from "../lib/widgets.js";
+import {
+  createButton,
+  createIconButton,
+  createRowElement,
+  setButtonLabel,
+} from "../lib/widgets.js";
+import { editionPanel } from "./edition.js";
 import {
   COLLECTION_SUFFIX,
   createCopyLinkButton,
@@ -14,6 +20,7 @@ import {
   startDownloads,
 } from "./file.js";
 import { isPlayable, playFile } from "./player.js";
+import { createPublisherMark } from "./publisher-mark.js";
 
 /** @import { Download, FileInfo } from "../lib/api.js" */
 /** @import { Child, Row } from "../lib/dom.js" */
@@ -22,6 +29,14 @@ import { isPlayable, playFile } from "./player.js";
 /** @import { Gap } from "./file.js" */
 
 /**
+ * @typedef {object} CollectionClaim
+ * @property {number} file_count
+ * @property {number} total_size
+ * @property {string | null} publisher_key
+ * @property {string | null} stable_link
+ * @property {"current" | "superseded" | "revoked"} edition_status
+ */
+/**
  * @typedef {object} Claims
  * @property {string} directory
  * @property {"exact" | "similar" | "partial" | "unconfirmed" | "link"} rank Only the hash and a
@@ -29,7 +44,7 @@ import { isPlayable, playFile } from "./player.js";
  * @property {string[]} other_names
  * @property {number} source_count
  * @property {boolean} is_held
- * @property {{ file_count: number, total_size: number, publisher_key: string | null } | null} collection
+ * @property {CollectionClaim | null} collection
  * @property {string | null} publisher
  */
 /** @typedef {FileInfo & Claims} Hit */
@@ -91,7 +106,10 @@ export function createResultRow(initial, onSelect) {
   const button = createButton("search.download", () => selectAction(current).run(), {
     icon: "download",
   });
-  const actions = [button, createCopyLinkButton(() => current.file)];
+  const openButton = createIconButton("edition.open", "collection", () =>
+    editionPanel.open(current.file.collection?.stable_link ?? current.file.hash),
+  );
+  const actions = [button, openButton, createCopyLinkButton(() => current.file)];
   return {
     element: createRowElement(
       createElement("label", { className: "row-select" }, checkbox),
@@ -100,6 +118,7 @@ export function createResultRow(initial, onSelect) {
     ),
     update(result) {
       current = result;
+      openButton.hidden = !result.file.name.endsWith(COLLECTION_SUFFIX);
       checkbox.checked = result.isSelected;
       checkbox.ariaLabel = translate("search.select", { name: formatName(result.file) });
       setChildren(lines, ...createLines(result));
@@ -120,7 +139,7 @@ function createLines(result) {
   const title = collection ? file.name.replace(COLLECTION_SUFFIX, "") : file.name;
   const facts = [
     collection && translate("search.collection", { count: collection.file_count }),
-    collection &&
+    collection?.edition_status === "current" &&
       !publisher &&
       translate(collection.publisher_key ? "search.unknownKey" : "search.unsigned"),
     rank === "link" && translate("search.link"),
@@ -133,13 +152,7 @@ function createLines(result) {
   const createLine = (className, ...children) => createElement("p", { className }, ...children);
   return [
     result.gap && createLine("result-note gap", createIcon("warning"), describeGap(result.gap)),
-    // No stranger's text has an icon or a background, so a name cannot imitate this line.
-    publisher &&
-      createLine(
-        "result-note verified-mark",
-        createIcon("shield"),
-        translate("search.verified", { name: sanitizeText(publisher) }),
-      ),
+    publisher && createPublisherMark(publisher),
     directory && createLine("muted result-directory", isolate(directory)),
     ...createFileLines(
       { ...file, name: title, size: getTotalSize(file) },
@@ -148,6 +161,13 @@ function createLines(result) {
     ...other_names.map((name) =>
       createLine("muted", translate("search.otherName"), " ", isolate(name)),
     ),
+    collection &&
+      collection.edition_status !== "current" &&
+      createLine(
+        "result-note warning",
+        createIcon("warning"),
+        translate(`edition.${collection.edition_status}`),
+      ),
     (rank === "partial" || rank === "unconfirmed") &&
       createLine("result-note muted", createIcon("warning"), translate("search.cut")),
   ];

@@ -15,6 +15,8 @@ import {
   createViewHeader,
   describeError,
 } from "../lib/widgets.js";
+import { editionPanel } from "./edition.js";
+import { createFollowSection } from "./follows.js";
 import { createGuide } from "./guide.js";
 import { SearchList } from "./search-list.js";
 import { convertLink } from "./search-result.js";
@@ -54,6 +56,7 @@ export class SearchView {
   #claims = createElement("p", { className: "muted" }, translate("search.claims"));
   #suggestions = createBox("cluster suggestions");
   #noResults = createEmptyState("search", "search.none", "search.noneHint");
+  #follows = createFollowSection((link) => this.submitText(link));
   #guide = createGuide();
   element = createBox(
     "stack",
@@ -73,12 +76,14 @@ export class SearchView {
       createElement("button", { className: "button primary" }, translate("search.submit")),
     ),
     this.#alert,
+    editionPanel.element,
     this.#offline,
     this.#toolbar,
     this.#incomplete,
     ...this.#list.elements,
     this.#claims,
     this.#noResults,
+    this.#follows,
     this.#guide,
   );
 
@@ -106,6 +111,7 @@ export class SearchView {
   async submitText(text) {
     this.#input.value = this.#query = text;
     this.#list.clear();
+    editionPanel.close();
     if (text.trim()) await this.#runSearch(false);
     else this.#restart("idle");
   }
@@ -114,10 +120,11 @@ export class SearchView {
   async #runSearch(isContinuation) {
     const signal = this.#restart(isContinuation ? "paging" : "searching");
     try {
-      const links = await findLinks(this.#query);
+      const { links, stable_links = [] } = await findLinks(this.#query);
       if (signal.aborted) return;
       for (const link of links) this.#list.add(convertLink(link));
-      if (links.length > 0) this.#state = "link";
+      if (stable_links.length > 0) void editionPanel.open(stable_links[0]);
+      if (links.length + stable_links.length > 0) this.#state = "link";
       else await this.#readUpdates(isContinuation, signal);
     } catch (error) {
       if (signal.aborted) return;
@@ -195,7 +202,7 @@ export class SearchView {
     this.#more.hidden = !this.#canContinue || isFull;
     this.#claims.hidden = count === 0 || state === "link";
     this.#noResults.hidden = state !== "complete" || count > 0;
-    this.#guide.hidden = state !== "idle";
+    this.#follows.hidden = this.#guide.hidden = state !== "idle";
   }
 }
 

@@ -10,6 +10,7 @@ import { toastRegion } from "../lib/widgets.js";
 import { createDepositAlerts } from "./deposits/alerts.js";
 import { DownloadsView } from "./downloads.js";
 import { createAlerts } from "./entries.js";
+import { createNewEpisodeCount } from "./follows.js";
 import { FriendsView } from "./friends.js";
 import { createBrand, createGate } from "./gate.js";
 import { LibraryView } from "./library.js";
@@ -30,6 +31,7 @@ export function showApplication(link) {
     createRoute("friends", new FriendsView()),
     createRoute("settings", new SettingsView()),
   ];
+  routes[0].anchor.append(createNewEpisodeCount());
   routes[1].anchor.append(downloadCount);
   const connection = createElement("a", { className: "connection", href: "#friends" });
   const alerts = createAlerts();

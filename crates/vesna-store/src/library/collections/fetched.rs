@@ -1,7 +1,10 @@
 //! Keeps fetched collections, so that sharing their files also serves their links.
 
-use std::path::Path;
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+use vesna_proto::ContentHash;
 
 use super::offering::Record;
 use crate::collection::describe_unsigned;
@@ -50,17 +53,28 @@ impl Library {
         })
     }
 
-    /// Records that the collection in `directory` has left the list of downloads. It is erased,
-    /// unless its files are shared.
-    pub fn release_fetched_collection(&self, directory: &Path) -> Result<(), Error> {
-        let root = self.resolve_known_path(directory);
-        self.update_offerings(|offerings| {
-            for offering in offerings.iter_mut().filter(|offering| offering.path() == Some(&root)) {
-                let record = Record { is_in_downloads: false, ..offering.record.clone() };
-                *offering = Arc::new(record.into());
+    /// Returns whether the user has made the collection with `hash`.
+    pub fn is_own_collection(&self, hash: &ContentHash) -> bool {
+        let offerings = self.collections.offerings.get_snapshot();
+        offerings.iter().any(|own| own.record.file.hash == *hash && !own.record.is_fetched)
+    }
+
+    /// Records that the list of downloads has collections in no other than `directories`. The
+    /// others are erased, unless their files are shared.
+    pub fn retain_fetched_collections(&self, directories: &[PathBuf]) -> Result<(), Error> {
+        let roots: HashSet<_> =
+            directories.iter().map(|path| self.resolve_known_path(path)).collect();
+        let has_released = self.update_offerings(|offerings| {
+            let mut has_released = false;
+            for offering in offerings.iter_mut().filter(|offering| offering.record.is_in_downloads)
+            {
+                if offering.path().is_none_or(|path| !roots.contains(path)) {
+                    let record = Record { is_in_downloads: false, ..offering.record.clone() };
+                    (*offering, has_released) = (Arc::new(record.into()), true);
+                }
             }
-            Ok(())
+            Ok(has_released)
         })?;
-        self.prune_collections()
+        if has_released { self.prune_collections() } else { Ok(()) }
     }
 }

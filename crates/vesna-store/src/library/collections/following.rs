@@ -30,6 +30,8 @@ const MAX_RETRACTED_COUNT: usize = 100;
 pub struct Follow {
     /// The link.
     pub link: StableLink,
+    /// The title, which unlike the link's may have `/`.
+    pub title: String,
     /// The edition that `members` is from, once one was fetched.
     pub edition: Option<Announcement>,
     /// Its files, the newest first.
@@ -102,6 +104,12 @@ impl Library {
     fn save_resolution(&self, resolution: &Resolution) -> Result<(), Error> {
         self.update_known_editions(|known| {
             known.announcements.extend(resolution.iter_announcements().cloned());
+            // The last additions under a revoked key may be a thief's.
+            if resolution.find_revoked_key().is_some()
+                && let Some(follow) = known.find_follow(&resolution.link)
+            {
+                follow.new_hashes.clear();
+            }
             Ok(())
         })?;
         let keys: HashSet<_> = resolution.iter_announcements().map(|found| found.key).collect();
@@ -122,6 +130,11 @@ impl Library {
         self.get_known_editions().follows.clone()
     }
 
+    /// Returns the number of new files in all followed links.
+    pub fn count_new_episodes(&self) -> usize {
+        self.get_known_editions().follows.iter().map(|follow| follow.new_hashes.len()).sum()
+    }
+
     /// Returns the record of `link`, if that is followed.
     pub fn find_follow(&self, link: &StableLink) -> Option<Arc<Follow>> {
         self.list_follows().into_iter().find(|follow| follow.link == *link)
@@ -138,6 +151,7 @@ impl Library {
             }
             known.follows.push(Arc::new(Follow {
                 link: link.clone(),
+                title: link.title.clone(),
                 edition: None,
                 members: Vec::new(),
                 new_hashes: HashSet::new(),
@@ -177,6 +191,7 @@ impl Library {
             if let Some(collection) =
                 collection.filter(|_| follow.edition.as_ref() != Some(edition))
             {
+                follow.title.clone_from(&collection.title);
                 follow.replace_members(collection.list_newest_first());
                 (follow.edition, follow.updated_unix_s) = (Some(edition.clone()), now_unix_s);
             }

@@ -13,7 +13,7 @@ use super::CollectionState;
 use crate::collection::is_forbidden_in_path;
 use crate::library::catalog::Catalog;
 use crate::library::{Library, Offer, rules, tags};
-use crate::{Announcement, Collection, CollectionMember, Edition, OmissionReason};
+use crate::{Announcement, Collection, CollectionMember, Edition};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Record {
@@ -85,9 +85,27 @@ impl Offering {
     /// The state is cached under the catalog's revision, so a withdrawal needs no scan to take effect.
     pub(super) fn get_state(&self, library: &Library) -> CollectionState {
         let Some(root) = self.path() else { return CollectionState::Offered };
-        let (catalog, mut cached) = (library.index.catalog.read(), self.cached_state.lock());
-        cached.take_if(|(_, revision)| *revision != catalog.revision());
-        cached.get_or_insert_with(|| (self.compute_state(root, &catalog), catalog.revision())).0
+        let revision = library.index.catalog.read().revision();
+        let cached =
+            self.cached_state.lock().filter(|&(_, cached_revision)| cached_revision == revision);
+        let state = match cached {
+            Some((state, _)) => state,
+            None if self.is_outdated(library) => CollectionState::Outdated,
+            None => self.compute_state(root, &library.index.catalog.read()),
+        };
+        *self.cached_state.lock() = Some((state, revision));
+        state
+    }
+
+    /// Returns whether this is the user's own collection, and has named a withdrawn file. The list
+    /// of a fetched collection is public already, and says nothing about this user.
+    pub(super) fn is_outdated(&self, library: &Library) -> bool {
+        self.path().filter(|_| !self.record.is_fetched).is_some_and(|root| {
+            let is_shared = |member: &CollectionMember| {
+                library.is_still_shared(&root.join(&member.path), &member.hash)
+            };
+            self.members().is_empty() || !self.members().iter().all(is_shared)
+        })
     }
 
     /// Returns whether the index has one of the members in the directory, even on an absent disk.
@@ -102,20 +120,9 @@ impl Offering {
     }
 
     fn compute_state(&self, root: &Path, catalog: &Catalog) -> CollectionState {
-        let is_withdrawn = |member: &CollectionMember| {
-            let copies = catalog.find_by_hash(&member.hash).map(|slot| slot.entry.path());
-            let listed_path = root.join(&member.path);
-            let mut paths = copies.filter(|path| path.starts_with(root)).chain([&*listed_path]);
-            paths.any(|path| catalog.policy().find_share(path).is_none())
-                || catalog
-                    .find_by_hash(&member.hash)
-                    .any(|slot| slot.reason == Some(OmissionReason::WithdrawnCopy))
-        };
-        // The list of a fetched collection is public already, and says nothing about this user.
-        if self.members().is_empty()
-            || (!self.record.is_fetched && self.members().iter().any(is_withdrawn))
-        {
-            return CollectionState::Outdated;
+        // Sharing one file of a fetched collection does not publish its title and its list.
+        if catalog.policy().find_share(root).is_none() {
+            return CollectionState::Suspended;
         }
         let iter_offered_paths = |member: &CollectionMember| {
             let slots = catalog.find_by_locator(member.hash.to_locator());

@@ -2,7 +2,6 @@ export const COLLECTIONS = {
   "collections.heading": "Collections",
   "collections.create": "Make a collection",
   "collections.title": "Title",
-  "collections.defaultTitle": "The folder’s name",
   "collections.sign": "Sign it",
   "collections.signHint":
     "Those who know your key can tell it from a forgery. The key does not name you, but it links all that you sign, and it is stored on this computer.",
@@ -11,6 +10,11 @@ export const COLLECTIONS = {
   "collections.submit": "Make the collection",
   "collections.created": "Others can find it by its title, or open this link:",
   "collections.signed": "signed",
+  "collections.createdStable":
+    "Others can find it by its title. This link always opens its newest edition:",
+  "collections.omitted":
+    "“{path}” is not in the collection. The shared folder’s list of left-out files says why.",
+  "collections.fetched": "downloaded",
   "collections.incomplete": "It still lists a file that is gone, renamed or changed. Update it.",
   "collections.suspended": "Not offered while its files are unavailable.",
   "collections.outdated":
@@ -19,6 +23,27 @@ export const COLLECTIONS = {
   "collections.remove": "Remove the collection",
   "collections.removeTitle": "Remove the collection “{title}”?",
   "collections.removeText": "Its files stay shared.",
+
+  "edition.open": "Show the files",
+  "edition.searching": "Looking for the newest edition…",
+  "edition.superseded": "The publisher has replaced this edition with a newer one.",
+  "edition.revoked": "The publisher has revoked the key, so anyone may have signed this.",
+  "edition.openNewest": "Open the newest",
+  "edition.downloadAll": "Download all",
+  "edition.downloadNew": "Download the new ones",
+  "edition.follow": "Follow",
+  "edition.unfollow": "Stop following",
+  "edition.followHint":
+    "If you follow it, Vesna tells you of new episodes, and downloads none by itself. The link is then stored on this computer.",
+  "edition.new": "New",
+  "edition.retracted": "Retracted by the publisher",
+  "follows.heading": "Following",
+  "follows.new": { one: "{count} new episode", other: "{count} new episodes" },
+  "follows.notice": "There is something new in “{title}”.",
+  "follows.updated": "updated {date}",
+  "follows.checked": "last answer {date}",
+  "follows.unanswered": "Nobody who has it has answered yet.",
+  "follows.refresh": "Check now",
 
   "publishers.title": "Publishers",
   "publishers.purpose":

@@ -2,7 +2,6 @@ export const COLLECTIONS = {
   "collections.heading": "Подборки",
   "collections.create": "Создать подборку",
   "collections.title": "Название",
-  "collections.defaultTitle": "Имя папки",
   "collections.sign": "Подписать",
   "collections.signHint":
     "Те, кто знает ваш ключ, отличат подборку от подделки. Ключ не называет вас, но связывает всё, что вы подписали, и хранится на этом компьютере.",
@@ -11,6 +10,11 @@ export const COLLECTIONS = {
   "collections.submit": "Создать",
   "collections.created": "Её можно найти по названию или открыть по ссылке:",
   "collections.signed": "подписана",
+  "collections.createdStable":
+    "Её можно найти по названию. По этой ссылке всегда открывается последнее издание:",
+  "collections.omitted":
+    "Файл «{path}» не вошёл в подборку. Причина указана в списке пропущенных файлов папки.",
+  "collections.fetched": "скачана",
   "collections.incomplete":
     "В ней указан файл, который удалён, переименован или изменён. Обновите её.",
   "collections.suspended": "Не раздаётся, пока её файлы недоступны.",
@@ -19,6 +23,31 @@ export const COLLECTIONS = {
   "collections.remove": "Удалить подборку",
   "collections.removeTitle": "Удалить подборку «{title}»?",
   "collections.removeText": "Её файлы останутся доступны.",
+
+  "edition.open": "Показать файлы",
+  "edition.searching": "Ищем последнее издание…",
+  "edition.superseded": "Издатель заменил это издание более новым.",
+  "edition.revoked": "Издатель отозвал ключ, поэтому подписать это мог кто угодно.",
+  "edition.openNewest": "Открыть последнее",
+  "edition.downloadAll": "Скачать всё",
+  "edition.downloadNew": "Скачать новое",
+  "edition.follow": "Следить",
+  "edition.unfollow": "Не следить",
+  "edition.followHint":
+    "Если следить за подборкой, Vesna сообщит о новых выпусках, но сама их не скачает. Ссылка при этом хранится на этом компьютере.",
+  "edition.new": "Новое",
+  "edition.retracted": "Отозвано издателем",
+  "follows.heading": "Вы следите",
+  "follows.new": {
+    one: "{count} новый выпуск",
+    few: "{count} новых выпуска",
+    many: "{count} новых выпусков",
+  },
+  "follows.notice": "В подборке «{title}» есть новое.",
+  "follows.updated": "обновлена {date}",
+  "follows.checked": "последний ответ {date}",
+  "follows.unanswered": "Пока не ответил никто, у кого она есть.",
+  "follows.refresh": "Проверить сейчас",
 
   "publishers.title": "Издатели",
   "publishers.purpose":
@@ -64,7 +93,7 @@ export const COLLECTIONS = {
   "error.invalid_key_file": "В этом файле нет ключа издателя.",
   "error.invalid_revocation": "В этом файле нет отзыва ключа.",
   "error.key_revoked": "Издатель отозвал этот ключ. Тому, что им подписано, доверять нельзя.",
-  "error.key_redirected": "Ваш ключ перенаправлен: выпуски может подписывать только новый ключ.",
+  "error.key_redirected": "Ваш ключ перенаправлен: издания может подписывать только новый ключ.",
   "error.not_followed": "Вы не следите за этой ссылкой.",
   "error.too_many_follows": "Нельзя следить более чем за {max_count} ссылками.",
   "error.edition_not_found":

@@ -18,7 +18,7 @@ import {
   showToast,
 } from "../../lib/widgets.js";
 import { DirectoryPicker } from "../directory-picker.js";
-import { refreshLibrary } from "./state.js";
+import { library, refreshLibrary } from "./state.js";
 
 /** @import { Row } from "../../lib/dom.js" */
 /** @import { OwnCollection } from "./state.js" */
@@ -27,25 +27,35 @@ export function createCollectionList() {
   return new KeyedList(({ path, link }) => link + path, createCollectionRow);
 }
 
-/**
- * @param {string} path The directory that the picker opens.
- * @param {OwnCollection} [previous] The collection that the new one replaces.
- */
-export async function openCollectionDialog(path, previous) {
+/** @param {string} path The directory that the picker opens. */
+export async function openCollectionDialog(path) {
   const dialog = new Dialog(translate("collections.create"));
   const picker = new DirectoryPicker();
   await picker.open(path);
-  const title = createInput({
-    value: previous?.title ?? "",
-    placeholder: translate("collections.defaultTitle"),
-  });
-  const sign = createInput({ type: "checkbox", checked: Boolean(previous?.publisher_key) });
+  const title = createInput({ required: true });
+  const sign = createInput({ type: "checkbox" });
+  let [proposedPath, proposedTitle] = ["", ""];
+
+  /** Shows the title that the picked directory would have, unless the user has typed another. */
+  async function proposeTitle() {
+    const shownPath = picker.path;
+    if (!shownPath || shownPath === proposedPath) return;
+    const response = await sendRequest("POST", "/api/collections/title", { path: shownPath });
+    if (shownPath !== picker.path) return;
+    if (title.value === proposedTitle) title.value = response.title;
+    [proposedPath, proposedTitle] = [shownPath, response.title];
+    const previous = library.value?.collections.find((listed) => listed.path === shownPath);
+    const staysSigned = Boolean(previous?.publisher_key && !previous.is_fetched);
+    if (staysSigned !== sign.disabled) sign.checked = sign.disabled = staysSigned;
+  }
+  await proposeTitle();
+  picker.element.addEventListener("input", proposeTitle);
 
   async function createCollection() {
     const shownPath = picker.path;
-    // A path that was only typed is shown first, and confirmed by the next click.
-    if ((await picker.confirmPath()) !== shownPath) return;
-    const request = { path: shownPath, title: title.value.trim() || null, sign: sign.checked };
+    // A path that was only typed is shown first with its title, and confirmed by the next click.
+    if ((await picker.confirmPath()) !== shownPath || shownPath !== proposedPath) return;
+    const request = { path: shownPath, title: title.value, sign: sign.checked };
     /** @type {OwnCollection} */
     const collection = await sendRequest("POST", "/api/collections/create", request);
     refreshLibrary();
@@ -55,8 +65,16 @@ export async function openCollectionDialog(path, previous) {
         createElement("p", { className: "row-title" }, sanitizeText(collection.title)),
         createElement("p", { className: "muted" }, describeCollection(collection)),
       ),
-      createElement("p", {}, translate("collections.created")),
-      createElement("code", {}, collection.link),
+      collection.omissions.length > 0 &&
+        createNotice(
+          translate("collections.omitted", { path: sanitizeText(collection.omissions[0].path) }),
+        ),
+      createElement(
+        "p",
+        {},
+        translate(collection.stable_link ? "collections.createdStable" : "collections.created"),
+      ),
+      createElement("code", {}, collection.stable_link ?? collection.link),
       createBox(
         "cluster actions",
         createButton("file.copyLink", () => copyLink(collection), {
@@ -82,17 +100,18 @@ export async function openCollectionDialog(path, previous) {
 }
 
 /** @param {OwnCollection} collection */
-async function copyLink({ link }) {
-  await navigator.clipboard.writeText(link);
+async function copyLink({ link, stable_link }) {
+  await navigator.clipboard.writeText(stable_link ?? link);
   showToast(translate("file.linkCopied"));
 }
 
 /** @param {OwnCollection} collection */
-function describeCollection({ file_count, total_size, publisher_key }) {
+function describeCollection({ file_count, total_size, publisher_key, is_fetched }) {
   const parts = [
     translate("library.files", { count: file_count }),
     formatSize(total_size),
     publisher_key && translate("collections.signed"),
+    is_fetched && translate("collections.fetched"),
   ];
   return parts.filter(Boolean).join(" · ");
 }
@@ -120,14 +139,19 @@ function createCollectionRow(collection) {
   const copyButton = createIconButton("file.copyLink", "link", () => copyLink(collection));
   const actions = [
     copyButton,
-    createIconButton("collections.update", "retry", () => openCollectionDialog(path, collection)),
+    !collection.is_fetched &&
+      createIconButton("collections.update", "retry", () => openCollectionDialog(path)),
     createIconButton("collections.remove", "close", confirmRemoval),
   ];
   return {
     element: createRowElement(createIcon("collection"), lines, actions),
-    update({ state }) {
+    update({ state, is_fetched, edition_status }) {
       copyButton.hidden = state === "outdated";
-      setText(warning, state === "offered" ? "" : translate(`collections.${state}`));
+      const warnings = [
+        edition_status !== "current" && translate(`edition.${edition_status}`),
+        state !== "offered" && !is_fetched && translate(`collections.${state}`),
+      ];
+      setText(warning, warnings.filter(Boolean).join(" "));
     },
   };
 }

@@ -33,7 +33,11 @@ import { Resource, downloads, status } from "../../lib/resources.js";
  * @property {number} file_count
  * @property {number} total_size
  * @property {string | null} publisher_key
- * @property {"offered" | "suspended" | "outdated"} state
+ * @property {string | null} stable_link
+ * @property {"current" | "superseded" | "revoked"} edition_status
+ * @property {boolean} is_fetched
+ * @property {{ path: string }[]} omissions
+ * @property {"offered" | "incomplete" | "suspended" | "outdated"} state
  */
 
 const POLL_INTERVAL_MS = 2000;

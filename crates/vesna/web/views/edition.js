@@ -1,0 +1,258 @@
+// One collection's files, the newest first, before any of them is downloaded.
+
+import { sendRequest } from "../lib/api.js";
+import { KeyedList, createBox, createElement, setChildren } from "../lib/dom.js";
+import { formatPercent, formatSize, sanitizeClaim } from "../lib/format.js";
+import { translate } from "../lib/i18n.js";
+import { Pager } from "../lib/pager.js";
+import { downloads } from "../lib/resources.js";
+import {
+  createButton,
+  createIconButton,
+  createNotice,
+  createRowElement,
+  describeError,
+  setButtonLabel,
+  showToast,
+} from "../lib/widgets.js";
+import { COLLECTION_SUFFIX, createCopyLinkButton } from "./file.js";
+import { createNote, follows } from "./follows.js";
+import { isPlayable, playFile } from "./player.js";
+import { createPublisherMark } from "./publisher-mark.js";
+
+/** @import { Download } from "../lib/api.js" */
+/** @import { Row } from "../lib/dom.js" */
+/** @import { MessageKey } from "../lib/i18n.js" */
+/** @import { IconName } from "../lib/icons.js" */
+
+/**
+ * @typedef {object} ListedFile
+ * @property {string} path
+ * @property {string} name
+ * @property {string} hash
+ * @property {number} size
+ * @property {boolean} is_new
+ * @property {boolean} is_retracted
+ */
+/**
+ * @typedef {object} Listing
+ * @property {string} title
+ * @property {string} hash
+ * @property {string | null} stable_link
+ * @property {string | null} publisher_key
+ * @property {string | null} publisher
+ * @property {"current" | "superseded" | "revoked"} edition_status
+ * @property {boolean} is_followed
+ * @property {ListedFile[]} files
+ */
+/** @typedef {{ file: ListedFile, download?: Download }} Episode */
+
+class EditionPanel {
+  /** @type {Listing | undefined} */
+  #listing;
+  #controller = new AbortController();
+  #heading = createBox("row-lines");
+  #followButton = createButton("edition.follow", () => this.#toggleFollow());
+  #followHint = createElement("p", { className: "muted" }, translate("edition.followHint"));
+  #copyButton = createIconButton("file.copyLink", "link", async () => {
+    await navigator.clipboard.writeText(this.#listing?.stable_link ?? "");
+    showToast(translate("file.linkCopied"));
+  });
+  #newButton = createButton(
+    "edition.downloadNew",
+    () => this.#downloadMembers(this.#listNewPaths()),
+    { icon: "download", variant: "primary" },
+  );
+  #actions = createBox(
+    "cluster",
+    this.#newButton,
+    createButton("edition.downloadAll", () => this.#downloadMembers("all"), { icon: "download" }),
+    this.#followButton,
+    this.#copyButton,
+  );
+  #progress = createBox(
+    "cluster",
+    createBox("spinner"),
+    createElement("p", { role: "status" }, translate("edition.searching")),
+  );
+  #alert = createElement("div", { className: "error", role: "alert" });
+  #list = new KeyedList(
+    (/** @type {Episode} */ { file }) => file.hash + file.path,
+    (episode) => this.#createRow(episode),
+  );
+  #pager = new Pager(() => this.#renderFiles());
+  element = createElement("section", { className: "stack edition", hidden: true });
+
+  /**
+   * Shows the collection that `link` names. Its new files then count as seen.
+   * @param {string} link
+   */
+  async open(link) {
+    this.close();
+    const { signal } = this.#controller;
+    setChildren(this.#alert);
+    setChildren(this.element, this.#progress, this.#alert);
+    this.element.hidden = this.#progress.hidden = false;
+    this.element.scrollIntoView({ block: "nearest" });
+    this.#pager.offset = 0;
+    downloads.subscribe(() => this.#renderFiles(), signal);
+    // The stored edition of a followed link appears at once, and the search takes 8 s.
+    const isStored = follows.value?.some((follow) => follow.link === link && follow.file_count > 0);
+    try {
+      for (const source of isStored ? ["follows", "collections"] : ["collections"]) {
+        const listing = await sendRequest("POST", `/api/${source}/show`, { link });
+        if (signal.aborted) return;
+        await this.#showListing(listing);
+      }
+    } catch (error) {
+      if (signal.aborted) return;
+      // What was stored must not stay on the screen as verified after a revocation.
+      setChildren(this.element, this.#alert);
+      setChildren(this.#alert, ...describeError(error));
+      follows.refresh();
+    }
+    if (!signal.aborted) this.#progress.hidden = true;
+  }
+
+  close() {
+    this.#controller.abort();
+    this.#controller = new AbortController();
+    this.#listing = undefined;
+    this.element.hidden = true;
+    setChildren(this.element);
+  }
+
+  /** @param {Listing} listing */
+  async #showListing(listing) {
+    const { title, publisher, publisher_key, edition_status, stable_link: link, files } = listing;
+    const hasUnseenFile = files.some((file) => file.is_new);
+    const newHashes = new Set(this.#listing?.files.map((file) => file.is_new && file.hash));
+    for (const file of files) file.is_new ||= newHashes.has(file.hash) && !file.is_retracted;
+    if (!this.#listing) {
+      this.element.prepend(this.#heading, this.#actions, this.#followHint);
+      this.element.append(this.#list.element, this.#pager.element);
+    }
+    this.#listing = listing;
+
+    const isCurrent = edition_status === "current";
+    const listed = files.filter((file) => !isCurrent || !file.is_retracted);
+    const facts = [
+      translate("library.files", { count: listed.length }),
+      formatSize(listed.reduce((sum, { size }) => sum + size, 0)),
+      isCurrent && !publisher && translate(publisher_key ? "search.unknownKey" : "search.unsigned"),
+    ];
+    const notice = !isCurrent && createNotice(translate(`edition.${edition_status}`));
+    if (notice && link && edition_status === "superseded") {
+      notice.append(createButton("edition.openNewest", () => this.open(link)));
+    }
+    setChildren(
+      this.#heading,
+      publisher && createPublisherMark(publisher),
+      createElement("h2", {}, sanitizeClaim(title)),
+      createElement("p", { className: "muted" }, facts.filter(Boolean).join(" · ")),
+      notice,
+    );
+    this.#newButton.hidden = this.#listNewPaths().length === 0;
+    this.#copyButton.hidden = !link;
+    this.#followButton.hidden = this.#followHint.hidden = !link || edition_status === "revoked";
+    this.#renderFollowButton();
+    this.#renderFiles();
+    if (hasUnseenFile) await sendRequest("POST", "/api/follows/seen", { link });
+    follows.refresh();
+  }
+
+  #listNewPaths() {
+    return this.#listing?.files.filter((file) => file.is_new).map((file) => file.path) ?? [];
+  }
+
+  #renderFollowButton() {
+    if (this.#listing?.is_followed) setButtonLabel(this.#followButton, "edition.unfollow", "check");
+    else setButtonLabel(this.#followButton, "edition.follow", "plus");
+  }
+
+  #renderFiles() {
+    const present = downloads.value?.filter(
+      ({ state }) => !["missing", "cancelled"].includes(state),
+    );
+    const downloadsByHash = new Map(present?.map((download) => [download.hash, download]));
+    const files = this.#pager.selectPage(this.#listing?.files ?? []);
+    this.#list.setItems(files.map((file) => ({ file, download: downloadsByHash.get(file.hash) })));
+  }
+
+  async #toggleFollow() {
+    const listing = this.#listing;
+    if (!listing) return;
+    const action = listing.is_followed ? "remove" : "add";
+    this.#progress.hidden = listing.is_followed;
+    try {
+      await sendRequest("POST", `/api/follows/${action}`, { link: listing.stable_link });
+    } finally {
+      if (listing === this.#listing) this.#progress.hidden = true;
+    }
+    listing.is_followed = !listing.is_followed;
+    this.#renderFollowButton();
+    follows.refresh();
+  }
+
+  /**
+   * Downloads files of the edition that is shown, even if a newer one has appeared since.
+   * @param {"all" | string[]} members
+   */
+  async #downloadMembers(members) {
+    if (!this.#listing) return;
+    const { hash, title } = this.#listing;
+    await sendRequest("POST", "/api/downloads", { hash, name: title + COLLECTION_SUFFIX, members });
+    downloads.refresh();
+  }
+
+  /**
+   * @param {Episode} episode
+   * @returns {{ label: MessageKey, icon: IconName, run: () => unknown }}
+   */
+  #selectAction({ file, download }) {
+    if (download?.state === "completed" && isPlayable(file)) {
+      return { label: "player.play", icon: "play", run: () => playFile(download) };
+    }
+    if (download) {
+      return { label: "search.show", icon: "next", run: () => (location.hash = "downloads") };
+    }
+    return {
+      label: "search.download",
+      icon: "download",
+      run: () => this.#downloadMembers([file.path]),
+    };
+  }
+
+  /**
+   * @param {Episode} initial
+   * @returns {Row<Episode>}
+   */
+  #createRow(initial) {
+    let current = initial;
+    const lines = createBox("row-lines");
+    const button = createButton("search.download", () => this.#selectAction(current).run(), {
+      icon: "download",
+    });
+    return {
+      element: createRowElement(null, [lines], [button, createCopyLinkButton(() => current.file)]),
+      update: (episode) => {
+        current = episode;
+        const { file, download } = episode;
+        const percent = formatPercent((download?.verified_bytes ?? 0) / (file.size || 1));
+        const facts = [formatSize(file.size), download?.state === "running" && percent];
+        setChildren(
+          lines,
+          createElement("p", { className: "row-title" }, sanitizeClaim(file.path)),
+          createElement("p", { className: "muted" }, facts.filter(Boolean).join(" · ")),
+          file.is_new && createNote("new", translate("edition.new")),
+          file.is_retracted && createNote("warning", translate("edition.retracted")),
+        );
+        const { label, icon } = this.#selectAction(episode);
+        setButtonLabel(button, label, icon);
+        button.hidden = file.is_retracted && !download;
+      },
+    };
+  }
+}
+
+export const editionPanel = new EditionPanel();

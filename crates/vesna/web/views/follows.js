@@ -1,0 +1,131 @@
+// The followed links, and the notice of their new episodes.
+
+import { sendRequest } from "../lib/api.js";
+import { KeyedList, createBox, createElement, setChildren, setText } from "../lib/dom.js";
+import { formatDate, sanitizeClaim } from "../lib/format.js";
+import { translate } from "../lib/i18n.js";
+import { createIcon } from "../lib/icons.js";
+import { Resource, status } from "../lib/resources.js";
+import { createButton, createIconButton, createRowElement, showToast } from "../lib/widgets.js";
+import { createPublisherMark } from "./publisher-mark.js";
+
+/** @import { Row } from "../lib/dom.js" */
+
+/**
+ * @typedef {object} Follow
+ * @property {string} link
+ * @property {string} title
+ * @property {string | null} publisher
+ * @property {boolean} is_revoked
+ * @property {number} file_count
+ * @property {{ hash: string }[]} new_files
+ * @property {number | null} checked_unix_s
+ * @property {number | null} updated_unix_s
+ */
+
+/** New episodes appear sooner, through the status's count of them. */
+const POLL_INTERVAL_MS = 300_000;
+
+export const follows = new Resource(
+  /** @returns {Promise<Follow[]>} */
+  async () => (await sendRequest("GET", "/api/follows")).follows,
+  () => POLL_INTERVAL_MS,
+);
+
+/** Returns the count of new episodes for the navigation, and announces each increase. */
+export function createNewEpisodeCount() {
+  const element = createElement("span", { className: "count", hidden: true });
+  /** @type {Set<string>} */
+  const announcedHashes = new Set();
+  let shownCount = 0;
+  status.subscribe(({ new_episode_count: count }) => {
+    if (count !== shownCount) follows.refresh();
+    shownCount = count;
+    setText(element, count > 99 ? "99+" : String(count));
+    element.hidden = !count;
+  });
+  follows.subscribe((list) => {
+    for (const { title, new_files } of list) {
+      if (new_files.every(({ hash }) => announcedHashes.has(hash))) continue;
+      for (const { hash } of new_files) announcedHashes.add(hash);
+      showToast(translate("follows.notice", { title: sanitizeClaim(title) }));
+    }
+  });
+  return element;
+}
+
+/** @param {(link: string) => unknown} openLink */
+export function createFollowSection(openLink) {
+  const list = new KeyedList(
+    (/** @type {Follow} */ { link }) => link,
+    ({ link }) => createFollowRow(link, openLink),
+  );
+  const refresh = () =>
+    sendRequest("POST", "/api/follows/refresh", {}).then(() => follows.refresh());
+  const content = createBox(
+    "stack",
+    createBox(
+      "cluster spread",
+      createElement("h2", {}, translate("follows.heading")),
+      createButton("follows.refresh", refresh, { icon: "retry" }),
+    ),
+    list.element,
+  );
+  const section = createElement("section", { className: "follows" });
+  follows.subscribe((items) => {
+    list.setItems(items);
+    if (items.length === 0) content.remove();
+    else if (!section.hasChildNodes()) section.append(content);
+  });
+  return section;
+}
+
+/**
+ * @param {string} link
+ * @param {(link: string) => unknown} openLink
+ * @returns {Row<Follow>}
+ */
+function createFollowRow(link, openLink) {
+  const lines = createBox("row-lines");
+  const actions = [
+    createButton("edition.open", () => openLink(link), { icon: "collection" }),
+    createIconButton("edition.unfollow", "close", () =>
+      sendRequest("POST", "/api/follows/remove", { link }).then(() => follows.refresh()),
+    ),
+  ];
+  return {
+    element: createRowElement(null, [lines], actions),
+    update(follow) {
+      const count = follow.new_files.length;
+      setChildren(
+        lines,
+        follow.publisher && createPublisherMark(follow.publisher),
+        createElement("p", { className: "row-title" }, sanitizeClaim(follow.title)),
+        count > 0 && createNote("new", translate("follows.new", { count })),
+        follow.is_revoked
+          ? createNote("warning", translate("edition.revoked"))
+          : createElement("p", { className: "muted" }, describeFollow(follow)),
+      );
+    },
+  };
+}
+
+/**
+ * A line with an icon, which no stranger's text has.
+ * @param {"new" | "warning"} kind
+ * @param {string} text
+ */
+export function createNote(kind, text) {
+  const icon = createIcon(kind === "new" ? "plus" : "warning");
+  return createElement("p", { className: `result-note ${kind}` }, icon, text);
+}
+
+/** @param {Follow} follow */
+function describeFollow({ file_count, checked_unix_s, updated_unix_s }) {
+  if (checked_unix_s === null || updated_unix_s === null) return translate("follows.unanswered");
+  return [
+    translate("library.files", { count: file_count }),
+    translate("follows.updated", { date: formatDate(updated_unix_s) }),
+    translate("follows.checked", { date: formatDate(checked_unix_s) }),
+  ].join(" · ");
+}
