@@ -126,6 +126,14 @@ impl Downloads {
         }
     }
 
+    /// Adds the fingerprints of its members to the collection `id`. Format version 2 stored none.
+    pub(crate) fn add_member_fingerprints(&mut self, id: u64) {
+        let members = self.requests.iter_members(id).filter(|member| !member.is_retracted);
+        let fingerprints: Vec<Fingerprint> =
+            members.flat_map(|it| Fingerprint::from_file(&it.hash, &it.label.to_path())).collect();
+        self.update_collection(id, |collection| collection.fingerprints.extend(fingerprints));
+    }
+
     /// A list of format version 2 may have several editions in one `directory`.
     fn find_earlier_edition(&self, directory: &Path) -> EarlierEdition {
         let mut earlier = EarlierEdition::default();

@@ -64,6 +64,7 @@ impl Downloads {
         for (id, directory) in directories {
             downloads.actions.push_back(Action::ReserveDirectory(directory));
             downloads.requests.stale_collections.insert(id);
+            downloads.add_member_fingerprints(id);
         }
         let running_ids: Vec<u64> = downloads.iter_running().map(|request| request.id).collect();
         running_ids.into_iter().for_each(|id| downloads.run_request(now, id));

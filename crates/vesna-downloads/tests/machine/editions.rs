@@ -1,8 +1,8 @@
 use std::path::{Path, PathBuf};
 
 use vesna_downloads::{
-    Action, CollectionListing, DownloadFailure, DownloadState, FileMove, Presence, Recovery,
-    Removal, Selection,
+    Action, CollectionListing, DownloadFailure, DownloadState, Downloads, FileMove, Presence,
+    Recovery, Removal, Selection,
 };
 
 use crate::collections::{
@@ -93,6 +93,17 @@ fn next_edition_fetches_what_was_added_and_no_deleted_episode() {
         deliver_collection(&mut harness, 1002, listing);
         assert_eq!(harness.get(id).collection.unwrap().requested_file_count, 5);
     }
+}
+
+#[test]
+fn episode_that_is_deleted_from_a_list_without_fingerprints_does_not_return() {
+    let (mut harness, old_id) = fetch_first_edition();
+    let stored = harness.serialize_list().replace("fingerprints", "unknown_field");
+    harness.downloads = Downloads::new(harness.now, serde_json::from_str(&stored).unwrap());
+    harness.downloads.remove_requests(harness.now, &[old_id + 1], Removal::DeleteFile).unwrap();
+    harness.confirm_removals();
+    open_collection(&mut harness, 1002, create_edition(2, 4));
+    assert_transfers(&harness, [3]);
 }
 
 #[test]
