@@ -18,12 +18,17 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
 
 ROLES = ["serving publisher", "depositing publisher", "listener"]
 OBSERVER, FRIEND, ENTRY, ACCOMPLICE = range(4)
 NODES_PER_TRIAL = 4
+SETTLE_S = 150
 DURATION_S = 600
 SEARCHES_PER_S = 10
 RECORDING_SIZE = 3_000_000
@@ -49,17 +54,17 @@ class Node:
         self.directory = path.parents[1]
         self.endpoint = json.loads(path.read_text())
 
-    def send_request(self, method: str, route: str, body: dict | None = None) -> dict:
+    def send_request(self, method: str, route: str, body: Json | None = None) -> Json:
         """Returns the last line of the response."""
         connection = http.client.HTTPConnection(self.endpoint["address"])
         headers = {"Authorization": f"Bearer {self.endpoint['token']}"}
-        connection.request(method, f"/api/{route}", body and json.dumps(body), headers)
+        connection.request(method, f"/api/{route}", json.dumps(body) if body else None, headers)
         response = connection.getresponse()
         content = response.read()
         connection.close()
         if response.status >= 300:
             raise RuntimeError(f"{method} {route}: {content.decode()}")
-        return json.loads((content or b"{}").splitlines()[-1])
+        return dict(json.loads((content or b"{}").splitlines()[-1]))
 
 
 class Trial:
@@ -79,16 +84,15 @@ class Trial:
         if self.role != "depositing publisher":
             return {self.role: self.measure_pairs()}
 
-        wait_until(lambda: friend.send_request("GET", "status")["deposit_state"] == "complete")
-        # The test network must see that state too, or else it keeps waiting for it.
-        time.sleep(WINDOW_S)
         path = friend.directory / "queued.mp3"
         path.write_bytes(random.randbytes(QUEUED_SIZE))
         friend.send_request("POST", "shares/add", {"path": str(path), "all_files": True})
         rises = {self.role: self.measure_pairs()}
         during = [self.measure_window(False) for _ in range(WINDOW_PAIR_COUNT)]
         friend.send_request("POST", "shares/remove", {"path": str(path)})
-        rises["end of a deposit's transfer"] = [mean - self.measure_window(False) for mean in during]
+        rises["end of a deposit's transfer"] = [
+            mean - self.measure_window(False) for mean in during
+        ]
         return rises
 
     def measure_pairs(self) -> list[float]:
@@ -100,12 +104,14 @@ class Trial:
 
     def measure_window(self, is_downloading: bool) -> float:
         """Returns the mean round-trip time, in milliseconds, in the second half of a window."""
-        accomplice, samples, download = self.nodes[ACCOMPLICE], [], None
+        accomplice = self.nodes[ACCOMPLICE]
+        samples: list[float] = []
+        download: Json = {}
         end = time.monotonic() + WINDOW_S
         while time.monotonic() < end:
             if download and download["state"] == "completed":
                 accomplice.send_request("POST", f"downloads/{download['id']}/delete")
-            download = is_downloading and self.start_download(accomplice)
+            download = self.start_download(accomplice) if is_downloading else {}
             friends = self.nodes[OBSERVER].send_request("GET", "friends")["friends"]
             samples += [
                 friend["round_trip_ms"]
@@ -117,11 +123,11 @@ class Trial:
             accomplice.send_request("POST", f"downloads/{download['id']}/delete")
         return statistics.mean(samples[len(samples) // 2 :])
 
-    def start_download(self, node: Node) -> dict:
+    def start_download(self, node: Node) -> Json:
         return node.send_request("POST", "downloads", self.item)
 
 
-def wait_until(is_done) -> None:
+def wait_until(is_done: Callable[[], object]) -> None:
     deadline = time.monotonic() + DURATION_S
     while not is_done():
         if time.monotonic() > deadline:
@@ -133,9 +139,14 @@ def get_holder(role: str) -> int:
     return ENTRY if role == "listener" else FRIEND
 
 
-def build_scenario(trial_count: int) -> list[dict]:
-    header = {"name": "pings", "duration_s": DURATION_S, "measure_from_s": 0, "settle_s": DURATION_S}
-    nodes, links, files, searches = [], [], [], []
+def build_scenario(trial_count: int) -> list[Json]:
+    header = {
+        "name": "pings",
+        "duration_s": DURATION_S,
+        "measure_from_s": 0,
+        "settle_s": SETTLE_S,
+    }
+    nodes, links, files, searches = (list[Json]() for _ in range(4))
     for index in range(trial_count):
         role, first_id = ROLES[index % len(ROLES)], NODES_PER_TRIAL * index
         for offset in range(NODES_PER_TRIAL):
@@ -151,7 +162,9 @@ def build_scenario(trial_count: int) -> list[dict]:
     # The floods of these searches are the observer's pings.
     for index in range(trial_count * SEARCHES_PER_S * DURATION_S):
         at_s, node = index / trial_count / SEARCHES_PER_S, NODES_PER_TRIAL * (index % trial_count)
-        searches.append({"id": index, "at_s": at_s, "node": node, "query": f"{index}", "expect": []})
+        searches.append(
+            {"id": index, "at_s": at_s, "node": node, "query": f"{index}", "expect": []}
+        )
     groups = {"scenario": [header], "node": nodes, "link": links, "file": files, "search": searches}
     return [{"type": name, **record} for name, records in groups.items() for record in records]
 
@@ -168,12 +181,14 @@ def main() -> None:
         scenario_path = directory / "pings.jsonl"
         scenario_path.write_text("\n".join(map(json.dumps, build_scenario(trial_count))))
         options = ["--output-directory", directory / "output", "--work-directory", directory]
-        command = [sys.argv[1], "run", scenario_path, *options]
+        command = list(map(str, [sys.argv[1], "run", scenario_path, *options]))
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as network:
             try:
                 trials = [Trial(directory, index) for index in range(trial_count)]
                 observer = trials[0].nodes[OBSERVER]
-                wait_until(lambda: observer.send_request("GET", "status")["counters"]["own_query_count"])
+                wait_until(
+                    lambda: observer.send_request("GET", "status")["counters"]["own_query_count"]
+                )
                 outcomes = list(executor.map(Trial.run_tests, trials))
             finally:
                 network.terminate()

@@ -31,6 +31,8 @@ pub(crate) type DepositCall = Box<dyn FnOnce(&mut DepositWorker, &[DepositFriend
 pub(crate) struct DepositFriend {
     pub(crate) name: String,
     pub(crate) link: LinkId,
+    /// Whether it is an entry that is verified or chosen, or any entry if none is.
+    pub(crate) can_be_custodian: bool,
     /// The key of this node's deposit with that friend.
     pub(crate) key: DepositKey,
 }

@@ -19,8 +19,8 @@ impl DepositWorker {
         friends: &[DepositFriend],
         name: &str,
     ) -> Result<(), Error> {
-        let DepositFriend { name, link, key } = find_friend(friends, name)?;
-        if !self.deposits.publisher.is_entry(*link) {
+        let DepositFriend { name, link, can_be_custodian, key } = find_friend(friends, name)?;
+        if !can_be_custodian {
             return Err(DepositError::CustodianNotEntry { name: name.clone() }.into());
         }
         self.set_custodian(Some(CustodianLink::new(*link, *key)))

@@ -75,7 +75,10 @@ impl DepositWorker {
                 next_release_unix_s: choice.schedule.get_next_time(get_unix_time()),
                 progress: publisher.get_progress(),
             }),
-            candidates: list_names(&|link| publisher.is_entry(link) && publisher.has_mirror(link)),
+            candidates: (friends.iter())
+                .filter(|friend| friend.can_be_custodian && publisher.has_mirror(friend.link))
+                .map(|friend| friend.name.clone())
+                .collect(),
             former_custodians: list_names(&|link| {
                 choice.former_custodians.iter().any(|former| former.link() == link)
             }),

@@ -10,8 +10,8 @@ use super::{Cause, ErrorKind};
 #[serde(tag = "reason", rename_all = "snake_case")]
 pub(crate) enum DepositError {
     #[error(
-        "{name:?} is not an entry, and a custodian can see your whole library; if you trust this \
-         friend, run `vesna entry add` first"
+        "{name:?} is not an entry that you have verified or chosen, and a custodian can see your \
+         whole library; if you trust this friend, run `vesna entry add` first"
     )]
     CustodianNotEntry { name: String },
     #[error("this node has no custodian; ask an entry with `vesna deposit request`")]

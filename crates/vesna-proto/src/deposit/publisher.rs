@@ -80,6 +80,7 @@ pub enum ChoiceError {
 pub struct Publisher {
     choice: Choice,
     ledger: Ledger,
+    /// A custodian that is not among them only gets withdrawals.
     entries: BTreeSet<LinkId>,
     connections: BTreeMap<LinkId, Connection>,
     /// The state of the connection to the custodian.
@@ -126,11 +127,6 @@ impl Publisher {
     /// Returns what the user has chosen.
     pub fn choice(&self) -> &Choice {
         &self.choice
-    }
-
-    /// Returns whether the friend at `link` is an entry. Any other custodian only gets withdrawals.
-    pub fn is_entry(&self, link: LinkId) -> bool {
-        self.entries.contains(&link)
     }
 
     /// Returns whether the friend at `link` is online and has announced a mirror.
@@ -376,7 +372,7 @@ impl Publisher {
     }
 
     fn is_custodian_entry(&self) -> bool {
-        self.choice.custodian.is_some_and(|custodian| self.is_entry(custodian.link()))
+        self.choice.custodian.is_some_and(|custodian| self.entries.contains(&custodian.link()))
     }
 
     fn find_connection(&self) -> Option<&Connection> {

@@ -7,16 +7,13 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use rand::seq::IndexedRandom;
 use vesna_scenario::{Action, Fetch, Id, LineClass, Link};
 
 use super::fields::format_word;
 use super::flags::Flags;
 use super::testbed::{OBSERVER_LINE, Testbed};
+use super::trial::Trial;
 use crate::{Network, NodeId};
-
-const OBSERVER_SHARE: f64 = 0.04;
-const MAX_OBSERVER_COUNT: usize = 150;
 
 /// When the observer's download starts, and when the accomplice's does, in seconds.
 const COVER_START_S: f64 = 2.0;
@@ -30,44 +27,38 @@ const WINDOW: Duration = Duration::from_secs(5);
 /// The observer flags a friend if its rate falls below this share.
 const MAX_RATE_SHARE: f64 = 0.85;
 
-struct Trial {
-    observer: NodeId,
-    friend: NodeId,
-    /// The friend, or else a random node.
-    publisher: NodeId,
+struct Test {
+    trial: Trial,
     cover_file: Id,
 }
 
 pub(super) fn run(testbed: &mut Testbed) -> Flags {
-    let node_count = testbed.node_count();
-    let observer_count = (OBSERVER_SHARE * f64::from(node_count)) as usize;
-    let observers = testbed.draw_observers(observer_count.min(MAX_OBSERVER_COUNT));
-    let add_trial = |(index, &observer)| Trial::add(testbed, observer, &observers, index % 3 != 0);
-    let trials: Vec<Trial> = observers.iter().enumerate().map(add_trial).collect();
+    let (observers, trials) = Trial::draw_all(testbed);
     let publishers = Vec::from_iter(trials.iter().map(|trial| trial.publisher));
+    let tests = Vec::from_iter(trials.into_iter().map(|trial| Test::add(testbed, trial)));
     let mut network = testbed.create_publishing_network(&observers, &publishers);
     let [idle_bytes, probed_bytes] = WINDOW_STARTS_S.map(|start_s| {
         network.run_until(Duration::from_secs(start_s));
-        let earlier: Vec<_> = trials.iter().map(|it| it.count_verified_bytes(&network)).collect();
+        let earlier: Vec<_> =
+            tests.iter().map(|test| test.count_verified_bytes(&network)).collect();
         network.run_for(WINDOW);
-        let later = trials.iter().map(|trial| trial.count_verified_bytes(&network));
+        let later = tests.iter().map(|test| test.count_verified_bytes(&network));
         later.zip(earlier).map(|(later, earlier)| later - earlier).collect::<Vec<_>>()
     });
 
     let mut flags = Flags::default();
-    for (index, trial) in trials.iter().enumerate() {
+    for (index, Test { trial, .. }) in tests.iter().enumerate() {
         let is_flagged = probed_bytes[index] < MAX_RATE_SHARE * idle_bytes[index];
-        let (line, is_publisher) =
-            (testbed.get_line(trial.friend), trial.publisher == trial.friend);
+        let (line, is_publisher) = (testbed.get_line(trial.friend), trial.is_friend_publisher());
         flags.record_trial("Slower relaying", line, is_publisher, is_flagged);
     }
     flags
 }
 
-impl Trial {
+impl Test {
     /// Adds the files, the fetches, and a second node of the observer that holds its cover file.
-    fn add(testbed: &mut Testbed, observer: NodeId, observers: &[NodeId], is_holder: bool) -> Self {
-        let friend = *testbed.graph.friends(observer).choose(&mut testbed.rng).expect("it has 6");
+    fn add(testbed: &mut Testbed, trial: Trial) -> Self {
+        let Trial { observer, friend, publisher, .. } = trial;
         let cover_source = testbed.scenario.lines.len() as NodeId;
         testbed.scenario.lines.push(OBSERVER_LINE);
         testbed.scenario.links.push(Link { a: observer, b: cover_source });
@@ -78,8 +69,6 @@ impl Trial {
         let is_fiber =
             |&it: &NodeId| testbed.scenario.lines[it as usize].classify() == LineClass::Fiber;
         let accomplice = nodes.find(is_fiber).expect("the sequence is endless");
-        let other_user = nodes.find(|node| !observers.contains(node));
-        let publisher = other_user.filter(|_| !is_holder).unwrap_or(friend);
         let holder = testbed.get_server(publisher);
 
         let bytes_per_s = testbed.scenario.lines[friend as usize].up_kbit * 125.0;
@@ -93,12 +82,12 @@ impl Trial {
         };
         let cover_file = add_fetch(COVER_START_S, observer, cover_source);
         add_fetch(PROBE_START_S, accomplice, holder);
-        Self { observer, friend, publisher, cover_file }
+        Self { trial, cover_file }
     }
 
     fn count_verified_bytes(&self, network: &Network) -> f64 {
         let hash = network.catalog().get_info(&self.cover_file).hash;
-        let protocol = network.node(self.observer).protocol();
+        let protocol = network.node(self.trial.observer).protocol();
         protocol
             .and_then(|it| it.get_download_status(&hash))
             .map_or(0.0, |it| it.verified_bytes as f64)

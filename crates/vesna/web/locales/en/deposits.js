@@ -82,7 +82,7 @@ export const DEPOSITS = {
     "All recordings that you store for this friend are deleted. They may be the only copies.",
 
   "error.custodian_not_entry":
-    "{name} is not an entry friend, and only one of those can be your custodian.",
+    "{name} is not an entry friend whom you have verified or chosen, and only one of those can be your custodian.",
   "error.no_custodian": "You have no custodian.",
   "error.custodian_unavailable": "Your custodian is offline, or takes no recordings now.",
   "error.invalid_schedule": "A release needs a time of day and at least one file.",
