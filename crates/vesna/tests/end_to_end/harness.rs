@@ -53,6 +53,32 @@ impl TestNode {
         wait_until(|| Endpoint::read(&self.resolve_path("data")).is_ok());
     }
 
+    /// Starts a node on which [`Self::set_writes_failing`] works.
+    #[cfg(target_os = "linux")]
+    pub(crate) fn run_with_faulty_disk(&mut self) {
+        let mut command = Command::new("sh");
+        command
+            .args(["-c", r#"trap '' XFSZ; exec "$0" --data-dir data run"#])
+            .arg(get_binary_path());
+        command.current_dir(&self.home).env("HOME", &self.home).stdin(Stdio::null());
+        self.process = Some(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+        wait_until(|| Endpoint::read(&self.resolve_path("data")).is_ok());
+    }
+
+    /// Makes every write of the node's to a file fail, or work again. `prlimit` is in util-linux.
+    #[cfg(target_os = "linux")]
+    pub(crate) fn set_writes_failing(&self, is_failing: bool) {
+        let limit = if is_failing { "--fsize=0:" } else { "--fsize=unlimited:" };
+        let process_id = self.get_process_id().to_string();
+        assert!(
+            Command::new("prlimit").args(["--pid", &process_id, limit]).status().unwrap().success()
+        );
+    }
+
+    pub(crate) fn wait_for_indexing(&self) {
+        wait_until(|| self.query_json(&["status"])[0]["is_indexing"] == false);
+    }
+
     /// Ends the node as a crash would.
     pub(crate) fn kill(&mut self) {
         if let Some(mut process) = self.process.take() {

@@ -15,6 +15,9 @@ mod entries;
 mod fetch;
 mod harness;
 mod mirror;
+#[cfg(target_os = "linux")]
+mod model;
+mod privacy;
 mod relays;
 mod search;
 #[cfg(unix)]
