@@ -21,3 +21,5 @@ None was timed. They were compared by what they lose.
 
 Each completed download takes one more append and one more flush, after its completion is reported. At start, each log is
 repaired from the other. If both are lost at once, the files are offered by name, as before.
+
+[Remembering private files by content](private-by-content.md) has replaced the second log.

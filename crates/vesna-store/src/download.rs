@@ -168,13 +168,11 @@ impl Downloads {
         }
     }
 
-    pub(crate) fn check_files(&self, unrecorded_files: Vec<(SavedFile, ContentHash)>) {
+    pub(crate) fn check_files(&self, listed_files: Vec<(SavedFile, ContentHash)>) {
         let operations = self.operations.clone();
         self.checks.submit((), move || {
             // The list keeps these files, so a record that is not flushed is imported again.
-            for (file, hash) in unrecorded_files {
-                operations.library.import_download(&file, hash);
-            }
+            operations.library.import_downloads(&listed_files);
             operations.library.check_downloads();
             operations.report(DownloadEvent::Checked);
         });

@@ -214,10 +214,10 @@ impl Store {
         self.downloads.create_output_check()
     }
 
-    /// Has the library record `unrecorded_files` and look at the file of every download. Answers
+    /// Has the library record `listed_files` and look at the file of every download. Answers
     /// with [`crate::DownloadEvent::Checked`].
-    pub fn check_downloads(&self, unrecorded_files: Vec<(SavedFile, ContentHash)>) {
-        self.downloads.check_files(unrecorded_files);
+    pub fn check_downloads(&self, listed_files: Vec<(SavedFile, ContentHash)>) {
+        self.downloads.check_files(listed_files);
     }
 
     /// Finds what is stored of a download, and answers with [`crate::DownloadEvent::Recovered`].

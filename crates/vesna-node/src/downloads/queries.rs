@@ -87,15 +87,14 @@ impl Downloads {
     /// Makes the stored list and the library's records agree, after a crash or an upgrade.
     pub(super) fn reconcile_files(&mut self, context: &Context) {
         let store = context.protocol.storage();
-        let mut unrecorded_files = self.machine.list_saved_files();
-        unrecorded_files.retain(|(file, _)| {
+        let listed_files = self.machine.list_saved_files();
+        for (file, _) in &listed_files {
             let saved = store.library().get_download(&file.path).filter(|it| it.file == *file);
             let presence = saved.as_ref().map(|saved| saved.presence).unwrap_or_default();
             self.machine.handle_file_change(&file.path, file, presence);
-            saved.is_none()
-        });
+        }
         self.queries.started_check_count += 1;
-        store.check_downloads(unrecorded_files);
+        store.check_downloads(listed_files);
     }
 
     /// Handles [`vesna_store::Event::DownloadChanged`].

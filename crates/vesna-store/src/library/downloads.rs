@@ -3,6 +3,7 @@
 //! A record is durable before its file has a name, and is erased only after the file is gone. So
 //! no scan takes a download for a file of the user's, and Delete and the wipe find every one.
 
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -87,17 +88,44 @@ impl Library {
             .collect()
     }
 
-    /// Makes sure that `file`, which was saved with `hash`, has a record. It need not exist now.
+    /// Makes sure that each of `files`, which the list of downloads has, has a record.
     ///
-    /// Earlier releases recorded neither its directories nor a download in the library.
-    pub fn import_download(&self, file: &SavedFile, hash: ContentHash) {
-        let path = super::paths::resolve_path(&file.path);
-        if self.index.restrictions.read().get_download(path.as_os_str()).is_none() {
-            let device = Stamp::read(&path).map_or(0, |stamp| stamp.device);
-            let is_shared = self.list_own_paths(&hash).contains(&path);
-            self.insert_record(&path, file, hash, device, is_shared);
+    /// Earlier releases recorded neither its directories nor a download in the library. A crash may
+    /// also have lost the report of a rename, which is then repeated.
+    pub(crate) fn import_downloads(&self, files: &[(SavedFile, ContentHash)]) {
+        if files.is_empty() {
+            return;
         }
-        self.update_record(path.as_os_str(), |record| record.set_file(file));
+        let _transaction = self.begin_transaction();
+        let listed_paths: HashSet<&OsStr> =
+            files.iter().map(|(file, _)| file.path.as_os_str()).collect();
+        let records = self.index.restrictions.read().list_downloads();
+        let mut unlisted_paths: HashMap<Fingerprint, Arc<OsStr>> = (records.into_iter())
+            .filter(|(_, record)| !listed_paths.contains(&*record.saved_path))
+            .map(|(path, record)| (record.content, path))
+            .collect();
+        for (file, hash) in files {
+            let path = match self.find_record(&file.path) {
+                Some((path, _)) => PathBuf::from(&*path),
+                None => super::paths::resolve_path(&file.path),
+            };
+            if self.find_record(&path).is_some() {
+                self.update_record(path.as_os_str(), |record| record.set_file(file));
+                continue;
+            }
+            let content =
+                self.index.restrictions.read().compute_fingerprint(Subject::Content(*hash));
+            if !path.exists()
+                && let Some(new_path) = unlisted_paths.remove(&content)
+            {
+                self.report_download(file.path.as_os_str(), &new_path);
+            } else {
+                let metadata = path.ancestors().find_map(|ancestor| ancestor.metadata().ok());
+                let device = metadata.map_or(0, |metadata| Stamp::new(&metadata).device);
+                let is_shared = self.list_own_paths(hash).contains(&path);
+                self.insert_record(&path, file, *hash, device, is_shared);
+            }
+        }
     }
 
     /// Indexes the download `file`, which has just been verified. If `is_offered`, it is offered by

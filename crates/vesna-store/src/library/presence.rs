@@ -127,7 +127,7 @@ impl Library {
     }
 
     /// Reports the state of the download that was known as `saved_path`, and is now at `path`.
-    fn report_download(&self, saved_path: &OsStr, path: &OsStr) {
+    pub(super) fn report_download(&self, saved_path: &OsStr, path: &OsStr) {
         let download = self.get_download(Path::new(path));
         self.events.push(Event::DownloadChanged { path: saved_path.into(), download });
     }

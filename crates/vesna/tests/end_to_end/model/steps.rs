@@ -9,6 +9,7 @@ use std::time::Instant;
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
+use serde_json::Value;
 
 use super::disks::Disks;
 use super::expectation::{Model, ModelFile, Privacy, is_below};
@@ -316,7 +317,7 @@ impl Sequence {
             }
             self.node.kill();
             process.wait().unwrap();
-            self.node.run_with_faulty_disk();
+            self.start_node();
             self.node.wait_for_indexing();
             assert!(
                 !self.list_offered_paths().contains(&path),
@@ -333,25 +334,37 @@ impl Sequence {
         Some(())
     }
 
-    /// Chooses a download in the node's list, and returns its identifier and its hash.
-    fn choose_download(&mut self) -> Option<(String, String)> {
-        let row = self.choose_item(self.node.query_json(&["download", "list"]))?;
-        Some((row["id"].to_string(), row["hash"].as_str()?.into()))
+    fn choose_download(&mut self) -> Option<Value> {
+        self.choose_item(self.node.query_json(&["download", "list"]))
     }
 
     fn clear_download(&mut self) -> Option<()> {
-        self.choose_download().map(|(id, _)| self.expect_success(&["download", "cancel", &id]))
+        let id = self.choose_download()?["id"].to_string();
+        self.expect_success(&["download", "cancel", &id]);
+        Some(())
+    }
+
+    /// Returns whether the request in `row` has run again, as after a kill in the second in which
+    /// it completed. If the first file was changed meanwhile, only the wipe still knows that one.
+    fn is_repeated(&self, row: &Value) -> bool {
+        let is_unknown_file = |path: &str| {
+            Path::new(path).exists()
+                && !self.model.files.keys().any(|known| Path::new(path).ends_with(known))
+        };
+        row["state"] == "running" || row["path"].as_str().is_some_and(is_unknown_file)
     }
 
     fn delete_download(&mut self) -> Option<()> {
-        let (id, hash) = self.choose_download()?;
+        let row = self.choose_download()?;
+        let (id, hash) = (row["id"].to_string(), row["hash"].as_str()?.to_owned());
+        let is_repeated = self.is_repeated(&row);
         let (_, mut output) = self.run_command(&["download", "delete", &id]);
         if output.contains("--force") && self.rng.random() {
             (_, output) = self.run_command(&["download", "delete", &id, "--force"]);
         }
         let offered_paths = self.list_offered_paths();
         self.check_deletion("Delete", &output, |path, file| {
-            file.download.as_ref() == Some(&hash)
+            (file.download.as_ref() == Some(&hash) && !is_repeated)
                 || (file.hash == hash && offered_paths.contains(path))
         });
         self.model.forget_download(&hash);
@@ -380,7 +393,7 @@ impl Sequence {
                 let is_reported = output.contains(convert_path(&path));
                 assert!(
                     is_reported || !is_target(&path, &file),
-                    "{command} left an unreported file: {path:?}"
+                    "{command} left an unreported file: {path:?}: {output:?}"
                 );
             } else {
                 assert!(
@@ -406,7 +419,7 @@ impl Sequence {
         }
         self.disks.set_data_disk_full(&self.node, false);
         if is_killed {
-            self.node.run_with_faulty_disk();
+            self.start_node();
         }
         Some(())
     }
@@ -418,7 +431,7 @@ impl Sequence {
         self.disks.move_disk(&path, &absent_path);
         if self.rng.random() {
             self.stop_node();
-            self.node.run_with_faulty_disk();
+            self.start_node();
         }
         self.node.expect_success(&["share", "add", SCAN_TRIGGER]);
         self.node.expect_success(&["download", "list"]);
@@ -429,9 +442,14 @@ impl Sequence {
         self.history.push(format!("mount {disk}"));
         self.disks.move_disk(&absent_path, &path);
         if is_restarted {
-            self.node.run_with_faulty_disk();
+            self.start_node();
         }
         Some(())
+    }
+
+    fn start_node(&mut self) {
+        self.history.push("start".into());
+        self.node.run_with_faulty_disk();
     }
 
     fn stop_node(&mut self) {
@@ -452,8 +470,7 @@ impl Sequence {
         } else {
             self.choose_item(FILE_STEPS)?(self);
         }
-        self.history.push("start".into());
-        self.node.run_with_faulty_disk();
+        self.start_node();
         Some(())
     }
 }
