@@ -94,8 +94,9 @@ pub(crate) fn merge_shards(
     history.sort_by(|left, right| left.t_s().total_cmp(&right.t_s()));
     machines.sort_by_key(|machine| machine.host_index);
     let reported_count: usize = machines.iter().map(|machine| machine.nodes.len()).sum();
-    if reported_count != scenario.lines.len() {
-        let node_count = scenario.lines.len();
+    let nodes = (0..).take(scenario.lines.len());
+    let node_count = nodes.filter(|&node| scenario.is_started(node)).count();
+    if reported_count != node_count {
         warnings.push(format!("the finished shards have {reported_count} of {node_count} nodes"));
     }
     let overloaded_count =
