@@ -14,7 +14,8 @@ use network::Line;
 
 const SEED_COUNT: u64 = 6;
 
-const LINES: [(&str, Line); 7] = [
+const LINES: [(&str, Line); 8] = [
+    ("fiber 70", Line::TYPICAL_FIBER),
     ("fiber 100", Line::FAST_FIBER),
     ("fiber 40", Line::FIBER),
     ("cable 12", Line::CABLE),
@@ -27,7 +28,7 @@ const LINES: [(&str, Line); 7] = [
 type Experiment = fn(u64, Line) -> Vec<f64>;
 
 fn main() {
-    let experiments: [(&str, Experiment); 14] = [
+    let experiments: [(&str, Experiment); 15] = [
         ("Searches only: estimate % at 2 s, 5 s and 60 s; wake-ups/s; packets/s", measure_idle),
         (
             "Upload to 9 friends: goodput % in the first second, then; line use %; \
@@ -67,6 +68,11 @@ fn main() {
         (
             "Upload beside a TCP upload: our goodput %; TCP's share %; estimate %; estimate % 5 s after its end",
             measure_competition,
+        ),
+        (
+            "Upload by a process that wakes late: for a mean of 3, 10 and 20 ms, goodput % and dropped %; \
+             the same for 10 ms from fiber to 1 friend on this line",
+            measure_lateness,
         ),
         ("Upload with 6% random loss: goodput %", measure_random_loss),
         (

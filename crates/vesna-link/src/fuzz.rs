@@ -59,7 +59,13 @@ fn any_feedback_gives_a_positive_finite_rate() {
     for _ in 0..ROUND_COUNT {
         time += Duration::from_micros(rng.random_range(0..100_000));
         let stamp = delays
-            .record_departure(Departure { time, link_bytes: 0, node_bytes: 0, burst_delay: 0.0 })
+            .record_departure(Departure {
+                time,
+                link_bytes: 0,
+                node_bytes: 0,
+                burst_delay: 0.0,
+                lead_delay: 0.0,
+            })
             .send_stamp;
         let echo_stamp = if rng.random() { stamp } else { rng.random() };
         let trailer = Trailer { send_stamp: rng.random(), echo_stamp, echo_delay: rng.random() };

@@ -57,6 +57,10 @@ pub(crate) struct ProbeResult {
     pub(crate) rate: f64,
     /// Whether the probe was long enough to be accurate.
     pub(crate) is_final: bool,
+    /// The IP bytes that arrived.
+    pub(crate) received_len: f64,
+    /// Whether more was lost than random loss explains.
+    pub(crate) has_overflow: bool,
 }
 
 #[derive(Default)]
@@ -110,14 +114,16 @@ impl ProbeSender {
         let transit = delays.subtract_base(report.last_stamp.wrapping_sub(stamp))?.as_secs_f64();
         let spread = f64::from(report.gap_nanos) * 1e-9 * received_count;
         let duration = spread.max(transit / 1.3).max(0.001);
-        let rate = received_count * packet_len as f64 / duration;
+        let received_len = received_count * packet_len as f64;
+        let rate = received_len / duration;
         let is_final = probe.packet_count == self.max_packet_count
             || (duration >= MIN_DURATION && self.has_result)
             || duration >= 2.0 * MIN_DURATION;
         // A shaper lets a short probe pass at any speed.
         let next_count = count_packets(rate, packet_len).min(MAX_GROWTH * probe.packet_count);
         (self.next_packet_count, self.has_result) = ((!is_final).then_some(next_count), true);
-        Some(ProbeResult { rate, is_final })
+        let has_overflow = received_count < 0.93 * f64::from(probe.packet_count) - 2.0;
+        Some(ProbeResult { rate, is_final, received_len, has_overflow })
     }
 }
 

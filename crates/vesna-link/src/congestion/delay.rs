@@ -39,6 +39,8 @@ pub(crate) struct Departure {
     pub(crate) node_bytes: u64,
     /// How long the packet should wait in the modem behind our own burst, in seconds.
     pub(crate) burst_delay: f64,
+    /// The seconds of `burst_delay` that are the uplink's lead.
+    pub(crate) lead_delay: f64,
 }
 
 pub(crate) struct DelayMeter {

@@ -6,7 +6,7 @@
 pub(crate) mod capacity_probe;
 pub(crate) mod delay;
 mod loss;
-mod pacer;
+pub(crate) mod pacer;
 pub(crate) mod path;
 pub(crate) mod rate;
 pub(crate) mod uplink;

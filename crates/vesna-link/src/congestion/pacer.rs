@@ -19,22 +19,34 @@ pub(crate) struct Pacer {
     /// Bytes sent and not yet drained; negative for credit.
     backlog: f64,
     update_time: Instant,
+    lead: Lead,
+}
+
+/// How far a process that wakes late sends ahead, so that the line does not run empty meanwhile.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Lead {
+    /// The seconds of backlog that should remain when the process is due to wake.
+    pub(crate) target: f64,
+    /// The bytes of backlog that the modem is known to hold.
+    pub(crate) max_backlog: f64,
 }
 
 impl Pacer {
     pub(crate) fn new(now: Instant, rate: f64) -> Self {
-        Self { rate, backlog: 0.0, update_time: now }
+        Self { rate, backlog: 0.0, update_time: now, lead: Lead::default() }
     }
 
     pub(crate) fn get_rate(&self) -> f64 {
         self.rate
     }
 
-    /// Drains the queue up to `now`, and applies `rate` from then on.
-    pub(crate) fn advance(&mut self, now: Instant, rate: f64) {
+    /// Drains the queue up to `now`, and applies `rate` and `lead` from then on.
+    pub(crate) fn advance(&mut self, now: Instant, rate: f64, lead: Lead) {
         let elapsed = now.saturating_duration_since(self.update_time).as_secs_f64();
-        self.backlog = (self.backlog - elapsed * self.rate).max(-MAX_CREDIT * rate);
-        (self.rate, self.update_time) = (rate, now);
+        // Credit fills the modem beyond the backlog, so a lead replaces it.
+        let credit = (MAX_CREDIT - lead.target).max(0.0);
+        self.backlog = (self.backlog - elapsed * self.rate).max(-credit * rate);
+        (self.rate, self.update_time, self.lead) = (rate, now, lead);
     }
 
     pub(crate) fn charge(&mut self, len: usize) {
@@ -43,8 +55,9 @@ impl Pacer {
 
     /// Returns the bytes of bulk that may leave now.
     pub(crate) fn get_bulk_budget(&self) -> usize {
-        let burst = if self.rate < FAST_RATE { SLOW_BURST } else { FAST_BURST };
-        (self.rate * burst - self.backlog) as usize
+        let burst = self.rate * if self.rate < FAST_RATE { SLOW_BURST } else { FAST_BURST };
+        let limit = (burst + self.rate * self.lead.target).min(self.lead.max_backlog).max(burst);
+        (limit - self.backlog) as usize
     }
 
     /// Returns the bytes of control and search messages that may leave now.
@@ -57,8 +70,14 @@ impl Pacer {
         self.backlog.max(0.0)
     }
 
-    /// Returns when the queue will be empty.
+    /// Returns the seconds of the backlog that stand on purpose, and so are no sign of congestion.
+    pub(crate) fn get_lead_delay(&self) -> f64 {
+        (self.get_backlog() / self.rate).min(self.lead.target)
+    }
+
+    /// Returns when only the lead will be left.
     pub(crate) fn get_drain_time(&self) -> Instant {
-        self.update_time + Duration::from_secs_f64(self.get_backlog() / self.rate)
+        let delay = self.get_backlog() / self.rate - self.get_lead_delay();
+        self.update_time + Duration::from_secs_f64(delay)
     }
 }

@@ -8,7 +8,7 @@ use vesna_proto::LinkId;
 
 use super::capacity_probe::{Probe, ProbeReport, ProbeSender, REMEASURE_GROWTH};
 use super::delay::{DelayMeter, Departure, Stamp};
-use super::pacer::Pacer;
+use super::pacer::{Lead, Pacer};
 use super::rate::{Load, RateController, Sample, Scope};
 use super::uplink::{MIN_PROBE_LIMIT, Uplink};
 
@@ -86,10 +86,14 @@ impl Path {
     }
 
     /// Drains the pacers up to `now`.
-    pub(crate) fn advance(&mut self, now: Instant, min_round_trip: Duration) {
+    pub(crate) fn advance(&mut self, now: Instant, min_round_trip: Duration, lead: Lead) {
         self.min_round_trip = min_round_trip;
-        self.pacer.advance(now, self.controller.get_rate().min(self.friend_limit));
-        self.search_pacer.advance(now, self.friend_limit.min(f64::from(u32::MAX)) / 2.0);
+        self.pacer.advance(now, self.controller.get_rate().min(self.friend_limit), lead);
+        self.search_pacer.advance(
+            now,
+            self.friend_limit.min(f64::from(u32::MAX)) / 2.0,
+            Lead::default(),
+        );
     }
 
     /// Returns whether a control message may follow `queued_len` bytes of priority messages.
@@ -146,7 +150,11 @@ impl Path {
         let (send_time, delay) = (departure.time, delay.as_secs_f64());
         uplink.record_sample(
             self.link,
-            Sample { send_time, sent_bytes: departure.node_bytes, delay },
+            Sample {
+                send_time,
+                sent_bytes: departure.node_bytes,
+                delay: (delay - departure.lead_delay).max(0.0),
+            },
         );
         // A link with few packets would take the other links' bursts for a queue of its own.
         let delay = (delay - departure.burst_delay).max(0.0);

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use vesna_proto::LinkId;
 
 use super::capacity_probe::{ProbeResult, REMEASURE_GROWTH};
-use super::pacer::Pacer;
+use super::pacer::{Lead, Pacer};
 use super::path::Path;
 use super::rate::{Load, Overflows, RateController, Sample, Scope};
 
@@ -35,10 +35,26 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How many probes decide the first estimate. Later ones can only raise it.
 const MAX_PROBE_RATE_COUNT: usize = 12;
 
+/// The lead, as a multiple of the mean lateness beyond [`TIMER_RESOLUTION`].
+const LEAD_GAIN: f64 = 3.0;
+
+/// The lateness of an idle system's timers, in seconds.
+const TIMER_RESOLUTION: f64 = 0.001;
+
+/// The share of the modem's buffer that bulk may fill.
+const MAX_BUFFER_SHARE: f64 = 0.7;
+
+/// The most seconds of bulk in the modem, behind which searches wait.
+const MAX_BACKLOG: f64 = 0.04;
+
 pub(crate) struct Uplink {
     pub(super) controller: RateController,
     pub(crate) pacer: Pacer,
     pub(super) limit: f64,
+    /// The mean seconds by which the process wakes late.
+    lateness: f64,
+    /// The bytes of one probe that have passed the modem, which its buffer therefore holds.
+    buffer_len: f64,
     /// The final results of the first probes, in ascending order.
     probe_rates: Vec<f64>,
     /// Whether the controller has cut a probe's estimate, which says more than any probe.
@@ -59,6 +75,8 @@ impl Uplink {
             controller: RateController::new(now, INITIAL_RATE),
             pacer: Pacer::new(now, INITIAL_RATE),
             limit: f64::INFINITY,
+            lateness: 0.0,
+            buffer_len: 0.0,
             probe_rates: Vec::new(),
             is_load_tested: false,
             sources: None,
@@ -90,7 +108,20 @@ impl Uplink {
     }
 
     pub(crate) fn advance(&mut self, now: Instant) {
-        self.pacer.advance(now, self.controller.get_rate().min(self.limit));
+        self.pacer.advance(now, self.controller.get_rate().min(self.limit), self.get_lead());
+    }
+
+    /// Records that the process woke `lateness` after its timer.
+    pub(crate) fn record_lateness(&mut self, lateness: Duration) {
+        self.lateness += (lateness.as_secs_f64().min(MAX_BACKLOG) - self.lateness) / 32.0;
+    }
+
+    pub(crate) fn get_lead(&self) -> Lead {
+        let max_len = MAX_BACKLOG * self.pacer.get_rate();
+        Lead {
+            target: (LEAD_GAIN * (self.lateness - TIMER_RESOLUTION)).clamp(0.0, MAX_BACKLOG),
+            max_backlog: (MAX_BUFFER_SHARE * self.buffer_len).min(max_len),
+        }
     }
 
     pub(crate) fn charge(&mut self, ip_len: usize) {
@@ -176,7 +207,11 @@ impl Uplink {
 
     pub(crate) fn handle_probe_result(&mut self, result: Option<ProbeResult>) {
         self.is_probe_pending = false;
-        let Some(ProbeResult { rate, is_final }) = result else { return };
+        let Some(ProbeResult { rate, is_final, received_len, has_overflow }) = result else {
+            return;
+        };
+        self.buffer_len =
+            if has_overflow { received_len } else { self.buffer_len.max(received_len) };
         let (capacity, peak) = (self.controller.get_capacity(), self.controller.get_peak());
         if !is_final {
             // This only keeps the first probes from waiting for the pacer.

@@ -50,6 +50,8 @@ pub struct Links {
     read_schedule: ReadSchedule,
     /// When a pacer that ran out of budget has drained.
     resume_time: Option<Instant>,
+    /// When the current wait should end at the latest.
+    wake_time: Option<Instant>,
     next_epoch_time: Instant,
     next_division_time: Instant,
 }
@@ -91,6 +93,7 @@ impl Links {
             download_limit: None,
             read_schedule: ReadSchedule::new(now),
             resume_time: None,
+            wake_time: None,
             next_epoch_time: now,
             next_division_time: now,
         }
@@ -258,7 +261,10 @@ impl Links {
             return socket.wait(Some(now), false);
         }
         let iteration_time = self.read_schedule.iteration_time;
-        let resume_time = self.resume_time.map(|time| time.max(iteration_time + MIN_PACER_SLEEP));
+        // A process that wakes late sleeps long enough anyway.
+        let lead = Duration::from_secs_f64(self.context.uplink.get_lead().target);
+        let min_sleep = MIN_PACER_SLEEP.saturating_sub(lead / 3).max(MIN_PACER_SLEEP / 8);
+        let resume_time = self.resume_time.map(|time| time.max(iteration_time + min_sleep));
         let tick = self.read_schedule.get_tick(self.has_bulk(now));
         let tick = tick.filter(|_| socket.has_arrival_times());
         let timer_time = match tick {
@@ -268,7 +274,8 @@ impl Links {
             }
             None => self.get_timeout().into_iter().chain(deadline).min(),
         };
-        socket.wait(timer_time.into_iter().chain(resume_time).min(), tick.is_none())
+        self.wake_time = timer_time.into_iter().chain(resume_time).min();
+        socket.wait(self.wake_time, tick.is_none())
     }
 
     /// Returns the next event.

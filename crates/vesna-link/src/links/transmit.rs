@@ -21,6 +21,11 @@ impl Links {
         socket: &mut impl Socket,
         source: &mut MessageSource<'_>,
     ) {
+        if let Some(lateness) =
+            self.wake_time.take().and_then(|time| now.checked_duration_since(time))
+        {
+            self.context.uplink.record_lateness(lateness);
+        }
         self.context.uplink.advance(now);
         self.flush_closed_sessions(now, socket);
         let context = &mut self.context;
@@ -29,7 +34,8 @@ impl Links {
             peer.flush_handshakes(now, socket, context);
             connections.extend(peer.connection.as_deref_mut());
         }
-        connections.iter_mut().for_each(|connection| connection.start_iteration(now));
+        let lead = context.uplink.get_lead();
+        connections.iter_mut().for_each(|connection| connection.start_iteration(now, lead));
 
         let pacer = &context.uplink.pacer;
         let (priority_budget, mut used) = (pacer.get_priority_budget(), 0);

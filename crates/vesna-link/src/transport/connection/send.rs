@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use vesna_proto::{Lane, MAX_MESSAGE_LEN};
 
 use super::Connection;
+use crate::congestion::pacer::Lead;
 use crate::context::Context;
 use crate::event::Transport;
 use crate::io::socket::Socket;
@@ -47,9 +48,9 @@ const MAX_ACK_DELAY: Duration = Duration::from_secs(1);
 const TCP_SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
 
 impl Connection {
-    pub(crate) fn start_iteration(&mut self, now: Instant) {
+    pub(crate) fn start_iteration(&mut self, now: Instant, lead: Lead) {
         let round_trip = self.session.quic.connection.as_ref().map(|quic| quic.min_rtt());
-        self.path.advance(now, round_trip.unwrap_or_default());
+        self.path.advance(now, round_trip.unwrap_or_default(), lead);
     }
 
     /// Returns whether the link can take a message on `lane` in this iteration.

@@ -216,6 +216,7 @@ impl Session {
                 link_bytes: self.sent_bytes,
                 node_bytes: context.stats.sent_bytes,
                 burst_delay: context.uplink.get_burst_delay(),
+                lead_delay: context.uplink.pacer.get_lead_delay(),
             };
             let trailer = self.delays.record_departure(departure);
             // The datagrams of a batch have one length, except for a shorter last one.

@@ -17,6 +17,7 @@ pub struct Line {
 impl Line {
     pub const FAST_FIBER: Self = Self::new([100.0, 100.0, 3.0, 1.0, 0.1, 20.0]);
     pub const FIBER: Self = Self::new([40.0, 100.0, 10.0, 1.0, 0.1, 20.0]);
+    pub const TYPICAL_FIBER: Self = Self::new([70.0, 100.0, 6.0, 1.0, 0.05, 40.0]);
     pub const CABLE: Self = Self::new([12.0, 50.0, 14.0, 4.0, 0.3, 100.0]);
     pub const FAST_MOBILE: Self = Self::new([12.0, 40.0, 45.0, 15.0, 1.5, 150.0]);
     pub const MOBILE: Self = Self::new([3.0, 12.0, 30.0, 10.0, 1.5, 500.0]);

@@ -136,7 +136,8 @@ impl Network {
     pub fn run_for(&mut self, seconds: f64) {
         let end_time = self.now + Duration::from_secs_f64(seconds);
         for node in &mut self.nodes {
-            node.socket.deadline = Some(self.now);
+            node.socket.deadline =
+                Some(node.socket.deadline.map_or(self.now, |time| time.min(self.now)));
         }
         loop {
             let wake_times = self.nodes.iter().enumerate();
@@ -197,6 +198,11 @@ impl Network {
     fn run_turn(&mut self, index: usize) {
         let node = &mut self.nodes[index];
         node.run_turn(self.now, self.start_time);
+        if node.mean_lateness_ms > 0.0 {
+            let is_sleeping = node.socket.deadline.is_none_or(|time| time > self.now);
+            let lateness_ms = -node.mean_lateness_ms * (1.0 - self.rng.random::<f64>()).ln();
+            node.lateness = convert_millis(if is_sleeping { lateness_ms } else { 0.0 });
+        }
         node.socket.deadline = node.socket.deadline.map(|time| time.max(self.now + TURN_DURATION));
         self.flush_socket(index);
     }

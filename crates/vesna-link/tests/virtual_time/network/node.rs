@@ -35,6 +35,10 @@ pub struct Node {
     /// The bytes of the search message that goes to each friend every 50 ms.
     pub search_len: usize,
     pub turn_count: u64,
+    /// The mean of the exponential delay with which the process is scheduled after a sleep.
+    pub mean_lateness_ms: f64,
+    /// That delay for the next turn.
+    pub lateness: Duration,
     next_search_time: Instant,
     last_bulk_link: Option<LinkId>,
 }
@@ -96,6 +100,8 @@ impl Node {
             friends: BTreeMap::new(),
             search_len: 0,
             turn_count: 0,
+            mean_lateness_ms: 0.0,
+            lateness: Duration::ZERO,
             next_search_time: now,
             last_bulk_link: None,
         }
@@ -136,7 +142,7 @@ impl Node {
     pub fn get_wake_time(&self) -> Option<Instant> {
         let arrival = self.socket.arrived.front().filter(|_| self.socket.wake_on_arrival);
         let times = arrival.map(|(time, _)| *time).into_iter().chain(self.socket.deadline);
-        times.min().filter(|_| self.is_running)
+        times.min().filter(|_| self.is_running).map(|time| time + self.lateness)
     }
 
     pub fn run_turn(&mut self, now: Instant, start_time: Instant) {

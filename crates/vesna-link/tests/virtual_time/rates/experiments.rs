@@ -192,6 +192,21 @@ pub(crate) fn measure_slow_friend(seed: u64, line: Line) -> Vec<f64> {
     vec![100.0 * least_mbit / line.up_mbit, 100.0 * link_mbit / slow_line.down_mbit]
 }
 
+pub(crate) fn measure_lateness(seed: u64, line: Line) -> Vec<f64> {
+    let measure = |(lateness_ms, is_upload)| {
+        let [sender, receiver] =
+            if is_upload { [line, Line::FAST_FIBER] } else { [Line::FAST_FIBER, line] };
+        let mut star = Star::new(seed, sender, &[receiver, Line::FIBER, Line::FAST_FIBER]);
+        star.network.nodes[0].mean_lateness_ms = lateness_ms;
+        star.network.run_for(5.0);
+        star.set_bulk(0, if is_upload { 3 } else { 1 });
+        star.network.run_for(3.0);
+        let [goodput, .., dropped] = observe_load(&mut star, 10.0, true);
+        [100.0 * goodput / if is_upload { line.up_mbit } else { line.down_mbit }, dropped]
+    };
+    [(3.0, true), (10.0, true), (20.0, true), (10.0, false)].map(measure).concat()
+}
+
 fn start_star(seed: u64, line: Line) -> Star {
     let mut star = Star::new(seed, line, &FRIENDS);
     star.network.run_for(10.0);

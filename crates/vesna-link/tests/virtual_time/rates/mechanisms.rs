@@ -62,6 +62,13 @@ fn bulk_and_a_household_upload_share_a_line_with_a_deep_buffer() {
 }
 
 #[test]
+fn process_that_wakes_late_fills_its_line_and_not_its_buffer() {
+    assert_medians(|seed| measure_lateness(seed, Line::TYPICAL_FIBER), &[(2, 85.0..=100.0)]);
+    let bounds = [(2, 68.0..=100.0), (3, 0.0..=4.0)];
+    assert_medians(|seed| measure_lateness(seed, Line::FIBER), &bounds);
+}
+
+#[test]
 fn line_that_falls_to_half_is_not_taken_for_competition() {
     for line in [Line::CABLE, Line::MOBILE, Line::ADSL] {
         assert_medians(|seed| measure_throttle(seed, line, 2), &[(2, 0.0..=60.0)]);
