@@ -20,6 +20,7 @@ mod fuzz;
 mod io;
 mod links;
 mod peer;
+pub mod timing;
 mod transport;
 #[cfg(test)]
 mod vectors;

@@ -5,11 +5,10 @@
 
 use std::time::Duration;
 
+use vesna_link::timing::MAX_PRIORITY_BACKLOG;
+
 /// The share of the line that a node's pacer uses.
 const PACED_SHARE: f64 = 0.95;
-
-/// The pacer takes no further Control or Search message while it owes more than this.
-const MAX_PRIORITY_BACKLOG: Duration = Duration::from_millis(20);
 
 /// The longest queue in a modem's downlink. Beyond it, the senders' windows keep the data back.
 const MAX_DOWNLINK_QUEUE: Duration = Duration::from_millis(40);

@@ -4,8 +4,10 @@
 //! other end adopts the higher number, so both see the link go down before it comes up again and
 //! no message crosses from one connection to the next.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use vesna_link::timing::{ACTIVE_PERIOD, DORMANT_PING_INTERVALS, LINK_TIMEOUT, PING_INTERVALS};
 use vesna_proto::LinkId;
 use vesna_scenario::Line;
 
@@ -15,11 +17,8 @@ use crate::packet::{Header, PACKET_LEN};
 /// The delay of a link between lines that have none.
 pub(crate) const MIN_DELAY: Duration = Duration::from_millis(1);
 
-/// A link that is silent for this long is down.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
-
 /// The longest that an end sends nothing. A link that is down is dialled at the same interval.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+const HEARTBEAT_INTERVAL: Duration = PING_INTERVALS[0];
 
 /// The queueing delay that a window aims for.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(25);
@@ -83,6 +82,8 @@ pub(crate) struct Connection {
     is_up: bool,
     heard_at: Duration,
     heartbeat_at: Duration,
+    /// The time in which messages keep the link from being dormant.
+    active_span: Range<Duration>,
 }
 
 /// What a received packet did to a connection.
@@ -102,6 +103,7 @@ impl Default for Connection {
             is_up: true,
             heard_at: Duration::ZERO,
             heartbeat_at: HEARTBEAT_INTERVAL,
+            active_span: Duration::ZERO..ACTIVE_PERIOD,
         }
     }
 }
@@ -149,7 +151,23 @@ impl Connection {
     }
 
     pub(crate) fn is_silent(&self, now: Duration) -> bool {
-        self.is_up && now >= self.heard_at + SILENCE_TIMEOUT
+        self.is_up && now >= self.get_expiry_time()
+    }
+
+    /// Records a message in either direction.
+    pub(crate) fn record_message(&mut self, now: Duration) {
+        let start = if now < self.active_span.end { self.active_span.start } else { now };
+        self.active_span = start..now + ACTIVE_PERIOD;
+    }
+
+    /// Returns the latest time at which a real link is down if it hears nothing more. The timeout
+    /// of a dormant link starts with its next ping or message.
+    fn get_expiry_time(&self) -> Duration {
+        let ping_at = self.heard_at + DORMANT_PING_INTERVALS[1];
+        let is_dormant = self.heard_at >= self.active_span.end;
+        let start =
+            if is_dormant { ping_at } else { self.active_span.start.clamp(self.heard_at, ping_at) };
+        start + LINK_TIMEOUT
     }
 
     pub(crate) fn is_heartbeat_due(&self, now: Duration) -> bool {
@@ -158,7 +176,7 @@ impl Connection {
 
     pub(crate) fn get_next_timeout(&self) -> Duration {
         match self.is_up {
-            true => self.heartbeat_at.min(self.heard_at + SILENCE_TIMEOUT),
+            true => self.heartbeat_at.min(self.get_expiry_time()),
             false => self.heartbeat_at,
         }
     }
@@ -223,6 +241,15 @@ mod tests {
         assert!(friend.is_heartbeat_due(now));
         assert!(dialer.handle_header(now, friend.prepare_header(now)).went_up);
         assert!(friend.handle_header(now, dialer.prepare_header(now)).went_up);
-        assert!(friend.is_silent(now + SILENCE_TIMEOUT));
+        assert!(friend.is_silent(now + LINK_TIMEOUT));
+    }
+
+    #[test]
+    fn dormant_link_times_out_from_its_next_ping_or_message() {
+        let (mut connection, now) = (Connection::default(), Duration::from_secs(100));
+        connection.handle_header(now, Connection::default().prepare_header(now));
+        assert_eq!(connection.get_expiry_time().as_secs(), 114);
+        connection.record_message(Duration::from_secs(102));
+        assert_eq!(connection.get_expiry_time().as_secs(), 107);
     }
 }

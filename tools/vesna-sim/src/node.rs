@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use vesna_link::timing::BULK_TICK;
 use vesna_proto::deposit::Deposits;
 use vesna_proto::{Lane, LinkId, Protocol, Time, Tuning};
 use vesna_scenario::{Action, Fault, HistoryEvent, Line, NodeStats};
@@ -32,12 +33,6 @@ use crate::{Context, Disk, Interceptor, Message, NodeId, Traffic};
 
 /// The interval at which a busy node reads while it carries no Bulk messages.
 const READ_TICK: Duration = Duration::from_millis(50);
-
-/// The interval at which a node reads while it carries Bulk messages.
-const BULK_READ_TICK: Duration = Duration::from_millis(20);
-
-/// How long after its last Bulk message a node keeps the shorter tick.
-const BULK_MODE_DURATION: Duration = Duration::from_millis(300);
 
 /// The shortest time between two turns for the protocol's timers.
 const TIMER_GRANULARITY: Duration = Duration::from_millis(5);
@@ -334,7 +329,7 @@ impl Node {
 
     fn get_next_read_time(&self) -> Duration {
         let Some(received) = self.inbox.peek() else { return Duration::MAX };
-        let tick = if received.time < self.bulk_mode_until { BULK_READ_TICK } else { READ_TICK };
+        let tick = if received.time < self.bulk_mode_until { BULK_TICK } else { READ_TICK };
         received.time.max(self.last_read_at + tick)
     }
 

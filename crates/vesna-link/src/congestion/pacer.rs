@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use crate::timing::MAX_PRIORITY_BACKLOG;
+
 /// How much unused time is made up later, so that a late wake-up costs no throughput.
 const MAX_CREDIT: f64 = 0.003;
 
@@ -10,9 +12,6 @@ const MAX_CREDIT: f64 = 0.003;
 const SLOW_BURST: f64 = 0.025;
 const FAST_BURST: f64 = 0.010;
 const FAST_RATE: f64 = 30e6 / 8.0;
-
-/// Control and search messages pass bulk, until this many seconds are queued.
-const MAX_PRIORITY_BACKLOG: f64 = 0.1;
 
 pub(crate) struct Pacer {
     rate: f64,
@@ -62,7 +61,7 @@ impl Pacer {
 
     /// Returns the bytes of control and search messages that may leave now.
     pub(crate) fn get_priority_budget(&self) -> usize {
-        (self.rate * MAX_PRIORITY_BACKLOG - self.backlog) as usize
+        (self.rate * MAX_PRIORITY_BACKLOG.as_secs_f64() - self.backlog) as usize
     }
 
     /// Returns the bytes that have been charged and have not drained.

@@ -6,14 +6,10 @@
 
 use std::time::{Duration, Instant};
 
+use crate::timing::BULK_TICK;
+
 /// Longer than the protocol's 50 ms search tick, so that one wake-up serves both.
 const SEARCH_TICK: Duration = Duration::from_millis(55);
-
-/// A relay adds half of this to each hop, on average. It is also how late a timer may run.
-pub(crate) const BULK_TICK: Duration = Duration::from_millis(20);
-
-/// How long after the last bulk message the shorter tick stays.
-pub(crate) const BULK_LINGER: Duration = Duration::from_millis(300);
 
 /// Below this many batches per second, waking for each costs no more than a tick.
 const MIN_BUSY_BATCH_RATE: f64 = 50.0;

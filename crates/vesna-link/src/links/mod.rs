@@ -20,9 +20,10 @@ use crate::event::{Event, LinkStatus, OfflineReason, RateLimits, Stats};
 use crate::friend::identity::Identity;
 use crate::friend::own_addresses::{Observation, select_addresses};
 use crate::friend::record::Friend;
-use crate::io::read_schedule::{BULK_LINGER, BULK_TICK, ReadSchedule};
+use crate::io::read_schedule::ReadSchedule;
 use crate::io::socket::Socket;
 use crate::peer::Peer;
+use crate::timing::{BULK_LINGER, BULK_TICK};
 use crate::transport::quic::tls::TlsIdentity;
 use crate::transport::tcp::listener::Listener;
 

@@ -105,7 +105,7 @@ fn a_link_without_stream_credit_takes_no_uplink_budget() {
     let connection = nodes[0].links.peers[0].connection.as_mut().unwrap();
     let quic = connection.session.quic.connection.as_mut().unwrap();
     while quic.streams().open(Dir::Uni).is_some() {}
-    connection.start_iteration(now + Duration::from_secs(1));
+    connection.start_iteration(now + Duration::from_secs(1), Default::default());
     connection.grant_bulk(usize::MAX);
     assert!(connection.is_ready(Lane::Bulk));
     connection.push_message(now, Lane::Bulk, vec![0; MAX_MESSAGE_LEN]);

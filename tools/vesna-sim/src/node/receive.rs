@@ -3,9 +3,10 @@
 use std::collections::binary_heap::PeekMut;
 use std::time::Duration;
 
+use vesna_link::timing::{BULK_LINGER, BULK_TICK};
 use vesna_proto::Lane;
 
-use super::{BULK_MODE_DURATION, BULK_READ_TICK, Node, Received};
+use super::{Node, Received};
 use crate::link::{LinkEnd, Window};
 use crate::packet::{Packet, Payload, Scheduled};
 use crate::{Message, Verdict};
@@ -23,7 +24,7 @@ impl Node {
             Payload::Ack { acked_len, wait } => {
                 if link.connection.is_current(header) {
                     let was_open = link.window.is_open();
-                    link.window.handle_ack(acked_len, 2 * link.delay + BULK_READ_TICK, wait);
+                    link.window.handle_ack(acked_len, 2 * link.delay + BULK_TICK, wait);
                     link.connection.handle_header(self.now, header);
                     if link.window.is_open() && !was_open {
                         self.next_turn_at = self.now;
@@ -34,7 +35,7 @@ impl Node {
             Payload::Message { message, spread, repair_delay } => {
                 let readable_at = if message.lane == Lane::Bulk {
                     let (passed_at, wait) = self.downlink.receive_bulk(self.now, spread, wire_len);
-                    self.bulk_mode_until = passed_at + BULK_MODE_DURATION;
+                    self.bulk_mode_until = passed_at + BULK_LINGER;
                     self.send_ack(link_index, header, passed_at, wire_len, wait);
                     passed_at + repair_delay
                 } else {
@@ -78,6 +79,7 @@ impl Node {
             protocol.set_receive_rate(uptime, id, receive_bits_per_s);
         }
         if let Some(message) = message.filter(|_| transition.is_current) {
+            self.links[link_index].connection.record_message(arrived_at);
             self.deliver_message(link_index, message);
         }
     }

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use rand::RngExt;
+use vesna_link::timing::{BULK_LINGER, BULK_TICK};
 use vesna_proto::Lane;
 
-use super::{BULK_MODE_DURATION, BULK_READ_TICK, Node, READ_TICK};
+use super::{Node, READ_TICK};
 use crate::packet::{Header, PACKET_OVERHEAD, PACKET_PAYLOAD_LEN, Packet, Payload, Scheduled};
 use crate::{Message, Verdict};
 
@@ -96,6 +97,7 @@ impl Node {
 
     fn send_message(&mut self, link_index: usize, message: Message) {
         let link = &mut self.links[link_index];
+        link.connection.record_message(self.now);
         let framed_len = message.bytes.len() + FRAME_OVERHEAD;
         let packet_count = framed_len.saturating_sub(link.packet_room).div_ceil(PACKET_PAYLOAD_LEN);
         link.packet_room = link.packet_room + packet_count * PACKET_PAYLOAD_LEN - framed_len;
@@ -104,7 +106,7 @@ impl Node {
         self.traffic.record_message(&message, sent_len);
         if message.lane == Lane::Bulk {
             self.links[link_index].window.handle_sent(wire_len);
-            self.bulk_mode_until = self.now + BULK_MODE_DURATION;
+            self.bulk_mode_until = self.now + BULK_LINGER;
             let transfer = BulkTransfer { link_index, message, wire_len, started_at: self.now };
             self.uplink.start_bulk(sent_len, transfer);
         } else {
@@ -128,7 +130,7 @@ impl Node {
     ) {
         // The sender notices a loss when later packets are acknowledged: after a round trip, and a
         // tick at each end.
-        let tick = if message.lane == Lane::Bulk { BULK_READ_TICK } else { READ_TICK };
+        let tick = if message.lane == Lane::Bulk { BULK_TICK } else { READ_TICK };
         let detection_delay = 2 * (self.links[link_index].delay + tick);
         let packet_count = wire_len.div_ceil(PACKET_PAYLOAD_LEN + PACKET_OVERHEAD);
         let mut loss = 1.0 - (1.0 - self.get_loss()).powi(packet_count as i32);
@@ -165,7 +167,7 @@ impl Node {
     ) {
         self.send_signal(ACK_LEN);
         let link = &self.links[link_index];
-        let left_at = (passed_at + BULK_READ_TICK).max(link.cut_until).max(self.paused_until);
+        let left_at = (passed_at + BULK_TICK).max(link.cut_until).max(self.paused_until);
         let (friend, time) = (link.friend, left_at + link.delay);
         let payload = Payload::Ack { acked_len, wait };
         let item = Packet { link_index: link.remote_index, header, wire_len: ACK_LEN, payload };

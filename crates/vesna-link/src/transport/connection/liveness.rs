@@ -4,21 +4,9 @@
 //! acknowledged. It is then pinged rarely, which keeps a node that only waits cheap on a metered
 //! line. The next message or ping ends that state, and starts the timeout.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-/// A link is down when nothing has been acknowledged for this long. That also covers a path that
-/// is dead in one direction.
-const LINK_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// A link is pinged in any iteration after the first interval, and wakes the node after the second,
-/// so that the pings of all links share wake-ups.
-const PING_INTERVALS: [Duration; 2] = [Duration::from_millis(1000), Duration::from_millis(1500)];
-
-/// With [`LINK_TIMEOUT`], this stays below the 15 s within which a break must be reported.
-const DORMANT_PING_INTERVALS: [Duration; 2] = [Duration::from_secs(8), Duration::from_secs(9)];
-
-/// How long after its last message a link may become dormant.
-const ACTIVE_PERIOD: Duration = Duration::from_secs(10);
+use crate::timing::{ACTIVE_PERIOD, DORMANT_PING_INTERVALS, LINK_TIMEOUT, PING_INTERVALS};
 
 pub(super) struct Liveness {
     /// When the last acknowledgment arrived, or dormancy ended.
