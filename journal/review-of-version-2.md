@@ -84,7 +84,7 @@ None of these has a test.
 | --- | --- |
 | Messages from a friend that is no entry | Its cells, queries and summaries are dropped. Its status is stored for display only. |
 | The relay's statuses and marks | They derive from the relay's own scheduler and flood. Only the measured line rates are shared. |
-| Extreme statuses | Times have 40 bits, so no sum overflows. `spare_kbit` is capped, and the second highest counts. `max_id` = 0 costs no more than the work budget. `sample_bits` is only compared. |
+| Extreme statuses | Times have 40 bits, so no sum overflows. `attainable_kbit` is capped, and the second highest counts. `max_id` = 0 costs no more than the work budget. `sample_bits` is only compared. |
 | Arithmetic on remote values | Marks are clamped when decoded. A page's share is within (0, 1]. A region's depth is capped, and its shifts are checked. Every divisor that is a line rate is positive. |
 | Chunks and requests | An index out of range fails verification, and a request has at most 64 chunks. Counters end a circuit before they wrap. |
 | Memory | Answers, requests, deferred offers, the pool, pages, surveys, hits, uploads and their inputs each have a limit. |

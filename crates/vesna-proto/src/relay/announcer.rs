@@ -87,7 +87,7 @@ impl Status for RelayStatus {
     }
 
     fn has_drifted(&self, sent: &Self) -> bool {
-        self.sample_bits == 0 && differs(self.spare_kbit, sent.spare_kbit, 500)
+        self.sample_bits == 0 && differs(self.attainable_kbit, sent.attainable_kbit, 500)
     }
 }
 

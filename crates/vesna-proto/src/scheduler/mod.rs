@@ -179,6 +179,11 @@ impl Scheduler {
         self.uplink_rate - self.usage.get_rate(now)
     }
 
+    /// Returns the rate that one more circuit would get: what is spare, or else its fair share.
+    pub(crate) fn get_attainable_rate(&self, now: Time) -> f64 {
+        self.get_spare_rate(now).max(self.usage.estimate_fair_share(self.uplink_rate))
+    }
+
     pub(crate) fn set_link_rate(&mut self, id: LinkId, rate: f64) {
         if let Some(link) = self.find_link(id) {
             link.rate = rate * PAYLOAD_SHARE;

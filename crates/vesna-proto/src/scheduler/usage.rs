@@ -65,7 +65,11 @@ impl Usage {
 
     /// Returns the rate that a new circuit gets: what is spare, or else its fair share.
     pub(super) fn estimate_initial_rate(&self, now: Time, capacity: f64) -> f64 {
-        let fair_share = capacity / (self.circuit_count.max(1.0) + 1.0);
-        self.estimate_spare_rate(now, capacity).max(fair_share)
+        self.estimate_spare_rate(now, capacity).max(self.estimate_fair_share(capacity))
+    }
+
+    /// Returns the rate of one more circuit if all circuits divide `capacity` evenly.
+    pub(super) fn estimate_fair_share(&self, capacity: f64) -> f64 {
+        capacity / (self.circuit_count.max(1.0) + 1.0)
     }
 }

@@ -34,7 +34,7 @@ fn search_messages() {
     let answers = vec![Answer::Send, Answer::Drop, Answer::Later];
     let batch = Batch { offers: vec![0x0102030405], answers, queries: vec![create_query()] };
     let target = Target(std::array::from_fn(|index| u8::from(index < 3)));
-    let relay_status = RelayStatus { unix_s: 1, sample_bits: 4, spare_kbit: 2 };
+    let relay_status = RelayStatus { unix_s: 1, sample_bits: 4, attainable_kbit: 2 };
     let entry_status = EntryStatus {
         unix_s: 1,
         uplink_kbit: 2,

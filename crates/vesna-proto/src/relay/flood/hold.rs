@@ -1,7 +1,8 @@
 //! How long a relay holds a query before it offers it.
 //!
-//! A route follows the copy of the query that arrived first. So a relay with little spare capacity
-//! waits, and routes form around it. The wait is relative to what its friends have to spare,
+//! A route follows the copy of the query that arrived first. So a relay waits if a new circuit would
+//! get little there, and routes form around it. That *attainable rate* tells a full fiber line from
+//! a full ADSL line, which spare capacity does not. The wait is relative to its friends' rates,
 //! because where all lines are slow, waiting steers nothing and only delays the search.
 
 use std::time::Duration;
@@ -12,8 +13,9 @@ use crate::rate::MBIT;
 use crate::route::draw_exponential;
 use crate::{Time, Tuning};
 
-/// Leaves time for the offer, its answer and the query within the queue's limit.
-const MAX_HOLD: Duration = Duration::from_millis(1250);
+/// Leaves time for the offer, its answer and the query within the queue's limit, and for one
+/// retransmission.
+const MAX_HOLD: Duration = Duration::from_millis(1000);
 
 /// The distribution of a hold: an offset, plus an exponential time that varies the routes.
 #[derive(Clone, Copy, Default)]
@@ -27,13 +29,13 @@ impl Hold {
     pub(super) const LAST: Self =
         Self { offset: Duration::from_millis(1100), mean_jitter: Duration::ZERO };
 
-    /// Returns the hold of a relay that has `spare_rate`, and whose friends have `friend_rates`.
-    pub(super) fn new(spare_rate: f64, mut friend_rates: Vec<f64>, tuning: &Tuning) -> Self {
+    /// Returns the hold of a relay that has `attainable_rate`, and whose friends have `friend_rates`.
+    pub(super) fn new(attainable_rate: f64, mut friend_rates: Vec<f64>, tuning: &Tuning) -> Self {
         friend_rates.sort_unstable_by(|a, b| b.total_cmp(a));
         // Not the highest, which one friend could set.
         let reference = friend_rates.get(1).copied().unwrap_or(0.0);
-        let reference = reference.min(tuning.ample_spare_mbit * MBIT);
-        let shortage = (reference / spare_rate.max(1.0) - 1.0).max(0.0);
+        let reference = reference.min(tuning.max_reference_mbit * MBIT);
+        let shortage = (reference / attainable_rate.max(1.0) - 1.0).max(0.0);
         let offset_ms = (tuning.hold_unit_ms * shortage).min(tuning.max_hold_offset_ms);
         let jitter_ms = tuning.hold_jitter_ms + tuning.hold_jitter_share * offset_ms;
         let to_duration = |millis: f64| Duration::from_secs_f64(millis / 1000.0);
@@ -45,14 +47,14 @@ impl Hold {
     }
 }
 
-/// The relay's spare capacity, averaged so that one burst does not move the routes.
+/// The relay's attainable rate, averaged so that one burst does not move the routes.
 #[derive(Default)]
-pub(super) struct SpareRate {
+pub(super) struct AttainableRate {
     pub(super) mean: f64,
     updated_at: Option<Time>,
 }
 
-impl SpareRate {
+impl AttainableRate {
     const TIME_CONSTANT: Duration = Duration::from_millis(700);
 
     pub(super) fn record(&mut self, now: Time, rate: f64) {
