@@ -73,3 +73,17 @@ impl Usage {
         capacity / (self.circuit_count.max(1.0) + 1.0)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_circuits_are_not_all_offered_the_whole_spare_rate() {
+        let (mut usage, now) = (Usage::new(), Time::ZERO + COUNT_INTERVAL);
+        assert_eq!(usage.estimate_spare_rate(now, 1e6), 1e6);
+        (0..32).for_each(|label| usage.record_circuit(label));
+        usage.update_count(now);
+        assert!((0.1e6..0.13e6).contains(&usage.estimate_spare_rate(now, 1e6)));
+    }
+}

@@ -140,7 +140,8 @@ fn full_disk_stalls_the_download_until_there_is_room() {
 #[test]
 fn completed_download_is_offered_by_hash_only() {
     check_seeds(1, |rng| {
-        let scenario = build_chain(rng, 3, FILE_SIZE);
+        let mut scenario = build_chain(rng, 3, FILE_SIZE);
+        scenario.download_sharers.insert(0);
         let mut network = start_network(rng, &scenario);
         start_fetch(&mut network, 0);
         wait_for_completion(&mut network, 0, 120.0);

@@ -63,3 +63,30 @@ impl AttainableRate {
         self.mean = (rate + (self.mean - rate) * retained).max(0.0);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::LinkId;
+    use crate::scheduler::Scheduler;
+
+    /// Returns the hold of a relay with a full uplink of `mbit`, among friends with `friend_mbit`.
+    fn compute_offset_ms(mbit: f64, friend_mbit: f64) -> u128 {
+        let mut scheduler = Scheduler::new();
+        scheduler.set_uplink_rate(mbit * MBIT);
+        scheduler.record_sent(Time::ZERO, LinkId::from_bytes([1; 6]), (mbit * MBIT) as usize);
+        let rate = scheduler.get_attainable_rate(Time::ZERO);
+        Hold::new(rate, vec![friend_mbit * MBIT; 2], &Tuning::default()).offset.as_millis()
+    }
+
+    #[test]
+    fn full_lines_hold_longer_the_slower_they_are() {
+        let [fiber, cable, adsl] = [70.0, 14.0, 1.5].map(|mbit| compute_offset_ms(mbit, 70.0));
+        assert!(fiber == 0 && (50..200).contains(&cable) && adsl > 700, "{fiber} {cable} {adsl}");
+    }
+
+    #[test]
+    fn slow_line_among_equals_does_not_hold() {
+        assert_eq!(compute_offset_ms(1.5, 0.7), 0);
+    }
+}
