@@ -90,8 +90,6 @@ pub(crate) struct Request {
     pub(crate) runs: Vec<Run>,
     /// How many times the weight of the data is halved, from that in the request's marks.
     pub(crate) halving_count: u8,
-    /// The same for the source's own queue. Relays do not see it, so it may depend on the size.
-    pub(crate) local_halving_count: u8,
     /// Whether the downloader would be a fast holder of the file.
     pub(crate) has_fast_uplink: bool,
 }
@@ -116,16 +114,11 @@ impl<'a> Frame<'a> {
     pub(crate) fn encode(&self, ack: u32, output: &mut Vec<u8>) {
         output.extend(ack.to_be_bytes());
         match self {
-            Self::Request(Request {
-                runs,
-                halving_count,
-                local_halving_count,
-                has_fast_uplink,
-            }) => {
+            Self::Request(Request { runs, halving_count, has_fast_uplink }) => {
                 output.extend([
                     0,
                     *halving_count,
-                    *local_halving_count,
+                    0, // Unused.
                     u8::from(*has_fast_uplink),
                     runs.len() as u8,
                 ]);
@@ -158,7 +151,7 @@ impl<'a> Frame<'a> {
         let ack = reader.read_u32()?;
         let frame = match reader.read_u8()? {
             0 => {
-                let [halving_count, local_halving_count] = reader.read_array()?;
+                let [halving_count, _unused] = reader.read_array()?;
                 let has_fast_uplink = reader.read_u8()? != 0;
                 let runs = reader.read_list(|reader| {
                     let start = reader.read_u32()?;
@@ -169,7 +162,7 @@ impl<'a> Frame<'a> {
                 {
                     return Err(DecodeError::InvalidField("chunk_count"));
                 }
-                Self::Request(Request { runs, halving_count, local_halving_count, has_fast_uplink })
+                Self::Request(Request { runs, halving_count, has_fast_uplink })
             }
             1 => Self::Status,
             2 => Self::Data { index: reader.read_u32()?, padded_chunk: reader.into_rest() },
@@ -227,10 +220,9 @@ mod tests {
     #[test]
     fn frames_have_fixed_encodings_and_later_fields_are_skipped() {
         let runs = vec![Run { chunks: 0x100..0x120, omitted_node_count: 6 }];
-        let request =
-            Request { runs, halving_count: 2, local_halving_count: 3, has_fast_uplink: true };
+        let request = Request { runs, halving_count: 2, has_fast_uplink: true };
         for (frame, expected) in [
-            (Frame::Request(request), "000000070002030101000001002006"),
+            (Frame::Request(request), "000000070002000101000001002006"),
             (Frame::Status, "0000000701"),
             (Frame::Close(Some(BreakReason::LinkDown)), "000000070305"),
             (Frame::Unknown(0x80), "0000000780"),

@@ -28,7 +28,7 @@ fn wait_for_completions(network: &mut Network, count: usize, timeout_s: f64) -> 
 }
 
 #[test]
-fn weak_source_serves_the_shortest_remainder_first() {
+fn weak_source_serves_small_and_large_files_equally() {
     check_seeds(4, |rng| {
         let mut scenario = build_star(rng, 5, &[1], 5_000_000);
         scenario.lines[1].up_kbit = 4000.0;
@@ -41,8 +41,18 @@ fn weak_source_serves_the_shortest_remainder_first() {
         let mut network = start_network(rng, &scenario);
         network.run_for(to_duration(10.0));
         start_fetch(&mut network, 2);
-        // The source needs 12 s for this file alone, and 47 s with equal shares.
-        wait_for_completions(&mut network, 1, 26.0);
+        let get_verified_bytes = |network: &Network, node: NodeId| {
+            let hash = network.catalog().get_info(&Id::Number(node.into())).hash;
+            let status = network.node(node).protocol().unwrap().get_download_status(&hash);
+            status.map_or(0, |status| status.verified_bytes)
+        };
+        let earlier_bytes = [3, 4, 5].map(|node| get_verified_bytes(&network, node));
+        // The source needs 47 s for this file with equal shares.
+        wait_for_completions(&mut network, 1, 58.0);
+        for (node, earlier_bytes) in (3..).zip(earlier_bytes) {
+            let added_bytes = get_verified_bytes(&network, node) - earlier_bytes;
+            assert!(added_bytes > 3_500_000, "node {node} got {added_bytes} bytes meanwhile");
+        }
     });
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Download, Owner};
+use super::Download;
 use crate::Time;
 use crate::endpoint::Context;
 use crate::rate::MBIT;
@@ -18,12 +18,6 @@ const MIN_SHARE: f64 = 0.125;
 const FULL_WEIGHT_CHUNK_COUNT: f64 = 512.0;
 const MAX_HALVING_COUNT: u8 = 3;
 
-/// At the source, the weight falls with the square of the remaining chunks beyond this many.
-const FULL_LOCAL_WEIGHT_CHUNK_COUNT: f64 = 384.0;
-
-/// More would starve the large files of an overloaded source.
-const MAX_LOCAL_HALVING_COUNT: u8 = 3;
-
 /// The uplink from which a downloader precedes others in a crowd, in bytes per second.
 const FAST_UPLINK_RATE: f64 = 25.0 * MBIT;
 
@@ -38,7 +32,6 @@ impl Download {
             let request = Request {
                 runs,
                 halving_count: self.count_halvings(),
-                local_halving_count: self.count_local_halvings(index),
                 has_fast_uplink: context.scheduler.get_uplink_rate() >= FAST_UPLINK_RATE,
             };
             self.circuits[index].send_request(context, request, is_duplicated, weight);
@@ -89,17 +82,6 @@ impl Download {
     fn count_halvings(&self) -> u8 {
         let ratio = f64::from(self.received_chunk_count) / FULL_WEIGHT_CHUNK_COUNT;
         (ratio.log2().round() as u8).min(MAX_HALVING_COUNT)
-    }
-
-    /// Returns the same for the source's own queue, which serves the shortest remainder first.
-    fn count_local_halvings(&self, index: usize) -> u8 {
-        let progress = self.progress_by_size.get(&self.circuits[index].source.file.size);
-        let missing_count = match (self.owner, progress) {
-            (Owner::User | Owner::Memory, Some(progress)) => progress.count_missing(),
-            _ => u32::MAX,
-        };
-        let ratio = f64::from(missing_count) / FULL_LOCAL_WEIGHT_CHUNK_COUNT;
-        ((2.0 * ratio.log2()).round() as u8).min(MAX_LOCAL_HALVING_COUNT)
     }
 
     /// Returns a circuit's share of the rate. Such weights give a download one fair share in all,

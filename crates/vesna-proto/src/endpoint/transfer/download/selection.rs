@@ -24,6 +24,9 @@ const MAX_CANDIDATE_COUNT: usize = 1024;
 /// The most circuits of a download whose hits have brought no chunk.
 const MAX_TRIAL_COUNT: usize = 256;
 
+/// The chunks per second of the best hit's rate, or the overdue circuits, that allow one more trial.
+const CHUNKS_PER_TRIAL: usize = 4;
+
 /// Each claimed size has its own chunk sets. So while [`MAX_SIZE_COUNT`] are being tried, further
 /// ones wait if they exceed this: 4 GiB, whose sets take 64 kB.
 const MAX_SMALL_SIZE: u64 = 1 << 32;
@@ -129,7 +132,10 @@ impl Download {
             let untried_count = self.sources.partition_point(|source| source.failure_count == 0);
             let candidates = (0..untried_count).filter(|&index| is_ready(&self.sources[index]));
             let index = candidates.choose(context.rng)?;
-            let max_count = context.tuning.max_circuit_count + 2 * overdue_count;
+            // Behind one slow relay honest hits are overdue too, and more trials starve them all.
+            let affordable_count = (rate as usize + overdue_count) / CHUNKS_PER_TRIAL;
+            let max_count =
+                context.tuning.max_circuit_count + affordable_count.min(2 * overdue_count);
             return (active_count < max_count).then_some((index, MIN_INITIAL_RATE));
         }
 

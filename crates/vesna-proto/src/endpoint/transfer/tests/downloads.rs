@@ -205,6 +205,19 @@ fn hundreds_of_forged_hits_with_the_top_mark_do_not_block_a_download() {
 }
 
 #[test]
+fn hits_with_low_marks_are_tried_few_at_a_time_but_do_not_block_a_download() {
+    let (mut testbed, mut forger) = (Testbed::new(1), Testbed::new(100));
+    let file = testbed.share_file(1, 8 * CHUNK_LEN);
+    testbed.start_download(file.hash);
+    (0..300).for_each(|_| testbed.downloads.add_source(forger.create_source(&file, 5e4)));
+    testbed.run_for(9.0);
+    let circuit_count = testbed.downloads.count_circuits(Owner::User);
+    assert!((5..=20).contains(&circuit_count), "{circuit_count}");
+    add_source(&mut testbed, &file, 5e4);
+    testbed.wait_until(90.0, |testbed| testbed.is_verified(file.hash));
+}
+
+#[test]
 fn source_that_delivered_nothing_cannot_report_a_resumed_download_as_corrupt() {
     let mut testbed = Testbed::new(8);
     let file = testbed.share_file(1, 100_000);

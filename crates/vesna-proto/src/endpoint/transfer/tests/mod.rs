@@ -3,5 +3,5 @@
 mod disks;
 mod downloads;
 mod locators;
-mod testbed;
+pub(super) mod testbed;
 mod uploads;

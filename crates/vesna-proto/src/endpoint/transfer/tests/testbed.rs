@@ -19,7 +19,7 @@ pub(super) const LINK: LinkId = LinkId::from_bytes([1; LinkId::LEN]);
 const STEP: Duration = Duration::from_millis(50);
 
 /// An endpoint's resources, with its clock.
-pub(super) struct Node {
+pub(crate) struct Node {
     pub(super) now: Time,
     /// That of the whole network.
     pub(super) locator_rate: f64,
@@ -27,7 +27,7 @@ pub(super) struct Node {
 }
 
 impl Node {
-    fn new(seed: u64) -> Self {
+    pub(crate) fn new(seed: u64) -> Self {
         let (mut rng, tuning) = (StdRng::seed_from_u64(seed), Tuning::default());
         let mut router = Router::new(KeyRing::generate(&mut rng), Domain::Endpoint, &tuning);
         router.add_link(LINK);
@@ -37,7 +37,7 @@ impl Node {
         Self { now: Time::ZERO, locator_rate: 0.0, resources }
     }
 
-    pub(super) fn borrow_context(&mut self) -> Context<'_> {
+    pub(crate) fn borrow_context(&mut self) -> Context<'_> {
         let mut context = self.resources.borrow_context(self.now);
         context.network.locator_rate = self.locator_rate;
         context

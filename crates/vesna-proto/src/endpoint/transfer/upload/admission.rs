@@ -80,3 +80,21 @@ pub(super) fn decide_service(
         false => Service::Queued { factor: RANK_FACTOR.powf(preceding_count) },
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::endpoint::transfer::tests::testbed::Node;
+
+    #[test]
+    fn crowd_serves_a_fast_uplink_before_older_slow_ones() {
+        let mut node = Node::new(1);
+        let age = Some(Duration::from_secs(10));
+        let older = CircuitLoad { weight: 1.0, has_fast_uplink: false, age, rate: 1e4 };
+        let services = [true, false].map(|has_fast_uplink| {
+            let candidate = CircuitLoad { has_fast_uplink, age: None, ..older };
+            decide_service(&node.borrow_context(), candidate, &[older; 3], 3)
+        });
+        assert_eq!(services, [1.0, 1.0 / 64.0].map(|factor| Service::Queued { factor }));
+    }
+}

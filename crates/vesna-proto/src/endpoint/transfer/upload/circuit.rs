@@ -81,8 +81,8 @@ pub(super) struct Upload {
     path: Path,
     /// The weight of the requests. Those of one download add up to about 1.
     weight: f64,
-    /// Those of the newest request, for relays and for the own queue.
-    halving_counts: [u8; 2],
+    /// How often the weight is halved at relays. In the own queue, all downloads weigh the same.
+    halving_count: u8,
     has_fast_uplink: bool,
     /// The chunks that wait for the storage, in the order of their requests.
     backlog: VecDeque<RequestedChunk>,
@@ -119,7 +119,7 @@ impl Upload {
             path,
             weight: 1.0,
             has_fast_uplink: false,
-            halving_counts: [0; 2],
+            halving_count: 0,
             backlog: VecDeque::new(),
             sent: RateMeter::new(KEEPALIVE_INTERVAL / 2),
             liveness: Liveness::new(context.now),
@@ -206,8 +206,8 @@ impl Upload {
                 }
             }
             _ if self.service == Service::Refused => self.refuse(context),
-            (Command::Send(Request { runs, halving_count, local_halving_count, .. }), _) => {
-                self.halving_counts = [halving_count, local_halving_count];
+            (Command::Send(Request { runs, halving_count, .. }), _) => {
+                self.halving_count = halving_count;
                 self.send_chunks(context, runs);
             }
         }
@@ -368,9 +368,7 @@ impl Upload {
         self.sent.record(context.now, body.as_mut_slice().len());
         let [factor, local_factor] = match self.service {
             Service::Queued { factor } => [factor; 2],
-            Service::Shared | Service::Refused => {
-                self.halving_counts.map(|count| (-f64::from(count)).exp2())
-            }
+            Service::Shared | Service::Refused => [(-f64::from(self.halving_count)).exp2(), 1.0],
         };
         let mut marks = Marks::new(self.weight * factor);
         if kind == Kind::Data {
