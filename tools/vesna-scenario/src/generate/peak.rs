@@ -171,7 +171,11 @@ impl Peak {
         let mut searches =
             self.generate_searches(&mut fork_rng(), &catalog, searchers, fetches_per_s);
         scenario.files = catalog.files;
-        fetches.extend(self.generate_crowd(&mut fork_rng(), &mut scenario, &users));
+        // The crowd's recording is in the shard of the most popular file.
+        let mut crowd_mirrors = scenario.files[0].holders.clone();
+        crowd_mirrors
+            .retain(|node| scenario.header.placed_copies.is_some() && mirror_nodes.contains(node));
+        fetches.extend(self.generate_crowd(&mut fork_rng(), &mut scenario, &users, crowd_mirrors));
 
         // Nobody uses a node that is not running. Its searches move to the next one that is.
         for search in searches.iter_mut().filter(|it| !plan.is_running(it.node, it.at_s)) {
@@ -348,13 +352,15 @@ impl Peak {
         rng: &mut StdRng,
         scenario: &mut Scenario,
         users: &[NodeId],
+        mut holders: Vec<NodeId>,
     ) -> Vec<Fetch> {
         let crowd_size = (self.crowd_share * users.len() as f64).round() as usize;
-        if crowd_size == 0 {
+        let mut nodes = users.to_vec();
+        nodes.retain(|node| !holders.contains(node));
+        if crowd_size == 0 || nodes.is_empty() {
             return Vec::new();
         }
         let Scenario { lines, files, .. } = scenario;
-        let mut nodes = users.to_vec();
         nodes.shuffle(rng);
         let (holder, file) = (nodes[0], Id::from(files.len()));
         lines[holder as usize] = Line {
@@ -366,7 +372,9 @@ impl Peak {
             buffer_ms: 130.0,
         };
         let name = "Срочный выпуск - прямое включение.mp3".to_owned();
-        files.push(File { id: file.clone(), name, size: CROWD_FILE_SIZE, holders: vec![holder] });
+        holders.push(holder);
+        holders.sort_unstable();
+        files.push(File { id: file.clone(), name, size: CROWD_FILE_SIZE, holders });
         (nodes.into_iter().skip(1).take(crowd_size))
             .map(|node| Fetch {
                 id: Id::Number(0),
