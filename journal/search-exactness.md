@@ -88,6 +88,6 @@ The rules were checked on the 10,000 most frequent words, and measured once on r
 | Russian lemmas that find an unrelated lemma | 2.4% | 3.1% |
 | Russian words that find one of 20,000 German words, loanwords included | 9.4% | 9.8% |
 | English words that find another | 13.1% | 13.2% |
-| Terms for each Russian word in the index | 1.46 | 1.82 |
+| Terms for each Russian word in the index | 1.46 | 1.81 |
 
 The dictionary counts two spellings of one name as unrelated lemmas, so the 3.1% includes the intended matches.

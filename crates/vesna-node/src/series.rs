@@ -10,16 +10,13 @@ use std::collections::{BTreeMap, HashSet};
 use serde::{Deserialize, Serialize};
 use vesna_downloads::Download;
 use vesna_proto::Term;
-use vesna_proto::terms::{Ordinal, Title};
+use vesna_proto::terms::{Ordinal, Title, YEARS};
 
 /// Groups are merged only into this many of the largest, which keeps the time linear.
-const MAX_TARGET_COUNT: usize = 64;
+const MAX_TARGET_COUNT: usize = 32;
 
 /// The words of a group that are compared with another's. A stranger chooses how many it has.
 const MAX_COMPARED_WORD_COUNT: usize = 8;
-
-/// Numbers that may be years. If all numbers of a series are, those between them are not episodes.
-const YEARS: std::ops::RangeInclusive<u64> = 1900..=2099;
 
 /// A series whose lowest number is above this is not assumed to start at 1.
 const MAX_FIRST_NUMBER: u64 = 1000;
@@ -239,7 +236,8 @@ fn list_episodes(paths: &[&EpisodePath], mut indexes: Vec<usize>) -> Vec<Episode
     indexes.into_iter().zip(counters.into_iter().map(find_gap)).collect()
 }
 
-/// Returns the column of the sorted `rows` that counts the episodes: the first that mostly rises.
+/// Returns the column of the sorted `rows` that counts the episodes: the first that mostly rises,
+/// unless its numbers may all be years.
 fn find_counters(rows: &[&[Ordinal]]) -> Option<Vec<u64>> {
     let get_number = |ordinal: &Ordinal| match *ordinal {
         Ordinal::Number(number) => Some(number),
@@ -251,7 +249,9 @@ fn find_counters(rows: &[&[Ordinal]]) -> Option<Vec<u64>> {
         std::iter::from_fn(|| numbers.iter_mut().map(Iterator::next).collect::<Option<Vec<_>>>());
     columns.find(|column| {
         2 * column.array_windows().filter(|[left, right]| left < right).count() > step_count
-            && !column.iter().all(|number| YEARS.contains(number))
+            && !column
+                .iter()
+                .all(|&number| u32::try_from(number).is_ok_and(|year| YEARS.contains(&year)))
     })
 }
 

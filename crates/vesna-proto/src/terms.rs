@@ -27,6 +27,7 @@ mod word;
 
 use std::num::NonZeroU32;
 
+pub use self::date::YEARS;
 pub(crate) use self::fields::{cut_text, is_cut, list_fields};
 use self::file_text::FileText;
 pub use self::query::{Mismatch, Query, Rank};

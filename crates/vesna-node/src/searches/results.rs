@@ -2,7 +2,6 @@
 //!
 //! Anyone who sees a query can forge hits for it, so everything that a hit adds is bounded.
 
-use std::cell::OnceCell;
 use std::collections::{BTreeMap, VecDeque};
 
 use vesna_proto::terms::{Query, Rank};
@@ -35,8 +34,8 @@ pub(super) struct Hit {
 
 struct ListedFile {
     result: SearchResult,
-    /// Only a search that reports its order needs this.
-    path: OnceCell<EpisodePath>,
+    /// Parsed on arrival, so that ordering thousands of results does not stall the loop.
+    path: EpisodePath,
     /// The directory of the file's series, which is reported instead of its own.
     directory: String,
     /// Whether the file is in `Results::changes`.
@@ -89,12 +88,14 @@ impl Results {
         self.compare_editions(&mut result);
         if let Some(known) = self.results.get_mut(&hash) {
             if merge_result(&mut known.result, result) {
-                known.path.take();
+                known.path =
+                    EpisodePath::parse(&known.result.file.directory, &known.result.file.name);
                 known.directory.clone_from(&known.result.file.directory);
                 known.mark_pending(&mut self.changes);
             }
         } else if self.try_reserve(rank) {
-            let (path, directory) = (OnceCell::new(), result.file.directory.clone());
+            let directory = result.file.directory.clone();
+            let path = EpisodePath::parse(&directory, &result.file.name);
             self.results
                 .insert(hash, ListedFile { result, path, directory, is_pending: true }.into());
             self.changes.push_back(hash);
@@ -103,10 +104,7 @@ impl Results {
 
     /// Returns all results in order. Those that move to their series' directory become changes.
     pub(super) fn update_order(&mut self) -> Vec<SearchRow> {
-        let results = self.results.values().map(|listed| {
-            let FileInfo { directory, name, .. } = &listed.result.file;
-            (&listed.result, listed.path.get_or_init(|| EpisodePath::parse(directory, name)))
-        });
+        let results = self.results.values().map(|listed| (&listed.result, &listed.path));
         let rows = order_results(&Vec::from_iter(results));
         let apply_directory = |(row, directory): (SearchRow, String)| {
             if let Some(listed) = self.results.get_mut(&row.hash)

@@ -7,7 +7,8 @@ use super::tokens::{Token, TokenKind};
 use super::vocabulary::find_month;
 use super::word::Word;
 
-pub(super) const YEARS: RangeInclusive<u32> = 1900..=2099;
+/// The numbers that may be years.
+pub const YEARS: RangeInclusive<u32> = 1900..=2099;
 
 /// A year of two digits is in the 1900s from this one on.
 const FIRST_SHORT_YEAR: u32 = 40;

@@ -52,7 +52,8 @@ async fn find_next_episode(app: App, Path(id): Path<u64>) -> JsonResult<Option<N
     let current = app.node.get_download(id).await?;
     let mut downloads = app.node.list_downloads().await?;
     downloads.retain(|download| download.name.as_deref().and_then(find_media_type).is_some());
-    Ok(Json(vesna_node::find_next_episode(&current, &downloads)))
+    let find_episode = move || vesna_node::find_next_episode(&current, &downloads);
+    Ok(Json(tokio::task::spawn_blocking(find_episode).await.map_err(ApiError::io)?))
 }
 
 async fn find_links(Input(pasted): Input<PastedText>) -> JsonResult<LinkList> {

@@ -24,7 +24,7 @@ pub(super) const MAX_SAMPLE_LEN: usize = 8;
 const MAX_NARROW_HIT_RATE: f64 = 500.0;
 
 /// The bytes that a typical hit takes of an uplink.
-pub(crate) const HIT_LEN: f64 = 800.0;
+const HIT_LEN: f64 = 800.0;
 
 /// The most hits per second that say that the node has many matches.
 const MAX_BROAD_HIT_RATE: f64 = 30.0;
@@ -49,10 +49,10 @@ struct AnswerBudget {
 }
 
 /// How a hit is sent.
-pub(crate) struct Delivery {
-    pub(crate) class: HitClass,
+pub(super) struct Delivery {
+    pub(super) class: HitClass,
     /// The time by which a hit is delayed beyond its virtual hops.
-    pub(crate) delay: Duration,
+    pub(super) delay: Duration,
 }
 
 impl Responder {
@@ -162,7 +162,7 @@ impl AnswerBudget {
 }
 
 /// Sends one hit back along the route of a query from the entry `link`.
-pub(crate) fn send_hit(
+pub(super) fn send_hit(
     context: &mut Context<'_>,
     (link, query): (LinkId, &Query),
     file: FileInfo,
