@@ -60,6 +60,8 @@ On the new code, 48 seeds of 60 steps passed. Of 48 seeds of 150 steps on real m
   edited. The request then runs again, and Delete removes only the second file. The wipe finds both. This is left as it is, since
   the alternative is a flush before each completion is reported, and the model allows it.
 
+After that, 32 seeds of 150 steps on real mounts passed.
+
 The model was wrong once: it expected a copy outside all shares to stay private after Delete, which erases that knowledge on purpose.
 
 It scans between steps, so it does not cover two changes within one scan, other than a copy followed by the deletion of its source.
