@@ -16,6 +16,10 @@ The library now keeps the record (`what-is-offered.md`), and the list only displ
 | Refuse while there is another copy | Breaks scripts, and delays a user who is in a hurry. |
 | **Delete what was named, and name the rest** | Chosen. One option removes the rest too. The dialog promises that nobody can get the file only if there is no rest. |
 
+A download in the library may also be with a custodian, which keeps a file that is merely deleted. Withdrawing its path first worked
+by hand and failed in the test: Delete erases that withdrawal with the other records, sometimes before the deposit has read it. The
+file is now withdrawn from the deposit itself, after its deletion.
+
 ## A file that has changed
 
 A retagged recording and the user's own work under the same name look alike. A sample of the content would tell most of them apart,

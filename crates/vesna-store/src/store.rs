@@ -148,6 +148,11 @@ impl Store {
         self.sources.deposits.find_released(hash).is_some()
     }
 
+    /// Returns whether a custodian serves the library in place of this node.
+    pub fn has_custodian(&self) -> bool {
+        self.sources.get_served_library().is_none()
+    }
+
     /// Returns whether the mirror is on, and stores a friend's deposit.
     pub fn has_deposits(&self) -> bool {
         self.sources.has_deposits()
@@ -296,7 +301,7 @@ impl Storage for Store {
 
     fn mirror(&mut self) -> &mut dyn MirrorStorage {
         self.mirror.reserved_bytes = self.sources.get_deposit_bytes();
-        self.mirror.has_custodian = self.sources.get_served_library().is_none();
+        self.mirror.has_custodian = self.has_custodian();
         &mut self.mirror
     }
 

@@ -36,7 +36,7 @@ pub struct OtherCopy {
     pub hash: ContentHash,
     /// What the copy is.
     pub kind: CopyKind,
-    /// Its file, unless it is unfinished or in the mirror. It is not exact unless it is Unicode.
+    /// Its file, if it is a saved download or the user's own. It is not exact unless it is Unicode.
     pub path: Option<String>,
     /// Its entry in the list of downloads, if it has one.
     pub id: Option<u64>,
@@ -58,6 +58,9 @@ pub enum CopyKind {
     Mirror,
     /// A file in a friend's deposit. It stays, since a deposit is deleted only as a whole.
     Deposit,
+    /// The custodian's copy of a download that the user has added to the library. It remains until
+    /// [`crate::Handle::withdraw_missing_files`] is called.
+    Custodian,
 }
 
 impl OtherCopy {
@@ -158,9 +161,12 @@ impl Downloads {
             for download in self.machine.list_by_hash(hash) {
                 let path = self.machine.iter_saved_paths(download.id).next();
                 listed_paths.extend(path);
-                if !deleted.contains_key(&download.id) && download.presence != Some(Presence::Gone)
-                {
-                    let saved = path.and_then(|path| store.library().get_download(path));
+                let saved = path.and_then(|path| store.library().get_download(path));
+                if deleted.contains_key(&download.id) {
+                    if store.has_custodian() && saved.is_some_and(|saved| saved.is_shared) {
+                        copies.push(OtherCopy::new(hash, CopyKind::Custodian, None, true));
+                    }
+                } else if download.presence != Some(Presence::Gone) {
                     let is_offered = saved.is_some_and(|saved| saved.offer != Offer::None);
                     let copy =
                         OtherCopy::new(hash, CopyKind::Download, path.map(Into::into), is_offered);

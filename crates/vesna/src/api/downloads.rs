@@ -8,7 +8,8 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use vesna_node::{
-    ContentLink, DeleteOptions, Download, Label, NewRequest, OtherCopy, Removal, Selection,
+    ContentLink, CopyKind, DeleteOptions, Download, Label, NewRequest, OtherCopy, Removal,
+    Selection,
 };
 
 use super::error::ApiError;
@@ -193,7 +194,18 @@ async fn delete_downloads(
     app: App,
     Input(body): Input<DeleteRequest>,
 ) -> JsonResult<OtherCopyList> {
-    Ok(Json(OtherCopyList { copies: app.node.delete_downloads(body.ids, body.options).await? }))
+    let mut copies = app.node.delete_downloads(body.ids, body.options).await?;
+    let is_deposited =
+        |it: &mut OtherCopy| body.options.all_copies && it.kind == CopyKind::Custodian;
+    for copy in Vec::from_iter(copies.extract_if(.., is_deposited)) {
+        // The file is not missing if it has left the deposit with its share.
+        if let Err(error) = app.node.withdraw_missing_files(Some(copy.hash)).await
+            && error.reason != "file_not_missing"
+        {
+            copies.push(copy);
+        }
+    }
+    Ok(Json(OtherCopyList { copies }))
 }
 
 async fn list_other_copies(app: App, Input(body): Input<DownloadIds>) -> JsonResult<OtherCopyList> {

@@ -77,6 +77,13 @@ fn describe_copy(copy: &OtherCopy) -> String {
         (CopyKind::Deposit, _) => {
             ("a friend's deposit", "`vesna deposit delete` deletes all of that".to_owned())
         }
+        (CopyKind::Custodian, _) => (
+            "your deposit",
+            format!(
+                "`vesna deposit withdraw {}` deletes it, unless its share has gone too",
+                copy.hash
+            ),
+        ),
         (_, Some(id)) => (path, format!("`vesna download delete {id}` deletes it")),
         _ if copy.is_offered => (path, "`vesna share remove PATH` stops that".to_owned()),
         _ => (path, "delete it yourself".to_owned()),

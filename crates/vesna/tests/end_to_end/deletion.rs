@@ -4,9 +4,11 @@ use std::fs;
 use std::path::Path;
 use std::time::SystemTime;
 
+use serde_json::Value;
+
 use crate::catalogs::{create_catalog, start_mirror, wait_for_mirror};
 use crate::deposits::{start_deposit, wait_for_deposit};
-use crate::downloads::{list_downloads, share_downloads};
+use crate::downloads::{connect_client, list_downloads, share_downloads};
 use crate::harness::{TestNode, start_line, wait_until};
 use crate::mirror::get_mirror_status;
 
@@ -155,6 +157,28 @@ fn delete_names_a_copy_in_a_friends_deposit() {
     wait_for_deposit(publisher, "complete", [0, 0, 1, 0]);
     let (_, stderr) = run_command(custodian, &["download", "delete", "1", "--all-copies"]);
     assert!(stderr.contains("a friend's deposit, and others can fetch it"), "{stderr}");
+}
+
+#[test]
+fn delete_names_the_custodians_copy_and_withdraws_it_on_request() {
+    let [downloader, custodian, source] = &start_line();
+    for name in ["1.mp3", "2.mp3", "3.mp3"] {
+        source.share_file(name, name.as_bytes());
+    }
+    let link = source.expect_success(&["collection", "create", "radio", "--title", "Series"]);
+    let directory = downloader.expect_success(&["get", link.trim_end()]);
+    downloader.expect_success(&["share", "add", directory.trim_end()]);
+    start_deposit(downloader, custodian);
+    wait_for_deposit(downloader, "complete", [0, 0, 4, 0]);
+
+    let result = run_command(downloader, &["download", "delete", "2", "--all-copies"]);
+    assert_eq!(result, (Some(0), String::new()));
+    let (_, stderr) = run_command(downloader, &["download", "delete", "3"]);
+    assert!(stderr.contains(&format!("deposit withdraw {}", blake3::hash(b"2.mp3"))), "{stderr}");
+    wait_until(|| {
+        let files: Value = connect_client(downloader).get("deposits/own/files").unwrap();
+        ["1.mp3", "2.mp3"].map(|name| files.to_string().contains(name)) == [false, true]
+    });
 }
 
 #[test]

@@ -50,6 +50,7 @@ export const DOWNLOADS = {
     "The same recordings are also here, and others may still get them from you:",
   "downloads.mirrorCopy": "Your mirror",
   "downloads.depositCopy": "A friend’s deposit, which stays until you delete all of it",
+  "downloads.custodianCopy": "Your custodian",
   "downloads.unfinishedCopy": "An unfinished download",
   "downloads.allCopies": "Remove these copies too",
   "downloads.allCopiesHint": "Your own files are not deleted; they are only no longer shared.",

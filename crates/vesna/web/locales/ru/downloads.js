@@ -54,6 +54,7 @@ export const DOWNLOADS = {
   "downloads.mirrorCopy": "Ваше зеркало",
   "downloads.depositCopy":
     "Записи друга у вас на хранении: они останутся, пока вы не удалите их все",
+  "downloads.custodianCopy": "Ваш хранитель",
   "downloads.unfinishedCopy": "Незавершённая загрузка",
   "downloads.allCopies": "Убрать и эти копии",
   "downloads.allCopiesHint":

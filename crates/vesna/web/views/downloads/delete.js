@@ -10,7 +10,7 @@ import { closePlayerOf } from "../player.js";
 import { sendCommand } from "./commands.js";
 
 /** @import { Download } from "../../lib/api.js" */
-/** @typedef {{ kind: "download" | "own_file" | "mirror" | "deposit", path: string | null }} OtherCopy */
+/** @typedef {{ kind: "download" | "own_file" | "mirror" | "deposit" | "custodian", path: string | null }} OtherCopy */
 
 /** @param {Download[]} targets */
 export async function confirmDelete(targets) {
@@ -59,6 +59,6 @@ export async function confirmDelete(targets) {
 
 /** @param {OtherCopy} copy */
 function describeCopy({ kind, path }) {
-  if (kind === "mirror" || kind === "deposit") return translate(`downloads.${kind}Copy`);
+  if (kind !== "download" && kind !== "own_file") return translate(`downloads.${kind}Copy`);
   return path ?? translate("downloads.unfinishedCopy");
 }
