@@ -1,7 +1,7 @@
 // A search result's row, and the orders of the list.
 
 import { createBox, createElement, setChildren } from "../lib/dom.js";
-import { formatPercent, sanitizeClaim, sanitizeText } from "../lib/format.js";
+import { formatPercent, sanitizeClaim } from "../lib/format.js";
 import { LANGUAGE, translate } from "../lib/i18n.js";
 import { createIcon } from "../lib/icons.js";
 import {
