@@ -91,9 +91,13 @@ impl Download {
         let Some(progress) = progresses.find(|progress| progress.is_size_proved) else { return };
         let stored_bytes = progress.stored_bytes();
         progress.record_writes(&status);
+        let has_advanced = progress.stored_bytes() > stored_bytes || progress.is_stored();
+        if let Some(file) = self.unreported_file.take_if(|_| has_advanced) {
+            self.owner.report_event(context, Event::DownloadStarted { file });
+        }
         if let Some(&(_, error)) = status.failures.first() {
             self.pause_after_write_error(context, table, error);
-        } else if progress.stored_bytes() > stored_bytes && context.now >= self.paused_until {
+        } else if has_advanced && context.now >= self.paused_until {
             self.write_error = None;
         }
     }
@@ -116,12 +120,9 @@ impl Download {
         (circuit.is_proven, circuit.source.failure_count) = (true, 0);
         self.received_chunk_count += 1;
         if self.received_chunk_count == 1 {
-            self.owner.report_event(
-                context,
-                Event::DownloadStarted { file: circuit.source.file.clone() },
-            );
+            self.unreported_file = Some(circuit.source.file.clone());
         }
-        if self.is_complete() {
+        if self.is_complete() || self.unreported_file.is_some() {
             self.poll_at = context.now;
         }
     }

@@ -11,8 +11,8 @@ use crate::endpoint::Context;
 use crate::rate::MBIT;
 use crate::wire::{Cell, Label, RouteError};
 use crate::{
-    BreakReason, CHUNK_LEN, ContentHash, DownloadStatus, Event, LinkId, Role, StallReason, Time,
-    WriteError,
+    BreakReason, CHUNK_LEN, ContentHash, DownloadStatus, Event, FileInfo, LinkId, Role,
+    StallReason, Time, WriteError,
 };
 
 mod channel;
@@ -38,7 +38,7 @@ const CHUNK_TIMEOUT: Duration = Duration::from_secs(25);
 /// The longest interval between two checks of the timers.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-/// The shortest interval between two checks whether the last chunks are written.
+/// The shortest interval between two checks whether the first or the last chunks are written.
 const MIN_WRITE_WAIT: Duration = Duration::from_millis(2);
 
 /// The share of the slow rate that remains when the network's locators are at their budget. Without
@@ -95,6 +95,8 @@ pub(super) struct Download {
     advanced_at: Time,
     last_break: Option<BreakReason>,
     write_error: Option<WriteError>,
+    /// The description for [`Event::DownloadStarted`], while the first chunk is being written.
+    unreported_file: Option<FileInfo>,
     /// Whether requests wait for the disk.
     is_disk_congested: bool,
     /// No circuit opens before this time.
@@ -127,6 +129,7 @@ impl Download {
             advanced_at: context.now,
             last_break: None,
             write_error: None,
+            unreported_file: None,
             is_disk_congested: false,
             paused_until: context.now,
             stall_reason: None,
@@ -187,10 +190,11 @@ impl Download {
         network_load: f64,
     ) -> Option<DueLocator> {
         let now = context.now;
+        let write_check_at =
+            now + ((now - self.advanced_at) / 4).clamp(MIN_WRITE_WAIT, POLL_INTERVAL);
         if self.is_complete() {
             self.sources = self.close(context, table);
-            self.poll_at =
-                now + ((now - self.advanced_at) / 4).clamp(MIN_WRITE_WAIT, POLL_INTERVAL);
+            self.poll_at = write_check_at;
             return None;
         }
         self.check_timers(context, table);
@@ -217,7 +221,9 @@ impl Download {
         let request_times = self.circuits.iter().map(|c| c.controller.get_request_time());
         let grid_micros = POLL_INTERVAL.as_micros() as u64;
         let check_at = Time::from_micros((now.as_micros() + 1).next_multiple_of(grid_micros));
-        self.poll_at = request_times.filter(|&at| at > now).fold(check_at, Time::min);
+        let write_time = self.unreported_file.as_ref().map(|_| write_check_at);
+        self.poll_at =
+            request_times.filter(|&at| at > now).chain(write_time).fold(check_at, Time::min);
         locator
     }
 

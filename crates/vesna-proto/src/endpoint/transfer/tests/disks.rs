@@ -70,3 +70,19 @@ fn chunks_whose_writes_fail_later_are_fetched_again() {
     testbed.downloader.resources.storage.is_full = false;
     assert_each_chunk_is_written_once(&mut testbed, hash);
 }
+
+#[test]
+fn start_is_reported_with_the_first_written_chunk() {
+    let mut testbed = Testbed::new(1);
+    let file = testbed.share_file(1, CHUNK_COUNT as usize * CHUNK_LEN);
+    let source = testbed.create_source(&file, 1e5);
+    testbed.downloads.add_source(source);
+    testbed.downloader.resources.storage.is_stalled = true;
+    testbed.start_download(file.hash);
+    testbed.run_for(5.0);
+    assert_eq!(testbed.downloader.resources.events, []);
+    testbed.downloader.resources.storage.is_stalled = false;
+    let started = Event::DownloadStarted { file: file.clone() };
+    testbed.wait_until(0.5, |testbed| testbed.downloader.resources.events.contains(&started));
+    assert!(get_verified_bytes(&testbed, &file.hash) > 0);
+}
