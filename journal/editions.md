@@ -41,6 +41,9 @@ A move is detected by the creation time of the identity's file, which a restored
 image keeps it, and then loses until midnight, or until the node opens its own link and learns the greater serial. The same lookup
 repairs a serial that a clock in the future has signed. A seized key can sign the greatest serial, so its recovery is a redirect.
 
+The redirect to a working key was at first stored only beside the collections, which a backup lacks. A restored publisher then signed
+winning editions that its old link could not find. The redirects now live with the key, in backups and key files too.
+
 ## Retraction and order
 
 An edition could list what it retracts. It would then publish the hash of a file that its publisher regrets, for ever. Instead, the
@@ -67,3 +70,14 @@ with a probability of 1/30 a minute instead. What a friend learns from many poll
 
 A link that is only opened is fetched into memory and stored nowhere. So a node that does not follow it has no protection against
 a rollback, if every holder of the newest edition is offline or withheld.
+
+## Measurements
+
+Three real nodes on loopback, a debug build on a busy machine, one run each.
+
+| | 1,000 episodes | 10,000 episodes |
+| --- | --- | --- |
+| `collection create --sign` after copying one episode, in a share of 11,000 files | 0.32 s, with drawing the key | 0.20 s |
+| `collection show` of the stable link, two hops away | 8.2 s | 8.4 s |
+
+`follow refresh` of 40 links found all of them in 8.8 s. Before that, the node had polled 4 of them by itself within 150 s.

@@ -10,9 +10,10 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
-use zeroize::Zeroize;
+use zeroize::{Zeroize, Zeroizing};
 
-use super::{PublisherKey, SigningKey};
+use super::resolution::MAX_KEY_COUNT;
+use super::{Announcement, Edition, PublisherKey, SigningKey};
 use crate::directory::{self, SharedDocument, generate_bytes};
 use crate::error::IoResultExt;
 use crate::{DataDirectory, DocumentFormat, Error, ErrorKind, IDENTITY};
@@ -26,7 +27,8 @@ const MAX_NAME_LEN: usize = 64;
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 
-/// Precedes the seed in the plaintext of a key file, which is sealed like a backup.
+/// Starts the plaintext of a key file, which is sealed like a backup. The seed follows, and then
+/// the redirects to its key as JSON.
 const KEY_FILE_HEADER: &[u8] = b"vesna publishing key 1";
 
 /// A publisher whose collections are marked as verified.
@@ -67,6 +69,10 @@ pub enum PublisherError {
     KeyRevoked { key: PublisherKey },
     #[error("your key is redirected to {target}, so only that key's editions are valid")]
     KeyRedirected { target: PublisherKey },
+    #[error(
+        "listeners follow no further redirect; import the key in your links, and redirect that"
+    )]
+    TooManyRedirects,
     #[error("this link is not followed")]
     NotFollowed,
     #[error("{max_count} links are followed, which is the limit")]
@@ -82,6 +88,7 @@ impl PublisherError {
             Self::PublisherExists { .. }
             | Self::PublishingKeyExists
             | Self::KeyNotExported
+            | Self::TooManyRedirects
             | Self::KeyRevoked { .. }
             | Self::KeyRedirected { .. } => ErrorKind::Conflict,
             Self::InvalidPublisherKey
@@ -106,6 +113,10 @@ struct Document {
     /// When the identity's file was created in the directory that signed `last_serial`. A restored
     /// or copied directory has another time.
     directory_created_at: Option<SystemTime>,
+    /// The redirects that lead from the key of the user's links to `own_seed`, in order. They are
+    /// here so that a backup has them.
+    #[serde(default)]
+    redirects: Vec<Announcement>,
     known: Vec<Publisher>,
 }
 
@@ -192,7 +203,8 @@ impl Publishers {
     pub fn export_key(&self, passphrase: &str) -> Result<Vec<u8>, Error> {
         self.document.update(|document| {
             let seed = document.own_seed.as_ref().ok_or(PublisherError::NoPublishingKey)?;
-            let plaintext = zeroize::Zeroizing::new([KEY_FILE_HEADER, seed].concat());
+            let redirects = serde_json::to_vec(&document.redirects).unwrap_or_default();
+            let plaintext = Zeroizing::new([KEY_FILE_HEADER, seed, &redirects].concat());
             document.is_exported = true;
             crate::seal_archive(&plaintext, passphrase, &self.identity_path)
         })
@@ -210,14 +222,16 @@ impl Publishers {
             Err(Error::Damaged { .. }) => return Err(PublisherError::InvalidKeyFile.into()),
             result => result?,
         };
-        let seed: &[u8; 32] = (plaintext.strip_prefix(KEY_FILE_HEADER))
-            .and_then(|seed| seed.try_into().ok())
+        let (seed, redirects) = (plaintext.strip_prefix(KEY_FILE_HEADER))
+            .and_then(|rest| rest.split_first_chunk())
+            .and_then(|(seed, json)| Some((seed, serde_json::from_slice(json).ok()?)))
             .ok_or(PublisherError::InvalidKeyFile)?;
         self.document.update(|document| {
             if document.own_seed.replace(*seed).is_some_and(|old| old != *seed) && !replaces_key {
                 return Err(PublisherError::PublishingKeyExists.into());
             }
             (document.is_exported, document.directory_created_at) = (true, None);
+            document.redirects = redirects;
             Ok(SigningKey::from_seed(seed).public_key())
         })
     }
@@ -227,19 +241,38 @@ impl Publishers {
         document.own_seed.as_ref().map(SigningKey::from_seed).ok_or(PublisherError::NoPublishingKey)
     }
 
-    pub(crate) fn is_key_exported(&self) -> bool {
-        self.document.get_snapshot().is_exported
-    }
-
     /// Returns whether another directory may have signed with the key since this one last did.
     pub(crate) fn has_key_moved(&self) -> bool {
         self.document.get_snapshot().directory_created_at != self.read_creation_time()
+    }
+
+    pub(crate) fn list_redirects(&self) -> Vec<Announcement> {
+        self.document.get_snapshot().redirects.clone()
+    }
+
+    /// Replaces the user's key, which is that of `old_signer`, by a new one that it redirects to.
+    pub(crate) fn replace_key(&self, old_signer: &Signer) -> Result<Edition, Error> {
+        let seed = SigningKey::derive_seed(self.generate_seed()?);
+        let target = SigningKey::from_seed(&seed).public_key();
+        let redirect = Edition::sign_redirect(&old_signer.key, old_signer.serial, target);
+        self.document.update(|document| {
+            if !std::mem::take(&mut document.is_exported) {
+                return Err(PublisherError::KeyNotExported.into());
+            }
+            if document.redirects.len() + 1 >= MAX_KEY_COUNT {
+                return Err(PublisherError::TooManyRedirects.into());
+            }
+            (document.own_seed, document.last_serial) = (Some(seed), 0);
+            document.redirects.push(redirect.announcement.clone());
+            Ok(redirect)
+        })
     }
 
     /// Erases the user's key. The next signature draws a new one.
     pub(crate) fn erase_key(&self) -> Result<(), Error> {
         self.document.update(|document| {
             document.own_seed.zeroize();
+            document.redirects.clear();
             // A serial that continued the old key's would link the two.
             (document.is_exported, document.last_serial) = (false, 0);
             Ok(())
@@ -248,7 +281,7 @@ impl Publishers {
 
     /// Returns the user's key, which it draws if there is none, and a new serial above `min_serial`.
     pub(crate) fn reserve_serial(&self, now: SystemTime, min_serial: u64) -> Result<Signer, Error> {
-        let new_seed = generate_bytes().add_context("create a key beside", &self.identity_path)?;
+        let new_seed = self.generate_seed()?;
         let now_ms =
             now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         self.document.update(|document| {
@@ -262,6 +295,10 @@ impl Publishers {
             let key = SigningKey::from_seed(seed);
             Ok(Signer { key, serial: document.last_serial.max(min_serial.saturating_add(1)) })
         })
+    }
+
+    fn generate_seed(&self) -> Result<[u8; 32], Error> {
+        generate_bytes().add_context("create a key beside", &self.identity_path)
     }
 
     fn read_creation_time(&self) -> Option<SystemTime> {

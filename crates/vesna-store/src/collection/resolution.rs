@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{Announcement, EditionKind, PublisherKey, StableLink};
 
 /// The most keys from a link to its editions. Each redirect costs a round of searches.
-const MAX_KEY_COUNT: usize = 4;
+pub(super) const MAX_KEY_COUNT: usize = 4;
 
 /// What is known about a stable link.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

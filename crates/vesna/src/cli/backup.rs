@@ -1,23 +1,18 @@
 //! `backup export` and `backup import`.
 
-use std::fs::File;
-use std::io::Read;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use clap::Args;
 
+use super::files::{NewFile, read_small_file};
 use super::lifecycle::{choose_config, parse_listen_address};
 use super::make_absolute;
 use super::output::{format_count, print_notice};
 use super::passphrase::{PassphraseSource, require_new};
 use crate::config;
-use crate::paths::stage_file;
 use crate::setup::restore_settings;
-
-/// Far above the size of a backup with the most friends that a node can have.
-const MAX_BACKUP_LEN: u64 = 16 * 1024 * 1024;
 
 #[derive(clap::Subcommand)]
 pub(super) enum BackupCommand {
@@ -51,7 +46,7 @@ pub(super) struct ImportArguments {
 
 pub(super) fn export_backup(data_directory: &Path, arguments: ExportArguments) -> Result<()> {
     let path = make_absolute(&arguments.path)?;
-    ensure!(!path.exists(), "{} already exists; name a new file", path.display());
+    let file = NewFile::create(&path)?;
     let passphrase = arguments.passphrase.obtain_current(data_directory)?;
     let backup_passphrase = require_new(
         arguments.backup_passphrase_path.as_deref(),
@@ -62,11 +57,7 @@ pub(super) fn export_backup(data_directory: &Path, arguments: ExportArguments) -
     let settings = config::export_text(data_directory)?;
     let content =
         vesna_node::export_backup(data_directory, passphrase, &backup_passphrase, settings)?;
-    stage_file(path.parent().unwrap_or(&path), &content)
-        .and_then(|file| {
-            file.as_file().sync_all().and_then(|()| Ok(file.persist_noclobber(&path)?))
-        })
-        .with_context(|| format!("cannot write {}", path.display()))?;
+    file.save(&content)?;
     print_notice(format_args!(
         "Saved {}. Keep it away from this computer, and export again when your friends or \
          settings change.",
@@ -81,10 +72,7 @@ pub(super) fn import_backup(
     arguments: ImportArguments,
 ) -> Result<()> {
     let path = make_absolute(&arguments.path)?;
-    let mut content = Vec::new();
-    File::open(&path)
-        .and_then(|file| file.take(MAX_BACKUP_LEN).read_to_end(&mut content))
-        .with_context(|| format!("cannot read {}", path.display()))?;
+    let content = read_small_file(&path)?;
     let (old, new) = choose_config(data_directory, is_default_directory, arguments.listen)?;
     let backup = arguments.passphrase.unlock(|passphrase| {
         let passphrase = passphrase.ok_or(vesna_store::Error::PassphraseRequired)?;

@@ -1,7 +1,7 @@
 //! The small files that commands export and import: backups, keys and revocations.
 
 use std::fs::File;
-use std::io::{Read, Write};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -14,27 +14,28 @@ use crate::paths::stage_file;
 const MAX_FILE_LEN: u64 = 16 * 1024 * 1024;
 
 /// A file that appears under its name only when it is complete, and replaces no other.
-pub(super) struct NewFile {
-    path: PathBuf,
-    staged: NamedTempFile,
-}
+pub(super) struct NewFile(PathBuf);
 
 impl NewFile {
     /// Fails if `path` exists or cannot be written, before the command has changed anything.
     pub(super) fn create(path: &Path) -> Result<Self> {
-        let path = make_absolute(path)?;
-        ensure!(!path.exists(), "{} already exists; name a new file", path.display());
-        let staged = stage_file(path.parent().unwrap_or(&path), &[])
-            .with_context(|| format!("cannot write {}", path.display()))?;
-        Ok(Self { path, staged })
+        let file = Self(make_absolute(path)?);
+        ensure!(!file.0.exists(), "{} already exists; name a new file", file.0.display());
+        file.stage_content(&[])?;
+        Ok(file)
     }
 
     /// Returns when `content` is on disk under the file's name.
     pub(super) fn save(self, content: &[u8]) -> Result<()> {
-        let Self { path, mut staged } = self;
-        (staged.write_all(content).and_then(|()| staged.as_file().sync_all()))
-            .and_then(|()| Ok(staged.persist_noclobber(&path).map(drop)?))
-            .with_context(|| format!("cannot write {}", path.display()))
+        let staged = self.stage_content(content)?;
+        (staged.as_file().sync_all())
+            .and_then(|()| Ok(staged.persist_noclobber(&self.0).map(drop)?))
+            .with_context(|| format!("cannot write {}", self.0.display()))
+    }
+
+    fn stage_content(&self, content: &[u8]) -> Result<NamedTempFile> {
+        stage_file(self.0.parent().unwrap_or(&self.0), content)
+            .with_context(|| format!("cannot write {}", self.0.display()))
     }
 }
 

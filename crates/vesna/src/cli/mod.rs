@@ -110,7 +110,7 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
         }
         Command::Share(command) => share::run_command(&connect()?, command, format),
         Command::Collection(command) => collection::run_command(&connect()?, command, format),
-        Command::Follow(command) => follow::run_command(&connect()?, command, format),
+        Command::Follow(command) => follow::run_command(&connect_to_network()?, command, format),
         Command::Publisher(command) => {
             publisher::run_command(&connect()?, &find_directory()?, command, format)
         }

@@ -8,8 +8,10 @@ use vesna_store::{
     CollectionMember, DataDirectory, DetachedDocument, DocumentFormat, Edition, SigningKey,
 };
 
+use crate::backup::{export_to_new_home, import_and_run};
 use crate::downloads::has_trace;
 use crate::harness::{TestNode, generate_content, start_line, wait_until};
+use crate::upgrade_12702c6::Fixture;
 
 const COLLECTIONS: DocumentFormat = DocumentFormat::new("collections", &[Some]);
 
@@ -158,7 +160,12 @@ fn replayed_edition_of_a_corrected_episode_loses_its_mark() {
     holder.expect_success(&["share", "add", "archive/Эфир"]);
     publisher.write_file("radio/Эфир/1.mp3", b"corrected");
     let edition = publisher.query_json(&["collection", "create", "radio/Эфир"]).remove(0);
-    listener.expect_success(&["publisher", "add", "Архив", &get_stable_link(&edition)]);
+    listener.expect_success(&[
+        "publisher",
+        "add",
+        "Архив",
+        edition["publisher_key"].as_str().unwrap(),
+    ]);
 
     // A result is printed again when it changes.
     let results = listener.query_json(&["search", "эфир"]);
@@ -248,7 +255,7 @@ fn member_without_the_key_changes_nothing() {
         (&statement, Edition::sign_redirect(&key, u64::MAX, key.public_key())),
         (&statement, Edition::sign_revocation(&key)),
     ] {
-        // In the album tag, 59 characters have the totals and the key, and 144 the signature too.
+        // In the album tag, 59 characters have the totals and the key, and 143 the signature too.
         for copied_len in [0, 59, 143] {
             let mut file = announcement.to_file_info();
             file.tags.title = original.tags.title.clone();
@@ -291,44 +298,50 @@ fn node_without_the_key_serves_the_link_and_its_redirect() {
 
 #[test]
 fn publisher_restored_from_an_old_backup_wins() {
-    let publisher = TestNode::start();
+    let mut publisher = TestNode::start();
     publish_episode(&publisher, "1.mp3");
+    fs::remove_file(export_key(&publisher)).unwrap();
+    publisher.expect_success(&["publisher", "redirect"]);
     let key_path = export_key(&publisher);
-    publisher.expect_success(&[
-        "backup",
-        "export",
-        "backup",
-        "--backup-passphrase-file",
-        "passphrase",
-    ]);
-    let [mut restored, mut copied] = [TestNode::new(), TestNode::new()];
-    for name in ["identity.vesna", "publishers.vesna"] {
-        copied.write_file(&format!("copy/{name}"), &publisher.read_file(&format!("data/{name}")));
+    let mut restored = export_to_new_home(&publisher);
+    let mut copied = TestNode::new();
+    for path in ["data/identity.vesna", "data/publishers.vesna", "data/config.toml"] {
+        copied.write_file(path, &publisher.read_file(path));
     }
     publish_episode(&publisher, "2.mp3");
     let mut previous = publish_episode(&publisher, "3.mp3");
+    stop_node(&mut publisher);
 
-    restored.write_file("backup", &publisher.read_file("backup"));
-    restored.write_file("passphrase", &publisher.read_file("passphrase"));
-    let options = ["--passphrase-file", "passphrase"];
-    restored.expect_success(
-        &[&["backup", "import", "backup", "--listen", "127.0.0.1"][..], &options].concat(),
-    );
-    drop(publisher.build_command(&["stop"]).status());
-    restored.run(&options);
-    copied.init(&[]);
-    for entry in fs::read_dir(copied.resolve_path("copy")).unwrap().flatten() {
-        fs::rename(entry.path(), copied.resolve_path("data").join(entry.file_name())).unwrap();
-    }
-    copied.run(&[]);
-    let imported = TestNode::start();
-    import_key(&imported, &key_path);
-    for successor in [restored, copied, imported] {
+    let mut check_next_edition = |successor: TestNode| {
         let edition = publish_episode(&successor, "4.mp3");
         assert_eq!(edition["stable_link"], previous["stable_link"]);
         assert!(edition["serial"].as_u64() > previous["serial"].as_u64());
+        assert!(successor.search_first_line(&["redirect"]).contains("key.vesna-redirect"));
         previous = edition;
-    }
+    };
+    import_and_run(&mut restored);
+    check_next_edition(restored);
+    copied.run(&[]);
+    check_next_edition(copied);
+    let imported = TestNode::start();
+    import_key(&imported, &key_path);
+    check_next_edition(imported);
+}
+
+#[test]
+fn signed_collection_of_format_1_is_serial_0() {
+    let mut fixture = Fixture::extract();
+    fixture.run();
+    let Fixture { publisher, listener, .. } = &fixture;
+    let old_edition = publisher.query_json(&["collection", "list"]).remove(0);
+    let (link, path) = (get_stable_link(&old_edition), old_edition["path"].as_str().unwrap());
+    assert_eq!(old_edition["serial"], 0);
+    assert_eq!(listener.query_json(&["follow", "add", &link])[0]["file_count"], 3);
+    fs::write(format!("{path}/new.mp3"), "new").unwrap();
+    publisher.expect_success(&["collection", "create", path]);
+    assert_eq!(show_files(listener, &link)[0], "+new.mp3");
+    let download = listener.query_json(&["get", &link]).remove(0);
+    assert!(download["path"].as_str().unwrap().ends_with("/Голоса"), "{download}");
 }
 
 #[test]

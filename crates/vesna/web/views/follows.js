@@ -37,14 +37,12 @@ export function createNewEpisodeCount() {
   const element = createElement("span", { className: "count", hidden: true });
   /** @type {Set<string>} */
   const announcedHashes = new Set();
-  let shownCount = 0;
-  status.subscribe(({ new_episode_count: count }) => {
-    if (count !== shownCount) follows.refresh();
-    shownCount = count;
-    setText(element, count > 99 ? "99+" : String(count));
-    element.hidden = !count;
-  });
+  let count = 0;
+  status.subscribe(({ new_episode_count }) => new_episode_count !== count && follows.refresh());
   follows.subscribe((list) => {
+    count = list.reduce((sum, { new_files }) => sum + new_files.length, 0);
+    setText(element, count > 99 ? "99+" : String(count));
+    element.hidden = count === 0;
     for (const { title, new_files } of list) {
       if (new_files.every(({ hash }) => announcedHashes.has(hash))) continue;
       for (const { hash } of new_files) announcedHashes.add(hash);

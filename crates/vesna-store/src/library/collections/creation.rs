@@ -38,6 +38,7 @@ impl Library {
                 .any(|previous| previous.announcement.is_some() && !previous.record.is_fetched);
             let created = if is_signed || was_signed {
                 self.release_title(offerings, &title)?;
+                self.restore_redirects(offerings);
                 self.sign_collection(&root, &title, &members, previous)?
             } else {
                 let file = describe_unsigned(&Collection::parse(&content)?, &content);

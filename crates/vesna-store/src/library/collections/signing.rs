@@ -23,6 +23,7 @@ impl Library {
             offerings
                 .retain(|offering| offering.path().is_some() || !offering.is_edition_of(title));
             self.release_title(offerings, title)?;
+            self.restore_redirects(offerings);
             let Signer { key, serial } = self.reserve_edition(title)?;
             let edition = Edition::sign_catalog(&key, serial, title, totals, body)?;
             offerings.push(Arc::new(Record::from_standalone(&edition).into()));
@@ -36,15 +37,13 @@ impl Library {
         offerings.iter().find(|offering| offering.is_edition_of(title))?.to_edition()
     }
 
-    /// Returns the link to give to others for `link`: that of the first key whose redirects, as
-    /// this node offers them, lead to `link.key`.
+    /// Returns the link to give to others for `link`. If that has the user's key, it is the link of
+    /// the first key that this one has replaced.
     pub fn find_root_link(&self, mut link: StableLink) -> StableLink {
-        // A later redirect is stored after the one that leads to its key.
-        let offerings = self.collections.offerings.get_snapshot();
-        for announcement in offerings.iter().rev().flat_map(|offering| &offering.announcement) {
-            if announcement.kind == (EditionKind::Redirect { target: link.key }) {
-                link.key = announcement.key;
-            }
+        if self.publishers().get_own_key() == Some(link.key)
+            && let Some(redirect) = self.publishers().list_redirects().first()
+        {
+            link.key = redirect.key;
         }
         link
     }
@@ -60,27 +59,21 @@ impl Library {
             if let Some(Announcement { kind: EditionKind::Revocation, key, .. }) = statement {
                 return Err(PublisherError::KeyRevoked { key }.into());
             }
-            if target.is_none() && !publishers.is_key_exported() {
-                return Err(PublisherError::KeyNotExported.into());
-            }
             let (now, min_serial) = (self.clock.read()(), statement.map_or(0, |old| old.serial));
             let old_signer = publishers.reserve_serial(now, min_serial)?;
-            let target = match target {
-                Some(target) => target,
-                None => {
-                    publishers.erase_key()?;
-                    let signer = publishers.reserve_serial(now, 0)?;
-                    for offering in offerings.iter_mut() {
-                        if let Some(record) = offering.sign_again(&signer) {
-                            *offering = Arc::new(record.into());
-                        }
-                    }
-                    signer.key.public_key()
+            if let Some(target) = target {
+                let Signer { key, serial } = &old_signer;
+                offer_statement(offerings, &Edition::sign_redirect(key, *serial, target));
+                return Ok(target);
+            }
+            offer_statement(offerings, &publishers.replace_key(&old_signer)?);
+            let signer = publishers.reserve_serial(now, 0)?;
+            for offering in offerings {
+                if let Some(record) = offering.sign_again(&signer) {
+                    *offering = Arc::new(record.into());
                 }
-            };
-            let redirect = Edition::sign_redirect(&old_signer.key, old_signer.serial, target);
-            offer_statement(offerings, &redirect);
-            Ok(target)
+            }
+            Ok(signer.key.public_key())
         })
     }
 
@@ -124,6 +117,20 @@ impl Library {
             min_serial = newest.map_or(0, |edition| edition.serial);
         }
         self.publishers().reserve_serial(self.clock.read()(), min_serial)
+    }
+
+    /// Offers the redirects to the user's key that came with a backup or a key file.
+    pub(super) fn restore_redirects(&self, offerings: &mut Vec<Arc<Offering>>) {
+        for redirect in self.publishers().list_redirects() {
+            if self.find_statement(redirect.key).is_none_or(|known| known == redirect)
+                && offerings
+                    .iter()
+                    .all(|offering| offering.announcement.as_ref() != Some(&redirect))
+                && let Ok(redirect) = Edition::from_statement(redirect)
+            {
+                offer_statement(offerings, &redirect);
+            }
+        }
     }
 
     /// Removes the user's edition of `title` if it is not offered, as when its directory has moved.

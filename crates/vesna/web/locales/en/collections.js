@@ -89,6 +89,8 @@ export const COLLECTIONS = {
   "error.key_revoked":
     "The publisher has revoked this key, so nothing that it signs can be trusted.",
   "error.key_redirected": "Your key is redirected, so only the new key can sign editions.",
+  "error.too_many_redirects":
+    "Listeners follow no further redirect. Import the key in your links, and redirect that.",
   "error.not_followed": "You do not follow this link.",
   "error.too_many_follows": "You can follow at most {max_count} links.",
   "error.edition_not_found":

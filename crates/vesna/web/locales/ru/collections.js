@@ -94,6 +94,8 @@ export const COLLECTIONS = {
   "error.invalid_revocation": "В этом файле нет отзыва ключа.",
   "error.key_revoked": "Издатель отозвал этот ключ. Тому, что им подписано, доверять нельзя.",
   "error.key_redirected": "Ваш ключ перенаправлен: издания может подписывать только новый ключ.",
+  "error.too_many_redirects":
+    "Слушатели не пройдут ещё одно перенаправление. Загрузите ключ из ваших ссылок и перенаправьте его.",
   "error.not_followed": "Вы не следите за этой ссылкой.",
   "error.too_many_follows": "Нельзя следить более чем за {max_count} ссылками.",
   "error.edition_not_found":
