@@ -24,10 +24,10 @@ pub(super) enum InputKind {
     Entry {
         is_entry: bool,
     },
-    /// `line_rate` is what the node could send to that friend, in bytes per second.
+    /// `spare_rate` is what the node could send to that friend beside its relaying, in bytes per second.
     Message {
         message: Message,
-        line_rate: f64,
+        spare_rate: f64,
     },
 }
 
@@ -44,7 +44,6 @@ pub(crate) struct Queues {
     connections: BTreeMap<LinkId, Connection>,
     connection_count: u64,
     entries: BTreeSet<LinkId>,
-    pub(crate) uplink_rate: f64,
     inputs: VecDeque<Input>,
     outputs: VecDeque<Output>,
 }
@@ -84,7 +83,13 @@ impl Queues {
         self.connections.entry(link).and_modify(|connection| connection.rate = rate);
     }
 
-    pub(crate) fn handle_message(&mut self, link: LinkId, bytes: &[u8]) -> Result<(), DecodeError> {
+    /// `spare_rate` is what the relay leaves of the uplink, in bytes per second.
+    pub(crate) fn handle_message(
+        &mut self,
+        link: LinkId,
+        bytes: &[u8],
+        spare_rate: f64,
+    ) -> Result<(), DecodeError> {
         let Some((message, connection)) = Message::decode(bytes)?.zip(self.connections.get(&link))
         else {
             return Ok(());
@@ -92,8 +97,8 @@ impl Queues {
         if self.inputs.iter().filter(|input| input.link == link).count() >= MAX_QUEUE_LEN {
             return Err(DecodeError::InvalidField("deposit window"));
         }
-        let line_rate = connection.rate.min(self.uplink_rate);
-        self.inputs.push_back(Input { link, kind: InputKind::Message { message, line_rate } });
+        let spare_rate = connection.rate.min(spare_rate);
+        self.inputs.push_back(Input { link, kind: InputKind::Message { message, spare_rate } });
         Ok(())
     }
 

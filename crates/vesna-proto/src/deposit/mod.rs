@@ -87,8 +87,8 @@ impl Deposits {
             InputKind::Message { message: Message::Request(request), .. } => {
                 self.custodian.handle_request(self.clock.read(now), storage, link, request);
             }
-            InputKind::Message { message: Message::Response(response), line_rate } => {
-                self.publisher.handle_response(now, storage, link, response, line_rate);
+            InputKind::Message { message: Message::Response(response), spare_rate } => {
+                self.publisher.handle_response(now, storage, link, response, spare_rate);
             }
             InputKind::Message { message: Message::Notice { has_mirror }, .. } => {
                 self.publisher.handle_notice(link, has_mirror);

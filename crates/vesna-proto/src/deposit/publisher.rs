@@ -12,15 +12,19 @@ use serde::{Deserialize, Serialize};
 use super::message::{Refusal, Request, Response};
 use super::session::{RETRY_INTERVAL, Session};
 use super::{DepositKey, FileState, Ledger, PublisherStorage, Schedule, WINDOW};
-use crate::rate::TokenBucket;
+use crate::rate::{MBIT, TokenBucket};
 use crate::{CHUNK_LEN, ContentHash, LinkId, Time};
 
 mod progress;
 
 pub use self::progress::{Progress, SessionState, Tally};
 
-/// The share of the line that chunks take. A full line would show in every friend's round trips.
-const LINE_SHARE: f64 = 0.25;
+/// The share of the spare uplink that chunks take. A full line would show in every friend's round
+/// trips, and a share of the whole line in the rate of the downloads that the node relays.
+const SPARE_SHARE: f64 = 0.25;
+
+/// The rate of chunks on a line that has nothing to spare.
+const MIN_RATE: f64 = 0.1 * MBIT;
 
 /// The time for which an unused share can be saved, which covers a late timer.
 const BURST_S: f64 = 0.02;
@@ -239,7 +243,7 @@ impl Publisher {
         storage: &mut impl PublisherStorage,
         link: LinkId,
         response: Result<Response, Refusal>,
-        line_rate: f64,
+        spare_rate: f64,
     ) {
         let connection = self.connections.get_mut(&link);
         let Some(connection) = connection.filter(|connection| connection.unanswered_count > 0)
@@ -257,7 +261,7 @@ impl Publisher {
                 storage.save_choice(&self.choice).ok();
             }
             Some(request) => {
-                let rate = line_rate * LINE_SHARE;
+                let rate = (spare_rate * SPARE_SHARE).max(MIN_RATE);
                 self.budget.set_rate(rate, rate * BURST_S);
                 if let Ok(Response::Report(report)) = response {
                     // The release of an edition withdraws its predecessor.

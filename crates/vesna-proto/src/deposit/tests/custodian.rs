@@ -128,9 +128,9 @@ fn friend_that_ignores_the_window_loses_its_connection() {
     queues.handle_link_up(OTHER_LINK);
     let bytes = Message::Request(Request::List { after: None }).encode();
     let accepted_count =
-        (0..1000).take_while(|_| queues.handle_message(LINK, &bytes).is_ok()).count();
+        (0..1000).take_while(|_| queues.handle_message(LINK, &bytes, LINE_RATE).is_ok()).count();
     assert!((2 * WINDOW..1000).contains(&accepted_count));
-    assert_eq!(queues.handle_message(OTHER_LINK, &bytes), Ok(()));
+    assert_eq!(queues.handle_message(OTHER_LINK, &bytes, LINE_RATE), Ok(()));
 }
 
 proptest! {

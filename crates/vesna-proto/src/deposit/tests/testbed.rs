@@ -170,7 +170,6 @@ impl Node {
         custodian.set_mirror_quota(AMPLE_QUOTA);
         let publisher = Publisher::new(disk.choice.clone(), disk.ledger.clone());
         let mut queues = Queues::default();
-        queues.uplink_rate = LINE_RATE;
         queues.set_entries([LINK].into());
         Self { deposits: Deposits::new(custodian, publisher), disk, queues }
     }
@@ -194,7 +193,7 @@ impl Node {
         });
         for (link, bytes) in control.iter().chain(bulk.iter().rev()) {
             assert!(bytes.len() <= crate::MAX_MESSAGE_LEN);
-            receiver.queues.handle_message(*link, bytes).unwrap();
+            receiver.queues.handle_message(*link, bytes, LINE_RATE).unwrap();
         }
         bulk.len()
     }
