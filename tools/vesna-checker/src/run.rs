@@ -179,7 +179,8 @@ impl<'a> Run<'a> {
             outcome.add_case(incident.is_some(), || format!("{fault:?} was not injected"));
         }
         let measured_nodes: HashSet<_> = self.node_stats.iter().map(|it| it.node).collect();
-        for node in 0..self.scenario.lines.len() as NodeId {
+        let nodes = 0..self.scenario.lines.len() as NodeId;
+        for node in nodes.filter(|node| !self.scenario.offline_nodes.contains(node)) {
             let is_measured = measured_nodes.contains(&node);
             outcome.add_case(is_measured, || format!("node {node} has no `node_stats`"));
         }

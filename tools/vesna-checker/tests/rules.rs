@@ -40,6 +40,17 @@ impl Case {
         case
     }
 
+    /// Adds a friend of node 2.
+    fn add_node(&mut self, id: usize, is_offline: bool) {
+        let mut node = self.scenario[1].clone();
+        (node["id"], node["is_offline"]) = (id.into(), is_offline.into());
+        self.scenario.splice(id + 1..id + 1, [node, json!({"type": "link", "a": 2, "b": id})]);
+        if !is_offline {
+            self.history.push(self.history[0].clone());
+            self.history.last_mut().unwrap()["node"] = id.into();
+        }
+    }
+
     fn add_fetch(&mut self, op: u64) {
         let blake3 = hex::encode(hash_content(&Id::Number(0), FILE_SIZE));
         self.scenario.push(
@@ -272,11 +283,7 @@ fn missing_entry_excuses_stall_but_not_missed_result() {
     // Node 3 is a second friend of the source, and is offline from 30 s on.
     let add_friend = |case: &mut Case, entries: Value| {
         case.scenario[3]["entries"] = entries;
-        case.scenario.insert(4, case.scenario[1].clone());
-        case.scenario[4]["id"] = 3.into();
-        case.scenario.insert(5, json!({"type": "link", "a": 2, "b": 3}));
-        case.history.push(case.history[0].clone());
-        case.history.last_mut().unwrap()["node"] = 3.into();
+        case.add_node(3, false);
         case.add_fault(json!({"at_s": 30, "action": "pause", "node": 3, "for_s": 40}));
         case.remove_events("progress", 30.0..75.0);
     };
@@ -286,6 +293,48 @@ fn missing_entry_excuses_stall_but_not_missed_result() {
         add_friend(case, json!([3]));
         case.add_search(45.0, 0, &[1]);
     });
+}
+
+#[test]
+fn only_an_offline_node_may_lack_its_stats() {
+    assert_violates(&[], |case| case.add_node(3, true));
+    assert_violates(&[Rule::CompleteHistory], |case| {
+        case.add_node(3, true);
+        case.add_node(4, false);
+        case.history.pop();
+        case.add_fault(json!({"at_s": 0, "action": "kill", "node": 4, "for_s": 200}));
+    });
+}
+
+#[test]
+fn offline_entry_excuses_a_missed_result_only_if_there_is_no_other() {
+    for (entries, expected) in [(json!([3]), &[][..]), (json!([3, 4]), &[Rule::Recall])] {
+        assert_violates(expected, |case| {
+            case.scenario[3]["entries"] = entries;
+            case.add_node(3, true);
+            case.add_node(4, false);
+            case.add_fault(json!({"at_s": 30, "action": "kill", "node": 4, "for_s": 200}));
+            case.add_search(45.0, 0, &[1]);
+        });
+    }
+}
+
+#[test]
+fn only_a_settled_online_mirror_offers_the_file_of_an_offline_holder() {
+    let rule = &[Rule::MatchingResults];
+    for (mirror, settle_s, expected) in
+        [(2, Some(60), &[][..]), (2, None, rule), (3, Some(60), rule)]
+    {
+        assert_violates(expected, |case| {
+            case.add_node(3, true);
+            case.scenario[0]["settle_s"] = settle_s.into();
+            case.scenario[mirror + 1]["mirror_bytes"] = FILE_SIZE.into();
+            case.scenario.push(
+                json!({"type": "file", "id": 2, "name": "Новости.ogg", "size": 9, "holders": [3]}),
+            );
+            case.history.push(json!({"event": "result", "op": 0, "t_s": 4, "file": 2}));
+        });
+    }
 }
 
 #[test]

@@ -53,7 +53,7 @@ impl Graph {
     }
 
     /// Returns a label for each node. Two labels are equal if a path connects their nodes.
-    pub(crate) fn label_components(&self) -> Vec<NodeId> {
+    pub fn label_components(&self) -> Vec<NodeId> {
         let mut labels = vec![None; self.node_count()];
         for origin in 0..self.node_count() as NodeId {
             let mut stack = vec![origin];

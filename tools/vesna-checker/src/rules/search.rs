@@ -1,8 +1,9 @@
 //! Searches return only matching files, and nearly all of the reachable ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use rayon::prelude::*;
+use vesna_scenario::{Graph, NodeId};
 
 use crate::Outcome;
 use crate::load::LoadLevel;
@@ -12,16 +13,32 @@ use crate::words::Pattern;
 /// A node counts as online this long after a fault's end: it must start and dial its friends.
 pub(super) const RECONNECT_S: f64 = 10.0;
 
+/// Returns a predicate for whether a file of `holder` can be offered to `searcher`: over online
+/// nodes, or by a mirror that could copy it before time 0, when the `is_offline` nodes ran too.
+fn build_source_filter(run: &Run<'_>) -> impl Fn(NodeId, NodeId) -> bool {
+    let scenario = run.scenario;
+    let online_labels = run.network.label_components(|_| false);
+    let settling_labels = Graph::new(scenario.lines.len(), &scenario.links).label_components();
+    let settled_mirrors =
+        scenario.mirror_bytes.keys().filter(|_| scenario.header.settle_s.is_some());
+    let mirror_labels: HashSet<_> =
+        settled_mirrors.map(|&mirror| online_labels[mirror as usize]).collect();
+    move |searcher, holder| {
+        let has_mirror = mirror_labels.contains(&online_labels[searcher as usize]);
+        let labels = if has_mirror { &settling_labels } else { &online_labels };
+        labels[searcher as usize] == labels[holder as usize]
+    }
+}
+
 pub(super) fn check_results(run: &Run<'_>, outcome: &mut Outcome) {
-    let components = run.network.label_components(|_| false);
+    let is_possible_source = build_source_filter(run);
     for operation in run.operations.iter().filter(|it| !it.results.is_empty()) {
         let Operation { id, query, node, .. } = *operation;
         let pattern = Pattern::new(query);
         let mut unknown_count = 0;
         for &(t_s, file) in &operation.results {
             if let Some(file) = file.and_then(|id| run.files.get(id)) {
-                let is_connected =
-                    |&holder| components[holder as usize] == components[node as usize];
+                let is_connected = |&holder| is_possible_source(node, holder);
                 let is_match =
                     operation.expected_files.contains(&file.id) || pattern.may_match(&file.name);
                 outcome.add_case(is_match && file.holders.iter().any(is_connected), || {
