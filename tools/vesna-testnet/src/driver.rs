@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::join_all;
@@ -105,18 +105,18 @@ impl<'a> Driver<'a> {
         let mut operations = JoinSet::new();
         let (mut first_s, mut settling) = (0.0, None);
         if self.shard.is_resumed {
-            self.recorder.start_clock(self.shard.start_time.map_or_else(Instant::now, to_instant));
+            self.recorder.start_clock(self.shard.start_time.resolve_instant().await?);
             first_s = self.recorder.get_time_s();
             self.resume_fetches(&mut operations);
         } else {
-            let start = self.shard.start_time.map(to_instant);
+            let start = self.shard.start_time.get_fixed_instant();
             self.wait_until_ready(start).await;
             if let Some(catalog) = catalog {
                 catalog.publish(&self.nodes).await?;
             }
             settling = self.wait_for_mirrors(start, &custodians).await;
             self.stop_offline_nodes().await;
-            let time_zero = start.unwrap_or_else(Instant::now);
+            let time_zero = self.shard.start_time.resolve_instant().await?;
             sleep_until(time_zero).await;
             self.recorder.start_clock(time_zero);
             self.instruct_all(|| Instruction::ResetUsage);
@@ -344,12 +344,5 @@ impl<'a> Driver<'a> {
 
     fn instruct_all(&self, build_instruction: impl Fn() -> Instruction) {
         self.nodes.keys().for_each(|&node| self.instruct(node, build_instruction()));
-    }
-}
-
-fn to_instant(time: SystemTime) -> Instant {
-    match time.elapsed() {
-        Ok(age) => Instant::now() - age,
-        Err(lead) => Instant::now() + lead.duration(),
     }
 }

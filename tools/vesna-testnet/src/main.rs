@@ -19,6 +19,7 @@ mod session;
 mod settling;
 mod setup;
 mod shard;
+mod start_time;
 mod supervisor;
 mod usage;
 
@@ -27,7 +28,6 @@ use std::fs;
 use std::net::{IpAddr, Ipv4Addr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use clap::{Args, Parser, value_parser};
@@ -38,6 +38,7 @@ use generate::GenerateArgs;
 use merge::{HISTORY_FILE_NAME, SCENARIO_FILE_NAME, create_output, merge_shards, open_input};
 use placement::place_nodes;
 use shard::Shard;
+use start_time::StartTime;
 
 const ETHERNET_MTU: u16 = 1500;
 
@@ -106,9 +107,10 @@ struct ShardArgs {
     /// This machine's index in --hosts, from 0
     #[arg(long)]
     index: usize,
-    /// Time 0, in seconds since the Unix epoch. It must leave time for the set-up
+    /// Time 0, in seconds since the Unix epoch. It must leave time for the set-up. Without this
+    /// option, the shard prints `ready` after its set-up, and reads time 0 from standard input
     #[arg(long)]
-    start_time: u32,
+    start_time: Option<u32>,
     /// The MTU between the machines. Above 1500, one datagram carries several emulated packets
     #[arg(long, default_value_t = ETHERNET_MTU, value_parser = value_parser!(u16).range(1500..))]
     mtu: u16,
@@ -116,7 +118,7 @@ struct ShardArgs {
     #[arg(long)]
     share_directory: Option<PathBuf>,
     /// Continues a shard whose processes were all killed, as by a power loss
-    #[arg(long)]
+    #[arg(long, requires = "start_time")]
     resume: bool,
 }
 
@@ -149,7 +151,7 @@ fn run_scenario(args: &RunArgs) -> Result<()> {
     let shard = Shard {
         hosts: &[IpAddr::from([127, high + 1, middle, low])],
         host_index: 0,
-        start_time: None,
+        start_time: StartTime::WhenReady,
         mtu: ETHERNET_MTU.into(),
         work_directory: work_directory.path(),
         share_directory: work_directory.path(),
@@ -182,7 +184,8 @@ fn print_disk_usage(scenario_path: &Path, host_count: usize) -> Result<()> {
 fn run_shard(args: &ShardArgs) -> Result<()> {
     let scenario = read_scenario(&args.run.scenario)?;
     // The name is predictable, so that `--resume` finds what a killed shard left.
-    let name = format!("vesna-testnet-{}-{}", args.start_time, args.index);
+    let run_id = args.start_time.unwrap_or_else(std::process::id);
+    let name = format!("vesna-testnet-{run_id}-{}", args.index);
     let work_directory = args.run.create_work_root()?.join(&name);
     let share_directory =
         args.share_directory.as_ref().map_or(work_directory.clone(), |root| root.join(&name));
@@ -193,7 +196,7 @@ fn run_shard(args: &ShardArgs) -> Result<()> {
     let shard = Shard {
         hosts: &args.hosts,
         host_index: args.index,
-        start_time: Some(SystemTime::UNIX_EPOCH + Duration::from_secs(args.start_time.into())),
+        start_time: args.start_time.map_or(StartTime::FromStdin, StartTime::Fixed),
         mtu: args.mtu.into(),
         work_directory: &work_directory,
         share_directory: &share_directory,

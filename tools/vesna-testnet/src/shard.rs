@@ -5,7 +5,7 @@ use std::fs;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -25,6 +25,7 @@ use crate::placement::{Location, place_nodes};
 use crate::recorder::{Record, Recorder};
 use crate::session::Session;
 use crate::setup::{LocalFiles, LocalNode, provision_nodes};
+use crate::start_time::StartTime;
 use crate::supervisor::Supervisor;
 
 /// The harness only relays small messages, and must leave the cores to the nodes.
@@ -34,8 +35,7 @@ const WORKER_THREAD_COUNT: usize = 2;
 pub(crate) struct Shard<'a> {
     pub(crate) hosts: &'a [IpAddr],
     pub(crate) host_index: usize,
-    /// Time 0. Without it, the run starts when every link is up and every share is indexed.
-    pub(crate) start_time: Option<SystemTime>,
+    pub(crate) start_time: StartTime,
     pub(crate) mtu: usize,
     /// Holds the nodes' directories. It must be empty unless `is_resumed`.
     pub(crate) work_directory: &'a Path,

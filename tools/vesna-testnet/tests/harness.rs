@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant, SystemTime};
@@ -28,9 +29,14 @@ fn write_scenario(directory: &Path, node_count: u32, duration_s: u32, records: &
     fs::write(directory.join("input.jsonl"), text).unwrap();
 }
 
-fn spawn_harness(directory: &Path, arguments: &str) -> Child {
+fn build_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_vesna-testnet"));
-    command.current_dir(directory).args(arguments.split(' ')).stdout(Stdio::null()).spawn().unwrap()
+    command.current_dir(directory).args(arguments.split(' '));
+    command
+}
+
+fn spawn_harness(directory: &Path, arguments: &str) -> Child {
+    build_command(directory, arguments).stdout(Stdio::null()).spawn().unwrap()
 }
 
 fn spawn_run(directory: &Path) -> Child {
@@ -116,15 +122,23 @@ fn run_injects_every_fault_and_delivers_file() {
 fn shards_merge_into_one_history() {
     let directory = tempfile::tempdir().unwrap();
     write_scenario(directory.path(), 3, 30, &[build_fetch(0)]);
-    let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 5;
     let [.., high, low] = std::process::id().to_be_bytes();
-    let shards = [0, 1].map(|index| {
+    let mut shards = [0, 1].map(|index| {
         let arguments = format!(
             "shard input.jsonl --output-directory out --work-directory work --index {index} \
-             --hosts 127.200.{high}.{low},127.201.{high}.{low} --start-time {start_time}"
+             --hosts 127.200.{high}.{low},127.201.{high}.{low}"
         );
-        spawn_harness(directory.path(), &arguments)
+        let mut command = build_command(directory.path(), &arguments);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap()
     });
+    for shard in &mut shards {
+        let mut lines = BufReader::new(shard.stdout.as_mut().unwrap()).lines();
+        assert_eq!(lines.next().unwrap().unwrap(), "ready");
+    }
+    let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 1;
+    for shard in &mut shards {
+        writeln!(shard.stdin.as_mut().unwrap(), "{start_time}").unwrap();
+    }
     assert!(shards.map(|mut shard| shard.wait().unwrap()).iter().all(|status| status.success()));
     let arguments = "merge input.jsonl out/shard-0.jsonl out/shard-1.jsonl --output-directory out";
     assert!(spawn_harness(directory.path(), arguments).wait().unwrap().success());
