@@ -169,7 +169,7 @@ class Host(Namespace):
         self.run_vesna("init", "--listen", str(PORT))
 
     def build_command(self, *arguments):
-        return [os.environ["VESNA_BINARY"], "--data-dir", self.directory, *arguments]
+        return [os.environ["VESNA"], "--data-dir", self.directory, *arguments]
 
     def run_vesna(self, *arguments):
         return self.run(*self.build_command(*arguments))
