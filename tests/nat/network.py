@@ -98,7 +98,9 @@ class Namespace:
 
     def throttle_udp(self, kilobytes_per_s):
         """Drops the UDP above a rate in each direction."""
-        rules = CENSOR_RULES.replace("drop", f"limit rate over {kilobytes_per_s} kbytes/second drop")
+        rules = CENSOR_RULES.replace(
+            "drop", f"limit rate over {kilobytes_per_s} kbytes/second drop"
+        )
         self.run("nft", "-f", "-", stdin_text=rules)
 
     def start_counter(self, match):
