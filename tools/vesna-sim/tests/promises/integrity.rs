@@ -117,6 +117,15 @@ fn relay_that_alters_and_replays_cells_delivers_no_wrong_byte() {
         network.node_mut(rng.random_range(1..3)).set_interceptor(Tamperer::default());
         start_fetch(&mut network, 0);
         wait_for_completion(&mut network, 0, 600.0);
+        let [downloader, source] = [0, 3].map(|node| get_stats(&network, node).drops);
+        assert!(
+            downloader.unauthenticated_drop_count > 0 && downloader.replayed_drop_count > 0,
+            "{downloader:?}"
+        );
+        assert!(
+            source.unauthenticated_drop_count == 0 && source.replayed_drop_count > 0,
+            "{source:?}"
+        );
     });
 }
 
