@@ -11,6 +11,7 @@ mod graph;
 mod history;
 mod jsonl;
 mod parse;
+mod queue;
 mod reachability;
 pub mod report;
 mod scenario;
@@ -19,6 +20,7 @@ pub use content::{hash_content, open_content};
 pub use graph::Graph;
 pub use history::{FaultPhase, HistoryEvent, NodeStats, read_history, write_history};
 pub use jsonl::{FormatError, read_records, write_records};
+pub use queue::{DropTailQueue, IP_OVERHEAD};
 pub use reachability::Reachability;
 pub use report::Report;
 pub use scenario::{

@@ -7,7 +7,6 @@
 //! takes above its usual transit time is deducted from the remaining delay.
 
 mod control;
-mod model;
 mod socket;
 mod transit;
 

@@ -17,14 +17,10 @@ use bytes::Buf;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use vesna_link::{ReceivedBatch, SendBatch, Socket};
-use vesna_scenario::Line;
+use vesna_scenario::{DropTailQueue, IP_OVERHEAD, Line};
 
-use super::model::Direction;
 use super::transit::{MachineClock, TransitFilter};
 use super::{Counter, LineControl};
-
-/// The IPv4 and UDP headers, which count towards a line's rate.
-const IP_OVERHEAD: usize = 28;
 
 const FRAME_HEADER_LEN: usize = 10;
 
@@ -45,8 +41,8 @@ pub(crate) struct EmulatedSocket<S> {
     clock: MachineClock,
     mtu: usize,
     rng: StdRng,
-    uplink: Direction,
-    downlink: Direction,
+    uplink: DropTailQueue,
+    downlink: DropTailQueue,
     /// Packets that have not reached the downlink's queue yet.
     in_flight: BinaryHeap<Reverse<Packet>>,
     /// Packets that the downlink accepted, in the order of their exit.
@@ -100,8 +96,8 @@ impl<S: Socket> EmulatedSocket<S> {
             clock: MachineClock::new(),
             mtu,
             rng: rand::make_rng(),
-            uplink: Direction::new(&line, now),
-            downlink: Direction::new(&line, now),
+            uplink: DropTailQueue::new(now),
+            downlink: DropTailQueue::new(now),
             in_flight: BinaryHeap::new(),
             queued: VecDeque::new(),
             packet_count: 0,
@@ -155,11 +151,14 @@ impl<S: Socket> EmulatedSocket<S> {
         while self.in_flight.peek().is_some_and(|Reverse(packet)| packet.due <= horizon)
             && let Some(Reverse(packet)) = self.in_flight.pop()
         {
-            let ip_len = packet.contents.len() + IP_OVERHEAD;
+            let Line { down_kbit, buffer_ms, jitter_ms, .. } = self.line;
             if !self.is_cut(packet.source)
-                && let Some(due) =
-                    self.downlink.enqueue(packet.due, ip_len, self.line.down_kbit, &mut self.rng)
+                && self
+                    .downlink
+                    .push(packet.due, packet.contents.len(), down_kbit, buffer_ms)
+                    .is_some()
             {
+                let due = self.downlink.add_jitter(jitter_ms * self.rng.random::<f64>());
                 self.queued.push_back(Packet { due, ..packet });
             }
         }
@@ -183,10 +182,11 @@ impl<S: Socket> Socket for EmulatedSocket<S> {
         let mut sent_bytes = 0;
         self.frames.clear();
         for packet in batch.contents.chunks(batch.segment_len) {
-            let ip_len = packet.len() + IP_OVERHEAD;
-            sent_bytes += ip_len as u64;
+            sent_bytes += (packet.len() + IP_OVERHEAD) as u64;
+            let exit = (self.uplink.push(now, packet.len(), up_kbit, self.line.buffer_ms))
+                .map(|_| self.uplink.add_jitter(self.line.jitter_ms * self.rng.random::<f64>()));
             // A packet that is lost on the line has used its share of the uplink.
-            if let Some(exit) = self.uplink.enqueue(now, ip_len, up_kbit, &mut self.rng)
+            if let Some(exit) = exit
                 && !is_cut
                 && !self.rng.random_bool(self.line.loss_percent / 100.0)
             {

@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use vesna_scenario::DropTailQueue;
+
 /// One node's access line.
 #[derive(Clone, Copy, Debug)]
 pub struct Line {
@@ -30,33 +32,6 @@ impl Line {
     }
 }
 
-/// A drop-tail queue.
-pub struct Queue {
-    pub free_time: Instant,
-    pub drop_count: u64,
-    /// When the newest packet has passed the jitter that follows the queue.
-    pub exit_time: Instant,
-}
-
-impl Queue {
-    /// Adds a datagram of `len` bytes. Returns `None` if it is dropped.
-    pub fn push(&mut self, now: Instant, len: usize, mbit: f64, buffer_ms: f64) -> Option<()> {
-        if self.free_time > now + convert_millis(buffer_ms) {
-            self.drop_count += 1;
-            return None;
-        }
-        self.free_time = self.free_time.max(now) + convert_millis((len + 28) as f64 * 0.008 / mbit);
-        Some(())
-    }
-
-    /// Delays the newest packet by `jitter_ms`, and returns when it leaves.
-    pub fn add_jitter(&mut self, jitter_ms: f64, is_reordering: bool) -> Instant {
-        let time = self.free_time + convert_millis(jitter_ms);
-        self.exit_time = if is_reordering { time } else { time.max(self.exit_time) };
-        self.exit_time
-    }
-}
-
 /// The household's own upload: an endless TCP Reno flow with a round trip of 40 ms.
 #[derive(Default)]
 pub struct CompetingFlow {
@@ -69,14 +44,15 @@ pub struct CompetingFlow {
 
 impl CompetingFlow {
     /// Sends what the flow would have sent until `now`.
-    pub fn advance(&mut self, now: Instant, queue: &mut Queue, line: Line) {
+    pub fn advance(&mut self, now: Instant, queue: &mut DropTailQueue, line: Line) {
         let round_trip = convert_millis(40.0);
         let mut time = now;
         loop {
             while (self.outcomes.len() as f64) < 2.0 + self.extra_window.floor() {
-                let is_delivered = queue.push(time, 1472, line.up_mbit, line.buffer_ms).is_some();
+                let is_delivered =
+                    queue.push(time, 1472, line.up_mbit * 1e3, line.buffer_ms).is_some();
                 self.delivered_bytes += 1500 * u64::from(is_delivered);
-                self.outcomes.push_back((queue.free_time + round_trip, is_delivered));
+                self.outcomes.push_back((queue.get_idle_time() + round_trip, is_delivered));
             }
             let Some(outcome) = self.outcomes.pop_front_if(|(time, _)| *time <= now) else {
                 return;
@@ -86,9 +62,17 @@ impl CompetingFlow {
                 self.extra_window += 1.0 / (2.0 + self.extra_window);
             } else if self.recovery_end_time.is_none_or(|end| end < time) {
                 self.extra_window /= 2.0;
-                self.recovery_end_time = Some(queue.free_time + round_trip);
+                self.recovery_end_time = Some(queue.get_idle_time() + round_trip);
             }
         }
+    }
+}
+
+/// Delays the newest datagram of `queue` by `jitter_ms`, and returns when it leaves the line.
+pub fn add_jitter(queue: &mut DropTailQueue, jitter_ms: f64, is_reordering: bool) -> Instant {
+    match is_reordering {
+        true => queue.get_idle_time() + convert_millis(jitter_ms),
+        false => queue.add_jitter(jitter_ms),
     }
 }
 

@@ -215,13 +215,13 @@ impl Network {
         {
             mappings.push(datagram.destination);
         }
-        node.up_queue.push(self.now, len, line.up_mbit, line.buffer_ms)?;
+        node.up_queue.push(self.now, len, line.up_mbit * 1e3, line.buffer_ms)?;
         if node.wander_ms > 0.0 && node.wander.1 <= self.now {
             let end_time = self.now + convert_millis(self.rng.random_range(0.0..300.0));
             node.wander = (-node.wander_ms * (1.0 - self.rng.random::<f64>()).ln(), end_time);
         }
         let jitter_ms = node.wander.0 + line.jitter_ms * self.rng.random::<f64>();
-        let departure_time = node.up_queue.add_jitter(jitter_ms, self.is_reordering);
+        let departure_time = line::add_jitter(&mut node.up_queue, jitter_ms, self.is_reordering);
         let receiver = self.find_node(datagram.destination)?;
         let path = self.lossy_paths.iter().find(|path| (path.0, path.1) == (sender, receiver));
         if self.rng.random_bool(path.map_or(line.loss_percent, |path| path.2) / 100.0)
@@ -246,10 +246,10 @@ impl Network {
         if has_passed {
             node.socket.arrived.push_back((self.now, datagram));
         } else if node.nat_mappings.as_ref().is_none_or(|all| all.contains(&datagram.source))
-            && node.down_queue.push(self.now, len, line.down_mbit, line.buffer_ms).is_some()
+            && node.down_queue.push(self.now, len, line.down_mbit * 1e3, line.buffer_ms).is_some()
         {
             let jitter_ms = line.jitter_ms * self.rng.random::<f64>();
-            let time = node.down_queue.add_jitter(jitter_ms, self.is_reordering);
+            let time = line::add_jitter(&mut node.down_queue, jitter_ms, self.is_reordering);
             self.schedule(time, (receiver, true, datagram));
         }
     }

@@ -8,9 +8,10 @@ use std::time::{Duration, Instant, SystemTime};
 
 use vesna_link::{ByteStream, Event, Friend, Identity, Links, ReceivedBatch, SendBatch, Socket};
 use vesna_proto::{Lane, LinkId};
+use vesna_scenario::DropTailQueue;
 
 use super::Datagram;
-use super::line::{CompetingFlow, Line, Queue};
+use super::line::{CompetingFlow, Line};
 use super::pipe::PipeEnd;
 
 const BULK_LEN: usize = 17_000;
@@ -29,8 +30,8 @@ pub struct Node {
     pub wander_ms: f64,
     /// That delay in milliseconds, and when it ends.
     pub wander: (f64, Instant),
-    pub up_queue: Queue,
-    pub down_queue: Queue,
+    pub up_queue: DropTailQueue,
+    pub down_queue: DropTailQueue,
     pub friends: BTreeMap<LinkId, FriendState>,
     /// The bytes of the search message that goes to each friend every 50 ms.
     pub search_len: usize,
@@ -73,7 +74,6 @@ impl Node {
         line: Line,
         seed: [u8; 32],
     ) -> Self {
-        let create_queue = || Queue { free_time: now, exit_time: now, drop_count: 0 };
         Self {
             links: Links::new(&identity, seed, now, SystemTime::now()),
             identity,
@@ -95,8 +95,8 @@ impl Node {
             competing_flow: None,
             wander_ms: 0.0,
             wander: (0.0, now),
-            up_queue: create_queue(),
-            down_queue: create_queue(),
+            up_queue: DropTailQueue::new(now),
+            down_queue: DropTailQueue::new(now),
             friends: BTreeMap::new(),
             search_len: 0,
             turn_count: 0,

@@ -219,7 +219,7 @@ fn observe_load(star: &mut Star, seconds: f64, is_upload: bool) -> [f64; 4] {
     let get_queue = |star: &Star| -> (Instant, u64) {
         let center = &star.network.nodes[0];
         let queue = if is_upload { &center.up_queue } else { &center.down_queue };
-        (queue.free_time, queue.drop_count)
+        (queue.get_idle_time(), queue.get_drop_count())
     };
     let (_, start_drop_count) = get_queue(star);
     let (mut delays, mut mbit) = (Vec::new(), 0.0);
