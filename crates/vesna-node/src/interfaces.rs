@@ -22,7 +22,7 @@ pub(crate) fn list_interface_addresses(listen: SocketAddr) -> Vec<SocketAddr> {
     let default_ip = UNROUTED_IPS.into_iter().find_map(|ip| find_source_ip(ip).ok());
     let default_interface = interfaces.iter().find(|interface| Some(interface.ip()) == default_ip);
     let mut ips: Vec<IpAddr> = (interfaces.iter())
-        .filter(|interface| default_interface.is_none_or(|it| it.name == interface.name))
+        .filter(|interface| default_interface.is_none_or(|default| default.name == interface.name))
         .filter(|interface| !interface.is_loopback() && !interface.is_link_local())
         .map(if_addrs::Interface::ip)
         .filter(|ip| ip.is_ipv4() || listen.is_ipv6())

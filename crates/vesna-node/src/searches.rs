@@ -185,13 +185,16 @@ impl Searches {
 
     fn find_search(&mut self, id: SearchId) -> Option<&mut Search> {
         let running = self.running.get_mut(&id).map(|(search, _)| search);
-        running.or_else(|| self.suspended.iter_mut().map(|(_, it)| it).find(|it| it.id == id))
+        running.or_else(|| {
+            self.suspended.iter_mut().map(|(_, search)| search).find(|search| search.id == id)
+        })
     }
 
     /// Takes the latest incomplete search for `text`, and asks for its next page.
     fn resume_search(&mut self, context: &mut Context, text: &str) -> Result<Search, QueryError> {
         let is_requested = |search: &Search| search.text == text && search.can_continue();
-        let running_id = self.running.values().map(|(it, _)| it).rfind(|it| is_requested(it));
+        let running_id =
+            self.running.values().map(|(search, _)| search).rfind(|search| is_requested(search));
         let mut search = match running_id.map(|search| search.id) {
             Some(id) => self.running.remove(&id).map(|(search, _)| search),
             None => (self.suspended.iter().rposition(|(_, search)| is_requested(search)))

@@ -41,7 +41,7 @@ pub(crate) struct Load {
 impl Load {
     pub(crate) fn new(scenario: &Scenario) -> Self {
         let mut counts_by_interval = Vec::<HashMap<NodeId, f64>>::new();
-        for action in scenario.actions.iter().filter(|it| !matches!(it, Action::Fault(_))) {
+        for action in scenario.actions.iter().filter(|action| !matches!(action, Action::Fault(_))) {
             let index = to_index(action.at_s());
             counts_by_interval.resize_with(counts_by_interval.len().max(index + 1), HashMap::new);
             *counts_by_interval[index].entry(action.node()).or_default() += 1.0;

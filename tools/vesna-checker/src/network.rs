@@ -63,11 +63,12 @@ impl Network {
             let active = active.entry((node, action)).or_default();
             if phase == FaultPhase::Begin {
                 let fault = planned.get_mut(&(node, action)).and_then(VecDeque::pop_front);
-                let for_s = fault.and_then(|it| it.for_s).unwrap_or(f64::INFINITY);
+                let for_s = fault.and_then(|fault| fault.for_s).unwrap_or(f64::INFINITY);
                 active.push((t_s + for_s, incidents.len()));
                 active.sort_by(|left, right| right.0.total_cmp(&left.0));
                 incident_indexes_by_node[node as usize].push(incidents.len());
-                let (peer, file) = fault.map_or((None, None), |it| (it.peer, it.file.clone()));
+                let (peer, file) =
+                    fault.map_or((None, None), |fault| (fault.peer, fault.file.clone()));
                 incidents.push(Incident { action, node, peer, file, span: t_s..f64::INFINITY });
             } else if let Some((_, index)) = active.pop() {
                 incidents[index].span.end = t_s;
@@ -128,10 +129,12 @@ impl Network {
 
     fn is_link_up(&self, a: NodeId, b: NodeId, is_blocking: &impl Fn(&Incident) -> bool) -> bool {
         let is_blocked = |node, friend| {
-            let affects_link =
-                |it: &Incident| it.action != Cut || it.peer.is_none_or(|it| it == friend);
-            self.list_incidents(node)
-                .any(|it| it.is_disruptive() && affects_link(it) && is_blocking(it))
+            let affects_link = |incident: &Incident| {
+                incident.action != Cut || incident.peer.is_none_or(|peer| peer == friend)
+            };
+            self.list_incidents(node).any(|incident| {
+                incident.is_disruptive() && affects_link(incident) && is_blocking(incident)
+            })
         };
         !is_blocked(a, b) && !is_blocked(b, a)
     }

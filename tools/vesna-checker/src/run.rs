@@ -59,7 +59,7 @@ pub(crate) struct Operation<'a> {
 
 impl Operation<'_> {
     pub(crate) fn find_result_time(&self, file: &Id) -> Option<f64> {
-        self.results.iter().find(|&&(_, it)| it == Some(file)).map(|&(t_s, _)| t_s)
+        self.results.iter().find(|&&(_, id)| id == Some(file)).map(|&(t_s, _)| t_s)
     }
 
     /// Returns the times at which the verified bytes were seen to have grown.
@@ -126,7 +126,7 @@ impl<'a> Run<'a> {
                 _ => {}
             }
         }
-        for operation in run.operations.iter().filter(|it| it.is_completed()) {
+        for operation in run.operations.iter().filter(|operation| operation.is_completed()) {
             if let Some(fetch) = operation.fetch {
                 let copies = run.downloaded_copies.entry(&fetch.file).or_default();
                 copies.push((operation.ended_s, operation.node));
@@ -142,7 +142,9 @@ impl<'a> Run<'a> {
 
     /// Returns the fetches, each with its file.
     pub(crate) fn list_fetches(&self) -> impl Iterator<Item = (&Operation<'a>, &'a File)> {
-        self.operations.iter().filter_map(|it| Some((it, self.files[&it.fetch?.file])))
+        self.operations
+            .iter()
+            .filter_map(|operation| Some((operation, self.files[&operation.fetch?.file])))
     }
 
     /// Returns every node that may have served `file` up to `t_s`.
@@ -157,28 +159,31 @@ impl<'a> Run<'a> {
     /// Downloaded copies do not count, because the harness may delete them.
     pub(crate) fn has_intact_copy(&self, file: &File, is_reachable: &[bool], t_s: f64) -> bool {
         file.holders.iter().any(|&holder| {
-            let is_damaging =
-                |it: &Incident| it.file.as_ref() == Some(&file.id) && is_corruption(it, t_s);
+            let is_damaging = |incident: &Incident| {
+                incident.file.as_ref() == Some(&file.id) && is_corruption(incident, t_s)
+            };
             is_reachable[holder as usize] && !self.network.list_incidents(holder).any(is_damaging)
         })
     }
 
     /// Returns one file for each copy that was corrupted up to `t_s`.
     pub(crate) fn list_corrupted_files(&self, t_s: f64) -> impl Iterator<Item = &'a File> {
-        let corruptions = self.network.incidents.iter().filter(move |it| is_corruption(it, t_s));
-        corruptions.filter_map(|it| Some(self.files[it.file.as_ref()?]))
+        let corruptions =
+            self.network.incidents.iter().filter(move |incident| is_corruption(incident, t_s));
+        corruptions.filter_map(|incident| Some(self.files[incident.file.as_ref()?]))
     }
 
     fn check_faults_and_nodes(&self, outcome: &mut Outcome) {
         let mut planned_counts = HashMap::<_, usize>::new();
-        for fault in self.scenario.faults().filter(|it| it.at_s < self.get_duration_s()) {
+        for fault in self.scenario.faults().filter(|fault| fault.at_s < self.get_duration_s()) {
             let earlier_count = planned_counts.entry((fault.node, fault.action)).or_default();
             let incidents = self.network.list_incidents(fault.node);
-            let incident = incidents.filter(|it| it.action == fault.action).nth(*earlier_count);
+            let incident =
+                incidents.filter(|incident| incident.action == fault.action).nth(*earlier_count);
             *earlier_count += 1;
             outcome.add_case(incident.is_some(), || format!("{fault:?} was not injected"));
         }
-        let measured_nodes: HashSet<_> = self.node_stats.iter().map(|it| it.node).collect();
+        let measured_nodes: HashSet<_> = self.node_stats.iter().map(|stats| stats.node).collect();
         let nodes = 0..self.scenario.lines.len() as NodeId;
         for node in nodes.filter(|node| !self.scenario.offline_nodes.contains(node)) {
             let is_measured = measured_nodes.contains(&node);
@@ -214,7 +219,9 @@ fn index_operations<'a>(
     for action in scenario.actions.iter().filter(|action| action.at_s() < duration_s) {
         let (id, query, expected_files, fetch) = match action {
             Action::Search(search) => (&search.id, &search.query, &search.expect[..], None),
-            Action::Fetch(it) => (&it.id, &it.query, std::slice::from_ref(&it.file), Some(it)),
+            Action::Fetch(fetch) => {
+                (&fetch.id, &fetch.query, std::slice::from_ref(&fetch.file), Some(fetch))
+            }
             Action::Fault(_) => continue,
         };
         let timeout_s = match action {

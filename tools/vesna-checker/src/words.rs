@@ -20,12 +20,16 @@ pub(crate) struct Pattern {
 impl Pattern {
     pub(crate) fn new(query: &str) -> Self {
         let query = any_ascii(query).replace('\'', "");
-        let numbers = query.split(|it: char| !it.is_ascii_digit());
-        let words = (query.split(|it: char| !it.is_ascii_alphabetic()))
+        let numbers = query.split(|character: char| !character.is_ascii_digit());
+        let words = (query.split(|character: char| !character.is_ascii_alphabetic()))
             .filter(|word| word.len() >= MIN_WORD_LEN)
             .map(|word| extract_consonants(word).trim_end_matches(ENDING_CONSONANTS).to_owned());
         Self {
-            stems: numbers.map(str::to_owned).chain(words).filter(|it| !it.is_empty()).collect(),
+            stems: numbers
+                .map(str::to_owned)
+                .chain(words)
+                .filter(|stem| !stem.is_empty())
+                .collect(),
         }
     }
 
@@ -42,7 +46,8 @@ fn extract_consonants(ascii_text: &str) -> String {
         [("kh", "h"), ("shch", "sc"), ("tch", "c"), ("ts", "c"), ("cz", "c"), ("w", "v")];
     let text = (digraphs.iter())
         .fold(ascii_text.to_ascii_lowercase(), |text, (from, to)| text.replace(from, to));
-    let mut letters: Vec<char> = text.chars().filter(|&it| !"aeiouyjh'".contains(it)).collect();
+    let mut letters: Vec<char> =
+        text.chars().filter(|&letter| !"aeiouyjh'".contains(letter)).collect();
     letters.dedup_by(|left, right| left == right && left.is_ascii_alphabetic());
     letters.into_iter().collect()
 }

@@ -99,17 +99,18 @@ impl Case {
 
     /// Returns the first event of type `event` at or after `t_s`.
     fn find_event(&mut self, event: &str, t_s: f64) -> &mut Value {
-        let is_match = |it: &&mut Value| it["event"] == event && get_time_s(it) >= t_s;
+        let is_match = |record: &&mut Value| record["event"] == event && get_time_s(record) >= t_s;
         self.history.iter_mut().find(is_match).unwrap()
     }
 
     fn remove_events(&mut self, event: &str, span_s: std::ops::Range<f64>) {
-        self.history.retain(|it| it["event"] != event || !span_s.contains(&get_time_s(it)));
+        self.history
+            .retain(|record| record["event"] != event || !span_s.contains(&get_time_s(record)));
     }
 
     fn fail_fetch(&mut self, t_s: f64) {
         self.find_event("node_stats", 0.0)["received_bytes"] = 100_000.into();
-        self.history.retain(|it| it["op"] != 0 || get_time_s(it) < t_s);
+        self.history.retain(|record| record["op"] != 0 || get_time_s(record) < t_s);
         self.history.push(json!({"event": "failed", "op": 0, "t_s": t_s, "reason": "not found"}));
     }
 

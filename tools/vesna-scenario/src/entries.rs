@@ -58,8 +58,9 @@ mod tests {
             let friends = graph.friends(node);
             assert_eq!(entries.len(), friends.len().div_ceil(2));
             assert!(entries.iter().all(|entry| friends.contains(entry)));
-            let count_faster =
-                |entry| friends.iter().filter(|it| get_up_kbit(it) > get_up_kbit(entry)).count();
+            let count_faster = |entry| {
+                friends.iter().filter(|friend| get_up_kbit(friend) > get_up_kbit(entry)).count()
+            };
             assert!(count_faster(&entries[0]) <= count_faster(&entries[1]));
             assert!(count_faster(&entries[1]) <= friends.len() / 2 + 1);
             fastest_friend_count += usize::from(count_faster(&entries[0]) == 0);

@@ -164,7 +164,7 @@ impl Client {
                 (Change::Started | Change::Progress, _) if verified_bytes > 0 => {
                     self.fetches
                         .entry(op.clone())
-                        .and_modify(|it| it.verified_bytes = verified_bytes);
+                        .and_modify(|fetch| fetch.verified_bytes = verified_bytes);
                     self.history.push(HistoryEvent::Progress { op, t_s, verified_bytes });
                 }
                 _ => {}

@@ -85,7 +85,8 @@ fn run_scenarios(arguments: &RunArguments) -> anyhow::Result<()> {
     }
 
     let started_at = Instant::now();
-    let progress = ProgressBar::new(scenarios.iter().map(|it| it.header.duration_s as u64).sum());
+    let progress =
+        ProgressBar::new(scenarios.iter().map(|scenario| scenario.header.duration_s as u64).sum());
     let runs: Vec<Run> = (scenarios.into_par_iter())
         .map(|scenario| run_scenario(scenario, &tuning, arguments.seed, &progress))
         .collect();

@@ -119,7 +119,8 @@ impl Network {
             && fault.action == FaultAction::Cut
         {
             let friends: Vec<NodeId> = self.node(fault.node).friends().collect();
-            for friend in friends.into_iter().filter(|&it| fault.peer.is_none_or(|peer| peer == it))
+            for friend in
+                friends.into_iter().filter(|&friend| fault.peer.is_none_or(|peer| peer == friend))
             {
                 self.node_mut(fault.node).schedule_cut(friend, fault);
                 self.node_mut(friend).schedule_cut(fault.node, fault);
@@ -202,7 +203,8 @@ fn create_links(scenario: &Scenario, rng: &mut StdRng) -> Vec<Vec<LinkEnd>> {
         let [a, b] = [link.a, link.b].map(|node| node as usize);
         let [index_at_a, index_at_b] = [a, b].map(|node| ends[node].len());
         for (node, friend, remote_index) in [(a, b, index_at_b), (b, a, index_at_a)] {
-            let (id, lines) = (LinkId::generate(rng), [node, friend].map(|it| &scenario.lines[it]));
+            let (id, lines) =
+                (LinkId::generate(rng), [node, friend].map(|end| &scenario.lines[end]));
             ends[node].push(LinkEnd::new(id, friend as NodeId, remote_index, lines));
         }
     }

@@ -103,7 +103,9 @@ impl UplinkUsage {
         };
         Self {
             mean_mbit: (MessageKind::ALL.into_iter())
-                .map(|kind| (kind, compute_mean_rate(&|it| it.sent_bytes[kind as usize]) * 8e-6))
+                .map(|kind| {
+                    (kind, compute_mean_rate(&|traffic| traffic.sent_bytes[kind as usize]) * 8e-6)
+                })
                 .collect(),
             search_mbit: (nodes.iter())
                 .map(|node| compute_mbit(node.traffic().count_search_bytes()))

@@ -33,7 +33,7 @@ impl DiskUsage {
         let sizes: HashMap<_, _> = scenario
             .files
             .iter()
-            .map(|it| (&it.id, it.size.next_multiple_of(BLOCK_SIZE)))
+            .map(|file| (&file.id, file.size.next_multiple_of(BLOCK_SIZE)))
             .collect();
         for file in &scenario.files {
             // The copies on one machine are hard links.
@@ -89,8 +89,9 @@ mod tests {
     fn shares_count_at_holder_and_downloads_at_downloader() {
         let scenario = build_idle_hops();
         let hosts = DiskUsage::estimate(&scenario, &[0, 0, 0, 0, 1, 1, 1, 1], false);
-        let megabytes =
-            hosts.iter().map(|it| [it.share_bytes, it.work_bytes].map(|it| it / 1_000_000));
+        let megabytes = hosts
+            .iter()
+            .map(|host| [host.share_bytes, host.work_bytes].map(|bytes| bytes / 1_000_000));
         assert_eq!(megabytes.collect::<Vec<_>>(), [[0, 225], [225, 0]]);
     }
 

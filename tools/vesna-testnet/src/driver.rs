@@ -280,7 +280,9 @@ impl<'a> Driver<'a> {
             }
         }
         let outage = [(FaultPhase::Begin, last_s), (FaultPhase::End, self.recorder.get_time_s())];
-        for (&node, (phase, t_s)) in self.nodes.keys().flat_map(|it| outage.map(|end| (it, end))) {
+        for (&node, (phase, t_s)) in
+            self.nodes.keys().flat_map(|node| outage.map(|end| (node, end)))
+        {
             let event = HistoryEvent::Fault { t_s, action: FaultAction::Kill, node, phase };
             self.recorder.record(&Record::Event(event));
         }

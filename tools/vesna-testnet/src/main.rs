@@ -128,9 +128,8 @@ fn main() -> ExitCode {
         Command::Run(args) => run_scenario(&args),
         Command::Plan { scenario, machines } => print_disk_usage(&scenario, machines.into()),
         Command::Shard(args) => run_shard(&args),
-        Command::Merge { scenario: path, shards, output_directory } => {
-            read_scenario(&path).and_then(|it| write_outputs(&it, &shards, &output_directory))
-        }
+        Command::Merge { scenario: path, shards, output_directory } => read_scenario(&path)
+            .and_then(|scenario| write_outputs(&scenario, &shards, &output_directory)),
         Command::Report { directories, json } => print_pooled_report(&directories, json),
         Command::Node { directory, harness_pid } => {
             node_process::run_node_process(&directory, harness_pid)
@@ -174,9 +173,9 @@ fn print_disk_usage(scenario_path: &Path, host_count: usize) -> Result<()> {
         |get: fn(&DiskUsage) -> u64| hosts.iter().map(get).max().unwrap_or(0) as f64 / 1e9;
     println!(
         "at most {:.1} GB of shared files, {:.1} GB in the work directory, {:.1} GB together",
-        find_max_gb(|it| it.share_bytes),
-        find_max_gb(|it| it.work_bytes),
-        find_max_gb(|it| it.share_bytes + it.work_bytes),
+        find_max_gb(|usage| usage.share_bytes),
+        find_max_gb(|usage| usage.work_bytes),
+        find_max_gb(|usage| usage.share_bytes + usage.work_bytes),
     );
     Ok(())
 }

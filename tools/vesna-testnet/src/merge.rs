@@ -73,7 +73,8 @@ pub(crate) fn merge_shards(
     shard_paths: &[PathBuf],
     output_directory: &Path,
 ) -> Result<()> {
-    let shards: Vec<_> = shard_paths.par_iter().map(|it| read_shard(it)).collect::<Result<_>>()?;
+    let shards: Vec<_> =
+        shard_paths.par_iter().map(|path| read_shard(path)).collect::<Result<_>>()?;
     let files_by_hash = index_files(scenario, &shards);
     let (mut history, mut machines, mut warnings) = (Vec::new(), Vec::new(), Vec::new());
     for record in shards.into_iter().flatten() {
@@ -100,20 +101,22 @@ pub(crate) fn merge_shards(
         warnings.push(format!("the finished shards have {reported_count} of {node_count} nodes"));
     }
     let overloaded_count =
-        machines.iter().filter(|it| it.cpu_percent > OVERLOAD_CPU_PERCENT).count();
+        machines.iter().filter(|machine| machine.cpu_percent > OVERLOAD_CPU_PERCENT).count();
     if overloaded_count > 0 {
         warnings
             .push(format!("{overloaded_count} machines were above {OVERLOAD_CPU_PERCENT}% CPU"));
     }
     let mut counters = BTreeMap::new();
-    for (name, count) in machines.iter_mut().flat_map(|it| std::mem::take(&mut it.counters)) {
+    for (name, count) in
+        machines.iter_mut().flat_map(|machine| std::mem::take(&mut machine.counters))
+    {
         *counters.entry(name).or_default() += count;
     }
 
     std::fs::create_dir_all(output_directory)?;
     write_history(create_output(&output_directory.join(HISTORY_FILE_NAME))?, &history)?;
     let metrics = Report::build(&[(scenario, &history)]);
-    let settling = machines.iter().filter_map(|it| it.settling).reduce(Settling::merge);
+    let settling = machines.iter().filter_map(|machine| machine.settling).reduce(Settling::merge);
     let report = RunReport { metrics, counters, settling, machines, warnings };
     let mut writer = create_output(&output_directory.join(REPORT_FILE_NAME))?;
     serde_json::to_writer_pretty(&mut writer, &report)?;
@@ -154,18 +157,18 @@ fn print_summary(output: &mut impl Write, report: &RunReport) -> std::io::Result
         "{} machines: CPU {:.0}% mean, {:.0}% on the busiest ({:.0}% in its peak second); harness \
          {:.0}% of a core, at most {:.3} s late; {} kernel drops",
         machines.len(),
-        find_mean(|it| it.cpu_percent),
-        find_max(|it| it.cpu_percent),
-        find_max(|it| it.peak_cpu_percent),
-        find_max(|it| it.harness_cpu_percent),
-        find_max(|it| it.max_lateness_s),
-        machines.iter().map(|it| it.kernel_drop_count).sum::<u64>(),
+        find_mean(|machine| machine.cpu_percent),
+        find_max(|machine| machine.cpu_percent),
+        find_max(|machine| machine.peak_cpu_percent),
+        find_max(|machine| machine.harness_cpu_percent),
+        find_max(|machine| machine.max_lateness_s),
+        machines.iter().map(|machine| machine.kernel_drop_count).sum::<u64>(),
     )?;
     writeln!(
         output,
         "real transit above its minimum: {:.2} ms mean, of which {:.2} ms delayed packets",
-        find_mean(|it| it.transit_excess_ms),
-        find_mean(|it| it.transit_lateness_ms),
+        find_mean(|machine| machine.transit_excess_ms),
+        find_mean(|machine| machine.transit_lateness_ms),
     )?;
     for warning in report.warnings.iter().take(PRINTED_WARNING_COUNT) {
         writeln!(output, "warning: {}", warning.replace(char::is_control, " "))?;

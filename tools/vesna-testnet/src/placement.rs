@@ -75,9 +75,13 @@ mod tests {
         let lines = generate_lines(&mut SeedableRng::seed_from_u64(1), 2003, LineMix::Mixed);
         let scenario = Scenario { lines, links: links.clone(), ..Scenario::default() };
         let locations = place_nodes(&scenario, &hosts).unwrap();
-        assert_eq!(locations.iter().map(|it| it.address).collect::<HashSet<_>>().len(), 2003);
+        assert_eq!(
+            locations.iter().map(|location| location.address).collect::<HashSet<_>>().len(),
+            2003
+        );
         for host_index in 0..hosts.len() {
-            let node_count = locations.iter().filter(|it| it.host_index == host_index).count();
+            let node_count =
+                locations.iter().filter(|location| location.host_index == host_index).count();
             assert!((166..=167).contains(&node_count));
         }
         let get_host = |node: NodeId| locations[node as usize].host_index;

@@ -41,7 +41,8 @@ impl Session {
     /// Waits until the node is running.
     pub(crate) async fn wait_for_client(&self) -> Arc<Client> {
         let mut receiver = self.client.subscribe();
-        let client = receiver.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
+        let client =
+            receiver.wait_for(Option::is_some).await.ok().and_then(|client| client.clone());
         client.expect("`self` keeps the channel open")
     }
 
@@ -105,7 +106,9 @@ impl Session {
             },
         };
         let mut subscribers = self.subscribers.lock().unwrap_or_else(PoisonError::into_inner);
-        subscribers.retain(|(it, sender)| *it != hash || sender.send(event.clone()).is_ok());
+        subscribers.retain(|(subscribed_hash, sender)| {
+            *subscribed_hash != hash || sender.send(event.clone()).is_ok()
+        });
     }
 }
 

@@ -180,8 +180,9 @@ fn select_part(scenario: &Scenario, nodes: &HashMap<NodeId, LocalNode>) -> Scena
         .chain(part.faults().filter_map(|fault| fault.file.as_ref()))
         .collect();
     let files = (scenario.files.iter())
-        .filter(|it| {
-            it.holders.iter().any(|it| nodes.contains_key(it)) || used_files.contains(&it.id)
+        .filter(|file| {
+            file.holders.iter().any(|holder| nodes.contains_key(holder))
+                || used_files.contains(&file.id)
         })
         .cloned()
         .collect();

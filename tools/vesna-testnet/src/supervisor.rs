@@ -149,7 +149,9 @@ impl Supervisor {
             FaultAction::Stop => self.terminate(Signal::TERM)?,
             FaultAction::Kill | FaultAction::Wipe => self.terminate(Signal::KILL)?,
             FaultAction::Pause => self.send_signal(Signal::STOP)?,
-            FaultAction::Cut => _ = self.find_cut_count(&fault).map(|it| it.fetch_add(1, Relaxed)),
+            FaultAction::Cut => {
+                _ = self.find_cut_count(&fault).map(|count| count.fetch_add(1, Relaxed))
+            }
             FaultAction::Throttle => {}
             FaultAction::RotateKey | FaultAction::CorruptFile => {
                 tokio::spawn(inject_instant_fault(self.session.clone(), fault.action, copy));
@@ -170,7 +172,9 @@ impl Supervisor {
             FaultAction::Pause if !self.is_active(FaultAction::Pause) => {
                 self.send_signal(Signal::CONT)?;
             }
-            FaultAction::Cut => _ = self.find_cut_count(fault).map(|it| it.fetch_sub(1, Relaxed)),
+            FaultAction::Cut => {
+                _ = self.find_cut_count(fault).map(|count| count.fetch_sub(1, Relaxed))
+            }
             _ => {}
         }
         record_fault(&self.session, fault.action, FaultPhase::End);
@@ -179,12 +183,14 @@ impl Supervisor {
 
     /// Sets the line's rate, and starts the process if it should run and does not.
     fn apply_active_faults(&mut self) -> Result<()> {
-        let throttle = self.active_faults.iter().rfind(|it| it.action == FaultAction::Throttle);
+        let throttle =
+            self.active_faults.iter().rfind(|fault| fault.action == FaultAction::Throttle);
         let up_kbit = throttle.and_then(|fault| fault.up_kbit);
         self.control.set_up_kbit(up_kbit.unwrap_or(self.node.settings.line.up_kbit));
 
         use FaultAction::{Kill, Pause, Stop, Wipe};
-        let is_held_down = [Stop, Kill, Wipe, Pause].into_iter().any(|it| self.is_active(it));
+        let is_held_down =
+            [Stop, Kill, Wipe, Pause].into_iter().any(|action| self.is_active(action));
         if self.child.is_some() || is_held_down || self.is_offline || !self.is_exit_expected {
             return Ok(());
         }
@@ -240,7 +246,9 @@ impl Supervisor {
     /// Returns `None` if the cut's peer is not a friend: the two exchange no packets anyway.
     fn find_cut_count(&self, fault: &Fault) -> Option<&std::sync::atomic::AtomicU64> {
         let friend_index = match fault.peer {
-            Some(peer) => Some(self.node.settings.friends.iter().position(|it| it.0 == peer)?),
+            Some(peer) => {
+                Some(self.node.settings.friends.iter().position(|friend| friend.0 == peer)?)
+            }
             None => None,
         };
         Some(self.control.get_cut_count(friend_index))
@@ -276,8 +284,12 @@ async fn inject_instant_fault(session: Arc<Session>, action: FaultAction, copy: 
             }
             Some(FileCopy::Shared(path)) => path,
             Some(FileCopy::Downloaded(hash)) => {
-                let download = session.retry_request(async |it| find_download(&it, hash).await);
-                download.await?.and_then(|it| it.path).context("the node has no copy")?
+                let download =
+                    session.retry_request(async |client| find_download(&client, hash).await);
+                download
+                    .await?
+                    .and_then(|download| download.path)
+                    .context("the node has no copy")?
             }
         };
         anyhow::Ok(corrupt_file(&path)?)

@@ -56,11 +56,11 @@ fn assert_delivered(history: &[HistoryEvent]) {
     let expected = blake3::Hash::from(hash_content(&file, FILE_SIZE)).to_string();
     let has_event = |predicate: &dyn Fn(&HistoryEvent) -> bool| history.iter().any(predicate);
     assert!(has_event(
-        &|it| matches!(it, HistoryEvent::Result { file: Some(id), .. } if *id == file)
+        &|event| matches!(event, HistoryEvent::Result { file: Some(id), .. } if *id == file)
     ));
     assert!(
         has_event(
-            &|it| matches!(it, HistoryEvent::Completed { blake3, .. } if *blake3 == expected)
+            &|event| matches!(event, HistoryEvent::Completed { blake3, .. } if *blake3 == expected)
         ),
         "{history:#?}"
     );

@@ -296,7 +296,9 @@ impl RateController {
             // growth of four epochs.
             self.lower_capacity(self.capacity * (1.0 - 4.0 * MIN_GROWTH));
         }
-        if let Some(overflow) = overflow.filter(|it| !is_draining || it.loss > MAX_FOREIGN_EXCESS) {
+        if let Some(overflow) =
+            overflow.filter(|overflow| !is_draining || overflow.loss > MAX_FOREIGN_EXCESS)
+        {
             self.lower_capacity(overflow.delivery_rate);
         }
 

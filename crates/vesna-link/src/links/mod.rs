@@ -220,7 +220,7 @@ impl Links {
         let observations: Vec<_> = connections
             .filter_map(|connection| {
                 let observed =
-                    connection.observed_address.filter(|it| !it.ip().is_unspecified())?;
+                    connection.observed_address.filter(|address| !address.ip().is_unspecified())?;
                 let is_trusted = self.trusted_links.contains(&connection.link);
                 Some(Observation { observer: connection.get_address()?, observed, is_trusted })
             })

@@ -72,7 +72,8 @@ fn suggest_layout(text: &str) -> Option<Suggestion> {
     let keys = text.to_lowercase();
     let convert_key = |key| LATIN_KEYS.find(key).and_then(|index| RUSSIAN_KEYS.chars().nth(index));
     let russian: String = keys.chars().map(|key| convert_key(key).unwrap_or(key)).collect();
-    let count = |text: &str, letters: &str| text.chars().filter(|&it| letters.contains(it)).count();
+    let count =
+        |text: &str, letters: &str| text.chars().filter(|&letter| letters.contains(letter)).count();
     let key_count = count(&keys, LATIN_KEYS);
     let is_likely = keys.is_ascii()
         && key_count >= 5
@@ -106,8 +107,9 @@ mod tests {
             ("Сахаров", None),
         ] {
             let suggestion = suggest_change(&Query::parse(text), &file);
-            let actual =
-                suggestion.as_ref().map(|it| (it.word.as_str(), it.replacement.as_deref()));
+            let actual = suggestion
+                .as_ref()
+                .map(|suggestion| (suggestion.word.as_str(), suggestion.replacement.as_deref()));
             assert_eq!(actual, expected, "{text}");
         }
     }

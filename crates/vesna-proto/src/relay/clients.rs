@@ -75,7 +75,8 @@ impl Client {
         self.request_budget.set_rate(rate, rate * MAX_QUEUE_DELAY.as_secs_f64());
         for &short_serial in short_serials {
             if self.request_budget.refill(now) > 0.0
-                && let Some(entry) = self.queue_request(short_serial).and_then(|it| pool.get(it))
+                && let Some(entry) =
+                    self.queue_request(short_serial).and_then(|serial| pool.get(serial))
             {
                 self.request_budget.take(entry.query.get_encoded_len() as f64);
             }

@@ -59,10 +59,12 @@ impl Shedder {
 
     /// Returns whether the circuit of `cell`, whose data arrives on `arrival`, may use this link.
     pub(super) fn is_admitted(&self, arrival: LinkId, cell: &Cell) -> bool {
-        self.thresholds.get(&arrival).filter(|it| it.value < 1.0).is_none_or(|threshold| {
-            let rank = self.hasher.hash(&cell.label.to_be_bytes()) as f64 / u64::MAX as f64;
-            rank < threshold.value.powi(1 + i32::from(cell.marks.get_weight_class()))
-        })
+        self.thresholds.get(&arrival).filter(|threshold| threshold.value < 1.0).is_none_or(
+            |threshold| {
+                let rank = self.hasher.hash(&cell.label.to_be_bytes()) as f64 / u64::MAX as f64;
+                rank < threshold.value.powi(1 + i32::from(cell.marks.get_weight_class()))
+            },
+        )
     }
 
     pub(super) fn record_sent(&mut self, now: Time, class: Class, arrival: LinkId) {

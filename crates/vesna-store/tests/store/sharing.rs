@@ -476,8 +476,9 @@ fn lost_index_offers_no_download_and_no_withheld_file_by_name() {
     let delete_file = |name| move |root: &Path| fs::remove_file(root.join(name)).unwrap();
     fixture = fixture.restart_and_scan(delete_file("data/index.vesna"));
     assert_eq!(fixture.search("ogg"), ["shared.ogg"]);
-    fixture = fixture
-        .restart_and_scan(|root| damage_file(&root.join("data/index.vesna"), |it| it[20] ^= 1));
+    fixture = fixture.restart_and_scan(|root| {
+        damage_file(&root.join("data/index.vesna"), |bytes| bytes[20] ^= 1)
+    });
     assert_eq!(fixture.search("ogg"), ["shared.ogg"]);
 
     fixture.index_share("share/download.ogg");

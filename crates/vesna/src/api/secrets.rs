@@ -105,7 +105,8 @@ async fn wipe_node(app: App, Input(request): Input<WipeRequest>) -> JsonResult<W
         let _ = vesna_store::destroy_keys(&directory);
         let files = request.delete_downloads.then(|| app.node.list_recorded_files().wait());
         app.node.shut_down().wait()?;
-        let report = files.transpose().map(|it| records.delete_files(&it.unwrap_or_default()));
+        let report =
+            files.transpose().map(|files| records.delete_files(&files.unwrap_or_default()));
         wipe::delete_directory(&directory).map_err(|error| ApiError::io(format!("{error:#}")))?;
         Ok(report?)
     })

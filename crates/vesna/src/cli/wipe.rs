@@ -58,7 +58,8 @@ pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Resu
         print_notice("Wiped. Shared files and completed downloads are still on disk.");
         return print_remainder(&records.report_undeleted());
     }
-    let decode_files = || arguments.passphrase.unlock(|it| records.decode_files(it));
+    let decode_files =
+        || arguments.passphrase.unlock(|passphrase| records.decode_files(passphrase));
     let files = files.map_or_else(decode_files, Ok);
     let report = records.delete_files(files.as_deref().unwrap_or_default());
     wipe::remove_empty_directories(data_directory);

@@ -63,8 +63,9 @@ fn one_link_fetches_a_series_from_several_holders_and_an_update_only_what_is_new
     }
     for (numbers, is_list_cleared) in [(30..32, false), (32..34, true)] {
         if is_list_cleared {
-            let collection =
-                list_downloads(downloader).into_iter().find(|it| it["member_of"].is_null());
+            let collection = list_downloads(downloader)
+                .into_iter()
+                .find(|download| download["member_of"].is_null());
             downloader.expect_success(&[
                 "download",
                 "cancel",
@@ -82,11 +83,12 @@ fn one_link_fetches_a_series_from_several_holders_and_an_update_only_what_is_new
     }
 
     downloader.expect_success(&["share", "add", directory.to_str().unwrap()]);
-    let collection = list_downloads(downloader).into_iter().find(|it| it["member_of"].is_null());
+    let collection =
+        list_downloads(downloader).into_iter().find(|download| download["member_of"].is_null());
     downloader.expect_success(&["download", "delete", &collection.unwrap()["id"].to_string()]);
     assert_eq!(list_downloads(downloader), [] as [Value; 0]);
     wait_until(|| {
-        !["Голоса", "Выпуск"].iter().any(|it| has_trace(&downloader.resolve_path("data"), it))
+        !["Голоса", "Выпуск"].iter().any(|word| has_trace(&downloader.resolve_path("data"), word))
     });
 }
 

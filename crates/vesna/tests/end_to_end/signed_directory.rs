@@ -82,7 +82,8 @@ fn next_edition_corrects_renames_and_retracts_without_losing_a_file() {
     let list = downloader.expect_success(&["download", "list"]);
     assert_eq!(list.matches("retracted: ").count(), 2, "{list}");
 
-    let collection = list_downloads(downloader).into_iter().find(|it| it["member_of"].is_null());
+    let collection =
+        list_downloads(downloader).into_iter().find(|download| download["member_of"].is_null());
     downloader.expect_success(&["download", "delete", &collection.unwrap()["id"].to_string()]);
     assert_eq!(fs::read_dir(downloader.resolve_path("data/downloads")).unwrap().count(), 0);
 }

@@ -33,7 +33,7 @@ pub(super) fn check_break_reports(run: &Run<'_>, outcome: &mut Outcome) {
         unmatched_times.entry((report.node, None)).or_default().push(report.t_s);
     }
     for (operation, _) in run.list_fetches() {
-        let times = operation.breaks.iter().map(|it| it.t_s).collect();
+        let times = operation.breaks.iter().map(|report| report.t_s).collect();
         unmatched_times.insert((operation.node, Some(operation.id)), times);
     }
     let mut expected_reports = list_expected_reports(run);
@@ -60,16 +60,20 @@ pub(super) fn check_break_reports(run: &Run<'_>, outcome: &mut Outcome) {
             )
         });
     }
-    outcome.figures.extend(max_delay_s.map(|it| format!("slowest timely report: {it:.1} s")));
+    outcome
+        .figures
+        .extend(max_delay_s.map(|delay_s| format!("slowest timely report: {delay_s:.1} s")));
 }
 
 fn list_expected_reports<'a>(run: &'a Run<'_>) -> Vec<ExpectedReport<'a>> {
     let mut expected_reports = Vec::new();
     let mut broken_s_by_op = HashMap::new();
-    for cause in run.network.incidents.iter().filter(|it| it.is_disruptive()) {
+    for cause in run.network.incidents.iter().filter(|incident| incident.is_disruptive()) {
         let (t_s, deadline_s) = (cause.span.start, cause.span.start + BREAK_DEADLINE_S);
-        let components = run.network.label_components(|it| {
-            it.action != FaultAction::Throttle && it.span.start <= t_s && deadline_s <= it.span.end
+        let components = run.network.label_components(|incident| {
+            incident.action != FaultAction::Throttle
+                && incident.span.start <= t_s
+                && deadline_s <= incident.span.end
         });
         for (operation, file) in run.list_fetches() {
             let recent = t_s - BREAK_DEADLINE_S..t_s;
@@ -77,8 +81,10 @@ fn list_expected_reports<'a>(run: &'a Run<'_>) -> Vec<ExpectedReport<'a>> {
             if (operation.ended_s <= deadline_s && operation.is_completed())
                 || operation.ended_s <= t_s
                 || !has_circuit(run, operation, t_s)
-                || operation.breaks.iter().any(|it| recent.contains(&it.t_s))
-                || broken_s_by_op.get(operation.id).is_some_and(|&it| it >= recent.start)
+                || operation.breaks.iter().any(|report| recent.contains(&report.t_s))
+                || broken_s_by_op
+                    .get(operation.id)
+                    .is_some_and(|&broken_s| broken_s >= recent.start)
             {
                 continue;
             }
@@ -99,7 +105,7 @@ fn list_expected_reports<'a>(run: &'a Run<'_>) -> Vec<ExpectedReport<'a>> {
                 let observed_until_s =
                     if is_source { run.get_duration_s() } else { operation.ended_s };
                 if let Some(end_s) =
-                    find_deadline(run, node, t_s).filter(|&it| it <= observed_until_s)
+                    find_deadline(run, node, t_s).filter(|&end_s| end_s <= observed_until_s)
                 {
                     let window = t_s - ADVANCE_WINDOW_S..end_s;
                     expected_reports.push(ExpectedReport { op, cause, node, is_source, window });
@@ -115,10 +121,14 @@ fn list_expected_reports<'a>(run: &'a Run<'_>) -> Vec<ExpectedReport<'a>> {
 /// The first figure after a restart may include bytes that the earlier process verified.
 fn has_circuit(run: &Run<'_>, operation: &Operation<'_>, t_s: f64) -> bool {
     let incidents = run.network.list_incidents(operation.node);
-    let restart = incidents.filter(|it| it.ends_process() && it.span.start < t_s).last();
+    let restart =
+        incidents.filter(|incident| incident.ends_process() && incident.span.start < t_s).last();
     let resumed_s = restart.map_or(0.0, |restart| {
         let mut times_s = operation.progress.iter().map(|&(t_s, _)| t_s);
-        times_s.find(|&it| it >= restart.span.end).unwrap_or(f64::INFINITY).next_up()
+        times_s
+            .find(|&progress_s| progress_s >= restart.span.end)
+            .unwrap_or(f64::INFINITY)
+            .next_up()
     });
     operation.has_advanced(resumed_s.max(t_s - ADVANCE_WINDOW_S)..t_s)
 }

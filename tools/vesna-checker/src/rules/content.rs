@@ -38,8 +38,9 @@ pub(super) fn check_deliveries(run: &Run<'_>, outcome: &mut Outcome) {
         let is_damaged_by_harness = run.list_fetches().any(|(operation, file)| {
             let mut incidents = run.network.list_incidents(operation.node);
             (operation.node == *node && operation.is_completed())
-                && incidents.any(|it| {
-                    it.action == FaultAction::CorruptFile && it.file.as_ref() == Some(&file.id)
+                && incidents.any(|incident| {
+                    incident.action == FaultAction::CorruptFile
+                        && incident.file.as_ref() == Some(&file.id)
                 })
         });
         outcome.add_case(is_damaged_by_harness, || {
@@ -52,8 +53,9 @@ pub(super) fn check_progress(run: &Run<'_>, outcome: &mut Outcome) {
     for (operation, file) in run.list_fetches() {
         let (mut previous_s, mut previous_bytes) = (operation.issued_s, 0);
         for &(t_s, bytes) in &operation.progress {
-            let is_wiped = (run.network.list_incidents(operation.node))
-                .any(|it| it.action == FaultAction::Wipe && it.overlaps(&(previous_s..t_s)));
+            let is_wiped = (run.network.list_incidents(operation.node)).any(|incident| {
+                incident.action == FaultAction::Wipe && incident.overlaps(&(previous_s..t_s))
+            });
             outcome.add_case(bytes <= file.size && (bytes >= previous_bytes || is_wiped), || {
                 let (id, size) = (operation.id, file.size);
                 format!("op {id} went from {previous_bytes} to {bytes} of {size} bytes at {t_s} s")
@@ -71,8 +73,9 @@ pub(super) fn check_received_bytes(run: &Run<'_>, outcome: &mut Outcome) {
         .flat_map(|(operation, file)| file.holders.iter().copied().chain([operation.node]))
         .chain(mirrors.keys().copied())
         .collect();
-    let is_leaf =
-        |node| !mirrors.contains_key(&node) && run.network.is_leaf(node, |it| ends.contains(&it));
+    let is_leaf = |node| {
+        !mirrors.contains_key(&node) && run.network.is_leaf(node, |friend| ends.contains(&friend))
+    };
     for (operation, file) in run.list_fetches().filter(|(operation, _)| is_leaf(operation.node)) {
         let max_bytes = operation.progress.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0);
         *verified_bytes_by_node.entry(operation.node).or_default() +=

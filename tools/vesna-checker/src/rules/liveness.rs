@@ -38,25 +38,28 @@ fn may_fail(run: &Run<'_>, operation: &Operation<'_>) -> bool {
     let Operation { node, issued_s, ended_s, .. } = *operation;
     let lifetime = issued_s - RECONNECT_S..ended_s;
     let is_overloaded = run.load.find_level(node, issued_s) == LoadLevel::Overload;
-    let mut own_incidents = run.network.list_incidents(node).filter(|it| it.overlaps(&lifetime));
+    let mut own_incidents =
+        run.network.list_incidents(node).filter(|incident| incident.overlaps(&lifetime));
     let Some(file) = operation.fetch.map(|fetch| run.files[&fetch.file]) else {
         return is_overloaded
-            || !run.network.has_entry(node, |it| it.overlaps(&lifetime))
-            || own_incidents.any(|it| it.ends_process() || it.action == FaultAction::Pause);
+            || !run.network.has_entry(node, |incident| incident.overlaps(&lifetime))
+            || own_incidents
+                .any(|incident| incident.ends_process() || incident.action == FaultAction::Pause);
     };
     if operation.find_result_time(&file.id).is_none_or(|t_s| t_s > ended_s) {
         return is_overloaded || !can_reach_copy(run, (node, file), lifetime, |_| true);
     }
     // An outage that is too short for a break to be reported must not fail a download.
-    let is_long = |it: &Incident| it.span.end - it.span.start >= BREAK_DEADLINE_S;
-    own_incidents.any(|it| it.action == FaultAction::Wipe && it.span.end >= issued_s)
+    let is_long = |incident: &Incident| incident.span.end - incident.span.start >= BREAK_DEADLINE_S;
+    own_incidents
+        .any(|incident| incident.action == FaultAction::Wipe && incident.span.end >= issued_s)
         || !can_reach_copy(run, (node, file), ended_s - RECOVERY_S..ended_s, is_long)
 }
 
 pub(super) fn check_stalls(run: &Run<'_>, outcome: &mut Outcome) {
     for (operation, file) in run.list_fetches() {
         let Some(found_s) = operation.find_result_time(&file.id) else { continue };
-        let delay_s = operation.fetch.and_then(|it| it.download_after_s).unwrap_or(0.0);
+        let delay_s = operation.fetch.and_then(|fetch| fetch.download_after_s).unwrap_or(0.0);
         let started_s = found_s.max(operation.issued_s + delay_s);
         let times: Vec<f64> = [started_s]
             .into_iter()
@@ -88,16 +91,21 @@ fn find_stall(
     if gap.end - gap.start < RECOVERY_S {
         return None;
     }
-    let refusals = operation.breaks.iter().filter(|it| it.is_refusal());
+    let refusals = operation.breaks.iter().filter(|report| report.is_refusal());
     let refusals: Vec<_> =
-        refusals.map(|it| it.t_s..it.t_s + REFUSAL_LIFETIME_S - RECOVERY_S).collect();
-    let excuse_ends =
-        run.network.incidents.iter().map(|it| &it.span).chain(&refusals).map(|it| it.end);
+        refusals.map(|report| report.t_s..report.t_s + REFUSAL_LIFETIME_S - RECOVERY_S).collect();
+    let excuse_ends = run
+        .network
+        .incidents
+        .iter()
+        .map(|incident| &incident.span)
+        .chain(&refusals)
+        .map(|span| span.end);
     ([gap.start].into_iter().chain(excuse_ends.map(|end_s| end_s + EPSILON_S)))
         .filter(|start_s| (gap.start..=gap.end - RECOVERY_S).contains(start_s))
         .find(|&start_s| {
             let window = start_s..start_s + RECOVERY_S;
-            refusals.iter().all(|it| it.end < window.start || window.end < it.start)
+            refusals.iter().all(|span| span.end < window.start || window.end < span.start)
                 && can_reach_copy(run, (operation.node, file), window, |_| true)
         })
 }
@@ -110,7 +118,7 @@ fn can_reach_copy(
     window: Range<f64>,
     is_relevant: impl Fn(&Incident) -> bool,
 ) -> bool {
-    let is_blocking = |it: &Incident| it.overlaps(&window) && is_relevant(it);
+    let is_blocking = |incident: &Incident| incident.overlaps(&window) && is_relevant(incident);
     let mut is_reachable = run.network.find_reachable(node, is_blocking);
     for &holder in &file.holders {
         is_reachable[holder as usize] &= run.network.has_entry(holder, is_blocking);
@@ -119,13 +127,14 @@ fn can_reach_copy(
 }
 
 pub(super) fn check_restarts(run: &Run<'_>, outcome: &mut Outcome) {
-    let is_restart = |it: &&Incident| matches!(it.action, FaultAction::Stop | FaultAction::Kill);
+    let is_restart =
+        |incident: &&Incident| matches!(incident.action, FaultAction::Stop | FaultAction::Kill);
     for restart in run.network.incidents.iter().filter(is_restart) {
         let window = restart.span.end..restart.span.end + RESTART_DEADLINE_S;
         if window.end > run.get_duration_s() {
             continue;
         }
-        let components = run.network.label_components(|it| std::ptr::eq(it, restart));
+        let components = run.network.label_components(|incident| std::ptr::eq(incident, restart));
         let downloads = run.list_fetches().filter(|(operation, file)| {
             let is_separated = |&source: &NodeId| {
                 source != restart.node
@@ -136,8 +145,9 @@ pub(super) fn check_restarts(run: &Run<'_>, outcome: &mut Outcome) {
                 && run.list_possible_sources(file, window.end).iter().all(is_separated)
                 && operation.has_advanced(down_s - RESTART_DEADLINE_S..down_s)
         });
-        let (moved, stalled): (Vec<_>, Vec<_>) = downloads.partition(|(it, _)| {
-            it.has_advanced(window.clone()) || (it.is_completed() && it.ended_s <= window.end)
+        let (moved, stalled): (Vec<_>, Vec<_>) = downloads.partition(|(operation, _)| {
+            operation.has_advanced(window.clone())
+                || (operation.is_completed() && operation.ended_s <= window.end)
         });
         let download_count = moved.len() + stalled.len();
         if download_count >= MIN_BUSY_DOWNLOAD_COUNT {

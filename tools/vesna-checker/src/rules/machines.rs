@@ -41,5 +41,7 @@ pub(super) fn check_nodes(run: &Run<'_>, outcome: &mut Outcome) {
         });
     }
     let max_bytes = run.node_stats.iter().map(|stats| stats.peak_rss_bytes).max();
-    outcome.figures.extend(max_bytes.map(|it| format!("largest RSS: {:.1} MB", it as f64 / 1e6)));
+    outcome
+        .figures
+        .extend(max_bytes.map(|bytes| format!("largest RSS: {:.1} MB", bytes as f64 / 1e6)));
 }

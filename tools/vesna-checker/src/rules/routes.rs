@@ -53,7 +53,8 @@ impl Causes<'_> {
         operation: &Operation<'_>,
         file: &File,
     ) -> bool {
-        let is_corrupted = || self.run.list_corrupted_files(report.t_s).any(|it| it.id == file.id);
+        let is_corrupted =
+            || self.run.list_corrupted_files(report.t_s).any(|corrupted| corrupted.id == file.id);
         // The harness may delete a download that its node has begun to serve.
         let is_downloaded =
             || self.run.list_possible_sources(file, report.t_s).len() > file.holders.len();
@@ -73,13 +74,15 @@ impl Causes<'_> {
                 operation
                     .breaks
                     .iter()
-                    .any(|it| (0.0..REPORT_SKEW_S).contains(&(report.t_s - it.t_s)))
+                    .any(|other| (0.0..REPORT_SKEW_S).contains(&(report.t_s - other.t_s)))
                     && self.run.list_possible_sources(file, report.t_s).contains(&report.node)
             })
         };
         let is_corrupted = || {
             let mut incidents = self.run.network.list_incidents(report.node);
-            incidents.any(|it| it.action == FaultAction::CorruptFile && it.span.start <= report.t_s)
+            incidents.any(|incident| {
+                incident.action == FaultAction::CorruptFile && incident.span.start <= report.t_s
+            })
         };
         match report.reason {
             "corrupt_data" | "source_unavailable" => is_corrupted(),
@@ -100,7 +103,9 @@ impl Causes<'_> {
     }
 
     fn has_wipe(&self, report: &Break<'_>) -> bool {
-        self.has_incident(report, MAX_ROUTE_LIFETIME_S, |it| it.action == FaultAction::Wipe)
+        self.has_incident(report, MAX_ROUTE_LIFETIME_S, |incident| {
+            incident.action == FaultAction::Wipe
+        })
     }
 
     /// Returns whether a fault with `is_cause` was active within `max_age_s` before `report`.
@@ -110,10 +115,10 @@ impl Causes<'_> {
         max_age_s: f64,
         is_cause: fn(&Incident) -> bool,
     ) -> bool {
-        self.run.network.incidents.iter().any(|it| {
-            self.components[it.node as usize] == self.components[report.node as usize]
-                && it.overlaps(&(report.t_s - max_age_s..report.t_s))
-                && is_cause(it)
+        self.run.network.incidents.iter().any(|incident| {
+            self.components[incident.node as usize] == self.components[report.node as usize]
+                && incident.overlaps(&(report.t_s - max_age_s..report.t_s))
+                && is_cause(incident)
         })
     }
 }

@@ -32,7 +32,7 @@ fn build_source_filter(run: &Run<'_>) -> impl Fn(NodeId, NodeId) -> bool {
 
 pub(super) fn check_results(run: &Run<'_>, outcome: &mut Outcome) {
     let is_possible_source = build_source_filter(run);
-    for operation in run.operations.iter().filter(|it| !it.results.is_empty()) {
+    for operation in run.operations.iter().filter(|operation| !operation.results.is_empty()) {
         let Operation { id, query, node, .. } = *operation;
         let pattern = Pattern::new(query);
         let mut unknown_count = 0;
@@ -49,7 +49,7 @@ pub(super) fn check_results(run: &Run<'_>, outcome: &mut Outcome) {
                 // A damaged copy is hashed again, and is then offered under its new hash.
                 let corrupted_files = run.list_corrupted_files(t_s);
                 let corrupted_count =
-                    corrupted_files.filter(|it| pattern.may_match(&it.name)).count();
+                    corrupted_files.filter(|file| pattern.may_match(&file.name)).count();
                 unknown_count += 1;
                 outcome.add_case(unknown_count <= corrupted_count, || {
                     format!("op {id} for {query:?} got a hash that no file has at {t_s} s")
@@ -61,9 +61,14 @@ pub(super) fn check_results(run: &Run<'_>, outcome: &mut Outcome) {
 
 pub(super) fn check_recall(run: &Run<'_>, outcome: &mut Outcome) {
     let samples: Vec<_> = (run.operations.par_iter())
-        .filter(|it| !it.expected_files.is_empty())
-        .filter(|it| it.issued_s + it.timeout_s <= run.get_duration_s())
-        .map(|it| (run.load.find_level(it.node, it.issued_s), count_found_files(run, it)))
+        .filter(|operation| !operation.expected_files.is_empty())
+        .filter(|operation| operation.issued_s + operation.timeout_s <= run.get_duration_s())
+        .map(|operation| {
+            (
+                run.load.find_level(operation.node, operation.issued_s),
+                count_found_files(run, operation),
+            )
+        })
         .collect();
     let mut counts_by_level = BTreeMap::<LoadLevel, (usize, usize)>::new();
     for (level, (found_count, reachable_count)) in samples {
@@ -86,7 +91,8 @@ pub(super) fn check_recall(run: &Run<'_>, outcome: &mut Outcome) {
 /// such files there are. An end that has no entry online counts as reachable, and so as a miss.
 fn count_found_files(run: &Run<'_>, operation: &Operation<'_>) -> (usize, usize) {
     let window = operation.issued_s - RECONNECT_S..operation.issued_s + operation.timeout_s;
-    let mut is_reachable = run.network.find_reachable(operation.node, |it| it.overlaps(&window));
+    let mut is_reachable =
+        run.network.find_reachable(operation.node, |incident| incident.overlaps(&window));
     is_reachable[operation.node as usize] = false;
     let reachable_files = (operation.expected_files.iter())
         .filter(|id| run.has_intact_copy(run.files[id], &is_reachable, window.end));

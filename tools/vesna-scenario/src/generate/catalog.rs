@@ -85,10 +85,11 @@ impl Catalog {
     /// Returns the files that a query for the file at `index` matches.
     pub(super) fn find_matches(&self, index: usize) -> impl Iterator<Item = &File> {
         let subject = self.subjects[index];
-        let start = self.by_subject.partition_point(|&it| self.subjects[it as usize] < subject);
+        let start =
+            self.by_subject.partition_point(|&index| self.subjects[index as usize] < subject);
         (self.by_subject[start..].iter())
-            .take_while(move |&&it| self.subjects[it as usize] == subject)
-            .map(|&it| &self.files[it as usize])
+            .take_while(move |&&index| self.subjects[index as usize] == subject)
+            .map(|&index| &self.files[index as usize])
     }
 }
 

@@ -20,7 +20,8 @@ const ROUTE_AGE_S: f64 = 599.0;
 pub fn build_line_faults() -> Scenario {
     use FaultAction::{CorruptFile, Cut, Kill, Pause, RotateKey, Stop, Throttle, Wipe};
     let mut builder = Builder::new("line-faults", 100.0, 0.0);
-    let long_faults = [Stop, Kill, Pause, Wipe, Cut, Throttle].map(|it| (it, Some(LONG_FAULT_S)));
+    let long_faults =
+        [Stop, Kill, Pause, Wipe, Cut, Throttle].map(|action| (action, Some(LONG_FAULT_S)));
     let other_faults = [(Kill, Some(SHORT_FAULT_S)), (RotateKey, None)];
     for (action, for_s) in long_faults.into_iter().chain(other_faults) {
         for (node_count, index) in [(3, 0), (5, 2), (3, 2)] {

@@ -178,8 +178,11 @@ impl Peak {
         fetches.extend(self.generate_crowd(&mut fork_rng(), &mut scenario, &users, crowd_mirrors));
 
         // Nobody uses a node that is not running. Its searches move to the next one that is.
-        for search in searches.iter_mut().filter(|it| !plan.is_running(it.node, it.at_s)) {
-            let (earlier, later) = users.split_at(users.partition_point(|&it| it < search.node));
+        for search in
+            searches.iter_mut().filter(|search| !plan.is_running(search.node, search.at_s))
+        {
+            let (earlier, later) =
+                users.split_at(users.partition_point(|&user| user < search.node));
             let mut next_users = later.iter().chain(earlier).copied();
             let running = next_users.find(|&node| plan.is_running(node, search.at_s));
             search.node = running.unwrap_or(search.node);
@@ -427,7 +430,8 @@ mod tests {
             .collect();
         assert!(broad_sharers.len() > 900);
 
-        let fetched: Vec<_> = scenario.fetches().map(|it| get_file(files, &it.file)).collect();
+        let fetched: Vec<_> =
+            scenario.fetches().map(|fetch| get_file(files, &fetch.file)).collect();
         assert!((0.36..0.45).contains(&get_share(&fetched, |file| file.holders.len() == 1)));
         assert!((0.75..0.95).contains(&get_share(&fetched, |file| file.size < 60_000_000)));
         assert!(fetched.iter().all(|file| (5_000_000..=2_000_000_000).contains(&file.size)));
@@ -440,7 +444,9 @@ mod tests {
         assert!((395.0..405.0).contains(&(scenario.actions.len() as f64 / 150.0)));
         let searches: Vec<_> = scenario.searches().collect();
         assert!((0.34..0.37).contains(&get_share(&searches, |search| search.expect.is_empty())));
-        assert!((0.017..0.023).contains(&get_share(&searches, |it| it.expect_count.is_some())));
+        assert!(
+            (0.017..0.023).contains(&get_share(&searches, |search| search.expect_count.is_some()))
+        );
     }
 
     #[test]

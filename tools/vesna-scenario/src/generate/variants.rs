@@ -56,7 +56,9 @@ impl Outage {
                 .chain(select_busiest_mirrors(scenario, mirror_nodes))
                 .collect(),
         };
-        scenario.actions.retain(|it| it.at_s() < at_s || !failed_nodes.contains(&it.node()));
+        scenario
+            .actions
+            .retain(|action| action.at_s() < at_s || !failed_nodes.contains(&action.node()));
         let faults = failed_nodes.into_iter().map(|node| Fault::new(at_s, FaultAction::Kill, node));
         scenario.actions.extend(faults.map(Action::Fault));
     }
@@ -188,7 +190,8 @@ mod tests {
     #[test]
     fn bottleneck_is_only_path_from_searchers_to_holders() {
         let mut scenario = Peak { has_bottleneck: true, ..build_peak() }.generate();
-        let relay = scenario.lines.iter().position(|it| *it == build_line(20.0)).unwrap() as NodeId;
+        let relay =
+            scenario.lines.iter().position(|line| *line == build_line(20.0)).unwrap() as NodeId;
         let compute_distances = |scenario: &Scenario| {
             Graph::new(200, &scenario.links).compute_distances(scenario.files[0].holders[0])
         };
@@ -196,7 +199,12 @@ mod tests {
         scenario.links.retain(|link| link.a != relay);
         let distances = compute_distances(&scenario);
         let is_connected = |node: NodeId| distances[node as usize] != Graph::UNREACHABLE;
-        assert!(scenario.files.iter().all(|file| file.holders.iter().all(|&it| is_connected(it))));
+        assert!(
+            scenario
+                .files
+                .iter()
+                .all(|file| file.holders.iter().all(|&holder| is_connected(holder)))
+        );
         assert!(!scenario.searches().any(|search| is_connected(search.node)));
     }
 
@@ -207,8 +215,14 @@ mod tests {
         let entries = scenario.list_fastest_entries();
         assert_eq!(scenario.faults().count(), 4);
         for fault in scenario.faults() {
-            assert!(scenario.fetches().any(|it| entries[it.node as usize] == Some(fault.node)));
-            assert!(!scenario.searches().any(|it| it.node == fault.node && it.at_s > fault.at_s));
+            assert!(
+                scenario.fetches().any(|fetch| entries[fetch.node as usize] == Some(fault.node))
+            );
+            assert!(
+                !scenario
+                    .searches()
+                    .any(|search| search.node == fault.node && search.at_s > fault.at_s)
+            );
         }
         assert!((5..=9).contains(&generate(Outage::BusiestNodes).faults().count()));
     }

@@ -27,7 +27,9 @@ impl<'a> SourceUplinks<'a> {
         let mirrors = scenario.mirror_bytes.keys();
         let mirror_kbit = mirrors.map(|&node| scenario.lines[node as usize].up_kbit).sum();
         let mut downloaders: HashMap<_, Vec<_>> = HashMap::new();
-        scenario.fetches().for_each(|it| downloaders.entry(&it.file).or_default().push(it.node));
+        scenario
+            .fetches()
+            .for_each(|fetch| downloaders.entry(&fetch.file).or_default().push(fetch.node));
         Self { scenario, mirror_kbit, downloaders }
     }
 

@@ -9,7 +9,8 @@ const ROW_COUNT: usize = 8;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let names: Vec<_> = self.scenarios.iter().map(|it| it.escape_debug().to_string()).collect();
+        let names: Vec<_> =
+            self.scenarios.iter().map(|name| name.escape_debug().to_string()).collect();
         writeln!(f, "{}: {} nodes", names.join(", "), self.node_count)?;
         if let Some(count) = self.placed_copies {
             writeln!(
@@ -32,7 +33,10 @@ impl Display for Report {
         if search.recall.total > 0 {
             writeln!(f, "recall {}, reachable {}", search.recall, search.reachable_recall)?;
             write!(f, "  by hops:")?;
-            search.recall_by_hops.iter().try_for_each(|(hops, it)| write!(f, " {hops}: {it}"))?;
+            search
+                .recall_by_hops
+                .iter()
+                .try_for_each(|(hops, recall)| write!(f, " {hops}: {recall}"))?;
             writeln!(f, "\nsearch latency, s    {}", search.latency_s)?;
         }
         for (group, recall) in &search.recall_by_group {
@@ -132,8 +136,8 @@ impl Display for NodeUsage {
             ("upload Mbit/s", self.upload_mbit),
             ("% of uplink", self.uplink_percent),
         ];
-        columns.iter().try_for_each(|(name, it)| {
-            write!(f, " {name} {:5.2} / {:5.2} / {:<5.1}", it.mean, it.median, it.max)
+        columns.iter().try_for_each(|(name, values)| {
+            write!(f, " {name} {:5.2} / {:5.2} / {:<5.1}", values.mean, values.median, values.max)
         })
     }
 }

@@ -46,9 +46,10 @@ pub(super) fn build_reports(run: &Run<'_>) -> Vec<FaultReport> {
     let build_report = |fault: &Fault| {
         let ended_s = fault.at_s + fault.for_s.unwrap_or(0.0);
         let span = fault.at_s..duration_s.min(ended_s + RECOVERY_S);
-        let mut rates: Vec<_> = (fetches.iter().filter(|(_, it)| it.is_downloading(&span)))
-            .map(|(fetch, operation)| (&fetch.id, operation.compute_rate_mbit(&span)))
-            .collect();
+        let mut rates: Vec<_> =
+            (fetches.iter().filter(|(_, operation)| operation.is_downloading(&span)))
+                .map(|(fetch, operation)| (&fetch.id, operation.compute_rate_mbit(&span)))
+                .collect();
         rates.sort_by(|left, right| left.1.total_cmp(&right.1));
         let settled_s = ended_s.max(fault.at_s + RECORD_LAG_S);
         FaultReport {
@@ -56,9 +57,15 @@ pub(super) fn build_reports(run: &Run<'_>) -> Vec<FaultReport> {
             download_mbit: rates.iter().map(|&(_, rate)| rate).collect(),
             slowest: rates.iter().take(3).map(|&(id, rate)| (id.clone(), rate)).collect(),
             resumed: (fetches.iter().map(|(_, operation)| operation))
-                .filter(|it| it.is_downloading(&(fault.at_s..settled_s)) && settled_s < span.end)
-                .filter(|it| it.compute_rate_mbit(&(fault.at_s - RECOVERY_S..fault.at_s)) > 0.0)
-                .map(|it| it.get_verified_bytes(span.end) > it.get_verified_bytes(settled_s))
+                .filter(|operation| {
+                    operation.is_downloading(&(fault.at_s..settled_s)) && settled_s < span.end
+                })
+                .filter(|operation| {
+                    operation.compute_rate_mbit(&(fault.at_s - RECOVERY_S..fault.at_s)) > 0.0
+                })
+                .map(|operation| {
+                    operation.get_verified_bytes(span.end) > operation.get_verified_bytes(settled_s)
+                })
                 .collect(),
             break_count: break_times_s.iter().filter(|t_s| span.contains(t_s)).count(),
         }
@@ -71,8 +78,11 @@ pub(super) fn build_reports(run: &Run<'_>) -> Vec<FaultReport> {
 pub(super) fn measure_failovers(run: &Run<'_>) -> Vec<f64> {
     let (entries, all_entries) = (run.scenario.list_fastest_entries(), run.scenario.list_entries());
     let mut gaps_s = Vec::new();
-    for (fetch, operation) in run.get_fetches().filter(|it| run.has_reachable_holder(it.0, it.1)) {
-        let outages = entries[fetch.node as usize].into_iter().flat_map(|it| run.list_outages(it));
+    for (fetch, operation) in
+        run.get_fetches().filter(|(fetch, operation)| run.has_reachable_holder(fetch, operation))
+    {
+        let outages =
+            entries[fetch.node as usize].into_iter().flat_map(|entry| run.list_outages(entry));
         for failed_s in outages.map(|span| span.start) {
             let window = failed_s..failed_s + FAILOVER_S;
             let is_online = |&entry: &NodeId| run.is_available(entry, &fetch.file, &window);

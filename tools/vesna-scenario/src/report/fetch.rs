@@ -96,7 +96,9 @@ pub enum FetchOutcome {
 impl FetchReport {
     pub(super) fn build(runs: &[Run<'_>]) -> Self {
         let mut measured: Vec<_> = (runs.iter())
-            .flat_map(|run| run.get_fetches().map(move |(fetch, it)| (run, fetch, it)))
+            .flat_map(|run| {
+                run.get_fetches().map(move |(fetch, operation)| (run, fetch, operation))
+            })
             .filter(|(run, fetch, _)| run.get_measured_span().contains(&fetch.at_s))
             .collect();
         let online_copy = (measured.iter())
@@ -104,28 +106,35 @@ impl FetchReport {
             .map(|(run, fetch, _)| !run.is_out_of_reach(fetch.node, &fetch.file))
             .collect();
         measured.retain(|(run, fetch, _)| !run.is_out_of_reach(fetch.node, &fetch.file));
-        let mut samples: Vec<_> =
-            measured.iter().map(|(run, fetch, it)| FetchSample::build(run, fetch, it)).collect();
+        let mut samples: Vec<_> = measured
+            .iter()
+            .map(|(run, fetch, operation)| FetchSample::build(run, fetch, operation))
+            .collect();
         samples.sort_by(|left, right| left.rate_mbit.total_cmp(&right.rate_mbit));
         let summarize =
             |get: fn(&FetchSample) -> Option<f64>| samples.iter().filter_map(get).collect();
 
-        let (unfinished, ended): (Vec<_>, Vec<_>) =
-            measured.into_iter().partition(|(.., it)| it.outcome == FetchOutcome::Unfinished);
-        let stalled = || unfinished.iter().filter(|(.., it)| is_stalled(it));
+        let (unfinished, ended): (Vec<_>, Vec<_>) = measured
+            .into_iter()
+            .partition(|(.., operation)| operation.outcome == FetchOutcome::Unfinished);
+        let stalled = || unfinished.iter().filter(|(.., operation)| is_stalled(operation));
         let decided = || ended.iter().chain(stalled());
         let mut failures = BTreeMap::new();
         for reason in ended.iter().filter_map(|(.., operation)| operation.failure) {
             *failures.entry(reason.to_owned()).or_default() += 1;
         }
         Self {
-            rate_mbit: summarize(|it| Some(it.rate_mbit)),
-            single_holder_rate_mbit: summarize(|it| (it.holder_count == 1).then_some(it.rate_mbit)),
-            bound_mbit: summarize(|it| Some(it.bound_mbit)),
-            share_of_bound: summarize(|it| {
-                (it.bound_mbit > 0.0).then(|| it.rate_mbit / it.bound_mbit)
+            rate_mbit: summarize(|sample| Some(sample.rate_mbit)),
+            single_holder_rate_mbit: summarize(|sample| {
+                (sample.holder_count == 1).then_some(sample.rate_mbit)
             }),
-            completion: decided().map(|(.., it)| it.outcome == FetchOutcome::Completed).collect(),
+            bound_mbit: summarize(|sample| Some(sample.bound_mbit)),
+            share_of_bound: summarize(|sample| {
+                (sample.bound_mbit > 0.0).then(|| sample.rate_mbit / sample.bound_mbit)
+            }),
+            completion: decided()
+                .map(|(.., operation)| operation.outcome == FetchOutcome::Completed)
+                .collect(),
             reachable_completion: decided()
                 .filter(|(run, fetch, operation)| run.has_reachable_holder(fetch, operation))
                 .map(|(.., operation)| operation.outcome == FetchOutcome::Completed)
@@ -136,10 +145,10 @@ impl FetchReport {
             failures,
             arrivals_per_s: runs.iter().map(compute_arrivals).collect::<Distribution>().mean,
             active_per_node: runs.iter().map(compute_active).collect::<Distribution>().mean,
-            search_s: summarize(|it| it.search_s),
-            first_byte_s: summarize(|it| it.first_byte_s),
-            ramp_up_s: summarize(|it| it.ramp_up_s),
-            steady_mbit: summarize(|it| it.steady_mbit),
+            search_s: summarize(|sample| sample.search_s),
+            first_byte_s: summarize(|sample| sample.first_byte_s),
+            ramp_up_s: summarize(|sample| sample.ramp_up_s),
+            steady_mbit: summarize(|sample| sample.steady_mbit),
             slowest: samples.iter().take(SLOWEST_COUNT).cloned().collect(),
         }
     }
@@ -203,7 +212,9 @@ fn compute_arrivals(run: &Run<'_>) -> f64 {
 fn compute_active(run: &Run<'_>) -> f64 {
     let span = run.get_measured_span();
     let active_s: f64 = (run.get_fetches())
-        .map(|(_, it)| (it.ended_s.min(span.end) - it.issued_s.max(span.start)).max(0.0))
+        .map(|(_, operation)| {
+            (operation.ended_s.min(span.end) - operation.issued_s.max(span.start)).max(0.0)
+        })
         .sum();
     let online_count = run.scenario.lines.len() - run.scenario.offline_nodes.len();
     active_s / (span.end - span.start).max(1e-6) / online_count.max(1) as f64

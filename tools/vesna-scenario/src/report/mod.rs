@@ -81,10 +81,14 @@ impl Report {
             .map(|index| {
                 let span = f64::from(index) * INTERVAL_S..f64::from(index + 1) * INTERVAL_S;
                 let issued = pairs.iter().filter(|pair| span.contains(&pair.issued_s));
-                let rates = runs.iter().flat_map(|run| run.compute_rates(&span)).map(|it| it.1);
+                let rates =
+                    runs.iter().flat_map(|run| run.compute_rates(&span)).map(|(_, rate)| rate);
                 Interval {
                     from_s: span.start,
-                    recall: issued.filter(|it| it.hops.is_some()).map(|it| it.is_found).collect(),
+                    recall: issued
+                        .filter(|pair| pair.hops.is_some())
+                        .map(|pair| pair.is_found)
+                        .collect(),
                     download_mbit: rates.collect(),
                     running_count: (runs.iter().flat_map(Run::get_fetches))
                         .filter(|(_, fetch)| fetch.issued_s < span.end && span.end <= fetch.ended_s)

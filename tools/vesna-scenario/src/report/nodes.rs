@@ -54,7 +54,11 @@ impl NodeReport {
 impl NodeUsage {
     fn build(nodes: &[(&NodeStats, &Line)]) -> Self {
         let summarize = |get: &dyn Fn(&NodeStats, &Line) -> f64| {
-            nodes.iter().map(|(stats, line)| get(stats, line)).filter(|it| it.is_finite()).collect()
+            nodes
+                .iter()
+                .map(|(stats, line)| get(stats, line))
+                .filter(|value| value.is_finite())
+                .collect()
         };
         let get_upload = |stats: &NodeStats| to_mbit(stats.sent_bytes as f64, stats.t_s);
         Self {
@@ -62,7 +66,9 @@ impl NodeUsage {
             peak_rss_mb: summarize(&|stats, _| stats.peak_rss_bytes as f64 / 1e6),
             upload_mbit: summarize(&|stats, _| get_upload(stats)),
             uplink_percent: summarize(&|stats, line| 1e5 * get_upload(stats) / line.up_kbit),
-            upload_gbit_per_cpu_s: summarize(&|it, _| it.sent_bytes as f64 * 8e-9 / it.cpu_s),
+            upload_gbit_per_cpu_s: summarize(&|stats, _| {
+                stats.sent_bytes as f64 * 8e-9 / stats.cpu_s
+            }),
         }
     }
 }

@@ -43,7 +43,7 @@ impl<'a> Run<'a> {
                 }
                 (_, Some(op)) => {
                     let size = sizes.get(op).copied().unwrap_or(0);
-                    operations.entry(op).and_modify(|it| it.add_event(event, size));
+                    operations.entry(op).and_modify(|operation| operation.add_event(event, size));
                 }
                 (_, None) => {}
             }
@@ -103,7 +103,9 @@ impl<'a> Run<'a> {
                 && fault.at_s < span.end
         };
         !self.list_faults(node).any(is_damaging)
-            && !self.list_outages(node).any(|it| it.start < span.end && span.start < it.end)
+            && !self
+                .list_outages(node)
+                .any(|outage| outage.start < span.end && span.start < outage.end)
     }
 
     /// Returns whether the downloader and one holder were available throughout `operation`.

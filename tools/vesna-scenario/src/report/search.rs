@@ -47,12 +47,13 @@ impl SearchReport {
     pub(super) fn build(runs: &[Run<'_>], pairs: &[Pair]) -> Self {
         let pairs = pairs.iter().filter(|pair| pair.is_measured);
         let mut trials_by_hops: BTreeMap<u16, Vec<bool>> = BTreeMap::new();
-        for (hops, is_found) in pairs.clone().filter_map(|it| Some((it.hops?, it.is_found))) {
+        for (hops, is_found) in pairs.clone().filter_map(|pair| Some((pair.hops?, pair.is_found))) {
             trials_by_hops.entry(hops).or_default().push(is_found);
         }
         let searches: Vec<_> = (runs.iter())
             .flat_map(|run| {
-                get_searches(run).filter(|(it, _)| run.get_measured_span().contains(&it.at_s))
+                get_searches(run)
+                    .filter(|(search, _)| run.get_measured_span().contains(&search.at_s))
             })
             .collect();
         let mut trials_by_group: BTreeMap<String, Vec<bool>> = BTreeMap::new();
@@ -75,11 +76,15 @@ impl SearchReport {
                 .collect(),
             latency_s: (searches.iter())
                 .filter_map(|(search, operation)| {
-                    let times_s = search.expect.iter().filter_map(|it| operation.find_result(it));
+                    let times_s =
+                        search.expect.iter().filter_map(|file| operation.find_result(file));
                     Some(times_s.min_by(f64::total_cmp)? - operation.issued_s)
                 })
                 .collect(),
-            failed_count: searches.iter().filter(|(_, it)| it.failure.is_some()).count(),
+            failed_count: searches
+                .iter()
+                .filter(|(_, operation)| operation.failure.is_some())
+                .count(),
             unknown_result_count: (runs.iter().flat_map(|run| run.operations.values()))
                 .flat_map(|operation| &operation.results)
                 .filter(|(file, _)| file.is_none())
@@ -120,8 +125,8 @@ pub(super) fn collect_pairs(run: &Run<'_>) -> Vec<Pair> {
                         .filter(|&&holder| run.is_available(holder, file, &span))
                         .map(|&holder| distances[holder as usize])
                         .min()
-                        .filter(|&it| {
-                            it != Graph::UNREACHABLE && run.is_available(node, file, &span)
+                        .filter(|&hops| {
+                            hops != Graph::UNREACHABLE && run.is_available(node, file, &span)
                         }),
                     is_measured: run.get_measured_span().contains(&search.at_s),
                 }

@@ -65,22 +65,23 @@ impl Flow {
         let collect_marks =
             |get: fn(Marks) -> f32| self.marks.iter().copied().map(get).collect::<Samples>();
         features[MaxSpareRate] =
-            collect_marks(|it| it.get_spare_rate() as f32 * 8e-6).get_quantile(1.0);
+            collect_marks(|marks| marks.get_spare_rate() as f32 * 8e-6).get_quantile(1.0);
         features[MeanQueueDelay] =
-            collect_marks(|it| it.get_queue_delay().as_secs_f32()).compute_mean();
+            collect_marks(|marks| marks.get_queue_delay().as_secs_f32()).compute_mean();
         features[PeakRate] = self.peak_window_bytes as f32 * 8e-6 / RATE_WINDOW.as_secs_f32();
     }
 
     /// Writes what was measured on the routes, and on the hit.
     pub(super) fn write_route_features(&self, features: &mut Features) {
         features[Feature::ErasedSlots] = self.erased_slot_count;
-        features[Feature::MinHitDelay] = self.hit_delay.map_or(f32::NAN, |it| it.as_secs_f32());
+        features[Feature::MinHitDelay] =
+            self.hit_delay.map_or(f32::NAN, |delay| delay.as_secs_f32());
     }
 
     fn record_returned_route(&mut self, now: Duration, route: &Route) {
         let index = self.sent_routes.iter().position(|(_, sent)| is_same_route(sent, route));
         if let Some((sent_at, sent)) =
-            index.and_then(|it| self.sent_routes.drain(..=it).next_back())
+            index.and_then(|index| self.sent_routes.drain(..=index).next_back())
         {
             self.round_trips.push((now - sent_at).as_secs_f32());
             self.erased_slot_count = count_erased_slots(&sent, route);

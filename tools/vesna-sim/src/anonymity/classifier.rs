@@ -91,7 +91,11 @@ impl Model {
     /// Returns `None` unless there are both true and false samples.
     fn train(samples: &[&Sample], features: &[Feature]) -> Option<Self> {
         let sum_weights = |label| -> f64 {
-            samples.iter().filter(|it| it.label == Some(label)).map(|it| it.weight).sum()
+            samples
+                .iter()
+                .filter(|sample| sample.label == Some(label))
+                .map(|sample| sample.weight)
+                .sum()
         };
         let (true_weight, false_weight) = (sum_weights(true), sum_weights(false));
         if true_weight == 0.0 || false_weight == 0.0 {
@@ -105,7 +109,7 @@ impl Model {
             })
             .unzip();
         let mut features = features.to_vec();
-        features.retain(|&feature| samples.iter().any(|it| !it.features[feature].is_nan()));
+        features.retain(|&feature| samples.iter().any(|sample| !sample.features[feature].is_nan()));
 
         let mut booster = GradientBooster::default()
             .set_iterations(TREE_COUNT)
@@ -128,7 +132,8 @@ impl Model {
 }
 
 fn collect_columns(samples: &[&Sample], features: &[Feature]) -> Vec<f64> {
-    let iter_column = |&feature| samples.iter().map(move |it| f64::from(it.features[feature]));
+    let iter_column =
+        |&feature| samples.iter().map(move |sample| f64::from(sample.features[feature]));
     features.iter().flat_map(iter_column).collect()
 }
 

@@ -51,8 +51,9 @@ impl Arguments {
 
         let benchmark =
             Benchmark { is_evening: self.evening, ..Benchmark::new(self.nodes, self.seed) };
-        let is_selected =
-            |it: &&Experiment| self.experiments.is_empty() || self.experiments.contains(it);
+        let is_selected = |experiment: &&Experiment| {
+            self.experiments.is_empty() || self.experiments.contains(experiment)
+        };
         for &experiment in Experiment::value_variants().iter().filter(is_selected) {
             let undefended = self.undefended.then(|| ("undefended", remove_defences(&base)));
             let settings =

@@ -58,7 +58,7 @@ struct Hit {
 pub(super) fn run(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
     let observers = draw_observers(testbed);
     let plans: Vec<Plan> =
-        observers.iter().map(|&it| Plan::draw(testbed, it, &observers)).collect();
+        observers.iter().map(|&observer| Plan::draw(testbed, observer, &observers)).collect();
     let add_bait = |&observer: &NodeId| (observer, testbed.add_file(None, observer, FILE_SIZE));
     let bait_files: BTreeMap<_, _> = observers.iter().map(add_bait).collect();
     let mut network = testbed.create_network(&observers);
@@ -74,8 +74,9 @@ pub(super) fn run(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
     let mut cases: Vec<Case> =
         plans.iter().flat_map(|plan| plan.build_cases(testbed, &mut network)).collect();
     let true_cases = cases.iter().filter(|case| testbed.is_entry_case(case));
-    let mut baited_cases: Vec<Case> =
-        true_cases.map(|it| testbed.create_case(it.act, it.observer, it.neighbour)).collect();
+    let mut baited_cases: Vec<Case> = true_cases
+        .map(|case| testbed.create_case(case.act, case.observer, case.neighbour))
+        .collect();
     measure_transfers(testbed, &mut network, Role::Holder, &mut cases, |case| {
         (case.observer, case.act.index)
     });
@@ -162,11 +163,11 @@ impl Plan {
             features[MinHitDelay] = delays.get_min();
             features[MeanHitDelay] = delays.compute_mean();
             features[ErasedSlots] =
-                Samples::from_iter(hits.iter().map(|it| it.erased_slot_count)).get_min();
-            features[MaxSpareRate] = hits.iter().map(|it| it.spare_mbit).fold(0.0, f32::max);
+                Samples::from_iter(hits.iter().map(|hit| hit.erased_slot_count)).get_min();
+            features[MaxSpareRate] = hits.iter().map(|hit| hit.spare_mbit).fold(0.0, f32::max);
             features[LateLinkShare] = late.len() as f32;
             features[LateHitDelay] =
-                late.first().map_or(f32::NAN, |it| it.delay_s - delays.compute_mean());
+                late.first().map_or(f32::NAN, |hit| hit.delay_s - delays.compute_mean());
             Some(case)
         };
         hits.into_iter().filter_map(build_case).collect()

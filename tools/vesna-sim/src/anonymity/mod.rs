@@ -132,7 +132,7 @@ impl Benchmark {
             Experiment::Switches => (Vec::new(), switches::run(&mut testbed)),
         };
         let rows = GUESSERS.par_iter().filter_map(|guesser| {
-            let evidence = evidence.iter().find(|it| it.role == guesser.role)?;
+            let evidence = evidence.iter().find(|evidence| evidence.role == guesser.role)?;
             Some(naming::evaluate_guesser(&testbed, evidence, guesser))
         });
         Findings { flags: None, rows: rows.collect(), notes }

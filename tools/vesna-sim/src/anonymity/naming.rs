@@ -47,7 +47,8 @@ pub(super) fn evaluate_guesser(testbed: &Testbed, evidence: &Evidence, guesser: 
         }
     }
     let summarize = |name_user: &dyn Fn(&Estimate<'_>) -> Option<NodeId>| {
-        let guesses = estimates.iter().filter_map(|it| Some((it.case, name_user(it)?)));
+        let guesses =
+            estimates.iter().filter_map(|estimate| Some((estimate.case, name_user(estimate)?)));
         summarize_guesses(evidence, guesses)
     };
     Row {
@@ -95,7 +96,9 @@ fn estimate_cases<'a>(
         estimates.push(Estimate { case, entry_odds, neighbour_odds, candidates });
     }
     let candidates = estimates.iter_mut().flat_map(|estimate| &mut estimate.candidates);
-    candidates.zip(estimate_odds(&samples, features)).for_each(|(it, odds)| it.odds = odds);
+    candidates
+        .zip(estimate_odds(&samples, features))
+        .for_each(|(candidate, odds)| candidate.odds = odds);
     estimates
 }
 
@@ -108,17 +111,26 @@ impl Estimate<'_> {
 
     /// Returns the guess of an observer that also knows each node's active entry.
     fn name_client(&self, testbed: &Testbed) -> Option<NodeId> {
-        let is_client = |it: &&Candidate| testbed.get_active_entry(it.node) == self.case.neighbour;
+        let is_client = |candidate: &&Candidate| {
+            testbed.get_active_entry(candidate.node) == self.case.neighbour
+        };
         let clients = self.candidates.iter().filter(is_client);
         // A candidate's odds over its prior odds is the likelihood ratio of the measurements.
-        let weights: Vec<_> =
-            clients.map(|it| (it.node, it.odds * (1.0 - it.prior).max(0.01) / it.prior)).collect();
+        let weights: Vec<_> = clients
+            .map(|candidate| {
+                (
+                    candidate.node,
+                    candidate.odds * (1.0 - candidate.prior).max(0.01) / candidate.prior,
+                )
+            })
+            .collect();
         let expected_count = f64::from(self.case.features[Feature::ExpectedClientCount]);
         self.select_user(self.entry_odds * weights.len() as f64 / expected_count, weights)
     }
 
     fn select_user(&self, entry_odds: f64, weights: Vec<(NodeId, f64)>) -> Option<NodeId> {
-        let scale = to_probability(entry_odds) / weights.iter().map(|it| it.1).sum::<f64>();
+        let scale =
+            to_probability(entry_odds) / weights.iter().map(|(_, weight)| weight).sum::<f64>();
         (weights.into_iter().map(|(node, weight)| (node, weight * scale)))
             .chain([(self.case.neighbour, to_probability(self.neighbour_odds))])
             .find_map(|(node, posterior)| (posterior > MIN_POSTERIOR).then_some(node))
@@ -187,11 +199,12 @@ mod tests {
     fn link_fails_only_if_right_guesses_outweigh_wrong_ones() {
         // Users 1 to 4 are friends of the observer, and user 5 is not.
         let cases: Vec<_> =
-            (0..).zip([1, 2, 3, 4, 5]).map(|it| create_case(it.0, it.1, 1.0)).collect();
+            (0..).zip([1, 2, 3, 4, 5]).map(|(index, user)| create_case(index, user, 1.0)).collect();
         let watched_acts = cases[..4].iter().map(|case| (case.act, 0)).collect();
         let evidence =
             Evidence { role: Role::Source, cases: Vec::new(), watched_acts, coverage: 6.0 };
-        let guesses = [(0, 1), (0, 1), (1, 2), (2, 2), (4, 5)].map(|it| (&cases[it.0], it.1));
+        let guesses =
+            [(0, 1), (0, 1), (1, 2), (2, 2), (4, 5)].map(|(index, user)| (&cases[index], user));
         let outcome = summarize_guesses(&evidence, guesses.into_iter());
         assert_eq!(outcome.by_friends, Guesses { right: 2.0, wrong: 1.0, total: 4.0 });
         assert_eq!((outcome.passing_share, outcome.naming_nodes_per_act), (0.75, 0.5));

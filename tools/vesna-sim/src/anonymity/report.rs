@@ -102,7 +102,7 @@ impl fmt::Display for Findings {
             write!(formatter, " {} |", choices_known.by_friends)?;
             for share in COLLUDING_SHARES {
                 let [unknown, known] = [graph_known, choices_known]
-                    .map(|it| 100.0 * it.compute_collusion_exposure(share));
+                    .map(|outcome| 100.0 * outcome.compute_collusion_exposure(share));
                 write!(formatter, " {unknown:.1} / {known:.1} |")?;
             }
             writeln!(formatter)?;

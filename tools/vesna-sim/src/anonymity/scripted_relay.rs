@@ -131,7 +131,9 @@ impl Interceptor for ScriptedRelay {
         match message.parse_search() {
             Some(SearchMessage::Batch(batch)) => self.handle_batch(now, friend, batch),
             Some(SearchMessage::Summaries(summaries)) => {
-                self.log.summaries.extend(summaries.iter().map(|it| (now, friend, it.target)));
+                self.log
+                    .summaries
+                    .extend(summaries.iter().map(|summary| (now, friend, summary.target)));
             }
             None if channel == Some(Channel::Relay) => {
                 self.log.cells.push((now, friend, message.clone()))
@@ -143,7 +145,8 @@ impl Interceptor for ScriptedRelay {
 
     fn on_turn(&mut self, context: &mut Context) {
         let mut offers = BTreeMap::<NodeId, Vec<QueryId>>::new();
-        while let Some(entry) = self.steps.first_entry().filter(|it| it.key().0 <= context.now) {
+        while let Some(entry) = self.steps.first_entry().filter(|step| step.key().0 <= context.now)
+        {
             match entry.remove() {
                 (friend, Step::Send(lane, bytes)) => context.send(friend, lane, bytes),
                 (friend, Step::Offer(id, offer)) => {

@@ -68,7 +68,11 @@ pub(super) fn run(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
     for &observer in &observers {
         let mut relay = ScriptedRelay::default();
         relay.requests_queries = true;
-        testbed.graph.friends(observer).iter().for_each(|&it| relay.attach(START_TIME / 2, it));
+        testbed
+            .graph
+            .friends(observer)
+            .iter()
+            .for_each(|&friend| relay.attach(START_TIME / 2, friend));
         network.node_mut(observer).set_interceptor(relay);
     }
     testbed.start_network(&mut network);

@@ -67,7 +67,7 @@ impl Test {
         let node_count = testbed.node_count();
         let mut nodes = std::iter::repeat_with(|| testbed.rng.random_range(0..node_count));
         let is_fiber =
-            |&it: &NodeId| testbed.scenario.lines[it as usize].classify() == LineClass::Fiber;
+            |&node: &NodeId| testbed.scenario.lines[node as usize].classify() == LineClass::Fiber;
         let accomplice = nodes.find(is_fiber).expect("the sequence is endless");
         let holder = testbed.get_server(publisher);
 
@@ -89,7 +89,7 @@ impl Test {
         let hash = network.catalog().get_info(&self.cover_file).hash;
         let protocol = network.node(self.trial.observer).protocol();
         protocol
-            .and_then(|it| it.get_download_status(&hash))
-            .map_or(0.0, |it| it.verified_bytes as f64)
+            .and_then(|protocol| protocol.get_download_status(&hash))
+            .map_or(0.0, |status| status.verified_bytes as f64)
     }
 }

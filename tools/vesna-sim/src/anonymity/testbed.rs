@@ -220,7 +220,9 @@ impl Testbed {
     /// Returns `act` with each friend of its user that is not an entry.
     pub(super) fn list_watchers(&self, act: Act) -> impl Iterator<Item = (Act, NodeId)> + Clone {
         let friends = self.graph.friends(act.user).iter();
-        friends.filter(move |&&it| self.is_untrusted(it, act.user)).map(move |&it| (act, it))
+        friends
+            .filter(move |&&friend| self.is_untrusted(friend, act.user))
+            .map(move |&friend| (act, friend))
     }
 
     /// Returns the one-way delay between two friends, in seconds.
@@ -248,19 +250,19 @@ impl Testbed {
         self.iter_candidates(case.observer, case.neighbour).map(|(node, prior)| {
             use Feature::*;
             let transfer = case.transfer.as_deref();
-            let mut features = transfer.map_or(case.features, |it| it.features);
+            let mut features = transfer.map_or(case.features, |transfer| transfer.features);
             features[CandidatePrior] = prior / features[ExpectedClientCount];
             if self.are_friends(case.observer, node) {
                 let line = self.get_line(node);
                 let [uplink, downlink] =
-                    [line.up_kbit, line.down_kbit].map(|it| it as f32 / 1000.0);
+                    [line.up_kbit, line.down_kbit].map(|kbit| kbit as f32 / 1000.0);
                 features[CandidateUplink] = uplink;
                 features[PeakRateOverUplink] = features[PeakRate] / uplink;
                 features[PeakRateOverDownlink] = features[PeakRate] / downlink;
                 features[SpareRateOverUplink] = features[MaxSpareRate] / uplink;
                 features[ExcessRoundTrip] =
                     features[MinRoundTrip] - 2.0 * self.get_delay_s(case.neighbour, node);
-                let rise = transfer.and_then(|it| it.answer_delay_rises.get(&node));
+                let rise = transfer.and_then(|transfer| transfer.answer_delay_rises.get(&node));
                 features[AnswerDelayRise] = rise.copied().unwrap_or(f32::NAN);
             }
             (node, features)

@@ -93,7 +93,8 @@ impl Node {
     /// Stops the node when its protocol has drained, and returns how long that takes.
     fn drain(&mut self) -> Duration {
         let protocol = self.protocol_mut();
-        let drain_time = protocol.map_or(Duration::ZERO, |(it, uptime)| it.start_draining(uptime));
+        let drain_time =
+            protocol.map_or(Duration::ZERO, |(protocol, uptime)| protocol.start_draining(uptime));
         self.schedule(self.now + drain_time, Input::Stop);
         self.next_turn_at = self.now;
         drain_time

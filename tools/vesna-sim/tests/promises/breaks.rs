@@ -35,7 +35,7 @@ fn check_break(inject_fault: impl Fn(&mut StdRng, &mut Network, NodeId) -> Optio
         network.run_for(to_duration(15.0));
         for end in [0, source].into_iter().filter(|&end| Some(end) != stopped_node) {
             let is_reported =
-                Recorder::get(&network, end).breaks.iter().any(|it| it.0 >= broken_at);
+                Recorder::get(&network, end).breaks.iter().any(|report| report.0 >= broken_at);
             assert!(is_reported, "node {end} of 0..={source} reported no break within 15 s");
         }
         if stopped_node != Some(0) {

@@ -46,7 +46,8 @@ fn download_fills_but_does_not_exceed_the_slowest_uplink() {
 
 #[test]
 fn tuning_errors_name_the_setting() {
-    let parse = |setting: &str| parse_tuning(&[setting.to_owned()]).map_err(|it| it.to_string());
+    let parse =
+        |setting: &str| parse_tuning(&[setting.to_owned()]).map_err(|error| error.to_string());
     assert_eq!(parse("search_tick_ms=7").unwrap().search_tick_ms, 7);
     assert_eq!(parse("search_tick_ms").unwrap_err(), "`search_tick_ms` is not FIELD=VALUE");
     assert_eq!(parse("hold=7").unwrap_err(), "no tuning field is named `hold`");

@@ -44,8 +44,8 @@ fn operations_wait_for_an_entry_and_use_no_other_friend() {
         network.run_for(to_duration(20.0));
         assert_eq!((get_verified_bytes(&network), get_stats(&network, 0).own_query_count), (0, 0));
 
-        wait_until(&mut network, 16.0, "the download ends", |it| {
-            get_verified_bytes(it) == u64::MAX
+        wait_until(&mut network, 16.0, "the download ends", |network| {
+            get_verified_bytes(network) == u64::MAX
         });
         assert_eq!(
             network.node(0).get_interceptor::<Carriers>().unwrap().0,
@@ -80,8 +80,8 @@ fn death_of_either_active_entry_stalls_a_download_for_less_than_15_s() {
         // What was under way has arrived by then.
         network.run_for(to_duration(4.0));
         let verified_bytes = get_verified_bytes(&network);
-        wait_until(&mut network, 11.0, "the download moves", |it| {
-            get_verified_bytes(it) > verified_bytes
+        wait_until(&mut network, 11.0, "the download moves", |network| {
+            get_verified_bytes(network) > verified_bytes
         });
     });
 }

@@ -35,7 +35,7 @@ fn download_from_a_bad_source_fails_with_a_reason() {
         });
         let recorder = Recorder::get(&network, 0);
         assert_eq!(recorder.outcome, Some(Err(DownloadError::CorruptData)));
-        assert!(recorder.breaks.iter().any(|it| it.1 == BreakReason::CorruptData));
+        assert!(recorder.breaks.iter().any(|report| report.1 == BreakReason::CorruptData));
     });
 }
 

@@ -143,7 +143,10 @@ fn relay_with_old_or_empty_disk_reports_invalid_route() {
         network.run_for(to_duration(rng.random_range(0.1..10.0)));
         network.node_mut(relay).start();
         wait_until(&mut network, 15.0, "InvalidRoute is reported", |network| {
-            Recorder::get(network, 0).breaks.iter().any(|it| it.1 == BreakReason::InvalidRoute)
+            Recorder::get(network, 0)
+                .breaks
+                .iter()
+                .any(|report| report.1 == BreakReason::InvalidRoute)
         });
         wait_for_completion(&mut network, 0, 150.0);
         check_routing(&network);

@@ -23,7 +23,9 @@ fn wait_for_completions(network: &mut Network, count: usize, timeout_s: f64) -> 
         let completions = history.filter(|event| matches!(event, HistoryEvent::Completed { .. }));
         completions.map(|event| event.t_s()).collect()
     };
-    wait_until(network, timeout_s, "the fetches complete", |it| list_times(it).len() >= count);
+    wait_until(network, timeout_s, "the fetches complete", |network| {
+        list_times(network).len() >= count
+    });
     list_times(network)
 }
 

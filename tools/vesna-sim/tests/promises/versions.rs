@@ -42,9 +42,11 @@ impl Interceptor for NextVersion {
 
     fn on_receive(&mut self, _: &mut Context, _: NodeId, message: &mut Message) -> Verdict {
         self.has_seen_next_scope |=
-            message.list_queries().iter().any(|it| it.body.scope == NEXT_SCOPE);
+            message.list_queries().iter().any(|query| query.body.scope == NEXT_SCOPE);
         if message.get_channel() == Some(Channel::ToClient)
-            && message.parse_header().is_some_and(|it| matches!(it.kind, Some(Kind::Unknown(_))))
+            && message
+                .parse_header()
+                .is_some_and(|header| matches!(header.kind, Some(Kind::Unknown(_))))
         {
             message.bytes[0] -= 4;
             self.translated_count += 1;

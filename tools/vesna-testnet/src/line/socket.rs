@@ -235,7 +235,7 @@ impl<S: Socket> Socket for EmulatedSocket<S> {
         }
         let mut now = Instant::now();
         loop {
-            let next_packet = self.queued.front().or(self.in_flight.peek().map(|it| &it.0));
+            let next_packet = self.queued.front().or(self.in_flight.peek().map(|entry| &entry.0));
             let wake_time = deadline.into_iter().chain(next_packet.map(|packet| packet.due)).min();
             // A datagram that arrives from now on is not due within this line's delay.
             let is_imminent = wake_time.is_some_and(|time| time <= now + self.delay);
@@ -284,7 +284,8 @@ mod tests {
     const PACKET_LEN: usize = 1000 - IP_OVERHEAD;
 
     fn create_pair(lines: [Line; 2], mtu: usize) -> [EmulatedSocket<UdpSocket>; 2] {
-        let sockets = lines.map(|it| (UdpSocket::bind(([127, 0, 0, 1], 0).into()).unwrap(), it));
+        let sockets =
+            lines.map(|line| (UdpSocket::bind(([127, 0, 0, 1], 0).into()).unwrap(), line));
         let addresses = sockets.each_ref().map(|(socket, _)| socket.get_local_address());
         sockets.map(|(socket, line)| {
             let file = tempfile::NamedTempFile::new().unwrap();

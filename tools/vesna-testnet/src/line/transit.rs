@@ -42,7 +42,8 @@ impl TransitFilter {
         if now - *start > WINDOW {
             (*start, *minima) = (now, [minima[1], difference_us]);
         }
-        let [previous_us, current_us] = minima.map(|it| difference_us.wrapping_sub(it) as i32);
+        let [previous_us, current_us] =
+            minima.map(|min_us| difference_us.wrapping_sub(min_us) as i32);
         if current_us < 0 {
             minima[1] = difference_us;
         }

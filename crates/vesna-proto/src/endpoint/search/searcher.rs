@@ -161,7 +161,8 @@ impl Searcher {
     /// Schedules again the recent queries whose hits would have come through `entry`.
     pub(crate) fn handle_entry_lost(&mut self, now: Time, entry: LinkId) {
         for (_, id) in self.sent.iter().rev().take_while(|(at, _)| now - *at < MAX_RESENT_AGE) {
-            match self.queries.get(id).filter(|query| query.entry == entry).map(|it| &it.goal) {
+            match self.queries.get(id).filter(|query| query.entry == entry).map(|query| &query.goal)
+            {
                 Some(Goal::File(hash)) if !self.due_locators.contains(hash) => {
                     self.due_locators.push(*hash);
                 }
@@ -188,7 +189,8 @@ impl Searcher {
         link: LinkId,
         mut cell: Cell,
     ) -> Option<Source> {
-        let query = self.queries.get_mut(&cell.label).filter(|it| it.hits.len() < MAX_HIT_COUNT)?;
+        let query =
+            self.queries.get_mut(&cell.label).filter(|query| query.hits.len() < MAX_HIT_COUNT)?;
         let hit = Hit::open(cell.body.as_mut_slice(), &query.key)?;
         let file_key = *hit.file.hash.0.first_chunk()?;
         // Any relay can repeat a hit.

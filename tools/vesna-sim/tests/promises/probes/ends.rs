@@ -48,15 +48,18 @@ fn probe_route(seed: u64, holder: NodeId, target: NodeId, channels: &[Channel]) 
     let relay: &mut ScriptedRelay = network.node_mut(OBSERVER).get_interceptor_mut().unwrap();
     let (.., hit) = relay.log.cells.pop().unwrap();
     let (route, _) = hit.parse_header().unwrap().read_rest().unwrap();
-    for (label, channel) in (0..1000).flat_map(|label| channels.iter().map(move |it| (label, it))) {
+    for (label, channel) in
+        (0..1000).flat_map(|label| channels.iter().map(move |channel| (label, channel)))
+    {
         let mut cell = encode_empty_cell(Kind::Open, label, &route, 880);
         channel.write(&mut cell);
         relay.send_bytes(to_duration(8.0), target, Lane::Control, cell);
     }
     network.run_until(to_duration(14.0));
     let relay: &ScriptedRelay = network.node(OBSERVER).get_interceptor().unwrap();
-    let own_cells = relay.log.cells.iter().map(|(.., cell)| cell).filter(|it| it.origin == target);
-    own_cells.inspect(|it| assert_eq!(it.get_kind(), MessageKind::Error)).cloned().collect()
+    let own_cells =
+        relay.log.cells.iter().map(|(.., cell)| cell).filter(|cell| cell.origin == target);
+    own_cells.inspect(|cell| assert_eq!(cell.get_kind(), MessageKind::Error)).cloned().collect()
 }
 
 #[test]
@@ -80,7 +83,14 @@ fn entry_reports_congestion_like_any_relay_and_hides_its_distance() {
             assert!(errors.len() >= 100, "{} errors", errors.len());
             // An erased byte may happen to keep its value.
             let count_intact = |error: &Message| {
-                error.parse_header().unwrap().forward.0.iter().take_while(|&&it| it == 0).count()
+                error
+                    .parse_header()
+                    .unwrap()
+                    .forward
+                    .0
+                    .iter()
+                    .take_while(|&&byte| byte == 0)
+                    .count()
             };
             errors.iter().map(count_intact).min().unwrap()
         });

@@ -39,7 +39,7 @@ pub(super) fn list_hits<'a>(log: &'a Log, query: &Query, end_s: f64) -> Vec<&'a 
 /// Checks that every holder answered `query` before `end_s`.
 fn check_all_answered(setup: &Setup, log: &Log, query: &Query, end_s: f64) {
     let sources: BTreeSet<NodeId> =
-        list_hits(log, query, end_s).iter().map(|it| it.origin).collect();
+        list_hits(log, query, end_s).iter().map(|hit| hit.origin).collect();
     assert_eq!(sources, setup.scenario.files[0].holders.iter().copied().collect());
 }
 
@@ -119,7 +119,7 @@ fn no_epoch_confines_a_query_to_the_clients_of_one_relay() {
         let seen_counts: BTreeSet<_> = setup.bystanders.iter().map(count_seen).collect();
         let log = &setup.get_relay(&mut network).log;
         let answered_count =
-            queries.iter().filter(|it| !list_hits(log, it, 14.0).is_empty()).count();
+            queries.iter().filter(|query| !list_hits(log, query, 14.0).is_empty()).count();
         // Every relay floods the same epochs, and the outermost of those reach no client at all.
         let seen_count = *seen_counts.first().unwrap() as usize;
         assert!(seen_counts.len() == 1 && seen_count < queries.len(), "{seen_counts:?}");

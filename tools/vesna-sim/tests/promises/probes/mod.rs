@@ -69,7 +69,8 @@ impl Setup {
         scenario.entries = (0..).zip(entries).collect();
         let line = &mut scenario.lines[observer as usize];
         (line.up_kbit, line.down_kbit, line.loss_percent) = (100_000.0, 100_000.0, 0.0);
-        let other_friends = graph.friends(observer).iter().copied().filter(|&it| it != target);
+        let other_friends =
+            graph.friends(observer).iter().copied().filter(|&friend| friend != target);
         let bystanders = (0..node_count).filter(|node| ![user, entry, observer].contains(node));
         let (other_friends, bystanders) = (other_friends.collect(), bystanders.collect());
         let relay = ScriptedRelay::default();

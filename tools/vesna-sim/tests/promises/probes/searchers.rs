@@ -17,7 +17,9 @@ use crate::support::{QUERY, build_chain, create_search};
 /// Makes the observer a friend of the target alone, and adds the searches of the user and others.
 fn add_searches(rng: &mut StdRng, setup: &mut Setup, [own_rate, other_rate]: [f64; 2], end_s: f64) {
     let Setup { scenario, observer, target, .. } = setup;
-    scenario.links.retain(|it| ![it.a, it.b].contains(observer) || [it.a, it.b].contains(target));
+    scenario
+        .links
+        .retain(|link| ![link.a, link.b].contains(observer) || [link.a, link.b].contains(target));
     scenario.entries.remove(observer);
     for (text, rate_per_s) in [("own", own_rate), ("other", other_rate)] {
         for _ in 0..(rate_per_s * (end_s - START_S)) as u32 {
@@ -52,7 +54,8 @@ fn empty_hits_do_not_leave_a_relay_offering_only_the_users_queries() {
         network.run_until(to_duration(4.0));
 
         let relay = setup.get_relay(&mut network);
-        let mut routes: Vec<_> = relay.log.queries.iter().map(|it| it.2.route.clone()).collect();
+        let mut routes: Vec<_> =
+            relay.log.queries.iter().map(|record| record.2.route.clone()).collect();
         // Only the outer layer stays valid, so the next hop drops the cell.
         routes.iter_mut().for_each(|route| route.0[16] ^= 1);
         let cells_per_s = 0.5 * UP_KBIT * 125.0 / (CELL_REST_LEN + Route::LEN) as f64;
@@ -62,7 +65,8 @@ fn empty_hits_do_not_leave_a_relay_offering_only_the_users_queries() {
             relay.send_bytes(time, setup.target, Lane::Control, cell);
         }
         network.run_until(to_duration(14.0));
-        let [own, other] = list_queries(&setup.get_relay(&mut network).log, 7.0).map(|it| it.len());
+        let [own, other] =
+            list_queries(&setup.get_relay(&mut network).log, 7.0).map(|queries| queries.len());
         // The user sends a fifth of all queries. A starved entry offers so few that their mix varies.
         let max_share = if position == Position::FriendOfUser { 0.3 } else { 0.5 };
         let share = own as f64 / (own + other) as f64;

@@ -133,7 +133,9 @@ impl Download {
         table: &mut CircuitTable,
         size: u64,
     ) {
-        while let Some(index) = self.circuits.iter().position(|it| it.source.file.size != size) {
+        while let Some(index) =
+            self.circuits.iter().position(|circuit| circuit.source.file.size != size)
+        {
             self.close_circuit(context, table, index, None);
         }
         self.sources.retain(|source| source.file.size == size);

@@ -314,8 +314,9 @@ impl Download {
             };
         }
         let in_use = self.circuits.iter().map(|circuit| &circuit.source);
-        let usable =
-            in_use.chain(&self.sources).filter(|it| context.scheduler.has_link(it.path.link));
+        let usable = in_use
+            .chain(&self.sources)
+            .filter(|source| context.scheduler.has_link(source.path.link));
         let failure_counts = usable.map(|source| source.failure_count);
         match (failure_counts.clone().min(), self.last_break) {
             (None, _) if self.sources.is_empty() => SourceState::Empty,

@@ -50,12 +50,14 @@ impl Download {
     pub(crate) fn add_source(&mut self, source: Source) {
         let is_delivering = self.count_proven_circuits() > 0;
         // Without a chunk the marks are only claims, so a higher one displaces no untried source.
-        let is_full =
-            self.sources.get(MAX_CANDIDATE_COUNT - 1).is_some_and(|it| it.failure_count == 0);
+        let is_full = self
+            .sources
+            .get(MAX_CANDIDATE_COUNT - 1)
+            .is_some_and(|candidate| candidate.failure_count == 0);
         let in_use = self.circuits.iter().map(|circuit| &circuit.source);
         if (is_full && !is_delivering)
             || in_use.chain(&self.sources).any(|other| other.token.ticket == source.token.ticket)
-            || self.find_proved_progress().is_some_and(|it| it.size != source.file.size)
+            || self.find_proved_progress().is_some_and(|progress| progress.size != source.file.size)
         {
             return;
         }
@@ -126,7 +128,7 @@ impl Download {
         if !table.has_room_for_extra(context) || self.circuits.len() >= MAX_TRIAL_COUNT {
             return None;
         }
-        let overdue_count = self.circuits.iter().filter(|it| it.is_overdue(now)).count();
+        let overdue_count = self.circuits.iter().filter(|circuit| circuit.is_overdue(now)).count();
         let active_count = self.circuits.len() - overdue_count;
         if self.count_proven_circuits() == 0 && overdue_count > 0 && failure_count == 0 {
             let untried_count = self.sources.partition_point(|source| source.failure_count == 0);

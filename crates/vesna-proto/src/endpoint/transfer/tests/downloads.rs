@@ -43,8 +43,8 @@ fn start_slow_download(testbed: &mut Testbed) -> FileInfo {
     testbed.is_delivered = |cell| cell.kind != Kind::Data || cell.counter % 3 != 1;
     add_source(testbed, &file, 1e5);
     testbed.start_download(file.hash);
-    testbed.wait_until(20.0, |it| {
-        it.downloads.get_status((Owner::User, file.hash)).unwrap().verified_bytes > 0
+    testbed.wait_until(20.0, |testbed| {
+        testbed.downloads.get_status((Owner::User, file.hash)).unwrap().verified_bytes > 0
     });
     file
 }
@@ -97,7 +97,7 @@ fn new_download_searches_at_once_beside_300_waiting_ones() {
         assert!(testbed.locators.len() <= 320 + 4 * waited_s as usize);
         let hash = create_hash(300);
         testbed.start_download(hash);
-        testbed.wait_until(0.6, |it| it.locators.iter().any(|&(_, other)| other == hash));
+        testbed.wait_until(0.6, |testbed| testbed.locators.iter().any(|&(_, other)| other == hash));
     }
 }
 

@@ -118,7 +118,8 @@ impl Uploads {
         let Some(mut upload) = self.uploads.remove(&id) else { return true };
         if upload.needs_admission(&input) {
             let others = self.uploads.values().filter(|other| other.hash == upload.hash);
-            let others: Vec<CircuitLoad> = others.map(|it| it.get_load(context.now)).collect();
+            let others: Vec<CircuitLoad> =
+                others.map(|other| other.get_load(context.now)).collect();
             let load = upload.get_load(context.now);
             upload.service = decide_service(context, load, &others, self.uploads.len());
         }
@@ -158,7 +159,8 @@ impl Uploads {
             return Err(DropReason::OverLimit);
         }
         if self.uploads.len() == MAX_UPLOAD_COUNT
-            && let Some((&evicted, _)) = self.uploads.iter().min_by_key(|(_, it)| it.release_at)
+            && let Some((&evicted, _)) =
+                self.uploads.iter().min_by_key(|(_, other)| other.release_at)
         {
             self.uploads.remove(&evicted);
         }
