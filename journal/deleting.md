@@ -28,6 +28,21 @@ confirmation, the command needs `--force`, and the wipe, which cannot ask about 
 
 Fetching an altered file again used to point its row at the new file, and so lost the altered one. That now gets a row of its own.
 
+## A completion that a crash keeps from the list
+
+The list is stored up to a minute after a completion, and a restarted request looked for its file by name and content. If the user
+had renamed, retagged or deleted the file by then, the request ran again, and Delete missed the first file.
+
+| Option | Verdict |
+| --- | --- |
+| Store the list before each completion | Quadratic writes, and the kill can still come between the rename and the store. |
+| Give a running request any unlisted record with its content | Takes an older download that was cleared from the list. A stranger's collection would skip that file after a restart, and deleting the collection would delete it. |
+| Record the request's ID | A request that fetches an altered file again would take the altered one. |
+| **Record the ID and the number of its earlier completions** | Chosen. The record is flushed before the rename anyway, so this adds no write. |
+
+Delete had a related fault: it looked for other copies in the index, by their current hash, and so missed a retagged one that had left
+the list. It now asks the records.
+
 ## What the wipe cannot know
 
 A file that was renamed outside a share, or cleared from the list by an earlier release, has no record. So the wipe also names the

@@ -57,10 +57,8 @@ On the new code, 48 seeds of 60 steps passed. Of 48 seeds of 150 steps on real m
 - After a rename and a kill, the library had the new path and the list the old one, so Delete succeeded and left the file. The start
   now matches such a row with its record by content.
 - In the other two, a kill came within the second in which a completion is not yet in the stored list, and the file was renamed or
-  edited. The request then runs again, and Delete removes only the second file. The wipe finds both. This is left as it is, since
-  the alternative is a flush before each completion is reported, and the model allows it.
-
-After that, 32 seeds of 150 steps on real mounts passed.
+  edited. The request then ran again, and Delete removed only the second file. The model was first relaxed to allow that; it is
+  strict again, and `deleting.md` has the fix.
 
 The model was wrong once: it expected a copy outside all shares to stay private after Delete, which erases that knowledge on purpose.
 

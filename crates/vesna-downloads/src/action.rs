@@ -67,6 +67,8 @@ pub enum Action {
 pub struct Target {
     /// The request.
     pub id: u64,
+    /// How often the request has been completed before.
+    pub completion_count: u32,
     /// The content.
     pub hash: ContentHash,
     /// A file or a directory. `None` is the download directory.
@@ -79,6 +81,20 @@ pub struct Target {
     pub kind: TargetKind,
     /// For a member, the file of another member of its collection that has the same content.
     pub sibling_path: Option<PathBuf>,
+}
+
+impl Target {
+    /// Returns the identifier that the storage must record before it gives the file its name.
+    pub fn completion_id(&self) -> CompletionId {
+        CompletionId { request_id: self.id, index: self.completion_count }
+    }
+}
+
+/// Identifies one completion of one request. See [`crate::Downloads::restore`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+pub struct CompletionId {
+    pub(crate) request_id: u64,
+    pub(crate) index: u32,
 }
 
 /// Whether the content of a [`Target`] is a collection.

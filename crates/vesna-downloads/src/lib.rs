@@ -23,7 +23,8 @@ mod selection;
 mod transfer;
 
 pub use action::{
-    Action, Change, Deletion, FileMove, Recovery, SaveError, SavedFile, Target, TargetKind,
+    Action, Change, CompletionId, Deletion, FileMove, Recovery, SaveError, SavedFile, Target,
+    TargetKind,
 };
 pub use collection::{CollectionListing, Member, Origin};
 pub use download::{

@@ -11,8 +11,8 @@ use crate::list::RequestList;
 use crate::request::{Activity, Request};
 use crate::transfer::Transfer;
 use crate::{
-    Action, Change, Download, DownloadFailure, DownloadState, Label, NewRequest, Presence,
-    Selection, StoredRequests, Target, TargetKind,
+    Action, Change, CompletionId, Download, DownloadFailure, DownloadState, Label, NewRequest,
+    Presence, SavedFile, Selection, StoredRequests, Target, TargetKind,
 };
 
 /// The most requests that are not completed. Every change rewrites the whole stored list.
@@ -50,6 +50,17 @@ pub struct Downloads {
 impl Downloads {
     /// Restores the requests, and restarts those that were running.
     pub fn new(now: Time, stored: StoredRequests) -> Self {
+        Self::restore(now, stored, |_, _| None)
+    }
+
+    /// Like [`Self::new`], but first applies the completions that a crash has kept from `stored`.
+    ///
+    /// `find_file` returns the file of a completion, even if the user has renamed or changed it.
+    pub fn restore(
+        now: Time,
+        stored: StoredRequests,
+        find_file: impl Fn(CompletionId, ContentHash) -> Option<SavedFile>,
+    ) -> Self {
         let mut downloads = Self {
             requests: RequestList::restore(stored),
             transfers: BTreeMap::new(),
@@ -66,8 +77,19 @@ impl Downloads {
             downloads.requests.stale_collections.insert(id);
             downloads.add_member_fingerprints(id);
         }
+        let find_completion = |request: &Request| {
+            let id = CompletionId { request_id: request.id, index: request.completion_count };
+            Some((request.id, request.hash, find_file(id, request.hash)?))
+        };
+        let completions = Vec::from_iter(downloads.requests.iter().filter_map(find_completion));
+        for (id, _, file) in &completions {
+            downloads.complete_request(*id, file.clone(), true);
+        }
         let running_ids: Vec<u64> = downloads.iter_running().map(|request| request.id).collect();
         running_ids.into_iter().for_each(|id| downloads.run_request(now, id));
+        for (_, hash, file) in completions {
+            downloads.release_path(now, &file.path, Some(hash));
+        }
         downloads.refresh_collections(now);
         downloads
     }
@@ -344,6 +366,7 @@ impl Downloads {
         let sibling = self.requests.iter_by_hash(request.hash).find(is_sibling);
         Target {
             id: request.id,
+            completion_count: request.completion_count,
             hash: request.hash,
             output_path: request.output_path.clone(),
             directory: request.label.directory.clone(),

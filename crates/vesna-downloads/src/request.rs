@@ -84,6 +84,8 @@ pub(crate) struct Request {
     /// Whether the last completion created `file`, and did not find it there.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub(crate) has_new_file: bool,
+    #[serde(default)]
+    pub(crate) completion_count: u32,
     /// What to fetch once the content has been read as a collection.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) selection: Option<Selection>,
@@ -152,6 +154,7 @@ impl Request {
             file: None,
             presence: Presence::Present,
             has_new_file: false,
+            completion_count: 0,
             selection: None,
             collection: None,
             member_of: None,

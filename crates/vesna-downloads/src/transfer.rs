@@ -139,7 +139,7 @@ impl Downloads {
         self.advance_transfer(now, hash);
     }
 
-    fn complete_request(&mut self, id: u64, file: SavedFile, is_new: bool) {
+    pub(crate) fn complete_request(&mut self, id: u64, file: SavedFile, is_new: bool) {
         let is_listed = self.requests.update(id, |request| {
             request.set_state(DownloadState::Completed);
             (request.verified_bytes, request.presence) = (file.size, Presence::Present);
@@ -148,6 +148,7 @@ impl Downloads {
                 request.label.name = name.to_string_lossy().into_owned();
             }
             (request.file, request.has_new_file) = (Some(file), is_new);
+            request.completion_count = request.completion_count.wrapping_add(1);
             request.removal.is_none()
         });
         if is_listed == Some(true) {

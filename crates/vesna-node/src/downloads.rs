@@ -38,7 +38,8 @@ pub(crate) struct Downloads {
 impl Downloads {
     /// Restarts the requests that were running when the node stopped.
     pub(crate) fn load(context: &mut Context, stored: StoredRequests, waker: Waker) -> Self {
-        let machine = vesna_downloads::Downloads::new(context.time, stored);
+        let find_file = context.protocol.storage().library().index_completions();
+        let machine = vesna_downloads::Downloads::restore(context.time, stored, find_file);
         context.protocol.storage_mut().discard_downloads_except(machine.iter_unfinished_hashes());
         let fetched_collections = FetchedCollections::new();
         // A crash may have come between the saves of the list and of the collections.

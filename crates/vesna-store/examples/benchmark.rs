@@ -206,6 +206,7 @@ fn measure_large_files(root: &Path) -> Result {
     let file = source.store.library().list_files("", 0, 1).files.remove(0).file;
     let mut downloader = Node::open(&root.join("downloader"))?;
     let target = Target {
+        completion_count: 0,
         id: 0,
         hash: file.hash,
         output_path: Some(root.join("downloads/")),

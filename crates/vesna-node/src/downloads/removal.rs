@@ -10,7 +10,7 @@ use std::sync::mpsc;
 use serde::{Deserialize, Serialize};
 use vesna_downloads::{Presence, Removal};
 use vesna_proto::ContentHash;
-use vesna_store::Offer;
+use vesna_store::{Offer, SavedDownload};
 
 use super::Downloads;
 use super::jobs::JobKind;
@@ -155,6 +155,7 @@ impl Downloads {
         let deleted = self.machine.list_deleted_requests(ids)?;
         let hashes: BTreeSet<ContentHash> = deleted.values().copied().collect();
         let store = context.protocol.storage();
+        let mut recorded = store.library().find_downloads(hashes.iter().copied());
         let mut copies = Vec::new();
         for hash in hashes {
             let mut listed_paths = HashSet::new();
@@ -173,14 +174,29 @@ impl Downloads {
                     copies.push(OtherCopy { id: Some(download.id), ..copy });
                 }
             }
+            for SavedDownload { file, presence, offer, .. } in
+                recorded.remove(&hash).unwrap_or_default()
+            {
+                if presence != Presence::Gone && !listed_paths.contains(&*file.path) {
+                    let is_offered = offer != Offer::None;
+                    copies.push(OtherCopy::new(
+                        hash,
+                        CopyKind::Download,
+                        Some(file.path),
+                        is_offered,
+                    ));
+                }
+            }
             for file in store.library().list_copies(&hash) {
-                let kind = match store.library().get_download(&file.path) {
-                    Some(saved) if listed_paths.contains(&*saved.file.path) => continue,
-                    Some(saved) if saved.presence == Presence::Gone => continue,
-                    Some(_) => CopyKind::Download,
-                    None => CopyKind::OwnFile,
-                };
-                copies.push(OtherCopy::new(hash, kind, Some(file.path), file.offer != Offer::None));
+                if store.library().get_download(&file.path).is_none() {
+                    let is_offered = file.offer != Offer::None;
+                    copies.push(OtherCopy::new(
+                        hash,
+                        CopyKind::OwnFile,
+                        Some(file.path),
+                        is_offered,
+                    ));
+                }
             }
             if store.has_mirror_copy(&hash) {
                 copies.push(OtherCopy::new(hash, CopyKind::Mirror, None, true));

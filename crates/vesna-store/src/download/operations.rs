@@ -165,6 +165,7 @@ impl Operations {
             directory,
             library: &self.library,
             hash: target.hash,
+            completion_id: target.completion_id(),
             size,
             destination,
             is_cancelled,

@@ -9,7 +9,7 @@ use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use vesna_downloads::SavedFile;
+use vesna_downloads::{CompletionId, SavedFile};
 use vesna_proto::ContentHash;
 
 use super::content_file::{self, ContentFile};
@@ -25,6 +25,7 @@ pub(super) struct Publication<'a> {
     pub(super) directory: &'a DataDirectory,
     pub(super) library: &'a Library,
     pub(super) hash: ContentHash,
+    pub(super) completion_id: CompletionId,
     /// The content's size. Only [`Self::find_saved_copy`] works without it.
     pub(super) size: Option<u64>,
     pub(super) destination: &'a Destination,
@@ -110,7 +111,7 @@ impl Publication<'_> {
     fn rename_to_destination(&self, source: &Path) -> Result<PathBuf, Error> {
         self.take_free_path(|file| {
             let rename = || self.rename_file(source, &file.path);
-            self.library.record_download(file, self.hash, rename)
+            self.library.record_download(file, self.hash, self.completion_id, rename)
         })
     }
 

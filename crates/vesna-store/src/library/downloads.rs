@@ -9,7 +9,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use vesna_downloads::SavedFile;
+use vesna_downloads::{CompletionId, SavedFile};
 use vesna_proto::ContentHash;
 
 use super::catalog::State;
@@ -42,11 +42,13 @@ impl Library {
         &self,
         file: &SavedFile,
         hash: ContentHash,
+        completion_id: CompletionId,
         rename: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
         let _transaction = self.begin_transaction();
         let (path, device) = resolve_free_path(&file.path)?;
         self.insert_record(&path, file, hash, device, false);
+        self.update_record(path.as_os_str(), |record| record.completion_id = Some(completion_id));
         self.index.flush().and_then(|()| rename()).inspect_err(|_| self.erase_record(&path))
     }
 
@@ -262,6 +264,38 @@ impl Library {
         records.iter().map(|(path, record)| self.describe_download(path, record)).collect()
     }
 
+    /// Returns a function from a completion and its hash to its file. Neither reads the disk.
+    pub fn index_completions(
+        &self,
+    ) -> impl Fn(CompletionId, ContentHash) -> Option<SavedFile> + use<> {
+        let restrictions = self.index.restrictions.read();
+        let files: HashMap<_, _> = (restrictions.list_downloads().iter())
+            .filter_map(|(_, it)| Some(((it.completion_id?, it.content), it.to_saved_file())))
+            .collect();
+        let key = restrictions.key();
+        move |id, hash| files.get(&(id, key.compute_fingerprint(Subject::Content(hash)))).cloned()
+    }
+
+    /// Returns the recorded downloads of each of `hashes`, whatever has become of their files. It
+    /// does not read the disk.
+    pub fn find_downloads(
+        &self,
+        hashes: impl IntoIterator<Item = ContentHash>,
+    ) -> HashMap<ContentHash, Vec<SavedDownload>> {
+        let key = self.index.restrictions.read().key();
+        let hashes: HashMap<Fingerprint, ContentHash> = (hashes.into_iter())
+            .map(|hash| (key.compute_fingerprint(Subject::Content(hash)), hash))
+            .collect();
+        let records = self.index.restrictions.read().list_downloads();
+        let mut downloads: HashMap<_, Vec<_>> = HashMap::new();
+        for (path, record) in records {
+            if let Some(&hash) = hashes.get(&record.content) {
+                downloads.entry(hash).or_default().push(self.describe_download(&path, &record));
+            }
+        }
+        downloads
+    }
+
     /// Returns every recorded download, with what the disk now says of it.
     pub fn list_recorded_files(&self) -> Vec<RecordedFile> {
         let records = self.index.restrictions.read().list_downloads();
@@ -312,6 +346,7 @@ impl DownloadRecord {
         Self {
             saved_path: file.path.as_os_str().into(),
             content,
+            completion_id: None,
             size: file.size,
             directory_count: file.directory_count,
             device,

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use serde::{Deserialize, Serialize};
+use vesna_downloads::CompletionId;
 use vesna_proto::ContentHash;
 
 pub(super) use self::expiry::RETENTION_S;
@@ -84,6 +85,8 @@ pub(super) struct DownloadRecord {
     /// The path as the list of downloads has it.
     pub(super) saved_path: Arc<OsStr>,
     pub(super) content: Fingerprint,
+    /// The completion that created the file, unless the file was found at its path.
+    pub(super) completion_id: Option<CompletionId>,
     pub(super) size: u64,
     /// The number of directories above the file that were named by its request.
     pub(super) directory_count: usize,

@@ -40,6 +40,7 @@ impl Recording {
     pub(crate) fn to_target(&self, output_path: PathBuf) -> Target {
         let FileInfo { hash, name, directory, .. } = self.info.clone();
         Target {
+            completion_count: 0,
             id: 1,
             hash,
             output_path: Some(output_path),

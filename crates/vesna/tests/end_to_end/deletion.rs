@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::SystemTime;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::catalogs::{create_catalog, start_mirror, wait_for_mirror};
 use crate::deposits::{start_deposit, wait_for_deposit};
@@ -198,4 +198,52 @@ fn list_has_dates_and_is_filtered_by_the_words_that_found_a_download() {
         let found = downloader.query_json(&["download", "list", word]);
         assert_eq!(Vec::from_iter(found.iter().map(|download| &download["name"])), [name]);
     }
+}
+
+/// Returns a node that has saved `usb/a.mp3`, and was killed before its list had the completion.
+fn lose_completion() -> TestNode {
+    let [mut node, source] = start_line();
+    let link = format!("vesna:{}?name=a.mp3", blake3::hash(b"episode"));
+    let request = json!({ "hash": link, "output": node.resolve_path("usb/") });
+    connect_client(&node).post::<Value>("downloads", &request).unwrap();
+    let outdated_list = node.read_file("data/requests.vesna");
+    source.share_file("a.mp3", b"episode");
+    wait_until(|| list_downloads(&node)[0]["state"] == "completed");
+    node.kill();
+    node.write_file("data/requests.vesna", &outdated_list);
+    node
+}
+
+#[test]
+fn completion_that_a_crash_kept_from_the_list_keeps_its_changed_file() {
+    let changes: [(fn(&TestNode), _, _); 3] = [
+        (|node| rename_path(node, "usb/a.mp3", "usb/b.mp3"), "usb/b.mp3", "present"),
+        (|node| node.write_file("usb/a.mp3", b"ID3 episode"), "usb/a.mp3", "altered"),
+        (|node| rename_path(node, "usb/a.mp3", "trash.mp3"), "usb/a.mp3", "gone"),
+    ];
+    for (change_file, expected_path, expected_presence) in changes {
+        let mut node = lose_completion();
+        change_file(&node);
+        node.run(&[]);
+        wait_until(|| {
+            let download = list_downloads(&node).remove(0);
+            assert_ne!(download["state"], "running");
+            download["path"] == json!(node.resolve_path(expected_path))
+                && download["presence"] == expected_presence
+        });
+        node.expect_success(&["download", "delete", "1", "--force"]);
+        assert_eq!(fs::read_dir(node.resolve_path("usb")).unwrap().count(), 0);
+    }
+}
+
+#[test]
+fn delete_names_a_retagged_copy_that_has_left_the_list() {
+    let node = download_two_files();
+    node.expect_success(&["get", &blake3::hash(b"a.mp3").to_string(), "--output", "copy.mp3"]);
+    node.write_file("copy.mp3", b"ID3 a.mp3");
+    wait_until(|| list_downloads(&node)[2]["presence"] == "altered");
+    node.expect_success(&["download", "cancel", "3"]);
+    node.share_file("scan trigger.mp3", b"other");
+    let (_, stderr) = run_command(&node, &["download", "delete", "1"]);
+    assert!(stderr.contains("copy.mp3"), "{stderr}");
 }

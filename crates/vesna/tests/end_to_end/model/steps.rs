@@ -344,27 +344,16 @@ impl Sequence {
         Some(())
     }
 
-    /// Returns whether the request in `row` has run again, as after a kill in the second in which
-    /// it completed. If the first file was changed meanwhile, only the wipe still knows that one.
-    fn is_repeated(&self, row: &Value) -> bool {
-        let is_unknown_file = |path: &str| {
-            Path::new(path).exists()
-                && !self.model.files.keys().any(|known| Path::new(path).ends_with(known))
-        };
-        row["state"] == "running" || row["path"].as_str().is_some_and(is_unknown_file)
-    }
-
     fn delete_download(&mut self) -> Option<()> {
         let row = self.choose_download()?;
         let (id, hash) = (row["id"].to_string(), row["hash"].as_str()?.to_owned());
-        let is_repeated = self.is_repeated(&row);
         let (_, mut output) = self.run_command(&["download", "delete", &id]);
         if output.contains("--force") && self.rng.random() {
             (_, output) = self.run_command(&["download", "delete", &id, "--force"]);
         }
         let offered_paths = self.list_offered_paths();
         self.check_deletion("Delete", &output, |path, file| {
-            (file.download.as_ref() == Some(&hash) && !is_repeated)
+            file.download.as_ref() == Some(&hash)
                 || (file.hash == hash && offered_paths.contains(path))
         });
         self.model.forget_download(&hash);
