@@ -43,6 +43,18 @@ had renamed, retagged or deleted the file by then, the request ran again, and De
 Delete had a related fault: it looked for other copies in the index, by their current hash, and so missed a retagged one that had left
 the list. It now asks the records.
 
+## A download that returns from the trash
+
+No name of a deleted file may stay on disk, so its record went. Restored into an `--output` directory, it survived a wipe that
+reported success.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the path for 90 days | A seized disk names what the user deleted. |
+| Delete every file whose content is marked as downloaded | Hashes whole directories during a wipe, and deletes the user's own copy. |
+| Look for it every minute | Reads directories for 90 days, for a case that only the wipe needs. |
+| **A tombstone: the output directory, the size, and keyed hashes of the path and its ancestors** | Chosen. The wipe descends only into directories whose hash matches, so an output directory of `~` costs one listing. |
+
 ## What the wipe cannot know
 
 A file that was renamed outside a share, or cleared from the list by an earlier release, has no record. So the wipe also names the

@@ -31,7 +31,7 @@ compute again, so the index is only a cache.
 ## What went wrong on the way
 
 - The first version kept the path of a download that the user had deleted by hand for two minutes. An existing test found the name on
-  disk. Such a path now stays in memory only, so a file that returns from the trash later is withheld, but unknown to the wipe.
+  disk. Such a path now stays in memory only. That hid a file which returns from the trash from the wipe; see `deleting.md`.
 - The preview decided on each file as it walked. A copy that came before the memo which the user had checked again was shown as left
   out, and would have been offered. A browser test found it. Withheld files are now decided last.
 - A consent for an already offered file stayed in the record while any share was absent, and could have undone a later withdrawal of

@@ -16,7 +16,7 @@ use super::catalog::State;
 use super::entry::{Entry, Record, Stamp};
 use super::fingerprint::{Fingerprint, Subject};
 use super::policy::DOWNLOAD_OFFER_DURATION_S;
-use super::restrictions::{DownloadRecord, Verdict, decode_restrictions};
+use super::restrictions::{DownloadRecord, Restrictions, Verdict, decode_restrictions};
 use super::{Library, LocalFile, Offer, OmissionReason, Presence};
 use crate::directory::{RESTRICTIONS, generate_bytes};
 use crate::{DetachedDocument, Error, Event, RecordedFile};
@@ -298,8 +298,8 @@ impl Library {
 
     /// Returns every recorded download, with what the disk now says of it.
     pub fn list_recorded_files(&self) -> Vec<RecordedFile> {
-        let records = self.index.restrictions.read().list_downloads();
-        records.iter().map(|(path, record)| record.to_recorded_file(path)).collect()
+        let list_files = prepare_file_list(&self.index.restrictions.read());
+        list_files()
     }
 
     /// Returns the download that was saved as `path`, with what the disk now says of it.
@@ -323,6 +323,18 @@ impl Library {
     pub fn list_copies(&self, hash: &ContentHash) -> Vec<LocalFile> {
         (self.index.catalog.read().find_by_hash(hash))
             .map(|slot| LocalFile::new(&slot.entry, self.resolve_offer(slot.current_offer())))
+            .collect()
+    }
+}
+
+/// Returns a function that looks for every download on disk, and needs no lock on `restrictions`.
+fn prepare_file_list(restrictions: &Restrictions) -> impl FnOnce() -> Vec<RecordedFile> + use<> {
+    let (records, tombstones) = (restrictions.list_downloads(), restrictions.copy_tombstones());
+    move || {
+        let restored_files = tombstones.find_restored_files().into_iter();
+        (records.iter().filter(|(_, record)| record.presence != Presence::Gone))
+            .map(|(path, record)| record.to_recorded_file(path))
+            .chain(restored_files.map(|file| RecordedFile { file, is_disk_absent: false }))
             .collect()
     }
 }
@@ -395,8 +407,8 @@ impl DetachedDownloads {
             if super::migration::is_old_index(content, &path) {
                 return Ok(Vec::new());
             }
-            let records = decode_restrictions(content, cipher, &path)?.0.list_downloads();
-            Ok(records.iter().map(|(path, record)| record.to_recorded_file(path)).collect())
+            let list_files = prepare_file_list(&decode_restrictions(content, cipher, &path)?.0);
+            Ok(list_files())
         })
     }
 }

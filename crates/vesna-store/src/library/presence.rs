@@ -14,7 +14,7 @@ use super::restrictions::{DownloadRecord, RETENTION_S};
 use crate::Event;
 
 /// For how long the path of a deleted download stays in memory, in seconds. Its content stays
-/// restricted.
+/// restricted, and its tombstone stays.
 const GONE_RETENTION_S: u64 = 2 * 60;
 
 impl Library {
@@ -42,7 +42,10 @@ impl Library {
             let Some(record) = record else { continue };
             let updated = self.examine_download(&path, Stamp::read(Path::new(&path)), &record);
             let presence = updated.as_ref().map(|updated| updated.presence);
-            self.index.set_download(&path, updated);
+            self.index.update_restrictions(&path, None, |restrictions| match updated {
+                Some(_) => restrictions.set_download(&path, updated),
+                None => restrictions.expire_download(&path),
+            });
             if matches!(presence, None | Some(Presence::Gone)) {
                 self.schedule.restart_scan(|control| control.is_purge_requested = true);
             }

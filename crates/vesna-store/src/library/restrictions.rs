@@ -9,6 +9,7 @@
 mod admission;
 mod expiry;
 mod log;
+mod tombstones;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ffi::OsStr;
@@ -21,6 +22,7 @@ use vesna_proto::ContentHash;
 
 pub(super) use self::expiry::RETENTION_S;
 pub(super) use self::log::{RestrictionLog, decode_restrictions};
+use self::tombstones::Tombstone;
 use super::entry::Entry;
 use super::fingerprint::{Fingerprint, FingerprintKey, Subject};
 use super::{OmissionReason, Presence};
@@ -38,6 +40,7 @@ pub(super) struct Restrictions {
     downloads: BTreeMap<Arc<OsStr>, DownloadRecord>,
     /// The canonical path for each [`DownloadRecord::saved_path`] that differs from it.
     canonical_paths: HashMap<Arc<OsStr>, Arc<OsStr>>,
+    tombstones: HashMap<Fingerprint, Tombstone>,
     /// Clones share it, so that the changes of a clone apply to the original.
     next_id: Arc<AtomicU32>,
     changes: Vec<Change>,
@@ -113,6 +116,7 @@ pub(super) enum Change {
     Decision(DecisionId, Option<Box<Decision>>),
     Mark(Fingerprint, DecisionId, bool),
     Download(Arc<OsStr>, Option<Box<DownloadRecord>>),
+    Tombstone(Fingerprint, Option<Box<Tombstone>>),
 }
 
 impl Change {
@@ -163,6 +167,10 @@ impl Restrictions {
                 }
                 self.downloads.insert(path, *record);
             }
+            Change::Tombstone(path, Some(tombstone)) => {
+                _ = self.tombstones.insert(path, *tombstone)
+            }
+            Change::Tombstone(path, None) => _ = self.tombstones.remove(&path),
         }
     }
 
@@ -183,12 +191,15 @@ impl Restrictions {
         let marks = self.marks.iter().map(|&(fingerprint, id)| Change::Mark(fingerprint, id, true));
         let downloads = (self.downloads.iter().filter(|(_, record)| record.is_stored()))
             .map(|(path, record)| Change::Download(path.clone(), Some(Box::new(record.clone()))));
-        [Change::Key(Box::new(self.key))].into_iter().chain(decisions).chain(marks).chain(downloads)
+        let tombstones = (self.tombstones.iter())
+            .map(|(&path, tombstone)| Change::Tombstone(path, Some(Box::new(tombstone.clone()))));
+        let key = std::iter::once(Change::Key(Box::new(self.key)));
+        key.chain(decisions).chain(marks).chain(downloads).chain(tombstones)
     }
 
     fn count_records(&self) -> usize {
         let download_count = self.downloads.values().filter(|record| record.is_stored()).count();
-        1 + self.decisions.len() + self.marks.len() + download_count
+        1 + self.decisions.len() + self.marks.len() + download_count + self.tombstones.len()
     }
 
     pub(super) fn key(&self) -> FingerprintKey {
@@ -233,8 +244,9 @@ impl Restrictions {
         self.marks.range((fingerprint, 0)..).next().is_some_and(|mark| mark.0 == fingerprint)
     }
 
+    /// Returns whether there is a decision or a tombstone, both of which expire.
     pub(super) fn has_decisions(&self) -> bool {
-        !self.decisions.is_empty()
+        !(self.decisions.is_empty() && self.tombstones.is_empty())
     }
 
     pub(super) fn has_former_shares(&self) -> bool {
@@ -316,8 +328,14 @@ impl Restrictions {
 
     pub(super) fn set_download(&mut self, path: &OsStr, record: Option<DownloadRecord>) {
         if self.get_download(path) != record.as_ref() {
+            self.update_tombstone(path.as_ref(), record.as_ref());
             self.make_change(Change::Download(path.into(), record.map(Box::new)));
         }
+    }
+
+    /// Removes the record at the canonical `path`, but not its tombstone.
+    pub(super) fn expire_download(&mut self, path: &OsStr) {
+        self.make_change(Change::Download(path.into(), None));
     }
 
     /// Applies `change` to the download at the canonical `path`, if there is one.

@@ -247,3 +247,28 @@ fn delete_names_a_retagged_copy_that_has_left_the_list() {
     let (_, stderr) = run_command(&node, &["download", "delete", "1"]);
     assert!(stderr.contains("copy.mp3"), "{stderr}");
 }
+
+#[test]
+fn wipe_deletes_a_download_that_is_restored_after_its_name_was_erased() {
+    for is_running in [true, false] {
+        let [mut node, source] = start_line();
+        source.share_file("1968/trial.mp3", b"episode");
+        let link = source.expect_success(&["collection", "create", "radio", "--title", "Series"]);
+        node.expect_success(&["get", link.trim_end(), "--output", "usb/"]);
+        node.write_file("usb/own.mp3", b"episode");
+        rename_path(&node, "usb/Series", "trash");
+        wait_until(|| list_downloads(&node)[1]["presence"] == "gone");
+        restart_node(&mut node);
+        wait_until(|| {
+            let content = node.read_file("data/restrictions.vesna");
+            !["Series", "trial"].iter().any(|name| String::from_utf8_lossy(&content).contains(name))
+        });
+        if !is_running {
+            node.kill();
+        }
+        rename_path(&node, "trash", "usb/Series");
+        node.expect_success(&["wipe", "--yes", "--downloads"]);
+        assert!(!node.resolve_path("usb/Series").exists());
+        assert_eq!(node.read_file("usb/own.mp3"), b"episode");
+    }
+}

@@ -17,6 +17,7 @@ impl Restrictions {
         is_complete: bool,
         now_unix_s: u64,
     ) {
+        self.expire_tombstones(now_unix_s);
         let used_marks = self.marks.iter().filter(|(fingerprint, _)| seen.contains(fingerprint));
         let used_ids: HashSet<_> = used_marks.map(|&(_, id)| id).collect();
         for (id, decision) in self.decisions.clone() {
