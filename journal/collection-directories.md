@@ -43,7 +43,9 @@ a move" is stored with the member, and no member starts while one is marked. A c
 
 An unsigned update moves nothing, since anyone can make one. My first rule for it fetched a changed file only if the user had kept
 the old one, which told its author exactly which episodes were kept. It now fetches every new hash. What remains is one bit: that the
-user has opened an earlier collection of that title.
+user has opened an earlier collection of that title. At first the file in common had to be one that the user had kept, so an update
+with a single old file tested that file. It now only has to be listed. The last bit would cost every unsigned update a transfer of the
+whole series, so it is a stated limit, which signing avoids.
 
 ## Which files the node holds
 
@@ -57,7 +59,9 @@ Offers had the same choice. Offering every member offers a withdrawn file again,
 member of a stranger's collection is offered. A known publisher's members are offered, but not copied locally: its key may be seized.
 
 Not closed: a hit from the last 10 minutes also replaces a locator, so a collection can test what was just searched for. And a
-single link, or a list of links, is still copied locally.
+single link, or a list of links, is still copied locally. Fetching it would not help a listener, whose completed request for the same
+name sends nothing either, and repeating that transfer would make a resumed batch fetch everything again. A depositor has no such
+request, and its library is what the deposit hides, so it does fetch its own files.
 
 ## Cancelling
 

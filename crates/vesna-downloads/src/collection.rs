@@ -161,7 +161,8 @@ impl Downloads {
     /// Returns the directory of the edition that `listing` follows, or else `vacant_directory`.
     ///
     /// Editions have one title and one key. Anyone can make an unsigned collection, so those must
-    /// also have a file in common.
+    /// also list a file in common. Whether the user has kept that file must not matter, since the
+    /// author of `listing` sees which files are then requested.
     fn find_directory<'a>(
         &'a self,
         request: &'a Request,
@@ -172,7 +173,8 @@ impl Downloads {
         let earlier_editions = self.iter_collections().filter(|&(old_request, old)| {
             let may_be_elsewhere =
                 is_signed && request.output_path.is_none() && request.hash != old_request.hash;
-            let is_common = |member: &Member| self.has_member(&old.directory, member.hash);
+            let is_common =
+                |member: &Member| old.fingerprints.contains(&Fingerprint::new(&member.hash.0));
             old_request.label.name == listing.title
                 && old.publisher_key == listing.publisher_key
                 && old.serial <= listing.serial

@@ -28,13 +28,15 @@ use crate::{
 pub(crate) struct Fingerprint(u64);
 
 impl Fingerprint {
+    pub(crate) fn new(bytes: &[u8]) -> Self {
+        let mut prefix = [0; size_of::<u64>()];
+        blake3::Hasher::new().update(bytes).finalize_xof().fill(&mut prefix);
+        Self(u64::from_le_bytes(prefix))
+    }
+
     /// Returns the fingerprints of `hash` and of `path`.
     fn from_file(hash: &ContentHash, path: &str) -> [Self; 2] {
-        [&hash.0, path.as_bytes()].map(|bytes| {
-            let mut prefix = [0; size_of::<u64>()];
-            blake3::Hasher::new().update(bytes).finalize_xof().fill(&mut prefix);
-            Self(u64::from_le_bytes(prefix))
-        })
+        [&hash.0, path.as_bytes()].map(Self::new)
     }
 }
 

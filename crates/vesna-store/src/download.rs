@@ -187,7 +187,8 @@ impl Downloads {
         });
     }
 
-    pub(crate) fn recover(&mut self, mut target: Target) {
+    /// With `uses_library`, a copy in the library takes the place of the transfer.
+    pub(crate) fn recover(&mut self, mut target: Target, uses_library: bool) {
         let (hash, operations, jobs) = (target.hash, self.operations.clone(), self.jobs.clone());
         // The failures of an earlier attempt must not pause this one.
         self.writer.poll_writes(&hash);
@@ -196,12 +197,12 @@ impl Downloads {
         self.probes.submit((), move || {
             let _ = closed.recv();
             if !jobs.has_job(&hash)
-                && let Some(recovery) = operations.probe_content(&target)
+                && let Some(recovery) = operations.probe_content(&target, uses_library)
             {
                 return operations.report(DownloadEvent::Recovered { hash, recovery });
             }
             jobs.submit(hash, move || {
-                let recovery = operations.recover(&target);
+                let recovery = operations.recover(&target, uses_library);
                 operations.report(DownloadEvent::Recovered { hash, recovery });
             });
         });

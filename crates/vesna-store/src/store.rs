@@ -237,7 +237,9 @@ impl Store {
         {
             self.downloads.import_copy(target.hash, copies);
         }
-        self.downloads.recover(target);
+        // Whoever gave a depositor the link to its own file would notice the missing locator.
+        let uses_library = target.kind.allows_local_copy() && !self.has_custodian();
+        self.downloads.recover(target, uses_library);
     }
 
     /// Saves a complete download of `size` bytes, or a copy of a file in the library, and answers

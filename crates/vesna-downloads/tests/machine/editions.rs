@@ -213,3 +213,18 @@ fn altered_episode_gives_up_the_signed_name_when_it_is_fetched_again() {
     assert_eq!(get_progress(&harness, id), (DownloadState::Completed, 3, 3));
     assert_eq!(harness.downloads.list_downloads().len(), 5);
 }
+
+#[test]
+fn unsigned_update_cannot_test_whether_its_only_common_file_was_kept() {
+    for is_deleted in [false, true] {
+        let mut harness = Harness::new();
+        let id = open_collection(&mut harness, 1000, create_listing(0..3, None));
+        complete_episodes(&mut harness, 0..3);
+        if is_deleted {
+            harness.downloads.remove_requests(harness.now, &[id + 3], Removal::DeleteFile).unwrap();
+            harness.confirm_removals();
+        }
+        open_collection(&mut harness, 1001, create_listing(2..4, None));
+        assert_transfers(&harness, [3]);
+    }
+}

@@ -28,19 +28,20 @@ pub(super) struct Operations {
 
 impl Operations {
     /// Returns what is stored of `target`, if that is known without hashing.
-    pub(super) fn probe_content(&self, target: &Target) -> Option<Recovery> {
+    pub(super) fn probe_content(&self, target: &Target, uses_library: bool) -> Option<Recovery> {
         let is_new = || {
             let PartialPaths { content, tree } = PartialPaths::new(&self.directory, &target.hash);
             let destination = Destination::resolve(&self.directories, target);
             let has_saved_file = destination.iter_existing_paths().next().is_some();
             !(content.exists() || tree.exists() || has_saved_file || target.sibling_path.is_some())
         };
-        self.find_held_copy(target).or_else(|| is_new().then_some(Recovery::Partial(None)))
+        self.find_held_copy(target, uses_library)
+            .or_else(|| is_new().then_some(Recovery::Partial(None)))
     }
 
     /// Returns a complete copy in the library, which publishing verifies.
-    fn find_held_copy(&self, target: &Target) -> Option<Recovery> {
-        if !target.kind.allows_local_copy() {
+    fn find_held_copy(&self, target: &Target, uses_library: bool) -> Option<Recovery> {
+        if !uses_library {
             return None;
         }
         if let Some(bytes) = self.library.read_collection(&target.hash) {
@@ -52,8 +53,8 @@ impl Operations {
 
     /// Looks at the destination first: a crash may have followed the rename, and an earlier
     /// version of a collection may have put the file there.
-    pub(super) fn recover(&self, target: &Target) -> Recovery {
-        if let Some(recovery) = self.find_held_copy(target) {
+    pub(super) fn recover(&self, target: &Target, uses_library: bool) -> Recovery {
+        if let Some(recovery) = self.find_held_copy(target, uses_library) {
             return recovery;
         }
         let name = find_invented_name(target).unwrap_or_else(|| target.name.clone());

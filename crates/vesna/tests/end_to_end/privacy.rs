@@ -3,6 +3,10 @@
 use std::fs;
 use std::process::Stdio;
 
+use serde_json::{Value, json};
+
+use crate::deposits::{start_deposit, wait_for_deposit};
+use crate::downloads::{connect_client, list_downloads};
 use crate::harness::{TestNode, WAIT_TIMEOUT, generate_content, start_line, wait_until};
 
 const TAGGED_MP3: &[u8] = include_bytes!("../../../vesna-store/tests/samples/disclosures/full.mp3");
@@ -174,4 +178,21 @@ fn withdrawal_takes_effect_while_nothing_can_be_written_and_is_stored_later() {
     node.run(&[]);
     node.wait_for_indexing();
     assert_eq!(list_public_names(&node), [""; 0]);
+}
+
+#[test]
+fn depositor_fetches_its_own_file_like_any_listener() {
+    let [publisher, mut custodian] = start_line();
+    let hash = publisher.share_file("episode.mp3", b"episode");
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
+    custodian.kill();
+    connect_client(&publisher).post::<Value>("downloads", &json!({ "hash": hash })).unwrap();
+    wait_until(|| {
+        let download = list_downloads(&publisher).remove(0);
+        assert_eq!(download["state"], "running");
+        !download["stall"].is_null()
+    });
+    custodian.run(&[]);
+    publisher.expect_success(&["get", &hash, "--wait"]);
 }
