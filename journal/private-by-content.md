@@ -22,7 +22,7 @@ compute again, so the index is only a cache.
 | What naming a withdrawn directory releases | The whole decision; only the files that are in it now | Those files. The decision also covers memos that were moved out of the directory. |
 | What a new share accepts | Files older than the command; the files that a walk or the preview saw | The files seen, as marks on their states. A directory that is moved in keeps its old times. The marks also survive a restart during the first hashing. |
 | What acceptance is remembered by | The metadata's values; the content | The content. By value, a publisher would accept a standard comment only once, but a second memo from the same kitchen would pass too. So an edit of such a file needs acceptance again. |
-| A file of an unknown format appears | Withhold it; offer it | Offer it. The node has nothing to show the user, and an all-files share could never grow. This is a stated limit. |
+| A file of an unknown format appears | Withhold it; offer it; decide by its signature | By its signature. Offering all published a phone's photo or MOV with its coordinates. Withholding all would stop every transcript and playlist, with nothing to show the user. |
 | A download has the content of an own shared file | Restrict the content; restrict only the new path | The path. Otherwise a stranger's collection could make a node stop sharing. |
 | The record is lost or damaged | Restore it from the index; refuse to start | Refuse. The header counts the flushed batches, which tells truncation from a torn append. Starting without the file removes all shares. |
 | `share remove` on a full disk | Delete the index; keep a reserve; apply in memory and retry | The last two. 64 KiB of reserve makes it durable, and if that fails too, the user is told. |

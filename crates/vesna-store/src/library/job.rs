@@ -77,7 +77,7 @@ impl Job {
             description_version: DESCRIPTION_VERSION,
             needs_review: previous.is_none_or(|previous| previous.needs_review)
                 && (tags::read_disclosures(file, self.path()).iter())
-                    .any(|disclosure| disclosure.kind.needs_review()),
+                    .any(|disclosure| disclosure.needs_review()),
             ..entry
         }
     }

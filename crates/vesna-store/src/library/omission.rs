@@ -21,7 +21,8 @@ const MAX_LISTED_COUNT: u64 = 2000;
 pub enum OmissionReason {
     /// Its content changed in a way that suggests damage. The user has to accept the new content.
     Changed,
-    /// It appeared in the share with a location, a comment, an owner's name or a picture in it.
+    /// It appeared in the share with a location, a comment, an owner's name or a picture in it, or
+    /// with metadata that the library cannot read.
     Unreviewed,
     /// It has the content of a file that the user withdrew, or is an edit of that.
     WithdrawnCopy,

@@ -170,7 +170,7 @@ impl Preview {
         let entry = match previous.filter(|previous| previous.stamp.state() == stamp.state()) {
             Some(entry) => entry.clone(),
             None => {
-                let needs_review = file.disclosures.iter().any(|found| found.kind.needs_review());
+                let needs_review = file.disclosures.iter().any(Disclosure::needs_review);
                 // Only these files are hashed, because nothing depends on the content of the others.
                 let needs_hash = previous.is_some()
                     || (needs_review && !restrictions.has_consent(stamp))

@@ -196,3 +196,18 @@ fn depositor_fetches_its_own_file_like_any_listener() {
     custodian.run(&[]);
     publisher.expect_success(&["get", &hash, "--wait"]);
 }
+
+#[test]
+fn new_file_whose_metadata_cannot_be_read_waits_for_acceptance() {
+    let node = TestNode::start();
+    node.share_file("episode.mp3", b"episode");
+    node.write_file("radio/kitchen.jpg", b"\xff\xd8\xff\xe1\0\x10Exif\0\0");
+    node.write_file("radio/kitchen.mov", b"\0\0\0\x14ftypqt  ");
+    node.write_file("radio/kitchen.caf", b"caff\0\x01\0\0desc");
+    node.write_file("radio/kitchen.mp3.old", TAGGED_MP3);
+    node.share_file("transcript.txt", b"Good evening");
+    assert_eq!(list_public_names(&node), ["/episode.mp3", "/transcript.txt"]);
+    assert!(node.expect_success(&["share", "preview", "radio"]).contains("JPEG"));
+    node.expect_success(&["share", "accept", "radio"]);
+    assert_eq!(list_public_names(&node).len(), 6);
+}

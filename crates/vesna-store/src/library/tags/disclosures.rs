@@ -16,13 +16,46 @@ use crate::panic::confine_panic;
 /// The longest text that is shown, in bytes.
 const MAX_TEXT_LEN: usize = 300;
 
+/// The offset, the signature and the name of each format in which cameras, recorders and editors
+/// store a location or an author unasked.
+const METADATA_FORMATS: &[(usize, &[u8], &str)] = &[
+    (0, b"\xff\xd8\xff", "JPEG"),
+    (0, b"\x89PNG", "PNG"),
+    (0, b"II*\0", "TIFF"),
+    (0, b"MM\0*", "TIFF"),
+    (0, b"%PDF", "PDF"),
+    (0, b"{\\rtf", "RTF"),
+    (0, b"PK\x03\x04", "ZIP"),
+    (0, b"\xd0\xcf\x11\xe0", "Microsoft Office"),
+    (4, b"ftyp", "MPEG-4"),
+    (0, b"RIFF", "RIFF"),
+    (0, b"RF64", "RF64"),
+    (0, b"riff\x2e\x91", "Wave64"),
+    (0, b"caff\0", "CAF"),
+    (0, b".RMF", "RealMedia"),
+    (0, b"ID3", "ID3"),
+    (0, b"OggS", "Ogg"),
+    (0, b"fLaC", "FLAC"),
+    (0, containers::ASF_SIGNATURE, "ASF"),
+    (0, containers::MATROSKA_SIGNATURE, "Matroska"),
+];
+
 /// A piece of metadata that could identify the user.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Disclosure {
     /// What it is.
     pub kind: DisclosureKind,
-    /// Its values, shortened. Empty for a picture, and for a file that was not checked.
+    /// Its values, shortened. Empty for a picture. For a file that was not checked, the name of its
+    /// format if that is known to hold metadata.
     pub text: String,
+}
+
+impl Disclosure {
+    /// Returns whether a file that appears in a share with this is withheld until it is accepted.
+    pub fn needs_review(&self) -> bool {
+        self.kind <= DisclosureKind::Picture
+            || (self.kind == DisclosureKind::Unchecked && !self.text.is_empty())
+    }
 }
 
 /// The class of a [`Disclosure`]. The gravest comes first.
@@ -44,11 +77,6 @@ pub enum DisclosureKind {
 }
 
 impl DisclosureKind {
-    /// Returns whether a file that appears in a share with this is withheld until it is accepted.
-    pub fn needs_review(self) -> bool {
-        self <= Self::Picture
-    }
-
     /// Recognizes the keys of all tag formats. `key` is in upper case, without `_` and spaces.
     pub(super) fn from_key(key: &str) -> Option<Self> {
         let contains_any = |parts: &[&str]| parts.iter().any(|part| key.contains(part));
@@ -89,7 +117,10 @@ pub(crate) fn read_disclosures(file: &File, path: &Path) -> Vec<Disclosure> {
     use DisclosureKind::*;
 
     let Some(raw_tags) = read_all_tags(file, path).filter(|_| rules::is_recording(path)) else {
-        return vec![Disclosure { kind: Unchecked, text: String::new() }];
+        return vec![Disclosure {
+            kind: Unchecked,
+            text: find_format(file).unwrap_or_default().into(),
+        }];
     };
     let describe_kind = |kind| {
         let field = Field::Disclosure(kind);
@@ -112,11 +143,22 @@ pub(crate) fn read_disclosures(file: &File, path: &Path) -> Vec<Disclosure> {
     [Location, Comment, Owner, Picture, Encoder].into_iter().filter_map(describe_kind).collect()
 }
 
+/// Returns the name of the entry of [`METADATA_FORMATS`] that matches `file`.
+fn find_format(file: &File) -> Option<&'static str> {
+    let header = read_header(file)?;
+    METADATA_FORMATS.iter().find_map(|&(offset, signature, name)| {
+        header[offset..].starts_with(signature).then_some(name)
+    })
+}
+
+fn read_header(file: &File) -> Option<[u8; 8]> {
+    let mut header = [0; 8];
+    file.read_exact_at(0, &mut header).ok().map(|()| header)
+}
+
 /// Adds what indexing skips: pictures, and the fields that lofty has no name for.
 fn read_all_tags(file: &File, path: &Path) -> Option<RawTags> {
-    let mut header = [0; 8];
-    file.read_exact_at(0, &mut header).ok()?;
-    let unnamed_fields = match &header {
+    let unnamed_fields = match &read_header(file)? {
         [.., b'f', b't', b'y', b'p'] => containers::read_mp4_user_data(file),
         [b'R', b'I', b'F', b'F', ..] => containers::read_broadcast_extension(file),
         [b'f', b'L', b'a', b'C', ..] => {
