@@ -53,11 +53,16 @@ reported success.
 | Keep the path for 90 days | A seized disk names what the user deleted. |
 | Delete every file whose content is marked as downloaded | Hashes whole directories during a wipe, and deletes the user's own copy. |
 | Look for it every minute | Reads directories for 90 days, for a case that only the wipe needs. |
-| **A tombstone: the output directory, the size, and keyed hashes of the path and its ancestors** | Chosen. The wipe descends only into directories whose hash matches, so an output directory of `~` costs one listing. |
+| **A tombstone: the output directory, the size, and keyed hashes of the path and of the file's identity** | Chosen. |
+
+The first tombstone had the path only. Then a trial renamed a collection's directory just before the wipe, which reported "deleted 4
+downloads" and left all four. Only a scan followed a rename, through the index; a stopped node runs no scan, and Delete waited for
+none. The record now has the identity (size, modification time, inode), and one search serves the scan, Delete and the wipe. It goes
+two levels below the old depth, which covers sorting into subdirectories and bounds the cost for an output directory of `~`.
 
 ## What the wipe cannot know
 
-A file that was renamed outside a share, or cleared from the list by an earlier release, has no record. So the wipe also names the
+A file that was moved out of the shares and of its output directory, or cleared from the list by an earlier release, has no record. So the wipe also names the
 download directory if anything is left in it. A running collection could save files between the wipe's listing and the node's exit;
 the final rename now fails once the wipe has begun.
 

@@ -3,7 +3,7 @@
 //! A record is durable before its file has a name, and is erased only after the file is gone. So
 //! no scan takes a download for a file of the user's, and Delete and the wipe find every one.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ffi::OsStr;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -150,6 +150,7 @@ impl Library {
         let has_record = restrictions
             .get_download(path.as_os_str())
             .is_some_and(|record| record.content == content);
+        let identity = restrictions.compute_fingerprint(Subject::Identity(stamp));
         drop(restrictions);
         if !has_record {
             let is_shared = is_indexed && self.list_own_paths(&hash).contains(&path);
@@ -160,7 +161,7 @@ impl Library {
         let is_new = !is_indexed || tree_path.is_some();
         let offer_end_unix_s = (is_offered && is_new).then(|| self.draw_offer_end()).transpose()?;
         self.update_record(path.as_os_str(), |record| {
-            record.presence = Presence::Present;
+            (record.presence, record.identity) = (Presence::Present, Some(identity));
             record.offered_until_unix_s = offer_end_unix_s.or(record.offered_until_unix_s);
         });
         if is_new {
@@ -329,13 +330,21 @@ impl Library {
 
 /// Returns a function that looks for every download on disk, and needs no lock on `restrictions`.
 fn prepare_file_list(restrictions: &Restrictions) -> impl FnOnce() -> Vec<RecordedFile> + use<> {
-    let (records, tombstones) = (restrictions.list_downloads(), restrictions.copy_tombstones());
+    let (records, mut tombstones) = (restrictions.list_downloads(), restrictions.copy_tombstones());
     move || {
-        let restored_files = tombstones.find_restored_files().into_iter();
-        (records.iter().filter(|(_, record)| record.presence != Presence::Gone))
-            .map(|(path, record)| record.to_recorded_file(path))
-            .chain(restored_files.map(|file| RecordedFile { file, is_disk_absent: false }))
-            .collect()
+        let mut files = BTreeMap::new();
+        for (path, record) in records {
+            let recorded = record.to_recorded_file(&path);
+            if recorded.is_disk_absent || Path::new(&path).exists() {
+                files.insert(PathBuf::from(&*path), recorded);
+            } else {
+                tombstones.insert(&path, &record);
+            }
+        }
+        for (path, (_, file)) in tombstones.find_files() {
+            files.entry(path).or_insert(RecordedFile { file, is_disk_absent: false });
+        }
+        files.into_values().collect()
     }
 }
 
@@ -359,6 +368,7 @@ impl DownloadRecord {
             saved_path: file.path.as_os_str().into(),
             content,
             completion_id: None,
+            identity: None,
             size: file.size,
             directory_count: file.directory_count,
             device,

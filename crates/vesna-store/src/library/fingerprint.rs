@@ -26,6 +26,8 @@ pub(super) enum Subject<'a> {
     Share(&'a Path),
     /// See [`Stamp::file_id`].
     FileId(u64),
+    /// See [`Stamp::identity`].
+    Identity(Stamp),
     /// See [`Stamp::state`].
     State(Stamp),
 }
@@ -82,6 +84,10 @@ impl FingerprintKey {
             Subject::Path(bytes) => compute(PATH_TAG, bytes),
             Subject::Share(path) => compute(b'r', path.as_os_str().as_encoded_bytes()),
             Subject::FileId(file_id) => compute(FILE_ID_TAG, &file_id.to_le_bytes()),
+            Subject::Identity(stamp) => compute(
+                b'd',
+                <[u64; 3]>::from(stamp.identity()).map(u64::to_le_bytes).as_flattened(),
+            ),
             Subject::State(stamp) => {
                 let ((size, modified_ns, file_id), changed_ns) = stamp.state();
                 let fields = [size, modified_ns, file_id, changed_ns].map(u64::to_le_bytes);

@@ -1,5 +1,6 @@
 //! Detects that the file of a download is altered, moved or missing. No other module does.
 
+use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::path::Path;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use super::Library;
 use super::catalog::State;
 use super::entry::{Stamp, find_absent_mount_point};
 use super::fingerprint::Subject;
-use super::restrictions::{DownloadRecord, RETENTION_S};
+use super::restrictions::{DownloadRecord, RETENTION_S, Tombstones};
 use crate::Event;
 
 /// For how long the path of a deleted download stays in memory, in seconds. Its content stays
@@ -21,9 +22,25 @@ impl Library {
     /// Looks at the file of every download, and queues an [`Event::DownloadChanged`] for each
     /// change. An edit that keeps the size is reported later, when a scan has hashed the file.
     pub fn check_downloads(&self) {
+        self.follow_downloads(&self.find_moved_downloads());
         if !self.update_presences() {
             self.schedule.report_change();
         }
+    }
+
+    /// Returns the old and the new path of each download that has moved within its output
+    /// directory since it was last present.
+    pub(super) fn find_moved_downloads(&self) -> Vec<(Arc<OsStr>, Arc<OsStr>)> {
+        let records = HashMap::<_, _>::from_iter(self.index.restrictions.read().list_downloads());
+        let mut tombstones = Tombstones::new(self.index.restrictions.read().key());
+        let mut old_paths: HashMap<_, _> = (records.iter())
+            .filter(|(path, record)| record.presence != Presence::Gone && !Path::new(path).exists())
+            .map(|(path, record)| (tombstones.insert(path, record), path.clone()))
+            .collect();
+        (tombstones.find_files().into_iter())
+            .filter(|(path, _)| !records.contains_key(path.as_os_str()))
+            .filter_map(|(path, (key, _))| Some((old_paths.remove(&key)?, path.as_os_str().into())))
+            .collect()
     }
 
     /// Updates each record, and returns whether the index agrees with all of their files.
@@ -96,7 +113,11 @@ impl Library {
             Presence::Gone => presence_since_unix_s + GONE_RETENTION_S <= now_unix_s,
         };
         let device = stamp.map_or(record.device, |stamp| stamp.device);
+        let identity = stamp.map(|stamp| {
+            self.index.restrictions.read().compute_fingerprint(Subject::Identity(stamp))
+        });
         (!is_expired).then(|| DownloadRecord {
+            identity: identity.or(record.identity),
             presence,
             presence_since_unix_s,
             device,
@@ -107,6 +128,9 @@ impl Library {
     /// Moves the records of the downloads that the user has renamed, each from the first path of a
     /// pair in `moves` to the second.
     pub(super) fn follow_downloads(&self, moves: &[(Arc<OsStr>, Arc<OsStr>)]) {
+        if moves.is_empty() {
+            return;
+        }
         let _transaction = self.begin_transaction();
         // All are taken first, because two files may have swapped their names.
         let take_record = |path: &OsStr| {

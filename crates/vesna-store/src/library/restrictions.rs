@@ -23,6 +23,7 @@ use vesna_proto::ContentHash;
 pub(super) use self::expiry::RETENTION_S;
 pub(super) use self::log::{RestrictionLog, decode_restrictions};
 use self::tombstones::Tombstone;
+pub(super) use self::tombstones::Tombstones;
 use super::entry::Entry;
 use super::fingerprint::{Fingerprint, FingerprintKey, Subject};
 use super::{OmissionReason, Presence};
@@ -90,6 +91,8 @@ pub(super) struct DownloadRecord {
     pub(super) content: Fingerprint,
     /// The completion that created the file, unless the file was found at its path.
     pub(super) completion_id: Option<CompletionId>,
+    /// The [`Subject::Identity`] with which the file was last found.
+    pub(super) identity: Option<Fingerprint>,
     pub(super) size: u64,
     /// The number of directories above the file that were named by its request.
     pub(super) directory_count: usize,

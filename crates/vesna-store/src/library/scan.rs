@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use parking_lot::RwLockUpgradableReadGuard;
-use walkdir::WalkDir;
 
 use super::catalog::State;
 use super::entry::{Entry, Record, Stamp, find_absent_mount_point};
@@ -130,31 +129,14 @@ impl<'a> Scan<'a> {
     fn visit_downloads(&mut self) {
         let mut visited: HashSet<Arc<OsStr>> =
             self.jobs.iter().map(|job| job.path.clone()).collect();
-        let (mut missing_identities, mut directories) = (HashSet::new(), BTreeSet::new());
         let records = self.index.restrictions.read().list_downloads();
-        for (path, record) in &records {
-            if self.is_path_seen(path) || !visited.insert(path.clone()) {
-                continue;
-            }
-            if let Some(stamp) = Stamp::read(Path::new(path)) {
-                self.visit_file(Path::new(path), stamp, None);
-            } else if let Some(entry) = self.index.get_entry(path) {
-                missing_identities.insert(entry.stamp.identity());
-                directories
-                    .insert((record.get_output_directory(Path::new(path)), record.directory_count));
-            }
-        }
-        for (directory, directory_count) in directories {
-            for entry in
-                WalkDir::new(directory).max_depth(1 + directory_count).into_iter().flatten()
+        let new_paths = self.library.find_moved_downloads().into_iter().map(|(_, path)| path);
+        for path in records.into_iter().map(|(path, _)| path).chain(new_paths) {
+            if !self.is_path_seen(&path)
+                && visited.insert(path.clone())
+                && let Some(stamp) = Stamp::read(Path::new(&path))
             {
-                if let Some(stamp) = Stamp::read(entry.path())
-                    && missing_identities.contains(&stamp.identity())
-                    && !self.is_path_seen(entry.path().as_os_str())
-                    && visited.insert(entry.path().as_os_str().into())
-                {
-                    self.visit_file(entry.path(), stamp, None);
-                }
+                self.visit_file(Path::new(&path), stamp, None);
             }
         }
     }

@@ -70,8 +70,9 @@ impl DownloadRecords {
     pub(crate) fn delete_files(&self, files: &[RecordedFile]) -> WipeReport {
         let (mut deleted_count, mut remaining_files) = (0, Vec::new());
         for recorded in files {
+            let is_present = recorded.file.path.exists();
             match recorded.delete() {
-                Ok(()) => deleted_count += 1,
+                Ok(()) => deleted_count += u64::from(is_present),
                 Err(error) => remaining_files.push(RemainingFile {
                     path: recorded.file.path.display().to_string(),
                     reason: vesna_node::Error::from(error).reason,

@@ -272,3 +272,22 @@ fn wipe_deletes_a_download_that_is_restored_after_its_name_was_erased() {
         assert_eq!(node.read_file("usb/own.mp3"), b"episode");
     }
 }
+
+#[test]
+fn delete_and_the_wipe_find_downloads_that_have_just_been_moved() {
+    for is_running in [true, false] {
+        let mut node = download_two_files();
+        node.write_file("usb/sorted/1968/own.mp3", b"a.mp3");
+        rename_path(&node, "usb/a.mp3", "usb/sorted/1968/first.mp3");
+        node.expect_success(&["download", "delete", "1"]);
+        assert!(!node.resolve_path("usb/sorted/1968/first.mp3").exists());
+        if !is_running {
+            node.kill();
+        }
+        rename_path(&node, "usb/b.mp3", "usb/sorted/second.mp3");
+        let (_, stderr) = run_command(&node, &["wipe", "--yes", "--downloads"]);
+        assert!(stderr.contains("deleted 1 download."), "{stderr}");
+        assert!(!node.resolve_path("usb/sorted/second.mp3").exists());
+        assert_eq!(node.read_file("usb/sorted/1968/own.mp3"), b"a.mp3");
+    }
+}

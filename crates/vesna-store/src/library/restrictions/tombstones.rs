@@ -1,48 +1,50 @@
-//! Lets the wipe find a download that has come back from the trash, without storing its name.
+//! Finds a download that is not at its recorded path, or whose path is no longer recorded.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::ffi::OsStr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vesna_downloads::SavedFile;
-use walkdir::{DirEntry, WalkDir};
+use walkdir::WalkDir;
 
 use super::{Change, DownloadRecord, RETENTION_S, Restrictions};
+use crate::library::entry::Stamp;
 use crate::library::fingerprint::{Fingerprint, FingerprintKey, Subject};
 
-/// What is stored of a download whose file is gone. Its key is the fingerprint of the file's path.
+/// How many directory levels below its old one a moved download is still found. The output
+/// directory may be the home directory, so the search must be shallow.
+const MAX_EXTRA_DEPTH: usize = 2;
+
+/// Describes a missing download without its name. Its key is the fingerprint of its last path.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(in crate::library) struct Tombstone {
     /// The directory that the user chose.
     output_directory: Arc<OsStr>,
-    /// The paths of the directories between `output_directory` and the file.
-    subdirectories: Vec<Fingerprint>,
+    directory_count: usize,
+    identity: Option<Fingerprint>,
     size: u64,
     created_at_unix_s: u64,
 }
 
-/// A copy of the tombstones, so that no lock is held while directories are read.
-pub(in crate::library) struct Tombstones {
-    key: FingerprintKey,
-    by_path: HashMap<Fingerprint, Tombstone>,
+impl Tombstone {
+    fn new(path: &OsStr, record: &DownloadRecord) -> Self {
+        Self {
+            output_directory: record.get_output_directory(path.as_ref()).as_os_str().into(),
+            directory_count: record.directory_count,
+            identity: record.identity,
+            size: record.size,
+            created_at_unix_s: record.presence_since_unix_s,
+        }
+    }
 }
 
 impl Restrictions {
     /// Gives the canonical `path` a tombstone if its `record` is not stored, and otherwise none.
-    pub(super) fn update_tombstone(&mut self, path: &Path, record: Option<&DownloadRecord>) {
-        let hash_path = |path| self.compute_fingerprint(Subject::from_path(path));
-        let tombstone = record.filter(|record| !record.is_stored()).map(|record| {
-            let subdirectories = path.ancestors().skip(1).take(record.directory_count);
-            Tombstone {
-                output_directory: record.get_output_directory(path).as_os_str().into(),
-                subdirectories: subdirectories.map(hash_path).collect(),
-                size: record.size,
-                created_at_unix_s: record.presence_since_unix_s,
-            }
-        });
-        let fingerprint = hash_path(path);
+    pub(super) fn update_tombstone(&mut self, path: &OsStr, record: Option<&DownloadRecord>) {
+        let tombstone = record.filter(|it| !it.is_stored()).map(|it| Tombstone::new(path, it));
+        let fingerprint = self.compute_fingerprint(Subject::from_path(path));
         if self.tombstones.get(&fingerprint) != tombstone.as_ref() {
             self.make_change(Change::Tombstone(fingerprint, tombstone.map(Box::new)));
         }
@@ -61,25 +63,50 @@ impl Restrictions {
     }
 }
 
+/// The downloads to search for. It holds no lock.
+pub(in crate::library) struct Tombstones {
+    key: FingerprintKey,
+    by_path: HashMap<Fingerprint, Tombstone>,
+}
+
 impl Tombstones {
-    /// Returns the downloads at whose paths there is a file again.
-    pub(in crate::library) fn find_restored_files(&self) -> Vec<SavedFile> {
-        let tombstones = self.by_path.values();
-        let roots: HashSet<&OsStr> = tombstones.clone().map(|it| &*it.output_directory).collect();
-        let subdirectories: HashSet<_> = tombstones.flat_map(|it| &it.subdirectories).collect();
-        let hash_path =
-            |entry: &DirEntry| self.key.compute_fingerprint(Subject::from_path(entry.path()));
-        let is_relevant = |entry: &DirEntry| {
-            !entry.file_type().is_dir() || subdirectories.contains(&hash_path(entry))
+    pub(in crate::library) fn new(key: FingerprintKey) -> Self {
+        Self { key, by_path: HashMap::new() }
+    }
+
+    /// Adds the download that is missing from the canonical `path`, and returns its key.
+    pub(in crate::library) fn insert(
+        &mut self,
+        path: &OsStr,
+        record: &DownloadRecord,
+    ) -> Fingerprint {
+        let fingerprint = self.key.compute_fingerprint(Subject::from_path(path));
+        self.by_path.insert(fingerprint, Tombstone::new(path, record));
+        fingerprint
+    }
+
+    /// Returns each file that has the identity or the path of a tombstone, with that one's key.
+    pub(in crate::library) fn find_files(&self) -> HashMap<PathBuf, (Fingerprint, SavedFile)> {
+        let (mut depths, mut by_identity) = (HashMap::new(), HashMap::new());
+        for (&path, tombstone) in &self.by_path {
+            let depth = depths.entry(&*tombstone.output_directory).or_default();
+            *depth = (1 + tombstone.directory_count + MAX_EXTRA_DEPTH).max(*depth);
+            by_identity.extend(tombstone.identity.map(|identity| (identity, path)));
+        }
+        let match_file = |path: PathBuf| {
+            let identity = self.key.compute_fingerprint(Subject::Identity(Stamp::read(&path)?));
+            let hash_path = || self.key.compute_fingerprint(Subject::from_path(&path));
+            let key = by_identity.get(&identity).copied().unwrap_or_else(hash_path);
+            let &Tombstone { ref output_directory, directory_count, size, .. } =
+                self.by_path.get(&key)?;
+            let has_same_depth =
+                path.ancestors().nth(1 + directory_count) == Some(Path::new(output_directory));
+            let directory_count = if has_same_depth { directory_count } else { 0 };
+            Some((path.clone(), (key, SavedFile { path, size, directory_count })))
         };
-        let find_file = |entry: DirEntry| {
-            let Tombstone { size, subdirectories, .. } = self.by_path.get(&hash_path(&entry))?;
-            let directory_count = subdirectories.len();
-            Some(SavedFile { path: entry.into_path(), size: *size, directory_count })
-        };
-        (roots.into_iter())
-            .flat_map(|root| WalkDir::new(root).min_depth(1).into_iter().filter_entry(is_relevant))
-            .filter_map(|entry| find_file(entry.ok()?))
+        (depths.into_iter())
+            .flat_map(|(directory, depth)| WalkDir::new(directory).max_depth(depth))
+            .filter_map(|entry| match_file(entry.ok()?.into_path()))
             .collect()
     }
 }
