@@ -36,6 +36,11 @@ compute again, so the index is only a cache.
   out, and would have been offered. A browser test found it. Withheld files are now decided last.
 - A consent for an already offered file stayed in the record while any share was absent, and could have undone a later withdrawal of
   a copy. This was found by reading. The next scan now consumes every consent.
+- Trials on running nodes published a new memo in a private directory after the library had been copied to another disk, and a memo
+  that a tag editor had replaced while its directory was renamed and the node was stopped. A withdrawal now also follows its name,
+  given the same parent or nothing but copies of its files. With one file in common, withdrawing a partial backup would withdraw
+  the original. The name alone would withdraw every `CD1`, and name and size every `01/01.mp3` of an
+  archive with a constant bit rate. A file that gets a new name, inode and content between two scans is still a new file.
 
 ## The model-based test
 

@@ -71,6 +71,7 @@ impl Draft {
         let ids = self.restrictions.find_ids(Verdict::Withdrawn, subjects.clone());
         for &id in &ids {
             subjects.iter().for_each(|&subject| self.restrictions.remove_mark(id, subject));
+            self.restrictions.remove_mark(id, Subject::Name(path));
         }
         ids
     }
@@ -238,6 +239,6 @@ impl Draft {
     }
 }
 
-fn read_file_id(path: &Path) -> Option<u64> {
+pub(super) fn read_file_id(path: &Path) -> Option<u64> {
     Stamp::new(&path.symlink_metadata().ok()?).file_id()
 }

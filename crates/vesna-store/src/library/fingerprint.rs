@@ -22,6 +22,10 @@ pub(super) enum Subject<'a> {
     Size(u64),
     /// The encoded bytes of a canonical path.
     Path(&'a [u8]),
+    /// The last component of a path.
+    Name(&'a Path),
+    /// The [`Stamp::file_id`] of the directory that holds a file or a directory.
+    ParentId(u64),
     /// The path of a share.
     Share(&'a Path),
     /// See [`Stamp::file_id`].
@@ -82,6 +86,10 @@ impl FingerprintKey {
             Subject::OriginalContent(hash) => compute(b'o', &hash.0),
             Subject::Size(size) => compute(b'z', &size.to_le_bytes()),
             Subject::Path(bytes) => compute(PATH_TAG, bytes),
+            Subject::Name(path) => {
+                compute(b'n', path.file_name().unwrap_or_default().as_encoded_bytes())
+            }
+            Subject::ParentId(file_id) => compute(b'a', &file_id.to_le_bytes()),
             Subject::Share(path) => compute(b'r', path.as_os_str().as_encoded_bytes()),
             Subject::FileId(file_id) => compute(FILE_ID_TAG, &file_id.to_le_bytes()),
             Subject::Identity(stamp) => compute(

@@ -1,18 +1,21 @@
 //! Keeps the restrictions on their files after each walk, and expires those that have none.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 
+use vesna_proto::ContentHash;
 use walkdir::WalkDir;
 
+use super::catalog::Slot;
+use super::draft::read_file_id;
 use super::entry::Stamp;
 use super::fingerprint::{Fingerprint, Subject};
 use super::job::{Job, Work};
 use super::policy::{Policy, Rule};
 use super::restrictions::{Restrictions, Verdict};
 use super::scan::Scan;
-use super::{Library, rules};
+use super::{Library, OmissionReason, rules};
 
 /// A withdrawn file or directory, as a walk has found it.
 pub(super) struct Withdrawal {
@@ -45,7 +48,8 @@ impl Withdrawal {
     fn update_marks(&self, policy: &Policy, restrictions: &mut Restrictions, jobs: &mut Vec<Job>) {
         let identifiers = || Subject::iter_identifiers(&self.path, self.file_id);
         for id in restrictions.find_ids(Verdict::Withdrawn, identifiers()) {
-            identifiers().for_each(|subject| restrictions.add_mark(id, subject));
+            (identifiers().chain([Subject::Name(&self.path)]).chain(read_parent_id(&self.path)))
+                .for_each(|subject| restrictions.add_mark(id, subject));
             restrictions.add_mark(id, Subject::Share(&policy.shares()[self.share_index].path));
             for &(ref path, stamp) in &self.files {
                 if !restrictions.has_mark(id, Subject::State(stamp)) {
@@ -70,11 +74,64 @@ impl Library {
             for withdrawal in &scan.withdrawals {
                 withdrawal.update_marks(policy, &mut draft.restrictions, &mut scan.jobs);
             }
+            self.withdraw_successors(policy, scan, &mut draft.restrictions);
             let seen = self.list_seen_fingerprints(policy, scan, &draft.restrictions);
             draft.restrictions.expire_decisions(&seen, scan.is_complete(), self.get_unix_time());
             transaction.apply_draft(draft);
         }
         Some(())
+    }
+
+    /// Withdraws each path that has neither the path nor the identifier of a withdrawn one, but its
+    /// name, and either its parent or only files of its own. That is a file which was saved anew
+    /// while its directory was renamed, or a copy of a directory.
+    fn withdraw_successors(
+        &self,
+        policy: &Policy,
+        scan: &Scan<'_>,
+        restrictions: &mut Restrictions,
+    ) {
+        let mut candidates: Vec<(PathBuf, Subject<'_>)> = Vec::new();
+        for job in scan.jobs.iter().filter(|job| job.is_new_content && job.share_index.is_some()) {
+            if restrictions.is_marked(restrictions.compute_fingerprint(Subject::Name(job.path())))
+                && !restrictions.has_consent(job.stamp)
+            {
+                candidates.extend(read_parent_id(job.path()).map(|id| (job.path().into(), id)));
+            }
+        }
+        let directories = self.list_copied_directories(policy).into_iter();
+        candidates.extend(directories.map(|(path, hash)| (path, Subject::Content(hash))));
+        for (path, subject) in candidates {
+            for id in restrictions.find_ids(Verdict::Withdrawn, [Subject::Name(&path)]) {
+                if restrictions.has_mark(id, subject) {
+                    restrictions.add_mark(id, Subject::from_path(&path));
+                }
+            }
+        }
+    }
+
+    /// Returns each directory below a share whose indexed files are all withdrawn copies, with the
+    /// hash of one of them.
+    fn list_copied_directories(&self, policy: &Policy) -> HashMap<PathBuf, ContentHash> {
+        let is_copy = |slot: &Slot| slot.reason == Some(OmissionReason::WithdrawnCopy);
+        let mut directories = HashMap::new();
+        self.index.visit_slots(&[], |slot, _| {
+            if is_copy(slot)
+                && let Some(share_index) = policy.find_share(slot.entry.path())
+            {
+                let root = &policy.shares()[share_index].path;
+                let paths = slot.entry.path().ancestors().take_while(|path| path != root);
+                directories.extend(paths.skip(1).map(|path| (path.to_owned(), slot.entry.hash())));
+            }
+        });
+        if !directories.is_empty() {
+            self.index.visit_slots(&[], |slot, _| {
+                if !is_copy(slot) {
+                    slot.entry.path().ancestors().for_each(|path| _ = directories.remove(path));
+                }
+            });
+        }
+        directories
     }
 
     fn list_seen_fingerprints(
@@ -99,4 +156,8 @@ impl Library {
             .filter(|&fingerprint| restrictions.is_marked(fingerprint))
             .collect()
     }
+}
+
+fn read_parent_id(path: &Path) -> Option<Subject<'static>> {
+    read_file_id(path.parent()?).map(Subject::ParentId)
 }

@@ -253,3 +253,31 @@ fn damaged_restrictions_stop_the_start_and_lost_ones_end_the_shares() {
     });
     assert_eq!(fixture.library().list_shares(), []);
 }
+
+#[test]
+fn withdrawn_directory_stays_withdrawn_in_a_copy_of_its_share() {
+    let mut fixture = Fixture::with_exclusion("share/d");
+    fixture.copy_file("share/d/memo.ogg", "disk/d/memo.ogg");
+    fixture.write_recording("disk/other/d/unrelated.ogg", 300);
+    fixture.copy_file("share/d/memo.ogg", "disk/other/d/copy.mp3");
+    fixture.remove_share("share");
+    fixture.index_share("disk");
+    fixture.write_recording("disk/d/new.ogg", 400);
+    fixture.index_share("disk");
+    assert_eq!(fixture.search("ogg"), ["unrelated.ogg"]);
+    for path in ["disk/d", "disk"] {
+        assert_eq!(fixture.share_and_list(path), ["memo.ogg", "new.ogg", "unrelated.ogg"]);
+    }
+}
+
+#[cfg(unix)]
+#[test]
+fn memo_stays_withdrawn_if_it_is_saved_anew_and_its_directory_renamed_between_two_scans() {
+    let mut fixture = Fixture::with_exclusion("share/d/memo.ogg").restart(|root| {
+        fs::write(root.join("retagged"), b"retagged memo").unwrap();
+        fs::rename(root.join("retagged"), root.join("share/d/memo.ogg")).unwrap();
+        fs::rename(root.join("share/d"), root.join("share/renamed")).unwrap();
+    });
+    fixture.index_share("share");
+    assert_eq!(fixture.search("ogg"), ["public.ogg"]);
+}
