@@ -80,7 +80,8 @@ impl Library {
                 checked_at = Instant::now();
             }
         }
-        // A name that the user has withdrawn or deleted must not outlast a quick shutdown.
+        // A name that the user has withdrawn, deleted or retagged must not outlast a quick shutdown.
+        self.schedule.lock().is_purge_requested = true;
         indexer.collect_garbage();
     }
 }
