@@ -211,3 +211,14 @@ fn new_file_whose_metadata_cannot_be_read_waits_for_acceptance() {
     node.expect_success(&["share", "accept", "radio"]);
     assert_eq!(list_public_names(&node).len(), 6);
 }
+
+#[test]
+fn location_in_a_user_defined_id3_field_is_found_outside_mp3() {
+    let node = TestNode::start();
+    node.share_file("episode.mp3", b"episode");
+    let tag = b"ID3\x03\0\0\0\0\0\x1cTXXX\0\0\0\x12\0\0\0Coordinates\x0055,37";
+    let adts_frame = [&b"\xff\xf1\x50\x80\x02\x1f\xfc"[..], &[0; 9]].concat();
+    node.share_file("kitchen.aac", &[&tag[..], &adts_frame.repeat(8)].concat());
+    assert_eq!(list_public_names(&node), ["/episode.mp3"]);
+    assert!(node.expect_success(&["share", "preview", "radio"]).contains("55,37"));
+}

@@ -90,7 +90,9 @@ impl DisclosureKind {
             }
             "COVR" => Self::Picture,
             "TSSE" | "TSS" | "©TOO" | "©SWR" | "©MAK" | "©MOD" | "ISFT" => Self::Encoder,
-            _ if contains_any(&["LOCATION", "GPS", "LATITUDE", "LONGITUDE"]) => Self::Location,
+            _ if contains_any(&["LOCATION", "GPS", "LATITUDE", "LONGITUDE", "COORDINATE"]) => {
+                Self::Location
+            }
             _ if contains_any(&["COMMENT", "DESCRIPTION"]) => Self::Comment,
             _ if contains_any(&["ENCODEDBY", "OWNER", "ENGINEER", "CONTACT", ".AUTHOR"]) => {
                 Self::Owner
@@ -166,8 +168,8 @@ fn read_all_tags(file: &File, path: &Path) -> Option<RawTags> {
         }
         _ => None,
     };
-    let pictures = confine_panic(|| libraries::read_pictures(file)).flatten();
-    [super::read_raw_tags(file, path), unnamed_fields, pictures]
+    let skipped_fields = confine_panic(|| libraries::read_skipped_fields(file)).flatten();
+    [super::read_raw_tags(file, path), unnamed_fields, skipped_fields]
         .into_iter()
         .flatten()
         .reduce(RawTags::merge)

@@ -5,8 +5,9 @@ use std::io::{self, BufReader, Read, Seek, SeekFrom};
 
 use lofty::config::ParseOptions;
 use lofty::file::{AudioFile, TaggedFile, TaggedFileExt};
+use lofty::id3::v2::{Frame, Id3v2Tag};
 use lofty::probe::Probe;
-use lofty::tag::{ItemKey, TagItem};
+use lofty::tag::{ItemKey, TagItem, TagType};
 use symphonia::core::io::MediaSourceStream;
 use symphonia::core::meta::{MetadataRevision, RawValue, Tag};
 
@@ -89,12 +90,18 @@ fn convert_lofty_item(item: &TagItem) -> Option<(Field, String)> {
     Some((field, item.value().text()?.to_owned()))
 }
 
-/// Returns one empty value for each embedded picture.
-pub(super) fn read_pictures(file: &File) -> Option<RawTags> {
-    let audio = parse_audio(file, ParseOptions::new().read_properties(false), MAX_SEEK_COUNT)?;
+/// Returns one empty value for each embedded picture, and the user-defined ID3 fields, which
+/// Symphonia does not read from AAC, WAV or AIFF.
+pub(super) fn read_skipped_fields(file: &File) -> Option<RawTags> {
+    let mut audio = parse_audio(file, ParseOptions::new().read_properties(false), MAX_SEEK_COUNT)?;
     let pictures = audio.tags().iter().flat_map(|tag| tag.pictures());
-    let set =
+    let mut set: TagSet =
         pictures.map(|_| (Field::Disclosure(DisclosureKind::Picture), String::new())).collect();
+    let frames = audio.remove(TagType::Id3v2).into_iter().flat_map(Id3v2Tag::from);
+    set.extend(frames.filter_map(|frame| match frame {
+        Frame::UserText(text) => Some((Field::from_key(&text.description)?, text.content.into())),
+        _ => None,
+    }));
     Some(RawTags { sets: vec![set], duration_s: 0.0 })
 }
 
