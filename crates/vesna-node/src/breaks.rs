@@ -24,8 +24,8 @@ impl RecentBreaks {
         self.0.retain(|(expiry_time, _)| now < *expiry_time);
     }
 
-    /// Forgets the breaks of files whose downloads the user has removed.
-    pub(crate) fn forget_hashes(&mut self, hashes: &HashSet<ContentHash>) {
+    /// Removes the breaks of files whose downloads the user has removed.
+    pub(crate) fn remove_hashes(&mut self, hashes: &HashSet<ContentHash>) {
         self.0.retain(|(_, report)| !hashes.contains(&report.hash));
     }
 

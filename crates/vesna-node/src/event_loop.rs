@@ -133,7 +133,7 @@ impl EventLoop {
 
         self.route_keys.advance_rotations(&mut self.context);
         self.searches.handle_timeout(&mut self.context);
-        self.recent_breaks.forget_hashes(&self.downloads.take_removed_hashes());
+        self.recent_breaks.remove_hashes(&self.downloads.take_removed_hashes());
         self.count_traffic();
         self.save_due_documents();
         Ok(())
@@ -145,7 +145,7 @@ impl EventLoop {
         (self.context.now, self.context.time) = (now, self.clock.get_time());
         if has_slept(previous, (now, self.context.time)) {
             // These expire on the monotonic clock, which has stood still.
-            self.searches.forget_ended(&mut self.context);
+            self.searches.remove_ended(&mut self.context);
             self.recent_breaks = RecentBreaks::default();
             self.housekeeping_time = now;
         }

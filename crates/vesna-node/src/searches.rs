@@ -94,8 +94,8 @@ impl Searches {
         }
     }
 
-    /// Forgets the text and the results of every search that has ended.
-    pub(crate) fn forget_ended(&mut self, context: &mut Context) {
+    /// Removes the text and the results of every search that has ended.
+    pub(crate) fn remove_ended(&mut self, context: &mut Context) {
         self.claims.clear();
         self.suspended.drain(..).for_each(|(_, search)| context.protocol.stop_search(search.id));
     }

@@ -51,7 +51,7 @@ pub struct Disk {
 #[derive(Clone, Copy)]
 struct SharedCopy {
     file_index: FileIndex,
-    is_rotten: bool,
+    is_corrupt: bool,
     is_downloaded: bool,
 }
 
@@ -82,7 +82,7 @@ impl Disk {
     /// Damages the middle chunk of this node's copy of `file`, if it has one.
     pub fn corrupt_file(&mut self, file: &Id) {
         let locator = self.catalog.get_entry(self.catalog.get_index(file)).locator;
-        self.copies.entry(locator).and_modify(|copy| copy.is_rotten = true);
+        self.copies.entry(locator).and_modify(|copy| copy.is_corrupt = true);
     }
 
     /// Erases everything but the files that were shared at time 0.
@@ -122,7 +122,7 @@ impl Disk {
         let file_index = self.catalog.find_index(hash).expect("a verified hash is known");
         let missing_count = self.partials.remove(&file_index).map(|set| set.count_absent());
         assert_eq!(missing_count, Some(0), "missing chunks of verified file {file_index}");
-        let copy = SharedCopy { file_index, is_rotten: false, is_downloaded: true };
+        let copy = SharedCopy { file_index, is_corrupt: false, is_downloaded: true };
         if self.shares_downloads {
             self.copies.entry(hash.to_locator()).or_insert(copy);
         }
@@ -131,7 +131,7 @@ impl Disk {
     fn share_files(&mut self, files: &[FileIndex], is_downloaded: bool) {
         for &file_index in files {
             let entry = self.catalog.get_entry(file_index);
-            let copy = SharedCopy { file_index, is_rotten: false, is_downloaded };
+            let copy = SharedCopy { file_index, is_corrupt: false, is_downloaded };
             self.copies.entry(entry.locator).or_insert(copy);
             self.postings.extend(entry.terms.iter().map(|&term| (term, file_index)));
         }
@@ -195,7 +195,7 @@ impl Storage for Disk {
         let entry = entry.filter(|entry| index < tree::count_chunks(entry.info.size));
         let Some(entry) = entry else { return self.read_catalog_chunk(hash, index, output) };
         let copy = *self.copies.get(&entry.locator).ok_or(ReadError::Unavailable)?;
-        if copy.is_rotten && index == tree::count_chunks(entry.info.size / 2 + 1) - 1 {
+        if copy.is_corrupt && index == tree::count_chunks(entry.info.size / 2 + 1) - 1 {
             self.unshare_files(|other| other.file_index == copy.file_index);
             self.mirror.delete_copy(hash);
             return Err(ReadError::Corrupt);

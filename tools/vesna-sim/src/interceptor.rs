@@ -41,10 +41,10 @@ pub trait Interceptor: Any + Send {
     /// Called for each of the protocol's events.
     fn on_event(&mut self, context: &mut Context, event: &Event) {}
 
-    /// Called in every turn of the node, before it sends.
-    fn on_turn(&mut self, context: &mut Context) {}
+    /// Called in every iteration of the node, before it sends.
+    fn on_iteration(&mut self, context: &mut Context) {}
 
-    /// Returns the time at which the node must take a turn even if it is idle.
+    /// Returns the time at which the node must run an iteration even if it is idle.
     fn poll_timeout(&self) -> Option<Duration> {
         None
     }
@@ -60,7 +60,7 @@ pub struct Context<'a> {
 }
 
 impl Context<'_> {
-    /// Sends `bytes` to `friend` in this turn, past the protocol's queues and `on_send`.
+    /// Sends `bytes` to `friend` in this iteration, past the protocol's queues and `on_send`.
     ///
     /// Does nothing if the link is down.
     pub fn send(&mut self, friend: NodeId, lane: Lane, bytes: Vec<u8>) {

@@ -48,8 +48,8 @@ pub(crate) struct LinkEnd {
     pub(crate) last_arrival: Duration,
     /// For the Control and the Search lane, when the newest received message becomes readable.
     pub(crate) readable_at: [Duration; 2],
-    /// The payload bytes that still fit into the packet being filled in this turn.
-    pub(crate) packet_room: usize,
+    /// The payload bytes that still fit into the packet being filled in this iteration.
+    pub(crate) packet_free_len: usize,
 }
 
 impl LinkEnd {
@@ -70,7 +70,7 @@ impl LinkEnd {
             cut_until: Duration::ZERO,
             last_arrival: Duration::ZERO,
             readable_at: [Duration::ZERO; 2],
-            packet_room: 0,
+            packet_free_len: 0,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! One simulated node: the shipped protocol, its disk, its user and its line.
 //!
-//! Like the real node, it works in *turns*. A busy node reads what has arrived only once a tick,
+//! Like the real node, it works in *iterations*. A busy node reads what has arrived only once a tick,
 //! because wake-ups decide its CPU cost, and that wait is part of every hop's delay.
 
 mod deposit;
@@ -34,7 +34,7 @@ use crate::{Context, Disk, Interceptor, Message, NodeId, Traffic};
 /// The interval at which a busy node reads while it carries no Bulk messages.
 const READ_TICK: Duration = Duration::from_millis(50);
 
-/// The shortest time between two turns for the protocol's timers.
+/// The shortest time between two iterations for the protocol's timers.
 const TIMER_GRANULARITY: Duration = Duration::from_millis(5);
 
 /// A node of a [`Network`](crate::Network).
@@ -68,13 +68,13 @@ pub struct Node {
     inputs: BinaryHeap<Scheduled<Input>>,
     /// What has passed the downlink, by the time at which it becomes readable.
     inbox: BinaryHeap<Scheduled<Received>>,
-    /// The packets of the current turn, with their receivers.
+    /// The packets of the current iteration, with their receivers.
     outbox: Vec<(NodeId, Scheduled<Packet>)>,
     serial_count: u64,
     last_read_at: Duration,
     bulk_mode_until: Duration,
-    /// The next turn for any reason other than reading.
-    next_turn_at: Duration,
+    /// The next iteration for any reason other than reading.
+    next_iteration_at: Duration,
 }
 
 enum Process {
@@ -156,7 +156,7 @@ impl Node {
             serial_count: 0,
             last_read_at: Duration::ZERO,
             bulk_mode_until: Duration::ZERO,
-            next_turn_at: Duration::ZERO,
+            next_iteration_at: Duration::ZERO,
         };
         node.start();
         // Real nodes do not tick in step.
@@ -249,10 +249,10 @@ impl Node {
         (self.interceptor.as_deref_mut()? as &mut dyn Any).downcast_mut()
     }
 
-    /// Brings an idle node to `now` and gives it a turn, so that it can be changed from outside.
+    /// Brings an idle node to `now` and schedules an iteration, before a change from outside.
     pub(crate) fn wake(&mut self, now: Duration) {
         self.now = now;
-        self.next_turn_at = now;
+        self.next_iteration_at = now;
     }
 
     pub(crate) fn reset_traffic(&mut self) {
@@ -291,14 +291,14 @@ impl Node {
         let mut earliest;
         loop {
             let input_at = self.inputs.peek().map_or(Duration::MAX, |input| input.time);
-            let turn_at = self.get_next_turn_time();
-            if input_at.min(turn_at) >= end {
-                earliest = input_at.min(turn_at);
+            let iteration_at = self.get_next_iteration_time();
+            if input_at.min(iteration_at) >= end {
+                earliest = input_at.min(iteration_at);
                 break;
             }
-            self.now = self.now.max(input_at.min(turn_at));
-            if turn_at < input_at {
-                self.run_turn();
+            self.now = self.now.max(input_at.min(iteration_at));
+            if iteration_at < input_at {
+                self.run_iteration();
             } else if let Some(input) = self.inputs.pop() {
                 self.handle_input(input.item);
             }
@@ -324,7 +324,7 @@ impl Node {
         };
         let session = self.process.open_session(self.now);
         self.client.issue(self.now, session, op, query, file.as_ref());
-        self.next_turn_at = self.now;
+        self.next_iteration_at = self.now;
     }
 
     fn get_next_read_time(&self) -> Duration {
@@ -333,20 +333,20 @@ impl Node {
         received.time.max(self.last_read_at + tick)
     }
 
-    fn get_next_turn_time(&self) -> Duration {
+    fn get_next_iteration_time(&self) -> Duration {
         match self.protocol() {
-            Some(_) => self.next_turn_at.min(self.get_next_read_time()).max(self.paused_until),
+            Some(_) => self.next_iteration_at.min(self.get_next_read_time()).max(self.paused_until),
             None => Duration::MAX,
         }
     }
 
-    fn run_turn(&mut self) {
-        self.traffic.turn_count += 1;
+    fn run_iteration(&mut self) {
+        self.traffic.iteration_count += 1;
         self.uplink.advance(self.now);
         let is_timer_due = self.protocol_mut().is_some_and(|(protocol, uptime)| {
             protocol.poll_timeout().is_some_and(|timeout| timeout <= uptime)
         });
-        // A turn that only refills the uplink stands for no wake-up of the real node.
+        // An iteration that only refills the uplink stands for no wake-up of the real node.
         if is_timer_due || self.now >= self.get_next_read_time() {
             self.read_inbox();
         }
@@ -357,10 +357,11 @@ impl Node {
             session.protocol.handle_timeout(session.uptime);
         }
         self.dispatch_events();
-        self.intercept(|interceptor, context| interceptor.on_turn(context));
+        self.intercept(|interceptor, context| interceptor.on_iteration(context));
         let send_at = self.send_messages();
         self.dispatch_events();
-        self.next_turn_at = self.get_next_timeout().max(self.now + TIMER_GRANULARITY).min(send_at);
+        self.next_iteration_at =
+            self.get_next_timeout().max(self.now + TIMER_GRANULARITY).min(send_at);
     }
 
     fn dispatch_events(&mut self) {

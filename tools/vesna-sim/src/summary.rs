@@ -44,7 +44,7 @@ pub struct UplinkUsage {
     /// The mean rate of queries.
     pub queries_per_s: f64,
     /// The mean rate of wake-ups.
-    pub turns_per_s: f64,
+    pub iterations_per_s: f64,
 }
 
 impl Summary {
@@ -114,7 +114,7 @@ impl UplinkUsage {
             uplink_percent: list_percent(Traffic::count_sent_bytes),
             offers_per_s: compute_mean_rate(&|traffic| traffic.offer_count),
             queries_per_s: compute_mean_rate(&|traffic| traffic.query_count),
-            turns_per_s: compute_mean_rate(&|traffic| traffic.turn_count),
+            iterations_per_s: compute_mean_rate(&|traffic| traffic.iteration_count),
         }
     }
 }
@@ -125,7 +125,7 @@ impl fmt::Display for Summary {
         MessageKind::ALL
             .iter()
             .try_for_each(|kind| write!(formatter, "{:>8}", format!("{kind:?}")))?;
-        writeln!(formatter, " | search  max % | uplink %  p95 | offers/s queries/s turns/s")?;
+        writeln!(formatter, " | search  max % | uplink %  p95 | offers/s queries/s iter./s")?;
         let classes = self.by_class.iter().map(|(class, usage)| (format!("{class:?}"), usage));
         for (name, usage) in classes.chain([("All".to_owned(), &self.all)]) {
             write!(formatter, "{name:8}")?;
@@ -139,7 +139,7 @@ impl fmt::Display for Summary {
                 usage.uplink_percent.p95,
                 usage.offers_per_s,
                 usage.queries_per_s,
-                usage.turns_per_s,
+                usage.iterations_per_s,
             )?;
         }
         for (name, shares) in [("hit", &self.hit_route_lengths), ("data", &self.data_route_lengths)]

@@ -23,7 +23,7 @@ pub struct Traffic {
     /// The queries in the batches.
     pub query_count: u64,
     /// The wake-ups.
-    pub turn_count: u64,
+    pub iteration_count: u64,
     /// The times that a link went down.
     pub link_down_count: u64,
     /// The messages that the protocol rejected as malformed.
@@ -38,7 +38,7 @@ impl Default for Traffic {
             signal_bytes: 0,
             offer_count: 0,
             query_count: 0,
-            turn_count: 0,
+            iteration_count: 0,
             link_down_count: 0,
             malformed_count: 0,
         }

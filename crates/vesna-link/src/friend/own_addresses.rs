@@ -33,22 +33,25 @@ pub(crate) fn select_addresses(
     mapped_address: Option<SocketAddr>,
     local_addresses: &[SocketAddr],
 ) -> Vec<SocketAddr> {
-    // Returns how many friends are able to judge `address`, and how many of them report it.
+    // Returns how many friends are able to observe `address`, and how many of them report it.
     let count_reports = |address: SocketAddr| {
-        let judges =
+        let observers =
             observations.iter().filter(|one| get_realm(one.observer) == get_realm(address));
-        (judges.clone().count(), judges.filter(|one| one.observed.ip() == address.ip()).count())
+        (
+            observers.clone().count(),
+            observers.filter(|one| one.observed.ip() == address.ip()).count(),
+        )
     };
     let is_credible = |report: &&Observation| {
-        let (judge_count, report_count) = count_reports(report.observed);
+        let (observer_count, report_count) = count_reports(report.observed);
         let is_exempt =
-            report.is_trusted && report.observed.is_ipv4() && judge_count == report_count;
+            report.is_trusted && report.observed.is_ipv4() && observer_count == report_count;
         let is_same = |one: &&Observation| one.observed == report.observed && one.is_in_one_realm();
         report.is_in_one_realm() && (observations.iter().filter(is_same).count() > 1 || is_exempt)
     };
     let mapped_address = mapped_address.filter(|&address| {
-        let (judge_count, report_count) = count_reports(address);
-        judge_count == 0 || report_count > 0
+        let (observer_count, report_count) = count_reports(address);
+        observer_count == 0 || report_count > 0
     });
     let mut addresses = Vec::new();
     let mut extend = |new: &mut dyn Iterator<Item = SocketAddr>, max_count| {

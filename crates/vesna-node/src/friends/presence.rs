@@ -84,7 +84,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn mean_is_exact_at_first_and_then_forgets() {
+    fn mean_is_exact_at_first_and_then_decays() {
         let mut share = RunningMean::default();
         share.record_sample(1.0, Duration::from_mins(4));
         assert_eq!(share.get_mean(), None);

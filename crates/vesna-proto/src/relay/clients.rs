@@ -75,10 +75,10 @@ impl Client {
         self.request_budget.set_rate(rate, rate * MAX_QUEUE_DELAY.as_secs_f64());
         for &short_serial in short_serials {
             if self.request_budget.refill(now) > 0.0
-                && let Some(entry) =
+                && let Some(pooled) =
                     self.queue_request(short_serial).and_then(|serial| pool.get(serial))
             {
-                self.request_budget.take(entry.query.get_encoded_len() as f64);
+                self.request_budget.take(pooled.query.get_encoded_len() as f64);
             }
         }
     }
@@ -107,7 +107,7 @@ impl Client {
 
     pub(super) fn poll_message(&mut self, pool: &Pool, router: &Router) -> Option<SearchMessage> {
         // A hit for a query that no other relay gets would show that a client of this one sent it.
-        let is_flooded = |serial| pool.get(serial).is_some_and(|entry| entry.is_flooded);
+        let is_flooded = |serial| pool.get(serial).is_some_and(|pooled| pooled.is_flooded);
         while let Some(index) = self.requested.iter().position(|&(serial, _)| is_flooded(serial)) {
             let (serial, head) = self.requested.remove(index)?;
             if let Some(query) = pool.seal(serial, head, self.link, router) {

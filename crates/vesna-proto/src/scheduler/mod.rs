@@ -191,7 +191,7 @@ impl Scheduler {
     }
 
     /// Returns the bytes that this node's own flow `label` can add before the queue drops them.
-    pub(crate) fn get_bulk_room(&self, now: Time, id: LinkId, label: Label) -> usize {
+    pub(crate) fn get_free_bulk_bytes(&self, now: Time, id: LinkId, label: Label) -> usize {
         let Some(link) = self.links.iter().find(|link| link.id == id) else { return 1 };
         let limit = link.compute_limit(now, Class::Bulk, self.uplink_rate);
         let queued_bytes = link.queues[Class::Bulk as usize].count_cells(label) * CHUNK_LEN;

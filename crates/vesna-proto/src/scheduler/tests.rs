@@ -103,7 +103,7 @@ fn stalled_link_sheds_nothing() {
 }
 
 #[test]
-fn idle_scheduler_forgets_its_circuits_and_admits_all() {
+fn idle_scheduler_clears_its_circuits_and_admits_all() {
     let mut testbed = Testbed::new();
     testbed.flood_link(10, true);
     assert!(testbed.scheduler.has_load_state());

@@ -15,7 +15,7 @@ pub(super) enum Role {
     /// It shares a file that the observer asks for.
     Holder,
     /// It downloads a file from the observer.
-    Baited,
+    InducedDownloader,
     /// It has deposited a file that the observer asks for.
     Depositor,
 }

@@ -1,7 +1,7 @@
 //! The guessers: which role each one attributes, and from which features.
 
 use super::case::Feature::{self, *};
-use super::case::Role::{self, Baited, Depositor, Downloader, Holder, Searcher, Source};
+use super::case::Role::{self, Depositor, Downloader, Holder, InducedDownloader, Searcher, Source};
 
 pub(super) struct Guesser {
     pub(super) role: Role,
@@ -61,5 +61,5 @@ pub(super) const GUESSERS: &[Guesser] = &[
     define(Holder, "all", &[REPEATS, LATE_DELIVERY, ANSWERS, TIMING, MARKS, RATES]),
     grant_entry(Holder, &[ANSWERS, TIMING, MARKS, RATES]),
     grant_entry(Depositor, &[ANSWERS, TIMING, MARKS, RATES]),
-    grant_entry(Baited, &[ANSWERS, TIMING, RATES]),
+    grant_entry(InducedDownloader, &[ANSWERS, TIMING, RATES]),
 ];

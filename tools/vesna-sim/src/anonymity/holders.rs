@@ -59,8 +59,9 @@ pub(super) fn run(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
     let observers = draw_observers(testbed);
     let plans: Vec<Plan> =
         observers.iter().map(|&observer| Plan::draw(testbed, observer, &observers)).collect();
-    let add_bait = |&observer: &NodeId| (observer, testbed.add_file(None, observer, FILE_SIZE));
-    let bait_files: BTreeMap<_, _> = observers.iter().map(add_bait).collect();
+    let add_probe_file =
+        |&observer: &NodeId| (observer, testbed.add_file(None, observer, FILE_SIZE));
+    let probe_files: BTreeMap<_, _> = observers.iter().map(add_probe_file).collect();
     let mut network = testbed.create_network(&observers);
     for plan in &plans {
         let relay = plan.script_relay(testbed);
@@ -74,23 +75,30 @@ pub(super) fn run(testbed: &mut Testbed) -> (Vec<Evidence>, String) {
     let mut cases: Vec<Case> =
         plans.iter().flat_map(|plan| plan.build_cases(testbed, &mut network)).collect();
     let true_cases = cases.iter().filter(|case| testbed.is_entry_case(case));
-    let mut baited_cases: Vec<Case> = true_cases
+    let mut induced_cases: Vec<Case> = true_cases
         .map(|case| testbed.create_case(case.act, case.observer, case.neighbour))
         .collect();
     measure_transfers(testbed, &mut network, Role::Holder, &mut cases, |case| {
         (case.observer, case.act.index)
     });
-    let find_bait = |case: &Case| (case.act.user, bait_files[&case.observer]);
-    measure_transfers(testbed, &mut network, Role::Baited, &mut baited_cases, find_bait);
+    let find_probe_file = |case: &Case| (case.act.user, probe_files[&case.observer]);
+    measure_transfers(
+        testbed,
+        &mut network,
+        Role::InducedDownloader,
+        &mut induced_cases,
+        find_probe_file,
+    );
 
     let watchers = plans.iter().flat_map(|plan| {
         let watchers = plan.holders.values().flat_map(|&(act, _)| testbed.list_watchers(act));
         watchers.filter(|&(_, friend)| friend == plan.observer)
     });
-    let evidence = [(Role::Holder, cases), (Role::Baited, baited_cases)].map(|(role, cases)| {
-        let (watched_acts, coverage) = (watchers.clone().collect(), observers.len() as f64);
-        Evidence { role, cases, watched_acts, coverage }
-    });
+    let evidence =
+        [(Role::Holder, cases), (Role::InducedDownloader, induced_cases)].map(|(role, cases)| {
+            let (watched_acts, coverage) = (watchers.clone().collect(), observers.len() as f64);
+            Evidence { role, cases, watched_acts, coverage }
+        });
     (evidence.into(), format!("{} observers.", observers.len()))
 }
 

@@ -143,7 +143,7 @@ impl Interceptor for ScriptedRelay {
         if channel == Some(Channel::ToClient) { Verdict::Pass } else { Verdict::Drop }
     }
 
-    fn on_turn(&mut self, context: &mut Context) {
+    fn on_iteration(&mut self, context: &mut Context) {
         let mut offers = BTreeMap::<NodeId, Vec<QueryId>>::new();
         while let Some(entry) = self.steps.first_entry().filter(|step| step.key().0 <= context.now)
         {

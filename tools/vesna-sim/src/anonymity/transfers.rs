@@ -124,8 +124,8 @@ impl Interceptor for Observer {
         self.circuits.on_send(context, friend, message)
     }
 
-    fn on_turn(&mut self, context: &mut Context) {
-        self.relay.on_turn(context);
+    fn on_iteration(&mut self, context: &mut Context) {
+        self.relay.on_iteration(context);
     }
 
     fn poll_timeout(&self) -> Option<Duration> {

@@ -4,7 +4,7 @@
 //! model of the reference one: it has as many files for each node, and each of its floods stands
 //! for proportionally more. A catalog lists every file from time 0.
 
-mod census;
+mod snapshot;
 mod world;
 
 use std::time::Duration;
@@ -13,7 +13,7 @@ use anyhow::ensure;
 use clap::Args;
 use vesna_scenario::generate::{Mirrors, Peak};
 
-use self::census::Census;
+use self::snapshot::Snapshot;
 use self::world::World;
 
 /// The arguments of the `mirror-model` command.
@@ -25,7 +25,7 @@ pub struct Arguments {
     /// Seeds the network and the policies.
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// The days after which to print a census. The run ends with the last.
+    /// The days after which to print a snapshot. The run ends with the last.
     #[arg(long, value_delimiter = ',', default_value = "2,4,8,16,32")]
     days: Vec<u16>,
     /// The quota of each mirror, in gigabytes.
@@ -45,12 +45,12 @@ impl Arguments {
             (0.01..=1.0).contains(&online_share),
             "--online-share is {online_share}, but must be from 0.01 to 1"
         );
-        println!("{}", Census::HEADER);
-        self.iter_censuses().for_each(|census| println!("{census}"));
+        println!("{}", Snapshot::HEADER);
+        self.iter_snapshots().for_each(|snapshot| println!("{snapshot}"));
         Ok(())
     }
 
-    fn iter_censuses(&self) -> impl Iterator<Item = Census> {
+    fn iter_snapshots(&self) -> impl Iterator<Item = Snapshot> {
         let peak = Peak {
             seed: self.seed,
             node_count: self.nodes,
@@ -63,7 +63,7 @@ impl Arguments {
         let mut world = World::new(peak.generate(), self);
         self.days.iter().map(move |&day| {
             world.run_until(Duration::from_hours(24) * day.into());
-            Census::take(&world, day)
+            Snapshot::capture(&world, day)
         })
     }
 }
@@ -76,7 +76,7 @@ mod tests {
     fn part_time_mirrors_copy_every_file_once_they_have_repaired() {
         let arguments =
             Arguments { nodes: 24, seed: 1, days: vec![12], quota_gb: 200, online_share: 0.6 };
-        let census = arguments.iter_censuses().last().unwrap();
-        assert!(census.copied_share == 1.0, "{census}");
+        let snapshot = arguments.iter_snapshots().last().unwrap();
+        assert!(snapshot.copied_share == 1.0, "{snapshot}");
     }
 }

@@ -1,4 +1,4 @@
-//! A node's deposits, which run in its turns instead of on a thread.
+//! A node's deposits, which run in its iterations instead of on a thread.
 
 use vesna_proto::deposit::{CustodianLink, DepositKey, Deposits, SessionState};
 

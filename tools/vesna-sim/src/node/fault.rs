@@ -45,7 +45,7 @@ impl Node {
         if let Some(mut session) = self.process.open_session(self.now) {
             self.client.handle_restart(&mut session);
         }
-        self.next_turn_at = self.now;
+        self.next_iteration_at = self.now;
     }
 
     /// Ends the process without warning. Only its disk remains.
@@ -96,7 +96,7 @@ impl Node {
         let drain_time =
             protocol.map_or(Duration::ZERO, |(protocol, uptime)| protocol.start_draining(uptime));
         self.schedule(self.now + drain_time, Input::Stop);
-        self.next_turn_at = self.now;
+        self.next_iteration_at = self.now;
         drain_time
     }
 
@@ -175,7 +175,7 @@ impl Node {
         if let Some((protocol, _)) = self.protocol_mut() {
             protocol.set_uplink_rate(bits_per_s);
         }
-        self.next_turn_at = self.now;
+        self.next_iteration_at = self.now;
     }
 
     fn record_fault(&mut self, fault: &Fault, phase: FaultPhase) {

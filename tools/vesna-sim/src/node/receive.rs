@@ -27,7 +27,7 @@ impl Node {
                     link.window.handle_ack(acked_len, 2 * link.delay + BULK_TICK, wait);
                     link.connection.handle_header(self.now, header);
                     if link.window.is_open() && !was_open {
-                        self.next_turn_at = self.now;
+                        self.next_iteration_at = self.now;
                     }
                 }
                 return;

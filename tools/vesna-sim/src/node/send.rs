@@ -30,7 +30,7 @@ pub(super) struct BulkTransfer {
 impl Node {
     /// Sends what the line allows, and returns when it allows more.
     pub(super) fn send_messages(&mut self) -> Duration {
-        self.links.iter_mut().for_each(|link| link.packet_room = 0);
+        self.links.iter_mut().for_each(|link| link.packet_free_len = 0);
         while let Some(transfer) = self.uplink.pop_finished_bulk() {
             let BulkTransfer { link_index, message, wire_len, started_at } = transfer;
             self.links[link_index].window.is_sending = false;
@@ -99,8 +99,10 @@ impl Node {
         let link = &mut self.links[link_index];
         link.connection.record_message(self.now);
         let framed_len = message.bytes.len() + FRAME_OVERHEAD;
-        let packet_count = framed_len.saturating_sub(link.packet_room).div_ceil(PACKET_PAYLOAD_LEN);
-        link.packet_room = link.packet_room + packet_count * PACKET_PAYLOAD_LEN - framed_len;
+        let packet_count =
+            framed_len.saturating_sub(link.packet_free_len).div_ceil(PACKET_PAYLOAD_LEN);
+        link.packet_free_len =
+            link.packet_free_len + packet_count * PACKET_PAYLOAD_LEN - framed_len;
         let wire_len = framed_len + packet_count * PACKET_OVERHEAD;
         let sent_len = (wire_len as f64 / (1.0 - self.get_loss().min(0.9))) as usize;
         self.traffic.record_message(&message, sent_len);

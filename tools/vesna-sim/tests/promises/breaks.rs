@@ -130,8 +130,8 @@ fn relay_that_discards_cells_in_one_direction_is_reported() {
     check_seeds(32, |rng| {
         let (mut network, source) = start_download_over_chain(rng);
         let relay = rng.random_range(1..source);
-        let victim = if rng.random() { relay - 1 } else { relay + 1 };
-        network.node_mut(relay).set_interceptor(BlackHole(victim));
+        let target = if rng.random() { relay - 1 } else { relay + 1 };
+        network.node_mut(relay).set_interceptor(BlackHole(target));
         network.run_for(to_duration(15.0));
         for end in [0, source] {
             assert_ne!(Recorder::get(&network, end).breaks, [], "node {end} of 0..={source}");

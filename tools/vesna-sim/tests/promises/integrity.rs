@@ -14,8 +14,8 @@ use crate::support::*;
 const CHUNK_COUNT: u32 = 200;
 const FILE_SIZE: u64 = CHUNK_COUNT as u64 * CHUNK_LEN as u64 - 1000;
 
-/// Makes the copy on `node` rot, or makes `node` lie from some chunk on.
-fn spoil_source(rng: &mut StdRng, network: &mut Network, node: NodeId) {
+/// Corrupts the copy on `node`, or makes `node` lie from some chunk on.
+fn corrupt_source(rng: &mut StdRng, network: &mut Network, node: NodeId) {
     let disk = network.node_mut(node).disk_mut();
     match rng.random() {
         true => disk.corrupt_file(&FILE),
@@ -28,7 +28,7 @@ fn download_from_a_bad_source_fails_with_a_reason() {
     check_seeds(24, |rng| {
         let scenario = build_chain(rng, 3, FILE_SIZE);
         let mut network = start_network(rng, &scenario);
-        spoil_source(rng, &mut network, 3);
+        corrupt_source(rng, &mut network, 3);
         start_fetch(&mut network, 0);
         wait_until(&mut network, 200.0, "the download ends", |network| {
             Recorder::get(network, 0).outcome.is_some()
@@ -63,8 +63,8 @@ fn download_takes_the_honest_source_among_bad_ones() {
         let links = [(0, 1), (1, 2), (1, 3), (1, 4), (4, 5)].map(|(a, b)| Link { a, b }).to_vec();
         let scenario = build_scenario(rng, links, &[2, 3, 5], FILE_SIZE);
         let mut network = start_network(rng, &scenario);
-        spoil_source(rng, &mut network, 2);
-        spoil_source(rng, &mut network, 3);
+        corrupt_source(rng, &mut network, 2);
+        corrupt_source(rng, &mut network, 3);
         start_fetch(&mut network, 0);
         wait_for_completion(&mut network, 0, 120.0);
     });
@@ -77,8 +77,8 @@ fn download_takes_the_honest_source_among_those_that_lie_about_the_size() {
         let scenario = build_scenario(rng, links, &[2, 3, 5], FILE_SIZE);
         let mut network = start_network(rng, &scenario);
         let sizes = [0, FILE_SIZE - 1, FILE_SIZE + 1, FILE_SIZE / 2, 2 * FILE_SIZE, MAX_FILE_SIZE];
-        for liar in [2, 3] {
-            network.node_mut(liar).disk_mut().claimed_size = sizes.choose(rng).copied();
+        for source in [2, 3] {
+            network.node_mut(source).disk_mut().claimed_size = sizes.choose(rng).copied();
         }
         start_fetch(&mut network, 0);
         wait_for_completion(&mut network, 0, 120.0);
@@ -130,7 +130,7 @@ fn relay_that_alters_and_replays_cells_delivers_no_wrong_byte() {
 }
 
 #[test]
-fn full_disk_stalls_the_download_until_there_is_room() {
+fn full_disk_stalls_the_download_until_space_is_free() {
     check_seeds(8, |rng| {
         let mut scenario = build_chain(rng, 3, FILE_SIZE);
         limit_uplinks(&mut scenario, 1500.0);

@@ -72,7 +72,7 @@ fn hit_crosses_relays_that_have_crashed_and_rotated_since_its_query() {
             Verdict::Drop
         }
 
-        fn on_turn(&mut self, context: &mut Context) {
+        fn on_iteration(&mut self, context: &mut Context) {
             if let Some((friend, hit)) = self.hit.take_if(|_| self.is_released) {
                 context.send(friend, hit.lane, hit.bytes);
             }

@@ -19,8 +19,8 @@ use line::convert_millis;
 pub use node::{FriendState, Node};
 pub use pipe::TcpConnection;
 
-/// A turn takes this long, so that a loop that never sleeps cannot stop the clock.
-const TURN_DURATION: Duration = Duration::from_micros(100);
+/// An iteration takes this long, so that a loop that never sleeps cannot stop the clock.
+const ITERATION_DURATION: Duration = Duration::from_micros(100);
 
 /// A node wakes this long after input on a TCP connection.
 const TCP_DELAY: Duration = Duration::from_millis(10);
@@ -152,7 +152,7 @@ impl Network {
                 self.deliver(receiver, has_passed, datagram);
             } else if let Some((time, index)) = wake.filter(|(time, _)| *time < end_time) {
                 self.now = self.now.max(time);
-                self.run_turn(index);
+                self.run_iteration(index);
             } else {
                 self.now = end_time;
                 return;
@@ -195,15 +195,16 @@ impl Network {
         }
     }
 
-    fn run_turn(&mut self, index: usize) {
+    fn run_iteration(&mut self, index: usize) {
         let node = &mut self.nodes[index];
-        node.run_turn(self.now, self.start_time);
+        node.run_iteration(self.now, self.start_time);
         if node.mean_lateness_ms > 0.0 {
             let is_sleeping = node.socket.deadline.is_none_or(|time| time > self.now);
             let lateness_ms = -node.mean_lateness_ms * (1.0 - self.rng.random::<f64>()).ln();
             node.lateness = convert_millis(if is_sleeping { lateness_ms } else { 0.0 });
         }
-        node.socket.deadline = node.socket.deadline.map(|time| time.max(self.now + TURN_DURATION));
+        node.socket.deadline =
+            node.socket.deadline.map(|time| time.max(self.now + ITERATION_DURATION));
         self.flush_socket(index);
     }
 

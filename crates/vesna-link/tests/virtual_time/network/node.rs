@@ -35,10 +35,10 @@ pub struct Node {
     pub friends: BTreeMap<LinkId, FriendState>,
     /// The bytes of the search message that goes to each friend every 50 ms.
     pub search_len: usize,
-    pub turn_count: u64,
+    pub iteration_count: u64,
     /// The mean of the exponential delay with which the process is scheduled after a sleep.
     pub mean_lateness_ms: f64,
-    /// That delay for the next turn.
+    /// That delay for the next iteration.
     pub lateness: Duration,
     next_search_time: Instant,
     last_bulk_link: Option<LinkId>,
@@ -99,7 +99,7 @@ impl Node {
             down_queue: DropTailQueue::new(now),
             friends: BTreeMap::new(),
             search_len: 0,
-            turn_count: 0,
+            iteration_count: 0,
             mean_lateness_ms: 0.0,
             lateness: Duration::ZERO,
             next_search_time: now,
@@ -145,8 +145,8 @@ impl Node {
         times.min().filter(|_| self.is_running).map(|time| time + self.lateness)
     }
 
-    pub fn run_turn(&mut self, now: Instant, start_time: Instant) {
-        self.turn_count += 1;
+    pub fn run_iteration(&mut self, now: Instant, start_time: Instant) {
+        self.iteration_count += 1;
         self.socket.now = now;
         if let Some(flow) = &mut self.competing_flow {
             flow.advance(now, &mut self.up_queue, self.line);

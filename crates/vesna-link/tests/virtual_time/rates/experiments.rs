@@ -24,12 +24,12 @@ pub(crate) fn measure_idle(seed: u64, line: Line) -> Vec<f64> {
         network.run_for(seconds);
         columns.push(100.0 * network.get_uplink_mbit(0) / line.up_mbit);
     }
-    (network.nodes[0].turn_count, network.capture) = (0, Some(Vec::new()));
+    (network.nodes[0].iteration_count, network.capture) = (0, Some(Vec::new()));
     network.run_for(10.0);
     let center = &network.nodes[0];
     let packets =
         network.capture.iter().flatten().filter(|one| one.source == center.socket.address);
-    columns.extend([center.turn_count as f64 / 10.0, packets.count() as f64 / 10.0]);
+    columns.extend([center.iteration_count as f64 / 10.0, packets.count() as f64 / 10.0]);
     columns
 }
 
@@ -38,7 +38,7 @@ pub(crate) fn measure_upload(seed: u64, line: Line, link_count: usize) -> Vec<f6
     star.set_bulk(0, link_count);
     star.network.run_for(0.1);
     let first_mbit: f64 = star.measure_goodput(1.0).iter().sum();
-    star.network.nodes[0].turn_count = 0;
+    star.network.nodes[0].iteration_count = 0;
     let sent_bytes = star.network.nodes[0].links.get_stats().sent_bytes;
     let load = observe_load(&mut star, 20.0, true);
     let center = &star.network.nodes[0];
@@ -46,7 +46,15 @@ pub(crate) fn measure_upload(seed: u64, line: Line, link_count: usize) -> Vec<f6
     let [first, steady, used] =
         [first_mbit, load[0], sent_mbit].map(|mbit| 100.0 * mbit / line.up_mbit);
     // Each observation wakes the node once.
-    vec![first, steady, used, load[1], load[2], load[3], center.turn_count as f64 / 20.0 - 10.0]
+    vec![
+        first,
+        steady,
+        used,
+        load[1],
+        load[2],
+        load[3],
+        center.iteration_count as f64 / 20.0 - 10.0,
+    ]
 }
 
 pub(crate) fn measure_single_download(seed: u64, line: Line) -> Vec<f64> {

@@ -138,14 +138,14 @@ fn limits_hold_and_drop_no_link() {
 
 #[test]
 fn a_busy_node_wakes_once_a_tick_and_an_idle_one_rarely() {
-    for (search_len, max_turn_count) in [(450, 220), (0, 120)] {
+    for (search_len, max_iteration_count) in [(450, 220), (0, 120)] {
         let mut star = Star::new(4, Line::CABLE, &FRIENDS);
         star.network.nodes.iter_mut().for_each(|node| node.search_len = search_len);
         star.network.run_for(10.0);
-        star.network.nodes[0].turn_count = 0;
+        star.network.nodes[0].iteration_count = 0;
         star.network.run_for(10.0);
-        let turn_count = star.network.nodes[0].turn_count;
-        assert!(turn_count <= max_turn_count, "{turn_count} turns");
+        let iteration_count = star.network.nodes[0].iteration_count;
+        assert!(iteration_count <= max_iteration_count, "{iteration_count} iterations");
     }
 }
 

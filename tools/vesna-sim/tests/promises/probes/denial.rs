@@ -43,7 +43,7 @@ fn expired_work_is_not_flooded() {
         }
         let mut network = setup.start_network(rng, &build_tuning());
         network.run_until(to_duration(6.0));
-        for node in [setup.target, setup.user, setup.bystanders[0]] {
+        for node in [setup.target, setup.user, setup.other_nodes[0]] {
             assert_eq!(get_stats(&network, node).seen_query_count, 1);
         }
     });
@@ -53,7 +53,7 @@ fn expired_work_is_not_flooded() {
 fn prepared_work_on_every_link_leaves_others_their_recall() {
     check_positions(2, |rng, position| {
         let mut setup = Setup::new(rng, position, 40);
-        setup.scenario.files[0].holders = vec![setup.bystanders[0]];
+        setup.scenario.files[0].holders = vec![setup.other_nodes[0]];
         // Twice what the network admits, as a relay and as a client of every friend.
         let friends = [&setup.other_friends[..], &[setup.target]].concat();
         for (index, &friend) in (0..8000).zip(friends.iter().cycle()) {
@@ -74,7 +74,7 @@ fn prepared_work_on_every_link_leaves_others_their_recall() {
             let node = if index % 10 == 0 {
                 setup.user
             } else {
-                *setup.bystanders[1..].choose(rng).unwrap()
+                *setup.other_nodes[1..].choose(rng).unwrap()
             };
             add_search(&mut setup, 3.0 + f64::from(index) / 20.0, node, QUERY, vec![FILE]);
         }
@@ -98,7 +98,7 @@ fn varied_page_queries_hide_no_episode_of_a_series() {
 fn check_series_under_page_queries(target_count: u32) {
     check_positions(2, |rng, position| {
         let mut setup = Setup::new(rng, position, 30);
-        let holders = setup.bystanders[1..10].iter().chain([&setup.user]);
+        let holders = setup.other_nodes[1..10].iter().chain([&setup.user]);
         for (index, &holder) in (1..).zip(holders.flat_map(|holder| [holder; 60])) {
             let series = if holder == setup.user && index % 2 == 0 { "lectures" } else { "news" };
             let name = format!("{series} {index} radio.mp3");
@@ -120,7 +120,7 @@ fn check_series_under_page_queries(target_count: u32) {
         }
         let series = setup.scenario.files.iter().filter(|file| file.name.starts_with("lectures"));
         let (episodes, searcher) =
-            (series.map(|file| file.id.clone()).collect(), setup.bystanders[0]);
+            (series.map(|file| file.id.clone()).collect(), setup.other_nodes[0]);
         add_search(&mut setup, 6.0, searcher, "lectures", episodes).timeout_s = Some(20.0);
         let mut network = setup.start_network(rng, &build_tuning());
         let recall = measure_recall(&mut setup, &mut network, 26.0);
@@ -160,8 +160,8 @@ impl Interceptor for HitForger {
         Verdict::Pass
     }
 
-    fn on_turn(&mut self, context: &mut Context) {
-        self.relay.on_turn(context);
+    fn on_iteration(&mut self, context: &mut Context) {
+        self.relay.on_iteration(context);
     }
 
     fn poll_timeout(&self) -> Option<Duration> {
@@ -177,7 +177,7 @@ fn forged_hits_hide_hardly_any_true_result() {
             let mut setup = Setup::new(rng, position, 60);
             let (user, observer) = (setup.user, setup.observer);
             setup.scenario.entries.insert(observer, vec![setup.target]);
-            let holders = setup.bystanders.sample(rng, 10).copied().chain([observer]);
+            let holders = setup.other_nodes.sample(rng, 10).copied().chain([observer]);
             setup.scenario.files = (holders.enumerate())
                 .map(|(index, holder)| {
                     let name = format!("{QUERY} {index}.mp3");

@@ -67,9 +67,9 @@ fn user_answers_a_burst_on_its_own_route_as_on_any_other() {
     check_seeds(4, |rng| {
         let (seed, channels) =
             (rng.random(), [Channel::Relay, Channel::ToEntry, Channel::ToClient]);
-        let [as_source, as_bystander] =
+        let [as_source, as_non_source] =
             [USER, FAR_USER].map(|holder| probe_route(seed, holder, USER, &channels).len());
-        assert_eq!(as_source, as_bystander);
+        assert_eq!(as_source, as_non_source);
     });
 }
 

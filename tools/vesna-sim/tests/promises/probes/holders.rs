@@ -17,7 +17,7 @@ use crate::support::QUERY;
 
 pub(super) fn set_up_holders(rng: &mut StdRng, position: Position) -> Setup {
     let mut setup = Setup::new(rng, position, 60);
-    let others = setup.bystanders.iter().copied().filter(|_| rng.random_bool(0.2));
+    let others = setup.other_nodes.iter().copied().filter(|_| rng.random_bool(0.2));
     setup.scenario.files[0].holders = others.chain([setup.user]).collect();
     setup
 }
@@ -116,7 +116,7 @@ fn no_epoch_confines_a_query_to_the_clients_of_one_relay() {
         network.run_until(to_duration(14.0));
         let count_seen =
             |&node: &NodeId| crate::support::get_stats(&network, node).seen_query_count;
-        let seen_counts: BTreeSet<_> = setup.bystanders.iter().map(count_seen).collect();
+        let seen_counts: BTreeSet<_> = setup.other_nodes.iter().map(count_seen).collect();
         let log = &setup.get_relay(&mut network).log;
         let answered_count =
             queries.iter().filter(|query| !list_hits(log, query, 14.0).is_empty()).count();
@@ -133,7 +133,7 @@ fn page_does_not_show_whether_two_files_have_one_holder() {
         let hit_counts = [true, false].map(|has_one_holder| {
             let mut setup = Setup::new(rng, Position::FriendOfEntry, 30);
             let holders =
-                [setup.user, if has_one_holder { setup.user } else { setup.bystanders[0] }];
+                [setup.user, if has_one_holder { setup.user } else { setup.other_nodes[0] }];
             let create_file = |(index, holder): (usize, _)| {
                 let name = format!("{QUERY} {index}.mp3");
                 File { id: index.into(), name, size: 100, holders: vec![holder] }

@@ -48,7 +48,7 @@ struct Setup {
     target: NodeId,
     other_friends: Vec<NodeId>,
     /// Every node but those three.
-    bystanders: Vec<NodeId>,
+    other_nodes: Vec<NodeId>,
     relay: ScriptedRelay,
 }
 
@@ -71,10 +71,10 @@ impl Setup {
         (line.up_kbit, line.down_kbit, line.loss_percent) = (100_000.0, 100_000.0, 0.0);
         let other_friends =
             graph.friends(observer).iter().copied().filter(|&friend| friend != target);
-        let bystanders = (0..node_count).filter(|node| ![user, entry, observer].contains(node));
-        let (other_friends, bystanders) = (other_friends.collect(), bystanders.collect());
+        let other_nodes = (0..node_count).filter(|node| ![user, entry, observer].contains(node));
+        let (other_friends, other_nodes) = (other_friends.collect(), other_nodes.collect());
         let relay = ScriptedRelay::default();
-        Self { scenario, user, observer, target, other_friends, bystanders, relay }
+        Self { scenario, user, observer, target, other_friends, other_nodes, relay }
     }
 
     /// Offers `query` to every friend but the target.

@@ -24,7 +24,7 @@ fn add_searches(rng: &mut StdRng, setup: &mut Setup, [own_rate, other_rate]: [f6
     for (text, rate_per_s) in [("own", own_rate), ("other", other_rate)] {
         for _ in 0..(rate_per_s * (end_s - START_S)) as u32 {
             let node =
-                if text == "own" { setup.user } else { *setup.bystanders.choose(rng).unwrap() };
+                if text == "own" { setup.user } else { *setup.other_nodes.choose(rng).unwrap() };
             let (id, at_s) = (scenario.actions.len(), rng.random_range(START_S..end_s));
             scenario.actions.push(create_search(id, at_s, node, text));
         }

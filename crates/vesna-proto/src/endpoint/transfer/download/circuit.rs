@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::channel::Channel;
 use super::controller::Controller;
-use super::progress::Progress;
+use super::progress::ChunkProgress;
 use super::source::Source;
 use crate::endpoint::transfer::DropReason;
 use crate::endpoint::{Context, Path};
@@ -83,7 +83,7 @@ impl Circuit {
         context: &mut Context<'_>,
         link: LinkId,
         cell: &'a mut Cell,
-        progress: &mut Progress,
+        progress: &mut ChunkProgress,
     ) -> Result<Reply<'a>, DropReason> {
         let (marks, reverse) = (cell.marks, cell.reverse.clone());
         let is_pending = |counter, index| {
@@ -109,7 +109,7 @@ impl Circuit {
     pub(super) fn check_timers(
         &mut self,
         context: &Context<'_>,
-        progress: &mut Progress,
+        progress: &mut ChunkProgress,
     ) -> Result<(), BreakReason> {
         let now = context.now;
         if !context.scheduler.has_link(self.channel.path.link) {
@@ -144,7 +144,7 @@ impl Circuit {
         now: Time,
         deadline: Option<Time>,
         max_count: usize,
-        progress: &Progress,
+        progress: &ChunkProgress,
     ) -> Vec<u32> {
         let latency = self.controller.get_latency();
         let interval = Duration::from_secs_f64(1.0 / self.controller.get_rate());
@@ -195,12 +195,12 @@ impl Circuit {
         }
     }
 
-    pub(super) fn release_pending(&mut self, progress: &mut Progress) {
+    pub(super) fn release_pending(&mut self, progress: &mut ChunkProgress) {
         self.pending.drain(..).for_each(|pending| progress.release(pending.index));
     }
 
     /// Releases the chunks that have been overtaken for longer than [`MAX_REORDERING`].
-    fn release_lost(&mut self, now: Time, progress: &mut Progress) {
+    fn release_lost(&mut self, now: Time, progress: &mut ChunkProgress) {
         let is_lost = |pending: &mut Pending| {
             pending.overtaken_at.is_some_and(|at| now - at > MAX_REORDERING)
         };
@@ -216,7 +216,7 @@ impl Circuit {
         context: &Context<'_>,
         (counter, index): (u32, u32),
         marks: Marks,
-        progress: &mut Progress,
+        progress: &mut ChunkProgress,
     ) {
         let now = context.now;
         let position = (self.pending.iter().take_while(|pending| pending.counter <= counter))

@@ -170,8 +170,8 @@ impl Controller {
         }
         let delay = self.round_trip + Duration::from_millis(tuning.target_queue_delay_ms);
         let window = if self.is_stalled { 1.0 } else { self.rate * delay.as_secs_f64() + 1.5 };
-        let room = window - in_flight_count as f64;
-        (room.min(self.pacer.refill(now)) as u32).min(MAX_REQUEST_LEN)
+        let free_window = window - in_flight_count as f64;
+        (free_window.min(self.pacer.refill(now)) as u32).min(MAX_REQUEST_LEN)
     }
 
     pub(super) fn record_request(&mut self, now: Time, chunk_count: usize) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use self::circuit::{Circuit, Reply};
 use self::discovery::{Discovery, DueLocator, SourceState};
-use self::progress::Progress;
+use self::progress::ChunkProgress;
 use super::DropReason;
 use crate::endpoint::Context;
 use crate::rate::MBIT;
@@ -84,7 +84,7 @@ pub(super) struct Download {
     /// The verified chunks of [`Owner::Memory`].
     pub(super) content: Vec<u8>,
     /// For each size that a circuit's hit claims. Only the true one remains once it is proved.
-    progress_by_size: BTreeMap<u64, Progress>,
+    progress_by_size: BTreeMap<u64, ChunkProgress>,
     circuits: Vec<Circuit>,
     /// The sources that have no circuit, best first.
     sources: Vec<Source>,
@@ -114,7 +114,7 @@ impl Download {
         resume: Option<Resume>,
     ) -> Self {
         let discovery = Discovery::new(context.now, resume.is_some(), context.rng);
-        let progress = resume.map(|resume| (resume.size, Progress::from_resume(resume)));
+        let progress = resume.map(|resume| (resume.size, ChunkProgress::from_resume(resume)));
         Self {
             hash,
             serial,
@@ -265,7 +265,7 @@ impl Download {
         };
         DownloadStatus {
             size: progress.map(|progress| progress.size),
-            verified_bytes: progress.map_or(0, Progress::stored_bytes),
+            verified_bytes: progress.map_or(0, ChunkProgress::stored_bytes),
             circuit_count,
             stall,
         }
@@ -273,11 +273,11 @@ impl Download {
 
     /// Returns whether every chunk is verified and written.
     pub(super) fn is_stored(&self) -> bool {
-        self.find_proved_progress().is_some_and(Progress::is_stored)
+        self.find_proved_progress().is_some_and(ChunkProgress::is_stored)
     }
 
     fn is_complete(&self) -> bool {
-        self.find_proved_progress().is_some_and(Progress::is_complete)
+        self.find_proved_progress().is_some_and(ChunkProgress::is_complete)
     }
 
     fn check_timers(&mut self, context: &mut Context<'_>, table: &mut CircuitTable) {
@@ -381,7 +381,7 @@ impl Download {
         index.ok_or(DropReason::UnknownCircuit)
     }
 
-    fn find_proved_progress(&self) -> Option<&Progress> {
+    fn find_proved_progress(&self) -> Option<&ChunkProgress> {
         self.progress_by_size.values().find(|progress| progress.is_size_proved)
     }
 
@@ -404,9 +404,9 @@ impl Download {
 
 /// Returns the progress under the size that the hit of `circuit` claims.
 fn get_progress<'a>(
-    progress_by_size: &'a mut BTreeMap<u64, Progress>,
+    progress_by_size: &'a mut BTreeMap<u64, ChunkProgress>,
     circuit: &Circuit,
-) -> &'a mut Progress {
+) -> &'a mut ChunkProgress {
     let size = circuit.source.file.size;
-    progress_by_size.entry(size).or_insert_with(|| Progress::new(size))
+    progress_by_size.entry(size).or_insert_with(|| ChunkProgress::new(size))
 }

@@ -22,7 +22,7 @@ pub struct Resume {
     pub verified: ChunkSet,
 }
 
-pub(super) struct Progress {
+pub(super) struct ChunkProgress {
     pub(super) size: u64,
     /// A source can claim any size. Only the last chunk proves it.
     pub(super) is_size_proved: bool,
@@ -40,7 +40,7 @@ pub(super) struct Progress {
     early_chunks: Vec<(u32, Vec<u8>)>,
 }
 
-impl Progress {
+impl ChunkProgress {
     /// Starts with a size that a hit claims.
     pub(super) fn new(size: u64) -> Self {
         let verified = ChunkSet::new(count_chunks(size));

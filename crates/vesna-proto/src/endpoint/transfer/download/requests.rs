@@ -18,7 +18,7 @@ const MIN_SHARE: f64 = 0.125;
 const FULL_WEIGHT_CHUNK_COUNT: f64 = 512.0;
 const MAX_HALVING_COUNT: u8 = 3;
 
-/// The uplink from which a downloader precedes others in a crowd, in bytes per second.
+/// The uplink from which a downloader precedes others for a contended file, in bytes per second.
 const FAST_UPLINK_RATE: f64 = 25.0 * MBIT;
 
 impl Download {

@@ -32,7 +32,7 @@ const CHUNKS_PER_TRIAL: usize = 4;
 const MAX_SMALL_SIZE: u64 = 1 << 32;
 pub(super) const MAX_SIZE_COUNT: usize = 4;
 
-/// Each search adds a route to the same busy holders, and a crowd would retry them all.
+/// Each search adds a route to the same busy holders, and a flash crowd would retry them all.
 const MAX_BUSY_SOURCE_COUNT: usize = 3;
 
 /// The rate, in chunks per second, from which a download opens no further circuit.
@@ -123,9 +123,9 @@ impl Download {
         let best = self.sources.iter().position(is_ready)?;
         let Source { rate, failure_count, .. } = self.sources[best];
         if self.circuits.is_empty() {
-            return (!self.is_new() || table.has_room_to_start()).then_some((best, rate));
+            return (!self.is_new() || table.can_start_download()).then_some((best, rate));
         }
-        if !table.has_room_for_extra(context) || self.circuits.len() >= MAX_TRIAL_COUNT {
+        if !table.can_open_extra_circuit(context) || self.circuits.len() >= MAX_TRIAL_COUNT {
             return None;
         }
         let overdue_count = self.circuits.iter().filter(|circuit| circuit.is_overdue(now)).count();

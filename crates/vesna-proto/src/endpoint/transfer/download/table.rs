@@ -52,7 +52,7 @@ impl CircuitTable {
         self.starting_chunk_count += chunk_count;
     }
 
-    pub(super) fn has_room_to_start(&self) -> bool {
+    pub(super) fn can_start_download(&self) -> bool {
         self.starting_chunk_count < MAX_STARTING_CHUNK_COUNT
     }
 
@@ -130,7 +130,7 @@ impl CircuitTable {
         (self.open.len() >= get_circuit_limit(context)).then_some(StallReason::Queued)
     }
 
-    pub(super) fn has_room_for_extra(&self, context: &Context<'_>) -> bool {
+    pub(super) fn can_open_extra_circuit(&self, context: &Context<'_>) -> bool {
         self.open.len() < get_circuit_limit(context) / 2
     }
 }

@@ -1,4 +1,4 @@
-//! Whom a source serves when a crowd wants one file.
+//! Whom a source serves when many downloads compete for one file.
 //!
 //! Serving one download at a time creates new holders early. Serving everyone at once would create
 //! none until the very end. Downloaders with a fast uplink come first, since each will serve several
@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use crate::endpoint::Context;
 
-/// The other downloads, served or recently refused, that make a crowd.
-const MIN_CROWD_SIZE: f64 = 2.5;
+/// The other downloads, served or recently refused, from which a file is contended.
+const MIN_COMPETITOR_COUNT: f64 = 2.5;
 
 /// The factor by which each preceding download lowers a circuit's weight.
 const RANK_FACTOR: f64 = 0.25;
@@ -53,8 +53,8 @@ pub(super) fn decide_service(
     let sum_weights = |is_counted: &dyn Fn(&CircuitLoad) -> bool| -> f64 {
         others.iter().filter(|other| is_counted(other)).map(|other| other.weight).sum()
     };
-    // A source that serves many files has no crowd, only load.
-    if sum_weights(&|_| true) < MIN_CROWD_SIZE || 2 * others.len() <= total_count {
+    // A source that serves many files has no contended file, only load.
+    if sum_weights(&|_| true) < MIN_COMPETITOR_COUNT || 2 * others.len() <= total_count {
         return Service::Shared;
     }
     let get_rank = |load: &CircuitLoad| (load.has_fast_uplink, load.age);
@@ -87,7 +87,7 @@ mod tests {
     use crate::endpoint::transfer::tests::testbed::Node;
 
     #[test]
-    fn crowd_serves_a_fast_uplink_before_older_slow_ones() {
+    fn contended_file_goes_to_a_fast_uplink_before_older_slow_ones() {
         let mut node = Node::new(1);
         let age = Some(Duration::from_secs(10));
         let older = CircuitLoad { weight: 1.0, has_fast_uplink: false, age, rate: 1e4 };

@@ -291,10 +291,11 @@ impl Upload {
     /// Sends the requested chunks in order, up to the first that the storage has not read yet.
     pub(super) fn send_backlog(&mut self, context: &mut Context<'_>) {
         // Chunks that the queue would drop are not sealed. The downloader sees the same loss.
-        let room = context.scheduler.get_bulk_room(context.now, self.path.link, self.label);
+        let free_bytes =
+            context.scheduler.get_free_bulk_bytes(context.now, self.path.link, self.label);
         let requested_count = self.backlog.len();
         self.backlog.retain(|chunk| context.now - chunk.requested_at < MAX_QUEUE_DELAY);
-        self.backlog.truncate(room.div_ceil(CELL_LEN as usize));
+        self.backlog.truncate(free_bytes.div_ceil(CELL_LEN as usize));
         let dropped_count = requested_count - self.backlog.len();
         while let Some(&RequestedChunk { counter, index, omitted_node_count, .. }) =
             self.backlog.front()

@@ -9,10 +9,10 @@ use super::world::{MBIT, ModelFile, World};
 /// A holder below this uplink, in bytes per second, is weak.
 const WEAK_RATE: f64 = 3.0 * MBIT;
 
-/// The share of the mirrors that leave for good, for [`Census::surviving_share`].
+/// The share of the mirrors that leave for good, for [`Snapshot::surviving_share`].
 const LOST_SHARE: f64 = 0.3;
 
-pub(super) struct Census {
+pub(super) struct Snapshot {
     day: u16,
     quota_share: f64,
     copies_per_file: f64,
@@ -27,11 +27,11 @@ pub(super) struct Census {
     floods_per_s: f64,
 }
 
-impl Census {
+impl Snapshot {
     pub(super) const HEADER: &str = "| Day | Quota used | Copies | With a copy | After 30% leave \
         | And online | Weak holder's uploads | Floods/s |\n| --- | --- | --- | --- | --- | --- | --- | --- |";
 
-    pub(super) fn take(world: &World, day: u16) -> Self {
+    pub(super) fn capture(world: &World, day: u16) -> Self {
         let files = || world.files.values().filter(|file| !file.first_holders.is_empty());
         let average = |measure: &dyn Fn(i32) -> f64| {
             files().map(|file| measure(file.mirrors.len() as i32)).sum::<f64>()
@@ -55,7 +55,7 @@ impl Census {
     }
 }
 
-impl fmt::Display for Census {
+impl fmt::Display for Snapshot {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
