@@ -25,7 +25,7 @@ pub(crate) struct StoredUsage {
     month: Month,
     /// The IP bytes sent and received in `month`.
     used_bytes: u64,
-    /// The same for the months that the clock showed before, the latest first.
+    /// The IP bytes of the months that the clock showed before, the latest first.
     #[serde(default)]
     other_months: Vec<(Month, u64)>,
     /// The clock's last reading.

@@ -11,7 +11,7 @@ const MAX_UPLINK_SHARE: f64 = 0.125;
 impl Scenario {
     /// Returns the custodian of each node that deposits its files before time 0.
     ///
-    /// Those are the holders that run no mirror, have an entry that does, and can finish in time.
+    /// A holder deposits if it runs no mirror, has an entry that does, and can finish in time.
     pub fn list_custodians(&self) -> BTreeMap<NodeId, NodeId> {
         let Some(settle_s) = self.header.settle_s else { return BTreeMap::new() };
         let mut library_sizes = BTreeMap::<NodeId, u64>::new();

@@ -18,7 +18,7 @@ pub struct Summary {
     pub by_class: BTreeMap<LineClass, UplinkUsage>,
     /// The share of hits that crossed each number of links, from 1 up.
     pub hit_route_lengths: Vec<f64>,
-    /// The same for data cells.
+    /// The share of data cells that crossed each number of links, from 1 up.
     pub data_route_lengths: Vec<f64>,
     /// The cells of each kind that endpoints sent per second, in the whole network.
     pub cells_per_s: BTreeMap<MessageKind, f64>,
@@ -35,7 +35,7 @@ pub struct UplinkUsage {
     pub mean_mbit: BTreeMap<MessageKind, f64>,
     /// The rate of batches and hits.
     pub search_mbit: Distribution,
-    /// The same, as a share of the line.
+    /// The rate of batches and hits, in percent of the uplink.
     pub search_percent: Distribution,
     /// The share of the line in use.
     pub uplink_percent: Distribution,

@@ -20,7 +20,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct DepositCounts {
     pub(crate) requested_count: usize,
-    /// Those whose custodians had all of their files in time. The others serve their files themselves.
+    /// The deposits that were complete in time. The other holders serve their files themselves.
     pub(crate) completed_count: usize,
 }
 

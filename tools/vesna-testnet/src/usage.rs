@@ -39,7 +39,7 @@ pub(crate) struct MachineReport {
     pub(crate) core_count: usize,
     /// The mean share of all cores that was not idle, other programs included.
     pub(crate) cpu_percent: f64,
-    /// The same in the busiest second.
+    /// `cpu_percent` in the busiest second.
     pub(crate) peak_cpu_percent: f64,
     /// The harness's own CPU time, as a share of one core.
     pub(crate) harness_cpu_percent: f64,

@@ -45,7 +45,7 @@ pub struct Friend {
     pub(crate) sent_serial: u64,
     /// The friend's dials up to this serial number are replays.
     pub(crate) received_serial: u64,
-    /// The same for the epoch before the friend last restored a backup. A node that still runs in
+    /// `received_serial` of the epoch before the friend's last restore. A node that still runs in
     /// that epoch must connect, or nobody would notice that the identity runs in two places.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) previous_epoch_serial: Option<u64>,

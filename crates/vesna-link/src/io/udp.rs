@@ -137,7 +137,7 @@ impl Socket for UdpSocket {
         self.local_address
     }
 
-    /// These are the systems on which quinn-udp reports the kernel's timestamps.
+    /// quinn-udp reports the kernel's timestamps only on Linux and Android.
     fn has_arrival_times(&self) -> bool {
         cfg!(any(target_os = "linux", target_os = "android"))
     }

@@ -26,7 +26,7 @@ pub(super) struct Keyring {
     invite: Option<Keys>,
     /// The invite's public key, and the inviter's private half of it.
     invite_keys: Option<(InviteKey, Option<InviteKey>)>,
-    /// These rotate through the secrets while the friend may know either of two.
+    /// The counts of dials and beacons rotate through the secrets while the friend may know either of two.
     dial_counts: [usize; Transport::ALL.len()],
     beacon_count: usize,
 }

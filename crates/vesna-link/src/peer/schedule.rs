@@ -23,7 +23,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(18);
 /// the next dial gets through. See `journal/metered-lines.md`.
 const MAX_METERED_BACKOFF: Duration = Duration::from_secs(280);
 
-/// The same for the UDP dials of a link that runs on TCP.
+/// The divisor and the maximum of the pause between the UDP dials of a link that runs on TCP.
 const RETURN_BACKOFF_DIVISOR: u32 = 2;
 const MAX_RETURN_BACKOFF: Duration = Duration::from_secs(600);
 

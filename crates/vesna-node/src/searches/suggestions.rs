@@ -11,7 +11,7 @@ use crate::context::Context;
 
 const MAX_SUGGESTION_COUNT: usize = 3;
 
-/// These bound the work, which is done on the event loop.
+/// Limits on the work, which is done on the event loop.
 const MAX_RECENT_FILE_COUNT: usize = 100;
 const MAX_OWN_FILE_COUNT: usize = 8;
 const MAX_WORD_COUNT: usize = 6;
@@ -19,7 +19,7 @@ const MAX_WORD_COUNT: usize = 6;
 /// A word may have one typing error for each this many letters.
 const LETTERS_PER_ERROR: usize = 4;
 
-/// The same keys in the two layouts.
+/// The characters of each key in the Latin and the Russian keyboard layout.
 const LATIN_KEYS: &str = "qwertyuiop[]asdfghjkl;'zxcvbnm,.`";
 const RUSSIAN_KEYS: &str = "йцукенгшщзхъфывапролджэячсмитьбюё";
 

@@ -12,7 +12,7 @@ use crate::ContentHash;
 
 const SHARE_SCALE: f64 = 65_536.0;
 
-/// These give a false positive for one file in 1,700, until the filter has its greatest length.
+/// The filter gives a false positive for one file in 1,700, until it has its greatest length.
 const BITS_PER_FILE: usize = 16;
 const HASH_COUNT: usize = 8;
 const MAX_FILTER_LEN: usize = MAX_EXTENSION_LEN - 2;

@@ -22,7 +22,7 @@ const SLOWEST_COUNT: usize = 30;
 pub struct FetchReport {
     /// Verified bytes over the time since `issued`. A failed fetch counts as 0.
     pub rate_mbit: Distribution,
-    /// The same, for the files that have one holder at time 0.
+    /// `rate_mbit` for the files that have one holder at time 0.
     pub single_holder_rate_mbit: Distribution,
     /// The highest rate that the downlink and the possible sources' uplinks allow each fetch.
     pub bound_mbit: Distribution,
@@ -31,7 +31,7 @@ pub struct FetchReport {
     /// The completed fetches among those that ended or stalled. A download that has lost its
     /// holders may wait instead of failing, which must not raise this.
     pub completion: Ratio,
-    /// The same, for those whose downloader and one of whose holders had no fault meanwhile.
+    /// `completion` for the fetches during which the downloader and one holder had no fault.
     pub reachable_completion: Ratio,
     /// The fetches of users with an online entry that can reach an online copy. No other figure
     /// counts the remaining ones.

@@ -47,7 +47,7 @@ pub struct Report {
     pub nodes: NodeReport,
     /// The number of circuit breaks by reason, as the downloaders reported them.
     pub downloader_breaks: BTreeMap<String, usize>,
-    /// The same, as the sources reported them.
+    /// The number of circuit breaks by reason, as the sources reported them.
     pub source_breaks: BTreeMap<String, usize>,
     /// The fetches during each fault.
     pub faults: Vec<FaultReport>,

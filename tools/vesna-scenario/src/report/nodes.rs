@@ -26,7 +26,7 @@ pub struct NodeUsage {
     pub peak_rss_mb: Distribution,
     /// The mean upload rate, in IP bytes. In a scenario without fetches, it is the search upload.
     pub upload_mbit: Distribution,
-    /// The same, as a share of the node's uplink.
+    /// The mean upload rate, in percent of the node's uplink.
     pub uplink_percent: Distribution,
     /// The data sent for each second of CPU time.
     pub upload_gbit_per_cpu_s: Distribution,

@@ -19,9 +19,9 @@ const PROMISED_HOPS: u16 = 7;
 pub struct SearchReport {
     /// The (search, expected file) pairs with a result within the search's timeout.
     pub recall: Ratio,
-    /// The same, where the searcher and a holder within 7 hops had no fault in that time.
+    /// The recall where the searcher and a holder within 7 hops had no fault in that time.
     pub reachable_recall: Ratio,
-    /// The same, by the distance to the nearest holder without a fault, at any distance.
+    /// The recall by the distance to the nearest holder without a fault, at any distance.
     pub recall_by_hops: BTreeMap<u16, Ratio>,
     /// The recall of the searches of each `group`. A search with `expect_count` has that many
     /// trials, and each file that it found is a success.

@@ -120,7 +120,7 @@ pub(super) struct Case {
 /// What an observer measured during a transfer between itself and the user.
 #[derive(Clone, Debug)]
 pub(super) struct Transfer {
-    /// Those of the case, and those of the circuit.
+    /// The features of the case and of the circuit.
     pub(super) features: Features,
     /// [`Feature::AnswerDelayRise`] for each of the observer's friends.
     pub(super) answer_delay_rises: BTreeMap<NodeId, f32>,

@@ -45,7 +45,7 @@ const LISTED_FILE_RATE: f64 = 15_000.0;
 const MIN_LISTED_COUNT: usize = 64;
 
 struct Page {
-    /// The same for all queries that match the same files.
+    /// A digest of the matching files, equal for all queries that match the same ones.
     match_digest: u64,
     link: LinkId,
     query: Query,

@@ -17,7 +17,8 @@ const DISPLACEMENT: f64 = 1.5;
 /// The least allowance, as a share of the full one.
 const MIN_SHARE: f64 = 0.02;
 
-/// The same as a share of the queries from elsewhere. A flooder with 1 / this friends is unbounded.
+/// The least allowance, as a share of the queries from elsewhere. A flooder with
+/// `1 / MIN_LOAD_SHARE` friends is unbounded.
 const MIN_LOAD_SHARE: f64 = 0.05;
 
 /// The time for which an unused allowance accumulates.

@@ -26,7 +26,7 @@ struct Summary {
     flagged_count: u64,
     kind_counts: BTreeMap<DisclosureKind, u64>,
     plain_files: Vec<PreviewFile>,
-    /// Those with the gravest disclosures first.
+    /// The files that disclose something, in order of descending severity.
     flagged_files: Vec<PreviewFile>,
     omission_counts: BTreeMap<OmissionReason, u64>,
     omissions: Vec<Omission>,
