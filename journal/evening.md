@@ -1,0 +1,77 @@
+# The evening: half of the nodes are offline
+
+## Problem
+
+Everything had been tuned with all nodes online. With a random half offline, 40,000 real processes fell from 8.6 / 3.5 to
+2.6 / 0.6 Mbit/s. Rates here are median / slowest 5%. A node then has 4.5 friends, two of them on fiber, so the fiber nodes barely
+connect, and a route of 12 hops crosses between two and three weak relays.
+
+## The benchmark came first
+
+| Was | Is | Why it mattered |
+| --- | --- | --- |
+| Every run began with a burst of fetches | Poisson arrivals | The burst was six times the steady rate. |
+| Entries were the two fastest trusted friends | All trusted friends, chosen before anyone goes offline | With two, a quarter of the users have none online. With all, 5%. |
+| Three placed copies | Quotas filled by the catalog's rules: 6.6 on average | 99% of the fetches reach a copy. |
+| Log-normal libraries with a spread of 1 | 1.38, so that 1% of the nodes hold a quarter | A large holder on a weak line is the slowest case. |
+
+The old protocol was built with the new harness, and runs the same scenario files.
+
+## A model of flows, to choose what to try
+
+The simulator needs 4 minutes on 8 cores for half of 6,000 nodes. So we wrote a throwaway model for 40,000: a shortest-path flood
+for each fetch with the real holds and ticks, weighted max-min rates every 0.5 s, and each relay's search upload from its number of
+children in those floods. An earlier model had deducted a fixed search load, which hid that the hold decides who pays for the flood.
+
+Seed 1, without priorities. Each row below the second changes only that one thing, from a variant of the second with 6.8 / 2.0.
+
+| Lever | Rate | Verdict |
+| --- | --- | --- |
+| Hold by spare capacity, at most 400 ms | 5.9 / 1.3–1.4 | The old rule |
+| **Hold by attainable rate, at most 900 ms** | **6.8 / 2.15** | Seeds 2 and 3: from 6.1 / 1.14 to 7.0 / 1.79, and from 5.6 / 1.04 to 6.5 / 1.55. An ADSL line's search upload falls from 0.35 to 0.17 Mbit/s. |
+| Hold by the line's rate alone | 5.3 / 1.96 | Routes pile up on the best cable relays. |
+| Priority for 1% of the files; 2% | 7.3 / 1.93; 7.2 / 2.09 | Built, with the catalogs |
+| Eight circuits; two | 6.9 / 1.97; 5.8 / 2.0 | Four stay. |
+| Twice the locators, sooner, or with longer holds | 6.8 / 2.0 | The other routes are full too. |
+| Weights that favour slow downloads; other curves by size | 6.5–6.8 / 1.9–2.0 | |
+| Queries of half the length | 6.9 / 2.13 | It needs link numbers of 2 or 3 bytes, which could misroute. |
+| Relays that nobody needs leave the flood, however fast | 6.7 / 2.08 | |
+| A weak relay offers to its best friend first | 6.9 / 2.08 | Fewer copies, but longer routes |
+| Queries pushed between fiber relays, without offers | 7.1 / 2.06 | Routes grow to 14.3 hops of at most 18, and a friend could force a query on one relay. |
+| An entry is chosen by its friends' lines too | 6.8 / 2.15 | A friend of the entry could then force switches. |
+| Three entries in turn | 6.8 / 2.26 | Too little for what it shows the entries' friends |
+| No virtual hops | 7.3 / 2.11 | They are the anonymity of the ends. |
+| A tenth of the fetches | 9.9 / 2.13 | The bound of any scheduling |
+| Mirrors stay on, and fiber nodes have two more fiber friends | 19.4 / 5.35 | Advice in the page |
+
+**The slowest 5% are not congested.** At a tenth of the load they are no faster. For 3 to 4% of the users, every entry that is online
+is on ADSL, and no protocol gets them more than that uplink, less its share of the searches. The 5th percentile sits just above that
+group, which is why it varies so much between seeds.
+
+## In the simulator
+
+Half of 6,000 nodes, 1.7 times the fetches, no broad queries, 469 fetches, one seed. Noise is about 0.1 / 0.08.
+
+| Change | Rate | |
+| --- | --- | --- |
+| None | 5.12 / 0.71 | |
+| Hold by attainable rate, at most 500; 700; 900 ms | 5.46 / 0.78; 5.48 / 0.84; 5.40 / 0.91 | **750 ms is shipped.** ADSL search upload: 0.36 to 0.22 Mbit/s |
+| Then: equal weights at the source | 5.50 / 0.92 | **Shipped** |
+| Or: the relays' weights at the source too | 5.43 / 0.78 | |
+| Or: equal weights everywhere | 5.26 / 0.93 | |
+| Then, on a later commit with 5.60 / 0.95: trials bounded by the marks | 5.61 / 1.11 | **Shipped** |
+| Further circuits start at a half, a third and a quarter of their mark | 5.25 / 0.98 | We expected fewer drops to pay. |
+| Growth of 1.6 instead of 1.25 without spare capacity | 5.19 / 0.98 | |
+| Spare capacity is not divided among circuits | 5.54 / 0.91 | The division stays, with a test. |
+| Six circuits; a queue of 120 ms; later duplicates; lower weights for slow circuits | No gain | |
+
+On half of 2,000 nodes the new hold gained nothing, 6.92 / 0.70 against 6.81 / 0.90, and we nearly dropped it. Eleven of the twelve
+slowest fetches there had to cross an ADSL line on any route. With holds of up to 1.25 s, recall also fell from 99.93 to 99.8%, probably
+because one retransmission then exceeds the 2 s for which a query is queued. Holds now end at 1 s, and recall is unchanged.
+
+**Trials.** When a first chunk is overdue, a download suspects forged hits and tries three times as many in each round. Behind a full
+ADSL entry, honest hits are overdue too. One fetch of a file with 92 holders had 54 circuits shed. Honest relays' marks bound what a
+route carries, so they now bound the trials, which still grow by a quarter in each round.
+
+**Shortest first at the source** is deleted. On 600 slow lines without mirrors it gave 0.71 / 0.10 and 1.11 / 0.09 on two seeds, against
+0.68 / 0.13 and 1.12 / 0.15 with equal weights. It also told the source how much of the file was missing.
