@@ -104,7 +104,18 @@ A queue of its own shrinks in those epochs, so a line that falls to half is not 
 | **The same with 56% of the peak** | 41 / 51 | 40 / 55 | 44 / 46 | 45 / 46 | 32 / 48 |
 
 The middle rows keep 60%, at which TCP fell below 40% on mobile 3 for three of five seeds after the link layer changed.
-On fiber with a 20 ms buffer TCP gets 19 to 24%, as before. Its losses there look like random loss to us, and that is not solved.
+
+A 20 ms buffer is full at a delay for which the controller slowed by only 4%, so it never counted as competing.
+
+| Goodput / TCP's share | Fiber 100, 20 ms | Fiber 70, 40 ms | Fiber 40, 20 ms |
+| --- | --- | --- | --- |
+| A queue is drained over 0.4 s | 76 / 20 | 32 / 67 | 70 / 23 |
+| No rebound after a cut | 76 / 19 | 31 / 67 | 70 / 25 |
+| Bursts of 5 ms, for twice the wake-ups | 53 / 43 | 31 / 67 | 69 / 24 |
+| Drained over 0.04 s | 60 / 39 | 46 / 50 | 67 / 26 |
+| **Drained over 0.1 s, from 30 Mbit/s** | 50 / 47 | 46 / 50 | 68 / 26 |
+
+The last costs 1 to 2% of the line under a wandering delay of 5 ms. Fiber 40 is not solved.
 
 ## Which special cases are needed
 

@@ -11,7 +11,7 @@ const MAX_CREDIT: f64 = 0.003;
 /// buffers; fast ones may hold only 20 ms.
 const SLOW_BURST: f64 = 0.025;
 const FAST_BURST: f64 = 0.010;
-const FAST_RATE: f64 = 30e6 / 8.0;
+pub(super) const FAST_RATE: f64 = 30e6 / 8.0;
 
 pub(crate) struct Pacer {
     rate: f64,

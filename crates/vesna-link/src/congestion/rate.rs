@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use super::loss::{FULL_PACKET_LEN, LossMeter, Overflow, Usage};
+use super::pacer::FAST_RATE;
 
 /// The time between two decisions.
 pub(crate) const EPOCH: Duration = Duration::from_millis(100);
@@ -29,6 +30,9 @@ const JITTER_RANGE: Range<f64> = 0.00025..0.012;
 
 /// A standing queue is drained over this time.
 const DRAIN_TIME: f64 = 0.4;
+
+/// The drain time on a fast line, whose short buffer keeps every queue too low for [`DRAIN_TIME`].
+const FAST_DRAIN_TIME: f64 = 0.1;
 
 /// Against a queue that other traffic keeps full, this share of the rate is kept.
 const MIN_DRAIN_FACTOR: f64 = 0.5;
@@ -186,7 +190,8 @@ impl RateController {
     pub(crate) fn get_rate(&self) -> f64 {
         let excess = (self.queue_delay - self.get_threshold() / 2.0).max(0.0);
         let max_factor = if self.busy_epoch_count == PAUSE_PERIOD - 1 { PAUSE_FACTOR } else { 1.0 };
-        let rate = self.capacity * (1.0 - excess / DRAIN_TIME).clamp(MIN_DRAIN_FACTOR, max_factor);
+        let drain_time = if self.peak < FAST_RATE { DRAIN_TIME } else { FAST_DRAIN_TIME };
+        let rate = self.capacity * (1.0 - excess / drain_time).clamp(MIN_DRAIN_FACTOR, max_factor);
         if self.is_competing() { rate.max(COMPETING_SHARE * self.peak) } else { rate }
     }
 

@@ -62,6 +62,16 @@ fn bulk_and_a_household_upload_share_a_line_with_a_deep_buffer() {
 }
 
 #[test]
+fn bulk_and_a_household_upload_share_fiber() {
+    for line in [Line::FAST_FIBER, Line::TYPICAL_FIBER] {
+        assert_medians(
+            |seed| measure_competition(seed, line),
+            &[(0, 40.0..=60.0), (1, 40.0..=60.0)],
+        );
+    }
+}
+
+#[test]
 fn process_that_wakes_late_fills_its_line_and_not_its_buffer() {
     assert_medians(|seed| measure_lateness(seed, Line::TYPICAL_FIBER), &[(2, 85.0..=100.0)]);
     let bounds = [(2, 68.0..=100.0), (3, 0.0..=4.0)];
