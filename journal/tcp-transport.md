@@ -71,7 +71,7 @@ A test stalls the bulk connections and times the searches.
 | --- | --- |
 | A secret in the `ClientHello`, and silence without it | A TLS port that never completes a handshake is itself rare. |
 | Reading a length and then that many bytes before refusing | The wait reveals our framing. |
-| Judging the first TLS record, and parsing HTTP if it is not a friend's | Chosen. The answer depends on HTTP's syntax alone. |
+| Judging the first TLS record, and parsing HTTP if it is not a friend's | Chosen at first, and [replaced](silent-tcp-port.md). The answer depends on HTTP's syntax alone. |
 
 The fingerprint is that of rustls. Imitating a browser needs another TLS library.
 

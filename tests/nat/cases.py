@@ -316,6 +316,22 @@ def test_invite_has_no_address_that_a_vpn_hides(network):
     assert invite["addresses"] == [f"10.8.0.2:{PORT}"]
 
 
+def test_listen_address_off_the_default_route_rules_out_dns_and_upnp(network):
+    anna, vera = network.add_home_host("anna"), network.add_public_host("vera")
+    anna.configure(
+        "tuntap add vpn0 mode tun", "link set vpn0 up", "address add 10.8.0.2/24 dev vpn0"
+    )
+    anna.set_host_names({"vera.example": vera.public_ip})
+    anna.router.start_upnp_mock()
+    anna.start(listen=f"10.8.0.2:{PORT}", port_mapping=True)
+    vera.start(advertised_addresses=["vera.example"])
+    code = vera.create_invite(anna)
+    vera.stop()
+    anna.accept_invite(vera, code)
+    wait_until(lambda: anna.get_friend(vera)["problem"] == "host_not_found", "the name is reported")
+    assert anna.get_status()["port_mapping"]["state"] == "failed"
+
+
 def run_case(index, name):
     start_time = time.monotonic()
     try:

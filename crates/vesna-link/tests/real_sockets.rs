@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use vesna_link::{
-    Event, Friend, Identity, Links, SendBatch, Socket, Transport, UdpSocket, UdpTcpSocket,
+    Event, Friend, Identity, Links, SendBatch, Socket, TcpMode, Transport, UdpSocket, UdpTcpSocket,
 };
 use vesna_proto::{Lane, MAX_MESSAGE_LEN};
 
@@ -164,6 +164,22 @@ fn messages_cross_a_slow_socks5_proxy_that_resolves_the_name() {
         assert_eq!(status.transport, Some(Transport::Tcp));
     }
     assert_eq!(requests.recv().unwrap(), b"\x05\x01\x00\x03\x0efriend.invalid\x01\x02");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn with_a_proxy_the_tcp_port_is_closed_except_for_an_onion_service() {
+    let port = bind_socket("0.0.0.0:0").get_local_address().port();
+    let mut socket = bind_socket(&format!("127.0.0.2:{port}"));
+    for (mode, expected) in [
+        (TcpMode::Proxied, [false, false]),
+        (TcpMode::OnionService, [true, false]),
+        (TcpMode::Direct, [false, true]),
+    ] {
+        socket.set_tcp_mode(mode);
+        let is_taken = ["127.0.0.1", "127.0.0.2"].map(|ip| TcpListener::bind((ip, port)).is_err());
+        assert_eq!(is_taken, expected, "{mode:?}");
+    }
 }
 
 #[test]

@@ -232,8 +232,8 @@ fn assert_silence(network: &mut Network, node: usize, input: &[u8]) {
     client.write_all(input).unwrap();
     network.nodes[node].socket.incoming.push_back((server, ([198, 51, 100, 1], 1).into()));
     network.run_for(0.5);
-    let response = client.0[1].lock().unwrap();
-    assert_eq!((response.capture.len(), response.is_closed), (0, false));
+    let response = client.0[1].lock().map(|pipe| (pipe.capture.len(), pipe.is_closed)).unwrap();
+    assert_eq!(response, (0, false));
 }
 
 #[test]
