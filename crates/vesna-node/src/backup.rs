@@ -112,6 +112,8 @@ pub fn import_backup(
     if !friends.records.is_empty() {
         friends.trust.entry_vacancy_count = 0;
     }
+    // A former custodian of that time may be the current one, and have the only copies.
+    let custodian = custodian.map(|choice| Choice { former_custodians: Vec::new(), ..choice });
 
     let directory = DataDirectory::create(data_directory, Some(passphrase))?;
     directory.save(format::FORMAT, &friends)?;

@@ -9,7 +9,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
 use flume::RecvTimeoutError;
-use vesna_proto::deposit::{DepositKey, Deposits, Output, SessionState};
+use vesna_proto::deposit::{CustodianLink, DepositKey, Deposits, Output, SessionState};
 use vesna_proto::{LinkId, Time};
 use vesna_store::DepositStore;
 
@@ -88,6 +88,16 @@ impl DepositThread {
             });
         }
         self.outputs.try_iter().for_each(|output| context.protocol.send_deposit_output(output));
+    }
+
+    /// Finds the custodian again, if the friend at `link` is one that was removed and invited again.
+    pub(crate) fn handle_link_up(&self, link: LinkId, friends: &[DepositFriend]) {
+        if let Some(friend) = friends.iter().find(|friend| friend.link == link) {
+            let friend = CustodianLink::new(link, friend.key);
+            self.submit_job(move |worker| {
+                worker.deposits.publisher.update_link(&mut worker.store, friend);
+            });
+        }
     }
 
     pub(crate) fn handle_library_change(&self) {

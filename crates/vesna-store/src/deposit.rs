@@ -27,8 +27,11 @@ use crate::{CopyDescription, CopyStore, DataDirectory, Error, platform};
 /// The name of the document with a publisher's [`Ledger`].
 const LEDGER: &str = "ledger";
 
-/// The name of the document with the key of everything in [`DEPOSIT_DIRECTORY`].
-const DEPOSIT_KEY: &str = "deposit-key";
+/// The documents with a publisher's [`Choice`]. Without it, the node would serve its library.
+pub(crate) const CHOICE_DOCUMENTS: [&str; 2] = [CUSTODIAN, "custodian-copy"];
+
+/// The documents with the key of everything in [`DEPOSIT_DIRECTORY`], which may be the only copies.
+const KEY_DOCUMENTS: [&str; 2] = ["deposit-key", "deposit-key-copy"];
 
 /// The bytes that deposits leave free for the user. A mirror leaves more, and so gives way first.
 const RESERVED_SPACE: u64 = 256 << 20;
@@ -47,7 +50,7 @@ impl DepositStore {
     /// Loads the state of both sides.
     pub fn load_deposits(&self) -> Result<Deposits, Error> {
         let accounts = self.directory.load(ACCOUNTS)?.unwrap_or_default();
-        let choice = self.directory.load(CUSTODIAN)?.unwrap_or_default();
+        let choice = self.directory.load_redundant(CHOICE_DOCUMENTS)?.unwrap_or_default();
         let ledger = match self.directory.load(LEDGER) {
             Err(Error::Damaged { .. }) => Ledger::default(),
             result => result?.unwrap_or_default(),
@@ -70,11 +73,12 @@ impl DepositStore {
 
     /// Returns the stored key, or a new one. The publishers replace the copies under a lost key.
     fn load_key(&self) -> io::Result<Zeroizing<[u8; 32]>> {
-        match self.directory.load(DEPOSIT_KEY) {
+        match self.directory.load_redundant(KEY_DOCUMENTS) {
             Ok(Some(key)) => Ok(Zeroizing::new(key)),
             Ok(None) | Err(Error::Damaged { .. }) => {
                 let key = Zeroizing::new(generate_bytes()?);
-                self.save_document(DEPOSIT_KEY, &*key).map(|()| key)
+                self.directory.save_redundant(KEY_DOCUMENTS, &*key).map_err(convert_error)?;
+                Ok(key)
             }
             Err(error) => Err(convert_error(error)),
         }
@@ -164,7 +168,8 @@ impl CustodianStorage for DepositStore {
         CopyStore::delete_directory(&self.get_path(id))?;
         // This succeeds only after the last deposit.
         match fs::remove_dir(self.directory.path().join(DEPOSIT_DIRECTORY)) {
-            Ok(()) => self.directory.destroy_document(DEPOSIT_KEY).map_err(convert_error),
+            Ok(()) => (KEY_DOCUMENTS.iter())
+                .try_for_each(|name| self.directory.destroy_document(name).map_err(convert_error)),
             Err(_) => Ok(()),
         }
     }
@@ -172,7 +177,7 @@ impl CustodianStorage for DepositStore {
 
 impl PublisherStorage for DepositStore {
     fn save_choice(&mut self, choice: &Choice) -> io::Result<()> {
-        self.save_document(CUSTODIAN, choice)?;
+        self.directory.save_redundant(CHOICE_DOCUMENTS, choice).map_err(convert_error)?;
         self.sources.has_custodian.store(choice.custodian.is_some(), Ordering::SeqCst);
         Ok(())
     }
@@ -191,7 +196,7 @@ impl PublisherStorage for DepositStore {
             self.sources.catalogs.shards().into_iter().flat_map(|shards| shards.list_copies());
         (shards.filter(|shard| shard.state.is_offered()))
             .map(|CopyDescription { file, .. }| LibraryFile {
-                origin: Origin::Collection(String::new()),
+                origin: Origin::Collection { name: String::new(), directory: None },
                 file,
             })
             .chain(self.sources.library.list_deposit_files())

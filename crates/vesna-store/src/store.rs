@@ -15,13 +15,14 @@ use vesna_proto::{
 };
 
 use crate::chunk_io::ChunkReader;
-use crate::deposit::{DepositStore, OpenDeposits, Sources};
+use crate::deposit::{CHOICE_DOCUMENTS, DepositStore, OpenDeposits, Sources};
 use crate::download::Downloads;
 use crate::event::EventQueue;
 use crate::library::Library;
 use crate::mirror::Mirror;
 use crate::{
-    Catalogs, CopyStore, DataDirectory, Error, Event, JobQueue, LocalFile, OutputKind, Totals,
+    Announcement, Catalogs, CopyStore, DataDirectory, Error, Event, JobQueue, LocalFile,
+    OutputKind, Totals,
 };
 
 /// A node's library, partial downloads and mirror.
@@ -50,7 +51,7 @@ impl Store {
         share_downloads: bool,
         wake: impl Fn() + Send + Sync + 'static,
     ) -> Result<Self, Error> {
-        let choice = directory.load(crate::CUSTODIAN)?.unwrap_or_default();
+        let choice = directory.load_redundant(CHOICE_DOCUMENTS)?.unwrap_or_default();
         let events = Arc::new(EventQueue::new(wake));
         let (library, indexer) = Library::open(directory.clone(), share_downloads, events.clone())?;
         let catalogs = Arc::new(Catalogs::open(directory.clone(), library.clone())?);
@@ -351,7 +352,10 @@ fn merge_matches(mut merged: Matches, mirrored: Matches, limit: usize, seed: u64
     if !mirrored.files.is_empty() {
         merged.files.extend(mirrored.files);
         merged.files.sort_by_key(|file| (file.hash.0[0] ^ seed as u8, file.hash));
-        merged.files.dedup_by_key(|file| file.hash);
+        // Any depositor can describe the content of another's edition without its signature.
+        merged.files.dedup_by(|file, kept| {
+            file.hash == kept.hash && (file == kept || Announcement::from_file(file).is_none())
+        });
     }
     merged.is_truncated |= mirrored.is_truncated || merged.files.len() > limit;
     merged.files.truncate(limit);
@@ -365,5 +369,23 @@ impl Drop for Store {
         if let Some(indexer) = self.indexer.take() {
             let _ = indexer.join();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Edition, SigningKey};
+
+    #[test]
+    fn forged_description_does_not_displace_a_signed_one() {
+        let edition = Edition::sign_revocation(&SigningKey::from_seed(&[1; 32]));
+        let signed_file = edition.announcement.to_file_info();
+        let mut forged_file = signed_file.clone();
+        forged_file.tags.album.clear();
+        let matches = [&forged_file, &signed_file, &signed_file]
+            .map(|file| Matches { files: vec![file.clone()], is_truncated: false });
+        let merged = matches.into_iter().reduce(|merged, next| merge_matches(merged, next, 8, 0));
+        assert_eq!(merged.unwrap().files, [forged_file, signed_file]);
     }
 }

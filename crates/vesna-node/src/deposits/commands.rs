@@ -1,6 +1,7 @@
 //! The user's decisions about deposits.
 
 use std::io;
+use std::path::Path;
 
 use vesna_proto::ContentHash;
 use vesna_proto::deposit::{ChoiceError, CustodianLink, Schedule};
@@ -57,10 +58,17 @@ impl DepositWorker {
         hash: Option<ContentHash>,
     ) -> Result<(), Error> {
         self.check_custodian()?;
-        let is_selected = |other: &ContentHash| hash.is_none_or(|hash| hash == *other);
-        match (self.deposits.publisher.withdraw_missing_files(&mut self.store, is_selected), hash) {
+        match (self.deposits.publisher.withdraw_missing_files(&mut self.store, hash), hash) {
             (0, Some(hash)) => Err(DepositError::FileNotMissing { hash }.into()),
             _ => Ok(()),
+        }
+    }
+
+    /// Fails if the custodian has the only copies of files from the share at `path`.
+    pub(crate) fn check_share_removal(&mut self, path: &Path) -> Result<(), Error> {
+        match self.deposits.publisher.count_only_copies(&self.store, path) {
+            0 => Ok(()),
+            count => Err(DepositError::DepositHasMissingFiles { count }.into()),
         }
     }
 
@@ -105,6 +113,7 @@ impl DepositWorker {
                 ChoiceError::MissingFiles(count) => {
                     DepositError::DepositHasMissingFiles { count }.into()
                 }
+                ChoiceError::ListLost => DepositError::DepositListLost.into(),
                 ChoiceError::Io(cause) => self.create_write_error(cause),
             }
         })

@@ -26,6 +26,11 @@ pub(crate) enum DepositError {
     )]
     DepositHasMissingFiles { count: usize },
     #[error(
+        "this node has lost the list of your deposit, so the custodian might delete the only copies \
+         of files; wait until it connects, or give them up with `vesna deposit withdraw --missing`"
+    )]
+    DepositListLost,
+    #[error(
         "{hash} is not a deposited file that is missing from your library; withdraw a file that \
          you have with `vesna share remove`"
     )]
@@ -58,6 +63,7 @@ impl Cause for DepositError {
             Self::CustodianNotEntry { .. }
             | Self::CustodianUnavailable
             | Self::DepositHasMissingFiles { .. }
+            | Self::DepositListLost
             | Self::DepositNeedsMirror
             | Self::MirrorHasDeposits => ErrorKind::Conflict,
         }

@@ -1,5 +1,7 @@
 //! The commands on deposits. Each change replies with the new status.
 
+use std::path::PathBuf;
+
 use crate::command::Command;
 use crate::deposits::{DepositFriend, DepositWorker};
 use crate::{ContentHash, DepositPage, DepositStatus, Error, Handle, ReleaseSchedule, Reply};
@@ -50,6 +52,16 @@ impl Handle {
     /// Deletes the stored deposit with `id`, of which 8 digits suffice.
     pub fn delete_deposit(&self, id: String) -> Reply<DepositStatus> {
         self.change_deposits(move |worker, _| worker.delete_deposit(&id))
+    }
+
+    /// Fails if [`Self::remove_share`] would withdraw a share whose disk is gone, and whose only
+    /// copies are the custodian's. The withdrawal of anything else never waits for the deposit.
+    pub async fn check_share_removal(&self, path: PathBuf) -> Result<(), Error> {
+        let paths = self.change_library(move |library| Ok(library.list_missing_shares(&path)));
+        for path in paths.await? {
+            self.call_deposits(move |worker, _| worker.check_share_removal(&path)).await?;
+        }
+        Ok(())
     }
 
     fn change_deposits(

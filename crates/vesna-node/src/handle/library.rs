@@ -107,7 +107,7 @@ impl Handle {
     }
 
     /// Runs `command` on the library, off the loop and after all earlier commands.
-    fn change_library<T: Send>(
+    pub(super) fn change_library<T: Send>(
         &self,
         command: impl FnOnce(&Library) -> Result<T, Error> + Send + 'static,
     ) -> Reply<T> {

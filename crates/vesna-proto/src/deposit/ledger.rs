@@ -5,6 +5,7 @@
 //! an old disk has brought back, so no record of a withdrawal outlives its confirmation.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +56,8 @@ pub struct Ledger {
     released_serial: u64,
     /// Whether new files follow the schedule, and no longer join a backlog.
     is_backlog_closed: bool,
+    /// Whether this replaces a lost ledger, and the custodian's list has not arrived since.
+    pub(super) is_list_lost: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,6 +77,8 @@ struct Record {
     is_superseded: bool,
     /// Whether the user has deleted it before its release.
     is_withheld: bool,
+    /// Whether the custodian may have it even without a `serial`, whose confirmation can be lost.
+    may_be_stored: bool,
 }
 
 impl Record {
@@ -87,7 +92,13 @@ impl Record {
             is_backlog,
             is_superseded: false,
             is_withheld: false,
+            may_be_stored: false,
         }
+    }
+
+    /// Returns whether the library has the file, or the custodian has ever confirmed it.
+    fn is_listed(&self) -> bool {
+        self.rank.is_some() || self.serial.is_some()
     }
 
     fn is_missing(&self) -> bool {
@@ -113,9 +124,27 @@ impl Ledger {
         Self { id, ..Self::default() }
     }
 
+    /// Returns the replacement of a lost ledger. It has no backlog, since any file may be embargoed.
+    pub(super) fn replace_lost(id: Option<DepositId>) -> Self {
+        Self { is_backlog_closed: true, is_list_lost: id.is_some(), ..Self::new(id) }
+    }
+
+    /// Continues with the empty deposit `id`, which is to release what this one has released.
+    pub(super) fn change_deposit(&mut self, id: DepositId) {
+        (self.id, self.released_serial) = (Some(id), 0);
+        self.record_deletion();
+    }
+
+    /// Records that the custodian has no file.
+    pub(super) fn record_deletion(&mut self) {
+        self.merge_list(Vec::new());
+        self.withdrawals.clear();
+        self.remove_unlisted();
+    }
+
     /// Returns each file, its state, and whether it is missing from the library.
     pub(super) fn iter_files(&self) -> impl Iterator<Item = (&FileInfo, FileState, bool)> {
-        (self.records.values()).map(|record| {
+        self.records.values().filter(|record| record.is_listed()).map(|record| {
             (&record.file, record.get_state(self.released_serial), record.is_missing())
         })
     }
@@ -124,8 +153,19 @@ impl Ledger {
     pub(super) fn has_backlog(&self) -> bool {
         !self.is_backlog_closed
             || self.records.values().any(|record| {
-                record.is_backlog && record.get_state(self.released_serial) == FileState::Waiting
+                (record.is_backlog || record.serial <= Some(self.due_serial))
+                    && record.get_state(self.released_serial) == FileState::Waiting
             })
+    }
+
+    /// Counts the files that only the custodian has, among those from `directory` or among all.
+    pub(super) fn count_only_copies(&self, directory: Option<&Path>) -> usize {
+        let records = self.records.values().filter(|record| {
+            directory.is_none_or(|directory| {
+                record.origin.as_ref().is_some_and(|origin| origin.is_file_in(directory))
+            })
+        });
+        records.filter(|record| record.is_missing() && record.digest.is_some()).count()
     }
 
     pub(super) fn count_files(&self) -> u32 {
@@ -141,7 +181,7 @@ impl Ledger {
             self.withdrawals.remove(&file.hash);
             let create_record = || Record::new(file.clone(), !self.is_backlog_closed);
             let record = self.records.entry(file.hash).or_insert_with(create_record);
-            if matches!(origin, Origin::Collection(_)) {
+            if matches!(origin, Origin::Collection { .. }) {
                 *editions.entry(origin.clone()).or_insert(true) &=
                     record.get_state(self.released_serial) == FileState::Released;
             }
@@ -149,7 +189,7 @@ impl Ledger {
                 (record.file, record.origin, record.rank) = (file, Some(origin), Some(rank));
             }
         }
-        let withdrawal_count = self.withdrawals.len();
+        let mut withdrawn_hashes = Vec::new();
         self.records.retain(|hash, record| {
             let origin = record.origin.as_ref().filter(|_| record.rank.is_none());
             record.is_superseded = origin
@@ -158,26 +198,40 @@ impl Ledger {
             if !record.is_superseded
                 && origin.is_some_and(|origin| storage.is_withdrawn(hash, origin))
             {
-                self.withdrawals.insert(*hash);
-                return false;
+                withdrawn_hashes.push(*hash);
+                return true;
             }
-            let is_waiting = record.get_state(self.released_serial) == FileState::Waiting;
+            let is_unreleased = record.serial.is_none()
+                || record.get_state(self.released_serial) == FileState::Waiting;
             record.is_withheld = origin.is_some_and(|origin| {
-                record.is_withheld || (is_waiting && storage.is_deleted(origin))
+                record.is_withheld || (is_unreleased && storage.is_deleted(origin))
             });
-            record.rank.is_some() || record.serial.is_some()
+            record.is_listed() || record.may_be_stored
         });
-        self.started_hash.take_if(|hash| !self.records.contains_key(hash));
-        self.withdrawals.len() > withdrawal_count
+        self.withdraw_files(&withdrawn_hashes);
+        self.started_hash.take_if(|hash| !self.records.get(hash).is_some_and(Record::is_listed));
+        !withdrawn_hashes.is_empty()
     }
 
-    /// Withdraws the missing files that `is_selected` accepts, and returns their number.
-    pub(super) fn withdraw_missing(&mut self, is_selected: impl Fn(&ContentHash) -> bool) -> usize {
-        let old_count = self.records.len();
-        let removed =
-            self.records.extract_if(.., |hash, record| record.is_missing() && is_selected(hash));
-        self.withdrawals.extend(removed.map(|(hash, _)| hash));
-        old_count - self.records.len()
+    /// Withdraws the missing file `selected_hash`, or else all of them, and returns their number.
+    pub(super) fn withdraw_missing(&mut self, selected_hash: Option<ContentHash>) -> usize {
+        self.is_list_lost &= selected_hash.is_some();
+        let records = self.records.iter().filter(|&(&hash, record)| {
+            record.is_missing() && selected_hash.is_none_or(|selected_hash| selected_hash == hash)
+        });
+        let hashes = Vec::from_iter(records.map(|(&hash, _)| hash));
+        self.withdraw_files(&hashes);
+        hashes.len()
+    }
+
+    /// Records that any of the current files may be committed before the ledger is saved again.
+    pub(super) fn prepare_commits(&mut self) {
+        self.records.values_mut().for_each(|record| record.may_be_stored = true);
+    }
+
+    /// Erases the deleted files that were never stored. The ledger must agree with the custodian.
+    pub(super) fn remove_unlisted(&mut self) {
+        self.records.retain(|_, record| record.is_listed());
     }
 
     /// Returns the digest of a deposit that has exactly the files that are recorded as stored.
@@ -188,6 +242,11 @@ impl Ledger {
     /// Records that the custodian has exactly `files`.
     pub(super) fn merge_list(&mut self, files: Vec<StoredFile>) {
         self.records.values_mut().for_each(|record| record.digest = None);
+        self.is_list_lost = false;
+        if self.last_serial == 0 && files.iter().any(|stored| !self.may_have_stored(stored)) {
+            // A node that was restored from before its request has found a deposit, with embargoes.
+            self.cancel_backlog();
+        }
         let last_known_serial = self.last_serial;
         for stored in files {
             let hash = stored.file.hash;
@@ -203,6 +262,7 @@ impl Ledger {
     }
 
     pub(super) fn record_stored(&mut self, stored: &StoredFile) {
+        self.started_hash.take_if(|hash| *hash == stored.file.hash);
         if stored.serial != StoredFile::WITHHELD_SERIAL {
             self.last_serial = self.last_serial.max(stored.serial);
         }
@@ -213,10 +273,6 @@ impl Ledger {
 
     /// Returns whether `released_serial` is news.
     pub(super) fn record_released(&mut self, released_serial: u64) -> bool {
-        if self.last_serial == 0 && released_serial > 0 {
-            // This ledger replaces a lost one, whose backlog is released. The rest may be embargoed.
-            self.cancel_backlog();
-        }
         self.due_serial = self.due_serial.max(released_serial);
         std::mem::replace(&mut self.released_serial, released_serial) != released_serial
     }
@@ -253,12 +309,17 @@ impl Ledger {
         });
     }
 
-    /// Makes the stored part of the backlog due. What did not fit stays a backlog.
+    /// Makes the stored part of the backlog due. What did not fit stays a backlog, but follows the
+    /// schedule if it is stored after a waiting file, which its release would include.
     pub(super) fn close_backlog(&mut self) {
+        let first_scheduled_serial = (self.records.values())
+            .filter_map(|record| record.get_release_serial().filter(|_| !record.is_backlog))
+            .filter(|&serial| serial > self.due_serial)
+            .fold(u64::MAX, u64::min);
         for record in self.records.values_mut() {
             let Some(serial) = record.digest.and(record.get_release_serial()) else { continue };
             self.is_backlog_closed = true;
-            if std::mem::take(&mut record.is_backlog) {
+            if std::mem::take(&mut record.is_backlog) && serial < first_scheduled_serial {
                 self.due_serial = self.due_serial.max(serial);
             }
         }
@@ -273,6 +334,28 @@ impl Ledger {
     /// Returns the serial up to which files are due, unless they are released.
     pub(super) fn get_due_serial(&self) -> Option<u64> {
         Some(self.due_serial).filter(|&serial| serial > self.released_serial)
+    }
+
+    /// Withdraws the files with `hashes`, and each superseded edition that may name one of them.
+    /// A file that has a new version at the same path leaves the edition alone.
+    fn withdraw_files(&mut self, hashes: &[ContentHash]) {
+        self.withdrawals.extend(hashes);
+        let mut origins: BTreeSet<Origin> =
+            hashes.iter().filter_map(|hash| self.records.remove(hash)?.origin).collect();
+        let current_origins =
+            self.records.values().filter_map(|record| record.rank.and(record.origin.as_ref()));
+        current_origins.for_each(|origin| _ = origins.remove(origin));
+        let editions = self.records.extract_if(.., |_, record| match &record.origin {
+            Some(Origin::Collection { directory: Some(directory), .. }) if record.is_superseded => {
+                origins.iter().any(|origin| origin.is_file_in(directory.as_ref()))
+            }
+            _ => false,
+        });
+        self.withdrawals.extend(editions.map(|(hash, _)| hash));
+    }
+
+    fn may_have_stored(&self, stored: &StoredFile) -> bool {
+        self.records.get(&stored.file.hash).is_some_and(|record| record.may_be_stored)
     }
 
     fn to_stored(&self, record: &Record) -> StoredFile {

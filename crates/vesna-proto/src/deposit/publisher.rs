@@ -5,13 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::path::Path;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::message::{Refusal, Request, Response};
 use super::session::{RETRY_INTERVAL, Session};
-use super::{DepositKey, FileState, Ledger, PublisherStorage, Schedule, WINDOW};
+use super::{DepositKey, Ledger, PublisherStorage, Schedule, WINDOW};
 use crate::rate::{MBIT, TokenBucket};
 use crate::{CHUNK_LEN, ContentHash, LinkId, Time};
 
@@ -33,8 +34,8 @@ const BURST_S: f64 = 0.02;
 const READ_INTERVAL: Duration = Duration::from_millis(200);
 const READ_INTERVAL_PER_FILE: Duration = Duration::from_micros(50);
 
-/// How long the ledger may stay unsaved, and what each of its files adds to that. Withdrawals and
-/// releases are saved at once; the library and the custodian's list restore the rest.
+/// How long the ledger may stay unsaved, and what each of its files adds to that. Withdrawals are
+/// saved at once, and origins and releases before their requests. The custodian's list has the rest.
 const SAVE_DELAY: Duration = Duration::from_secs(1);
 const SAVE_DELAY_PER_FILE: Duration = Duration::from_millis(20);
 
@@ -75,6 +76,9 @@ pub enum ChoiceError {
     /// The deposit would end, and has this many files that the library does not.
     #[error("the custodian has {0} files that are missing from the library")]
     MissingFiles(usize),
+    /// The deposit would end, and it is unknown which files it has.
+    #[error("the ledger is lost, and the custodian has not sent its list")]
+    ListLost,
     /// The choice could not be saved.
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -94,6 +98,8 @@ pub struct Publisher {
     is_library_changed: bool,
     read_at: Time,
     save_at: Option<Time>,
+    /// Whether the library was read after the last commit.
+    has_new_origins: bool,
 }
 
 #[derive(Default)]
@@ -117,7 +123,7 @@ impl Publisher {
         let id = choice.custodian.map(|custodian| custodian.key.to_id());
         Self {
             choice,
-            ledger: if ledger.id == id { ledger } else { Ledger::new(id) },
+            ledger: if ledger.id == id { ledger } else { Ledger::replace_lost(id) },
             entries: BTreeSet::new(),
             connections: BTreeMap::new(),
             session: Session::default(),
@@ -125,6 +131,7 @@ impl Publisher {
             is_library_changed: true,
             read_at: Time::ZERO,
             save_at: None,
+            has_new_origins: true,
         }
     }
 
@@ -146,11 +153,11 @@ impl Publisher {
     ) -> Result<(), ChoiceError> {
         let id = custodian.map(|custodian| custodian.key.to_id());
         self.read_library(storage);
-        let is_only_copy =
-            |&(_, state, is_missing): &(_, _, bool)| is_missing && state != FileState::Queued;
-        match self.ledger.iter_files().filter(is_only_copy).count() {
-            count @ 1.. if id != self.ledger.id => return Err(ChoiceError::MissingFiles(count)),
-            _ => {}
+        match self.ledger.count_only_copies(None) {
+            _ if id == self.ledger.id => {}
+            0 if self.ledger.is_list_lost => return Err(ChoiceError::ListLost),
+            0 => {}
+            count => return Err(ChoiceError::MissingFiles(count)),
         }
         let mut choice = Choice { custodian, ..self.choice.clone() };
         choice.former_custodians.extend(self.choice.custodian);
@@ -160,10 +167,29 @@ impl Publisher {
         (self.choice, self.session) = (choice, Session::default());
         self.connections.values_mut().for_each(|connection| connection.request = None);
         if id != self.ledger.id {
-            (self.ledger, self.save_at) = (Ledger::new(id), Some(Time::ZERO));
+            match self.ledger.id.and(id) {
+                Some(id) => self.ledger.change_deposit(id),
+                None => self.ledger = Ledger::new(id),
+            }
+            self.save_at = Some(Time::ZERO);
             self.read_library(storage);
         }
         Ok(())
+    }
+
+    /// Moves the current or former custodian that has the key of `friend` to its link, unless the
+    /// stored link is up. A friend that is removed and invited again keeps its key, and not its link.
+    pub fn update_link(&mut self, storage: &mut impl PublisherStorage, friend: CustodianLink) {
+        let Choice { custodian, former_custodians, .. } = &mut self.choice;
+        let mut custodians = custodian.iter_mut().chain(former_custodians);
+        if let Some(stored) = custodians.find(|stored| stored.key == friend.key)
+            && *stored != friend
+            && !self.connections.contains_key(&stored.link())
+        {
+            *stored = friend;
+            // After a failure, the next start finds the link again.
+            storage.save_choice(&self.choice).ok();
+        }
     }
 
     /// Sets when files are released, those of an unreleased backlog too.
@@ -185,16 +211,26 @@ impl Publisher {
         self.save_at = Some(Time::ZERO);
     }
 
-    /// Withdraws the files that are missing from the library and that `is_selected` accepts, and
-    /// returns their number.
+    /// Withdraws `selected_hash` if it is missing from the library, and returns the number of files.
+    /// `None` selects all missing files, and gives up those of a lost ledger.
     pub fn withdraw_missing_files(
         &mut self,
         storage: &mut impl PublisherStorage,
-        is_selected: impl Fn(&ContentHash) -> bool,
+        selected_hash: Option<ContentHash>,
     ) -> usize {
         self.read_library(storage);
         self.save_at = Some(Time::ZERO);
-        self.ledger.withdraw_missing(is_selected)
+        self.ledger.withdraw_missing(selected_hash)
+    }
+
+    /// Counts the files from `directory` that the custodian has and the library does not.
+    pub fn count_only_copies(
+        &mut self,
+        storage: &impl PublisherStorage,
+        directory: &Path,
+    ) -> usize {
+        self.read_library(storage);
+        self.ledger.count_only_copies(Some(directory))
     }
 
     /// Reads the library now, if it has changed. The caller does this before it shows the progress.
@@ -343,12 +379,26 @@ impl Publisher {
                 schedule: self.choice.schedule,
             });
         }
-        match self.session.poll_withdrawal(&self.ledger) {
+        let request = match self.session.poll_withdrawal(&self.ledger) {
             None if self.is_custodian_entry() => {
                 self.session.poll_request(&mut self.ledger, !self.is_library_changed)
             }
             withdrawal => withdrawal,
+        }?;
+        let needs_save = match request {
+            // Without its origin, a file could be neither withdrawn nor withheld after a crash.
+            Request::Commit(_) if std::mem::take(&mut self.has_new_origins) => {
+                self.ledger.prepare_commits();
+                true
+            }
+            // A backlog that a crash reopened would release later files on their arrival.
+            Request::Release { .. } => true,
+            _ => false,
+        };
+        if needs_save && storage.save_ledger(&self.ledger).is_ok() {
+            self.save_at = None;
         }
+        Some(request)
     }
 
     fn can_send_chunk(&self) -> bool {
@@ -360,7 +410,7 @@ impl Publisher {
     fn read_library(&mut self, storage: &impl PublisherStorage) {
         if self.choice.custodian.is_some() {
             self.is_library_changed = storage.is_indexing();
-            self.session.queue = None;
+            (self.session.queue, self.has_new_origins) = (None, true);
             if self.ledger.read_library(storage) {
                 self.save_at = Some(Time::ZERO);
             }

@@ -92,7 +92,7 @@ impl Session {
     ) -> Option<Request> {
         let report = self.report?;
         if self.queue.is_none() && self.listed_files.is_none() {
-            match report.digest == ledger.compute_digest() {
+            match report.digest == ledger.compute_digest() && !ledger.is_list_lost {
                 true => self.build_queue(ledger),
                 false => self.listed_files = Some(Vec::new()),
             }
@@ -145,6 +145,8 @@ impl Session {
             }
             (Request::Commit(stored), Response::Report(_)) => {
                 ledger.record_stored(stored);
+                // An earlier release did not include a lost file that is stored only now.
+                self.requested_serial = self.requested_serial.min(stored.serial.saturating_sub(1));
                 self.finish_file();
             }
             (Request::Withdraw(hashes), Response::Report(_)) => {
@@ -178,8 +180,7 @@ impl Session {
             _ => self.report = None,
         }
         if refusal == Refusal::NotAccepted {
-            ledger.merge_list(Vec::new());
-            ledger.withdrawals.clear();
+            ledger.record_deletion();
         }
     }
 
@@ -201,7 +202,8 @@ impl Session {
         Ok(())
     }
 
-    fn build_queue(&mut self, ledger: &Ledger) {
+    fn build_queue(&mut self, ledger: &mut Ledger) {
+        ledger.remove_unlisted();
         let queue = ledger.build_queue(self.refused_size.unwrap_or(u64::MAX));
         self.transfer.take_if(|transfer| queue.front() != Some(&transfer.hash));
         (self.queue, self.is_drained) = (Some(queue), false);

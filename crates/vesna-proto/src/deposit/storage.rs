@@ -1,6 +1,7 @@
 //! The interfaces through which the two sides of a deposit use the disk. Every call may block.
 
 use std::io;
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
@@ -68,8 +69,20 @@ pub trait CustodianStorage {
 pub enum Origin {
     /// At this path in a share.
     Path(String),
-    /// As the collection of this name. A later edition has the same origin.
-    Collection(String),
+    /// As a collection, or as a part of a catalog. A later edition has the same origin.
+    Collection {
+        /// The name under which it is offered.
+        name: String,
+        /// The path of the directory that it lists, if any.
+        directory: Option<String>,
+    },
+}
+
+impl Origin {
+    /// Returns whether this is a path at or below `directory`.
+    pub(super) fn is_file_in(&self, directory: &Path) -> bool {
+        matches!(self, Self::Path(path) if Path::new(path).starts_with(directory))
+    }
 }
 
 /// A file that is meant for deposit.

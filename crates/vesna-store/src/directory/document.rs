@@ -102,6 +102,33 @@ impl DataDirectory {
         self.write_document(format.into(), document, false)
     }
 
+    /// Returns the first intact one of the two documents `names`, and repairs the other from it.
+    pub(crate) fn load_redundant<T: DeserializeOwned + PartialEq + Serialize>(
+        &self,
+        names: [&'static str; 2],
+    ) -> Result<Option<T>, Error> {
+        let (document, outdated_name) = match names.map(|name| self.load::<T>(name)) {
+            [Ok(Some(document)), Ok(Some(copy))] if document == copy => return Ok(Some(document)),
+            [Ok(Some(document)), _] => (document, names[1]),
+            [Ok(None) | Err(Error::Damaged { .. } | Error::Missing { .. }), Ok(Some(copy))] => {
+                (copy, names[0])
+            }
+            [Ok(None), result] | [result, _] => return result,
+        };
+        // After a failure, the next load tries again.
+        let _ = self.save(outdated_name, &document);
+        Ok(Some(document))
+    }
+
+    /// Saves `document` for [`Self::load_redundant`]. The one that prevails there is written last.
+    pub(crate) fn save_redundant(
+        &self,
+        names: [&'static str; 2],
+        document: &impl Serialize,
+    ) -> Result<(), Error> {
+        names.into_iter().rev().try_for_each(|name| self.save(name, document))
+    }
+
     /// Overwrites and deletes the document `name`, if it exists.
     pub(crate) fn destroy_document(&self, name: &str) -> Result<(), Error> {
         let path = self.get_file_path(name);

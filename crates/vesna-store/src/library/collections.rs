@@ -9,6 +9,7 @@ mod following;
 mod offering;
 mod signing;
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -109,6 +110,13 @@ impl Library {
     /// Returns the description and the content of each offered collection, edition and statement.
     pub fn list_collection_files(&self) -> Vec<(FileInfo, Arc<[u8]>)> {
         self.map_served_files(|_| true, |served| (served.file.clone(), served.content.clone()))
+    }
+
+    /// Returns the directory of each collection, by the collection's hash.
+    pub(super) fn list_collection_directories(&self) -> HashMap<ContentHash, PathBuf> {
+        (self.collections.offerings.get_snapshot().iter())
+            .filter_map(|offering| Some((offering.record.file.hash, offering.path()?.to_owned())))
+            .collect()
     }
 
     /// Returns whether the collection with `hash` is offered, or would be if its files were present.

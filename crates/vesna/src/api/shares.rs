@@ -115,7 +115,9 @@ async fn accept_changes(
 }
 
 async fn remove_share(app: App, Input(request): Input<PathRequest>) -> JsonResult<ShareRemoval> {
-    Ok(Json(app.node.remove_share(resolve_path("path", &request.path)?).await?))
+    let path = resolve_path("path", &request.path)?;
+    app.node.check_share_removal(path.clone()).await?;
+    Ok(Json(app.node.remove_share(path).await?))
 }
 
 async fn list_omissions(app: App, Query(page): Query<PageQuery>) -> JsonResult<OmissionPage> {

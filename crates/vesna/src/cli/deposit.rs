@@ -30,6 +30,8 @@ const RELEASE_NOTICE: &str = "A release now shows that you are online now. A few
     friend tell that the recordings are yours.";
 const CUSTODY_NOTICE: &str = "You take this friend's risk: others can confirm that your computer \
     sends these recordings, and that it had them first. You will not see their names.";
+const WITHDRAWAL_NOTICE: &str = "Your custodian serves its copies until you are both online, and \
+    then deletes them. `vesna deposit status` shows what it still has.";
 const DELETE_NOTICE: &str = "The deposit may be the only copy of its recordings.";
 
 #[derive(Subcommand)]
@@ -158,6 +160,14 @@ pub(super) fn print_serving_notice(client: &Client) -> Result<()> {
         }
         None => SERVING_NOTICE,
     });
+    Ok(())
+}
+
+/// Says that a withdrawal takes effect only at the custodian, if there is one.
+pub(super) fn print_withdrawal_notice(client: &Client) -> Result<()> {
+    if client.get::<StatusResponse>("status")?.status.deposit_state.is_some() {
+        print_notice(WITHDRAWAL_NOTICE);
+    }
     Ok(())
 }
 

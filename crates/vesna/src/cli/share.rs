@@ -232,7 +232,7 @@ fn remove_share(client: &Client, path: &Path, format: Format) -> Result<()> {
             .iter()
             .for_each(|copy| print_notice(format_args!("  {}", copy.path.display())));
     }
-    Ok(())
+    super::deposit::print_withdrawal_notice(client)
 }
 
 fn list_shares(client: &Client, format: Format) -> Result<()> {

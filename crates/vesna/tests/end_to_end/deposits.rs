@@ -8,7 +8,7 @@ use crate::backup::{export_to_new_home, import_and_run};
 use crate::downloads::has_trace;
 use crate::harness::{TestNode, generate_content, start_line, wait_until};
 
-fn get_status(node: &TestNode) -> Value {
+pub(crate) fn get_status(node: &TestNode) -> Value {
     node.query_json(&["deposit", "status"]).remove(0)
 }
 
@@ -33,7 +33,7 @@ pub(crate) fn start_deposit(publisher: &TestNode, custodian: &TestNode) {
 }
 
 /// Returns the sorted names that a search for `эфир` finds.
-fn search_names(node: &TestNode) -> Vec<String> {
+pub(crate) fn search_names(node: &TestNode) -> Vec<String> {
     let results = node.query_json(&["search", "эфир"]);
     let mut names = Vec::from_iter(results.iter().map(|row| row["name"].as_str().unwrap().into()));
     names.sort();

@@ -8,6 +8,7 @@ mod commands;
 mod connections;
 mod deletion;
 mod demo;
+mod deposit_faults;
 mod deposits;
 mod downloads;
 mod editions;

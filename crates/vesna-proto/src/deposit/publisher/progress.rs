@@ -10,7 +10,7 @@ use crate::deposit::{DepositedFile, FileState, Refusal};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SessionState {
-    /// The custodian is no longer an entry, and perhaps no longer a friend.
+    /// The custodian is no longer an entry or only a fallback, and perhaps no longer a friend.
     NotEntry,
     /// The link is down.
     Offline,
@@ -49,6 +49,8 @@ pub struct Progress {
     pub released: Tally,
     /// The files that the library no longer has, although the user has not withdrawn them.
     pub missing: Tally,
+    /// Whether the ledger was lost, so that the tallies lack files until the custodian connects.
+    pub is_list_lost: bool,
     /// The number of withdrawals that the custodian has not confirmed.
     pub withdrawal_count: usize,
     /// Whether the waiting files are released as soon as none is queued, and not by the schedule.
@@ -80,6 +82,7 @@ impl Publisher {
             waiting: count_files(|state, _| state == FileState::Waiting),
             released: count_files(|state, _| state == FileState::Released),
             missing: count_files(|_, is_missing| is_missing),
+            is_list_lost: self.ledger.is_list_lost,
             withdrawal_count: self.ledger.withdrawals.len(),
             has_backlog: self.ledger.has_backlog(),
             quota_bytes: report.map(|report| report.quota_bytes),

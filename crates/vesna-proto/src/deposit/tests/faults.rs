@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 use super::releases::{deposit_backlog, release_now};
 use super::testbed::*;
 use crate::CHUNK_LEN;
-use crate::deposit::{Ledger, Refusal, SessionState};
+use crate::deposit::{ChoiceError, Ledger, Refusal, Schedule, SessionState};
 
 #[test]
 fn crashes_and_a_full_disk_repeat_few_chunks() {
@@ -70,6 +70,17 @@ fn custodian_with_an_old_or_empty_disk_offers_again_what_it_offered_last() {
 }
 
 #[test]
+fn custodian_that_loses_its_files_during_a_later_transfer_releases_them_again() {
+    let mut testbed = deposit_backlog();
+    testbed.add_file("b", 60);
+    testbed.run_steps(100);
+    testbed.custodian.disk.copies.clear();
+    testbed.restart_custodian();
+    testbed.run_until_idle();
+    assert_eq!(testbed.list_offered(), "a");
+}
+
+#[test]
 fn damaged_copy_is_sent_again() {
     let mut testbed = deposit_backlog();
     testbed.custodian.disk.copies.clear();
@@ -93,13 +104,89 @@ fn publisher_with_an_old_or_empty_disk_deletes_and_releases_nothing_and_can_stil
         assert_eq!(testbed.get_progress().missing.file_count, expected_missing_count);
     }
     assert_eq!(testbed.sent_chunk_count, 301);
-    testbed
-        .publisher
-        .deposits
-        .publisher
-        .withdraw_missing_files(&mut testbed.publisher.disk, |_| true);
+    testbed.publisher.deposits.publisher.withdraw_missing_files(&mut testbed.publisher.disk, None);
     testbed.run_until_idle();
     assert!(testbed.custodian.disk.copies.is_empty());
+}
+
+#[test]
+fn lost_ledger_releases_no_scheduled_file_and_ends_no_deposit_unasked() {
+    let mut testbed = Testbed::start_deposit();
+    let Node { deposits, disk, .. } = &mut testbed.publisher;
+    deposits.publisher.set_schedule(disk, Schedule::WEEKLY).unwrap();
+    testbed.add_file("embargoed", 1);
+    testbed.run_until_idle();
+    testbed.publisher.disk.ledger = Ledger::default();
+    testbed.restart_publisher();
+    testbed.run_until_idle();
+    assert_eq!((&*testbed.list_offered(), testbed.get_progress().is_list_lost), ("", false));
+
+    testbed.publisher.disk.ledger = Ledger::default();
+    testbed.restart_publisher();
+    assert!(matches!(testbed.set_custodian(None), Err(ChoiceError::ListLost)));
+    let Node { deposits, disk, .. } = &mut testbed.publisher;
+    deposits.publisher.withdraw_missing_files(disk, None);
+    testbed.set_custodian(None).unwrap();
+}
+
+#[test]
+fn new_request_for_an_existing_deposit_releases_nothing() {
+    let mut testbed = deposit_backlog();
+    testbed.add_file("embargoed", 1);
+    testbed.run_until_idle();
+    let Disk { library, choice, .. } = std::mem::take(&mut testbed.publisher.disk);
+    testbed.publisher.disk.library = library;
+    testbed.restart_publisher();
+    testbed.set_custodian(choice.custodian).unwrap();
+    testbed.run_until_idle();
+    assert_eq!(testbed.list_offered(), "a");
+}
+
+#[test]
+fn file_that_is_withdrawn_or_deleted_after_a_crash_at_its_commit_is_not_released() {
+    for is_withdrawn in [true, false] {
+        let mut testbed = deposit_backlog();
+        testbed.add_file("memo", 1);
+        while testbed.custodian.disk.copies.len() < 2 {
+            testbed.run_steps(1);
+        }
+        match is_withdrawn {
+            true => _ = testbed.publisher.disk.library.remove("memo"),
+            false => _ = testbed.publisher.disk.deleted_names.insert("memo".into()),
+        }
+        testbed.restart_publisher();
+        testbed.run_until_idle();
+        testbed.unix_s += 7 * DAY_S;
+        testbed.run_until_idle();
+        assert_eq!(testbed.list_offered(), "a", "is_withdrawn: {is_withdrawn}");
+    }
+}
+
+#[test]
+fn crash_at_the_release_of_the_backlog_does_not_reopen_it() {
+    let mut testbed = Testbed::start_deposit();
+    ["a", "b"].into_iter().for_each(|name| testbed.add_file(name, 30));
+    while testbed.list_offered().is_empty() {
+        testbed.run_steps(1);
+    }
+    testbed.restart_publisher();
+    testbed.add_file("later", 1);
+    testbed.run_until_idle();
+    assert_eq!(testbed.list_offered(), "a b");
+}
+
+#[test]
+fn backlog_that_fits_late_releases_no_scheduled_file() {
+    let mut testbed = Testbed::request_deposit();
+    testbed.add_file("a", 1);
+    testbed.add_file("large", 30);
+    testbed.accept_deposit(10 * CHUNK_LEN as u64);
+    testbed.run_until_idle();
+    testbed.add_file("embargoed", 1);
+    testbed.run_until_idle();
+    testbed.accept_deposit(AMPLE_QUOTA);
+    testbed.run_until_idle();
+    assert_eq!((&*testbed.list_offered(), testbed.get_progress().waiting.file_count), ("a", 2));
 }
 
 #[test]
@@ -137,11 +224,52 @@ fn deposit_equals_the_library_after_random_faults() {
             .publisher
             .deposits
             .publisher
-            .withdraw_missing_files(&mut testbed.publisher.disk, |_| true);
+            .withdraw_missing_files(&mut testbed.publisher.disk, None);
         release_now(&mut testbed);
         let names = Vec::from_iter(testbed.publisher.disk.library.keys().cloned());
         assert_eq!(testbed.list_offered(), names.join(" "), "seed {seed}");
         assert_eq!(testbed.custodian.disk.copies.len(), names.len(), "seed {seed}");
         assert_eq!(testbed.get_progress().state, SessionState::Complete, "seed {seed}");
+    }
+}
+
+#[test]
+fn random_faults_release_no_file_early_and_hide_no_released_one() {
+    for seed in 0..300 {
+        let (mut rng, mut testbed) = (StdRng::seed_from_u64(seed), deposit_backlog());
+        let mut old_disks = (testbed.publisher.disk.clone(), testbed.custodian.disk.clone());
+        // If both sides forget a release, it is not repeated.
+        let is_publisher_faulty = seed % 2 == 0;
+        for _ in 0..60 {
+            let name = format!("file{}", rng.random_range(0..6));
+            match (rng.random_range(0..12), is_publisher_faulty) {
+                (0..3, _) => testbed.add_file(&name, rng.random_range(1..9)),
+                (3, _) => _ = testbed.change_library().library.remove(&name),
+                (4, _) => _ = testbed.change_library().deleted_names.insert(name),
+                (5, _) => testbed.change_library().deleted_names.clear(),
+                (6, _) => testbed.custodian.disk.is_full = rng.random_bool(0.3),
+                (7, _) => testbed.restart_publisher(),
+                (8, _) => testbed.restart_custodian(),
+                (9, _) => {
+                    old_disks = (testbed.publisher.disk.clone(), testbed.custodian.disk.clone());
+                }
+                (fault, true) => {
+                    testbed.publisher.disk.ledger =
+                        if fault == 10 { old_disks.0.ledger.clone() } else { Ledger::default() };
+                    testbed.restart_publisher();
+                }
+                (fault, false) => {
+                    testbed.custodian.disk = old_disks.1.clone();
+                    testbed.custodian.disk.copies.retain(|_, _| fault == 10);
+                    testbed.restart_custodian();
+                }
+            }
+            testbed.run_steps(rng.random_range(1..80));
+            assert!(!testbed.list_offered().contains("file"), "seed {seed}");
+        }
+        testbed.custodian.disk.is_full = false;
+        testbed.run_until_idle();
+        assert_eq!(testbed.list_offered(), "a", "seed {seed}");
+        assert_eq!(testbed.get_progress().queued.file_count, 0, "seed {seed}");
     }
 }

@@ -130,6 +130,19 @@ fn edition_stays_until_its_successor_is_released() {
 }
 
 #[test]
+fn superseded_edition_outlasts_a_corrected_file_and_not_a_withdrawn_one() {
+    let mut testbed = Testbed::start_deposit();
+    ["a", "memo", "series.list"].into_iter().for_each(|name| testbed.add_file(name, 1));
+    testbed.run_until_idle();
+    ["a", "series.list"].into_iter().for_each(|name| testbed.add_file(name, 2));
+    testbed.run_until_idle();
+    assert_eq!(testbed.list_offered(), "memo series.list");
+    testbed.change_library().library.remove("memo");
+    testbed.run_until_idle();
+    assert_eq!(testbed.list_offered(), "");
+}
+
+#[test]
 fn stop_deletes_the_deposit_but_never_the_only_copy_of_a_file() {
     let mut testbed = deposit_backlog();
     testbed.change_library().is_library_unmounted = true;

@@ -125,15 +125,16 @@ impl PublisherStorage for Disk {
         let files = files.filter(|(name, _)| !self.deleted_names.contains(*name));
         let files = files.map(|(name, content)| LibraryFile {
             file: describe_file(name, content),
-            origin: if name.ends_with(".list") { Origin::Collection } else { Origin::Path }(
-                name.clone(),
-            ),
+            origin: match name.ends_with(".list") {
+                true => Origin::Collection { name: name.clone(), directory: Some(String::new()) },
+                false => Origin::Path(name.clone()),
+            },
         });
         files.collect()
     }
 
     fn is_withdrawn(&self, hash: &ContentHash, origin: &Origin) -> bool {
-        let (Origin::Path(name) | Origin::Collection(name)) = origin;
+        let (Origin::Path(name) | Origin::Collection { name, .. }) = origin;
         self.library.get(name).is_none_or(|content| blake3::hash(content) != hash.0)
     }
 

@@ -36,7 +36,7 @@ pub(super) fn describe_status(status: &DepositStatus) -> Vec<Row> {
 pub(in crate::cli) fn describe_state(state: DepositState) -> &'static str {
     match state {
         DepositState::NotEntry => {
-            "is no longer an entry, and gets no new files; choose a custodian again"
+            "is no longer a confirmed entry, and gets no new files; choose a custodian again"
         }
         DepositState::Offline => "is offline",
         DepositState::Unanswered => "has not answered, and may need to upgrade Vesna",
@@ -89,6 +89,9 @@ fn describe_own_deposit(OwnDeposit { custodian, schedule, progress, .. }: &OwnDe
     if progress.withdrawal_count > 0 {
         let files = format_count(progress.withdrawal_count as u64, "file");
         rows.push(("Withdrawn", format!("{files}, which the custodian has not deleted yet")));
+    }
+    if progress.is_list_lost {
+        rows.push(("List", "lost; the custodian restores it when you are both online".to_owned()));
     }
     if progress.missing.file_count > 0 {
         let advice = "not in your library, but not withdrawn; see `vesna deposit withdraw`";

@@ -20,7 +20,7 @@ export const DEPOSITS = {
   "deposit.former": "{name} deletes your earlier deposit when you are both online.",
 
   "deposit.state.not_entry":
-    "Your custodian is no longer an entry friend, and gets no new recordings. Choose who sends them.",
+    "Your custodian is no longer a confirmed entry friend, and gets no new recordings. Choose who sends them.",
   "deposit.state.offline":
     "Your custodian is offline. If that lasts, choose another; your own computer does not take over.",
   "deposit.state.unanswered": "Your custodian has not answered, and may need to upgrade Vesna.",
@@ -43,6 +43,10 @@ export const DEPOSITS = {
   "deposit.quota": "Space used: {used} of {quota}",
   "deposit.withdrawals": "Withdrawn, but not yet deleted by the custodian: {count}",
   "deposit.missing": "Gone from your library, but not withdrawn: {count} ({size})",
+  "deposit.listLost":
+    "The list of your deposited files is lost. The custodian restores it when you are both online.",
+  "deposit.withdrawalNotice":
+    "Your custodian sends its copies until you are both online, and then deletes them.",
   "deposit.files": "Deposited files",
   "deposit.file.queued": "not with the custodian",
   "deposit.file.waiting": "waits for its release",
@@ -88,6 +92,8 @@ export const DEPOSITS = {
   "error.invalid_schedule": "A release needs a time of day and at least one file.",
   "error.deposit_has_missing_files":
     "Your custodian would delete files that are gone from your library ({count}). Put them back or withdraw them first.",
+  "error.deposit_list_lost":
+    "The list of your deposited files is lost, so your custodian might delete their only copies. Wait until the custodian connects, or withdraw the missing files first.",
   "error.file_not_missing": "This is not a deposited file that is gone from your library.",
   "error.deposit_not_requested": "{name} has not asked for this since Vesna started.",
   "error.deposit_needs_mirror":

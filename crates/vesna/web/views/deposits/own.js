@@ -55,7 +55,7 @@ export class DepositCard {
     setButtonLabel(this.#requestButton, own ? "deposit.change" : "deposit.request");
     this.#requestButton.classList.toggle("primary", !own);
     this.#requestButton.hidden = candidates.every((name) => name === own?.custodian);
-    this.#withdrawButton.hidden = !own?.missing.file_count;
+    this.#withdrawButton.hidden = !own?.missing.file_count && !own?.is_list_lost;
     this.#releaseButton.hidden = !own?.waiting.file_count;
     for (const button of this.#depositButtons) button.hidden = !own;
   }
@@ -125,6 +125,7 @@ function listFacts(own) {
     translate(own.has_backlog ? "deposit.backlog" : "deposit.nextRelease", release),
     own.quota_bytes !== null && translate("deposit.quota", quota),
     own.withdrawal_count > 0 && translate("deposit.withdrawals", { count: own.withdrawal_count }),
+    own.is_list_lost && translate("deposit.listLost"),
     own.missing.file_count > 0 && translate("deposit.missing", toParameters(own.missing)),
   ];
 }

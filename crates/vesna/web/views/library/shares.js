@@ -5,6 +5,7 @@ import { KeyedList, createElement, setChildren, setText } from "../../lib/dom.js
 import { formatSize, sanitizeText } from "../../lib/format.js";
 import { translate } from "../../lib/i18n.js";
 import { createIcon } from "../../lib/icons.js";
+import { status } from "../../lib/resources.js";
 import {
   Dialog,
   createButton,
@@ -128,7 +129,11 @@ export function confirmWithdrawal(paths) {
 
   dialog.show(
     createForm({
-      fields: [choice, createElement("p", {}, translate("shares.removeText"))],
+      fields: [
+        choice,
+        createElement("p", {}, translate("shares.removeText")),
+        status.value?.deposit_state && createNotice(translate("deposit.withdrawalNotice")),
+      ],
       submitLabel: "shares.remove",
       variant: "danger",
       onSubmit: withdrawPath,

@@ -1,0 +1,190 @@
+//! Deposits whose nodes lose files or change friends.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::backup::{export_to_new_home, import_and_run};
+use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
+use crate::downloads::has_trace;
+use crate::harness::{TestNode, start_line, wait_until};
+
+/// Deposits episode 1, which is released, and episode 2, which waits.
+fn deposit_episodes(publisher: &TestNode, custodian: &TestNode) {
+    start_deposit(publisher, custodian);
+    publisher.share_file("Эфир 1.mp3", b"first");
+    wait_for_deposit(publisher, "complete", [0, 0, 1, 0]);
+    publisher.share_file("Эфир 2.mp3", b"second");
+    wait_for_deposit(publisher, "complete", [0, 1, 1, 0]);
+}
+
+fn wait_for_state(publisher: &TestNode, state: &str) {
+    wait_until(|| get_status(publisher)["own"]["state"] == state);
+}
+
+#[test]
+fn stop_with_a_lost_ledger_deletes_no_only_copy() {
+    let [mut publisher, mut custodian] = start_line();
+    deposit_episodes(&publisher, &custodian);
+    custodian.kill();
+    publisher.kill();
+    publisher.write_file("data/ledger.vesna", b"damaged");
+    fs::remove_dir_all(publisher.resolve_path("radio")).unwrap();
+    publisher.run(&[]);
+    let output = publisher.build_command(&["deposit", "stop"]).output().unwrap();
+    assert!(String::from_utf8(output.stderr).unwrap().contains("list of your deposit"));
+    custodian.run(&[]);
+    wait_for_deposit(&publisher, "complete", [0, 1, 1, 2]);
+}
+
+#[test]
+fn publisher_that_loses_its_custodian_file_serves_nothing() {
+    let [mut publisher, custodian, stranger] = start_line();
+    deposit_episodes(&publisher, &custodian);
+    publisher.kill();
+    for name in ["data/custodian.vesna", "data/custodian.required.vesna"] {
+        fs::remove_file(publisher.resolve_path(name)).unwrap();
+    }
+    publisher.run(&[]);
+    publisher.wait_for_friends();
+    publisher.wait_for_indexing();
+    assert_eq!(search_names(&stranger), ["Эфир 1.mp3"]);
+    publisher.kill();
+    publisher.write_file("data/custodian.vesna", b"damaged");
+    publisher.run(&[]);
+    wait_for_deposit(&publisher, "complete", [0, 1, 1, 0]);
+}
+
+#[test]
+fn deposit_of_a_vanished_publisher_survives_a_damaged_key_and_a_new_passphrase() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    deposit_episodes(&publisher, &custodian);
+    publisher.kill();
+    for name in ["data/deposit-key.vesna", "data/deposit-key-copy.vesna"] {
+        custodian.kill();
+        custodian.write_file(name, b"damaged");
+        custodian.run(&[]);
+        assert_eq!(get_status(&custodian)["stored"][0]["file_count"], 2);
+    }
+    custodian.kill();
+    custodian.write_file("passphrase.txt", "пять слов для ключа".as_bytes());
+    custodian.expect_success(&["passphrase", "--new-passphrase-file", "passphrase.txt"]);
+    custodian.run(&["--passphrase-file", "passphrase.txt"]);
+    stranger.expect_success(&["get", &blake3::hash(b"first").to_string(), "--output", "1.mp3"]);
+    assert_eq!(search_names(&stranger), ["Эфир 1.mp3"]);
+}
+
+#[test]
+fn new_custodian_releases_only_what_was_released() {
+    let [successor, publisher, custodian, stranger] = &start_line();
+    deposit_episodes(publisher, custodian);
+    successor.expect_success(&["mirror", "quota", "1"]);
+    publisher.expect_success(&["deposit", "request", "previous"]);
+    wait_until(|| get_status(successor)["requests"] == json!(["next"]));
+    successor.expect_success(&["deposit", "accept", "next", "--quota-gb", "1"]);
+    wait_until(|| get_status(custodian)["stored"] == json!([]));
+    wait_for_state(publisher, "complete");
+    assert_eq!(search_names(stranger), ["Эфир 1.mp3"]);
+}
+
+#[test]
+fn withdrawal_deletes_the_superseded_edition_that_names_the_file() {
+    let [publisher, custodian] = &start_line();
+    let create = ["collection", "create", "radio", "--sign", "--title", "Серия"];
+    publisher.share_file("Эфир 1.mp3", b"first");
+    let hash = publisher.share_file("Эфир личный.mp3", b"memo");
+    publisher.expect_success(&create);
+    start_deposit(publisher, custodian);
+    wait_for_deposit(publisher, "complete", [0, 0, 3, 0]);
+    fs::remove_file(publisher.resolve_path("radio/Эфир личный.mp3")).unwrap();
+    publisher.expect_success(&create);
+    wait_for_deposit(publisher, "complete", [0, 1, 3, 1]);
+    publisher.expect_success(&["deposit", "withdraw", &hash]);
+    wait_until(|| get_status(publisher)["own"]["withdrawal_count"] == 0);
+    assert_eq!(get_status(custodian)["stored"][0]["file_count"], 2);
+}
+
+#[test]
+fn renewed_friendship_continues_the_deposit_and_ends_it() {
+    let [publisher, custodian] = &start_line();
+    let renew_friendship = || {
+        publisher.expect_success(&["friend", "remove", "next"]);
+        custodian.expect_success(&["friend", "remove", "previous"]);
+        let code = publisher.expect_success(&["friend", "invite", "next"]);
+        custodian.expect_success(&["friend", "accept", "previous", code.trim()]);
+        publisher.wait_for_friends();
+        publisher.expect_success(&["entry", "add", "next"]);
+    };
+    deposit_episodes(publisher, custodian);
+    renew_friendship();
+    publisher.expect_success(&["share", "remove", "radio/Эфир 2.mp3"]);
+    publisher.expect_success(&["deposit", "request", "next"]);
+    wait_for_deposit(publisher, "complete", [0, 0, 1, 0]);
+    assert_eq!(get_status(custodian)["stored"][0]["file_count"], 1);
+    wait_until(|| !has_trace(&publisher.resolve_path("data"), "Эфир 2"));
+
+    renew_friendship();
+    publisher.expect_success(&["deposit", "stop"]);
+    wait_until(|| get_status(publisher)["former_custodians"] == json!([]));
+    assert_eq!(get_status(custodian)["stored"], json!([]));
+}
+
+#[test]
+fn emptied_original_leaves_the_deposited_copy_alone() {
+    let [publisher, custodian, stranger] = &start_line();
+    deposit_episodes(publisher, custodian);
+    publisher.write_file("radio/Эфир 1.mp3", b"");
+    publisher.share_file("Эфир 3.mp3", b"third");
+    wait_until(|| get_status(publisher)["own"]["waiting"]["file_count"].as_u64() > Some(1));
+    wait_for_state(publisher, "complete");
+    assert_eq!(search_names(stranger), ["Эфир 1.mp3"]);
+}
+
+#[test]
+fn removal_of_a_share_whose_disk_is_gone_deletes_no_only_copy() {
+    let [publisher, custodian] = &start_line();
+    deposit_episodes(publisher, custodian);
+    fs::rename(publisher.resolve_path("radio"), publisher.resolve_path("moved")).unwrap();
+    wait_for_deposit(publisher, "complete", [0, 1, 1, 2]);
+    publisher.expect_failure(&["share", "remove", "radio"], "withdraw --missing");
+    publisher.expect_success(&["share", "add", "moved", "--all-files"]);
+    let output = publisher.build_command(&["share", "remove", "radio"]).output().unwrap();
+    assert!(String::from_utf8(output.stderr).unwrap().contains("until you are both online"));
+    wait_for_deposit(publisher, "complete", [0, 1, 1, 0]);
+}
+
+#[test]
+fn custodian_that_is_only_a_fallback_entry_gets_no_new_file() {
+    let [_entry, publisher, custodian] = &start_line();
+    deposit_episodes(publisher, custodian);
+    publisher.expect_success(&["entry", "add", "previous"]);
+    assert_eq!(get_status(publisher)["own"]["state"], "not_entry");
+    publisher.share_file("Эфир 3.mp3", b"third");
+    wait_for_deposit(publisher, "not_entry", [1, 1, 1, 0]);
+    publisher.expect_success(&["entry", "add", "next"]);
+    wait_for_deposit(publisher, "complete", [0, 2, 1, 0]);
+}
+
+#[test]
+fn backup_from_an_undone_stop_does_not_end_the_deposit() {
+    let [mut publisher, mut custodian] = start_line();
+    deposit_episodes(&publisher, &custodian);
+    custodian.kill();
+    publisher.expect_success(&["deposit", "stop"]);
+    // A stop saves the custodian's address.
+    publisher.expect_success(&["stop"]);
+    publisher.expect_clean_exit();
+    let mut restored = export_to_new_home(&publisher);
+    publisher.run(&[]);
+    publisher.expect_success(&["deposit", "request", "next"]);
+    publisher.kill();
+    import_and_run(&mut restored);
+    custodian.run(&[]);
+    restored.expect_success(&["friend", "restore", "next"]);
+    restored.wait_for_friends();
+    wait_until(|| get_status(&restored)["former_custodians"] == json!([]));
+    restored.expect_success(&["deposit", "request", "next"]);
+    restored.share_file("Эфир 2.mp3", b"second");
+    assert_eq!(get_status(&custodian)["stored"][0]["file_count"], 2);
+    wait_for_deposit(&restored, "complete", [0, 1, 1, 1]);
+}
