@@ -3,7 +3,7 @@
 use super::hash_key;
 use super::items::{ItemKind, group_tokens, remove_number_markers};
 use super::tokens::{TokenKind, normalize_text, split_tokens};
-use super::vocabulary::{find_label, is_stop_word};
+use super::vocabulary::{find_label, is_folded_stop_word};
 use super::word::Word;
 use crate::Term;
 
@@ -49,8 +49,8 @@ impl Title {
                 }
                 _ => {
                     let words = item.tokens.iter().map(|token| Word::new(token.text, false));
-                    let words =
-                        words.filter(|word| find_label(word).is_none() && !is_stop_word(word));
+                    let words = words
+                        .filter(|word| find_label(word).is_none() && !is_folded_stop_word(word));
                     title.words.extend(words.map(|word| hash_key(&word.derive_key())));
                 }
             }

@@ -157,6 +157,16 @@ pub(super) fn is_ordinal_suffix(word: &Word) -> bool {
     ORDINAL_SUFFIXES.split(' ').any(|suffix| suffix == word.text)
 }
 
+/// Returns whether `word` is a stop word in any script.
+pub(super) fn is_folded_stop_word(word: &Word) -> bool {
+    static FOLDED_WORDS: LazyLock<Vec<String>> = LazyLock::new(|| {
+        STOP_WORDS.split(' ').map(|word| fold_word(word, Romanization::STANDARD)).collect()
+    });
+    is_stop_word(word)
+        || (!word.is_cyrillic()
+            && FOLDED_WORDS.contains(&fold_word(&word.text, Romanization::STANDARD)))
+}
+
 pub(super) fn is_stop_word(word: &Word) -> bool {
     STOP_WORDS.split(' ').any(|stop_word| stop_word == word.text)
 }
