@@ -72,8 +72,11 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Input<T> {
 }
 
 /// Expands `~` in the request's field `name`, and rejects a relative path.
+///
+/// It removes the quotes that "Copy as path" adds on Windows. No absolute path starts with one.
 pub(super) fn resolve_path(name: &str, path: &std::path::Path) -> Result<PathBuf, ApiError> {
-    let path = expand_home(path);
+    let unquoted = path.to_str().and_then(|text| text.strip_prefix('"')?.strip_suffix('"'));
+    let path = expand_home(unquoted.map_or(path, AsRef::as_ref));
     if path.is_absolute() {
         return Ok(path);
     }

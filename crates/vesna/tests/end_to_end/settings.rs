@@ -3,8 +3,10 @@
 use std::fs;
 use std::process::{Command, Stdio};
 
+use serde_json::{Value, json};
 use vesna::api::Endpoint;
 
+use crate::downloads::connect_client;
 use crate::harness::{TestNode, get_binary_path, wait_until};
 
 /// Like [`TestNode::expect_failure`] for `run`, but fails instead of hanging if the node starts.
@@ -81,4 +83,14 @@ fn login_entry_follows_the_program_unless_the_desktop_has_disabled_it() {
     let disabled_entry = format!("{old_entry}Hidden=true\n");
     node.write_file(&entry_path, disabled_entry.as_bytes());
     assert_eq!(run_once(), Some(disabled_entry));
+}
+
+#[test]
+fn path_that_was_copied_with_quotes_is_accepted() {
+    let node = TestNode::start();
+    let path = node.resolve_path("my episode.mp3");
+    let output = format!("\"{}\"", path.display());
+    let request = json!({ "hash": blake3::hash(b"episode").to_string(), "output": output });
+    let download: Value = connect_client(&node).post("downloads", &request).unwrap();
+    assert_eq!(download["path"], json!(path));
 }
