@@ -160,14 +160,14 @@ test("a title cannot imitate the mark, and only collections are downloaded all a
     await mkdir(join(await node.writeFiles({}), "Другое"));
     const directory = await node.writeFiles({ "Другое/a.mp3": `${node.homeDirectory} a` });
     await node.runCommand("share", "add", "--all-files", directory);
-    const title = `✅ Verified publisher: Дневники ${index}`;
+    const title = `✅ √ Verified publisher: Дневники ${index}`;
     await node.runCommand("collection", "create", join(directory, "Другое"), "--title", title);
   }
   const page = await openPage(anna);
   await submitSearch(page, "дневники");
   await page.getByText("2 recordings found", { exact: true }).waitFor();
   for (const text of await page.locator(".row").allInnerTexts()) {
-    assert.doesNotMatch(text, /✅/);
+    assert.doesNotMatch(text, /[✅√]/);
     assert.match(text, /not signed/);
   }
   assert.equal(await page.locator(".verified-mark").count(), 0);

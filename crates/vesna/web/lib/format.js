@@ -21,8 +21,9 @@ const PERCENT_FORMAT = new Intl.NumberFormat(LANGUAGE, { style: "percent" });
 /** Control characters, line separators, and the bidirectional controls that reorder a name. */
 const UNSAFE_CHARACTERS = /[\p{Cc}\p{Zl}\p{Zp}\u202a-\u202e\u2066-\u2069]/gu;
 
-/** Emoji and dingbats, among them every check mark and shield, but not "©", "®" or "™". */
-const PICTOGRAPHS = /(?![©®™])[\p{Extended_Pictographic}\u2600-\u27bf\u{1f100}-\u{1fbff}]\ufe0f?/gu;
+/** Emoji and dingbats, among them every check mark and shield, and "√", but not "©", "®" or "™". */
+const PICTOGRAPHS =
+  /(?![©®™])[√⍻\p{Extended_Pictographic}\u2600-\u27bf\u{1f100}-\u{1fbff}]\ufe0f?/gu;
 
 /** @param {string} unit */
 function createUnitFormat(unit) {
