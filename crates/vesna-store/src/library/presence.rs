@@ -31,14 +31,15 @@ impl Library {
     /// Returns the old and the new path of each download that has moved within its output
     /// directory since it was last present.
     pub(super) fn find_moved_downloads(&self) -> Vec<(Arc<OsStr>, Arc<OsStr>)> {
-        let records = HashMap::<_, _>::from_iter(self.index.restrictions.read().list_downloads());
+        let records = self.index.restrictions.read().list_downloads();
         let mut tombstones = Tombstones::new(self.index.restrictions.read().key());
         let mut old_paths: HashMap<_, _> = (records.iter())
             .filter(|(path, record)| record.presence != Presence::Gone && !Path::new(path).exists())
             .map(|(path, record)| (tombstones.insert(path, record), path.clone()))
             .collect();
+        // The node itself may have moved a file, and its record, since `records` was read.
         (tombstones.find_files().into_iter())
-            .filter(|(path, _)| !records.contains_key(path.as_os_str()))
+            .filter(|(path, _)| self.get_download(path).is_none())
             .filter_map(|(path, (key, _))| Some((old_paths.remove(&key)?, path.as_os_str().into())))
             .collect()
     }
