@@ -66,6 +66,9 @@ class Node:
             raise RuntimeError(f"{method} {route}: {content.decode()}")
         return dict(json.loads((content or b"{}").splitlines()[-1]))
 
+    def is_completed(self, download_route: str) -> bool:
+        return bool(self.send_request("GET", download_route)["state"] == "completed")
+
 
 class Trial:
     def __init__(self, work_directory: Path, index: int) -> None:
@@ -80,7 +83,8 @@ class Trial:
         """Returns, for each test, the rise of the round-trip time in each pair of windows."""
         friend = self.nodes[FRIEND]
         if self.role == "listener":
-            wait_until(lambda: self.start_download(friend)["state"] == "completed")
+            route = self.start_download(friend)
+            wait_until(lambda: friend.is_completed(route))
         if self.role != "depositing publisher":
             return {self.role: self.measure_pairs()}
 
@@ -106,12 +110,12 @@ class Trial:
         """Returns the mean round-trip time, in milliseconds, in the second half of a window."""
         accomplice = self.nodes[ACCOMPLICE]
         samples: list[float] = []
-        download: Json = {}
+        route = self.start_download(accomplice) if is_downloading else None
         end = time.monotonic() + WINDOW_S
         while time.monotonic() < end:
-            if download and download["state"] == "completed":
-                accomplice.send_request("POST", f"downloads/{download['id']}/delete")
-            download = self.start_download(accomplice) if is_downloading else {}
+            if route and accomplice.is_completed(route):
+                accomplice.send_request("POST", f"{route}/delete")
+                route = self.start_download(accomplice)
             friends = self.nodes[OBSERVER].send_request("GET", "friends")["friends"]
             samples += [
                 friend["round_trip_ms"]
@@ -119,12 +123,13 @@ class Trial:
                 if int(friend["name"]) % NODES_PER_TRIAL == FRIEND and friend["online"]
             ]
             time.sleep(SAMPLE_INTERVAL_S)
-        if download:
-            accomplice.send_request("POST", f"downloads/{download['id']}/delete")
+        if route:
+            accomplice.send_request("POST", f"{route}/delete")
         return statistics.mean(samples[len(samples) // 2 :])
 
-    def start_download(self, node: Node) -> Json:
-        return node.send_request("POST", "downloads", self.item)
+    def start_download(self, node: Node) -> str:
+        """Returns the route of the new download."""
+        return f"downloads/{node.send_request('POST', 'downloads', self.item)['id']}"
 
 
 def wait_until(is_done: Callable[[], object]) -> None:
