@@ -14,3 +14,86 @@ A completed download was offered by hash for 20 to 60 minutes, so every listener
 
 The price is the crowd: with nobody sharing, a recording that much of a network of 200 nodes fetches at once fell from 3.8 / 2.9 to
 1.8 / 0.19 Mbit/s (median / slowest 5%). So a mirror, which serves strangers anyway, is asked whether to share its downloads too.
+
+## Publishers: what was tried
+
+Flags are publishers / controls, in the simulator. Rates are median / slowest 5% at the peak, in Mbit/s.
+
+| Defence | Pings, of 60 / 60 | Full downlink, of 60 / 60 | Rate |
+| --- | --- | --- | --- |
+| None | 38 / 1 | 40 / 5 | 12.9 / 2.1 |
+| Fixed halves of the uplink for the relay and the endpoint | 32 / 0 | 39 / 4 | 7.2 / 0.65 |
+| The endpoint's half also padded (modelled, so the pings are at chance by construction) | 1 / 1 | 40 / 3 | 9.8 / 0.35 |
+| An entry serves the files | 2 / 3 | 7 / 8 | 14.8 / 4.9 |
+
+Two more were rejected by argument. A publisher that uploads to anonymous mirrors and then goes silent uploads to the observer, which is
+its test. One that serves again when copies fail does so whenever the observer claims that they have. That is also why nothing falls
+back when a custodian is gone. There is one custodian, because 562 of 1,000 nodes are the only common friend of their two entries.
+
+## The protocol
+
+- **The whole library or nothing.** A choice for each share would put a third state into every decision of the library. One flag in front
+  of it cannot be got wrong, and a node that serves any file of its own can be found by that file.
+- **Its own thread.** A file counts only after a flush. Outside the event loop, the storage can block and each request has one response.
+  Only chunks overlap, so a file costs three round trips: 17 tiny files a second on loopback, and about 200 MB in 10 s for a large one.
+- **One store for each deposit.** With a shared one, a friend would learn from a skipped transfer what another has deposited, and could
+  rename it.
+- **Absence does not withdraw.** Making the deposit equal to the library is the obvious rule, and with it an unplugged disk or a restored
+  backup deletes what may be the only copy. Keeping everything was wrong too: a memo that its owner had deleted would have appeared on
+  Monday. So such a file is kept and withheld.
+- **Serials instead of tombstones.** A custodian's old disk brings withdrawn files back, and a publisher's old disk does not know newer
+  ones. A list of withdrawn hashes tells them apart, but is evidence on a seized machine. The highest serial issued does the same.
+- **No lease.** A deposit that had to be renewed would end some months after its publisher's arrest.
+
+## Release times
+
+`vesna-sim online-times --users 2000` grants the observer the custodian and the online times of its nine friends. The publisher is
+named in this share of 300 trials, at about one / five files a day:
+
+| All deposited files are released | After 5 days | 14 days | 28 days |
+| --- | --- | --- | --- |
+| On arrival | 91% / 100% | 100% / 100% | 100% / 100% |
+| Daily | 33% / 85% | 89% / 100% | 100% / 100% |
+| Weekly | 0% / 0% | 2% / 7% | 12% / 53% |
+
+The last row leaks only through the sizes of the batches, hence the constant number. It helps only while files are waiting, and so a daily
+time is safe only for a publisher that deposits ahead.
+
+## The pace
+
+The first pace was a quarter of the whole uplink. In the shared-line test (two seeds of 1,500 nodes), it flagged 45 of 66 depositing
+publishers on fiber against 24 of 64 controls. The likely cause is that such a node relays its custodian's upload on three quarters of a line.
+Random controls had obscured that, since a custodian's friends are flagged more often anyway: the controls are now its other clients. With a
+quarter of what the relay leaves, it is 37 of 66 against 31 of 64. Other changes landed between those runs, and moved the controls too.
+
+## Padding
+
+`--experiment backlog` pings a friend before and after its backlog is released, on 1,500 idle nodes.
+
+| Response | Publishers flagged | Controls flagged |
+| --- | --- | --- |
+| Packet delay, without fiber | 28 of 44 | 1 of 42 |
+| Packet delay, on fiber | 9 of 31 | 1 of 33 |
+| Earlier answers, on fiber: a node that carries chunks reads its socket more often | 26 of 31 | 7 of 33 |
+
+So a transfer shows, and its end coincides with a backlog's release. No padding was built. The options, by argument:
+
+| Option | Why not |
+| --- | --- |
+| A constant stream whenever both are online | The table shows that a stream is detectable. A permanent one tells every friend at any time that this user publishes, and the provider with whom. At 128 kbit/s it takes 5 to 16% of an ADSL uplink, and 112 hours for 150 recordings. |
+| Padding for a random time after the transfer, or a random delay of the release | It would pass this test, and not one that asks whether the friend was transferring around that time. |
+| No immediate release of a backlog | It removes the coincidence, but a first recording would wait for up to a week. A user gets this by choosing a schedule first. |
+
+Closing the leak needs cover traffic from nodes that do not publish.
+
+## Measured
+
+- **Speed without a catalog,** on 600 simulated nodes with one seed and 128 fetches: 11.0 / 0.85 Mbit/s without mirrors, and 13.8 / 4.7 with
+  `--mirrors deposited`. For files with one holder, the slowest 5% only rise from 0.37 to 0.55: a holder with no mirror among its entries still
+  serves its own.
+- **On 56 real nodes,** a publisher on an emulated uplink of 1.5 Mbit/s deposited three episodes of 5 MB in 305 s, at the first pace and before any
+  search, and stopped. During 400 searches a second, a stranger 7 hops from the custodian then fetched them at 5.4 to 6.7 Mbit/s.
+- **Pings on real processes** (`bench/pings.py`, a development build, five ADSL friends in each role). The round trip rises by 2 to 25 ms for
+  serving publishers, of which 4 are flagged, and by at most 1.4 ms for depositing ones and listeners, of which none is. A deposit's own transfer
+  raises it by 5 to 10 ms, and all 5 ends are flagged. A first run flagged nobody, serving publishers included: the node reported a link's
+  lowest round-trip time. It now reports the smoothed one.

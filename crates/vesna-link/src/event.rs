@@ -137,7 +137,7 @@ pub struct LinkStatus {
     pub address: Option<SocketAddr>,
     /// A number that the friend's node draws at each start, while the link is up.
     pub instance: Option<u64>,
-    /// The lowest round-trip time, while the link is up.
+    /// The smoothed round-trip time, while the link is up.
     pub round_trip_time: Option<Duration>,
     /// Bytes of IP packets sent since the start.
     pub sent_bytes: u64,

@@ -79,7 +79,7 @@ impl Peer {
             transport: connection.map(Connection::get_transport),
             address: connection.and_then(Connection::get_address),
             instance: connection.map(|_| self.instance),
-            round_trip_time: quic.map(|quic| quic.min_rtt()),
+            round_trip_time: quic.map(|quic| quic.rtt()),
             sent_bytes: self.sent_bytes + connection.map_or(0, |up| up.session.sent_bytes),
             received_bytes: self.count_received_bytes(),
         }

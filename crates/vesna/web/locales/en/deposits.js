@@ -25,7 +25,7 @@ export const DEPOSITS = {
     "Your custodian is offline. If that lasts, choose another; your own computer does not take over.",
   "deposit.state.unanswered": "Your custodian has not answered, and may need to upgrade Vesna.",
   "deposit.state.sending":
-    "Your recordings are on their way, slowly, so that your line does not give them away.",
+    "Your recordings are on their way, slowly, so that they do not fill your line.",
   "deposit.state.complete": "Your custodian has your whole library.",
   "deposit.state.no_mirror": "Your custodian runs no mirror, so nobody can get your recordings.",
   "deposit.state.not_accepted": "Your custodian has not agreed, so nobody can get your recordings.",
