@@ -1,4 +1,4 @@
-//! Any query can be judged against any file name.
+//! Any query can rank any file name.
 
 #![no_main]
 
@@ -10,7 +10,7 @@ libfuzzer_sys::fuzz_target!(|input: (&str, String, String)| {
     let (hash, tags) = (ContentHash([0; 32]), Tags::default());
     let file = FileInfo { hash, name, directory, size: 1, tags };
     let (query, file_terms) = (Query::parse(text), extract_file_terms(&file));
-    if query.judge(&file).is_ok() {
+    if query.rank_file(&file).is_ok() {
         let is_candidate = query.list_terms().iter().all(|term| file_terms.contains(term));
         assert!(is_candidate, "the network's terms would not find a file that matches");
     }

@@ -51,7 +51,7 @@ def extract_terms(texts: Iterable[str]) -> dict[str, list[set[str]]]:
 
 
 def select_accepted(pairs: list[Pair]) -> list[Pair]:
-    verdicts = run_example("judge_pairs", map("\t".join, pairs))
+    verdicts = run_example("match_pairs", map("\t".join, pairs))
     return [pair for pair, verdict in zip(pairs, verdicts, strict=True) if verdict == "true"]
 
 

@@ -4,7 +4,7 @@
 //! some different words share one. A word of a query gives one term. A word of a file gives that
 //! same term and a few more, one for each other way in which it may be typed.
 //!
-//! [`Query::judge`] then compares the query with a candidate's full text, on the searcher's node.
+//! [`Query::rank_file`] then compares the query with a candidate's full text, on the searcher's node.
 //!
 //! A query's terms are on the wire, so a change to them or to the two Unicode dependencies is a
 //! change of the protocol version. A file may gain terms, if the library derives its stored ones

@@ -116,7 +116,8 @@ impl Downloads {
         let mut descriptions = self.machine.list_descriptions();
         let find_matches = move || {
             let query = SearchQuery::parse(&text);
-            descriptions.retain(|(_, file)| query.judge(file).is_ok_and(|it| it < Rank::Partial));
+            descriptions
+                .retain(|(_, file)| query.rank_file(file).is_ok_and(|it| it < Rank::Partial));
             descriptions
         };
         self.jobs.submit(JobKind::Filter, find_matches, |downloads, context, matches| {

@@ -69,7 +69,7 @@ impl Results {
     }
 
     pub(super) fn add_hit(&mut self, hit: Hit) {
-        let rank = match self.query.judge(&hit.file) {
+        let rank = match self.query.rank_file(&hit.file) {
             Ok(rank) => rank,
             Err(mismatch) => {
                 if mismatch.missing_words.len() == 1 && self.near_misses.len() < MAX_NEAR_MISS_COUNT

@@ -52,7 +52,7 @@ pub(super) fn list_suggestions<'a>(
 
 /// Returns the change to one word after which `query` matches `file`.
 fn suggest_change(query: &Query, file: &FileInfo) -> Option<Suggestion> {
-    let [word] = query.judge(file).err()?.missing_words[..] else { return None };
+    let [word] = query.rank_file(file).err()?.missing_words[..] else { return None };
     let FileInfo { name, directory, tags, .. } = file;
     let lowercase_word = word.to_lowercase();
     let max_distance = (word.chars().count() / LETTERS_PER_ERROR).min(2);

@@ -107,7 +107,7 @@ impl Query {
     ///
     /// A field that ends in `…` may have been cut to fit into a hit. If so, a missing word gives
     /// one of the last two ranks.
-    pub fn judge(&self, file: &FileInfo) -> Result<Rank, Mismatch<'_>> {
+    pub fn rank_file(&self, file: &FileInfo) -> Result<Rank, Mismatch<'_>> {
         let is_cut = is_cut(file);
         let text = match is_cut {
             true => FileText::parse_fields(

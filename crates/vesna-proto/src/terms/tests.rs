@@ -18,7 +18,7 @@ fn describe_file(name: &str) -> FileInfo {
 fn find_rank(query: &str, file: &FileInfo) -> Option<Rank> {
     let file_terms = extract_file_terms(file);
     let is_candidate = extract_terms(query).iter().all(|term| file_terms.contains(term));
-    Query::parse(query).judge(file).ok().filter(|_| is_candidate)
+    Query::parse(query).rank_file(file).ok().filter(|_| is_candidate)
 }
 
 fn is_match(query: &str, file: &FileInfo) -> bool {
@@ -402,27 +402,27 @@ fn exact_words_rank_first() {
 #[test]
 fn mismatch_names_the_missing_words() {
     let query = Query::parse("Россия эфир 01.04.2020");
-    let mismatch = query.judge(&describe_file("роса эфир 2020-01-04")).unwrap_err();
+    let mismatch = query.rank_file(&describe_file("роса эфир 2020-01-04")).unwrap_err();
     assert_eq!(mismatch.missing_words, ["Россия", "01.04.2020"]);
 }
 
 #[test]
 fn cut_text_may_have_held_a_missing_word() {
-    let judge = |query, name: &str| Query::parse(query).judge(&describe_file(name)).ok();
+    let rank_file = |query, name: &str| Query::parse(query).rank_file(&describe_file(name)).ok();
     let name = format!("Хроника {} часть 1…", "слово ".repeat(40));
-    assert_eq!(judge("хроника", &name), Some(Rank::Exact));
-    assert_eq!(judge("хроника Сахаров", &name), Some(Rank::Partial));
-    assert_eq!(judge("хроника часть 1", &name), Some(Rank::Partial));
-    assert_eq!(judge("Сахаров", &name), Some(Rank::Unconfirmed));
-    assert_eq!(judge("хроника Сахаров", "Хроника…"), None);
-    assert_eq!(judge("хроника Сахаров", name.trim_end_matches('…')), None);
+    assert_eq!(rank_file("хроника", &name), Some(Rank::Exact));
+    assert_eq!(rank_file("хроника Сахаров", &name), Some(Rank::Partial));
+    assert_eq!(rank_file("хроника часть 1", &name), Some(Rank::Partial));
+    assert_eq!(rank_file("Сахаров", &name), Some(Rank::Unconfirmed));
+    assert_eq!(rank_file("хроника Сахаров", "Хроника…"), None);
+    assert_eq!(rank_file("хроника Сахаров", name.trim_end_matches('…')), None);
 }
 
 #[test]
 fn cut_name_keeps_its_extension() {
     let name = cut_text(&format!("{}Сахаров.flac", "слово ".repeat(30)), 255).into_owned();
     assert!(name.len() <= 255 && name.ends_with("….flac"), "{name}");
-    assert_eq!(Query::parse("flac Сахаров").judge(&describe_file(&name)), Ok(Rank::Partial));
+    assert_eq!(Query::parse("flac Сахаров").rank_file(&describe_file(&name)), Ok(Rank::Partial));
 }
 
 #[test]

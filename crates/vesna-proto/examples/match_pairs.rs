@@ -17,7 +17,7 @@ fn main() -> io::Result<()> {
             size: 0,
             tags: Tags::default(),
         };
-        writeln!(output, "{}", Query::parse(query).judge(&file).is_ok())?;
+        writeln!(output, "{}", Query::parse(query).rank_file(&file).is_ok())?;
     }
     output.flush()
 }
