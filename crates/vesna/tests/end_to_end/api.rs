@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use vesna::api::Endpoint;
 
 use crate::downloads::list_downloads;
-use crate::harness::{TestNode, WAIT_TIMEOUT, wait_until};
+use crate::harness::{TestNode, WAIT_TIMEOUT, start_line, wait_until};
 
 struct Response {
     status: u16,
@@ -270,4 +270,33 @@ fn settings_survive_a_crash_and_keep_the_comments() {
     assert_eq!(send_as_owner(&node, "GET /api/settings", &[], "").body, changed.body);
     let expected = original.replace("upload_limit_kbit = 0", "upload_limit_kbit = 900");
     assert_eq!(String::from_utf8(node.read_file("data/config.toml")).unwrap(), expected);
+}
+
+#[test]
+fn routes_with_an_id_act_on_that_download_alone() {
+    let [node, holder] = start_line();
+    let call_route = |request: String| {
+        let response = send_as_owner(&node, &request, &[], "");
+        assert_eq!(response.status, 200, "{request}: {}", response.body);
+        response.parse_json()
+    };
+    for name in ["kept.mp3", "deleted.mp3"] {
+        node.expect_success(&["get", &holder.share_file(name, name.as_bytes()), "--output", name]);
+    }
+    let body = json!({ "hash": "1".repeat(64) }).to_string();
+    assert_eq!(send_as_owner(&node, "POST /api/downloads", &[], &body).status, 200);
+    let list_ids = || Vec::from_iter(list_downloads(&node).iter().map(|row| row["id"].clone()));
+    let [kept_id, deleted_id, waiting_id] = &list_ids()[..] else { panic!("expected 3 downloads") };
+
+    assert_eq!(call_route(format!("POST /api/downloads/{waiting_id}/pause"))["state"], "paused");
+    assert_eq!(call_route(format!("GET /api/downloads/{waiting_id}"))["state"], "paused");
+    assert_eq!(call_route(format!("GET /api/downloads/{kept_id}"))["state"], "completed");
+    assert_eq!(call_route(format!("POST /api/downloads/{waiting_id}/resume"))["state"], "running");
+
+    call_route(format!("DELETE /api/downloads/{kept_id}"));
+    assert_eq!(call_route(format!("POST /api/downloads/{deleted_id}/delete"))["copies"], json!([]));
+    assert_eq!(node.read_file("kept.mp3"), b"kept.mp3");
+    assert!(!node.resolve_path("deleted.mp3").exists());
+    assert!(list_ids().iter().eq([waiting_id]));
+    assert_eq!(send_as_owner(&node, &format!("GET /api/downloads/{kept_id}"), &[], "").status, 404);
 }
