@@ -25,5 +25,5 @@ pub use reachability::Reachability;
 pub use report::Report;
 pub use scenario::{
     Action, Fault, FaultAction, Fetch, File, Header, Id, Line, LineClass, Link, MAX_FETCH_SEARCHES,
-    NodeId, SEARCH_TIMEOUT_S, Scenario, Search,
+    NodeId, SEARCH_TIMEOUT_S, SETTLED_SHARE, Scenario, Search,
 };

@@ -12,6 +12,9 @@ pub const SEARCH_TIMEOUT_S: f64 = 10.0;
 /// The number of searches that a fetch issues before it fails: the first and two repeats.
 pub const MAX_FETCH_SEARCHES: u32 = 3;
 
+/// Replication has settled when this share of the mirrors is idle.
+pub const SETTLED_SHARE: f64 = 0.99;
+
 /// The index of a node in [`Scenario::lines`].
 pub type NodeId = u32;
 

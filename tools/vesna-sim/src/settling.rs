@@ -9,9 +9,6 @@ use vesna_scenario::Scenario;
 
 use crate::{Network, Node};
 
-/// Replication has settled when this share of the mirrors is idle.
-const SETTLED_SHARE: f64 = 0.99;
-
 /// A file of at least this size, in bytes, is counted apart: a scenario's other files are tiny.
 const MIN_LARGE_SIZE: u64 = 1_000_000;
 
@@ -88,7 +85,7 @@ impl Replication {
 
     /// Returns whether nearly all mirrors are idle. Repair, which takes days, does not count.
     pub fn is_settled(&self) -> bool {
-        self.idle_count as f64 >= SETTLED_SHARE * self.mirror_count as f64
+        self.idle_count as f64 >= vesna_scenario::SETTLED_SHARE * self.mirror_count as f64
     }
 }
 

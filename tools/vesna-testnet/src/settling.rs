@@ -7,9 +7,6 @@ use vesna_node::MirrorStatus;
 
 use crate::deposits::DepositCounts;
 
-/// Replication has settled when this share of the mirrors is idle.
-const SETTLED_SHARE: f64 = 0.99;
-
 /// Sums over a set of mirrors.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Settling {
@@ -51,7 +48,7 @@ impl Settling {
     }
 
     pub(crate) fn is_settled(&self) -> bool {
-        self.idle_count as f64 >= SETTLED_SHARE * self.mirror_count as f64
+        self.idle_count as f64 >= vesna_scenario::SETTLED_SHARE * self.mirror_count as f64
     }
 }
 

@@ -40,8 +40,7 @@ fn each_missing_step_is_named() {
 #[test]
 fn stop_ends_the_node_cleanly() {
     let mut node = TestNode::start();
-    node.expect_success(&["stop"]);
-    node.expect_clean_exit();
+    node.stop_process();
     assert!(!node.resolve_path("data/api.json").exists());
 }
 

@@ -29,8 +29,7 @@ fn download_two_files() -> TestNode {
 }
 
 fn restart_node(node: &mut TestNode) {
-    node.expect_success(&["stop"]);
-    node.expect_clean_exit();
+    node.stop_process();
     node.run(&[]);
 }
 

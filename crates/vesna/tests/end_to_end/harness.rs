@@ -87,6 +87,12 @@ impl TestNode {
         }
     }
 
+    /// Runs `vesna stop`, and waits for a clean exit.
+    pub(crate) fn stop_process(&mut self) {
+        self.expect_success(&["stop"]);
+        self.expect_clean_exit();
+    }
+
     pub(crate) fn expect_clean_exit(&mut self) {
         assert!(self.wait_for_exit().success());
     }

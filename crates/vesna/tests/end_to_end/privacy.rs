@@ -144,8 +144,7 @@ fn delete_finds_a_download_whose_rename_a_crash_kept_from_the_list() {
     let [mut node, source] = start_line();
     node.expect_success(&["get", &source.share_file("a.mp3", b"a"), "--output", "saved/"]);
     let restart_node = |node: &mut TestNode, stored_list: Option<Vec<u8>>| {
-        node.expect_success(&["stop"]);
-        node.expect_clean_exit();
+        node.stop_process();
         let list = stored_list.unwrap_or_else(|| node.read_file("data/requests.vesna"));
         node.write_file("data/requests.vesna", &list);
         node.run(&[]);
@@ -173,8 +172,7 @@ fn withdrawal_takes_effect_while_nothing_can_be_written_and_is_stored_later() {
     assert!(String::from_utf8(output.stderr).unwrap().contains("a restart would undo it"));
 
     node.set_writes_failing(false);
-    node.expect_success(&["stop"]);
-    node.expect_clean_exit();
+    node.stop_process();
     node.run(&[]);
     node.wait_for_indexing();
     assert_eq!(list_public_names(&node), [""; 0]);

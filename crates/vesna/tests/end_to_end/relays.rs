@@ -58,11 +58,6 @@ fn read_tree(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     files
 }
 
-fn stop_node(node: &mut TestNode) {
-    node.expect_success(&["stop"]);
-    node.expect_clean_exit();
-}
-
 #[track_caller]
 fn assert_absent(node: &TestNode, paths: &[&str], secrets: &[&[u8]]) {
     for (path, content) in paths.iter().flat_map(|path| read_tree(&node.resolve_path(path))) {
@@ -80,7 +75,7 @@ fn disks_and_trace_logs_hold_nothing_about_searches_and_relayed_downloads() {
     let hash = nodes[2].share_file("forbidden broadcast.mp3", &content);
     let mut trees_before = Vec::new();
     for node in &mut nodes {
-        stop_node(node);
+        node.stop_process();
         trees_before.push(read_tree(&node.resolve_path("data")));
         node.write_file("logs/trace.log", b"");
         let log = File::create(node.resolve_path("logs/trace.log")).unwrap();
@@ -95,7 +90,7 @@ fn disks_and_trace_logs_hold_nothing_about_searches_and_relayed_downloads() {
         let listen = node.query_json(&["status"])[0]["listen"].as_str().unwrap().to_owned();
         format!(":{}", listen.rsplit(':').next().unwrap())
     });
-    nodes.iter_mut().for_each(stop_node);
+    nodes.iter_mut().for_each(TestNode::stop_process);
 
     let binary_hash: ContentHash = hash.parse().unwrap();
     let file_secrets = [

@@ -74,8 +74,7 @@ fn passphrase_is_added_to_a_running_node_and_then_changed() {
     let change = ["passphrase", "--new-passphrase-file", "second.txt"];
     node.expect_failure(&change, "--passphrase-file");
     node.expect_success(&[&change[..], &FIRST_PASSPHRASE].concat());
-    node.expect_success(&["stop"]);
-    node.expect_clean_exit();
+    node.stop_process();
     node.expect_failure(&["run", "--passphrase-file", "first.txt"], "wrong");
     node.run(&["--passphrase-file", "second.txt"]);
     assert_eq!(node.query_json(&["status"])[0]["friend_count"], 1);

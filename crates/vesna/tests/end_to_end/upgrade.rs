@@ -117,8 +117,7 @@ fn unfinished_downloads_of_the_first_release_resume_from_their_chunks() {
         let downloads = node.query_json(&["download", "list"]);
         assert_same_fields(&downloads, &read_objects(node, "downloads.jsonl"), &["verified_bytes"]);
         node.expect_success(&["download", "pause", "2"]);
-        node.expect_success(&["stop"]);
-        node.expect_clean_exit();
+        node.stop_process();
     }
 
     fixture.run();

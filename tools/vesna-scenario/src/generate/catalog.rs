@@ -29,7 +29,7 @@ const REPLICATION_EXPONENT: f64 = 0.4;
 const LIBRARY_SIGMA: f64 = 1.38;
 
 /// The size of a file that nobody fetches, in bytes.
-pub(super) const UNFETCHED_SIZE: u64 = 32;
+pub const UNFETCHED_SIZE: u64 = 32;
 
 pub(super) struct Catalog {
     pub(super) files: Vec<File>,

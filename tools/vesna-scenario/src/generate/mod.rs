@@ -15,6 +15,7 @@ mod variants;
 use rand::RngExt;
 use rand::rngs::StdRng;
 
+pub use catalog::UNFETCHED_SIZE;
 pub use lines::{build_line_faults, build_route_age};
 pub use mirrors::Mirrors;
 pub use network::{LineMix, MAX_FRIEND_COUNT, generate_lines, generate_links};

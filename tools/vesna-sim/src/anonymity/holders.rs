@@ -11,6 +11,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use vesna_proto::wire::Query;
+use vesna_scenario::generate::UNFETCHED_SIZE;
 
 use super::case::{Act, Case, Evidence, Feature, Role, Samples};
 use super::circuit_log::CircuitLog;
@@ -33,9 +34,8 @@ const DRAIN_TIME: Duration = Duration::from_secs(8);
 /// A friend that has requested a query asks nobody else for at least 750 ms.
 const LATE_DELAY: Duration = Duration::from_millis(650);
 
-/// The sizes of a file that may be downloaded, and of one that is not.
+/// The size of a file that may be downloaded, in bytes.
 pub(super) const FILE_SIZE: u64 = 5_000_000;
-const UNFETCHED_SIZE: u64 = 32;
 
 /// One observer's plan.
 struct Plan {

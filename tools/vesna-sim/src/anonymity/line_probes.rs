@@ -7,6 +7,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use vesna_proto::{Event, SearchId};
 use vesna_scenario::LineClass;
+use vesna_scenario::generate::UNFETCHED_SIZE;
 
 use super::ScriptedRelay;
 use super::case::Samples;
@@ -22,9 +23,6 @@ const STEP_COUNT: u32 = 330;
 const FIRST_PING_STEP: u32 = 150;
 const LAST_SEARCH_STEP: u32 = 210;
 const STEPS_PER_SEARCH: u32 = 30;
-
-/// The size of a file that is only searched for.
-const UNFETCHED_SIZE: u64 = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Probe {
