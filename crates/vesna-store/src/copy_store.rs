@@ -133,6 +133,11 @@ impl CopyStore {
         self.index.lock().get_usage()
     }
 
+    /// Returns the footprint of the copies, without the chunks that have yet to arrive.
+    pub(crate) fn sum_written_bytes(&self) -> u64 {
+        self.index.lock().sum_written_bytes()
+    }
+
     /// Returns the description of the copy of `hash`. That of a partial copy has no name.
     pub fn get_description(&self, hash: &ContentHash) -> Option<CopyDescription> {
         self.index.lock().get_description(hash)

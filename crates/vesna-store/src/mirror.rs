@@ -187,8 +187,8 @@ impl SharedMirror {
             *self.cache.lock() = Cache { copies: Some(copies.clone()), state, ..Cache::default() };
             copies.load(&self.is_stopping).add_context("read", &path)?;
         }
-        let used_bytes = self.get_copies().map_or(0, |copies| copies.get_usage().used_bytes);
-        let disk_bytes = self.measure_free_space().saturating_add(used_bytes);
+        let written_bytes = self.get_copies().map_or(0, |copies| copies.sum_written_bytes());
+        let disk_bytes = self.measure_free_space().saturating_add(written_bytes);
         self.cache.lock().disk_bytes = Some(disk_bytes.saturating_sub(RESERVED_SPACE));
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use vesna_proto::mirror::CopyState;
-use vesna_proto::{ContentHash, FileInfo, Locator, Resume, Term};
+use vesna_proto::{CHUNK_LEN, ContentHash, FileInfo, Locator, Resume, Term};
 
 use super::copy_file::CopyId;
 use super::{CopyDescription, CopyUsage};
@@ -124,6 +124,14 @@ impl Index {
 
     pub(super) fn get_usage(&self) -> CopyUsage {
         CopyUsage { copy_count: self.by_locator.len() as u64, used_bytes: self.used_bytes }
+    }
+
+    pub(super) fn sum_written_bytes(&self) -> u64 {
+        let unwritten = self.partials.values().map(|PartialCopy { resume, .. }| {
+            let written_size = u64::from(resume.verified.len()) * CHUNK_LEN as u64;
+            CopyState::Partial.compute_footprint(resume.size.saturating_sub(written_size))
+        });
+        self.used_bytes - unwritten.sum::<u64>()
     }
 
     /// Returns the offered copies that have all of `terms`, from an index that `seed` selects.

@@ -9,7 +9,9 @@ use std::task::{Poll, ready};
 use super::catalog::{Fingerprint, ShardEntry};
 use super::placement::Placement;
 use super::queue::CopyKind;
-use super::{Catalog, CopyState, MirrorState, MirrorStorage, Publication, Shard, StoredCopy};
+use super::{
+    Catalog, CopyState, MirrorState, MirrorStorage, Publication, Shard, Space, StoredCopy,
+};
 use crate::{ContentHash, FileInfo};
 
 /// A mirror's copies at one time.
@@ -62,6 +64,25 @@ impl Listing {
             || (copy.file.name.is_empty() && self.metadata.contains_key(&hash))
     }
 
+    /// Returns the missing files that only a priority shard lists, and that would take reserved
+    /// space. Expired ones leave slowly, so a fast turnover would otherwise fill the mirror.
+    pub(super) fn select_deferred(&self, copies: &Copies, space: Space) -> BTreeSet<ContentHash> {
+        let mut used_bytes = space.used_bytes + self.placement.compute_reserved_bytes();
+        let is_deferred = |ListedFile { file, rank, .. }: &&ListedFile| {
+            let shard = self.placement.shards.get(*rank);
+            if copies.contains_key(&file.hash) || !shard.is_some_and(|(_, entry)| entry.is_priority)
+            {
+                return false;
+            }
+            let footprint = CopyState::Offered.compute_footprint(file.size);
+            let has_space = used_bytes + footprint <= space.quota_bytes;
+            used_bytes += if has_space { footprint } else { 0 };
+            !has_space
+        };
+        let files = self.files.values().filter(|listed| listed.kind == CopyKind::PriorityFile);
+        files.filter(is_deferred).map(|listed| listed.file.hash).collect()
+    }
+
     fn add_metadata(&mut self, file: &FileInfo, kind: CopyKind) {
         self.metadata.insert(file.hash, (FileInfo::new_unnamed(file.hash, file.size), kind));
     }
@@ -99,9 +120,11 @@ impl ListingReader {
         for edition in publication.edition.iter().chain(&state.edition) {
             listing.add_metadata(edition, CopyKind::Catalog);
         }
-        // After a revocation the polls end, so every mirror can offer it.
-        if listing.placement.offers_catalog || publication.is_revoked {
-            for statement in &publication.statements {
+        // Nobody polls a key that is known to be revoked, so every mirror can offer its revocation.
+        // The keys before it are still polled, and so many hits would bury their next redirect.
+        let revocation = publication.statements.last().filter(|_| publication.is_revoked);
+        for statement in &publication.statements {
+            if listing.placement.offers_catalog || Some(statement) == revocation {
                 listing.add_file(statement, CopyKind::Shard, 0);
             }
         }

@@ -56,6 +56,8 @@ impl ShardSource for MemoryCatalog {
 pub struct MemoryMirror {
     /// The quota. Zero turns the mirror off.
     pub quota_bytes: u64,
+    /// The part of the quota that the disk cannot spare.
+    pub(super) shortfall_bytes: u64,
     /// Provides the content of the editions and shards of which the mirror has copies.
     pub catalog: Arc<MemoryCatalog>,
     copies: BTreeMap<ContentHash, StoredCopy>,
@@ -93,7 +95,8 @@ impl MemoryMirror {
 impl MirrorStorage for MemoryMirror {
     fn get_space(&self) -> Option<Space> {
         let Self { quota_bytes, used_bytes, .. } = *self;
-        (quota_bytes > 0).then_some(Space { quota_bytes, capacity_bytes: quota_bytes, used_bytes })
+        let capacity_bytes = quota_bytes.saturating_sub(self.shortfall_bytes);
+        (quota_bytes > 0).then_some(Space { quota_bytes, capacity_bytes, used_bytes })
     }
 
     fn is_busy(&self) -> bool {

@@ -98,6 +98,11 @@ impl Placement {
             && self.listing_size + u64::from(entry.size) <= MAX_LISTING_SIZE
     }
 
+    /// Returns the space that priority files leave free: half of what ordinary shards may yet take.
+    pub(super) fn compute_reserved_bytes(&self) -> u64 {
+        (self.max_ordinary_bytes - self.ordinary_bytes) / 2
+    }
+
     fn select_shard(&mut self, index: ShardIndex, entry: ShardEntry, limit_bytes: u64) {
         let selected_bytes = self.selected_bytes + entry.footprint;
         let listing_size = self.listing_size + u64::from(entry.size);

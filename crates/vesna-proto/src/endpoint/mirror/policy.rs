@@ -52,6 +52,8 @@ pub struct MirrorState {
     pub(super) shards: BTreeMap<ShardIndex, ShardEntry>,
     /// The edition that is offered under its announcement.
     announced_edition: Option<ContentHash>,
+    /// The stored editions and shards, the oldest first.
+    arrivals: Vec<ContentHash>,
     pub(super) repair: Repair,
     removal: Removal,
     /// Keyed hashes of the files that the user has purged.
@@ -123,7 +125,7 @@ pub struct Policy {
     reader: ListingReader,
     listing: Listing,
     queue: CopyQueue,
-    /// The space at the last review.
+    /// The space at the last review, with the greatest capacity since.
     space: Space,
     saved_uptime: Duration,
     checked_at: Time,
@@ -215,6 +217,7 @@ impl Policy {
         self.check_at = now + ACTIVE_INTERVAL;
         let space = environment.storage.get_space().filter(|_| !environment.storage.is_busy());
         let Some(space) = space else { return };
+        self.space.capacity_bytes = self.space.capacity_bytes.max(space.capacity_bytes);
         let has_shrunk = space.capacity_bytes < self.space.capacity_bytes.min(space.used_bytes);
         let has_changed = std::mem::take(&mut self.queue.has_new_listing)
             || has_shrunk
@@ -290,7 +293,7 @@ impl Policy {
         // A crash or a failing disk may have interrupted a purge.
         deleted.extend(copies.keys().filter(|hash| state.is_purged(hash)));
         delete_copies(storage, &mut copies, deleted);
-        let evicted = select_evicted(&copies, listing, space);
+        let evicted = select_evicted(&copies, listing, space, &mut state.arrivals);
         delete_copies(storage, &mut copies, evicted);
         announce_edition(storage, &mut copies, listing, state);
         match publication.is_revoked {
@@ -305,9 +308,11 @@ impl Policy {
         if space.quota_bytes > self.space.quota_bytes {
             queue.retry_all();
         }
+        let deferred = listing.select_deferred(&copies, space);
         let missing = listed.filter(|(file, _)| {
             copies.get(&file.hash).is_none_or(|copy| copy.state == CopyState::Partial)
                 && !state.is_purged(&file.hash)
+                && !deferred.contains(&file.hash)
         });
         queue.set_missing(environment, missing.map(|(file, kind)| (file.clone(), kind)));
         Poll::Ready(())

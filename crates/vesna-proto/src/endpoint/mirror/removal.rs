@@ -127,13 +127,38 @@ impl Removal {
 
 /// Returns the copies to delete so that the rest fit into `space`, the least useful first.
 ///
-/// No copy starts unless it fits, so only the user and the disk can cause a file's eviction.
-pub(super) fn select_evicted(copies: &Copies, listing: &Listing, space: Space) -> Vec<ContentHash> {
+/// No copy starts unless it fits, so only the user and the disk can cause a file's eviction. No
+/// complete copy goes for a partial one, whose size is still a claim.
+///
+/// `arrivals` has the editions and the shards in the order in which they were stored, and is updated.
+/// The latest go first, so that those of a seized key cannot displace the last good ones.
+pub(super) fn select_evicted(
+    copies: &Copies,
+    listing: &Listing,
+    space: Space,
+    arrivals: &mut Vec<ContentHash>,
+) -> Vec<ContentHash> {
+    arrivals.retain(|hash| copies.contains_key(hash));
+    let mut positions: BTreeMap<_, _> = arrivals.iter().copied().zip(0..).collect();
+    for hash in listing.metadata.keys().filter(|hash| copies.contains_key(hash)) {
+        positions.entry(*hash).or_insert_with(|| {
+            arrivals.push(*hash);
+            arrivals.len() - 1
+        });
+    }
     let is_edition = |hash| matches!(listing.metadata.get(hash), Some((_, CopyKind::Catalog)));
     let mut candidates: Vec<_> = copies.iter().filter(|(hash, _)| !is_edition(*hash)).collect();
     candidates.sort_by_cached_key(|&(hash, copy)| {
         let rank = listing.files.get(hash).map(|listed| listed.rank);
-        (listing.contains(copy), Reverse(rank), !copy.file.name.is_empty(), copy.state.is_offered())
+        (
+            copy.state != CopyState::Partial,
+            listing.contains(copy),
+            Reverse(rank),
+            !copy.file.name.is_empty(),
+            Reverse(positions.get(hash).copied().unwrap_or(usize::MAX)),
+            copy.state.is_offered(),
+            copy.state == CopyState::Legacy,
+        )
     });
     let mut used_bytes: u64 = candidates.iter().map(|(_, copy)| copy.compute_footprint()).sum();
     candidates.retain(|&(_, copy)| {

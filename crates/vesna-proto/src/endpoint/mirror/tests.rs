@@ -367,6 +367,93 @@ fn partial_copy_beyond_its_listed_size_evicts_nothing() {
 }
 
 #[test]
+fn lower_quota_evicts_no_complete_copy_for_a_partial_one() {
+    let mut testbed = Testbed::new(100, 70);
+    for file in (0..30).map(describe_file) {
+        testbed.storage.insert_copy(file, CopyState::Legacy);
+    }
+    let large_file @ FileInfo { hash, size, .. } =
+        FileInfo { size: 60 * FILE_SIZE, ..describe_file(30) };
+    testbed.unavailable.insert(hash);
+    testbed.editor.add_files(&testbed.catalog, vec![large_file]).unwrap();
+    testbed.publish_edition();
+    testbed.run_for(HOUR);
+    testbed.storage.start_copy(hash, size);
+    assert_eq!(testbed.storage.write_next_chunks(&hash, 1), 1);
+    testbed.storage.quota_bytes = 70 * FOOTPRINT;
+    testbed.run_for(HOUR);
+    assert_eq!(testbed.count_offered(0..30), 30);
+}
+
+#[test]
+fn lower_quota_evicts_legacy_copies_after_those_that_other_mirrors_list() {
+    let mut testbed = Testbed::with_copies(100);
+    for file in (100..110).map(describe_file) {
+        testbed.storage.insert_copy(file, CopyState::Legacy);
+    }
+    testbed.storage.quota_bytes = 50 * FOOTPRINT;
+    testbed.run_for(HOUR);
+    assert!(testbed.count_stored(0..110) <= 50);
+    assert_eq!(testbed.count_offered(100..110), 10);
+}
+
+#[test]
+fn every_mirror_offers_a_revocation_but_not_the_redirect_to_the_revoked_key() {
+    let mut testbed = Testbed::with_copies(3);
+    let statements = vec![describe_file(3), describe_file(4)];
+    testbed.policy.set_publication(Publication { edition: None, statements, is_revoked: true });
+    testbed.run_for(HOUR);
+    assert_eq!((testbed.count_offered(3..4), testbed.count_offered(4..5)), (0, 1));
+}
+
+#[test]
+fn disk_that_fills_again_before_the_next_review_is_noticed() {
+    let mut testbed = Testbed::new(100, 100);
+    testbed.storage.shortfall_bytes = 90 * FOOTPRINT;
+    testbed.add_files(0..50);
+    for (shortfall_count, expected_counts) in [(90, 1..10), (0, 50..51), (70, 20..30)] {
+        testbed.storage.shortfall_bytes = shortfall_count * FOOTPRINT;
+        testbed.run_for(if shortfall_count == 0 { HOUR } else { MINUTE });
+        assert!(expected_counts.contains(&testbed.count_stored(0..50)), "{shortfall_count}");
+    }
+}
+
+#[test]
+fn editions_of_a_seized_key_do_not_displace_the_last_good_one() {
+    let mut testbed = Testbed::new(1000, 1000);
+    testbed.add_files(0..20);
+    testbed.run_for(MINUTE);
+    let good_hashes = Vec::from_iter(testbed.catalog.contents.keys().copied());
+    for file in (100..1072).map(describe_file) {
+        testbed.storage.insert_copy(file, CopyState::Offered);
+    }
+    for planned_bytes in 0..500 {
+        testbed.publish_content(Catalog { planned_bytes, slots: Vec::new() }.encode());
+        testbed.run_for(MINUTE / 6);
+    }
+    assert!(testbed.storage.get_space().unwrap().used_bytes <= 1000 * FOOTPRINT);
+    assert!(good_hashes.iter().all(|hash| testbed.storage.find_offered(hash).is_some()));
+}
+
+#[test]
+fn expired_priority_copies_leave_space_for_the_growth_of_the_catalog() {
+    let mut testbed = Testbed::new(2000, 20_000);
+    let describe_file = |number| FileInfo { size: 21 * FILE_SIZE, ..describe_file(number) };
+    for start in (0..400).step_by(10) {
+        let files = (start..start + 10).map(describe_file).collect();
+        for hash in testbed.editor.add_files(&testbed.catalog, files).unwrap() {
+            testbed.editor.prioritize_file(&testbed.catalog, &hash).unwrap();
+        }
+        testbed.publish_edition();
+        testbed.run_for(DAY / 4);
+    }
+    let progress = testbed.get_progress();
+    // Ordinary shards can take 85 files, and half of that is reserved.
+    assert!(progress.copy_count - progress.unlisted_count >= 42, "{progress:?}");
+    assert!(progress.unlisted_count >= 15, "{progress:?}");
+}
+
+#[test]
 fn withheld_or_malformed_listing_removes_nothing() {
     let mut testbed = Testbed::with_copies(10);
     testbed.publish_content(b"\x02 a later format".to_vec());
