@@ -111,12 +111,12 @@ pub enum TargetKind {
 impl TargetKind {
     /// Returns whether a copy that the node holds elsewhere may take the place of the transfer.
     pub fn allows_local_copy(self) -> bool {
-        !matches!(self, Self::Member(Origin::Stranger | Origin::KnownPublisher | Origin::Depositor))
+        !matches!(self, Self::Member(origin) if origin != Origin::Local)
     }
 
     /// Returns whether the fetched file may be offered to other nodes.
     pub fn allows_offer(self) -> bool {
-        !matches!(self, Self::Member(Origin::Stranger | Origin::Depositor))
+        !matches!(self, Self::Member(Origin::Stranger | Origin::Depositor | Origin::Catalog))
     }
 }
 

@@ -55,7 +55,9 @@ pub enum Origin {
     KnownPublisher,
     /// A friend that has deposited it here. Its members may be copied from deposits, and from nothing else.
     Depositor,
-    /// The node serves the collection itself. Its members may also be copied from the node's files.
+    /// Anyone whose collection the mirror stores. Its members may be copied from the mirror alone.
+    Catalog,
+    /// The user. Its members may also be copied from the node's files.
     Local,
 }
 

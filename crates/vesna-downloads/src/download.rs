@@ -131,6 +131,10 @@ pub struct CollectionSummary {
     pub serial: u64,
     /// Whether the node knows of a newer edition.
     pub is_superseded: bool,
+    /// Whether the node knows that the key is revoked.
+    pub is_revoked: bool,
+    /// Whether a known publisher's mark waits for the lookup of the edition's stable link.
+    pub is_resolving: bool,
 }
 
 /// The position of a file in a collection.

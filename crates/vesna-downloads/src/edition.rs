@@ -128,6 +128,14 @@ impl Downloads {
         }
     }
 
+    /// Reports each request for the collection `hash` again, as when its status has become known.
+    pub fn report_collection(&mut self, hash: ContentHash) {
+        let requests = self.iter_collections().filter(|(request, _)| request.hash == hash);
+        for id in Vec::from_iter(requests.map(|(request, _)| request.id)) {
+            self.report_change(id, Change::State);
+        }
+    }
+
     /// Adds the fingerprints of its members to the collection `id`. Format version 2 stored none.
     pub(crate) fn add_member_fingerprints(&mut self, id: u64) {
         let members = self.requests.iter_members(id).filter(|member| !member.is_retracted);

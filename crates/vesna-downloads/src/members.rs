@@ -221,6 +221,7 @@ impl Downloads {
             publisher_key: collection.publisher_key.clone(),
             serial: collection.serial,
             is_superseded: collection.is_superseded,
+            ..CollectionSummary::default()
         })
     }
 

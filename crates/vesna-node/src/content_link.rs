@@ -162,7 +162,8 @@ fn find_prefixed_links(text: &str) -> Result<Vec<Link>, LinkError> {
         if let Some((prefix, digits)) = body.split_at_checked(PublisherKey::PREFIX.len())
             && prefix.eq_ignore_ascii_case(PublisherKey::PREFIX)
         {
-            links.push(Link::Stable(stable::read_stable_link(digits)?));
+            let is_whole_text = end == text.len() && text[..offset].trim().is_empty();
+            links.push(Link::Stable(stable::read_stable_link(digits, is_whole_text)?));
             continue;
         }
         match read_hash(body) {
@@ -434,6 +435,31 @@ mod tests {
                 format!("(VESNA://{}/{title}). Listen!", link.key.to_string().to_uppercase());
             assert_eq!(text.parse(), Ok(Link::Stable(create_stable_link(title))));
         }
+    }
+
+    #[test]
+    fn stable_link_may_have_a_typed_or_partly_decoded_title() {
+        for (typed, title) in [
+            ("Вечерний%20эфир", "Вечерний эфир"),
+            ("Вечерний%20эфир, слушай", "Вечерний эфир"),
+            ("BBC%20по-русски", "BBC по-русски"),
+            ("%D0%AFслушай", "Я"),
+            ("Вечерний эфир\n", "Вечерний эфир"),
+            ("Вечернии\u{306} эфир", "Вечерний эфир"),
+            ("Эхо: «Вечер» (1/2).", "Эхо: «Вечер» (1/2)"),
+            ("Evening news", "Evening news"),
+            ("Evening%20news is the link", "Evening news"),
+            ("News, listen", "News"),
+            ("News слушай", "News"),
+            ("Эфир\nАнна", "Эфир"),
+        ] {
+            let link = create_stable_link(title);
+            let text = format!(" vesna:{}/{typed}", link.key);
+            assert_eq!(text.parse(), Ok(Link::Stable(link)), "{typed:?}");
+        }
+        let [first, second] = ["News", "Music"].map(create_stable_link);
+        let links = Link::find_all(&format!("{first} and {second} too"));
+        assert_eq!(links, Ok([first, second].map(Link::Stable).into()));
     }
 
     #[test]

@@ -142,7 +142,7 @@ impl Downloads {
 
     /// Runs what is due, and what other threads have made possible.
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
-        self.fetched_collections.handle_timeout(context);
+        self.record_resolutions(context);
         while let Some(continuation) = self.jobs.poll_continuation() {
             continuation(self, context);
         }

@@ -7,7 +7,7 @@ use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use vesna_proto::Time;
 use vesna_proto::mirror::{MirrorProgress, Publication};
-use vesna_store::{Announcement, Collection, EditionKind, Resolution, StableLink};
+use vesna_store::{Announcement, EditionKind, Resolution, StableLink};
 
 use crate::context::{Context, get_unix_time};
 use crate::documents::Document;
@@ -161,6 +161,13 @@ impl Mirror {
         }
     }
 
+    /// Returns whether a valid link is followed whose catalog has not been found.
+    pub(crate) fn is_awaiting_catalog(&self) -> bool {
+        self.subscription.as_ref().is_some_and(|Subscription { resolution, .. }| {
+            find_catalog(resolution).is_none() && resolution.find_revoked_key().is_none()
+        })
+    }
+
     fn find_resolution(&self, link: &StableLink) -> Option<&Resolution> {
         Some(&self.subscription.as_ref()?.resolution).filter(|resolution| resolution.link == *link)
     }
@@ -185,11 +192,9 @@ impl Mirror {
     }
 }
 
-/// Returns the newest edition of `resolution`, if that is a catalog of a possible size.
+/// Returns the newest edition of `resolution`, if that is a catalog.
 pub(crate) fn find_catalog(resolution: &Resolution) -> Option<&Announcement> {
-    resolution.edition.as_ref().filter(|edition| {
-        edition.kind == EditionKind::Catalog && Collection::check_size(edition.size).is_ok()
-    })
+    resolution.edition.as_ref().filter(|edition| edition.kind == EditionKind::Catalog)
 }
 
 /// Serializes a number of bytes as gigabytes, for `#[serde(with)]`.

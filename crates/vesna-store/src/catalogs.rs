@@ -18,11 +18,12 @@ use vesna_proto::{ContentHash, FileInfo};
 
 use self::session::Session;
 pub use self::session::{CatalogChange, CatalogUpdate};
+use crate::collection::normalize_title;
 use crate::directory::{CATALOG_DIRECTORY, SharedDocument, generate_bytes};
 use crate::error::IoResultExt;
 use crate::{
-    CopyDescription, CopyStore, DataDirectory, Edition, EditionKind, EditionTotals, Error,
-    ErrorKind, Library, StableLink,
+    Announcement, CopyDescription, CopyStore, DataDirectory, Edition, EditionKind, EditionTotals,
+    Error, ErrorKind, Library, StableLink,
 };
 
 /// A catalog that the user maintains.
@@ -62,6 +63,10 @@ pub enum CatalogError {
     CatalogMalformed,
     #[error("the file {hash} has no name, or an impossible size")]
     CatalogInvalidFile { hash: ContentHash },
+    #[error(
+        "the catalog would list {total_size} bytes, and its planned size is {planned_bytes}; check the claimed sizes, or raise it with `vesna catalog create TITLE --planned-gb GB`"
+    )]
+    CatalogOverPlannedSize { total_size: u64, planned_bytes: u64 },
     #[error("the catalog does not list the file {hash}")]
     CatalogLacksFile { hash: ContentHash },
 }
@@ -72,7 +77,9 @@ impl CatalogError {
             Self::CatalogUnknown
             | Self::CatalogShardsNotFound { .. }
             | Self::CatalogLacksFile { .. } => ErrorKind::NotFound,
-            Self::CatalogTitleTaken { .. } | Self::CatalogIncomplete => ErrorKind::Conflict,
+            Self::CatalogTitleTaken { .. }
+            | Self::CatalogIncomplete
+            | Self::CatalogOverPlannedSize { .. } => ErrorKind::Conflict,
             _ => ErrorKind::InvalidInput,
         }
     }
@@ -124,7 +131,7 @@ impl Catalogs {
 
     /// Starts the catalog `title`, or changes its planned size if it exists.
     pub fn create_catalog(&self, title: &str, planned_bytes: u64) -> Result<OwnCatalog, Error> {
-        let _guard = self.session.lock();
+        let (_guard, title) = (self.session.lock(), &normalize_title(title));
         let mut catalog = match self.check_title(title)? {
             Some(edition) => decode_catalog(edition.body())?,
             None => Catalog::default(),
@@ -145,10 +152,7 @@ impl Catalogs {
         let mut cached_session = self.session.lock();
         let (edition, shards) = (self.find_edition(title)?, self.open_shards()?);
         let catalog = decode_catalog(edition.body())?;
-        let mut session = match cached_session.take() {
-            Some(session) if *session.editor.catalog() == catalog => session,
-            _ => Session::open(catalog.clone(), shards)?,
-        };
+        let mut session = Session::resume(cached_session.take(), &catalog, shards)?;
         let (added_count, removed) = session.apply_change(shards, change)?;
         self.store_shards(shards, &session.editor.finish())?;
         self.document.update(|document| {
@@ -165,6 +169,14 @@ impl Catalogs {
         Ok(CatalogUpdate { catalog, added_count, removed_count: removed.len() })
     }
 
+    /// Returns the editions and the statements that the catalog `title` lists.
+    pub fn list_announcements(&self, title: &str) -> Result<Vec<Announcement>, Error> {
+        let mut cached_session = self.session.lock();
+        let catalog = decode_catalog(self.find_edition(Some(title))?.body())?;
+        let session = Session::resume(cached_session.take(), &catalog, self.open_shards()?)?;
+        Ok(cached_session.insert(session).announcements.values().cloned().collect())
+    }
+
     /// Returns the description of the file `hash` that is known without asking the network.
     pub fn find_own_description(&self, hash: &ContentHash) -> Option<FileInfo> {
         let document = self.document.get_snapshot();
@@ -172,10 +184,16 @@ impl Catalogs {
         removed.or_else(|| self.library.find_by_locator(&hash.to_locator())).filter(Shard::can_list)
     }
 
-    /// Returns the link of `title`, if the user has a key but this node has no edition of it.
-    pub fn find_unused_link(&self, title: &str) -> Option<StableLink> {
+    /// Returns the link of `title` under the user's key, if another node may have a newer edition:
+    /// this one has none, or its key has moved.
+    pub fn find_unconfirmed_link(&self, title: &str) -> Option<StableLink> {
         let link = StableLink::new(self.library.publishers().get_own_key()?, title);
-        self.library.find_own_edition(title).is_none().then_some(link)
+        (self.has_key_moved() || self.library.find_own_edition(title).is_none()).then_some(link)
+    }
+
+    /// Returns whether the user's key was imported, restored or copied since it last signed here.
+    pub fn has_key_moved(&self) -> bool {
+        self.library.publishers().has_key_moved()
     }
 
     /// Signs the catalog in `body`, which any key may have signed, as the next edition of `title`.

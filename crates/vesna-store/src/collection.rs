@@ -29,6 +29,7 @@ mod stable_link;
 use std::collections::{HashMap, HashSet};
 
 use serde::{Deserialize, Serialize};
+use unicode_normalization::UnicodeNormalization;
 use vesna_proto::wire::{DecodeError, Reader};
 use vesna_proto::{ContentHash, MAX_FILE_SIZE};
 
@@ -225,6 +226,12 @@ fn check_member_count(count: usize) -> Result<usize, CollectionError> {
         1..=MAX_MEMBER_COUNT => Ok(count),
         _ => Err(CollectionError::CollectionFileCount { count, max_count: MAX_MEMBER_COUNT }),
     }
+}
+
+/// Returns `title` trimmed and in NFC, as keyboards produce it, unless that makes it too long.
+pub(crate) fn normalize_title(title: &str) -> String {
+    let composed: String = title.trim().nfc().collect();
+    if composed.len() <= MAX_TITLE_LEN { composed } else { title.trim().to_owned() }
 }
 
 fn check_title(title: &str) -> Result<(), CollectionError> {

@@ -231,11 +231,12 @@ impl Store {
     /// Call it, and wait for the answer, each time before chunks of the hash start to be written.
     pub fn recover_download(&mut self, target: Target) {
         // A node's own queries never reach its mirror, which may have the only copy.
-        let is_deposited_member = target.kind == TargetKind::Member(Origin::Depositor)
-            && self.has_deposited_copy(&target.hash);
-        if (target.kind.allows_local_copy() || is_deposited_member)
-            && let Some(copies) = self.find_copy_store(&target.hash)
-        {
+        let allows_import = match target.kind {
+            TargetKind::Member(Origin::Depositor) => self.has_deposited_copy(&target.hash),
+            TargetKind::Member(Origin::Catalog) => self.has_mirror_copy(&target.hash),
+            kind => kind.allows_local_copy(),
+        };
+        if allows_import && let Some(copies) = self.find_copy_store(&target.hash) {
             self.downloads.import_copy(target.hash, copies);
         }
         // Whoever gave a depositor the link to its own file would notice the missing locator.

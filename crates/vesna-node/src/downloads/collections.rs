@@ -35,6 +35,18 @@ impl Downloads {
         }
     }
 
+    /// Stores the results for the collections that were fetched by hash, and then reports their marks.
+    pub(super) fn record_resolutions(&mut self, context: &mut Context) {
+        while let Some((hash, resolution)) = self.fetched_collections.poll_resolution(context) {
+            let notify = self.jobs.create_callback(move |downloads, context, _| {
+                downloads.fetched_collections.finish_resolution(&hash);
+                downloads.machine.report_collection(hash);
+                downloads.run_actions(context);
+            });
+            self.fetched_collections.record_resolution(context, resolution, notify);
+        }
+    }
+
     /// Handles a `directory` that belongs to no collection any more.
     pub(super) fn release_directory(&self, context: &Context, directory: &Path) {
         context.protocol.storage().release_directory(directory);
@@ -44,14 +56,14 @@ impl Downloads {
 
     fn find_origin(&self, context: &Context, id: u64, collection: &Collection) -> Origin {
         let store = context.protocol.storage();
-        let is_served =
-            |hash| store.library().is_own_collection(&hash) || store.has_mirror_copy(&hash);
         let is_known = |key| store.library().find_publisher_name(key).is_some();
         let hash = self.machine.get_download(id).ok().map(|download| download.hash);
-        if hash.is_some_and(is_served) {
+        if hash.is_some_and(|hash| store.library().is_own_collection(&hash)) {
             Origin::Local
         } else if hash.is_some_and(|hash| store.has_deposited_copy(&hash)) {
             Origin::Depositor
+        } else if hash.is_some_and(|hash| store.has_mirror_copy(&hash)) {
+            Origin::Catalog
         } else if collection.publisher_key.is_some_and(is_known) {
             Origin::KnownPublisher
         } else {
@@ -78,12 +90,16 @@ impl Downloads {
     ) -> Option<()> {
         let key = PublisherKey::from_stored(self.machine.find_publisher_key(download.id)?)?;
         let id = download.member_of.map_or(download.id, |membership| membership.id);
-        let Download { name: title, collection, .. } = self.machine.get_download(id).ok()?;
+        let Download { hash, name: title, collection, .. } = self.machine.get_download(id).ok()?;
         let library = context.protocol.storage().library();
         match library.get_edition_status(&StableLink::new(key, &title?), collection?.serial) {
+            EditionStatus::Current if self.fetched_collections.is_resolving(&hash) => {
+                download.collection.as_mut()?.is_resolving =
+                    library.find_publisher_name(key).is_some();
+            }
             EditionStatus::Current => download.publisher_name = library.find_publisher_name(key),
             EditionStatus::Superseded => download.collection.as_mut()?.is_superseded = true,
-            EditionStatus::Revoked => {}
+            EditionStatus::Revoked => download.collection.as_mut()?.is_revoked = true,
         }
         Some(())
     }

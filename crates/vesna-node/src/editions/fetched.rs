@@ -14,14 +14,15 @@ use crate::{Announcement, Resolution, StableLink};
 pub(crate) struct FetchedCollections {
     /// What the sources of the running downloads have announced.
     announcements: HashMap<ContentHash, Announcement>,
-    resolutions: Vec<ResolutionId>,
+    /// The collections whose links are being resolved. `None` while the result is being stored.
+    resolutions: HashMap<ContentHash, Option<ResolutionId>>,
     jobs: JobQueue,
 }
 
 impl FetchedCollections {
     pub(crate) fn new() -> Self {
         let jobs = JobQueue::new("collection", 1);
-        Self { announcements: HashMap::new(), resolutions: Vec::new(), jobs }
+        Self { announcements: HashMap::new(), resolutions: HashMap::new(), jobs }
     }
 
     pub(crate) fn handle_started(&mut self, file: &FileInfo) {
@@ -45,15 +46,25 @@ impl FetchedCollections {
         self.submit_job(context, move |library| {
             library.keep_fetched_collection(&directory, &content, announcement.as_ref())
         });
-        match (context.resolver.find_recent(&hash), link) {
-            (Some(resolution), _) => self.record_resolution(context, resolution.clone()),
+        let Some(link) = link else { return };
+        match context.resolver.find_recent(&hash, &link) {
+            Some(resolution) => self.record_resolution(context, resolution.clone(), drop),
             // Anyone can pass on the hash link of an edition that its publisher has replaced.
-            (None, Some(link)) => {
+            None => {
                 let Context { resolver, protocol, time, .. } = context;
-                self.resolutions.push(resolver.start(protocol, *time, Resolution::new(link)));
+                (self.resolutions.entry(hash)).or_insert_with(|| {
+                    Some(resolver.start(protocol, *time, Resolution::new(link)))
+                });
             }
-            (None, None) => {}
         }
+    }
+
+    pub(crate) fn is_resolving(&self, hash: &ContentHash) -> bool {
+        self.resolutions.contains_key(hash)
+    }
+
+    pub(crate) fn finish_resolution(&mut self, hash: &ContentHash) {
+        self.resolutions.remove(hash);
     }
 
     /// Erases the collections that are in none of `directories`, unless their files are shared.
@@ -61,18 +72,28 @@ impl FetchedCollections {
         self.submit_job(context, move |library| library.retain_fetched_collections(&directories));
     }
 
-    pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
-        for id in std::mem::take(&mut self.resolutions) {
-            match context.resolver.take_result(id) {
-                Some(resolved) => self.record_resolution(context, resolved.resolution),
-                None => self.resolutions.push(id),
-            }
-        }
+    /// Returns a collection whose link has been resolved. The caller records that, and then calls
+    /// [`Self::finish_resolution`].
+    pub(crate) fn poll_resolution(
+        &mut self,
+        context: &mut Context,
+    ) -> Option<(ContentHash, Resolution)> {
+        self.resolutions.iter_mut().find_map(|(&hash, id)| {
+            let resolved = context.resolver.take_result((*id)?)?;
+            *id = None;
+            Some((hash, resolved.resolution))
+        })
     }
 
-    fn record_resolution(&self, context: &Context, resolution: Resolution) {
+    /// Stores `resolution` off the loop, and then calls `notify`.
+    pub(crate) fn record_resolution(
+        &self,
+        context: &Context,
+        resolution: Resolution,
+        notify: impl FnOnce(Resolution) + Send + 'static,
+    ) {
         self.submit_job(context, move |library| {
-            library.record_resolution(&resolution);
+            notify(library.record_resolution(&resolution));
             Ok(())
         });
     }

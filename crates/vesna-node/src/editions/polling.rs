@@ -47,9 +47,9 @@ impl PollSchedule {
         let is_within = |unix_s: u64, interval_s| now_unix_s.abs_diff(unix_s) < interval_s;
         self.polled_unix_s.retain(|_, unix_s| is_within(*unix_s, RETRY_INTERVAL_S));
         let mut links = Vec::new();
-        for FollowStatus { link, is_revoked, checked_unix_s, .. } in follows {
-            if !is_revoked
-                && !checked_unix_s.is_some_and(|unix_s| is_within(unix_s, POLL_INTERVAL_S))
+        // A revoked link is polled too, since a key before the revoked one can still redirect it.
+        for FollowStatus { link, checked_unix_s, .. } in follows {
+            if !checked_unix_s.is_some_and(|unix_s| is_within(unix_s, POLL_INTERVAL_S))
                 && !self.polled_unix_s.contains_key(link)
                 && self.rng.random_ratio(1, MEAN_DELAY_TICK_COUNT)
             {
@@ -91,16 +91,20 @@ mod tests {
         let (mut poll_counts, mut simultaneous_count) = ([0; 4], 0);
         for now_unix_s in (0..100 * 24 * 3600).step_by(60) {
             let links = schedule.select_links(now_unix_s, &follows);
-            simultaneous_count += usize::from(links.len() > 1);
+            let valid_count = links.iter().filter(|link| link.title != "revoked").count();
+            simultaneous_count += usize::from(valid_count > 1);
             for (follow, poll_count) in follows.iter_mut().zip(&mut poll_counts) {
                 if links.contains(&follow.link) {
                     *poll_count += 1;
-                    follow.checked_unix_s =
-                        Some(now_unix_s).filter(|_| follow.title != "unanswered");
+                    follow.checked_unix_s = Some(now_unix_s)
+                        .filter(|_| follow.title != "unanswered" && !follow.is_revoked);
                 }
             }
         }
-        assert!(matches!(poll_counts, [390..410, 390..410, 1500..1700, 0]), "{poll_counts:?}");
+        assert!(
+            matches!(poll_counts, [390..410, 390..410, 1500..1700, 1500..1700]),
+            "{poll_counts:?}"
+        );
         assert!(simultaneous_count < 25, "{simultaneous_count}");
     }
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use vesna_proto::{ContentHash, FileInfo, Protocol, SearchId, SearchState, Time};
-use vesna_store::{Announcement, Resolution, Store};
+use vesna_store::{Announcement, Resolution, StableLink, Store};
 
 /// With half of the network offline, 95% of the hits take less than 5.5 s.
 const ROUND_DURATION: Duration = Duration::from_secs(8);
@@ -82,10 +82,13 @@ impl Resolver {
         self.finished.remove(&id)
     }
 
-    /// Returns the latest recent result whose edition has `hash`.
-    pub(crate) fn find_recent(&self, hash: &ContentHash) -> Option<&Resolution> {
+    /// Returns the latest recent result whose edition has `hash` and `link`. Any key can announce
+    /// another's hash.
+    pub(crate) fn find_recent(&self, hash: &ContentHash, link: &StableLink) -> Option<&Resolution> {
+        let is_match =
+            |found: &Announcement| found.hash == *hash && found.to_stable_link() == *link;
         let mut results = self.recent.iter().map(|(_, resolution)| resolution);
-        results.rfind(|result| result.edition.as_ref().is_some_and(|edition| edition.hash == *hash))
+        results.rfind(|result| result.edition.as_ref().is_some_and(is_match))
     }
 
     pub(crate) fn handle_search_result(&mut self, id: SearchId, file: &FileInfo) {

@@ -13,7 +13,7 @@ pub(crate) enum CatalogCommandError {
     #[error("the mirror is still starting or reading its catalog; try again later")]
     MirrorNotReady,
     #[error(
-        "your key has signed this catalog before, and a new one would empty it; run `vesna catalog restore {link}`"
+        "your key has signed a newer edition of this catalog than this node has; run `vesna catalog restore {link}`"
     )]
     CatalogExistsElsewhere { link: StableLink },
     #[error("no reachable node offers {hash}, so its name and size are unknown")]

@@ -5,16 +5,17 @@ use std::thread;
 use std::time::Duration;
 
 use vesna_store::{
-    COLLECTION_SUFFIX, CatalogChange, Catalogs, Collection, CollectionMember, Edition,
-    describe_unsigned,
+    COLLECTION_SUFFIX, CatalogChange, Catalogs, Collection, CollectionError, CollectionMember,
+    Edition, describe_unsigned,
 };
 
 use crate::command::Command;
+use crate::editions::EditionError;
 use crate::error::catalogs::CatalogCommandError;
 use crate::mirror::find_catalog;
 use crate::{
     Announcement, CatalogUpdate, ContentHash, ContentLink, Error, FileInfo, Handle, Link,
-    OwnCatalog, Reply, Resolution,
+    OwnCatalog, Reply, Resolution, Resolved,
 };
 
 /// The time for which the hits for a file's link are collected.
@@ -33,12 +34,7 @@ impl Handle {
     pub fn create_catalog(&self, title: String, planned_bytes: u64) -> Reply<OwnCatalog> {
         self.run_procedure(move |handle| {
             let catalogs = handle.get_catalogs()?;
-            // A node that was restored from a backup has the key, and not the catalog.
-            if let Some(link) = catalogs.find_unused_link(&title)
-                && find_catalog(&handle.resolve_link(link.clone()).wait()?.resolution).is_some()
-            {
-                return Err(CatalogCommandError::CatalogExistsElsewhere { link }.into());
-            }
+            handle.check_own_edition(&catalogs, &title)?;
             Ok(catalogs.create_catalog(&title, planned_bytes)?)
         })
     }
@@ -53,17 +49,22 @@ impl Handle {
     ) -> Reply<CatalogUpdate> {
         self.run_procedure(move |handle| {
             let catalogs = handle.get_catalogs()?;
-            catalogs.find_edition(title.as_deref())?;
+            let title = catalogs.find_edition(title.as_deref())?.announcement.title;
+            handle.check_own_edition(&catalogs, &title)?;
+            let listed: Arc<[Announcement]> = catalogs.list_announcements(&title)?.into();
             for links in links.chunks(MAX_PARALLEL_COUNT) {
-                let start_lookup =
-                    |link: Link| handle.run_procedure(|handle| handle.look_up_link(link));
+                let start_lookup = |link: Link| {
+                    let listed = listed.clone();
+                    handle.run_procedure(move |handle| handle.look_up_link(link, &listed))
+                };
                 for reply in Vec::from_iter(links.iter().cloned().map(start_lookup)) {
-                    let CatalogChange { added, named, .. } = reply.wait()?;
+                    let CatalogChange { added, named, announcements, .. } = reply.wait()?;
                     change.added.extend(added);
                     change.named.extend(named);
+                    change.announcements.extend(announcements);
                 }
             }
-            Ok(catalogs.update_catalog(title.as_deref(), change)?)
+            Ok(catalogs.update_catalog(Some(&title), change)?)
         })
     }
 
@@ -93,6 +94,21 @@ impl Handle {
             .wait()
     }
 
+    /// Refuses to go on with the catalog `title` if the user's key has signed a newer edition
+    /// elsewhere. The next one would win, and mirrors would drop what it lacks.
+    fn check_own_edition(&self, catalogs: &Catalogs, title: &str) -> Result<(), Error> {
+        let Some(link) = catalogs.find_unconfirmed_link(title) else { return Ok(()) };
+        let resolved = self.resolve_link(link.clone()).wait()?;
+        let own = catalogs.find_edition(Some(title)).ok().map(|edition| edition.announcement);
+        if find_catalog(&resolved.resolution).is_some_and(|newest| Some(newest) != own.as_ref()) {
+            return Err(CatalogCommandError::CatalogExistsElsewhere { link }.into());
+        }
+        if catalogs.has_key_moved() && !resolved.is_online {
+            return Err(EditionError::EditionOffline.into());
+        }
+        Ok(())
+    }
+
     /// A node's own queries never reach its mirror, which may have the only copy.
     fn fetch_catalog_part(&self, hash: ContentHash) -> Reply<Vec<u8>> {
         self.run_procedure(move |handle| {
@@ -107,49 +123,60 @@ impl Handle {
         })
     }
 
-    /// Returns the change that lists what `link` names.
-    fn look_up_link(&self, link: Link) -> Result<CatalogChange, Error> {
-        let mut change = CatalogChange::default();
-        match link {
-            Link::Stable(link) => {
-                let resolved = self.resolve_link(link).wait()?;
-                // Mirrors that serve a key's editions must serve its revocation too.
-                change.added = describe_announcements(&resolved.resolution.statements);
-                if resolved.resolution.find_revoked_key().is_none() {
-                    let edition = resolved.require_collection()?;
-                    let content = self.fetch_content(edition.hash).wait()?;
-                    let collection =
-                        Collection::parse(&content).map_err(vesna_store::Error::from)?;
-                    change
-                        .added
-                        .extend(describe_members(&collection).chain([edition.to_file_info()]));
+    /// Returns the change that lists what `link` names, in a catalog with the announcements `listed`.
+    fn look_up_link(&self, link: Link, listed: &[Announcement]) -> Result<CatalogChange, Error> {
+        // A replayed edition or redirect must not outrank what the catalog has.
+        let resolve_link = |link| -> Result<Resolved, Error> {
+            let mut resolved = self.resolve_link(link).wait()?;
+            resolved.resolution.merge(listed);
+            Ok(resolved)
+        };
+        let (hash, hits, mut resolution) = match link {
+            Link::Stable(link) => match resolve_link(link)? {
+                Resolved { resolution, .. } if resolution.find_revoked_key().is_some() => {
+                    return Ok(describe_statements(&resolution));
                 }
-            }
-            Link::Content(link) => match self.describe_file(&link)? {
-                file if file.name.ends_with(COLLECTION_SUFFIX) => {
-                    let fetched = self.fetch_collection(Link::Content(link)).wait()?;
-                    change.added = match fetched.resolution {
-                        Some(Resolution { statements, edition: Some(edition), .. })
-                            if edition.hash == file.hash =>
-                        {
-                            describe_announcements(&[statements, vec![edition]].concat())
-                        }
-                        _ => vec![describe_unsigned(&fetched.collection, &fetched.content)],
-                    };
-                    change.added.extend(describe_members(&fetched.collection));
+                resolved => {
+                    (resolved.require_collection()?.hash, Vec::new(), Some(resolved.resolution))
                 }
-                file => change.named.push(file),
             },
+            Link::Content(link) => {
+                let hits = self.list_descriptions(link.hash)?;
+                let file = select_description(&link, hits.clone())?;
+                if !file.name.ends_with(COLLECTION_SUFFIX) {
+                    return Ok(CatalogChange { named: vec![file], ..CatalogChange::default() });
+                }
+                (link.hash, hits, None)
+            }
+        };
+        let content = self.fetch_content(hash).wait()?;
+        let collection = Collection::parse(&content).map_err(vesna_store::Error::from)?;
+        let requires_signature = resolution.is_some();
+        if let Some(link) = collection.to_stable_link().filter(|_| resolution.is_none()) {
+            resolution = Some(resolve_link(link)?.resolution);
         }
+        let mut change = resolution.as_ref().map(describe_statements).unwrap_or_default();
+        if resolution.as_ref().and_then(Resolution::find_revoked_key).is_some() {
+            return Ok(change);
+        }
+        let announcement = (resolution.and_then(|resolution| resolution.edition).into_iter())
+            .chain(hits.iter().filter_map(Announcement::from_file))
+            .find_map(|found| found.confirm_collection(&collection, &content));
+        match announcement {
+            Some(announcement) => change.announcements.push(announcement),
+            None if requires_signature => {
+                return Err(vesna_store::Error::from(CollectionError::CollectionForged).into());
+            }
+            None => change.added.push(describe_unsigned(&collection, &content)),
+        }
+        change.added.extend(describe_members(&collection));
         Ok(change)
     }
 
-    /// Returns this node's description of the file of `link`, or else the one on which the hits
-    /// agree. There is no vote, since one member can send any number of hits.
-    fn describe_file(&self, link: &ContentLink) -> Result<FileInfo, Error> {
-        let hash = link.hash;
+    /// Returns this node's description of the file `hash`, or else those of the hits for it.
+    fn list_descriptions(&self, hash: ContentHash) -> Result<Vec<FileInfo>, Error> {
         if let Some(file) = self.get_catalogs()?.find_own_description(&hash) {
-            return Ok(file);
+            return Ok(vec![file]);
         }
         (self.call(Command::Mirror, move |_, context| {
             context.protocol.send_locator(context.time, hash);
@@ -157,25 +184,31 @@ impl Handle {
         }))
         .wait()?;
         thread::sleep(LOOKUP_DURATION);
-        let hits = self
-            .call(Command::Mirror, move |_, context| Ok(context.protocol.list_recent_hits(hash)));
-        let mut files = hits.wait()?;
-        if files.iter().any(|file| Some(&file.name) == link.name.as_ref()) {
-            files.retain(|file| Some(&file.name) == link.name.as_ref());
-        }
-        let file = files.pop().ok_or(CatalogCommandError::CatalogFileNotFound { hash })?;
-        if files.iter().any(|other| (&other.name, other.size) != (&file.name, file.size)) {
-            return Err(CatalogCommandError::CatalogFileAmbiguous { hash }.into());
-        }
-        Ok(match files.iter().all(|other| *other == file) {
-            true => file,
-            false => FileInfo { name: file.name, ..FileInfo::new_unnamed(hash, file.size) },
-        })
+        self.call(Command::Mirror, move |_, context| Ok(context.protocol.list_recent_hits(hash)))
+            .wait()
     }
 }
 
-fn describe_announcements(announcements: &[Announcement]) -> Vec<FileInfo> {
-    announcements.iter().map(Announcement::to_file_info).collect()
+/// Returns the description of the file of `link` on which `files` agree. There is no vote, since
+/// one member can send any number of hits.
+fn select_description(link: &ContentLink, mut files: Vec<FileInfo>) -> Result<FileInfo, Error> {
+    let hash = link.hash;
+    if files.iter().any(|file| Some(&file.name) == link.name.as_ref()) {
+        files.retain(|file| Some(&file.name) == link.name.as_ref());
+    }
+    let file = files.pop().ok_or(CatalogCommandError::CatalogFileNotFound { hash })?;
+    if files.iter().any(|other| (&other.name, other.size) != (&file.name, file.size)) {
+        return Err(CatalogCommandError::CatalogFileAmbiguous { hash }.into());
+    }
+    Ok(match files.iter().all(|other| *other == file) {
+        true => file,
+        false => FileInfo { name: file.name, ..FileInfo::new_unnamed(hash, file.size) },
+    })
+}
+
+/// Mirrors that serve a key's editions must serve its redirects and its revocation too.
+fn describe_statements(resolution: &Resolution) -> CatalogChange {
+    CatalogChange { announcements: resolution.statements.clone(), ..CatalogChange::default() }
 }
 
 /// Describes the files of `collection` as lying in a directory that is named after it.

@@ -6,7 +6,7 @@ use vesna_store::Store;
 use crate::command::Command;
 use crate::documents::Document;
 use crate::error::catalogs::CatalogCommandError;
-use crate::mirror::find_catalog;
+use crate::mirror::{Mirror, find_catalog};
 use crate::{Handle, MirrorStatus, Reply, StableLink};
 
 impl Handle {
@@ -32,23 +32,26 @@ impl Handle {
 
     /// Deletes the mirror's copies of `hashes` for good, and returns how many it had or lacked.
     pub fn purge_copies(&self, hashes: Vec<ContentHash>) -> Reply<usize> {
-        self.run_purge(move |protocol| protocol.purge_copies(&hashes))
+        self.run_purge(move |_, protocol| protocol.purge_copies(&hashes))
     }
 
     /// Deletes the copies that the catalog does not list for this mirror, and returns their number.
     pub fn purge_unlisted_copies(&self) -> Reply<usize> {
-        self.run_purge(Protocol::purge_unlisted_copies)
+        self.run_purge(|mirror, protocol| match mirror.is_awaiting_catalog() {
+            true => None,
+            false => protocol.purge_unlisted_copies(),
+        })
     }
 
     /// Replies with the count that `purge` returns, once the copies are gone.
     fn run_purge(
         &self,
-        purge: impl FnOnce(&mut Protocol<Store>) -> Option<usize> + Send + 'static,
+        purge: impl FnOnce(&Mirror, &mut Protocol<Store>) -> Option<usize> + Send + 'static,
     ) -> Reply<usize> {
         self.request(|responder| {
-            Command::Mirror(Box::new(|_, context| {
+            Command::Mirror(Box::new(|mirror, context| {
                 let is_off = context.protocol.storage().mirror_quota() == 0;
-                let count = if is_off { Some(0) } else { purge(&mut context.protocol) };
+                let count = if is_off { Some(0) } else { purge(mirror, &mut context.protocol) };
                 let result = count.ok_or(CatalogCommandError::MirrorNotReady.into());
                 context
                     .protocol

@@ -22,6 +22,8 @@ pub struct CatalogChange {
     pub added: Vec<FileInfo>,
     /// The files that the user has named one by one. These are listed even if they were withdrawn.
     pub named: Vec<FileInfo>,
+    /// Editions and statements that match their contents. Each replaces any other description.
+    pub announcements: Vec<Announcement>,
     /// Whether the newly listed files and those of `named` get priority.
     pub has_priority: bool,
     /// The files to withdraw. Each must be listed.
@@ -40,20 +42,29 @@ pub struct CatalogUpdate {
     pub removed_count: usize,
 }
 
-/// The serials and hashes of the listed editions of each link.
-type ListedEditions = HashMap<StableLink, BTreeSet<(u64, ContentHash)>>;
-
 pub(super) struct Session {
     pub(super) editor: CatalogEditor,
-    editions: ListedEditions,
+    /// The listed editions and statements.
+    pub(super) announcements: HashMap<ContentHash, Announcement>,
 }
 
 impl Session {
     pub(super) fn open(catalog: Catalog, shards: &CopyStore) -> Result<Self, Error> {
-        let mut editions = ListedEditions::new();
-        let editor =
-            CatalogEditor::open(catalog, shards, |file| record_edition(&mut editions, file));
-        Ok(Self { editor: convert_result(editor, shards)?, editions })
+        let mut announcements = HashMap::new();
+        let editor = CatalogEditor::open(catalog, shards, |file| {
+            announcements.extend(Announcement::from_file(file).map(|found| (file.hash, found)));
+        });
+        Ok(Self { editor: convert_result(editor, shards)?, announcements })
+    }
+
+    /// Returns `cached` if that is the session of `catalog`, and otherwise opens one.
+    pub(super) fn resume(
+        cached: Option<Self>,
+        catalog: &Catalog,
+        shards: &CopyStore,
+    ) -> Result<Self, Error> {
+        (cached.filter(|session| session.editor.catalog() == catalog))
+            .map_or_else(|| Self::open(catalog.clone(), shards), Ok)
     }
 
     /// Returns the number of newly listed files, and the descriptions of the withdrawn ones.
@@ -70,43 +81,72 @@ impl Session {
         if let Some(&hash) = change.removed.iter().find(|hash| !self.editor.is_listed(hash)) {
             return Err(CatalogError::CatalogLacksFile { hash }.into());
         }
-        convert_result(self.edit_shards(shards, change), shards)
+        let old_size = self.editor.totals().total_size;
+        let result = convert_result(self.edit_shards(shards, change), shards)?;
+        // Sizes are claims, and beyond the planned size they would make every mirror drop shards.
+        let (total_size, planned_bytes) =
+            (self.editor.totals().total_size, self.editor.catalog().planned_bytes);
+        if total_size > old_size.max(planned_bytes) {
+            return Err(CatalogError::CatalogOverPlannedSize { total_size, planned_bytes }.into());
+        }
+        Ok(result)
     }
 
     fn edit_shards(
         &mut self,
         shards: &CopyStore,
-        CatalogChange { mut added, named, has_priority, removed }: CatalogChange,
+        CatalogChange { mut added, named, announcements, has_priority, removed }: CatalogChange,
     ) -> io::Result<(usize, Vec<FileInfo>)> {
-        let Self { editor, editions } = self;
+        let mut new_hashes = self.add_announcements(shards, announcements)?;
         // A nightly script adds the same collection again, and must not undo a withdrawal.
-        added.retain(|file| !editor.is_withdrawn(&file.hash));
+        added.retain(|file| !self.editor.is_withdrawn(&file.hash));
         added.extend(named.iter().cloned());
-        added.iter().for_each(|file| record_edition(editions, file));
-        let new_hashes = editor.add_files(shards, added)?;
+        new_hashes.extend(self.editor.add_files(shards, added)?);
         if has_priority {
             for hash in new_hashes.iter().chain(named.iter().map(|file| &file.hash)) {
-                editor.prioritize_file(shards, hash)?;
+                self.editor.prioritize_file(shards, hash)?;
             }
         }
-        for listed in editions.values_mut().filter(|listed| listed.len() > LISTED_EDITION_COUNT) {
-            listed.retain(|(_, hash)| editor.is_listed(hash));
-            while listed.len() > LISTED_EDITION_COUNT
-                && let Some((_, hash)) = listed.pop_first()
-            {
-                editor.remove_file(shards, &hash, false)?;
-            }
+        self.remove_old_editions(shards)?;
+        let mut withdrawn = Vec::new();
+        for hash in &removed {
+            self.announcements.remove(hash);
+            withdrawn.extend(self.editor.remove_file(shards, hash, true)?);
         }
-        let withdrawn =
-            removed.iter().filter_map(|hash| editor.remove_file(shards, hash, true).transpose());
-        Ok((new_hashes.len(), withdrawn.collect::<io::Result<_>>()?))
+        Ok((new_hashes.len(), withdrawn))
     }
-}
 
-fn record_edition(editions: &mut ListedEditions, file: &FileInfo) {
-    if let Some(edition) = Announcement::from_file(file).filter(|found| !found.kind.is_statement())
-    {
-        editions.entry(edition.to_stable_link()).or_default().insert((edition.serial, file.hash));
+    /// Anyone can compute the hash of a revocation, and have it listed or withdrawn as a recording.
+    fn add_announcements(
+        &mut self,
+        shards: &CopyStore,
+        announcements: Vec<Announcement>,
+    ) -> io::Result<Vec<ContentHash>> {
+        let mut files = Vec::new();
+        for announcement @ Announcement { hash, kind, .. } in announcements {
+            if self.announcements.get(&hash) != Some(&announcement)
+                && (kind.is_statement() || !self.editor.is_withdrawn(&hash))
+            {
+                self.editor.remove_file(shards, &hash, false)?;
+                files.push(announcement.to_file_info());
+                self.announcements.insert(hash, announcement);
+            }
+        }
+        self.editor.add_files(shards, files)
+    }
+
+    fn remove_old_editions(&mut self, shards: &CopyStore) -> io::Result<()> {
+        let mut editions: HashMap<StableLink, BTreeSet<_>> = HashMap::new();
+        for found in self.announcements.values().filter(|found| !found.kind.is_statement()) {
+            editions.entry(found.to_stable_link()).or_default().insert((found.serial, found.hash));
+        }
+        for listed in editions.values() {
+            for (_, hash) in listed.iter().rev().skip(LISTED_EDITION_COUNT) {
+                self.announcements.remove(hash);
+                self.editor.remove_file(shards, hash, false)?;
+            }
+        }
+        Ok(())
     }
 }
 

@@ -68,7 +68,8 @@ pub struct CollectionClaim {
 }
 
 impl Announcement {
-    /// Returns the announcement in `file`, if it has one with a valid signature.
+    /// Returns the announcement in `file`, if it has one with a valid signature and a possible
+    /// content. A seized key must not outrank its revocation with one that no node can serve.
     pub fn from_file(file: &FileInfo) -> Option<Self> {
         let bytes = BASE64_NOPAD.decode(file.tags.album.as_bytes()).ok()?;
         let mut reader = Reader::new(&bytes);
@@ -85,7 +86,20 @@ impl Announcement {
         let FileInfo { hash, size, .. } = *file;
         let announcement =
             Self { hash, size, key, title, serial, kind, totals, is_format_1, signature };
-        key.verify(&announcement.build_message(), &signature).then_some(announcement)
+        (announcement.has_possible_content()
+            && key.verify(&announcement.build_message(), &signature))
+        .then_some(announcement)
+    }
+
+    /// Returns this announcement if it is the publisher's own for `collection`, which is parsed
+    /// from `content`. Any key can announce another's hash, and format 1 does not sign the size.
+    pub fn confirm_collection(self, collection: &Collection, content: &[u8]) -> Option<Self> {
+        let size = content.len() as u64;
+        let is_authentic = blake3::hash(content) == self.hash.0
+            && (self.is_format_1 || self.size == size)
+            && collection.serial == self.serial
+            && collection.to_stable_link() == Some(self.to_stable_link());
+        is_authentic.then_some(Self { size, ..self })
     }
 
     /// Returns the description under which the edition is offered.
@@ -135,6 +149,14 @@ impl Announcement {
     pub(super) fn to_header(&self) -> Header {
         let Self { kind, serial, key, totals, .. } = *self;
         Header { kind, serial, key, totals, title: self.title.clone() }
+    }
+
+    fn has_possible_content(&self) -> bool {
+        if !self.kind.is_statement() {
+            return Collection::check_size(self.size).is_ok();
+        }
+        let content = self.to_header().encode();
+        self.size == content.len() as u64 && blake3::hash(&content) == self.hash.0
     }
 
     fn build_name(&self) -> String {

@@ -140,8 +140,10 @@ pub struct Publishers {
 
 /// Gives the stopped node of a test network in `directory` the publishing key of `seed`.
 pub fn provision_signing_key(directory: &DataDirectory, seed: [u8; 32]) -> Result<(), Error> {
-    Publishers::load(directory)?.document.update(|document| {
+    let publishers = Publishers::load(directory)?;
+    publishers.document.update(|document| {
         document.own_seed = Some(seed);
+        document.directory_created_at = publishers.read_creation_time();
         Ok(())
     })
 }

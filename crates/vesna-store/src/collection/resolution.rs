@@ -60,7 +60,9 @@ impl Resolution {
             |found: &Announcement| found.kind == EditionKind::Redirect { target: last_key };
         if merged.statements.iter().filter(|found| found.key == last_key).all(is_cancelled) {
             merged.edition = iter_signed_by(last_key)
-                .filter(|found| !found.kind.is_statement() && found.title == self.link.title)
+                .filter(|found| {
+                    !found.kind.is_statement() && found.to_stable_link().title == self.link.title
+                })
                 .max_by_key(|found| found.serial)
                 .map(|&found| found.clone());
         }
@@ -99,7 +101,7 @@ impl Resolution {
     }
 
     /// Returns the link's key and the targets of its redirects, up to a cycle or the limit.
-    fn list_keys(&self) -> Vec<PublisherKey> {
+    pub(crate) fn list_keys(&self) -> Vec<PublisherKey> {
         let mut keys = vec![self.link.key];
         for statement in self.statements.iter().take(MAX_KEY_COUNT - 1) {
             if let EditionKind::Redirect { target } = statement.kind

@@ -5,7 +5,7 @@ use std::fmt;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{PublisherKey, check_title};
+use super::{PublisherKey, check_title, normalize_title};
 
 /// No punctuation is left in a link, so that a sentence's cannot be mistaken for part of it.
 const ENCODED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-');
@@ -17,14 +17,14 @@ const ENCODED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-');
 pub struct StableLink {
     /// The key that signs the editions, or that redirects to the one that does.
     pub key: PublisherKey,
-    /// The title as an announcement has it, with `-` for `/`. Untrusted text.
+    /// The title, trimmed, in NFC and with `-` for `/`. Untrusted text.
     pub title: String,
 }
 
 impl StableLink {
     /// Returns the link of the editions that `key` signs under `title`.
     pub fn new(key: PublisherKey, title: &str) -> Self {
-        Self { key, title: to_file_stem(title) }
+        Self { key, title: to_file_stem(&normalize_title(title)) }
     }
 
     /// Returns the link with the percent-encoded `title`, if that is a valid one.
@@ -76,7 +76,9 @@ impl Serialize for StableLink {
 impl<'de> Deserialize<'de> for StableLink {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         (String::deserialize(deserializer)?.split_once('/'))
-            .and_then(|(key, title)| Self::decode(key.parse().ok()?, title))
+            .and_then(|(key, title)| {
+                Self::decode(PublisherKey::from_stored(key.strip_prefix("vesna:")?)?, title)
+            })
             .ok_or_else(|| serde::de::Error::custom("expected a link of the form vesna:KEY/TITLE"))
     }
 }

@@ -316,3 +316,23 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn announcement_that_no_node_could_serve_is_refused() {
+    for (valid, content_len) in [
+        (announce_revocation(1), 100),
+        (announce_redirect(1, 1, 2), 100),
+        (announce_edition(1, 1), MAX_COLLECTION_SIZE as usize + 1),
+    ] {
+        let invalid = Announcement::sign(&create_key(1), valid.to_header(), &vec![0; content_len]);
+        assert_eq!(Announcement::from_file(&invalid.to_file_info()), None);
+    }
+}
+
+#[test]
+fn link_of_any_valid_announcement_can_be_deserialized() {
+    // This key has order 4, and this title is twice as long in NFC.
+    let link = StableLink::new(PublisherKey([0; 32]), &"\u{958}".repeat(50));
+    let json = serde_json::to_string(&link).unwrap();
+    assert_eq!(serde_json::from_str::<StableLink>(&json).unwrap(), link);
+}

@@ -4,8 +4,8 @@ use std::sync::mpsc;
 use std::task::Poll;
 
 use vesna_proto::mirror::{Catalog, Shard};
-use vesna_proto::{ContentHash, FileInfo, ReadError, Storage, terms};
-use vesna_store::{CatalogChange, CollectionMember, Edition, SigningKey};
+use vesna_proto::{ContentHash, FileInfo, MAX_FILE_SIZE, ReadError, Storage, terms};
+use vesna_store::{Announcement, CatalogChange, CollectionMember, Edition, SigningKey};
 
 use crate::fixture::{Fixture, LARGE_SIZE, Recording, list_files};
 
@@ -37,8 +37,10 @@ impl Fixture {
         recording
     }
 
-    fn add_to_catalog(&self, added: Vec<FileInfo>) -> u64 {
-        let change = CatalogChange { added, ..CatalogChange::default() };
+    fn add_to_catalog(&self, mut added: Vec<FileInfo>) -> u64 {
+        let announcements = added.iter().filter_map(Announcement::from_file).collect();
+        added.retain(|file| Announcement::from_file(file).is_none());
+        let change = CatalogChange { added, announcements, ..CatalogChange::default() };
         self.store.catalogs().update_catalog(None, change).unwrap().catalog.totals.file_count
     }
 
@@ -107,6 +109,22 @@ fn zero_quota_destroys_the_copies_and_their_key_and_nothing_of_the_user() {
 }
 
 #[test]
+fn chunks_that_have_not_arrived_add_nothing_to_the_capacity_of_the_disk() {
+    let mut fixture = Fixture::new();
+    fixture.store.set_mirror_quota(u64::MAX);
+    fixture.wait_for_mirror();
+    let initial_space = fixture.store.mirror().get_space().unwrap();
+    for number in 0..100 {
+        fixture.store.mirror().start_copy(ContentHash([number; 32]), MAX_FILE_SIZE).unwrap();
+    }
+    fixture.store.check_mirror_disk();
+    fixture.wait_for_mirror();
+    let space = fixture.store.mirror().get_space().unwrap();
+    // Other processes change the free space too.
+    assert!(space.capacity_bytes.abs_diff(initial_space.capacity_bytes) < space.used_bytes / 2);
+}
+
+#[test]
 fn copies_under_a_lost_key_are_deleted() {
     let mut fixture = Fixture::new().start_mirror();
     fixture.add_copy("copy.mp3", 100);
@@ -136,4 +154,23 @@ fn catalog_lists_the_two_newest_editions_of_a_link_and_keeps_no_replaced_shard()
         Catalog::decode(fixture.store.catalogs().find_edition(None).unwrap().body()).unwrap();
     let shard = fixture.start_mirror().read_shard(catalog.iter_shard_hashes().next().unwrap());
     assert_eq!(shard.files(), &editions[1..3]);
+}
+
+#[test]
+fn announcement_replaces_a_description_that_was_listed_to_suppress_it() {
+    let fixture = Fixture::new();
+    fixture.store.catalogs().create_catalog("Archive", 1 << 40).unwrap();
+    let revocation = Edition::sign_revocation(&SigningKey::from_seed(&[2; 32])).announcement;
+    // The public key determines this hash.
+    let unnamed = FileInfo::new_unnamed(revocation.hash, revocation.size);
+    let forged = FileInfo { name: "1.mp3".into(), ..unnamed };
+    for files in
+        [vec![forged.clone()], vec![forged.clone(), revocation.to_file_info()], vec![forged]]
+    {
+        assert_eq!(fixture.add_to_catalog(files), 1);
+    }
+    let catalog =
+        Catalog::decode(fixture.store.catalogs().find_edition(None).unwrap().body()).unwrap();
+    let shard = fixture.start_mirror().read_shard(catalog.iter_shard_hashes().next().unwrap());
+    assert_eq!(shard.files(), [revocation.to_file_info()]);
 }

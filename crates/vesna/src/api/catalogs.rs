@@ -75,7 +75,7 @@ async fn add_files(app: App, Input(request): Input<CatalogAddition>) -> JsonResu
     let links = links.iter().map(|text| Link::find_all(text)).collect::<Result<Vec<_>, _>>();
     let links = links.map_err(vesna_node::Error::from)?.concat();
     let (added, named) = if withdrawn { (Vec::new(), files) } else { (files, Vec::new()) };
-    let change = CatalogChange { added, named, has_priority: priority, removed: Vec::new() };
+    let change = CatalogChange { added, named, has_priority: priority, ..CatalogChange::default() };
     Ok(Json(app.node.update_catalog(catalog, links, change).await?))
 }
 

@@ -112,6 +112,10 @@ pub(super) fn describe_signature(download: &Download) -> Option<String> {
     let collection = download.collection.as_ref()?;
     Some(match (&collection.publisher_key, &download.publisher_name) {
         _ if collection.is_superseded => "superseded by a newer edition".to_owned(),
+        _ if collection.is_revoked => {
+            "signed with a revoked key, so anyone may have made it".to_owned()
+        }
+        _ if collection.is_resolving => "looking for a newer edition or a revocation".to_owned(),
         (_, Some(name)) => format!("verified: signed by {name:?}"),
         (Some(key), None) => format!("signed by the unknown publisher {key}"),
         (None, None) => "not signed".to_owned(),

@@ -125,7 +125,9 @@ fn describe_status(status: &MirrorStatus) -> String {
     if progress.missing_count > 0 {
         text += &format!(" Still to copy: {}.", progress.missing_count);
     }
-    if progress.unlisted_count > 0 {
+    // A catalog that is revoked or not found lists nothing, and the next edition may list it all.
+    let has_no_edition = status.catalog.as_ref().is_some_and(|found| found.file_count.is_none());
+    if progress.unlisted_count > 0 && !has_no_edition {
         let count = progress.unlisted_count;
         text +=
             &format!(" Unlisted copies: {count}; `vesna mirror purge --unlisted` deletes them.");

@@ -22,12 +22,12 @@ pub(crate) fn wait_for_mirror(mirror: &TestNode, field: &str, expected: impl Int
 }
 
 /// Kills `node`, and waits until `friend` has only its other link.
-fn remove_node(node: &mut TestNode, friend: &TestNode) {
+pub(crate) fn remove_node(node: &mut TestNode, friend: &TestNode) {
     node.kill();
     wait_until(|| friend.query_json(&["status"])[0]["online_friend_count"] == 1);
 }
 
-fn get_text(value: &Value, field: &str) -> String {
+pub(crate) fn get_text(value: &Value, field: &str) -> String {
     value[field].as_str().unwrap().to_owned()
 }
 

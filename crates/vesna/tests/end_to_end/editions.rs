@@ -15,10 +15,10 @@ use crate::upgrade_12702c6::Fixture;
 
 const COLLECTIONS: DocumentFormat = DocumentFormat::new("collections", &[Some]);
 
-const KEY_OPTIONS: [&str; 2] = ["--key-passphrase-file", "passphrase"];
+pub(crate) const KEY_OPTIONS: [&str; 2] = ["--key-passphrase-file", "passphrase"];
 
 /// Adds an episode that has its name as its content, and signs the next edition.
-fn publish_episode(publisher: &TestNode, name: &str) -> Value {
+pub(crate) fn publish_episode(publisher: &TestNode, name: &str) -> Value {
     let is_first = !publisher.resolve_path("radio").exists();
     publisher.write_file(&format!("radio/Эфир/{name}"), name.as_bytes());
     if is_first {
@@ -27,13 +27,13 @@ fn publish_episode(publisher: &TestNode, name: &str) -> Value {
     publisher.query_json(&["collection", "create", "radio/Эфир", "--sign"]).remove(0)
 }
 
-fn get_stable_link(collection: &Value) -> String {
+pub(crate) fn get_stable_link(collection: &Value) -> String {
     collection["stable_link"].as_str().unwrap().to_owned()
 }
 
 /// Returns the paths that `collection show` lists, with `+` before a new one and `-` before a
 /// retracted one.
-fn show_files(node: &TestNode, link: &str) -> Vec<String> {
+pub(crate) fn show_files(node: &TestNode, link: &str) -> Vec<String> {
     let format_file = |file: Value| {
         let marks = [("is_new", "+"), ("is_retracted", "-")];
         let mark = marks.iter().find(|(field, _)| file[field] == true).map_or("", |found| found.1);
@@ -43,13 +43,13 @@ fn show_files(node: &TestNode, link: &str) -> Vec<String> {
 }
 
 /// Returns all that `node` offers as collections and editions, as a member could record it.
-fn capture_offers(node: &TestNode) -> Vec<Value> {
+pub(crate) fn capture_offers(node: &TestNode) -> Vec<Value> {
     let document = DetachedDocument::read(&node.resolve_path("data"), COLLECTIONS);
     document.unwrap().unwrap().decode(None).unwrap()
 }
 
 /// Restarts `node` so that it answers with `offers`, whatever they claim.
-fn serve_offers(node: &mut TestNode, mut offers: Vec<Value>) {
+pub(crate) fn serve_offers(node: &mut TestNode, mut offers: Vec<Value>) {
     offers.iter_mut().for_each(|offer| offer["path"] = Value::Null);
     stop_node(node);
     DataDirectory::open(&node.resolve_path("data"), None)
@@ -59,19 +59,19 @@ fn serve_offers(node: &mut TestNode, mut offers: Vec<Value>) {
     node.run(&[]);
 }
 
-fn stop_node(node: &mut TestNode) {
+pub(crate) fn stop_node(node: &mut TestNode) {
     node.expect_success(&["stop"]);
     node.expect_clean_exit();
 }
 
 /// Exports the key of `publisher`, and returns the path of the file.
-fn export_key(publisher: &TestNode) -> String {
+pub(crate) fn export_key(publisher: &TestNode) -> String {
     publisher.write_file("passphrase", b"five random words");
     publisher.expect_success(&[&["publisher", "export", "key"][..], &KEY_OPTIONS].concat());
     publisher.resolve_path("key").to_str().unwrap().to_owned()
 }
 
-fn import_key(node: &TestNode, path: &str) {
+pub(crate) fn import_key(node: &TestNode, path: &str) {
     node.write_file("passphrase", b"five random words");
     node.expect_success(&[&["publisher", "import", path][..], &KEY_OPTIONS].concat());
 }

@@ -3,6 +3,7 @@
 
 mod api;
 mod backup;
+mod catalog_integrity;
 mod catalogs;
 mod commands;
 mod connections;
@@ -11,6 +12,7 @@ mod demo;
 mod deposit_faults;
 mod deposits;
 mod downloads;
+mod edition_integrity;
 mod editions;
 mod entries;
 mod fetch;

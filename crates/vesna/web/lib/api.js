@@ -47,6 +47,8 @@
  * @property {number} retracted_file_count
  * @property {string | null} publisher_key
  * @property {boolean} is_superseded
+ * @property {boolean} is_revoked
+ * @property {boolean} is_resolving
  */
 
 /**

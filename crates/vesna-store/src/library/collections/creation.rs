@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use super::OwnCollection;
 use super::offering::{Offering, Record, decode_name, name_member};
-use crate::collection::{MAX_TITLE_LEN, Signer, describe_unsigned};
+use crate::collection::{MAX_TITLE_LEN, Signer, describe_unsigned, normalize_title};
 use crate::library::{Library, Offer};
 use crate::{Collection, CollectionMember, Edition, EditionStatus, Error, StableLink};
 
@@ -28,7 +28,7 @@ impl Library {
     ) -> Result<OwnCollection, Error> {
         let root = self.resolve_known_path(path);
         self.scan_and_wait(&root)?;
-        let title = title.map_or_else(|| self.get_default_title(&root), |text| text.trim().into());
+        let title = title.map_or_else(|| self.get_default_title(&root), normalize_title);
         let created = self.update_offerings(|offerings| {
             let members = self.list_members(&root)?;
             let content = Collection::encode(&title, &members)?;
@@ -63,7 +63,8 @@ impl Library {
             root.iter().rev().take(depth.into()).map(decode_name).collect();
         names.reverse();
         let title = names.join(" - ");
-        title[title.ceil_char_boundary(title.len().saturating_sub(MAX_TITLE_LEN))..].to_owned()
+        let start = title.ceil_char_boundary(title.len().saturating_sub(MAX_TITLE_LEN));
+        normalize_title(&title[start..])
     }
 
     /// Returns the next edition, or `previous` if that says the same and is known to be the newest.

@@ -24,10 +24,8 @@ impl Library {
     ) -> Result<(), Error> {
         let (root, collection) = (self.resolve_known_path(directory), Collection::parse(content)?);
         let unsigned = describe_unsigned(&collection, content);
-        let is_authentic = |found: &&Announcement| {
-            found.hash == unsigned.hash && Some(found.key) == collection.publisher_key
-        };
-        let signed = announcement.filter(is_authentic).map(Announcement::to_file_info);
+        let signed = (announcement.cloned())
+            .and_then(|found| Some(found.confirm_collection(&collection, content)?.to_file_info()));
         self.update_offerings(|offerings| {
             let old = offerings.extract_if(.., |offering| offering.path() == Some(&root)).last();
             let mut record = match old {

@@ -212,6 +212,11 @@ impl Library {
         self.get_resolution(to_statement_link(key)).statements.into_iter().next()
     }
 
+    /// Returns `key` and the targets of its redirects.
+    pub(super) fn list_redirected_keys(&self, key: PublisherKey) -> Vec<PublisherKey> {
+        self.get_resolution(to_statement_link(key)).list_keys()
+    }
+
     /// Applies `change`, and then keeps only the announcements that win for a link of interest.
     pub(super) fn update_known_editions<T>(
         &self,

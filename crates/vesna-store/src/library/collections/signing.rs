@@ -66,10 +66,14 @@ impl Library {
                 offer_statement(offerings, &Edition::sign_redirect(key, *serial, target));
                 return Ok(target);
             }
+            // An imported key must not take over what the user has signed under an unrelated one.
+            let old_keys = self.list_redirected_keys(old_signer.key.public_key());
             offer_statement(offerings, &publishers.replace_key(&old_signer)?);
             let signer = publishers.reserve_serial(now, 0)?;
             for offering in offerings {
-                if let Some(record) = offering.sign_again(&signer) {
+                if offering.get_own().is_some_and(|own| old_keys.contains(&own.key))
+                    && let Some(record) = offering.sign_again(&signer)
+                {
                     *offering = Arc::new(record.into());
                 }
             }

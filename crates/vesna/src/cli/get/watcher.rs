@@ -86,6 +86,7 @@ impl<'a> Watcher<'a> {
 
     fn get_result(&self, Watched { download, is_removed }: &Watched) -> Option<Result<()>> {
         Some(Err(match (download.state, download.stall) {
+            (DownloadState::Completed, _) if is_resolving(download) && !is_removed => return None,
             (DownloadState::Completed, _) => return Some(Ok(())),
             _ if *is_removed => anyhow!("the download was cancelled"),
             (DownloadState::Cancelled, _) => {
@@ -141,7 +142,9 @@ impl<'a> Watcher<'a> {
 
     fn update_download(&mut self, download: Download, is_removed: bool) {
         if let Some(watched) = self.downloads.get_mut(&download.id) {
-            if let (None, Some(collection)) = (&watched.download.collection, &download.collection) {
+            if let Some(collection) = download.collection.as_ref().filter(|it| !it.is_resolving)
+                && (watched.download.collection.is_none() || is_resolving(&watched.download))
+            {
                 let files = format_count(collection.file_count as u64, "file");
                 let signature = describe_signature(&download).unwrap_or_default();
                 self.progress
@@ -200,4 +203,8 @@ impl<'a> Watcher<'a> {
         };
         self.progress.update(verified_bytes, size, &format!("{amount}, {state}"));
     }
+}
+
+fn is_resolving(download: &Download) -> bool {
+    download.collection.as_ref().is_some_and(|collection| collection.is_resolving)
 }

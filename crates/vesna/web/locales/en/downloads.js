@@ -20,6 +20,7 @@ export const DOWNLOADS = {
   "downloads.retracted":
     "Retracted: the newest edition does not have this file. It is kept as {path}",
   "downloads.retractedCount": "retracted: {count}",
+  "downloads.resolving": "Checking that this edition is still valid",
   "downloads.superseded": "An old edition: its publisher has replaced it",
   "downloads.verified": "intact",
   "downloads.remaining": "{time} left",

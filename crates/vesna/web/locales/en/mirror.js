@@ -44,7 +44,7 @@ export const MIRROR = {
     "This is not the link of a catalog. Ask the archive for the link that mirrors follow.",
   "error.mirror_not_ready": "The mirror is still starting or reading its catalog. Try again later.",
   "error.catalog_exists_elsewhere":
-    "Your key has signed this catalog before, and a new one would empty it. Restore it instead.",
+    "Your key has signed a newer edition of this catalog than this node has. Restore that one.",
   "error.catalog_unknown": "You maintain no such catalog.",
   "error.catalog_ambiguous": "You maintain several catalogs. Name one of them.",
   "error.catalog_title_taken":
@@ -53,6 +53,7 @@ export const MIRROR = {
     "A part of the catalog is missing on this computer. Restore it from the network.",
   "error.catalog_malformed": "The catalog is damaged, or needs a newer version of Vesna.",
   "error.catalog_invalid_file": "The file {hash} has no name, or an impossible size.",
+  "error.catalog_over_planned_size": "The catalog would exceed its planned size.",
   "error.catalog_lacks_file": "The catalog does not list the file {hash}.",
   "error.catalog_file_not_found": "No reachable node offers {hash}.",
   "error.catalog_file_ambiguous": "The holders of {hash} give different names or sizes.",

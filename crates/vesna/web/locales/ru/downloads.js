@@ -20,6 +20,7 @@ export const DOWNLOADS = {
   "downloads.retracted":
     "Отозван: в последней редакции подборки этого файла нет. Он сохранён как {path}",
   "downloads.retractedCount": "отозвано: {count}",
+  "downloads.resolving": "Проверяем, действительно ли ещё это издание",
   "downloads.superseded": "Старая редакция: издатель заменил её",
   "downloads.verified": "без повреждений",
   "downloads.remaining": "ещё {time}",

@@ -218,6 +218,8 @@ function describeFailure({ reason, cause, parameters, message = "", ...fields })
 function describePublisher({ publisher_name: name, collection }) {
   if (!collection) return "";
   if (collection.is_superseded) return translate("downloads.superseded");
+  if (collection.is_revoked) return translate("edition.revoked");
+  if (collection.is_resolving) return translate("downloads.resolving");
   if (name) return translate("search.verified", { name: sanitizeText(name) });
   return translate(collection.publisher_key ? "downloads.unknownPublisher" : "downloads.unsigned");
 }
