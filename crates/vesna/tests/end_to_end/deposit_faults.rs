@@ -188,3 +188,24 @@ fn backup_from_an_undone_stop_does_not_end_the_deposit() {
     assert_eq!(get_status(&custodian)["stored"][0]["file_count"], 2);
     wait_for_deposit(&restored, "complete", [0, 1, 1, 1]);
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn withdrawal_works_while_neither_side_can_write() {
+    let mut nodes = start_line();
+    deposit_episodes(&nodes[0], &nodes[1]);
+    for node in &mut nodes {
+        node.kill();
+        node.run_with_faulty_disk();
+    }
+    let [publisher, custodian] = &nodes;
+    wait_for_deposit(publisher, "complete", [0, 1, 1, 0]);
+    custodian.set_writes_failing(true);
+    publisher.share_file("Эфир 3.mp3", b"third");
+    wait_for_deposit(publisher, "disk_error", [1, 1, 1, 0]);
+    publisher.set_writes_failing(true);
+    publisher.expect_success(&["share", "remove", "radio/Эфир 1.mp3"]);
+    wait_until(|| get_status(custodian)["stored"][0]["file_count"] == 1);
+    nodes.iter().for_each(|node| node.set_writes_failing(false));
+    wait_for_deposit(publisher, "complete", [0, 2, 0, 0]);
+}
