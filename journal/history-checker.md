@@ -61,3 +61,11 @@ Two runs of 1,000 nodes each showed one unreported break, and one of them did so
 downloader had restarted under 2 s before the fault. Its first figure after the restart was above the last one recorded
 before it, because the earlier process had verified more, and the checker took that for a chunk on a live circuit. It now
 counts only advances after that first figure.
+
+## Offline nodes
+
+The checker removes the `is_offline` nodes from its graph. That set comes from the scenario alone, and a fault cannot name such
+a node, so it excuses nothing that a fault causes: a holder with one offline and one killed entry still counts as a miss. Two
+rules were wrong at first. `CompleteHistory` demanded `node_stats` of nodes that do not run. `MatchingResults` used the reduced
+graph, and so rejected every result from a mirror whose original holder is offline. It now accepts one if mirrors had time to
+settle and the searcher can reach an online mirror.
