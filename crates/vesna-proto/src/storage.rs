@@ -30,6 +30,11 @@ pub trait Storage {
         true
     }
 
+    /// Returns whether the node will offer the downloads that it completes.
+    fn shares_downloads(&self) -> bool {
+        false
+    }
+
     /// Returns the shared file whose hash has this locator.
     fn find_by_locator(&mut self, locator: &Locator) -> Option<FileInfo>;
 

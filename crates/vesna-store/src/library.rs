@@ -129,6 +129,10 @@ impl Library {
         });
     }
 
+    pub(crate) fn shares_downloads(&self) -> bool {
+        self.share_downloads.load(Ordering::Relaxed)
+    }
+
     pub(crate) fn set_share_downloads(&self, share_downloads: bool) {
         if self.share_downloads.swap(share_downloads, Ordering::Relaxed) != share_downloads {
             self.events.push(Event::LibraryChanged);
@@ -147,7 +151,7 @@ impl Library {
     /// Returns what remains of `offer` at this time and with the current settings.
     fn resolve_offer(&self, offer: Offer) -> Offer {
         match offer {
-            Offer::ByHash { .. } if !self.share_downloads.load(Ordering::Relaxed) => Offer::None,
+            Offer::ByHash { .. } if !self.shares_downloads() => Offer::None,
             Offer::ByHash { .. } => offer.expire(self.get_unix_time()),
             Offer::None | Offer::ByName => offer,
         }

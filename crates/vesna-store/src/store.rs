@@ -299,6 +299,10 @@ impl Storage for Store {
         self.sources.has_files()
     }
 
+    fn shares_downloads(&self) -> bool {
+        self.library.shares_downloads()
+    }
+
     fn find_by_locator(&mut self, locator: &Locator) -> Option<FileInfo> {
         self.sources.find_by_locator(locator)
     }

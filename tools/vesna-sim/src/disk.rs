@@ -159,6 +159,10 @@ impl Disk {
 }
 
 impl Storage for Disk {
+    fn shares_downloads(&self) -> bool {
+        self.shares_downloads
+    }
+
     fn find_by_terms(&mut self, terms: &[Term], limit: usize, seed: u64) -> Matches {
         let Some((&first_term, other_terms)) = terms.split_first() else {
             return Matches::default();

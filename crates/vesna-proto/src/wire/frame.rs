@@ -91,7 +91,7 @@ pub(crate) struct Request {
     /// How many times the weight of the data is halved, from that in the request's marks.
     pub(crate) halving_count: u8,
     /// Whether the downloader would be a fast holder of the file.
-    pub(crate) has_fast_uplink: bool,
+    pub(crate) is_fast_holder: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -114,12 +114,12 @@ impl<'a> Frame<'a> {
     pub(crate) fn encode(&self, ack: u32, output: &mut Vec<u8>) {
         output.extend(ack.to_be_bytes());
         match self {
-            Self::Request(Request { runs, halving_count, has_fast_uplink }) => {
+            Self::Request(Request { runs, halving_count, is_fast_holder }) => {
                 output.extend([
                     0,
                     *halving_count,
                     0, // Unused.
-                    u8::from(*has_fast_uplink),
+                    u8::from(*is_fast_holder),
                     runs.len() as u8,
                 ]);
                 for run in runs {
@@ -152,7 +152,7 @@ impl<'a> Frame<'a> {
         let frame = match reader.read_u8()? {
             0 => {
                 let [halving_count, _unused] = reader.read_array()?;
-                let has_fast_uplink = reader.read_u8()? != 0;
+                let is_fast_holder = reader.read_u8()? != 0;
                 let runs = reader.read_list(|reader| {
                     let start = reader.read_u32()?;
                     let chunks = start..start.saturating_add(reader.read_u8()?.into());
@@ -162,7 +162,7 @@ impl<'a> Frame<'a> {
                 {
                     return Err(DecodeError::InvalidField("chunk_count"));
                 }
-                Self::Request(Request { runs, halving_count, has_fast_uplink })
+                Self::Request(Request { runs, halving_count, is_fast_holder })
             }
             1 => Self::Status,
             2 => Self::Data { index: reader.read_u32()?, padded_chunk: reader.into_rest() },
@@ -220,7 +220,7 @@ mod tests {
     #[test]
     fn frames_have_fixed_encodings_and_later_fields_are_skipped() {
         let runs = vec![Run { chunks: 0x100..0x120, omitted_node_count: 6 }];
-        let request = Request { runs, halving_count: 2, has_fast_uplink: true };
+        let request = Request { runs, halving_count: 2, is_fast_holder: true };
         for (frame, expected) in [
             (Frame::Request(request), "000000070002000101000001002006"),
             (Frame::Status, "0000000701"),

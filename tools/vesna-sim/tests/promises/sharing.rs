@@ -101,6 +101,21 @@ fn crowd_on_one_weak_holder_makes_new_holders_early() {
 }
 
 #[test]
+fn crowd_of_listeners_waits_for_its_one_mirror() {
+    const CROWD_SIZE: NodeId = 24;
+    check_seeds(4, |rng| {
+        let mut scenario = build_star(rng, 1 + CROWD_SIZE, &[1], 4_000_000);
+        scenario.lines[1].up_kbit = 2000.0;
+        scenario.download_sharers.insert(1 + CROWD_SIZE);
+        let mut network = start_network(rng, &scenario);
+        network.run_for(to_duration(2.0));
+        (2..2 + CROWD_SIZE).for_each(|node| start_fetch(&mut network, node));
+        // The holder alone needs 450 s.
+        wait_for_completions(&mut network, CROWD_SIZE as usize, 120.0);
+    });
+}
+
+#[test]
 fn download_with_a_fast_holder_leaves_a_weak_one_to_others() {
     check_seeds(8, |rng| {
         let mut scenario = build_star(rng, 3, &[1, 2], 50_000_000);

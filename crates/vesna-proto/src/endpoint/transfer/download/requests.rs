@@ -32,7 +32,8 @@ impl Download {
             let request = Request {
                 runs,
                 halving_count: self.count_halvings(),
-                has_fast_uplink: context.scheduler.get_uplink_rate() >= FAST_UPLINK_RATE,
+                is_fast_holder: context.storage.shares_downloads()
+                    && context.scheduler.get_uplink_rate() >= FAST_UPLINK_RATE,
             };
             self.circuits[index].send_request(context, request, is_duplicated, weight);
             if is_done {

@@ -1,8 +1,8 @@
 //! Whom a source serves when many downloads compete for one file.
 //!
 //! Serving one download at a time creates new holders early. Serving everyone at once would create
-//! none until the very end. Downloaders with a fast uplink come first, since each will serve several
-//! more, and among equals the oldest. Others get what those leave.
+//! none until the very end. Downloaders that will serve the file on a fast uplink come first,
+//! and among equals the oldest. Others get what those leave.
 
 use std::time::Duration;
 
@@ -25,7 +25,7 @@ const RAMP_TIME: Duration = Duration::from_secs(4);
 pub(super) struct CircuitLoad {
     /// The weights of one download's circuits add up to about 1, so they count downloads.
     pub(super) weight: f64,
-    pub(super) has_fast_uplink: bool,
+    pub(super) is_fast_holder: bool,
     /// `None` unless the circuit is open.
     pub(super) age: Option<Duration>,
     /// In bytes per second.
@@ -57,7 +57,7 @@ pub(super) fn decide_service(
     if sum_weights(&|_| true) < MIN_COMPETITOR_COUNT || 2 * others.len() <= total_count {
         return Service::Shared;
     }
-    let get_rank = |load: &CircuitLoad| (load.has_fast_uplink, load.age);
+    let get_rank = |load: &CircuitLoad| (load.is_fast_holder, load.age);
     let preceding_count =
         sum_weights(&|other| other.age.is_some() && get_rank(other) > get_rank(&candidate));
     let uplink_rate = context.scheduler.get_uplink_rate();
@@ -90,9 +90,9 @@ mod tests {
     fn contended_file_goes_to_a_fast_uplink_before_older_slow_ones() {
         let mut node = Node::new(1);
         let age = Some(Duration::from_secs(10));
-        let older = CircuitLoad { weight: 1.0, has_fast_uplink: false, age, rate: 1e4 };
-        let services = [true, false].map(|has_fast_uplink| {
-            let candidate = CircuitLoad { has_fast_uplink, age: None, ..older };
+        let older = CircuitLoad { weight: 1.0, is_fast_holder: false, age, rate: 1e4 };
+        let services = [true, false].map(|is_fast_holder| {
+            let candidate = CircuitLoad { is_fast_holder, age: None, ..older };
             decide_service(&node.borrow_context(), candidate, &[older; 3], 3)
         });
         assert_eq!(services, [1.0, 1.0 / 64.0].map(|factor| Service::Queued { factor }));

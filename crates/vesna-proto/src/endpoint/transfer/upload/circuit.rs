@@ -83,7 +83,7 @@ pub(super) struct Upload {
     weight: f64,
     /// How often the weight is halved at relays. In the own queue, all downloads weigh the same.
     halving_count: u8,
-    has_fast_uplink: bool,
+    is_fast_holder: bool,
     /// The chunks that wait for the storage, in the order of their requests.
     backlog: VecDeque<RequestedChunk>,
     sent: RateMeter,
@@ -118,7 +118,7 @@ impl Upload {
             key: FrameKey::derive(&token.secret, &[downloader_nonce, nonce]),
             path,
             weight: 1.0,
-            has_fast_uplink: false,
+            is_fast_holder: false,
             halving_count: 0,
             backlog: VecDeque::new(),
             sent: RateMeter::new(KEEPALIVE_INTERVAL / 2),
@@ -148,7 +148,7 @@ impl Upload {
         let (ack, frame) = Frame::decode(plaintext.ok_or(DropReason::Unauthenticated)?)?;
         let command = match frame {
             Frame::Request(request) => {
-                self.has_fast_uplink = request.has_fast_uplink;
+                self.is_fast_holder = request.is_fast_holder;
                 Command::Send(request)
             }
             Frame::Close(reason) => Command::Close(reason),
@@ -261,7 +261,7 @@ impl Upload {
         };
         CircuitLoad {
             weight: self.weight,
-            has_fast_uplink: self.has_fast_uplink,
+            is_fast_holder: self.is_fast_holder,
             age,
             rate: self.sent.get_rate(now),
         }
