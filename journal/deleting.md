@@ -58,7 +58,8 @@ reported success.
 The first tombstone had the path only. Then a trial renamed a collection's directory just before the wipe, which reported "deleted 4
 downloads" and left all four. Only a scan followed a rename, through the index; a stopped node runs no scan, and Delete waited for
 none. The record now has the identity (size, modification time, inode), and one search serves the scan, Delete and the wipe. It goes
-two levels below the old depth, which covers sorting into subdirectories and bounds the cost for an output directory of `~`.
+two levels below the old depth, which covers sorting into subdirectories and bounds the cost for an output directory of `~`. With 50,000
+cached files there, the whole wipe took 0.23 s (one run, debug build).
 
 ## What the wipe cannot know
 

@@ -63,7 +63,7 @@ On the new code, 48 seeds of 60 steps passed. Of 48 seeds of 150 steps on real m
   now matches such a row with its record by content.
 - In the other two, a kill came within the second in which a completion is not yet in the stored list, and the file was renamed or
   edited. The request then ran again, and Delete removed only the second file. The model was first relaxed to allow that; it is
-  strict again, and `deleting.md` has the fix.
+  strict again, and `deleting.md` has the fix. After that, the same 48 seeds passed.
 
 The model was wrong once: it expected a copy outside all shares to stay private after Delete, which erases that knowledge on purpose.
 

@@ -201,7 +201,14 @@ impl Library {
         self.index.set_download(path.as_os_str(), Some(record));
         (self.index.flush().and_then(|()| rename()))
             .inspect_err(|_| self.index.set_download(path.as_os_str(), None))?;
-        if let Some((entry, stamp)) = self.index.get_entry(&old_path).zip(Stamp::read(&path)) {
+        self.move_download_entry(&old_path, &path);
+        self.index.set_download(&old_path, None);
+        Ok(())
+    }
+
+    /// Gives the index entry of a renamed download its new `path`.
+    pub(super) fn move_download_entry(&self, old_path: &OsStr, path: &Path) {
+        if let Some((entry, stamp)) = self.index.get_entry(old_path).zip(Stamp::read(path)) {
             let is_same_file = stamp.identity() == entry.stamp.identity();
             let moved =
                 is_same_file.then(|| Entry::new(path.as_os_str().into(), entry.hash(), stamp));
@@ -209,10 +216,8 @@ impl Library {
                 moved.map(Record::from_entry).into_iter().chain([Record::Remove(entry.path)]),
             );
         }
-        self.index.set_download(&old_path, None);
         self.schedule.report_change();
         self.events.push(Event::LibraryChanged);
-        Ok(())
     }
 
     /// Ends the offer by hash of the download at `path`. Its record stays.

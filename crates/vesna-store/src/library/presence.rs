@@ -22,7 +22,11 @@ impl Library {
     /// Looks at the file of every download, and queues an [`Event::DownloadChanged`] for each
     /// change. An edit that keeps the size is reported later, when a scan has hashed the file.
     pub fn check_downloads(&self) {
-        self.follow_downloads(&self.find_moved_downloads());
+        let moves = self.find_moved_downloads();
+        self.follow_downloads(&moves);
+        for (old_path, path) in &moves {
+            self.move_download_entry(old_path, Path::new(path));
+        }
         if !self.update_presences() {
             self.schedule.report_change();
         }

@@ -278,7 +278,7 @@ fn delete_and_the_wipe_find_downloads_that_have_just_been_moved() {
         let mut node = download_two_files();
         node.write_file("usb/sorted/1968/own.mp3", b"a.mp3");
         rename_path(&node, "usb/a.mp3", "usb/sorted/1968/first.mp3");
-        node.expect_success(&["download", "delete", "1"]);
+        assert_eq!(run_command(&node, &["download", "delete", "1"]), (Some(0), String::new()));
         assert!(!node.resolve_path("usb/sorted/1968/first.mp3").exists());
         if !is_running {
             node.kill();
