@@ -32,6 +32,7 @@ with surveys, or **a valid signature was taken for the right one**, although any
 | Mirrors serve a revocation | Its hash follows from the public key. Listed first as `1.mp3`, it kept that name. A seized key could also sign a statement whose hash or size no node can serve. | A confirmed announcement replaces any description. Impossible ones are refused. | Unit |
 | A member cannot end a search | One hit under a key of small order made `vesna search` exit with a decoding error. | Stored links skip the check for typing errors. | Nodes |
 | A redirect reaches mirrors | After a revocation, every mirror offered the old redirect. 9,000 hits would exceed the 8,192 that a query opens (calculated). | They offer only the revocation. | Unit |
+| A mirror in a quiet network polls within a minute | The interval was drawn once, from the query rate at the last poll. 20 searches a second during those 8 s delayed the next by about an hour (calculated). The mirror's own burst failed an existing test in 1 of 16 runs. | The deadline follows the current rate. An entry that reports a low one can so bring a poll forward. | Nodes |
 
 ## Leaks
 

@@ -1,6 +1,7 @@
 //! Follows the link of the mirror's catalog, and reports the mirror's status. The protocol runs the
 //! mirror, and the store holds its copies.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -68,14 +69,33 @@ pub(crate) struct Mirror {
     subscription: Option<Subscription>,
     running_poll: Option<ResolutionId>,
     /// `None` until an entry has reported the network's load.
-    poll_at: Option<Time>,
+    timer: Option<PollTimer>,
     changed_at: Time,
+}
+
+/// The wait for the next poll.
+struct PollTimer {
+    started_at: Time,
+    min_interval: Duration,
+    max_interval: Duration,
+    random_factor: f64,
+}
+
+impl PollTimer {
+    /// The interval grows with the square of the network's queries, which include the polls. So a
+    /// few mirrors see a new edition within a minute, and thousands cost a few floods a second.
+    /// `query_rate` is the current one, so that a burst delays the poll only while it lasts.
+    fn compute_deadline(&self, query_rate: f64) -> Time {
+        let interval = MIN_POLL_INTERVAL.mul_f64((1.0 + query_rate).powi(2));
+        let interval = interval.max(self.min_interval).min(self.max_interval);
+        self.started_at + interval.mul_f64(self.random_factor)
+    }
 }
 
 impl Mirror {
     pub(crate) fn new(context: &mut Context, subscription: Option<Subscription>) -> Self {
         let mirror =
-            Self { subscription, running_poll: None, poll_at: None, changed_at: context.time };
+            Self { subscription, running_poll: None, timer: None, changed_at: context.time };
         mirror.apply_subscription(context);
         mirror
     }
@@ -107,14 +127,13 @@ impl Mirror {
             self.apply_subscription(context);
             context.save_later(Document::Mirror);
         }
-        self.poll_at = Some(context.time + self.draw_interval(context));
+        self.start_timer(context, MAX_POLL_INTERVAL, 0.5..1.5);
     }
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
         // The first poll is early enough for a short session, and too late to show who has started.
-        if self.poll_at.is_none() && context.protocol.get_active_entry().is_some() {
-            let delay = self.draw_interval(context).min(MAX_FIRST_POLL_DELAY);
-            self.poll_at = Some(context.time + delay.mul_f64(context.rng.random()));
+        if self.timer.is_none() && context.protocol.get_active_entry().is_some() {
+            self.start_timer(context, MAX_FIRST_POLL_DELAY, 0.0..1.0);
         }
         if let Some(resolved) = self.running_poll.and_then(|id| context.resolver.take_result(id)) {
             self.running_poll = None;
@@ -133,8 +152,9 @@ impl Mirror {
     pub(crate) fn poll_timeout(&self, Context { protocol, .. }: &Context) -> Option<Time> {
         let can_poll =
             protocol.storage().mirror_quota() > 0 && protocol.get_active_entry().is_some();
-        self.poll_at
+        (self.timer.as_ref())
             .filter(|_| can_poll && self.subscription.is_some() && self.running_poll.is_none())
+            .map(|timer| timer.compute_deadline(protocol.get_network_query_rate()))
     }
 
     pub(crate) fn get_status(&self, context: &Context) -> MirrorStatus {
@@ -182,13 +202,13 @@ impl Mirror {
         context.protocol.set_mirror_publication(publication.unwrap_or_default());
     }
 
-    /// The interval grows with the square of the network's queries, which include the polls. So a
-    /// few mirrors see a new edition within a minute, and thousands cost a few floods a second.
-    fn draw_interval(&self, context: &mut Context) -> Duration {
-        (MIN_POLL_INTERVAL.mul_f64((1.0 + context.protocol.get_network_query_rate()).powi(2)))
-            .max((context.time - self.changed_at) / UNCHANGED_TIME_DIVISOR)
-            .min(MAX_POLL_INTERVAL)
-            .mul_f64(context.rng.random_range(0.5..1.5))
+    fn start_timer(&mut self, context: &mut Context, max_interval: Duration, factors: Range<f64>) {
+        self.timer = Some(PollTimer {
+            started_at: context.time,
+            min_interval: (context.time - self.changed_at) / UNCHANGED_TIME_DIVISOR,
+            max_interval,
+            random_factor: context.rng.random_range(factors),
+        });
     }
 }
 

@@ -1,6 +1,7 @@
 //! What a catalog lists, and what its mirrors keep, despite replays and a maintainer's old data.
 
-use std::fs;
+use std::time::Duration;
+use std::{fs, thread};
 
 use serde_json::{Value, json};
 
@@ -135,4 +136,20 @@ fn mirrored_collection_takes_no_member_from_the_downloads_of_the_mirror() {
     assert_eq!(mirror.read_file("data/downloads/Эфир/1.mp3"), b"1.mp3");
     let is_not_found = |row: &Value| row["name"] == "2.mp3" && row["stall"] == "not_found";
     wait_until(|| mirror.query_json(&["download", "list"]).iter().any(is_not_found));
+}
+
+#[test]
+fn burst_of_searches_delays_a_poll_only_while_it_lasts() {
+    let [maintainer, mirror] = &start_line();
+    let link = create_catalog(maintainer);
+    thread::scope(|scope| {
+        let following = scope.spawn(|| start_mirror(mirror, &link));
+        for number in (0..).take_while(|_| !following.is_finished()) {
+            let mut command = mirror.build_command(&["search", &format!("absent{number}")]);
+            scope.spawn(move || command.args(["--timeout", "1"]).output().unwrap());
+            thread::sleep(Duration::from_millis(50));
+        }
+    });
+    maintainer.expect_success(&["catalog", "add", &maintainer.share_file("1.mp3", b"first")]);
+    wait_for_mirror(mirror, "copy_count", 1);
 }
