@@ -30,6 +30,10 @@ pub struct Load {
 }
 
 impl Load {
+    pub(super) fn is_peak(self) -> bool {
+        self.search_rate >= PEAK_SEARCH_RATE
+    }
+
     /// Returns the number of running copies from which no other starts.
     pub(super) fn get_running_limit(self) -> usize {
         let headroom = (1.0 - self.search_rate / PEAK_SEARCH_RATE).max(0.0);
@@ -56,6 +60,11 @@ impl Pace {
     pub(super) fn add_credit(&mut self, elapsed: Duration, load: Load) {
         let credit = self.credit + elapsed.div_duration_f64(load.get_start_interval());
         self.credit = credit.min(load.get_running_limit().saturating_sub(1) as f64);
+    }
+
+    /// Delays the next start by a random part of an interval, so that mirrors do not start together.
+    pub(super) fn postpone_start(&mut self, rng: &mut impl Rng) {
+        self.credit = -rng.random::<f64>();
     }
 
     pub(super) fn can_start(&self) -> bool {

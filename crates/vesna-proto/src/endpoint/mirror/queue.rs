@@ -49,6 +49,7 @@ struct Job {
 
 struct Attempt {
     started_at: Time,
+    has_started_at_peak: bool,
     /// The stored chunks, and when this attempt last added one.
     chunk_count: u32,
     advanced_at: Option<Time>,
@@ -129,13 +130,7 @@ impl CopyQueue {
             });
         }
         let limit = environment.load.get_running_limit();
-        // The margin keeps a load that varies from stopping and starting the same copy.
-        while self.running.len() >= 2 * limit
-            && let Some((hash, _)) = self.running.pop_last()
-        {
-            environment.actions.push(Action::StopCopy(hash));
-            self.ready.insert((self.jobs[&hash].kind, 0, hash));
-        }
+        self.yield_attempts(environment);
         self.pace.add_credit(elapsed, environment.load);
         while environment.is_online
             && self.running.len() < limit
@@ -178,6 +173,24 @@ impl CopyQueue {
         (self.jobs.len(), self.jobs.values().filter(is_unavailable).count())
     }
 
+    /// Interrupts the attempts that the load no longer allows. They are the first to start again.
+    fn yield_attempts(&mut self, environment: &mut Environment<'_>) {
+        // The margin keeps a load that varies from stopping and starting the same copy.
+        let mut free_count = (2 * environment.load.get_running_limit()).saturating_sub(1);
+        self.running.retain(|&hash, attempt| {
+            // One copy left in every mirror would still outnumber the users' downloads.
+            if environment.load.is_peak() && !attempt.has_started_at_peak {
+                self.pace.postpone_start(environment.rng);
+            } else if free_count > 0 {
+                free_count -= 1;
+                return true;
+            }
+            environment.actions.push(Action::StopCopy(hash));
+            self.ready.insert((self.jobs[&hash].kind, 0, hash));
+            false
+        });
+    }
+
     fn start_attempt(&mut self, environment: &mut Environment<'_>, hash: ContentHash) {
         let job = &self.jobs[&hash];
         if !has_space(environment, job) {
@@ -187,6 +200,7 @@ impl CopyQueue {
         let resume = environment.storage.start_copy(hash, job.file.size);
         let attempt = Attempt {
             started_at: environment.now,
+            has_started_at_peak: environment.load.is_peak(),
             chunk_count: resume.as_ref().map_or(0, |resume| resume.verified.len()),
             advanced_at: None,
             is_committed: false,

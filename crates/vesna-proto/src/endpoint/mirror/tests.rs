@@ -497,14 +497,13 @@ fn copying_stops_for_the_user_and_keeps_a_minimum_at_the_peak() {
     let mut testbed = Testbed::new(1000, 1000);
     testbed.unavailable.extend((0..500).map(|number| describe_file(number).hash));
     testbed.add_files(0..500);
-    testbed.run_for(MINUTE);
-    assert_eq!(testbed.downloads.len(), 16);
-    for (load, expected_count) in
-        [(PEAK, 1), (Load { is_user_downloading: true, ..Load::default() }, 0)]
-    {
+    for load in [PEAK, Load { is_user_downloading: true, ..Load::default() }] {
+        testbed.load = Load::default();
+        testbed.run_for(MINUTE / 2);
+        assert_eq!(testbed.downloads.len(), 16);
         testbed.load = load;
         testbed.run_for(MINUTE / 60);
-        assert_eq!(testbed.downloads.len(), expected_count);
+        assert!(testbed.downloads.is_empty());
     }
     testbed.unavailable.clear();
     (testbed.load, testbed.start_count) = (PEAK, 0);
