@@ -1,4 +1,6 @@
-# Mirrors
+# Mirrors by survey
+
+[Catalogs](catalogs.md) replaced this design. Commit 0bfed01 is the last that has it.
 
 ## Problem
 
