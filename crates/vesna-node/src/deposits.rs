@@ -63,8 +63,8 @@ pub(crate) struct DepositWorker {
 }
 
 impl DepositThread {
-    pub(crate) fn start(store: DepositStore, waker: Waker) -> Result<Self, Error> {
-        let deposits = store.load_deposits()?;
+    pub(crate) fn start(store: DepositStore, seed: [u8; 32], waker: Waker) -> Result<Self, Error> {
+        let deposits = store.load_deposits(seed)?;
         let worker =
             DepositWorker { deposits, store, started_at: Instant::now(), is_stopping: false };
         let ((jobs, job_receiver), (output_sender, outputs)) =
@@ -106,6 +106,10 @@ impl DepositThread {
 
     pub(crate) fn set_mirror_quota(&self, quota_bytes: u64) {
         self.submit_job(move |worker| worker.deposits.custodian.set_mirror_quota(quota_bytes));
+    }
+
+    pub(crate) fn set_metered(&self, is_metered: bool) {
+        self.submit_job(move |worker| worker.deposits.set_metered(is_metered));
     }
 
     pub(crate) fn run_command(&self, call: DepositCall, friends: Vec<DepositFriend>) {

@@ -182,9 +182,9 @@ impl EventLoop {
 
     fn apply_quota(&mut self) {
         let (context, state) = (&mut self.context, self.quota.get_state());
-        context
-            .protocol
-            .set_relaying(context.time, self.config.relay && state == QuotaState::Available);
+        let is_relaying = self.config.relay && state == QuotaState::Available;
+        context.protocol.set_relaying(context.time, is_relaying);
+        self.deposits.set_metered(!is_relaying);
         self.friends.set_over_quota(context, state == QuotaState::Exhausted);
     }
 

@@ -47,15 +47,15 @@ impl DepositStore {
         Self { directory, sources }
     }
 
-    /// Loads the state of both sides.
-    pub fn load_deposits(&self) -> Result<Deposits, Error> {
+    /// Loads the state of both sides. `seed` must be secret and random.
+    pub fn load_deposits(&self, seed: [u8; 32]) -> Result<Deposits, Error> {
         let accounts = self.directory.load(ACCOUNTS)?.unwrap_or_default();
         let choice = self.directory.load_redundant(CHOICE_DOCUMENTS)?.unwrap_or_default();
         let ledger = match self.directory.load(LEDGER) {
             Err(Error::Damaged { .. }) => Ledger::default(),
             result => result?.unwrap_or_default(),
         };
-        Ok(Deposits::new(Custodian::new(accounts), Publisher::new(choice, ledger)))
+        Ok(Deposits::new(Custodian::new(accounts), Publisher::new(choice, ledger, seed)))
     }
 
     /// Returns the path of the data directory.

@@ -144,6 +144,8 @@ fn settle_mirrors(network: &mut Network, scenario: &Scenario, timeout: Duration)
     let custodians = scenario.list_custodians();
     for (&publisher, custodian) in &custodians {
         network.start_deposit(publisher, *custodian, scenario.mirror_bytes[custodian]);
+        // The deposit represents an old one, whose padding has ended.
+        network.node_mut(publisher).disable_deposit_padding();
     }
     let mut publishers = Vec::from_iter(custodians.keys().copied());
     while network.now() < timeout {

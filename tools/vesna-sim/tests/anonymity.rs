@@ -76,3 +76,14 @@ fn full_downlink_flags_a_publisher_only_without_a_deposit() {
         assert!(expected_shares.contains(&flagged_share), "{flags}");
     }
 }
+
+#[test]
+fn pings_find_the_end_of_a_backlog_only_without_padding() {
+    for (has_padding, expected_shares) in [(false, 0.5..=1.0), (true, 0.0..=0.15)] {
+        let benchmark = Benchmark { has_padding, ..Benchmark::new(300, 1) };
+        let flags = benchmark.run(Experiment::Backlog, &Tuning::default()).flags.unwrap();
+        let [publishers, _] = flags.0[&("Packet delay", "Other")];
+        let flagged_share = f64::from(publishers.flagged) / f64::from(publishers.total);
+        assert!(expected_shares.contains(&flagged_share), "{flags}");
+    }
+}

@@ -89,7 +89,12 @@ async fn deposit_library(
             .own
             .map(|own| own.progress.state)
         {
-            Some(DepositState::Complete) => return Ok(true),
+            Some(DepositState::Complete) => {
+                // The deposit represents an old one, whose padding has ended.
+                return send_request(node, Method::DELETE, "/own/padding", json!({}))
+                    .await
+                    .map(|_| true);
+            }
             Some(DepositState::Refused(DepositRefusal::QuotaExceeded)) => break,
             _ => {}
         }

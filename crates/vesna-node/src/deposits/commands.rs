@@ -43,6 +43,12 @@ impl DepositWorker {
         Ok(())
     }
 
+    pub(crate) fn stop_padding(&mut self) -> Result<(), Error> {
+        self.check_custodian()?;
+        self.deposits.publisher.stop_padding();
+        Ok(())
+    }
+
     pub(crate) fn set_schedule(&mut self, schedule: Schedule) -> Result<(), Error> {
         self.check_custodian()?;
         if !schedule.is_valid() {

@@ -62,7 +62,8 @@ impl EventLoop {
         let store_waker = waker.clone();
         let wake_loop = move || store_waker.wake_by_ref();
         let store = Store::open(directory.clone(), config.share_downloads, wake_loop)?;
-        let deposits = DepositThread::start(store.create_deposit_store(), waker.clone())?;
+        let deposits =
+            DepositThread::start(store.create_deposit_store(), rng.random(), waker.clone())?;
         let (now, time) = (Instant::now(), keys.uptime());
         let mut protocol = Protocol::new(keys, store, rng.random(), Tuning::default())
             .map_err(create_key_error)?;

@@ -32,6 +32,11 @@ impl Handle {
         self.change_deposits(|worker, _| worker.release_files())
     }
 
+    /// Ends the padding of the last transfer, which a friend that pings the node can see.
+    pub fn stop_deposit_padding(&self) -> Reply<DepositStatus> {
+        self.change_deposits(|worker, _| worker.stop_padding())
+    }
+
     /// Sets when the custodian releases files.
     pub fn set_release_schedule(&self, schedule: ReleaseSchedule) -> Reply<DepositStatus> {
         self.change_deposits(move |worker, _| worker.set_schedule(schedule))

@@ -47,6 +47,7 @@ pub struct Custodian {
     /// The deposits that could be opened.
     inventories: BTreeMap<DepositId, Inventory>,
     mirror_quota_bytes: u64,
+    is_metered: bool,
     online_links: BTreeSet<LinkId>,
     /// The deposit that each friend last named.
     presented_ids: BTreeMap<LinkId, DepositId>,
@@ -61,6 +62,7 @@ impl Custodian {
             accounts,
             inventories: BTreeMap::new(),
             mirror_quota_bytes: 0,
+            is_metered: false,
             online_links: BTreeSet::new(),
             presented_ids: BTreeMap::new(),
             outbox: VecDeque::new(),
@@ -76,8 +78,7 @@ impl Custodian {
     /// Sets the limit on all deposits together.
     pub fn set_mirror_quota(&mut self, quota_bytes: u64) {
         if std::mem::replace(&mut self.mirror_quota_bytes, quota_bytes) != quota_bytes {
-            let notice = self.create_notice();
-            self.outbox.extend(self.online_links.iter().map(|&link| (link, notice.clone())));
+            self.notify_friends();
         }
     }
 
@@ -142,6 +143,13 @@ impl Custodian {
         Ok(())
     }
 
+    pub(super) fn set_metered(&mut self, is_metered: bool) {
+        let was_metered = std::mem::replace(&mut self.is_metered, is_metered);
+        if was_metered != is_metered && self.mirror_quota_bytes > 0 {
+            self.notify_friends();
+        }
+    }
+
     pub(super) fn handle_link_up(&mut self, link: LinkId) {
         self.online_links.insert(link);
         if self.mirror_quota_bytes > 0 {
@@ -163,6 +171,10 @@ impl Custodian {
     ) {
         let response = self.run_request(unix_s, storage, link, request);
         self.outbox.push_back((link, Message::Response(response)));
+    }
+
+    pub(super) fn handle_padding(&mut self, link: LinkId) {
+        self.outbox.push_back((link, Message::PaddingReply));
     }
 
     pub(super) fn poll_message(&mut self) -> Option<(LinkId, Message)> {
@@ -297,6 +309,11 @@ impl Custodian {
         storage.save_accounts(&self.accounts)
     }
 
+    fn notify_friends(&mut self) {
+        let notice = self.create_notice();
+        self.outbox.extend(self.online_links.iter().map(|&link| (link, notice.clone())));
+    }
+
     fn notify_publisher(&mut self, id: DepositId) {
         for &link in &self.online_links {
             if self.presented_ids.get(&link) == Some(&id) {
@@ -306,6 +323,6 @@ impl Custodian {
     }
 
     fn create_notice(&self) -> Message {
-        Message::Notice { has_mirror: self.mirror_quota_bytes > 0 }
+        Message::Notice { has_mirror: self.mirror_quota_bytes > 0, is_metered: self.is_metered }
     }
 }

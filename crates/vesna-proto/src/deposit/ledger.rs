@@ -58,6 +58,9 @@ pub struct Ledger {
     is_backlog_closed: bool,
     /// Whether this replaces a lost ledger, and the custodian's list has not arrived since.
     pub(super) is_list_lost: bool,
+    /// Whether the padding after the last chunk has not ended.
+    #[serde(default)]
+    pub(super) is_padding: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -140,6 +143,7 @@ impl Ledger {
         self.merge_list(Vec::new());
         self.withdrawals.clear();
         self.remove_unlisted();
+        self.is_padding = false;
     }
 
     /// Returns each file, its state, and whether it is missing from the library.

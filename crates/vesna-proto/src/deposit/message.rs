@@ -1,20 +1,22 @@
 //! The messages of the deposit channel. The first byte has the channel and one of these types.
 //!
 //! ```text
-//!  0 notice    has mirror (1)
+//!  0 notice    has mirror (1) | is metered (1)
 //!  1 hello     key (32) | daily minute, or 65,535 (2) | most files (2)        -> report
 //!  2 list      whether a hash follows (1) | the hash to continue after (32)   -> page
 //!  3 start     hash (32) | size (8)                                           -> ready
-//!  4 chunk     index (4) | length (2) | encoded chunk                         -> done
+//!  4 chunk     index (4) | length (2) | encoded chunk | zeros                 -> done
 //!  5 commit    file                                                           -> report
 //!  6 withdraw  count (1) | hashes                                             -> report
 //!  7 release   serial (8)                                                     -> report
 //!  8 end       key (32)                                                       -> done
+//!  9 padding   zeros                                                       -> padding reply
 //! 16 done
 //! 17 refused   reason (1)
 //! 18 report    quota (8) | used (8) | released serial (8) | digest (16)
 //! 19 page      count (1) | files
 //! 20 ready     index of the first absent chunk (4)
+//! 21 padding reply
 //!
 //! file: serial (8) | hash (32) | size (8) | duration (4) | six texts, each after its length (2)
 //! ```
@@ -23,10 +25,13 @@ use serde::{Deserialize, Serialize};
 
 use super::{DepositKey, Schedule, StoredFile};
 use crate::wire::{Channel, DecodeError, Reader};
-use crate::{ContentHash, FileInfo, Lane, MAX_FILE_SIZE, Tags};
+use crate::{CHUNK_LEN, ContentHash, FileInfo, Lane, MAX_FILE_SIZE, Tags, tree};
 
 /// The longest name, directory or tag, in bytes. A hit carries less.
 const MAX_TEXT_LEN: usize = 512;
+
+/// The length of every chunk message and of padding: a header and the longest encoded chunk.
+const BULK_MESSAGE_LEN: usize = 7 + CHUNK_LEN + tree::MAX_PROOF_LEN;
 
 /// A hash of one stored file, or the exclusive or of those of a deposit.
 pub(super) type Digest = u128;
@@ -36,9 +41,14 @@ pub(super) enum Message {
     /// Tells a friend whether it may ask for a deposit, and a publisher that its deposit has changed.
     Notice {
         has_mirror: bool,
+        /// Whether the sender declines padding.
+        is_metered: bool,
     },
     Request(Request),
     Response(Result<Response, Refusal>),
+    /// Replaces a chunk. It is no request, so that none has to wait for its reply.
+    Padding,
+    PaddingReply,
 }
 
 /// From a publisher. All but `Hello` and `End` concern the deposit of the last `Hello`.
@@ -125,10 +135,10 @@ impl Refusal {
 }
 
 impl Message {
-    /// Only chunks may arrive in any order.
+    /// Only chunks and padding may arrive in any order.
     pub(super) fn get_lane(&self) -> Lane {
         match self {
-            Self::Request(Request::Chunk { .. }) => Lane::Bulk,
+            Self::Request(Request::Chunk { .. }) | Self::Padding => Lane::Bulk,
             _ => Lane::Control,
         }
     }
@@ -136,8 +146,8 @@ impl Message {
     pub(super) fn encode(&self) -> Vec<u8> {
         let mut output = vec![0];
         output[0] = match self {
-            Self::Notice { has_mirror } => {
-                output.push((*has_mirror).into());
+            Self::Notice { has_mirror, is_metered } => {
+                output.extend([*has_mirror, *is_metered].map(u8::from));
                 0
             }
             Self::Request(request) => request.encode(&mut output),
@@ -146,7 +156,12 @@ impl Message {
                 output.push(*refusal as u8);
                 17
             }
+            Self::Padding => 9,
+            Self::PaddingReply => 21,
         };
+        if self.get_lane() == Lane::Bulk {
+            output.resize(BULK_MESSAGE_LEN, 0);
+        }
         Channel::Deposit.write(&mut output);
         output
     }
@@ -155,7 +170,12 @@ impl Message {
     pub(super) fn decode(bytes: &[u8]) -> Result<Option<Self>, DecodeError> {
         let reader = &mut Reader::new(bytes);
         Ok(match crate::wire::strip_channel(reader.read_u8()?) {
-            0 => Some(Self::Notice { has_mirror: reader.read_u8()? != 0 }),
+            0 => Some(Self::Notice {
+                has_mirror: reader.read_u8()? != 0,
+                is_metered: reader.read_u8()? != 0,
+            }),
+            9 => Some(Self::Padding),
+            21 => Some(Self::PaddingReply),
             17 => Some(Self::Response(Err(Refusal::decode(reader.read_u8()?)))),
             code @ ..=15 => Request::decode(code, reader)?.map(Self::Request),
             code => Response::decode(code, reader)?.map(Ok).map(Self::Response),

@@ -42,7 +42,7 @@ mod tests;
 /// The most files in one deposit, which bounds the custodian's memory whatever their sizes.
 pub const MAX_FILE_COUNT: usize = 200_000;
 
-/// The most requests that await their responses on one link. Only chunks overlap.
+/// The number of unanswered messages on one link at which chunks and padding wait.
 const WINDOW: usize = 32;
 
 /// Both sides of the deposit protocol at one node.
@@ -65,6 +65,12 @@ impl Deposits {
     /// Sets the wall clock, in seconds since 1970, by which files are released.
     pub fn set_wall_clock(&mut self, now: Time, unix_s: u64) {
         self.clock = WallClock::new(now, unix_s);
+    }
+
+    /// Sets whether the node has to save traffic, and so neither sends nor accepts padding.
+    pub fn set_metered(&mut self, is_metered: bool) {
+        self.custodian.set_metered(is_metered);
+        self.publisher.set_metered(is_metered);
     }
 
     /// Handles what [`Protocol::poll_deposit_input`](crate::Protocol::poll_deposit_input) returned.
@@ -90,8 +96,14 @@ impl Deposits {
             InputKind::Message { message: Message::Response(response), spare_rate } => {
                 self.publisher.handle_response(now, storage, link, response, spare_rate);
             }
-            InputKind::Message { message: Message::Notice { has_mirror }, .. } => {
-                self.publisher.handle_notice(link, has_mirror);
+            InputKind::Message { message: Message::Notice { has_mirror, is_metered }, .. } => {
+                self.publisher.handle_notice(link, has_mirror, is_metered);
+            }
+            InputKind::Message { message: Message::Padding, .. } => {
+                self.custodian.handle_padding(link);
+            }
+            InputKind::Message { message: Message::PaddingReply, spare_rate } => {
+                self.publisher.handle_padding_reply(link, spare_rate);
             }
         }
     }
@@ -103,8 +115,10 @@ impl Deposits {
         storage: &mut impl PublisherStorage,
     ) -> Option<Output> {
         let (link, message) = self.custodian.poll_message().or_else(|| {
-            let (link, request) = self.publisher.poll_request(now, storage)?;
-            Some((link, Message::Request(request)))
+            match self.publisher.poll_request(now, storage) {
+                Some((link, request)) => Some((link, Message::Request(request))),
+                None => Some((self.publisher.poll_padding(now)?, Message::Padding)),
+            }
         })?;
         let connection = *self.connections.get(&link)?;
         Some(Output { link, connection, lane: message.get_lane(), bytes: message.encode() })

@@ -8,6 +8,8 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
 use super::message::{Refusal, Request, Response};
@@ -16,8 +18,10 @@ use super::{DepositKey, Ledger, PublisherStorage, Schedule, WINDOW};
 use crate::rate::{MBIT, TokenBucket};
 use crate::{CHUNK_LEN, ContentHash, LinkId, Time};
 
+mod padding;
 mod progress;
 
+use self::padding::Countdown;
 pub use self::progress::{Progress, SessionState, Tally};
 
 /// The share of the spare uplink that chunks take. A full line would show in every friend's round
@@ -94,6 +98,10 @@ pub struct Publisher {
     /// The state of the connection to the custodian.
     session: Session,
     budget: TokenBucket,
+    /// `None` from each chunk until the next message of padding.
+    countdown: Option<Countdown>,
+    is_metered: bool,
+    rng: StdRng,
     /// Whether the library may differ from the ledger, and from when it can be read again.
     is_library_changed: bool,
     read_at: Time,
@@ -105,7 +113,9 @@ pub struct Publisher {
 #[derive(Default)]
 struct Connection {
     has_mirror: bool,
+    is_metered: bool,
     unanswered_count: usize,
+    unanswered_padding_count: usize,
     /// The last request, unless its responses no longer matter. Chunks are kept without their data.
     request: Option<Request>,
 }
@@ -113,13 +123,17 @@ struct Connection {
 impl Connection {
     fn has_chunk_capacity(&self) -> bool {
         let is_sending_chunks = matches!(self.request, Some(Request::Chunk { .. }));
-        self.unanswered_count < if is_sending_chunks { WINDOW } else { 1 }
+        (is_sending_chunks || self.unanswered_count == 0) && self.count_in_flight() < WINDOW
+    }
+
+    fn count_in_flight(&self) -> usize {
+        self.unanswered_count + self.unanswered_padding_count
     }
 }
 
 impl Publisher {
-    /// Continues from the stored `choice` and `ledger`.
-    pub fn new(choice: Choice, ledger: Ledger) -> Self {
+    /// Continues from the stored `choice` and `ledger`. `seed` must be secret and random.
+    pub fn new(choice: Choice, ledger: Ledger, seed: [u8; 32]) -> Self {
         let id = choice.custodian.map(|custodian| custodian.key.to_id());
         Self {
             choice,
@@ -128,6 +142,9 @@ impl Publisher {
             connections: BTreeMap::new(),
             session: Session::default(),
             budget: TokenBucket::new(1.0, 0.0),
+            countdown: None,
+            is_metered: false,
+            rng: StdRng::from_seed(seed),
             is_library_changed: true,
             read_at: Time::ZERO,
             save_at: None,
@@ -268,8 +285,16 @@ impl Publisher {
         }
     }
 
-    pub(super) fn handle_notice(&mut self, link: LinkId, has_mirror: bool) {
-        self.connections.entry(link).and_modify(|connection| connection.has_mirror = has_mirror);
+    pub(super) fn set_metered(&mut self, is_metered: bool) {
+        self.is_metered = is_metered;
+        self.stop_metered_padding();
+    }
+
+    pub(super) fn handle_notice(&mut self, link: LinkId, has_mirror: bool, is_metered: bool) {
+        if let Some(connection) = self.connections.get_mut(&link) {
+            (connection.has_mirror, connection.is_metered) = (has_mirror, is_metered);
+        }
+        self.stop_metered_padding();
         self.session.has_presented_key &= !self.is_custodian(link);
     }
 
@@ -297,8 +322,6 @@ impl Publisher {
                 storage.save_choice(&self.choice).ok();
             }
             Some(request) => {
-                let rate = (spare_rate * SPARE_SHARE).max(MIN_RATE);
-                self.budget.set_rate(rate, rate * BURST_S);
                 if let Ok(Response::Report(report)) = response {
                     // The release of an edition withdraws its predecessor.
                     self.is_library_changed |= self.ledger.record_released(report.released_serial);
@@ -312,6 +335,7 @@ impl Publisher {
                 {
                     session.handle_refusal(now, ledger, request, refusal);
                 }
+                self.set_spare_rate(spare_rate);
             }
         }
     }
@@ -355,8 +379,9 @@ impl Publisher {
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Time> {
-        let chunk_time = self.can_send_chunk().then(|| self.budget.get_ready_time(1.0));
-        [chunk_time, self.get_read_time(), self.session.retry_at, self.save_at]
+        let can_send = self.can_send_chunk() || self.can_send_padding();
+        let send_time = can_send.then(|| self.budget.get_ready_time(1.0));
+        [send_time, self.get_read_time(), self.session.retry_at, self.save_at]
             .into_iter()
             .flatten()
             .min()
@@ -368,6 +393,7 @@ impl Publisher {
             && let Some(chunk) = self.session.poll_chunk(storage)
         {
             self.budget.take(CHUNK_LEN as f64);
+            self.restart_padding(now);
             return Some(chunk);
         }
         if self.find_connection()?.unanswered_count > 0 {
@@ -399,6 +425,11 @@ impl Publisher {
             self.save_at = None;
         }
         Some(request)
+    }
+
+    fn set_spare_rate(&mut self, spare_rate: f64) {
+        let rate = (spare_rate * SPARE_SHARE).max(MIN_RATE);
+        self.budget.set_rate(rate, rate * BURST_S);
     }
 
     fn can_send_chunk(&self) -> bool {

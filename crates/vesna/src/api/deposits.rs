@@ -33,6 +33,7 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/deposits/own/files", get(list_files))
         .route("/api/deposits/own/missing", delete(withdraw_missing_files))
         .route("/api/deposits/own/missing/{hash}", delete(withdraw_missing_files))
+        .route("/api/deposits/own/padding", delete(stop_padding))
         .route("/api/deposits/own/release", post(release_deposit))
         .route("/api/deposits/own/schedule", put(set_schedule))
         .route("/api/deposits/stored", post(accept_deposit))
@@ -58,6 +59,10 @@ async fn list_files(app: App, Query(query): Query<PageQuery>) -> JsonResult<Depo
 
 async fn withdraw_missing_files(app: App, hash: Option<Path<ContentHash>>) -> StatusResult {
     Ok(Json(app.node.withdraw_missing_files(hash.map(|Path(hash)| hash)).await?))
+}
+
+async fn stop_padding(app: App) -> StatusResult {
+    Ok(Json(app.node.stop_deposit_padding().await?))
 }
 
 async fn release_deposit(app: App) -> StatusResult {

@@ -218,3 +218,26 @@ fn custodian_follows_a_catalog_that_is_deposited_with_it() {
     custodian.expect_success(&["mirror", "follow", link.trim()]);
     wait_until(|| custodian.query_json(&["mirror", "status"])[0]["copy_count"] == 1);
 }
+
+#[test]
+fn padding_follows_a_transfer_and_a_restart_until_the_custodian_is_metered() {
+    let [mut publisher, mut custodian] = start_line();
+    publisher.share_file("Эфир.mp3", &generate_content(20_000));
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
+    let expected_deposits = get_status(&custodian)["stored"].clone();
+    publisher.kill();
+    publisher.run(&[]);
+    let get_month_bytes = || custodian.query_json(&["status"])[0]["month_bytes"].as_u64().unwrap();
+    let initial_bytes = get_month_bytes();
+    wait_until(|| get_month_bytes() > initial_bytes + 150_000);
+    assert!(publisher.expect_success(&["deposit", "status"]).contains("Padding"));
+    assert_eq!(get_status(&custodian)["stored"], expected_deposits);
+
+    custodian.stop_process();
+    let config = String::from_utf8(custodian.read_file("data/config.toml")).unwrap();
+    custodian
+        .write_file("data/config.toml", config.replace("relay = true", "relay = false").as_bytes());
+    custodian.run(&[]);
+    wait_until(|| get_status(&publisher)["own"]["is_padding"] == false);
+}

@@ -14,7 +14,7 @@ const WINDOW_COUNT: usize = 3 * WINDOW_PAIR_COUNT;
 /// The time in which a whole uplink would send the backlog. The deposit takes about 11 windows.
 const BACKLOG_S: f64 = 10.0;
 
-pub(super) fn run(testbed: &mut Testbed) -> Flags {
+pub(super) fn run(testbed: &mut Testbed, has_padding: bool) -> Flags {
     let (observers, mut trials) = Trial::draw_all(testbed);
     for trial in &trials {
         let size = testbed.get_line(trial.publisher).up_kbit * 125.0 * BACKLOG_S;
@@ -25,6 +25,9 @@ pub(super) fn run(testbed: &mut Testbed) -> Flags {
     for trial in &trials {
         network.node_mut(trial.observer).set_interceptor(ScriptedRelay::default());
         testbed.start_deposit(&mut network, trial.publisher);
+        if !has_padding {
+            network.node_mut(trial.publisher).disable_deposit_padding();
+        }
     }
     // For each trial, the means of the windows that ended before the release, and of the others.
     let mut windows = vec![[Vec::new(), Vec::new()]; trials.len()];

@@ -66,6 +66,11 @@ impl Arguments {
                         Benchmark { has_deposits: true, ..benchmark }.run(experiment, &setting);
                     println!("## {experiment:?} with deposits, {name}\n\n{findings}\n");
                 }
+                if matches!(experiment, Experiment::Backlog) {
+                    let findings =
+                        Benchmark { has_padding: false, ..benchmark }.run(experiment, &setting);
+                    println!("## {experiment:?} without padding, {name}\n\n{findings}\n");
+                }
                 eprintln!("simulated in {:.1} s", started_at.elapsed().as_secs_f64());
             }
         }

@@ -95,6 +95,8 @@ pub struct Benchmark {
     pub is_evening: bool,
     /// Whether the publishers have custodians, in the experiments that [test a line](Experiment::tests_line).
     pub has_deposits: bool,
+    /// Whether the publishers of [`Experiment::Backlog`] pad their transfers.
+    pub has_padding: bool,
 }
 
 impl Benchmark {
@@ -103,7 +105,7 @@ impl Benchmark {
 
     /// Describes a network of `node_count` nodes, at least [`Self::MIN_NODE_COUNT`], on mixed lines.
     pub fn new(node_count: u32, seed: u64) -> Self {
-        Self { node_count, seed, is_evening: false, has_deposits: false }
+        Self { node_count, seed, is_evening: false, has_deposits: false, has_padding: true }
     }
 
     /// Runs `experiment` with `tuning` on every node, and evaluates its guessers.
@@ -128,7 +130,7 @@ impl Benchmark {
                 return line_probes::run(&mut testbed, Probe::FilePairs).into();
             }
             Experiment::Depositors => depositors::run(&mut testbed),
-            Experiment::Backlog => return backlog::run(&mut testbed).into(),
+            Experiment::Backlog => return backlog::run(&mut testbed, self.has_padding).into(),
             Experiment::Switches => (Vec::new(), switches::run(&mut testbed)),
         };
         let rows = GUESSERS.par_iter().filter_map(|guesser| {

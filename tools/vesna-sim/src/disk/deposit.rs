@@ -31,10 +31,10 @@ struct StoredDeposit {
 }
 
 impl DepositDisk {
-    pub(crate) fn load_deposits(&self) -> Deposits {
+    pub(crate) fn load_deposits(&self, seed: [u8; 32]) -> Deposits {
         let mut custodian = Custodian::new(self.accounts.clone());
         custodian.set_mirror_quota(self.quota_bytes);
-        Deposits::new(custodian, Publisher::new(self.choice.clone(), self.ledger.clone()))
+        Deposits::new(custodian, Publisher::new(self.choice.clone(), self.ledger.clone(), seed))
     }
 
     /// Erases all but the users' decisions.

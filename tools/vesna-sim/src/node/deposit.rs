@@ -34,6 +34,11 @@ impl Node {
             .is_some_and(|deposits| deposits.publisher.get_state() == SessionState::Complete)
     }
 
+    /// Lets the running node deposit as on a metered line, without padding, until it restarts.
+    pub fn disable_deposit_padding(&mut self) {
+        self.borrow_deposits().0.set_metered(true);
+    }
+
     pub(super) fn run_deposits(&mut self) {
         let Some((session, deposits)) =
             self.process.open_session(self.now).zip(self.deposits.as_mut())

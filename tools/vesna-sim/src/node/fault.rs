@@ -24,11 +24,11 @@ impl Node {
             Some(encoded_keys) => KeyRing::decode(encoded_keys).expect("saved keys decode"),
             None => KeyRing::generate(&mut self.rng),
         };
-        self.deposits = Some(disk.deposits.load_deposits().into());
+        let seed = self.rng.random();
+        self.deposits = Some(disk.deposits.load_deposits(seed).into());
         let uptime = keys.uptime();
-        let mut protocol =
-            Protocol::new(keys, (**disk).clone(), self.rng.random(), self.tuning.clone())
-                .expect("a simulated disk saves keys");
+        let mut protocol = Protocol::new(keys, (**disk).clone(), seed, self.tuning.clone())
+            .expect("a simulated disk saves keys");
         protocol.set_mirror_publication(disk.mirror.catalog.publication.clone());
         protocol.set_uplink_rate(self.uplink.get_paced_bits_per_s());
         protocol.set_wall_clock(uptime, START_UNIX_S + self.now.as_secs());

@@ -55,6 +55,8 @@ pub struct Progress {
     pub withdrawal_count: usize,
     /// Whether the waiting files are released as soon as none is queued, and not by the schedule.
     pub has_backlog: bool,
+    /// Whether padding hides the end of the last transfer while the custodian is online.
+    pub is_padding: bool,
     /// The deposit's quota, in bytes. It and `used_bytes` are known while the custodian is online.
     pub quota_bytes: Option<u64>,
     /// The part of the quota that is used, in bytes.
@@ -85,6 +87,7 @@ impl Publisher {
             is_list_lost: self.ledger.is_list_lost,
             withdrawal_count: self.ledger.withdrawals.len(),
             has_backlog: self.ledger.has_backlog(),
+            is_padding: self.ledger.is_padding,
             quota_bytes: report.map(|report| report.quota_bytes),
             used_bytes: report.map(|report| report.used_bytes),
         }

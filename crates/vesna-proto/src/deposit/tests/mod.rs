@@ -1,4 +1,5 @@
 mod custodian;
 mod faults;
+mod padding;
 mod releases;
 mod testbed;

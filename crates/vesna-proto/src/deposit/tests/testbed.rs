@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
+use crate::deposit::message::Message;
 use crate::deposit::*;
 use crate::tree::{self, Tree};
 use crate::{CHUNK_LEN, ChunkSet, ContentHash, FileInfo, Lane, LinkId, Tags, Time};
@@ -169,7 +170,7 @@ impl Node {
     fn start(disk: Disk) -> Self {
         let mut custodian = Custodian::new(disk.accounts.clone());
         custodian.set_mirror_quota(AMPLE_QUOTA);
-        let publisher = Publisher::new(disk.choice.clone(), disk.ledger.clone());
+        let publisher = Publisher::new(disk.choice.clone(), disk.ledger.clone(), [1; 32]);
         let mut queues = Queues::default();
         queues.set_entries([LINK].into());
         Self { deposits: Deposits::new(custodian, publisher), disk, queues }
@@ -187,8 +188,9 @@ impl Node {
         }
     }
 
-    /// Delivers the queued messages, the chunks in reverse order, and returns the number of chunks.
-    fn deliver_messages(&mut self, receiver: &mut Self) -> usize {
+    /// Delivers the queued messages, the bulk ones in reverse order. Returns the numbers of chunks
+    /// and of padding messages.
+    fn deliver_messages(&mut self, receiver: &mut Self) -> (usize, usize) {
         let [control, bulk] = [Lane::Control, Lane::Bulk].map(|lane| {
             Vec::from_iter(std::iter::from_fn(|| self.queues.poll_message(lane, |_| true)))
         });
@@ -196,7 +198,9 @@ impl Node {
             assert!(bytes.len() <= crate::MAX_MESSAGE_LEN);
             receiver.queues.handle_message(*link, bytes, LINE_RATE).unwrap();
         }
-        bulk.len()
+        let messages = bulk.iter().map(|(_, bytes)| Message::decode(bytes).unwrap());
+        let padding_count = messages.filter(|message| *message == Some(Message::Padding)).count();
+        (bulk.len() - padding_count, padding_count)
     }
 }
 
@@ -205,6 +209,7 @@ pub(super) struct Testbed {
     pub(super) custodian: Node,
     pub(super) unix_s: u64,
     pub(super) sent_chunk_count: usize,
+    pub(super) sent_padding_count: usize,
     now: Time,
 }
 
@@ -217,6 +222,7 @@ impl Testbed {
             custodian,
             unix_s: START_UNIX_S,
             sent_chunk_count: 0,
+            sent_padding_count: 0,
             now: Time::ZERO,
         };
         testbed.set_custodian(Some(CustodianLink::new(LINK, KEY))).unwrap();
@@ -274,18 +280,19 @@ impl Testbed {
     }
 
     pub(super) fn run_steps(&mut self, step_count: u32) {
-        for _ in 0..step_count {
-            self.now = self.now + STEP;
-            self.sent_chunk_count += self.publisher.deliver_messages(&mut self.custodian);
-            self.custodian.deliver_messages(&mut self.publisher);
-            for node in [&mut self.publisher, &mut self.custodian] {
-                node.run_iteration(self.now, self.unix_s);
-                node.run_iteration(self.now, self.unix_s);
-                assert!(
-                    node.deposits.poll_timeout().is_none_or(|time| time > self.now),
-                    "busy loop"
-                );
-            }
+        (0..step_count).for_each(|_| self.run_step(STEP));
+    }
+
+    pub(super) fn run_step(&mut self, duration: Duration) {
+        self.now = self.now + duration;
+        let (chunk_count, padding_count) = self.publisher.deliver_messages(&mut self.custodian);
+        self.sent_chunk_count += chunk_count;
+        self.sent_padding_count += padding_count;
+        self.custodian.deliver_messages(&mut self.publisher);
+        for node in [&mut self.publisher, &mut self.custodian] {
+            node.run_iteration(self.now, self.unix_s);
+            node.run_iteration(self.now, self.unix_s);
+            assert!(node.deposits.poll_timeout().is_none_or(|time| time > self.now), "busy loop");
         }
     }
 

@@ -86,6 +86,10 @@ fn describe_own_deposit(OwnDeposit { custodian, schedule, progress, .. }: &OwnDe
             format!("{} of {}", format_size(used_bytes), format_size(quota_bytes)),
         ));
     }
+    if progress.is_padding {
+        let note = "hides the end of the transfer for some hours; leave the node running";
+        rows.push(("Padding", note.to_owned()));
+    }
     if progress.withdrawal_count > 0 {
         let files = format_count(progress.withdrawal_count as u64, "file");
         rows.push(("Withdrawn", format!("{files}, which the custodian has not deleted yet")));

@@ -38,6 +38,8 @@ export const DEPOSITS = {
   "deposit.released": "Released: {count} ({size})",
   "deposit.waiting": "With the custodian, not released yet: {count} ({size})",
   "deposit.queued": "Not with the custodian yet: {count} ({size}, {sent} sent)",
+  "deposit.padding":
+    "Cover traffic hides the end of the transfer for some hours. Leave Vesna running.",
   "deposit.backlog": "All are released together, once the custodian has them.",
   "deposit.nextRelease": "Next release: {time}. Files in it, at most: {count}.",
   "deposit.quota": "Space used: {used} of {quota}",

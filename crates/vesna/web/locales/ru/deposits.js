@@ -40,6 +40,8 @@ export const DEPOSITS = {
   "deposit.released": "Выпущено: {count} ({size})",
   "deposit.waiting": "У хранителя, ещё не выпущено: {count} ({size})",
   "deposit.queued": "Ещё не у хранителя: {count} ({size}, передано {sent})",
+  "deposit.padding":
+    "Маскирующий трафик несколько часов скрывает конец передачи. Не выключайте программу.",
   "deposit.backlog": "Все записи выйдут вместе, когда хранитель их получит.",
   "deposit.nextRelease": "Следующий выпуск: {time}. Файлов в нём не больше: {count}.",
   "deposit.quota": "Занято места: {used} из {quota}",

@@ -22,6 +22,7 @@ import { Resource, status } from "../../lib/resources.js";
  * @property {number} sent_bytes
  * @property {number} withdrawal_count
  * @property {boolean} has_backlog
+ * @property {boolean} is_padding
  * @property {boolean} is_list_lost
  * @property {number | null} quota_bytes
  * @property {number | null} used_bytes
