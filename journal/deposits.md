@@ -76,15 +76,39 @@ quarter of what the relay leaves, it is 37 of 66 against 31 of 64. Other changes
 | Packet delay, on fiber | 9 of 31 | 1 of 33 |
 | Earlier answers, on fiber: a node that carries chunks reads its socket more often | 26 of 31 | 7 of 33 |
 
-So a transfer shows, and its end coincides with a backlog's release. No padding was built. The options, by argument:
+So a transfer shows, and its end coincided with a backlog's release. Padding now continues it for a random time. On 600 nodes, summed
+over seeds 1 to 3, as publishers / controls:
 
-| Option | Why not |
+| Response | Of | Before padding | With padding | With padding, against windows before the start |
+| --- | --- | --- | --- | --- |
+| Packet delay, without fiber | 50 / 56 | 31 / 0 | 0 / 1 | 33 / 0 |
+| Packet delay, on fiber | 40 / 33 | 12 / 1 | 0 / 2 | 13 / 0 |
+| Earlier answers, on fiber | 40 / 33 | 30 / 8 | 4 / 7 | 19 / 1 |
+
+The last column is from a temporary variant of the experiment, with 34 controls on fiber. It shows the limit: **an observer that pinged
+before the transfer still finds the stream as often as it found the end.** It learns that its friend streamed for some hours around the
+release, and no longer that the stream ended in the same seconds. For a backlog of one recording, the start is nearly as telling.
+
+- **Exponential, with a mean of 2 hours and a limit of 12.** The end then falls within a minute of the release in 0.8% of the transfers.
+  The distribution is memoryless, so the ledger stores one flag and no time, and a restart draws again. The mean is a judgment: it costs
+  0.4 GB on ADSL and 12 GB on a 50 Mbit/s uplink, by calculation, and a publisher that deposits daily pays it daily.
+- **Only time online counts.** An interrupted transfer resumes at the next connection, so padding does too.
+- **It also fills the gaps between files,** and every chunk message has the length of the longest, which adds about 2% to a recording. Padding only
+  after the last file would raise the rate at the release of many small files. A file waits for at most one message's share of the rate.
+- **It has its own reply,** of the same length, so that no request waits for its window to drain. It reads and writes no disk, so a
+  transfer that a slow disk limits still gets faster at its end. That was not measured.
+- **It ends when either node stops relaying.** That is the existing rule for traffic that a metered user cannot afford.
+- **The simulator's scenarios and the test network omit it,** or else every holder would pad at once throughout a run.
+
+On two real nodes with `upload_limit_kbit = 16000`, the custodian counted 4.29 to 4.32 Mbit/s in each 5 s of the transfer, and 4.29 to 4.35
+after the release, while its data directory did not grow.
+
+| Rejected by argument | Why |
 | --- | --- |
-| A constant stream whenever both are online | The table shows that a stream is detectable. A permanent one tells every friend at any time that this user publishes, and the provider with whom. At 128 kbit/s it takes 5 to 16% of an ADSL uplink, and 112 hours for 150 recordings. |
-| Padding for a random time after the transfer, or a random delay of the release | It would pass this test, and not one that asks whether the friend was transferring around that time. |
-| No immediate release of a backlog | It removes the coincidence, but a first recording would wait for up to a week. A user gets this by choosing a schedule first. |
+| A constant stream whenever both are online | A stream is detectable. A permanent one tells every friend at any time that this user publishes, and the provider with whom. At 128 kbit/s it takes 5 to 16% of an ADSL uplink, and 112 hours for 150 recordings. |
+| No immediate release of a backlog | It separates the start from the release too, but a first recording would wait for up to a week. A user gets this by choosing a schedule first. |
 
-Closing the leak needs cover traffic from nodes that do not publish.
+Hiding the stream itself needs cover traffic from nodes that do not publish.
 
 ## Measured
 
@@ -95,5 +119,5 @@ Closing the leak needs cover traffic from nodes that do not publish.
   search, and stopped. During 400 searches a second, a stranger 7 hops from the custodian then fetched them at 5.4 to 6.7 Mbit/s.
 - **Pings on real processes** (`bench/pings.py`, a development build, five ADSL friends in each role). The round trip rises by 2 to 25 ms for
   serving publishers, of which 4 are flagged, and by at most 1.4 ms for depositing ones and listeners, of which none is. A deposit's own transfer
-  raises it by 5 to 10 ms, and all 5 ends are flagged. A first run flagged nobody, serving publishers included: the node reported a link's
+  raises it by 5 to 10 ms, and before padding all 5 ends were flagged. A first run flagged nobody, serving publishers included: the node reported a link's
   lowest round-trip time. It now reports the smoothed one.
