@@ -121,3 +121,5 @@ Hiding the stream itself needs cover traffic from nodes that do not publish.
   serving publishers, of which 4 are flagged, and by at most 1.4 ms for depositing ones and listeners, of which none is. A deposit's own transfer
   raises it by 5 to 10 ms, and before padding all 5 ends were flagged. A first run flagged nobody, serving publishers included: the node reported a link's
   lowest round-trip time. It now reports the smoothed one.
+  In two runs with padding, on a busy machine, none of 10 ends is flagged, and 9 of 10 serving publishers are. So are 2 of 10 depositing ones
+  and 1 of 10 listeners, with rises of at most 0.8 ms. That exceeds the test's nominal 1%, and its cause was not found.
