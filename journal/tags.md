@@ -46,3 +46,10 @@ Without the hint, the archive's most common case gets worse. With it, one German
 Unicode tag, since the parsers do not say which encoding a frame declared. So the hint is given when most letters are not ASCII.
 A lone Windows-1251 word and French text are still decoded a little worse than before, and `Пётр` alone in CP866 is wrong either
 way. That is why the detector gets all of a file's tags at once.
+
+## Lyrics, XMP and embedded objects
+
+A new file with these was offered without a review. lofty and Symphonia expose lyrics and ID3's `GEOB`, `SYLT` and `PRIV` frames,
+but not the chunks and boxes in which WAV, AIFF and MP4 keep XMP or iXML. Lyrics are now shown as a comment. The others are found by
+their IDs and flagged as unchecked, which needs no XML parser. `PRIV` frames of up to 16 bytes pass, since players put volume levels
+and GUIDs there.

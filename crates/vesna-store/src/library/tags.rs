@@ -31,6 +31,9 @@ enum Field {
     Disclosure(DisclosureKind),
 }
 
+/// The field of an embedded object that is not parsed.
+const UNCHECKED: Field = Field::Disclosure(DisclosureKind::Unchecked);
+
 /// The values of one tag format. 8-bit text has a character for each byte.
 type TagSet = Vec<(Field, String)>;
 

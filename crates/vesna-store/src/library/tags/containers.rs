@@ -8,7 +8,7 @@ use std::fs::File;
 use encoding_rs::UTF_16LE;
 use positioned_io::ReadAt;
 
-use super::{DisclosureKind, Field, RawTags, TagSet};
+use super::{DisclosureKind, Field, RawTags, TagSet, UNCHECKED};
 
 /// The first bytes of a file. Those of ASF begin a GUID, as do the IDs of its objects.
 pub(super) const ASF_SIGNATURE: &[u8; 4] = b"\x30\x26\xb2\x75";
@@ -42,6 +42,9 @@ const MATROSKA_TAG_STRING: u64 = 0x4487;
 const RIFF_HEADER_LEN: u64 = 12;
 const RIFF_BROADCAST: u64 = u32::from_le_bytes(*b"bext") as u64;
 const RIFF_LIST: u64 = u32::from_le_bytes(*b"LIST") as u64;
+
+/// The distance from the end marker of a Lyrics3 block to the end of the ID3v1 tag after it.
+const LYRICS3_MARKER_DISTANCE: u64 = 9 + 128;
 
 /// A record of ID, length and body, which all these containers are lists of.
 #[derive(Clone, Copy)]
@@ -214,6 +217,41 @@ pub(super) fn read_broadcast_extension(file: &File) -> Option<RawTags> {
         [(DisclosureKind::Comment, body.get(..256)?), (DisclosureKind::Owner, body.get(256..288)?)];
     let set = fields.map(|(kind, bytes)| (Field::Disclosure(kind), convert_bytes(bytes)));
     Some(RawTags { sets: vec![set.into()], duration_s: 0.0 })
+}
+
+/// Names the objects outside the tags in which editors and recorders store XMP, iXML or lyrics.
+pub(super) fn list_embedded_objects(file: &File) -> Option<RawTags> {
+    let read_bytes = |start| Element { file, id: 0, start, end: start + 8 }.read_body();
+    let list_names = |start, parse_header: ParseHeader, ids: &[(u64, &'static str)]| {
+        let children = Element::from_file(file, start).iter_children(parse_header);
+        children.filter_map(|child| Some(ids.iter().find(|pair| pair.0 == child.id)?.1)).collect()
+    };
+    let parse_riff_id = |id: &[u8; 4]| u32::from_le_bytes(*id).into();
+    let names: Vec<&str> = match read_bytes(0)?.split_at(4) {
+        (b"RIFF", _) => {
+            let ids = [(b"_PMX", "XMP"), (b"iXML", "iXML"), (b"axml", "aXML")];
+            list_names(
+                RIFF_HEADER_LEN,
+                parse_riff_header,
+                &ids.map(|(id, name)| (parse_riff_id(id), name)),
+            )
+        }
+        (b"FORM", _) => {
+            list_names(RIFF_HEADER_LEN, parse_aiff_header, &[(parse_big_endian(b"APPL"), "APPL")])
+        }
+        (_, b"ftyp") => list_names(0, parse_box_header, &[(parse_big_endian(b"uuid"), "uuid")]),
+        _ => {
+            let offset = file.metadata().ok()?.len().checked_sub(LYRICS3_MARKER_DISTANCE)?;
+            Vec::from_iter(read_bytes(offset)?.starts_with(b"LYRICS").then_some("Lyrics3"))
+        }
+    };
+    let set: TagSet = names.into_iter().map(|name| (UNCHECKED, name.into())).collect();
+    (!set.is_empty()).then(|| RawTags { sets: vec![set], duration_s: 0.0 })
+}
+
+fn parse_aiff_header(bytes: &mut &[u8]) -> Option<(u64, u64)> {
+    let mut take_number = || bytes.split_off(..4).map(parse_big_endian);
+    Some((take_number()?, take_number()?.next_multiple_of(2)))
 }
 
 /// Reads the boxes in which phones and recorders store a location and a model.

@@ -64,13 +64,13 @@ impl Disclosure {
 pub enum DisclosureKind {
     /// Coordinates, or the name of a place.
     Location,
-    /// A comment or a description.
+    /// A comment, a description or lyrics.
     Comment,
     /// The name of whoever recorded, encoded or bought it.
     Owner,
     /// An embedded picture.
     Picture,
-    /// The format is unknown, so the file may hold anything.
+    /// The format of the file or of an embedded object is not read, so it may hold anything.
     Unchecked,
     /// The program or the device that made it.
     Encoder,
@@ -88,12 +88,14 @@ impl DisclosureKind {
             "TENC" | "TEN" | "TOWN" | "©ENC" | "©AUT" | "OWNR" | "APID" | "IENG" | "ITCH" => {
                 Self::Owner
             }
+            "USLT" | "ULT" | "©LYR" => Self::Comment,
+            "GEOB" | "GEO" | "SYLT" | "SLT" | "XMP" => Self::Unchecked,
             "COVR" => Self::Picture,
             "TSSE" | "TSS" | "©TOO" | "©SWR" | "©MAK" | "©MOD" | "ISFT" => Self::Encoder,
             _ if contains_any(&["LOCATION", "GPS", "LATITUDE", "LONGITUDE", "COORDINATE"]) => {
                 Self::Location
             }
-            _ if contains_any(&["COMMENT", "DESCRIPTION"]) => Self::Comment,
+            _ if contains_any(&["COMMENT", "DESCRIPTION", "LYRICS"]) => Self::Comment,
             _ if contains_any(&["ENCODEDBY", "OWNER", "ENGINEER", "CONTACT", ".AUTHOR"]) => {
                 Self::Owner
             }
@@ -142,7 +144,10 @@ pub(crate) fn read_disclosures(file: &File, path: &Path) -> Vec<Disclosure> {
         }
         (!text.is_empty()).then_some(Disclosure { kind, text })
     };
-    [Location, Comment, Owner, Picture, Encoder].into_iter().filter_map(describe_kind).collect()
+    [Location, Comment, Owner, Picture, Unchecked, Encoder]
+        .into_iter()
+        .filter_map(describe_kind)
+        .collect()
 }
 
 /// Returns the name of the entry of [`METADATA_FORMATS`] that matches `file`.
@@ -169,8 +174,13 @@ fn read_all_tags(file: &File, path: &Path) -> Option<RawTags> {
         _ => None,
     };
     let skipped_fields = confine_panic(|| libraries::read_skipped_fields(file)).flatten();
-    [super::read_raw_tags(file, path), unnamed_fields, skipped_fields]
-        .into_iter()
-        .flatten()
-        .reduce(RawTags::merge)
+    [
+        super::read_raw_tags(file, path),
+        unnamed_fields,
+        skipped_fields,
+        containers::list_embedded_objects(file),
+    ]
+    .into_iter()
+    .flatten()
+    .reduce(RawTags::merge)
 }

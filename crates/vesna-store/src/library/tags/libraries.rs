@@ -11,11 +11,14 @@ use lofty::tag::{ItemKey, TagItem, TagType};
 use symphonia::core::io::MediaSourceStream;
 use symphonia::core::meta::{MetadataRevision, RawValue, Tag};
 
-use super::{DisclosureKind, Field, RawTags, TagSet};
+use super::{DisclosureKind, Field, RawTags, TagSet, UNCHECKED};
 
 /// The most seeks that parsing one file may make, which take about a millisecond from the page
 /// cache. The parser would otherwise search all of a damaged file for audio frames, at 100 MB/s.
 const MAX_SEEK_COUNT: u64 = 1024;
+
+/// Players put volume levels and GUIDs into private ID3 frames. A longer one may hold text, as XMP.
+const MAX_IGNORED_PRIVATE_LEN: usize = 16;
 
 /// Reads MP3 or Ogg. Unlike lofty, Symphonia skips a damaged frame and keeps a date as it is typed.
 /// It replaces the bytes 0x80 to 0x9f of 8-bit text, though, which are letters in some encodings.
@@ -52,6 +55,7 @@ fn convert_symphonia_tag(tag: &Tag) -> TagSet {
         return Vec::new();
     };
     match &tag.raw.value {
+        _ if field == UNCHECKED => vec![(field, tag.raw.key.clone())],
         RawValue::StringList(texts) => texts.iter().map(|text| (field, text.clone())).collect(),
         RawValue::Binary(_) => Vec::new(),
         value => vec![(field, value.to_string())],
@@ -78,7 +82,9 @@ fn convert_lofty_item(item: &TagItem) -> Option<(Field, String)> {
         ItemKey::TrackArtist | ItemKey::AlbumArtist => Field::Artist,
         ItemKey::AlbumTitle => Field::Album,
         ItemKey::RecordingDate | ItemKey::Year => Field::Date,
-        ItemKey::Comment | ItemKey::Description => Field::Disclosure(DisclosureKind::Comment),
+        ItemKey::Comment | ItemKey::Description | ItemKey::Lyrics | ItemKey::UnsyncLyrics => {
+            Field::Disclosure(DisclosureKind::Comment)
+        }
         ItemKey::EncodedBy | ItemKey::FileOwner | ItemKey::Engineer => {
             Field::Disclosure(DisclosureKind::Owner)
         }
@@ -90,17 +96,25 @@ fn convert_lofty_item(item: &TagItem) -> Option<(Field, String)> {
     Some((field, item.value().text()?.to_owned()))
 }
 
-/// Returns one empty value for each embedded picture, and the user-defined ID3 fields, which
-/// Symphonia does not read from AAC, WAV or AIFF.
+/// Returns one empty value for each embedded picture, and the user-defined fields and embedded
+/// objects of ID3, which Symphonia does not read from AAC, WAV or AIFF.
 pub(super) fn read_skipped_fields(file: &File) -> Option<RawTags> {
     let mut audio = parse_audio(file, ParseOptions::new().read_properties(false), MAX_SEEK_COUNT)?;
     let pictures = audio.tags().iter().flat_map(|tag| tag.pictures());
     let mut set: TagSet =
         pictures.map(|_| (Field::Disclosure(DisclosureKind::Picture), String::new())).collect();
     let frames = audio.remove(TagType::Id3v2).into_iter().flat_map(Id3v2Tag::from);
-    set.extend(frames.filter_map(|frame| match frame {
-        Frame::UserText(text) => Some((Field::from_key(&text.description)?, text.content.into())),
-        _ => None,
+    set.extend(frames.filter_map(|frame| {
+        match frame {
+            Frame::UserText(text) => {
+                Some((Field::from_key(&text.description)?, text.content.into()))
+            }
+            Frame::Private(frame) if frame.private_data.len() > MAX_IGNORED_PRIVATE_LEN => {
+                Some((UNCHECKED, format!("PRIV {}", frame.owner)))
+            }
+            frame => (Field::from_key(frame.id_str()) == Some(UNCHECKED))
+                .then(|| (UNCHECKED, frame.id_str().into())),
+        }
     }));
     Some(RawTags { sets: vec![set], duration_s: 0.0 })
 }

@@ -139,3 +139,54 @@ fn id3v1_text_that_is_cut_inside_a_utf_8_letter_is_read() {
         assert_eq!((tags.title.as_str(), tags.artist.as_str()), (&title[..29], "Галич"));
     }
 }
+
+fn needs_review(content: &[u8]) -> bool {
+    let mut file = tempfile::tempfile().unwrap();
+    file.write_all(content).unwrap();
+    read_disclosures(&file, Path::new("a.mp3")).iter().any(Disclosure::needs_review)
+}
+
+fn build_wav(id: &[u8; 4], body: &[u8]) -> Vec<u8> {
+    let audio =
+        b"WAVEfmt \x10\0\0\0\x01\0\x01\0\x40\x1f\0\0\x40\x1f\0\0\x01\0\x08\0data\x02\0\0\0\0\0";
+    let chunks = [&audio[..], id, &(body.len() as u32).to_le_bytes(), body].concat();
+    [&b"RIFF"[..], &(chunks.len() as u32).to_le_bytes(), &chunks].concat()
+}
+
+#[test]
+fn lyrics_and_embedded_objects_in_id3_need_a_review() {
+    for (frame, expected) in [
+        (("USLT", &b"\0eng\0Ivan's kitchen"[..]), true),
+        (("SYLT", b"\0eng\x02\x01\0Ivan\0\0\0\0\0"), true),
+        (("TXXX", b"\0LYRICS\0Ivan's kitchen"), true),
+        (("GEOB", b"\0text/plain\0a.txt\0\0Ivan"), true),
+        (("PRIV", b"XMP\0<x:xmpmeta>Ivan</x:xmpmeta>"), true),
+        (("PRIV", b"PeakValue\0\x01\x02\0\0"), false),
+        (("TIT2", b"\0Lyrics"), false),
+    ] {
+        let mp3 = build_mp3(&[frame]);
+        assert_eq!(needs_review(&mp3), expected, "{frame:?} in MP3");
+        let tag = &mp3[..10 + usize::from(mp3[9])];
+        assert_eq!(needs_review(&build_wav(b"id3 ", tag)), expected, "{frame:?} in WAV");
+    }
+}
+
+#[test]
+fn xmp_and_lyrics_outside_the_tags_need_a_review() {
+    let xmp = b"<x:xmpmeta/>";
+    for (id, expected) in [(b"_PMX", true), (b"iXML", true), (b"JUNK", false)] {
+        assert_eq!(needs_review(&build_wav(id, xmp)), expected);
+    }
+    let mp4 = include_bytes!("../../../tests/samples/disclosures/clean.m4a");
+    let aiff = b"FORM\0\0\0\x48AIFFCOMM\0\0\0\x12\0\x01\0\0\0\x02\0\x08\x40\x0b\xfa\0\0\0\0\0\0\0\
+        SSND\0\0\0\x0a\0\0\0\0\0\0\0\0\0\0";
+    let lyrics = b"LYRICSBEGINLYR00004Ivan000023LYRICS200TAG";
+    for (content, trailer) in [
+        (&mp4[..], [&b"\0\0\0\x24uuid"[..], &[0xbe; 16], xmp].concat()),
+        (aiff, [&b"APPL\0\0\0\x10XMP "[..], xmp].concat()),
+        (&build_mp3(&[("TIT2", b"\0Cloud")]), [&lyrics[..], &[0; 125]].concat()),
+    ] {
+        assert!(!needs_review(content), "{trailer:?}");
+        assert!(needs_review(&[content, &trailer].concat()), "{trailer:?}");
+    }
+}
