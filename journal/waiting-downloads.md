@@ -57,7 +57,8 @@ retried until it expires. So after its only holder had stopped, `get` waited for
 Dropping the route sooner would cost the retries that carry a download through a relay's restart. Counting three locators beside
 broken routes is slow for a series: repeats get 4 a second, so 300 files would need 150 s (calculated). The stall is now `not_found`
 once no hit has followed a locator for 24 s. The route is still retried, and nothing changes on the wire. With a holder that was killed,
-so that its link had to time out first, `get` ended after 35 s (one run).
+so that its link had to time out first, `get` ended after 35 s (one run). Up to 13 s of the silence before a break therefore count
+toward the 24 s, which always leaves a locator 11 s for its hits. Busy and congested routes keep the full 24 s.
 
 **One bad chunk failed a download** that waited for an absent holder, because "every copy is corrupt" was inferred from the copies
 that had answered. Anyone can answer. The failure no longer exists; `get` still ends after 25 s without a usable source.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 
+use crate::endpoint::transfer::liveness::BREAK_TIMEOUT;
 use crate::endpoint::transfer::locator_budget::Priority;
 use crate::{DownloadError, Time, Tuning};
 
@@ -78,8 +79,11 @@ pub(super) struct Discovery {
     priority: Priority,
     /// The locators since the last chunk that were sent without any route.
     failed_locator_count: u32,
-    /// When the oldest locator was sent that no hit or chunk has followed.
-    unanswered_since: Option<Time>,
+    /// When a holder was last known to be online, or the download was last unable to search.
+    silent_since: Time,
+    /// When the oldest locator that no hit or chunk has followed times out. The silence before a
+    /// break was detected counts toward it.
+    answer_deadline: Option<Time>,
     /// The locators that were sent for more speed since the last that brought some.
     extra_count: u32,
     /// The highest rate at which such a locator was sent.
@@ -99,7 +103,8 @@ impl Discovery {
             delivered_at: now,
             priority: if is_resumed { Priority::Resume } else { Priority::Start },
             failed_locator_count: 0,
-            unanswered_since: None,
+            silent_since: now,
+            answer_deadline: None,
             extra_count: 0,
             extra_rate: 0.0,
             jitter: rng.random_range(0.5..1.5),
@@ -111,17 +116,22 @@ impl Discovery {
     pub(super) fn record_chunk(&mut self, now: Time) {
         (self.delivered_at, self.priority) = (now, Priority::Resume);
         (self.failed_locator_count, self.is_reported) = (0, false);
-        self.reset_answer_timeout();
+        self.reset_answer_timeout(now);
     }
 
-    pub(super) fn reset_answer_timeout(&mut self) {
-        self.unanswered_since = None;
+    pub(super) fn reset_answer_timeout(&mut self, now: Time) {
+        self.answer_deadline = None;
+        self.end_silence(now);
+    }
+
+    pub(super) fn end_silence(&mut self, now: Time) {
+        self.silent_since = self.silent_since.max(now);
     }
 
     /// Returns whether locators have long brought no hit. Broken routes are retried until they
     /// expire, so having some does not show that a holder is online.
     pub(super) fn has_answer_timed_out(&self, now: Time) -> bool {
-        self.unanswered_since.is_some_and(|at| now - at >= HIT_TIMEOUT * MAX_FAILED_LOCATOR_COUNT)
+        self.answer_deadline.is_some_and(|deadline| now >= deadline)
     }
 
     pub(super) fn hold_locators(&mut self, until: Time) {
@@ -183,7 +193,12 @@ impl Discovery {
             self.extra_rate = self.extra_rate.max(rate);
         } else {
             self.failed_locator_count += u32::from(locator.state == SourceState::Empty);
-            self.unanswered_since.get_or_insert(now);
+            let silence = match locator.state {
+                SourceState::Broken => (now - self.silent_since).min(BREAK_TIMEOUT),
+                _ => Duration::ZERO,
+            };
+            self.answer_deadline
+                .get_or_insert(now + (HIT_TIMEOUT * MAX_FAILED_LOCATOR_COUNT - silence));
             self.priority = Priority::Repeat;
         }
     }

@@ -212,7 +212,7 @@ impl Download {
                 self.stall_reason = Some(StallReason::NotFound);
             }
         } else {
-            self.discovery.reset_answer_timeout();
+            self.discovery.reset_answer_timeout(now);
         }
         for index in 0..self.circuits.len() {
             self.send_requests(context, index);
@@ -342,6 +342,9 @@ impl Download {
         let is_credible = self.circuits[index].is_proven || self.find_proved_progress().is_none();
         if reason == BreakReason::CorruptData && is_credible {
             self.discovery.record_corruption();
+        }
+        if matches!(reason, BreakReason::SourceBusy | BreakReason::Congested) {
+            self.discovery.end_silence(context.now);
         }
         let source = self.close_circuit(context, table, index, Some(reason));
         // Whoever caused the break must not learn the true round trip from the next locator.

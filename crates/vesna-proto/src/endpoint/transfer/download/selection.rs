@@ -62,7 +62,7 @@ impl Download {
             return;
         }
         if source.failure_count == 0 {
-            self.discovery.reset_answer_timeout();
+            self.discovery.reset_answer_timeout(source.retry_at);
         }
         self.poll_at = self.poll_at.min(source.retry_at);
         // New sources come first, so that broken ones with a high old rate cannot displace them.

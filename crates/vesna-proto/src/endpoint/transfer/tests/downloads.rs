@@ -84,6 +84,39 @@ fn holder_that_stops_after_its_hit_is_reported_as_missing_while_its_route_is_ret
     testbed.wait_until(30.0, |testbed| testbed.is_verified(file.hash));
 }
 
+/// Starts a download whose only route drops all cells.
+fn start_silent_download() -> (Testbed, crate::ContentHash) {
+    let mut testbed = Testbed::new(1);
+    let file = testbed.share_file(1, 100_000);
+    testbed.is_delivered = |_| false;
+    add_source(&mut testbed, &file, 1e6);
+    testbed.start_download(file.hash);
+    (testbed, file.hash)
+}
+
+fn is_not_found(testbed: &Testbed, hash: crate::ContentHash) -> bool {
+    let status = testbed.downloads.get_status((Owner::User, hash));
+    status.is_some_and(|status| status.stall == Some(StallReason::NotFound))
+}
+
+#[test]
+fn silence_before_a_break_counts_toward_the_answer_timeout() {
+    let (mut testbed, hash) = start_silent_download();
+    let waited_s = testbed.wait_until(26.0, |testbed| is_not_found(testbed, hash));
+    assert!(waited_s >= 24.0, "{waited_s} s");
+}
+
+#[test]
+fn route_that_is_silent_for_15_s_is_not_reported_as_missing() {
+    let (mut testbed, hash) = start_silent_download();
+    testbed.run_for(15.0);
+    testbed.is_delivered = |_| true;
+    testbed.wait_until(30.0, |testbed| {
+        assert!(!is_not_found(testbed, hash));
+        testbed.is_verified(hash)
+    });
+}
+
 #[test]
 fn new_download_searches_at_once_beside_300_waiting_ones() {
     for waited_s in [0.0, 120.0] {
