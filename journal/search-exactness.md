@@ -91,3 +91,8 @@ The rules were checked on the 10,000 most frequent words, and measured once on r
 | Terms for each Russian word in the index | 1.46 | 1.81 |
 
 The dictionary counts two spellings of one name as unrelated lemmas, so the 3.1% includes the intended matches.
+
+`Мери` still missed `Мэри`. Among the 60,000 most frequent words, 16 pairs of four letters differ only in `э` and `е`, and 9 of them
+are different words, so a lower limit alone was rejected. A capitalized word of a file now matches if the letter follows a consonant
+and the word has four letters without a case ending. That keeps the 7 true pairs, and 2 false ones: `мэтр` and `Метр`, `бред` and
+`Брэд`. Words of three letters stay apart, since `Сэм` cannot be told from `Мэр`.

@@ -99,6 +99,14 @@ pub(super) fn fold_cyrillic(word: &str) -> String {
     letters.iter().enumerate().map(fold_letter).collect()
 }
 
+/// Replaces `э` after a consonant, where `е` may have the same sound, unlike in `поэт` and `поет`.
+pub(super) fn fold_hard_e(word: &str) -> impl Iterator<Item = char> {
+    word.char_indices().map(|(offset, letter)| match letter {
+        'э' if word[..offset].ends_with(|previous| !is_vowel(previous)) => 'е',
+        _ => letter,
+    })
+}
+
 /// Returns `text` with `č`, `š` and `ž` spelled as in English, if it has any of them.
 pub(super) fn expand_carons(text: &str) -> Option<String> {
     const CARON: char = '\u{30c}';

@@ -264,6 +264,14 @@ fn spelling_variants_of_a_word_match() {
 }
 
 #[test]
+fn short_name_matches_with_either_e() {
+    assert_matches(true, &[("Мэри Поппинс", "Мери, мери"), ("МЕРИ", "Мэри, мэри")]);
+    assert_matches(true, &[("Дориан Грей", "Грэй"), ("Стэн Гетц", "Стен"), ("Клер", "Клэр")]);
+    assert_matches(false, &[("Мэр Москвы", "Мер, мера"), ("Меры", "мэр, Мэры")]);
+    assert_matches(false, &[("Поет Окуджава", "Поэт"), ("Его голос", "Эго")]);
+}
+
+#[test]
 fn first_name_does_not_find_the_surname_in_any_letter_case() {
     for name in ["Иванов", "ИВАНОВ", "Интервью ИВАНОВ", "IVANOV"] {
         assert_matches(false, &[(name, "Иван, иван, ИВАН, Ивана, Ivan, ivan")]);

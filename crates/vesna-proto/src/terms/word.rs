@@ -6,8 +6,8 @@ use super::inflection::{is_vowel, list_forms, list_irregular_forms, list_ukraini
 use super::query::Rank;
 use super::romanization::Romanization;
 use super::spelling::{
-    RUSSIAN_ONLY_LETTERS, fold_cyrillic, fold_spelling, is_cyrillic, is_ukrainian_text,
-    replace_homoglyphs,
+    RUSSIAN_ONLY_LETTERS, fold_cyrillic, fold_hard_e, fold_spelling, is_cyrillic,
+    is_ukrainian_text, replace_homoglyphs,
 };
 use super::stem::{reduce_to_stem, strip_dative, strip_genitive_plural};
 use super::tokens::APOSTROPHES;
@@ -22,6 +22,9 @@ const MIN_DISTINCT_NAME_LETTER_COUNT: usize = 4;
 
 /// The endings of a plural other than the genitive, after `fold_word`.
 const PLURAL_ENDINGS: [&str; 3] = ["i", "am", "ah"];
+
+/// The endings that make a shorter noun as long as a name, as in `мэры`.
+const HARD_ENDINGS: [char; 4] = ['а', 'е', 'у', 'ы'];
 
 /// Shorter words in Latin letters are more often English, like `car` and `care`, than inflected.
 const MIN_INFLECTED_LATIN_LETTER_COUNT: usize = 5;
@@ -92,7 +95,7 @@ impl Word {
             return None;
         }
         let is_similar = match (self.is_cyrillic(), other.is_cyrillic()) {
-            (true, true) => other.has_form(self),
+            (true, true) => other.has_form(self) || self.is_variant_of_name(other),
             (true, false) => self.has_romanized_form(other),
             (false, true) => other.has_romanized_form(self),
             (false, false) if key == other.derive_key() => {
@@ -129,6 +132,15 @@ impl Word {
             || PLURAL_ENDINGS.iter().any(|ending| sound.ends_with(ending));
         let is_stem = |stem| derive_key(stem, Romanization::STANDARD) == key;
         !is_common_noun && other.strip_plural().is_some_and(is_stem)
+    }
+
+    /// Returns whether `other`, a word of a file, is a name that differs only in `э` and `е`. This
+    /// covers the words that are too short for `fold_cyrillic`, and none of their inflections.
+    fn is_variant_of_name(&self, other: &Self) -> bool {
+        matches!(other.case, Case::Capitalized | Case::Upper)
+            && self.text.trim_end_matches(HARD_ENDINGS).chars().count()
+                >= MIN_DISTINCT_NAME_LETTER_COUNT
+            && fold_hard_e(&self.text).eq(fold_hard_e(&other.text))
     }
 
     /// Returns the stem of the word, if it may be a genitive plural.
