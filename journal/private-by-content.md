@@ -41,6 +41,12 @@ compute again, so the index is only a cache.
   given the same parent or nothing but copies of its files. With one file in common, withdrawing a partial backup would withdraw
   the original. The name alone would withdraw every `CD1`, and name and size every `01/01.mp3` of an
   archive with a constant bit rate. A file that gets a new name, inode and content between two scans is still a new file.
+- That rule still offered the new files in a copy with another name, and those that came with a copy. Waiting for the hashes would be
+  too late, since files are offered as they are read. A withdrawn directory now marks the relative path, the size and 4 KiB from the
+  middle of each file, and one match identifies a possible copy before any hashing. As that is no proof, its other files are only
+  `unreviewed`, which one click undoes. The same holds for a directory that a scan saw with nothing but withdrawn files. That takes a
+  mark: judged at the moment alone, episodes that return from the trash beside a memo would be withheld. A directory that offers a
+  file is exempt, and so is a share's root, or one stray copy would withhold a whole library.
 
 ## The model-based test
 

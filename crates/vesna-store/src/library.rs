@@ -32,6 +32,7 @@ mod persistence;
 mod policy;
 mod presence;
 mod preview;
+mod private_directories;
 mod reader;
 mod report;
 mod restrictions;

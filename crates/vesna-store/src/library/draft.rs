@@ -72,6 +72,11 @@ impl Draft {
         for &id in &ids {
             subjects.iter().for_each(|&subject| self.restrictions.remove_mark(id, subject));
             self.restrictions.remove_mark(id, Subject::Name(path));
+            self.restrictions
+                .remove_mark(id, Subject::PrivateParent(path.parent().unwrap_or(path)));
+            if path.is_dir() {
+                self.restrictions.remove_member_marks(id);
+            }
         }
         ids
     }

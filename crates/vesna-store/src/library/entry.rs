@@ -35,7 +35,7 @@ pub(super) struct Entry {
     pub(super) description_version: u16,
     /// How many of the directories above the file are part of its description.
     pub(super) directory_depth: u16,
-    /// Whether the content may have metadata that the user must accept before it is offered.
+    /// Whether the user must accept the file before it is offered, for its metadata or directory.
     pub(super) needs_review: bool,
 }
 

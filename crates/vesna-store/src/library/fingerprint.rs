@@ -9,6 +9,7 @@ use vesna_proto::ContentHash;
 use super::entry::Stamp;
 
 const FILE_ID_TAG: u8 = b'i';
+const MEMBER_TAG: u8 = b'm';
 const PATH_TAG: u8 = b'p';
 const STATE_TAG: u8 = b's';
 
@@ -18,6 +19,8 @@ pub(super) enum Subject<'a> {
     Content(ContentHash),
     /// The content that a damaged file had before.
     OriginalContent(ContentHash),
+    /// A content that appeared in a directory which may be private.
+    UnreviewedContent(ContentHash),
     /// The size of a content, which selects the unread files that may have that content.
     Size(u64),
     /// The encoded bytes of a canonical path.
@@ -26,6 +29,16 @@ pub(super) enum Subject<'a> {
     Name(&'a Path),
     /// The [`Stamp::file_id`] of the directory that holds a file or a directory.
     ParentId(u64),
+    /// The `size` of a file, and its `path` relative to its ancestor `directory`.
+    Member {
+        directory: &'a Path,
+        path: &'a Path,
+        size: u64,
+    },
+    /// Some bytes from the middle of a member.
+    Sample(&'a [u8]),
+    /// The path of a directory in which a scan found nothing but withdrawn files.
+    PrivateParent(&'a Path),
     /// The path of a share.
     Share(&'a Path),
     /// See [`Stamp::file_id`].
@@ -59,6 +72,10 @@ impl Fingerprint {
         self.0[0] == FILE_ID_TAG
     }
 
+    pub(super) fn is_member(self) -> bool {
+        self.0[0] == MEMBER_TAG
+    }
+
     pub(super) fn is_state(self) -> bool {
         self.0[0] == STATE_TAG
     }
@@ -84,12 +101,19 @@ impl FingerprintKey {
         match subject {
             Subject::Content(hash) => compute(b'c', &hash.0),
             Subject::OriginalContent(hash) => compute(b'o', &hash.0),
+            Subject::UnreviewedContent(hash) => compute(b'u', &hash.0),
             Subject::Size(size) => compute(b'z', &size.to_le_bytes()),
             Subject::Path(bytes) => compute(PATH_TAG, bytes),
             Subject::Name(path) => {
                 compute(b'n', path.file_name().unwrap_or_default().as_encoded_bytes())
             }
             Subject::ParentId(file_id) => compute(b'a', &file_id.to_le_bytes()),
+            Subject::Member { directory, path, size } => {
+                let suffix = &path.as_os_str().as_encoded_bytes()[directory.as_os_str().len()..];
+                compute(MEMBER_TAG, &[&size.to_le_bytes(), suffix].concat())
+            }
+            Subject::Sample(bytes) => compute(MEMBER_TAG, bytes),
+            Subject::PrivateParent(path) => compute(b'v', path.as_os_str().as_encoded_bytes()),
             Subject::Share(path) => compute(b'r', path.as_os_str().as_encoded_bytes()),
             Subject::FileId(file_id) => compute(FILE_ID_TAG, &file_id.to_le_bytes()),
             Subject::Identity(stamp) => compute(

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use vesna_proto::ContentHash;
 
 use super::entry::{DESCRIPTION_VERSION, Entry, Stamp};
+use super::fingerprint::Subject;
 use super::index::Index;
 use super::restrictions::DecisionId;
 use super::tags;
@@ -22,6 +23,8 @@ pub(super) struct Job {
     pub(super) work: Work,
     /// Whether no entry has its size and its modification time.
     pub(super) is_new_content: bool,
+    /// The withdrawal because of which its directory may be private.
+    pub(super) related_withdrawal: Option<DecisionId>,
 }
 
 /// How much of a file is read. A sample that fails is followed by hashing.
@@ -44,7 +47,15 @@ impl Job {
         directory_depth: u16,
     ) -> Self {
         let path = path.as_os_str().into();
-        Self { path, stamp, share_index, directory_depth, work: Work::Hash, is_new_content: true }
+        Self {
+            path,
+            stamp,
+            share_index,
+            directory_depth,
+            work: Work::Hash,
+            is_new_content: true,
+            related_withdrawal: None,
+        }
     }
 
     pub(super) fn path(&self) -> &Path {
@@ -72,12 +83,21 @@ impl Job {
             return entry;
         }
         let previous = index.get_entry(&self.path).filter(|previous| previous.hash() == hash);
+        // The mark keeps the file withheld when it leaves its directory.
+        let unreviewed = Subject::UnreviewedContent(hash);
+        if let Some(id) = self.related_withdrawal {
+            index.update_restrictions(&self.path, None, |restrictions| {
+                restrictions.add_mark(id, unreviewed)
+            });
+        }
+        let is_marked = !index.restrictions.read().find_decisions(unreviewed).is_empty();
         Entry {
             tags: tags::read_tags(file, self.path()),
             description_version: DESCRIPTION_VERSION,
             needs_review: previous.is_none_or(|previous| previous.needs_review)
-                && (tags::read_disclosures(file, self.path()).iter())
-                    .any(|disclosure| disclosure.needs_review()),
+                && (is_marked
+                    || (tags::read_disclosures(file, self.path()).iter())
+                        .any(|disclosure| disclosure.needs_review())),
             ..entry
         }
     }

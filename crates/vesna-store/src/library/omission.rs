@@ -21,8 +21,8 @@ const MAX_LISTED_COUNT: u64 = 2000;
 pub enum OmissionReason {
     /// Its content changed in a way that suggests damage. The user has to accept the new content.
     Changed,
-    /// It appeared in the share with a location, a comment, an owner's name or a picture in it, or
-    /// with metadata that the library cannot read.
+    /// It appeared in the share with a location, a comment, an owner's name or a picture in it,
+    /// with metadata that the library cannot read, or in a directory whose known files are withdrawn.
     Unreviewed,
     /// It has the content of a file that the user withdrew, or is an edit of that.
     WithdrawnCopy,

@@ -197,8 +197,7 @@ impl Policy {
 
     /// Returns whether `subject`, a path or a file identifier, is itself withdrawn.
     pub(super) fn is_withdrawn(&self, subject: Subject<'_>) -> bool {
-        !self.withdrawn.is_empty()
-            && self.withdrawn.contains(&self.key.compute_fingerprint(subject))
+        self.has_withdrawals() && self.withdrawn.contains(&self.key.compute_fingerprint(subject))
     }
 
     /// Returns the rules at and above `path`, the deciding one first.
@@ -232,6 +231,20 @@ impl Policy {
             Rule::Share(index) => Some(index),
             Rule::Withdrawn => None,
         })
+    }
+
+    /// Returns the directories above `path` and below the share that decides on it, innermost first.
+    pub(super) fn iter_inner_directories<'a>(
+        &self,
+        path: &'a Path,
+    ) -> impl Iterator<Item = &'a Path> + use<'a> {
+        let root = self.find_share(path).map_or(path, |index| &self.shares()[index].path);
+        let root_len = root.as_os_str().len();
+        path.ancestors().skip(1).take_while(move |path| path.as_os_str().len() > root_len)
+    }
+
+    pub(super) fn has_withdrawals(&self) -> bool {
+        !self.withdrawn.is_empty()
     }
 
     /// Returns whether a share takes the file at `path`, going by names alone.

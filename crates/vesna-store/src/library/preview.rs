@@ -16,6 +16,7 @@ use super::fingerprint::Subject;
 use super::open::open_regular_file;
 use super::paths::{resolve_path, serialize_path_lossily};
 use super::policy::{Policy, ShareRule};
+use super::private_directories::PrivateDirectories;
 use super::restrictions::Restrictions;
 use super::walk::{Item, walk_tree};
 use super::{Disclosure, Library, Omission, OmissionReason, ShareOptions, rules, tags};
@@ -128,18 +129,20 @@ impl Preview {
         let (path, is_directory) = (self.root.clone(), self.root.is_dir());
         visit(PreviewItem::Start { path, is_directory, all_files, directory_names })?;
         let (mut restrictions, mut withheld_files) = (self.restrictions.clone(), Vec::new());
+        let directories = self.find_private_directories();
         for item in walk_tree(&self.policy, &self.root) {
             visit(match item {
-                Item::File(path, stamp) => match self.examine_file(&path, stamp, &mut restrictions)
-                {
-                    Some((file, entry)) if restrictions.find_reason(&entry).is_some() => {
-                        // The consent for a later file with the same content would offer this one.
-                        withheld_files.push((file, entry));
-                        continue;
+                Item::File(path, stamp) => {
+                    match self.examine_file(&path, stamp, &directories, &mut restrictions) {
+                        Some((file, entry)) if restrictions.find_reason(&entry).is_some() => {
+                            // The consent for a later file with the same content would offer this one.
+                            withheld_files.push((file, entry));
+                            continue;
+                        }
+                        Some((file, _)) => PreviewItem::File(file),
+                        None => build_omission(path, OmissionReason::Unreadable, None),
                     }
-                    Some((file, _)) => PreviewItem::File(file),
-                    None => build_omission(path, OmissionReason::Unreadable, None),
-                },
+                }
                 Item::Omitted(path, reason) => build_omission(path, reason, None),
                 Item::Withdrawn(path, stamp) => {
                     let file = self.describe_file(&path, stamp);
@@ -158,11 +161,25 @@ impl Preview {
         visit(PreviewItem::End)
     }
 
+    fn find_private_directories(&self) -> PrivateDirectories<'_> {
+        let mut directories = PrivateDirectories::new(&self.policy, &self.restrictions);
+        if self.policy.has_withdrawals() {
+            self.entries.values().for_each(|entry| directories.add_entry(entry));
+            for item in walk_tree(&self.policy, &self.root) {
+                if let Item::File(path, stamp) = item {
+                    directories.add_file(&path, stamp.size);
+                }
+            }
+        }
+        directories
+    }
+
     /// Describes a file, and updates `restrictions` as a scan would.
     fn examine_file(
         &self,
         path: &Path,
         stamp: Stamp,
+        directories: &PrivateDirectories<'_>,
         restrictions: &mut Restrictions,
     ) -> Option<(PreviewFile, Entry)> {
         let file = self.describe_file(path, stamp)?;
@@ -170,7 +187,12 @@ impl Preview {
         let entry = match previous.filter(|previous| previous.stamp.state() == stamp.state()) {
             Some(entry) => entry.clone(),
             None => {
-                let needs_review = file.disclosures.iter().any(Disclosure::needs_review);
+                let may_be_private = directories.find_withdrawal(path).is_some();
+                if may_be_private {
+                    restrictions.remove_implied_consent(stamp);
+                }
+                let needs_review =
+                    may_be_private || file.disclosures.iter().any(Disclosure::needs_review);
                 // Only these files are hashed, because nothing depends on the content of the others.
                 let needs_hash = previous.is_some()
                     || (needs_review && !restrictions.has_consent(stamp))

@@ -233,6 +233,14 @@ impl Restrictions {
         self.set_mark(id, self.compute_fingerprint(subject), false);
     }
 
+    /// Removes the marks of the decision `id` on every [`Subject::Member`] and its sample.
+    pub(super) fn remove_member_marks(&mut self, id: DecisionId) {
+        let marks = self.marks.iter().filter(|mark| mark.1 == id && mark.0.is_member());
+        for (fingerprint, _) in Vec::from_iter(marks.copied()) {
+            self.set_mark(id, fingerprint, false);
+        }
+    }
+
     fn set_mark(&mut self, id: DecisionId, fingerprint: Fingerprint, is_marked: bool) {
         if self.marks.contains(&(fingerprint, id)) != is_marked {
             self.make_change(Change::Mark(fingerprint, id, is_marked));

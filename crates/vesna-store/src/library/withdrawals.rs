@@ -13,6 +13,7 @@ use super::entry::Stamp;
 use super::fingerprint::{Fingerprint, Subject};
 use super::job::{Job, Work};
 use super::policy::{Policy, Rule};
+use super::private_directories::{PrivateDirectories, read_sample};
 use super::restrictions::{Restrictions, Verdict};
 use super::scan::Scan;
 use super::{Library, OmissionReason, rules};
@@ -52,7 +53,16 @@ impl Withdrawal {
                 .for_each(|subject| restrictions.add_mark(id, subject));
             restrictions.add_mark(id, Subject::Share(&policy.shares()[self.share_index].path));
             for &(ref path, stamp) in &self.files {
-                if !restrictions.has_mark(id, Subject::State(stamp)) {
+                let is_hashed = restrictions.has_mark(id, Subject::State(stamp));
+                let member = Subject::Member { directory: &self.path, path, size: stamp.size };
+                if *path != self.path
+                    && !(is_hashed && restrictions.has_mark(id, member))
+                    && let Some(sample) = read_sample(path, stamp.size)
+                {
+                    restrictions.add_mark(id, member);
+                    restrictions.add_mark(id, Subject::Sample(&sample));
+                }
+                if !is_hashed {
                     let job = Job::new(path, stamp, Some(self.share_index), 0);
                     jobs.push(Job { work: Work::Withdraw(id), is_new_content: false, ..job });
                 }
@@ -75,11 +85,59 @@ impl Library {
                 withdrawal.update_marks(policy, &mut draft.restrictions, &mut scan.jobs);
             }
             self.withdraw_successors(policy, scan, &mut draft.restrictions);
+            self.mark_private_parents(scan, &mut draft.restrictions);
+            self.require_reviews(policy, &mut scan.jobs, &mut draft.restrictions);
             let seen = self.list_seen_fingerprints(policy, scan, &draft.restrictions);
             draft.restrictions.expire_decisions(&seen, scan.is_complete(), self.get_unix_time());
             transaction.apply_draft(draft);
         }
         Some(())
+    }
+
+    /// Marks the directory of each withdrawal for as long as it has no other known file.
+    fn mark_private_parents(&self, scan: &Scan<'_>, restrictions: &mut Restrictions) {
+        if scan.withdrawals.is_empty() {
+            return;
+        }
+        let parents = scan.withdrawals.iter().filter_map(|withdrawal| withdrawal.path.parent());
+        let mut private_parents: HashSet<&Path> = parents.collect();
+        self.index.visit_slots(&[], |slot, _| {
+            if slot.reason.is_none() && !private_parents.is_empty() {
+                slot.entry.path().ancestors().for_each(|path| _ = private_parents.remove(path));
+            }
+        });
+        let unread_directories: HashSet<&Path> = (scan.jobs.iter())
+            .filter(|job| !matches!(job.work, Work::Withdraw(_)))
+            .flat_map(|job| job.path().ancestors().skip(1))
+            .collect();
+        for Withdrawal { path, .. } in &scan.withdrawals {
+            let Some(parent) = path.parent() else { continue };
+            for id in restrictions.find_ids(Verdict::Withdrawn, [Subject::from_path(path)]) {
+                if !private_parents.contains(parent) {
+                    restrictions.remove_mark(id, Subject::PrivateParent(parent));
+                } else if !unread_directories.contains(parent) {
+                    restrictions.add_mark(id, Subject::PrivateParent(parent));
+                }
+            }
+        }
+    }
+
+    /// Makes the files of `jobs` that are in [`PrivateDirectories`] wait for a review.
+    fn require_reviews(&self, policy: &Policy, jobs: &mut [Job], restrictions: &mut Restrictions) {
+        if jobs.is_empty() || !policy.has_withdrawals() {
+            return;
+        }
+        let mut directories = PrivateDirectories::new(policy, restrictions);
+        self.index.iter_entries().for_each(|entry| directories.add_entry(&entry));
+        for job in jobs.iter().filter(|job| !matches!(job.work, Work::Withdraw(_))) {
+            directories.add_file(job.path(), job.stamp.size);
+        }
+        for job in jobs.iter_mut() {
+            job.related_withdrawal = directories.find_withdrawal(job.path());
+        }
+        for job in jobs.iter().filter(|job| job.related_withdrawal.is_some()) {
+            restrictions.remove_implied_consent(job.stamp);
+        }
     }
 
     /// Withdraws each path that has neither the path nor the identifier of a withdrawn one, but its
@@ -116,12 +174,9 @@ impl Library {
         let is_copy = |slot: &Slot| slot.reason == Some(OmissionReason::WithdrawnCopy);
         let mut directories = HashMap::new();
         self.index.visit_slots(&[], |slot, _| {
-            if is_copy(slot)
-                && let Some(share_index) = policy.find_share(slot.entry.path())
-            {
-                let root = &policy.shares()[share_index].path;
-                let paths = slot.entry.path().ancestors().take_while(|path| path != root);
-                directories.extend(paths.skip(1).map(|path| (path.to_owned(), slot.entry.hash())));
+            if is_copy(slot) {
+                let paths = policy.iter_inner_directories(slot.entry.path());
+                directories.extend(paths.map(|path| (path.to_owned(), slot.entry.hash())));
             }
         });
         if !directories.is_empty() {

@@ -281,3 +281,59 @@ fn memo_stays_withdrawn_if_it_is_saved_anew_and_its_directory_renamed_between_tw
     fixture.index_share("share");
     assert_eq!(fixture.search("ogg"), ["public.ogg"]);
 }
+
+#[test]
+fn new_file_that_comes_with_a_copy_of_a_withdrawn_directory_needs_a_review() {
+    for (share, name) in [("share", "backup"), ("disk", "d"), ("disk", "backup")] {
+        let mut fixture = Fixture::with_exclusion("share/d");
+        fixture.copy_file("share/d/memo.ogg", &format!("{share}/{name}/memo.ogg"));
+        fixture.write_recording(&format!("{share}/{name}/inner/new.ogg"), 300);
+        fixture.write_recording(&format!("{share}/series/episode.ogg"), 400);
+        assert_eq!(fixture.share_and_list(share), ["episode.ogg", "public.ogg"]);
+        assert_eq!(fixture.library().list_shares().last().unwrap().omitted[&Unreviewed], 1);
+
+        fixture.library().accept_changes(&fixture.get_path(share)).unwrap();
+        assert_eq!(fixture.share_and_list(share), ["episode.ogg", "new.ogg", "public.ogg"]);
+    }
+}
+
+#[test]
+fn new_file_in_a_directory_whose_known_files_are_all_withdrawn_needs_a_review() {
+    for (excluded_path, directory) in [("share/d", "share/backup"), ("share/d/memo.ogg", "share/d")]
+    {
+        let mut fixture = Fixture::with_exclusion(excluded_path);
+        fixture.copy_file("share/d/memo.ogg", "share/backup/renamed.ogg");
+        fixture.index_share("share");
+        fixture.write_recording(&format!("{directory}/new.ogg"), 300);
+        assert_eq!(fixture.share_and_list("share"), ["public.ogg"]);
+
+        let mut fixture = fixture.restart_and_scan(|root| {
+            fs::rename(root.join(directory).join("new.ogg"), root.join("share/new.ogg")).unwrap();
+        });
+        assert_eq!(fixture.share_and_list("share"), ["public.ogg"]);
+        assert_eq!(fixture.share_and_list("share/new.ogg"), ["new.ogg", "public.ogg"]);
+    }
+}
+
+#[test]
+fn files_beside_a_withdrawn_one_need_no_review_in_a_directory_that_offers_others() {
+    let mut fixture = Fixture::with_exclusion("share/d/memo.ogg");
+    fixture.rename("share/public.ogg", "share/d/public.ogg");
+    fixture.index_share("share");
+    fixture.write_recording("share/d/new.ogg", 300);
+    assert_eq!(fixture.share_and_list("share"), ["new.ogg", "public.ogg"]);
+
+    fixture.write_recording("share/other.wav", 400);
+    fixture.rename("share/d", "trash");
+    fixture.index_share("share");
+    fixture.rename("trash", "share/d");
+    assert_eq!(fixture.share_and_list("share"), ["new.ogg", "public.ogg"]);
+}
+
+#[test]
+fn same_name_and_size_do_not_make_a_directory_a_copy() {
+    let mut fixture = Fixture::with_exclusion("share/d");
+    fs::create_dir(fixture.get_path("share/e")).unwrap();
+    fs::write(fixture.get_path("share/e/memo.ogg"), [7; 200]).unwrap();
+    assert_eq!(fixture.share_and_list("share"), ["memo.ogg", "public.ogg"]);
+}

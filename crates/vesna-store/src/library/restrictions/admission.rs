@@ -112,6 +112,13 @@ impl Restrictions {
         consents.into_iter().map(|(_, consent)| consent).collect()
     }
 
+    /// Removes the consent that the file with `stamp` has only because it is in a new share.
+    pub(in crate::library) fn remove_implied_consent(&mut self, stamp: Stamp) {
+        for id in self.find_ids(Verdict::Consent(Consent::Metadata), [Subject::State(stamp)]) {
+            self.remove_mark(id, Subject::State(stamp));
+        }
+    }
+
     pub(in crate::library) fn has_consent(&self, stamp: Stamp) -> bool {
         !self.find_consents(stamp).is_empty()
     }

@@ -64,7 +64,7 @@ export const SHARES = {
   },
 
   "disclosure.location": "Location",
-  "disclosure.unchecked": "Unknown format: its content was not checked",
+  "disclosure.unchecked": "Content that Vesna cannot check",
   "disclosure.comment": "Comment",
   "disclosure.owner": "Owner or maker",
   "disclosure.picture": "Embedded picture",
@@ -80,7 +80,7 @@ export const SHARES = {
 
   "omission.changed": "Changed or damaged",
   "omission.unreviewed":
-    "New, with a location, comment, name, picture or unchecked metadata that you have not accepted",
+    "New, with a location, comment, name, picture or unchecked metadata that you have not accepted, or in a folder whose other files you left out",
   "omission.withdrawn_copy": "A copy of a file that you left out",
   "omission.disk_absent": "On a disk that is not connected",
   "omission.data_disk_full": "No space on Vesna’s disk to index it",

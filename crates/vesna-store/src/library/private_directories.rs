@@ -1,0 +1,84 @@
+//! Finds the directories that may be private although the user has not withdrawn them.
+//!
+//! Such a directory lies below a share and offers no file, and either has a file of a withdrawn
+//! directory, or had only withdrawn files and their copies. Its new files wait for a review. This
+//! is decided before any of them is hashed, so none is offered in the meantime.
+
+use std::collections::{HashMap, HashSet};
+use std::path::{Path, PathBuf};
+
+use positioned_io::ReadAt;
+
+use super::entry::Entry;
+use super::fingerprint::Subject;
+use super::open::open_regular_file;
+use super::policy::Policy;
+use super::restrictions::{DecisionId, Restrictions, Verdict};
+
+const SAMPLE_LEN: u64 = 4096;
+
+pub(super) struct PrivateDirectories<'a> {
+    policy: &'a Policy,
+    restrictions: &'a Restrictions,
+    /// Each directory that may be private, with the withdrawal that suggests it.
+    candidates: HashMap<PathBuf, DecisionId>,
+    /// The directories with an unrestricted file at any depth.
+    public_directories: HashSet<PathBuf>,
+}
+
+impl<'a> PrivateDirectories<'a> {
+    pub(super) fn new(policy: &'a Policy, restrictions: &'a Restrictions) -> Self {
+        Self {
+            policy,
+            restrictions,
+            candidates: HashMap::new(),
+            public_directories: HashSet::new(),
+        }
+    }
+
+    pub(super) fn add_entry(&mut self, entry: &Entry) {
+        let directories = self.policy.iter_inner_directories(entry.path());
+        if self.restrictions.find_reason(entry).is_none() {
+            self.public_directories.extend(directories.map(Path::to_owned));
+        } else if let Some(id) = self.find_decision(Subject::Content(entry.hash())) {
+            self.candidates.extend(directories.map(|directory| (directory.to_owned(), id)));
+        }
+    }
+
+    /// Adds a file whose content may be unknown.
+    pub(super) fn add_file(&mut self, path: &Path, size: u64) {
+        for directory in self.policy.iter_inner_directories(path) {
+            if self.public_directories.contains(directory) {
+                break;
+            }
+            // With a constant bit rate, different recordings have the same name and size.
+            let find_original = || {
+                self.find_decision(Subject::Member { directory, path, size })?;
+                self.find_decision(Subject::Sample(&read_sample(path, size)?))
+            };
+            if let Some(id) =
+                self.find_decision(Subject::PrivateParent(directory)).or_else(find_original)
+            {
+                self.candidates.insert(directory.to_owned(), id);
+            }
+        }
+    }
+
+    /// Returns the withdrawal because of which a new file at `path` needs a review.
+    pub(super) fn find_withdrawal(&self, path: &Path) -> Option<DecisionId> {
+        (self.policy.iter_inner_directories(path))
+            .take_while(|&directory| !self.public_directories.contains(directory))
+            .find_map(|directory| self.candidates.get(directory).copied())
+    }
+
+    fn find_decision(&self, subject: Subject<'_>) -> Option<DecisionId> {
+        self.restrictions.find_ids(Verdict::Withdrawn, [subject]).pop_first()
+    }
+}
+
+/// Returns the bytes of a [`Subject::Sample`] of the file at `path`, which has `size`.
+pub(super) fn read_sample(path: &Path, size: u64) -> Option<Vec<u8>> {
+    let mut sample = vec![0; size.min(SAMPLE_LEN) as usize];
+    let offset = size.saturating_sub(SAMPLE_LEN) / 2;
+    open_regular_file(path).ok()?.read_exact_at(offset, &mut sample).ok().map(|()| sample)
+}
