@@ -73,7 +73,7 @@ test("after a login the page asks for the passphrase, and names a failure to sta
   await checkLayout(page, "unlock");
   await page.getByLabel("Парольная фраза").fill("неверная");
   await clickButton(page, "Запустить");
-  await page.getByText("line 1 (listen = 7)").waitFor();
+  await page.getByText(/В строке 1 .*\(listen = 7\) недопустимое значение/).waitFor();
   await writeFile(configurationPath, CONFIGURATION);
   await clickButton(page, "Запустить");
   await page.getByText("Парольная фраза неверна.").waitFor();

@@ -3,24 +3,27 @@
 //! The file belongs to the user: [`save_changes`] replaces the changed values only, and keeps
 //! comments, order and every other value.
 
+mod error;
+
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use toml_edit::{DocumentMut, Item};
 use vesna_node::Config;
 
+use self::error::ConfigError;
+pub(crate) use self::error::convert_error;
 use crate::paths::{expand_home, stage_file};
 
 pub(crate) const FILE_NAME: &str = "config.toml";
 pub(crate) const DEFAULT_DOWNLOAD_DIRECTORY: &str = vesna_store::DOWNLOAD_DIRECTORY;
 /// An empty file that exists while the settings name a proxy.
 pub(crate) const PROXY_MARKER_NAME: &str = "proxy.required";
-const QUOTING_HINT: &str = r"put a path with backslashes in single quotes, as in 'D:\radio'";
 const FORMAT_VERSION: u32 = 2;
 const TEMPLATE: &str = include_str!("config.toml");
 
@@ -101,9 +104,8 @@ pub(crate) fn load(data_directory: &Path) -> Result<Config> {
 /// mirror, bypass a proxy or a quota, and listen on a port that names the program.
 pub(crate) fn load_existing(data_directory: &Path) -> Result<Config> {
     let path = get_path(data_directory);
-    let text = read_text(data_directory)?.with_context(|| {
-        format!("{path:?} is missing or empty; restore it, or write `version = {FORMAT_VERSION}` in it for the defaults")
-    })?;
+    let text = read_text(data_directory)?
+        .ok_or_else(|| ConfigError::MissingConfigFile { path: path.clone() })?;
     // Until the file is rewritten, which a full disk prevents, every read migrates it again.
     if let Some(text) = fs::read_to_string(&path).ok().and_then(|text| migrate_text(&text)) {
         write_text(data_directory, &text).ok();
@@ -112,7 +114,7 @@ pub(crate) fn load_existing(data_directory: &Path) -> Result<Config> {
     ensure!(
         text.parse::<DocumentMut>()?.contains_key("proxy")
             || !data_directory.join(PROXY_MARKER_NAME).exists(),
-        "{path:?} has lost its proxy; restore that line, or write `proxy = \"\"` to connect directly"
+        ConfigError::MissingConfigProxy { path }
     );
     update_proxy_marker(data_directory, &config);
     Ok(config)
@@ -179,28 +181,18 @@ fn replace_value(target: &mut Item, mut item: Item) {
 }
 
 fn parse(text: &str) -> Result<ConfigFile> {
-    let file: ConfigFile = toml_edit::de::from_str(text).map_err(|error| {
-        let offset = error.span().map_or(0, |span| span.start);
-        let line_index = text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
-        let line = text.lines().nth(line_index).unwrap_or_default().trim();
-        let hint = if line.contains('\\') { format!("; {QUOTING_HINT}") } else { String::new() };
-        anyhow!("line {} ({line:.60}): {}{hint}", line_index + 1, error.message())
-    })?;
-    ensure!(
-        file.version == FORMAT_VERSION,
-        "version is {}, but this program reads version {FORMAT_VERSION}",
-        file.version
-    );
-    let directory = file.download_directory.to_string_lossy();
-    ensure!(!directory.trim().is_empty(), "download_directory is empty; name a directory");
+    let file: ConfigFile =
+        toml_edit::de::from_str(text).map_err(|error| ConfigError::from_toml(&error, text))?;
+    let (version, directory) = (file.version, file.download_directory.display().to_string());
+    ensure!(version == FORMAT_VERSION, ConfigError::UnknownConfigVersion { version });
+    ensure!(!directory.trim().is_empty(), ConfigError::ConfigDirectoryEmpty);
     ensure!(
         !directory.contains(char::is_control),
-        "download_directory is {directory:?}, which has control characters; {QUOTING_HINT}"
+        ConfigError::ConfigDirectoryHasEscape { directory }
     );
     ensure!(
         !directory.starts_with(['$', '%']),
-        "download_directory is {directory:?}, but variables are not expanded; write ~ for the home \
-         directory"
+        ConfigError::ConfigDirectoryHasVariable { directory }
     );
     Ok(file)
 }
@@ -208,9 +200,13 @@ fn parse(text: &str) -> Result<ConfigFile> {
 /// Returns the migrated text of the file, unless it is absent or has no setting.
 pub(crate) fn read_text(data_directory: &Path) -> Result<Option<String>> {
     let path = get_path(data_directory);
+    let describe_failure = || format!("cannot read {}", path.display());
     match fs::read_to_string(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
+        Err(error) if error.kind() == ErrorKind::InvalidData => {
+            Err(ConfigError::InvalidConfigEncoding).with_context(describe_failure)
+        }
+        Err(error) => Err(error).with_context(describe_failure),
         Ok(text) if text.parse().is_ok_and(|document: DocumentMut| document.is_empty()) => Ok(None),
         Ok(text) => Ok(migrate_text(&text).or(Some(text))),
     }
@@ -293,6 +289,32 @@ mod tests {
     fn reads_a_file_saved_on_windows() {
         let directory = create_directory("\u{feff}upload_limit_kbit = 800\r\n");
         assert_eq!(load(directory.path()).unwrap().upload_limit_kbit, Some(800));
+    }
+
+    #[test]
+    fn each_error_has_a_reason_that_the_page_translates() {
+        for (content, expected) in [
+            (&b""[..], "missing_config_file"),
+            (b"# \xff", "invalid_config_encoding"),
+            (b"relay = true", "missing_config_proxy"),
+            (b"relay", "invalid_config_syntax"),
+            (br#"download_directory = "D:\music""#, "invalid_config_escape"),
+            (b"relays = true", "unknown_config_key"),
+            (b"listen = 7", "invalid_config_value"),
+            (b"version = 3", "unknown_config_version"),
+            (b"download_directory = ''", "config_directory_empty"),
+            (br#"download_directory = "D:\radio""#, "config_directory_has_escape"),
+            (b"download_directory = '$HOME'", "config_directory_has_variable"),
+        ] {
+            let directory = TempDir::new().unwrap();
+            fs::write(get_path(directory.path()), content).unwrap();
+            fs::write(directory.path().join(PROXY_MARKER_NAME), "").unwrap();
+            let error = convert_error(load_existing(directory.path()).unwrap_err());
+            assert_eq!(error.reason, expected);
+            assert!(error.message.contains(FILE_NAME), "{}", error.message);
+            let messages = include_str!("../web/locales/ru/startup.js");
+            assert!(messages.contains(&format!("\"error.{expected}\"")), "{expected}");
+        }
     }
 
     #[test]

@@ -22,8 +22,6 @@ pub(crate) enum StartupError {
     PageLocked,
     #[error("the node is already set up, so this passphrase or backup was not applied")]
     AlreadySetUp,
-    #[error("{detail}")]
-    InvalidConfigFile { detail: String },
 }
 
 impl Cause for StartupError {
@@ -31,7 +29,6 @@ impl Cause for StartupError {
         match self {
             Self::NodeNotStarted | Self::PageLocked => ErrorKind::Stopped,
             Self::AlreadySetUp => ErrorKind::Conflict,
-            Self::InvalidConfigFile { .. } => ErrorKind::Io,
         }
     }
 }
@@ -51,7 +48,7 @@ pub(crate) fn start_node(
     }
     if !vesna_store::is_initialized(data_directory) {
         let (old, new) = choose_config(data_directory, is_default_directory, None)
-            .map_err(convert_config_error)?;
+            .map_err(config::convert_error)?;
         match &request.backup {
             Some(backup) => import_backup(data_directory, backup, passphrase, (old, new))?,
             None => {
@@ -60,7 +57,7 @@ pub(crate) fn start_node(
             }
         }
     }
-    let config = config::load_existing(data_directory).map_err(convert_config_error)?;
+    let config = config::load_existing(data_directory).map_err(config::convert_error)?;
     let new_passphrase = request.backup.as_ref().and_then(BackupUpload::get_new_passphrase);
     Ok(Node::start(data_directory, new_passphrase.or(passphrase), config)?)
 }
@@ -117,8 +114,4 @@ fn import_backup(
         vesna_store::change_passphrase(data_directory, passphrase, new_passphrase)?;
     }
     Ok(())
-}
-
-fn convert_config_error(error: anyhow::Error) -> vesna_node::Error {
-    StartupError::InvalidConfigFile { detail: format!("{error:#}") }.into()
 }

@@ -81,7 +81,8 @@ async fn set_passphrase(app: App, Input(request): Input<PassphraseRequest>) -> J
 async fn export_backup(app: App, Input(request): Input<PassphraseRequest>) -> JsonResult<Backup> {
     run_to_completion(move || {
         let (directory, current) = (app.data_directory.blocking_lock(), request.current.as_deref());
-        let settings = crate::config::export_text(&directory).map_err(ApiError::io)?;
+        let settings =
+            crate::config::export_text(&directory).map_err(crate::config::convert_error)?;
         let content = vesna_node::export_backup(
             &directory,
             current.map(String::as_str),

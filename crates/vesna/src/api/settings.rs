@@ -7,7 +7,7 @@ use vesna_node::Config;
 
 use super::error::ApiError;
 use super::routes::{App, AppRouter, Input, JsonResult, resolve_path};
-use crate::config::{convert_limit, save_changes};
+use crate::config::{convert_error, convert_limit, save_changes};
 
 pub(super) fn build_router() -> AppRouter {
     Router::new().route("/api/settings", get(get_settings).patch(patch_settings))
@@ -26,7 +26,7 @@ async fn patch_settings(app: App, Input(changes): Input<Map<String, Value>>) -> 
     app.node.set_config(new.clone()).await?;
     if let Err(error) = save_changes(&data_directory, &old, &new) {
         app.node.set_config(old).await?;
-        return Err(ApiError::io(format!("{error:#}")));
+        return Err(convert_error(error).into());
     }
     Ok(Json(new))
 }

@@ -30,8 +30,30 @@ export const STARTUP = {
   "error.page_locked": "This page is locked. Reload it, and enter the passphrase.",
   "error.already_set_up":
     "Vesna has already been set up, probably in another tab. What you entered here was not applied. Reload this page; the passphrase can be changed in Settings.",
-  "error.invalid_config_file":
-    "Vesna’s settings file cannot be used. Correct it, and try again. {detail}",
+  "error.missing_config_file":
+    "The file config.toml in Vesna’s data folder is missing or empty. Restore it, or write “version = 2” in it for the default settings.",
+  "error.inaccessible_config_file":
+    "The file config.toml in Vesna’s data folder cannot be read or written. Check its permissions and the free space on the disk.",
+  "error.invalid_config_encoding":
+    "Save the file config.toml in Vesna’s data folder in the encoding UTF-8.",
+  "error.missing_config_proxy":
+    "The file config.toml in Vesna’s data folder has lost its line “proxy”. Restore it, or write proxy = '' to connect directly.",
+  "error.invalid_config_syntax":
+    "Line {line_number} of config.toml in Vesna’s data folder ({line}) cannot be read. Write each setting once, as name = value, with text in quotes.",
+  "error.invalid_config_escape":
+    "Line {line_number} of config.toml in Vesna’s data folder ({line}) cannot be read. Put a path with backslashes in single quotes, as in 'D:\\radio'.",
+  "error.unknown_config_key":
+    "Line {line_number} of config.toml in Vesna’s data folder ({line}) names an unknown setting. Correct or delete it.",
+  "error.invalid_config_value":
+    "Line {line_number} of config.toml in Vesna’s data folder ({line}) has an invalid value. Correct it, and try again.",
+  "error.unknown_config_version":
+    "The file config.toml in Vesna’s data folder has version {version}, which this program cannot read. Update Vesna.",
+  "error.config_directory_empty":
+    "Name a folder in the line “download_directory” of config.toml in Vesna’s data folder.",
+  "error.config_directory_has_escape":
+    "The line “download_directory” of config.toml in Vesna’s data folder has control characters. Put a path with backslashes in single quotes, as in 'D:\\radio'.",
+  "error.config_directory_has_variable":
+    "Variables do not work in the line “download_directory” of config.toml in Vesna’s data folder ({directory}). Write ~ for the home folder.",
   "error.port_in_use":
     "Another program is using port {port}. Close it, or change the port in the line “listen” of config.toml in Vesna’s data folder.",
   "error.port_forbidden":

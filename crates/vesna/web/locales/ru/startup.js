@@ -29,8 +29,30 @@ export const STARTUP = {
   "error.page_locked": "Страница заблокирована. Обновите её и введите парольную фразу.",
   "error.already_set_up":
     "Vesna уже настроена, вероятно, в другой вкладке. То, что вы ввели здесь, не применено. Обновите страницу; парольную фразу можно изменить в настройках.",
-  "error.invalid_config_file":
-    "Файл настроек Vesna непригоден. Исправьте его и попробуйте снова. {detail}",
+  "error.missing_config_file":
+    "Файл config.toml в папке данных Vesna отсутствует или пуст. Восстановите его или впишите в него «version = 2», чтобы получить настройки по умолчанию.",
+  "error.inaccessible_config_file":
+    "Не удаётся прочитать или записать файл config.toml в папке данных Vesna. Проверьте права доступа и свободное место на диске.",
+  "error.invalid_config_encoding":
+    "Сохраните файл config.toml в папке данных Vesna в кодировке UTF-8.",
+  "error.missing_config_proxy":
+    "Из файла config.toml в папке данных Vesna пропала строка «proxy». Восстановите её или впишите proxy = '', чтобы соединяться напрямую.",
+  "error.invalid_config_syntax":
+    "В строке {line_number} файла config.toml в папке данных Vesna ({line}) ошибка. Каждая настройка пишется один раз, в виде имя = значение, а текст берётся в кавычки.",
+  "error.invalid_config_escape":
+    "В строке {line_number} файла config.toml в папке данных Vesna ({line}) ошибка. Путь с обратной косой чертой заключите в одинарные кавычки: 'D:\\radio'.",
+  "error.unknown_config_key":
+    "В строке {line_number} файла config.toml в папке данных Vesna ({line}) неизвестная настройка. Исправьте или удалите её.",
+  "error.invalid_config_value":
+    "В строке {line_number} файла config.toml в папке данных Vesna ({line}) недопустимое значение. Исправьте его и попробуйте снова.",
+  "error.unknown_config_version":
+    "Файл config.toml в папке данных Vesna имеет версию {version}, которую эта программа не читает. Обновите Vesna.",
+  "error.config_directory_empty":
+    "Укажите папку в строке «download_directory» файла config.toml в папке данных Vesna.",
+  "error.config_directory_has_escape":
+    "В строке «download_directory» файла config.toml в папке данных Vesna есть управляющие символы. Путь с обратной косой чертой заключите в одинарные кавычки: 'D:\\radio'.",
+  "error.config_directory_has_variable":
+    "В строке «download_directory» файла config.toml в папке данных Vesna ({directory}) переменные не работают. Домашнюю папку обозначает знак ~.",
   "error.port_in_use":
     "Порт {port} занят другой программой. Закройте её или измените порт в строке «listen» файла config.toml в папке данных Vesna.",
   "error.port_forbidden":
