@@ -35,6 +35,10 @@ pub(super) struct Model {
     pub(super) withdrawn_paths: BTreeSet<PathBuf>,
     /// The withdrawn paths, and those that may have become so by a rename.
     pub(super) uncertain_paths: BTreeSet<PathBuf>,
+    /// The directories in which a scan may have found a withdrawn file.
+    withdrawal_parents: BTreeSet<PathBuf>,
+    /// The files that were offered after the last scan.
+    pub(super) offered_paths: BTreeSet<PathBuf>,
 }
 
 pub(super) fn is_below(path: &Path, ancestors: &BTreeSet<PathBuf>) -> bool {
@@ -83,14 +87,32 @@ impl Model {
     /// Applies the effect of a scan: what it finds in a withdrawn directory is withdrawn.
     pub(super) fn handle_scan(&mut self) {
         for path in self.list_files(Path::new("")) {
+            if matches!(self.get_privacy(&path), Privacy::Withdrawn | Privacy::Unspecified)
+                || is_below(&path, &self.uncertain_paths)
+            {
+                self.withdrawal_parents.extend(path.parent().map(Path::to_owned));
+            }
+        }
+        for path in self.list_files(Path::new("")) {
             if self.get_privacy(&path) == Privacy::Public && is_below(&path, &self.shares) {
                 if is_below(&path, &self.withdrawn_paths) {
                     self.set_privacy(&path, Privacy::Withdrawn);
-                } else if is_below(&path, &self.uncertain_paths) {
+                } else if is_below(&path, &self.uncertain_paths) || self.may_need_review(&path) {
                     self.set_privacy(&path, Privacy::Unspecified);
                 }
             }
         }
+    }
+
+    /// Returns whether `path` is in a subdirectory whose known files may all be withdrawn.
+    fn may_need_review(&self, path: &Path) -> bool {
+        let directory = path.parent().unwrap();
+        let is_public = |path: &PathBuf| {
+            self.offered_paths.contains(path) && self.get_privacy(path) == Privacy::Public
+        };
+        self.withdrawal_parents.contains(directory)
+            && !self.shares.contains(directory)
+            && !self.list_files(directory).iter().any(is_public)
     }
 
     /// Asserts that the user has offered each of `offered_paths`.

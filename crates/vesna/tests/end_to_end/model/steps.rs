@@ -108,6 +108,7 @@ impl Sequence {
         let offered_paths = self.list_offered_paths();
         self.model.check_safety(&offered_paths);
         self.model.check_liveness(&offered_paths);
+        self.model.offered_paths = offered_paths;
     }
 
     fn list_offered_paths(&self) -> BTreeSet<PathBuf> {

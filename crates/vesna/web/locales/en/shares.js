@@ -80,7 +80,7 @@ export const SHARES = {
 
   "omission.changed": "Changed or damaged",
   "omission.unreviewed":
-    "New, with a location, comment, name, picture or unchecked metadata that you have not accepted, or in a folder whose other files you left out",
+    "New, in a folder whose other files you left out, or with a location, comment, name, picture or unchecked metadata that you have not accepted",
   "omission.withdrawn_copy": "A copy of a file that you left out",
   "omission.disk_absent": "On a disk that is not connected",
   "omission.data_disk_full": "No space on Vesna’s disk to index it",
