@@ -52,3 +52,12 @@ Holes must read as zeros, or a silent chunk would be lost in the conversion. "A 
 Keys in swap, and keys in the memory of a sleeping computer. `mlockall` exceeds the usual limit of 8 MiB. A stopped node without a
 passphrase keeps its last route keys, because routes must survive a restart. The protocol's clock counts suspend, so they expire as
 soon as a laptop wakes; no test suspends a machine.
+
+## Time of a wipe before version 0.2.0
+
+Since 0.2.0, the wipe first reads the records of the downloads. These times were not measured again.
+
+| A suspended node, three runs of a debug build on ext4, 32-core AMD EPYC | |
+| --- | --- |
+| Until the list of friends is overwritten | 3–4 ms |
+| Until `vesna wipe --yes` returns | 15–20 ms |

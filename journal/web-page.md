@@ -41,7 +41,7 @@ delays those writes. The test now reads web storage directly as well, and catche
 
 The API has an event stream, but the traffic graph needs a timer anyway, and a snapshot cannot get out of step as a
 missed event can. Polling was built first, with events as the remedy if it cost too much. It did not: a visible idle page
-costs 0.035% of a core, and a hidden one sends nothing (`docs/web.md` has the table). The worst case is 500 unfinished
+costs 0.035% of a core, and a hidden one sends nothing ([table](#cost-before-version-020)). The worst case is 500 unfinished
 downloads on screen, fetched whole every second, which adds 0.17%. Events were not built.
 
 ## Long lists
@@ -75,3 +75,26 @@ pause would start the next download and its search.
 
 Firefox is untested: Playwright 1.66 cannot open a page in Debian's Firefox ESR 153 (`emulation.setMediaFeaturesOverride`
 is an unknown command).
+
+## Cost before version 0.2.0
+
+These predate the changes to the library and to the list of downloads in 0.2.0, and were not measured again.
+The figures are for a debug build and Chromium 156, on 32 AMD EPYC cores with other load.
+
+| CPU of a node without friends, % of a core | No page | Hidden | Visible |
+| --- | --- | --- | --- |
+| No downloads | 0.000 | 0.000 | 0.03–0.04 |
+| 500 waiting downloads | 0.21 | 0.21–0.22 | 0.38–0.39 |
+
+    tests/browser/run tests/browser/idle-cost.bench.js      # the ranges are of three runs
+
+| From the action to the result on screen, with Playwright's overhead | Time |
+| --- | --- |
+| Open a library of 100,000 files | 0.16–0.25 s |
+| Its next page | 0.12–0.15 s |
+| Filter it, including a typing delay of 0.15 s | 0.21–0.22 s |
+| Open 5,000 downloads | 0.28–0.39 s |
+| Filter them | 0.06–0.07 s |
+| Pause them all | 0.31–0.35 s |
+
+    tests/browser/run tests/browser/scale.test.js           # three runs
