@@ -29,7 +29,10 @@ fn accepting_a_code_twice_keeps_the_friendship() {
     let code = anna.create_invite("Boris".into()).wait().unwrap().code;
     assert_eq!(anna.get_friend("Boris").problem, Some(ConnectionProblem::InvitePending));
     boris.accept_invite("Anna".into(), code.clone()).wait().unwrap();
-    wait_until(|| boris.get_friend("Anna").invite_expires_at_unix_s.is_none());
+    wait_until(|| {
+        let friend = boris.get_friend("Anna");
+        friend.online && friend.invite_expires_at_unix_s.is_none()
+    });
     for name in ["Anna", "Anya"] {
         let error = boris.accept_invite(name.into(), code.clone()).wait().unwrap_err();
         assert_eq!(error.kind, ErrorKind::Conflict);
