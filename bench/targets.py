@@ -14,29 +14,27 @@ import time
 from pathlib import Path
 from typing import Any
 
-# Fetches are faster than the generator assumes, so 0.2 active downloads per node need more of them.
-PEAK_OPTIONS = "--nodes 500"
-
 # The arguments of `vesna-testnet generate`, by scenario name.
 SCENARIOS = {
-    "peak": f"peak {PEAK_OPTIONS}",
-    "placed": f"peak {PEAK_OPTIONS} --mirrors placed",
-    "replicated": f"peak {PEAK_OPTIONS} --mirrors replicated",
-    "arbitrary-entries": f"peak {PEAK_OPTIONS} --mirrors placed --arbitrary-entries",
+    "evening": "evening --nodes 1000 --mirrors placed",
+    "peak": "peak --nodes 500",
+    "placed": "peak --nodes 500 --mirrors placed",
+    "replicated": "peak --nodes 500 --mirrors replicated",
+    "arbitrary-entries": "peak --nodes 500 --mirrors placed --arbitrary-entries",
     "slow-lines": "slow-lines --nodes 500",
     "slow-lines-placed": "slow-lines --nodes 500 --mirrors placed",
     "searches-only": "searches-only --nodes 500",
-    "churn": f"churn {PEAK_OPTIONS}",
-    "churn-placed": f"churn {PEAK_OPTIONS} --mirrors placed",
-    "entry-failure": f"entry-failure {PEAK_OPTIONS}",
-    "busiest-lost": f"busiest-lost {PEAK_OPTIONS} --mirrors placed",
-    "series": f"series {PEAK_OPTIONS}",
+    "churn": "churn --nodes 500",
+    "churn-placed": "churn --nodes 500 --mirrors placed",
+    "entry-failure": "entry-failure --nodes 500",
+    "busiest-lost": "busiest-lost --nodes 500 --mirrors placed",
+    "series": "series --nodes 500",
     "bottleneck": "bottleneck --nodes 500",
-    "broad": f"peak {PEAK_OPTIONS} --broad-share 0.3",
-    "twice-peak": f"peak {PEAK_OPTIONS} --load 2",
+    "broad": "peak --nodes 500 --broad-share 0.3",
+    "twice-peak": "peak --nodes 500 --load 2",
     "broad-overload": "searches-only --nodes 500 --load 4 --broad-share 0.3",
-    "overload": f"overload {PEAK_OPTIONS}",
-    "flooder": f"flooder {PEAK_OPTIONS}",
+    "overload": "overload --nodes 500",
+    "flooder": "flooder --nodes 500",
     "flash-crowd": "flash-crowd --nodes 500",
     "idle-hops": "idle-hops",
     "slow-hop": "slow-hop",
