@@ -75,3 +75,58 @@ route carries, so they now bound the trials, which still grow by a quarter in ea
 
 **Shortest first at the source** is deleted. On 600 slow lines without mirrors it gave 0.71 / 0.10 and 1.11 / 0.09 on two seeds, against
 0.68 / 0.13 and 1.12 / 0.15 with equal weights. It also told the source how much of the file was missing.
+
+## On real processes
+
+`12702c6` and `a5fd198` ran alternately on the same eight machines, on identical scenarios with `--fetch-load 2`, three seeds each.
+
+| Scenario | Fetches | `12702c6` | `a5fd198` |
+| --- | --- | --- | --- |
+| Half of 2,000 nodes, placed copies | 999 | 6.21 / 0.99 | 6.83 / 1.48 |
+| Its seeds | | 6.24 / 0.52, 6.67 / 1.50, 5.96 / 1.29 | 6.41 / 0.65, 7.03 / 1.97, 6.84 / 1.84 |
+| Half of 1,600 nodes, no mirrors | 629 | 4.79 / 0.40 | 4.89 / 0.64 |
+| 1,000 slow lines, no mirrors | 224 | 1.18 / 0.16 | 1.64 / 0.35 |
+| 1,000 nodes, all online, no mirrors | 1,011 | 11.01 / 1.04 | 10.76 / 1.01 |
+
+So the changes cost 2% with all nodes online. On half of 40,000 nodes, with one run of each on 144 machines:
+
+| | `12702c6` | `a511efc` | With priorities |
+| --- | --- | --- | --- |
+| Rate | 5.72 / 1.27 | 6.46 / 1.67 | 6.81 / 1.71 |
+| Search latency, median / p95, s | 3.18 / 4.26 | 2.94 / 4.01 | 2.80 / 3.92 |
+| All upload of an ADSL line, Mbit/s | 0.57 | 0.34 | |
+
+**Most of the way from 2.6 / 0.6 is the scenario, not the protocol:** twice the copies, no initial burst and more entries. The protocol's
+own gain is 13% / 31%. The flow model had predicted the old rule within 10%, and overrated the new one's slowest 5% by a quarter.
+
+More entries serve more users, and lower the figures. With `--max-entries 2`, 72% of the users of the first seed above have an entry
+online, and fetch at 7.35 / 3.46. With all trusted friends, about 95% have one, and those who were added often have only a weak one.
+
+## Crowds
+
+With listeners serving nothing, 150 of 500 nodes that fetched from one 10 Mbit/s holder had a median of zero, and four finished. The
+source served first whoever had a fast line, and most of those would never share the file. It now serves first those that will share it
+(`cd800e3`), which gives 2.22 / 1.91. Turning the crowd's rule off at fast sources lost in the simulator: 0.32 against 2.07 for that
+crowd, and 6.17 against 8.12 for one in a priority shard.
+
+## Which commit each published figure has
+
+The runs of 40,000 nodes are `a511efc`, and the pooled runs and the anonymity tables are `a5fd198`. The single runs are from commits
+up to `cd800e3`. After `a511efc`, the protocol changed only for crowds, deposits, mirrors' copying, the matching of romanized names, and the
+time at which a relay stops calling a query recent.
+
+## Do longer holds cost anonymity?
+
+The holders that a friend names by probing and downloading rose from 1.2% to 3.4% on seed 1, and we suspected the longer holds. More seeds
+of `--experiment holders` on 10,000 nodes show no effect that exceeds the spread. Three of 49 runs timed out, and are left out.
+
+| Tuning | Seeds | Named, mean % | Range |
+| --- | --- | --- | --- |
+| Shipped | 13 | 3.9 | 1.1–8.8 |
+| `max_hold_offset_ms=400`, the old limit | 11 | 3.5 | 0.2–8.5 |
+| `hold_jitter_share=0.4`, from 0.15 | 11 | 3.7 | 0.5–6.0 |
+| `hold_jitter_ms=40`, from 15 | 11 | 3.4 | 1.3–7.7 |
+
+The standard error is about 0.6. What varies is whether the guesser finds the entry, in 1 to 66% of the cases; with the entry granted,
+every run names 10 to 17%. So the earlier 1.2% may have been one lucky seed, though we did not repeat these seeds on the old rule.
+More jitter is no defence.
