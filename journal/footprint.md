@@ -60,3 +60,21 @@ and 1.98 after. The price is build time. Each release binary links for about 3 m
 - **The CPU profile is flat.** Before the changes, QUIC took about 22% of the samples, sealing hits 13.5%, the line emulator about 7%,
   library lookups 5% and the allocator 8%. Sealing is two X25519 operations for each hit. Most of the growth of CPU time since
   `17839cf` remains, and was not attributed.
+
+## Version 0.2.0
+
+The manual's figures were measured again. The earlier ones are from a more heavily loaded machine, and `release` has since lost
+link-time optimization, so a difference is not that of the code alone. None was profiled.
+
+| Figure | Earlier | 0.2.0 |
+| --- | --- | --- |
+| Index 100,000 tiny files | 3.2–4.3 s, 69 MB | 6.2–7.0 s, 79–85 MB |
+| Look up one of them; the check of its size and times now runs on another thread | 3–4 µs | 81–90 µs |
+| List a page of them, which sorts all paths | 5–7 ms | 53–76 ms |
+| The loop at 400 searches/s, without and with that library, % of a core | 1.5–1.7; 2.0–2.3 | 2.5; 4.5 |
+| 5,000 downloads without a holder, % of a core | 2.5–2.8 | 5.5 |
+| A relay on home links over TCP, CPU s per GB | 30 | 74 |
+| The same over UDP, `dist` | 8.3 | 14.1 |
+
+Much of the last difference is not the code's. On the same idle machine, one run each of the previous release took 13.0 s per GB for 20 MB
+on home links and 4.4 for 200 MB unshaped. Its published figures were 10.0 and 3.4, and 0.2.0 takes 15.5 and 5.0.
