@@ -26,10 +26,10 @@ use vesna_proto::{
 use zeroize::Zeroizing;
 
 pub(crate) use self::copy_file::CopyFile;
-use self::copy_file::{CopyDirectory, CopyId, is_damage};
+use self::copy_file::{CopyDirectory, CopyId};
 use self::index::{Index, PartialCopy};
 use crate::directory::{Cipher, list_content_files};
-use crate::error::IoResultExt;
+use crate::error::{IoResultExt, is_damage};
 use crate::lru::Lru;
 use crate::platform;
 

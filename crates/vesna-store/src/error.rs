@@ -188,3 +188,9 @@ impl<T> IoResultExt<T> for io::Result<T> {
         }
     }
 }
+
+/// Returns whether `error` shows that a stored file is lost, and not only unreadable for now.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
+}

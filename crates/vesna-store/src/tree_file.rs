@@ -69,12 +69,6 @@ impl TreeFile {
         Self { file, content_size, keystream, pages: Vec::new() }
     }
 
-    /// Returns whether `error`, from [`Self::open`], means that the tree is absent or damaged.
-    pub(crate) fn is_unusable(error: &io::Error) -> bool {
-        use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-        matches!(error.kind(), NotFound | InvalidData | UnexpectedEof)
-    }
-
     /// Writes the nodes that are present to a new tree at `path`.
     pub(crate) fn copy_to(
         &mut self,

@@ -22,6 +22,7 @@ use vesna_proto::{CHUNK_LEN, ChunkSet, tree};
 
 use super::CopyDescription;
 use crate::directory::{Cipher, Format, HEADER_LEN, generate_bytes};
+use crate::error::is_damage;
 use crate::{Error, platform};
 
 const CHUNKS_OFFSET: usize = 4096;
@@ -56,12 +57,6 @@ impl CopyDirectory {
     pub(super) fn get_path(&self, id: CopyId) -> PathBuf {
         self.path.join(format!("{:064x}", id.0))
     }
-}
-
-/// Returns whether `error` shows that a copy is lost, and not only unreadable for now.
-pub(super) fn is_damage(error: &io::Error) -> bool {
-    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
 }
 
 /// An open copy.

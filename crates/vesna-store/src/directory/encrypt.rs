@@ -14,7 +14,7 @@ use super::{
     build_file_path, document, has_passphrase, list_content_files, list_files, parse_file_stem,
 };
 use crate::download::content_file::{self, PLAINTEXT_EXTENSION};
-use crate::error::IoResultExt;
+use crate::error::{IoResultExt, is_damage};
 use crate::tree_file::TreeFile;
 use crate::{Error, platform};
 
@@ -111,7 +111,7 @@ fn copy_content_file(path: &Path, subdirectory: &str, target: &DataDirectory) ->
     match TreeFile::open(path, &Cipher::PLAINTEXT) {
         // A complete tree is computed again if a power loss damages it.
         Ok(mut tree) => tree.copy_to(&target_path, target.cipher(), subdirectory != TREE_DIRECTORY),
-        Err(error) if TreeFile::is_unusable(&error) => Ok(()),
+        Err(error) if is_damage(&error) => Ok(()),
         Err(error) => Err(error),
     }
 }

@@ -22,6 +22,7 @@ use super::space::SpaceAllocator;
 use crate::chunk_io::ChunkSink;
 use crate::copy_store::CopyFile;
 use crate::directory::PARTIAL_DIRECTORY;
+use crate::error::is_damage;
 use crate::lru::Lru;
 use crate::tree_file::TreeFile;
 use crate::{DataDirectory, platform};
@@ -114,7 +115,7 @@ impl Partial {
         let tree = match TreeFile::open(&paths.tree, directory.cipher()) {
             Ok(tree) if tree.content_size() == size => tree,
             // A lack of descriptors, for example, must not cost the chunks that are stored.
-            Err(error) if !TreeFile::is_unusable(&error) => {
+            Err(error) if !is_damage(&error) => {
                 return Err(error);
             }
             _ => TreeFile::create(&paths.tree, size, directory.cipher())?,
