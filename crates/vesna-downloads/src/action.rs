@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use vesna_proto::{ContentHash, Resume};
 
-use crate::{Download, DownloadFailure, Origin};
+use crate::{CollectionOrigin, Download, DownloadFailure};
 
 /// Work for the caller. Actions on the storage for one hash must run in order.
 #[derive(Debug, PartialEq)]
@@ -105,18 +105,25 @@ pub enum TargetKind {
     /// It was read as a collection before.
     Collection,
     /// It is a file of a collection, and is saved whatever it is.
-    Member(Origin),
+    Member(CollectionOrigin),
 }
 
 impl TargetKind {
     /// Returns whether a copy that the node holds elsewhere may take the place of the transfer.
     pub fn allows_local_copy(self) -> bool {
-        !matches!(self, Self::Member(origin) if origin != Origin::Local)
+        !matches!(self, Self::Member(origin) if origin != CollectionOrigin::Local)
     }
 
     /// Returns whether the fetched file may be offered to other nodes.
     pub fn allows_offer(self) -> bool {
-        !matches!(self, Self::Member(Origin::Stranger | Origin::Depositor | Origin::Catalog))
+        !matches!(
+            self,
+            Self::Member(
+                CollectionOrigin::Stranger
+                    | CollectionOrigin::Depositor
+                    | CollectionOrigin::Catalog
+            )
+        )
     }
 }
 

@@ -30,7 +30,7 @@ pub struct CollectionListing {
     /// Orders the editions that have one key and one title.
     pub serial: u64,
     /// Who has chosen the files.
-    pub origin: Origin,
+    pub origin: CollectionOrigin,
     /// The files, in order.
     pub members: Vec<Member>,
 }
@@ -47,7 +47,7 @@ pub struct Member {
 /// Who has chosen the files of a collection, and so might use it to test which the node holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Origin {
+pub enum CollectionOrigin {
     /// Anyone. Its members are fetched even if the node holds them elsewhere, and are not offered.
     #[default]
     Stranger,
@@ -68,7 +68,7 @@ pub(crate) struct Collection {
     pub(crate) directory: PathBuf,
     pub(crate) publisher_key: Option<String>,
     pub(crate) serial: u64,
-    pub(crate) origin: Origin,
+    pub(crate) origin: CollectionOrigin,
     /// Whether the node has opened an edition with a higher serial.
     pub(crate) is_superseded: bool,
     /// The number of files that the collection lists. Not all of them need be members.
@@ -124,7 +124,10 @@ impl Downloads {
     /// edition has withdrawn that signature.
     pub fn find_publisher_key(&self, id: u64) -> Option<&str> {
         let request = self.requests.get(id).filter(|request| !request.is_retracted)?;
-        self.find_collection(request).filter(|it| !it.is_superseded)?.publisher_key.as_deref()
+        self.find_collection(request)
+            .filter(|collection| !collection.is_superseded)?
+            .publisher_key
+            .as_deref()
     }
 
     /// Returns the directory of each collection in the list.
@@ -190,8 +193,11 @@ impl Downloads {
 
     /// Returns whether the collection in `directory` has a member with `hash`.
     pub(crate) fn has_member(&self, directory: &Path, hash: ContentHash) -> bool {
-        let members = self.requests.iter_by_hash(hash).filter(|it| it.member_of.is_some());
-        members.filter_map(|it| self.find_collection(it)).any(|it| it.directory == directory)
+        let members =
+            self.requests.iter_by_hash(hash).filter(|request| request.member_of.is_some());
+        members
+            .filter_map(|member| self.find_collection(member))
+            .any(|collection| collection.directory == directory)
     }
 
     fn check_listing(
@@ -200,7 +206,8 @@ impl Downloads {
         listing: &CollectionListing,
         directory: &Path,
     ) -> Result<(), DownloadFailure> {
-        let mut hashes: Vec<ContentHash> = listing.members.iter().map(|it| it.hash).collect();
+        let mut hashes: Vec<ContentHash> =
+            listing.members.iter().map(|member| member.hash).collect();
         hashes.sort_unstable();
         if hashes.chunk_by(PartialEq::eq).any(|copies| copies.len() > MAX_COPY_COUNT) {
             return Err(DownloadFailure::RepeatedFile { max_count: MAX_COPY_COUNT });

@@ -139,8 +139,9 @@ impl Downloads {
     /// Adds the fingerprints of its members to the collection `id`. Format version 2 stored none.
     pub(crate) fn add_member_fingerprints(&mut self, id: u64) {
         let members = self.requests.iter_members(id).filter(|member| !member.is_retracted);
-        let fingerprints: Vec<Fingerprint> =
-            members.flat_map(|it| Fingerprint::from_file(&it.hash, &it.label.to_path())).collect();
+        let fingerprints: Vec<Fingerprint> = members
+            .flat_map(|member| Fingerprint::from_file(&member.hash, &member.label.to_path()))
+            .collect();
         self.update_collection(id, |collection| collection.fingerprints.extend(fingerprints));
     }
 

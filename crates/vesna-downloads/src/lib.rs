@@ -26,7 +26,7 @@ pub use action::{
     Action, Change, CompletionId, Deletion, FileMove, Recovery, SaveError, SavedFile, Target,
     TargetKind,
 };
-pub use collection::{CollectionListing, Member, Origin};
+pub use collection::{CollectionListing, CollectionOrigin, Member};
 pub use download::{
     CollectionSummary, Download, DownloadFailure, DownloadState, FailureCause, Membership,
 };

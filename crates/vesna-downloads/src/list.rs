@@ -47,7 +47,8 @@ impl RequestList {
 
     /// The name of a file that the user has deleted is not stored again.
     pub(crate) fn to_stored(&self) -> StoredRequests {
-        let is_gone = |it: &Request| it.state.is_finished() && it.presence == Presence::Gone;
+        let is_gone =
+            |request: &Request| request.state.is_finished() && request.presence == Presence::Gone;
         let requests = self.iter().filter(|request| !is_gone(request));
         StoredRequests { last_id: self.last_id, requests: requests.cloned().collect() }
     }
@@ -155,6 +156,9 @@ impl RequestList {
 
     /// Returns the IDs of the requests for `hash` that satisfy `predicate`.
     pub(crate) fn list_ids(&self, hash: ContentHash, predicate: fn(&Request) -> bool) -> Vec<u64> {
-        self.iter_by_hash(hash).filter(|request| predicate(request)).map(|it| it.id).collect()
+        self.iter_by_hash(hash)
+            .filter(|request| predicate(request))
+            .map(|request| request.id)
+            .collect()
     }
 }

@@ -70,8 +70,9 @@ impl Downloads {
             report_time: None,
         };
         let collections = downloads.iter_collections();
-        let directories: Vec<_> =
-            collections.map(|(request, it)| (request.id, it.directory.clone())).collect();
+        let directories: Vec<_> = collections
+            .map(|(request, collection)| (request.id, collection.directory.clone()))
+            .collect();
         for (id, directory) in directories {
             downloads.actions.push_back(Action::ReserveDirectory(directory));
             downloads.requests.stale_collections.insert(id);
@@ -126,7 +127,9 @@ impl Downloads {
     pub fn list_descriptions(&self) -> Vec<(u64, FileInfo)> {
         let describe_file = |request: &Request| {
             let Label { name, mut directory, size } = request.label.clone();
-            if let Some(collection) = request.member_of.and_then(|it| self.requests.get(it.id)) {
+            if let Some(collection) =
+                request.member_of.and_then(|membership| self.requests.get(membership.id))
+            {
                 directory = format!("{}/{directory}", collection.label.name);
             }
             let tags = request.tags.as_deref().cloned().unwrap_or_default();
@@ -141,7 +144,9 @@ impl Downloads {
     }
 
     fn iter_running(&self) -> impl Iterator<Item = &Request> {
-        self.requests.iter().filter(|it| it.state == DownloadState::Running && !it.is_expanded())
+        self.requests
+            .iter()
+            .filter(|request| request.state == DownloadState::Running && !request.is_expanded())
     }
 
     /// Returns the hashes whose partial downloads must be kept.
@@ -191,7 +196,8 @@ impl Downloads {
 
     /// Pauses the running requests among `ids` and their members.
     pub fn pause_requests(&mut self, now: Time, ids: &[u64]) -> Result<(), RequestError> {
-        let is_running = |it: &Request| it.state == DownloadState::Running && !it.is_expanded();
+        let is_running =
+            |request: &Request| request.state == DownloadState::Running && !request.is_expanded();
         for id in self.list_with_members(ids, is_running)? {
             self.change_state(now, id, DownloadState::Paused);
         }
@@ -218,7 +224,9 @@ impl Downloads {
 
     /// Runs the request `id`. If it was completed, its file is verified again.
     pub(crate) fn resume_request(&mut self, now: Time, id: u64) {
-        let Some(request) = self.requests.get(id).filter(|it| !it.is_expanded()) else { return };
+        let Some(request) = self.requests.get(id).filter(|request| !request.is_expanded()) else {
+            return;
+        };
         let hash = request.hash;
         match (request.state, request.activity.stall) {
             (DownloadState::Failed, _) if request.needs_move => {
@@ -277,7 +285,7 @@ impl Downloads {
         let mut all_ids = BTreeSet::new();
         for &id in ids.iter().collect::<BTreeSet<_>>() {
             let requests = self.requests.iter_members(id).chain([self.get_request(id)?]);
-            all_ids.extend(requests.filter(|it| predicate(it)).map(|request| request.id));
+            all_ids.extend(requests.filter(|request| predicate(request)).map(|request| request.id));
         }
         Ok(all_ids)
     }

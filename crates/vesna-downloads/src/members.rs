@@ -165,7 +165,8 @@ impl Downloads {
         });
         // A verification takes no share of the line.
         let started = self.iter_stage(id, MemberStage::AwaitingVerification).chain(next_members);
-        for (member_id, hash) in started.map(|it| (it.id, it.hash)).collect::<Vec<_>>() {
+        for (member_id, hash) in started.map(|member| (member.id, member.hash)).collect::<Vec<_>>()
+        {
             self.requests.update(member_id, |member| member.activity = Activity::default());
             self.advance_transfer(now, hash);
         }
@@ -236,6 +237,8 @@ impl Downloads {
 
     pub(crate) fn iter_stage(&self, id: u64, stage: MemberStage) -> impl Iterator<Item = &Request> {
         let members = self.requests.get_members(id).into_iter();
-        members.flat_map(move |it| it.iter_stage(stage)).filter_map(|id| self.requests.get(id))
+        members
+            .flat_map(move |members| members.iter_stage(stage))
+            .filter_map(|id| self.requests.get(id))
     }
 }

@@ -22,7 +22,8 @@ impl Downloads {
         now: Time,
         results: Vec<(FileMove, Result<(), DownloadFailure>)>,
     ) {
-        let hashes = Vec::from_iter(results.iter().map(|(it, _)| it.retracted_target.hash));
+        let hashes =
+            Vec::from_iter(results.iter().map(|(file_move, _)| file_move.retracted_target.hash));
         for (file_move, result) in results {
             let id = file_move.retracted_target.id;
             self.moving_ids.remove(&id);
@@ -39,7 +40,7 @@ impl Downloads {
             match result {
                 Ok(()) => {
                     // Another edition may have arrived in the meantime.
-                    let due_move = self.requests.get(id).and_then(|it| self.build_move(it));
+                    let due_move = self.requests.get(id).and_then(|member| self.build_move(member));
                     let is_done = due_move.is_none_or(|due_move| due_move == file_move);
                     self.requests.update(id, |member| member.needs_move = !is_done);
                     self.report_change(id, Change::State);
@@ -72,7 +73,7 @@ impl Downloads {
     pub(crate) fn retry_moves(&mut self) {
         let has_moves = |&id: &u64| self.iter_stage(id, MemberStage::Moving).next().is_some();
         let ids: Vec<u64> =
-            self.iter_collections().map(|(it, _)| it.id).filter(has_moves).collect();
+            self.iter_collections().map(|(request, _)| request.id).filter(has_moves).collect();
         self.requests.stale_collections.extend(ids);
     }
 

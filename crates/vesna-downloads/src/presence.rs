@@ -38,7 +38,10 @@ impl Presence {
 impl Downloads {
     /// Returns the files of all requests, each with its hash.
     pub fn list_saved_files(&self) -> Vec<(SavedFile, ContentHash)> {
-        self.requests.iter().filter_map(|it| Some((it.file.clone()?, it.hash))).collect()
+        self.requests
+            .iter()
+            .filter_map(|request| Some((request.file.clone()?, request.hash)))
+            .collect()
     }
 
     /// Returns the paths of the files of the request `id` and of its members.
@@ -55,8 +58,12 @@ impl Downloads {
                 old.size == file.size && (old != file || request.presence != presence)
             })
         };
-        let ids: Vec<u64> =
-            self.requests.iter_by_path(old_path).filter(has_changed).map(|it| it.id).collect();
+        let ids: Vec<u64> = self
+            .requests
+            .iter_by_path(old_path)
+            .filter(has_changed)
+            .map(|request| request.id)
+            .collect();
         for id in ids {
             self.requests.update(id, |request| {
                 (request.file, request.presence) = (Some(file.clone()), presence);
@@ -76,7 +83,8 @@ impl Downloads {
     /// Takes `path` from all requests but those for `new_hash`, whose content is now there.
     /// Deleting them must not delete that file.
     pub(crate) fn release_path(&mut self, now: Time, path: &Path, new_hash: Option<ContentHash>) {
-        let replaced = self.requests.iter_by_path(path).filter(|it| Some(it.hash) != new_hash);
+        let replaced =
+            self.requests.iter_by_path(path).filter(|request| Some(request.hash) != new_hash);
         let mut ids: BTreeSet<u64> = replaced.map(|request| request.id).collect();
         let take_file = |request: &mut Request| {
             (request.file, request.needs_move) = (None, false);
@@ -101,9 +109,11 @@ impl Downloads {
     /// Gives an altered file its own request before `id` is fetched again, so that the user can
     /// still find and delete it. In a signed collection, it must also give up the signed name.
     pub(crate) fn detach_altered_file(&mut self, id: u64) {
-        let request = self.requests.get(id).filter(|it| it.presence == Presence::Altered);
+        let request = self.requests.get(id).filter(|request| request.presence == Presence::Altered);
         let Some(request @ Request { file: Some(file), .. }) = &request.cloned() else { return };
-        let is_signed = self.find_collection(request).is_some_and(|it| it.publisher_key.is_some());
+        let is_signed = self
+            .find_collection(request)
+            .is_some_and(|collection| collection.publisher_key.is_some());
         let altered_id = self.add_saved_file(request.hash, file.clone());
         self.requests.update(altered_id, |altered| {
             altered.set_state(DownloadState::Missing);

@@ -70,7 +70,8 @@ impl Downloads {
         &self,
         ids: &[u64],
     ) -> Result<BTreeMap<u64, ContentHash>, RequestError> {
-        let ids = self.list_with_members(ids, |it| self.requests.get_members(it.id).is_none())?;
+        let ids =
+            self.list_with_members(ids, |request| self.requests.get_members(request.id).is_none())?;
         let requests = ids.iter().filter_map(|&id| self.requests.get(id));
         let paths = requests.clone().filter_map(Request::saved_path);
         let same_files = paths.flat_map(|path| self.requests.iter_by_path(path));
@@ -179,7 +180,7 @@ impl Downloads {
 
     /// Issues the pending removals for `hash`, on which the storage is not working.
     pub(crate) fn issue_removals(&mut self, hash: ContentHash) {
-        let is_pending = |request: &Request| request.removal.is_some_and(|it| !it.is_started);
+        let is_pending = |request: &Request| request.removal.is_some_and(|stage| !stage.is_started);
         for id in self.requests.list_ids(hash, is_pending) {
             let request = self.requests.get(id).filter(|_| !self.moving_ids.contains(&id));
             let Some(request) = request else { continue };
@@ -198,7 +199,9 @@ impl Downloads {
     pub(crate) fn remove_oldest_completed(&mut self, now: Time) {
         let mut kept_count = 0;
         let mut ids = Vec::new();
-        for request in self.requests.iter_top_level().rev().filter(|it| it.state.is_finished()) {
+        for request in
+            self.requests.iter_top_level().rev().filter(|request| request.state.is_finished())
+        {
             if kept_count >= MAX_COMPLETED_COUNT {
                 ids.push((request.id, request.is_hidden));
             }

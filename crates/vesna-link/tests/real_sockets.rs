@@ -25,7 +25,7 @@ struct Node {
 }
 
 impl Node {
-    fn run_turn(&mut self) {
+    fn run_iteration(&mut self) {
         let deadline = Instant::now() + Duration::from_millis(1);
         self.links.wait(Instant::now(), &mut self.socket, Some(deadline)).unwrap();
         let now = Instant::now();
@@ -78,7 +78,7 @@ fn transfer_messages(nodes: &mut [Node; 2], message_count: usize) {
             format!("{} unsent, {} received, {status:?}", node.outbox.len(), node.inbox.len())
         };
         assert!(Instant::now() < deadline, "timeout: {:#?}", nodes.each_ref().map(describe));
-        nodes.iter_mut().for_each(Node::run_turn);
+        nodes.iter_mut().for_each(Node::run_iteration);
     }
     expected.sort();
     for node in nodes {
@@ -102,7 +102,7 @@ fn one_socket_serves_ipv4_and_ipv6() {
 }
 
 #[test]
-fn junk_and_plain_quic_get_no_reply() {
+fn random_bytes_and_plain_quic_get_no_reply() {
     let sockets = [bind_socket("127.0.0.1:0"), bind_socket("127.0.0.1:0")];
     let mut nodes = create_nodes(sockets, "127.0.0.1");
     let destination = nodes[0].socket.get_local_address();

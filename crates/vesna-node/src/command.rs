@@ -7,7 +7,7 @@ use vesna_store::EventQueue;
 use crate::channel::{Publisher, Responder};
 use crate::context::Context;
 use crate::deposits::DepositCall;
-use crate::downloads::Downloads;
+use crate::downloads::DownloadDriver;
 use crate::editions::Editions;
 use crate::friends::Friends;
 use crate::library::Library;
@@ -41,7 +41,7 @@ pub(crate) enum Command {
     Mirror(Call<Mirror>),
     Searches(Call<Searches>),
     Deposits(DepositCall),
-    Downloads(Call<Downloads>),
+    Downloads(Call<DownloadDriver>),
     Editions(Call<Editions>),
     CreateInvite(FriendName, Responder<Invite>),
     StartDownloads(Vec<NewRequest>, Responder<Vec<Download>>),

@@ -225,7 +225,7 @@ fn read_name(text: &str) -> Option<String> {
         query += piece;
         rest = after.trim_start_matches(is_line_decoration);
     }
-    let parameter = query.split('&').find(|it| it.to_ascii_lowercase().starts_with("name="))?;
+    let parameter = query.split('&').find(|pair| pair.to_ascii_lowercase().starts_with("name="))?;
     let (_, name) = form_urlencoded::parse(trim_name(parameter).as_bytes()).next()?;
     (!name.is_empty() && !name.contains(char::REPLACEMENT_CHARACTER)).then(|| name.into_owned())
 }
@@ -252,7 +252,9 @@ fn trim_name(text: &str) -> &str {
     let is_in_extension = |character: char| character.is_ascii_alphanumeric() || character == '-';
     let text = trim_closing_marks(text);
     let mut ends = text.rmatch_indices('.').map(|(index, _)| {
-        text[index + 1..].find(|it| !is_in_extension(it)).map_or(text.len(), |len| index + 1 + len)
+        text[index + 1..]
+            .find(|character| !is_in_extension(character))
+            .map_or(text.len(), |len| index + 1 + len)
     });
     match ends.find(|&end| has_extension(&text[..end])) {
         Some(end) if !text[end..].starts_with(['%', '+', '_', '.']) => &text[..end],

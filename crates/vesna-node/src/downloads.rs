@@ -25,7 +25,7 @@ use crate::context::Context;
 use crate::editions::FetchedCollections;
 use crate::{Download, DownloadState, Error};
 
-pub(crate) struct Downloads {
+pub(crate) struct DownloadDriver {
     machine: vesna_downloads::Downloads,
     fetched_collections: FetchedCollections,
     queries: Queries,
@@ -35,7 +35,7 @@ pub(crate) struct Downloads {
     removed_hashes: HashSet<ContentHash>,
 }
 
-impl Downloads {
+impl DownloadDriver {
     /// Restarts the requests that were running when the node stopped.
     pub(crate) fn load(context: &mut Context, stored: StoredRequests, waker: Waker) -> Self {
         let find_file = context.protocol.storage().library().index_completions();

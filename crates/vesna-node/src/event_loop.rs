@@ -24,7 +24,7 @@ use crate::command::Command;
 use crate::context::{Context, get_unix_time};
 use crate::deposits::DepositThread;
 use crate::documents::Document;
-use crate::downloads::Downloads;
+use crate::downloads::DownloadDriver;
 use crate::editions::Editions;
 use crate::error::system::SystemError;
 use crate::friends::{Friends, LinkUpdate};
@@ -57,7 +57,7 @@ pub(crate) struct EventLoop {
     library: Library,
     mirror: Mirror,
     searches: Searches,
-    downloads: Downloads,
+    downloads: DownloadDriver,
     deposits: DepositThread,
     editions: Editions,
     traffic: TrafficHistory,

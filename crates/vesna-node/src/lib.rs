@@ -60,8 +60,8 @@ pub use vesna_downloads::{
 };
 pub use vesna_link::Transport;
 pub use vesna_proto::deposit::{
-    DepositedFile, FileState as DepositedFileState, Refusal as DepositRefusal,
-    Schedule as ReleaseSchedule, SessionState as DepositState, Tally as FileTally,
+    DepositedFile, FileState as DepositedFileState, FileTotals, Refusal as DepositRefusal,
+    Schedule as ReleaseSchedule, SessionState as DepositState,
 };
 pub use vesna_proto::mirror::CopyState;
 pub use vesna_proto::terms::Rank;

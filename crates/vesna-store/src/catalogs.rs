@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::mirror::{Catalog, CatalogTotals, CopyState, Shard, ShardSource};
 use vesna_proto::{ContentHash, FileInfo};
 
-use self::session::Session;
+use self::session::EditingSession;
 pub use self::session::{CatalogChange, CatalogUpdate};
 use crate::collection::normalize_title;
 use crate::directory::{CATALOG_DIRECTORY, SharedDocument, generate_bytes};
@@ -92,7 +92,7 @@ pub struct Catalogs {
     document: SharedDocument<Document>,
     shards: OnceLock<Arc<CopyStore>>,
     /// Held for each change. It caches the catalog that was last changed.
-    session: Mutex<Option<Session>>,
+    session: Mutex<Option<EditingSession>>,
     is_stopping: AtomicBool,
 }
 
@@ -152,7 +152,7 @@ impl Catalogs {
         let mut cached_session = self.session.lock();
         let (edition, shards) = (self.find_edition(title)?, self.open_shards()?);
         let catalog = decode_catalog(edition.body())?;
-        let mut session = Session::resume(cached_session.take(), &catalog, shards)?;
+        let mut session = EditingSession::resume(cached_session.take(), &catalog, shards)?;
         let (added_count, removed) = session.apply_change(shards, change)?;
         self.store_shards(shards, &session.editor.finish())?;
         self.document.update(|document| {
@@ -173,7 +173,7 @@ impl Catalogs {
     pub fn list_announcements(&self, title: &str) -> Result<Vec<Announcement>, Error> {
         let mut cached_session = self.session.lock();
         let catalog = decode_catalog(self.find_edition(Some(title))?.body())?;
-        let session = Session::resume(cached_session.take(), &catalog, self.open_shards()?)?;
+        let session = EditingSession::resume(cached_session.take(), &catalog, self.open_shards()?)?;
         Ok(cached_session.insert(session).announcements.values().cloned().collect())
     }
 
@@ -226,7 +226,7 @@ impl Catalogs {
         {
             return Err(CatalogError::CatalogShardsNotFound { count }.into());
         }
-        self.publish_session(title, &Session::open(catalog, shards)?)
+        self.publish_session(title, &EditingSession::open(catalog, shards)?)
     }
 
     /// Loads the shards, if there are any, so that they are offered.
@@ -286,7 +286,7 @@ impl Catalogs {
             .add_context("write in", shards.path())
     }
 
-    fn publish_session(&self, title: &str, session: &Session) -> Result<OwnCatalog, Error> {
+    fn publish_session(&self, title: &str, session: &EditingSession) -> Result<OwnCatalog, Error> {
         let CatalogTotals { file_count, total_size } = session.editor.totals();
         let totals = EditionTotals { file_count: file_count as u32, total_size };
         self.publish_catalog(title, session.editor.catalog(), totals)

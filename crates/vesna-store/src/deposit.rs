@@ -13,8 +13,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::Serialize;
 use vesna_proto::deposit::{
-    Accounts, Choice, Custodian, CustodianStorage, DepositId, Deposits, Ledger, LibraryFile,
-    Origin, Publisher, PublisherStorage, StoredFile,
+    Accounts, Choice, Custodian, CustodianStorage, DepositId, Deposits, FileOrigin, Ledger,
+    LibraryFile, Publisher, PublisherStorage, StoredFile,
 };
 use vesna_proto::mirror::CopyState;
 use vesna_proto::{CHUNK_LEN, ChunkSet, ContentHash};
@@ -196,20 +196,20 @@ impl PublisherStorage for DepositStore {
             self.sources.catalogs.shards().into_iter().flat_map(|shards| shards.list_copies());
         (shards.filter(|shard| shard.state.is_offered()))
             .map(|CopyDescription { file, .. }| LibraryFile {
-                origin: Origin::Collection { name: String::new(), directory: None },
+                origin: FileOrigin::Collection { name: String::new(), directory: None },
                 file,
             })
             .chain(self.sources.library.list_deposit_files())
             .collect()
     }
 
-    fn is_withdrawn(&self, hash: &ContentHash, origin: &Origin) -> bool {
+    fn is_withdrawn(&self, hash: &ContentHash, origin: &FileOrigin) -> bool {
         self.sources.library.is_withdrawn_from_deposit(hash, origin)
             && !self.sources.catalogs.has_part(hash)
     }
 
-    fn is_deleted(&self, origin: &Origin) -> bool {
-        matches!(origin, Origin::Path(path) if self.sources.library.is_in_present_share(Path::new(path)))
+    fn is_deleted(&self, origin: &FileOrigin) -> bool {
+        matches!(origin, FileOrigin::Path(path) if self.sources.library.is_in_present_share(Path::new(path)))
     }
 
     fn read_library_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>> {

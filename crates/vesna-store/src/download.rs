@@ -40,7 +40,7 @@ const FLUSH_INTERVAL: Duration = Duration::from_secs(5);
 /// Enough that flushing a large file does not hold up the small ones.
 const MAX_THREAD_COUNT: usize = 4;
 
-pub(crate) struct Downloads {
+pub(crate) struct DownloadStore {
     operations: Arc<Operations>,
     /// Where a target without an output path is saved.
     download_directory: PathBuf,
@@ -97,7 +97,7 @@ pub enum DownloadEvent {
     },
 }
 
-impl Downloads {
+impl DownloadStore {
     pub(crate) fn new(
         directory: DataDirectory,
         library: Arc<Library>,
@@ -296,7 +296,7 @@ impl Downloads {
     }
 }
 
-impl Drop for Downloads {
+impl Drop for DownloadStore {
     fn drop(&mut self) {
         self.operations.is_stopping.store(true, Ordering::Relaxed);
         self.jobs.wait_until_idle();

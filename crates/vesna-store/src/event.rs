@@ -27,7 +27,7 @@ pub enum Event {
 
 /// How far the indexing of one share has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Progress {
+pub struct IndexProgress {
     /// The files that are indexed, including those that needed no hashing.
     pub indexed_file_count: u64,
     /// The files that were found.

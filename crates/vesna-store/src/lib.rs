@@ -41,7 +41,7 @@ pub use download::{
     DownloadEvent, OutputKind, RecordedFile, check_download_directory, expects_collection,
 };
 pub use error::{Error, ErrorKind};
-pub use event::{Event, EventQueue, Progress};
+pub use event::{Event, EventQueue, IndexProgress};
 pub use jobs::JobQueue;
 pub use library::{
     CollectionState, ContentReader, DetachedDownloads, Disclosure, DisclosureKind, Follow, Library,

@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::thread::JoinHandle;
 use std::time::Instant;
 
-use vesna_downloads::{Deletion, FileMove, Origin, SavedFile, Target, TargetKind};
+use vesna_downloads::{CollectionOrigin, Deletion, FileMove, SavedFile, Target, TargetKind};
 use vesna_proto::mirror::MirrorStorage;
 use vesna_proto::{
     ContentHash, FileInfo, Locator, Matches, ReadError, Storage, Term, WriteError, WriteStatus,
@@ -16,7 +16,7 @@ use vesna_proto::{
 
 use crate::chunk_io::ChunkReader;
 use crate::deposit::{CHOICE_DOCUMENTS, DepositStore, OpenDeposits, Sources};
-use crate::download::Downloads;
+use crate::download::DownloadStore;
 use crate::event::EventQueue;
 use crate::library::Library;
 use crate::mirror::Mirror;
@@ -33,7 +33,7 @@ pub struct Store {
     directory: DataDirectory,
     library: Arc<Library>,
     sources: Arc<Sources>,
-    downloads: Downloads,
+    downloads: DownloadStore,
     mirror: Mirror,
     reader: ChunkReader,
     key_jobs: JobQueue,
@@ -64,7 +64,7 @@ impl Store {
             deposits,
             &choice,
         ));
-        let downloads = Downloads::new(directory.clone(), library.clone(), events.clone());
+        let downloads = DownloadStore::new(directory.clone(), library.clone(), events.clone());
         let source = sources.clone();
         let read_chunk =
             move |hash: &_, index, output: &mut _| source.read_chunk(hash, index, output);
@@ -232,8 +232,10 @@ impl Store {
     pub fn recover_download(&mut self, target: Target) {
         // A node's own queries never reach its mirror, which may have the only copy.
         let allows_import = match target.kind {
-            TargetKind::Member(Origin::Depositor) => self.has_deposited_copy(&target.hash),
-            TargetKind::Member(Origin::Catalog) => self.has_mirror_copy(&target.hash),
+            TargetKind::Member(CollectionOrigin::Depositor) => {
+                self.has_deposited_copy(&target.hash)
+            }
+            TargetKind::Member(CollectionOrigin::Catalog) => self.has_mirror_copy(&target.hash),
             kind => kind.allows_local_copy(),
         };
         if allows_import && let Some(copies) = self.find_copy_store(&target.hash) {

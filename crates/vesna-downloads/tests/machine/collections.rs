@@ -2,8 +2,8 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use vesna_downloads::{
-    Action, CollectionListing, DownloadFailure, DownloadState, Label, Member, NewRequest, Origin,
-    Removal, Selection,
+    Action, CollectionListing, CollectionOrigin, DownloadFailure, DownloadState, Label, Member,
+    NewRequest, Removal, Selection,
 };
 use vesna_proto::{BreakReason, StallReason};
 
@@ -25,7 +25,7 @@ pub(crate) fn create_listing(
         title: "Series".into(),
         publisher_key: publisher_key.map(Into::into),
         serial: 0,
-        origin: Origin::Stranger,
+        origin: CollectionOrigin::Stranger,
         members: numbers.map(create_member).collect(),
     }
 }
@@ -131,7 +131,10 @@ fn members_without_a_holder_do_not_block_the_others() {
     let id = open_collection(&mut harness, 1000, create_listing(0..300, None));
     let mut round_count = 0;
     while harness.get(id).stall != Some(StallReason::NotFound) {
-        harness.transfers.values_mut().for_each(|it| it.stall = Some(StallReason::NotFound));
+        harness
+            .transfers
+            .values_mut()
+            .for_each(|status| status.stall = Some(StallReason::NotFound));
         harness.advance_clock(25);
         round_count += 1;
     }

@@ -33,7 +33,8 @@ fn create_correction() -> CollectionListing {
 /// Answers the pending [`Action::MoveFiles`] with `result`, and returns the destinations.
 fn answer_moves(harness: &mut Harness, result: Result<(), DownloadFailure>) -> Vec<PathBuf> {
     harness.run_actions();
-    let action = harness.pending.extract_if(.., |it| matches!(it, Action::MoveFiles(_))).next();
+    let action =
+        harness.pending.extract_if(.., |action| matches!(action, Action::MoveFiles(_))).next();
     let Some(Action::MoveFiles(mut moves)) = action else { panic!("expected moves") };
     for FileMove { file, retracted_target, target } in moves.iter_mut().filter(|_| result.is_ok()) {
         let target = target.as_ref().unwrap_or(retracted_target);

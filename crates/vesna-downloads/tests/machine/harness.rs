@@ -121,7 +121,7 @@ impl Harness {
 
     /// Removes the oldest [`Action::Publish`], and returns its fields.
     pub(crate) fn take_publication(&mut self) -> (Target, u64, bool) {
-        let index = self.pending.iter().position(|it| matches!(it, Action::Publish { .. }));
+        let index = self.pending.iter().position(|action| matches!(action, Action::Publish { .. }));
         match self.pending.remove(index.unwrap()) {
             Action::Publish { target, size, needs_stored_list } => {
                 (target, size, needs_stored_list)

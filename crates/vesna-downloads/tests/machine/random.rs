@@ -31,7 +31,10 @@ impl World {
         let mut rng = StdRng::seed_from_u64(seed);
         let editions = std::array::from_fn(|index| {
             let mut listing = create_listing(0..rng.random_range(1..7), Some("key"));
-            listing.members.iter_mut().for_each(|it| it.hash = create_hash(rng.random_range(0..6)));
+            listing
+                .members
+                .iter_mut()
+                .for_each(|member| member.hash = create_hash(rng.random_range(0..6)));
             CollectionListing { serial: index as u64, ..listing }
         });
         Self { harness: Harness::new(), rng, editions, disk: BTreeMap::new() }
@@ -44,7 +47,8 @@ impl World {
 
     fn run_random_command(&mut self) {
         let Self { harness: Harness { downloads, now, .. }, rng, .. } = self;
-        let ids = Vec::from_iter(downloads.list_downloads().choose(rng).map(|it| it.id));
+        let ids =
+            Vec::from_iter(downloads.list_downloads().choose(rng).map(|download| download.id));
         match rng.random_range(0..5) {
             0 => downloads.pause_requests(*now, &ids).unwrap(),
             1 => downloads.resume_requests(*now, &ids).unwrap(),
@@ -102,7 +106,7 @@ impl World {
             }
             Action::Remove { id, file, deletion, .. } => {
                 self.disk.retain(|path, _| {
-                    deletion.and(file.as_ref()).is_none_or(|it| it.path != *path)
+                    deletion.and(file.as_ref()).is_none_or(|deleted| deleted.path != *path)
                 });
                 self.harness.downloads.handle_removed(now, id, true);
             }
@@ -162,7 +166,10 @@ fn directory_ends_as_the_newest_edition_and_deleting_everything_leaves_nothing()
         let mut files = world.disk.clone();
         files.retain(|path, _| path.parent() == Some(Path::new(&directory)));
         let members = world.editions[EDITION_COUNT - 1].members.iter();
-        assert_eq!(files, members.map(|it| (directory.join(&it.label.name), it.hash)).collect());
+        assert_eq!(
+            files,
+            members.map(|member| (directory.join(&member.label.name), member.hash)).collect()
+        );
 
         for index in 0..EDITION_COUNT {
             let id = world.request_edition(index, None);

@@ -19,7 +19,7 @@ const MIN_EXCESS_LEN: f64 = 3.0 * FULL_PACKET_LEN;
 
 /// One epoch's bytes by outcome.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Usage {
+pub(crate) struct EpochBytes {
     pub(crate) sent: f64,
     pub(crate) acked: f64,
     pub(crate) lost: f64,
@@ -48,7 +48,7 @@ impl LossMeter {
     }
 
     /// Adds an epoch of `duration` seconds.
-    pub(crate) fn record_epoch(&mut self, usage: Usage, duration: f64) -> Option<Overflow> {
+    pub(crate) fn record_epoch(&mut self, usage: EpochBytes, duration: f64) -> Option<Overflow> {
         let decay = if self.acked + self.lost > 40.0 * FULL_PACKET_LEN { 0.6 } else { 0.8 };
         self.acked = self.acked * decay + usage.acked;
         self.lost = self.lost * decay + usage.lost;
@@ -62,7 +62,7 @@ impl LossMeter {
     }
 
     /// Learns from an epoch in which our own traffic cannot have filled a buffer.
-    pub(crate) fn record_random_loss(&mut self, usage: Usage) {
+    pub(crate) fn record_random_loss(&mut self, usage: EpochBytes) {
         let lost = self.random_loss * RANDOM_LOSS_MEMORY + usage.lost;
         let loss = lost / (RANDOM_LOSS_MEMORY + usage.acked + usage.lost);
         self.random_loss = loss.min(MAX_RANDOM_LOSS);

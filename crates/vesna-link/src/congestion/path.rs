@@ -9,7 +9,7 @@ use vesna_proto::LinkId;
 use super::capacity_probe::{Probe, ProbeReport, ProbeSender, REMEASURE_GROWTH};
 use super::delay::{DelayMeter, Departure, Stamp};
 use super::pacer::{Lead, Pacer};
-use super::rate::{Load, RateController, Sample, Scope};
+use super::rate::{ControllerScope, Load, RateController, Sample};
 use super::uplink::{MIN_PROBE_LIMIT, Uplink};
 
 /// A link's rate until its first probe has been reported: 6 Mbit/s.
@@ -166,7 +166,7 @@ impl Path {
     }
 
     pub(super) fn end_epoch(&mut self, now: Instant, uplink_delay: Option<f64>) {
-        let load = self.controller.end_epoch(now, Scope::Link { uplink_delay });
+        let load = self.controller.end_epoch(now, ControllerScope::Link { uplink_delay });
         let (capacity, peak) = (self.controller.get_capacity(), self.controller.get_peak());
         match load {
             // The other senders to this friend come and go, so a share that we lost is returned.

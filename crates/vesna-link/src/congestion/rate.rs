@@ -9,7 +9,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use super::loss::{FULL_PACKET_LEN, LossMeter, Overflow, Usage};
+use super::loss::{EpochBytes, FULL_PACKET_LEN, LossMeter, Overflow};
 use super::pacer::FAST_RATE;
 
 /// The time between two decisions.
@@ -104,7 +104,7 @@ pub(crate) enum Load {
 
 /// Where a controller sits, which decides how it reads ambiguous evidence.
 #[derive(Clone, Copy)]
-pub(crate) enum Scope {
+pub(crate) enum ControllerScope {
     /// One link may cause all of the loss. So loss without delay counts only if several links
     /// overflow, or if one does while it uses the whole rate.
     Uplink(Overflows),
@@ -148,7 +148,7 @@ pub(crate) struct RateController {
     /// Whether the last epoch had more than random loss.
     pub(crate) is_overflowing: bool,
     epoch_start: Instant,
-    pub(crate) usage: Usage,
+    pub(crate) usage: EpochBytes,
 }
 
 impl RateController {
@@ -170,7 +170,7 @@ impl RateController {
             losses: LossMeter::new(),
             is_overflowing: false,
             epoch_start: now,
-            usage: Usage::default(),
+            usage: EpochBytes::default(),
         }
     }
 
@@ -211,7 +211,7 @@ impl RateController {
         self.lowest.is_some_and(|lowest| lowest.delay > self.get_threshold())
     }
 
-    pub(crate) fn end_epoch(&mut self, now: Instant, scope: Scope) -> Load {
+    pub(crate) fn end_epoch(&mut self, now: Instant, scope: ControllerScope) -> Load {
         let Some(sample) = self.lowest.take() else { return Load::Unknown };
         let duration = (now - std::mem::replace(&mut self.epoch_start, now)).as_secs_f64();
         let usage = std::mem::take(&mut self.usage);
@@ -222,11 +222,11 @@ impl RateController {
 
         let is_full = utilization > FULL_UTILIZATION;
         let (uplink_delay, is_own_loss, min_packet_count) = match scope {
-            Scope::Uplink(links) => {
+            ControllerScope::Uplink(links) => {
                 (None, links.is_shared || (is_full && links.has_main_link), 2.0)
             }
             // A link that carries a few packets has not caused the queue at its far end.
-            Scope::Link { uplink_delay } => (uplink_delay, utilization > 0.5, 8.0),
+            ControllerScope::Link { uplink_delay } => (uplink_delay, utilization > 0.5, 8.0),
         };
         let is_standing = self.is_competing()
             || (self.get_rate() < 0.9 * self.capacity && sample.delay >= 0.95 * self.queue_delay);
@@ -246,7 +246,7 @@ impl RateController {
                 _ => Load::Light,
             }
         };
-        let is_shared_queue = matches!(scope, Scope::Uplink(_))
+        let is_shared_queue = matches!(scope, ControllerScope::Uplink(_))
             && self.queue_delay > 0.0
             && overflow.is_none_or(|overflow| overflow.loss < MAX_FOREIGN_EXCESS);
         self.standing_epoch_count = match is_shared_queue {
@@ -276,7 +276,7 @@ impl RateController {
     }
 
     /// Updates the jitter and the random loss, in epochs where we cannot be their cause.
-    fn learn_noise(&mut self, sample: Sample, usage: Usage, utilization: f64) {
+    fn learn_noise(&mut self, sample: Sample, usage: EpochBytes, utilization: f64) {
         (self.quiet_epoch_count, self.busy_epoch_count) = if utilization < QUIET_UTILIZATION {
             (self.quiet_epoch_count.saturating_add(1), 0)
         } else {

@@ -11,7 +11,7 @@ use vesna_proto::LinkId;
 use super::capacity_probe::{ProbeResult, REMEASURE_GROWTH};
 use super::pacer::{Lead, Pacer};
 use super::path::Path;
-use super::rate::{Load, Overflows, RateController, Sample, Scope};
+use super::rate::{ControllerScope, Load, Overflows, RateController, Sample};
 
 /// The rate until the first probe has been reported: 1.6 Mbit/s.
 const INITIAL_RATE: f64 = 200e3;
@@ -160,7 +160,7 @@ impl Uplink {
         if is_confirmed || is_overdue || !self.controller.is_queue_suspected() {
             (self.sources, self.last_epoch_time) = (None, now);
 
-            match self.controller.end_epoch(now, Scope::Uplink(overflows)) {
+            match self.controller.end_epoch(now, ControllerScope::Uplink(overflows)) {
                 Load::Unknown => {}
                 load => self.last_load = load,
             }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use vesna_proto::LinkId;
-use vesna_proto::deposit::{DepositSummary, DepositedFile, Deposits, Progress, Schedule};
+use vesna_proto::deposit::{DepositProgress, DepositSummary, DepositedFile, Deposits, Schedule};
 
 use super::{DepositFriend, DepositWorker};
 use crate::context::get_unix_time;
@@ -33,7 +33,7 @@ pub struct OwnDeposit {
     pub next_release_unix_s: u64,
     /// What is stored and released.
     #[serde(flatten)]
-    pub progress: Progress,
+    pub progress: DepositProgress,
 }
 
 /// A friend's deposit at this node.

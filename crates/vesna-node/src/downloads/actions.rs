@@ -4,12 +4,12 @@ use vesna_downloads::{Action, Change, DownloadFailure, FailureCause, SaveError};
 use vesna_proto::ContentHash;
 use vesna_store::DownloadEvent;
 
-use super::Downloads;
+use super::DownloadDriver;
 use crate::context::Context;
 use crate::documents::Document;
 use crate::{Download, Error, Event};
 
-impl Downloads {
+impl DownloadDriver {
     pub(super) fn run_actions(&mut self, context: &mut Context) {
         while let Some(action) = self.machine.poll_action() {
             self.run_action(context, action);
@@ -85,7 +85,8 @@ impl Downloads {
             DownloadEvent::Moved(results) => {
                 let to_failure = |error| DownloadFailure::SaveFailed(to_failure_cause(error));
                 let results = results.into_iter();
-                let results = results.map(|(file_move, it)| (file_move, it.map_err(to_failure)));
+                let results =
+                    results.map(|(file_move, result)| (file_move, result.map_err(to_failure)));
                 self.machine.handle_moved(context.time, results.collect());
             }
             DownloadEvent::Checked => self.queries.handle_check_end(),

@@ -2,16 +2,16 @@
 
 use std::path::{Path, PathBuf};
 
-use vesna_downloads::{CollectionListing, Label, Member, Origin};
+use vesna_downloads::{CollectionListing, CollectionOrigin, Label, Member};
 use vesna_proto::FileInfo;
 use vesna_store::{Collection, CollectionMember};
 
-use super::Downloads;
+use super::DownloadDriver;
 use super::actions::to_failure_cause;
 use crate::context::Context;
 use crate::{Download, EditionStatus, PublisherKey, StableLink};
 
-impl Downloads {
+impl DownloadDriver {
     /// Requests the members of `collection`, the content of `id`.
     pub(super) fn open_collection(
         &mut self,
@@ -54,20 +54,20 @@ impl Downloads {
             .retain_directories(context, self.machine.list_collection_directories());
     }
 
-    fn find_origin(&self, context: &Context, id: u64, collection: &Collection) -> Origin {
+    fn find_origin(&self, context: &Context, id: u64, collection: &Collection) -> CollectionOrigin {
         let store = context.protocol.storage();
         let is_known = |key| store.library().find_publisher_name(key).is_some();
         let hash = self.machine.get_download(id).ok().map(|download| download.hash);
         if hash.is_some_and(|hash| store.library().is_own_collection(&hash)) {
-            Origin::Local
+            CollectionOrigin::Local
         } else if hash.is_some_and(|hash| store.has_deposited_copy(&hash)) {
-            Origin::Depositor
+            CollectionOrigin::Depositor
         } else if hash.is_some_and(|hash| store.has_mirror_copy(&hash)) {
-            Origin::Catalog
+            CollectionOrigin::Catalog
         } else if collection.publisher_key.is_some_and(is_known) {
-            Origin::KnownPublisher
+            CollectionOrigin::KnownPublisher
         } else {
-            Origin::Stranger
+            CollectionOrigin::Stranger
         }
     }
 

@@ -7,7 +7,7 @@ use vesna_downloads::NewRequest;
 use vesna_proto::ContentHash;
 use vesna_store::{Library, OutputKind};
 
-use super::Downloads;
+use super::DownloadDriver;
 use super::jobs::JobKind;
 use crate::channel::Responder;
 use crate::context::Context;
@@ -16,7 +16,7 @@ use crate::error::check_path;
 use crate::error::downloads::DownloadCommandError;
 use crate::{Download, Error};
 
-impl Downloads {
+impl DownloadDriver {
     /// Replies when the destinations of `requests` are checked, and the requests are stored.
     pub(crate) fn start_downloads(
         &mut self,
@@ -25,7 +25,8 @@ impl Downloads {
         responder: Responder<Vec<Download>>,
     ) {
         let new_requests = requests.iter().filter(|request| !self.machine.is_requested(request));
-        let outputs = new_requests.map(|it| (it.hash, it.output_path.clone())).collect();
+        let outputs =
+            new_requests.map(|request| (request.hash, request.output_path.clone())).collect();
         let store = context.protocol.storage();
         let (library, check_output) = (store.library().clone(), store.create_output_check());
         let check = move || check_outputs(outputs, &library, check_output);

@@ -56,7 +56,9 @@ fn restore_signed_names(requests: &mut [Value]) {
     let get_path = |value: &Value| value.as_str().map(PathBuf::from);
     let signed_directories: HashMap<u64, PathBuf> = (requests.iter())
         .filter(|request| request["collection"]["publisher_key"].is_string())
-        .filter_map(|it| it["id"].as_u64().zip(get_path(&it["collection"]["directory"])))
+        .filter_map(|request| {
+            request["id"].as_u64().zip(get_path(&request["collection"]["directory"]))
+        })
         .collect();
     let indexes_by_path: HashMap<PathBuf, usize> = (requests.iter().enumerate())
         .filter_map(|(index, request)| Some((get_path(&request["file"]["path"])?, index)))
@@ -93,7 +95,7 @@ mod tests {
     fn forgery_that_version_2_saved_under_a_signed_name_is_moved_out() {
         let create_request = |id: u64, name: &str, file_name: Option<&str>| {
             let file = file_name.map(
-                |it| json!({ "path": format!("/Archive/{it}"), "size": 1, "directory_count": 1 }),
+                |name| json!({ "path": format!("/Archive/{name}"), "size": 1, "directory_count": 1 }),
             );
             json!({
                 "id": id, "hash": format!("{id:064}"), "output_path": null, "state": "completed",
@@ -113,7 +115,9 @@ mod tests {
         let mut actions = std::iter::from_fn(|| downloads.poll_action());
         let action = actions.find(|action| matches!(action, Action::MoveFiles(_)));
         let Some(Action::MoveFiles(moves)) = action else { panic!("expected moves") };
-        let stays = moves.iter().map(|it| (it.retracted_target.id, it.target.is_some()));
+        let stays = moves
+            .iter()
+            .map(|file_move| (file_move.retracted_target.id, file_move.target.is_some()));
         assert!(stays.eq([(1, false), (3, true)]));
     }
 

@@ -5,10 +5,10 @@ use std::task::Waker;
 
 use vesna_store::{EventQueue, JobQueue};
 
-use super::Downloads;
+use super::DownloadDriver;
 use crate::context::Context;
 
-type Continuation = Box<dyn FnOnce(&mut Downloads, &mut Context) + Send>;
+type Continuation = Box<dyn FnOnce(&mut DownloadDriver, &mut Context) + Send>;
 
 /// Jobs of one kind run in order. A failing disk can block one for minutes, so no kind waits for
 /// another.
@@ -36,7 +36,7 @@ impl Jobs {
         &self,
         kind: JobKind,
         job: impl FnOnce() -> T + Send + 'static,
-        continuation: impl FnOnce(&mut Downloads, &mut Context, T) + Send + 'static,
+        continuation: impl FnOnce(&mut DownloadDriver, &mut Context, T) + Send + 'static,
     ) {
         let send_result = self.create_callback(continuation);
         self.queue.submit(kind, move || send_result(job()));
@@ -46,10 +46,12 @@ impl Jobs {
     pub(super) fn create_callback<T, F>(&self, continuation: F) -> impl FnOnce(T) + use<T, F>
     where
         T: Send + 'static,
-        F: FnOnce(&mut Downloads, &mut Context, T) + Send + 'static,
+        F: FnOnce(&mut DownloadDriver, &mut Context, T) + Send + 'static,
     {
         let continuations = self.continuations.clone();
-        move |value| continuations.push(Box::new(|it, context| continuation(it, context, value)))
+        move |value| {
+            continuations.push(Box::new(|driver, context| continuation(driver, context, value)))
+        }
     }
 
     pub(super) fn poll_continuation(&self) -> Option<Continuation> {

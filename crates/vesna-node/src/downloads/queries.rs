@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use vesna_proto::terms::{Query as SearchQuery, Rank};
 use vesna_store::{RecordedFile, SavedDownload};
 
-use super::Downloads;
+use super::DownloadDriver;
 use super::jobs::JobKind;
 use crate::Download;
 use crate::channel::Responder;
@@ -21,7 +21,7 @@ use crate::context::Context;
 /// answer is better than none.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 
-type Answer = Box<dyn FnOnce(&mut Downloads, &mut Context)>;
+type Answer = Box<dyn FnOnce(&mut DownloadDriver, &mut Context)>;
 
 pub(super) struct Queries {
     waiting: VecDeque<Query>,
@@ -51,7 +51,7 @@ impl Queries {
     }
 }
 
-impl Downloads {
+impl DownloadDriver {
     /// Runs `answer`, which reads the request `id` or else all requests, when they are up to date.
     pub(crate) fn run_query(
         &mut self,
@@ -89,7 +89,8 @@ impl Downloads {
         let store = context.protocol.storage();
         let listed_files = self.machine.list_saved_files();
         for (file, _) in &listed_files {
-            let saved = store.library().get_download(&file.path).filter(|it| it.file == *file);
+            let saved =
+                store.library().get_download(&file.path).filter(|saved| saved.file == *file);
             let presence = saved.as_ref().map(|saved| saved.presence).unwrap_or_default();
             self.machine.handle_file_change(&file.path, file, presence);
         }
@@ -117,7 +118,7 @@ impl Downloads {
         let find_matches = move || {
             let query = SearchQuery::parse(&text);
             descriptions
-                .retain(|(_, file)| query.rank_file(file).is_ok_and(|it| it < Rank::Partial));
+                .retain(|(_, file)| query.rank_file(file).is_ok_and(|rank| rank < Rank::Partial));
             descriptions
         };
         self.jobs.submit(JobKind::Filter, find_matches, |downloads, context, matches| {

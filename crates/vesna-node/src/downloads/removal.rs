@@ -12,7 +12,7 @@ use vesna_downloads::{Presence, Removal};
 use vesna_proto::ContentHash;
 use vesna_store::{Offer, SavedDownload};
 
-use super::Downloads;
+use super::DownloadDriver;
 use super::jobs::JobKind;
 use crate::Error;
 use crate::channel::Responder;
@@ -78,7 +78,7 @@ pub(super) struct PendingRemoval {
     responder: Responder<()>,
 }
 
-impl Downloads {
+impl DownloadDriver {
     /// Replies when the data of `ids` is erased, and the list is stored without them.
     pub(crate) fn remove_downloads(
         &mut self,
@@ -117,7 +117,8 @@ impl Downloads {
         let purged = purge_mirror_copies(context, &mut copies);
         let library = context.protocol.storage().library().clone();
         let withdraw_own_files = move || {
-            for copy in copies.iter_mut().filter(|it| it.kind == CopyKind::OwnFile && it.is_offered)
+            for copy in
+                copies.iter_mut().filter(|copy| copy.kind == CopyKind::OwnFile && copy.is_offered)
             {
                 copy.is_offered = library.remove_share(&copy.exact_path).is_err();
             }

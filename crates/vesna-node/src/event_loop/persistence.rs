@@ -18,7 +18,7 @@ use crate::command::Command;
 use crate::context::{Context, create_rng, get_unix_time};
 use crate::deposits::DepositThread;
 use crate::documents::{Document, Documents};
-use crate::downloads::Downloads;
+use crate::downloads::DownloadDriver;
 use crate::editions::{Editions, Resolver};
 use crate::friends::Friends;
 use crate::library::Library;
@@ -77,7 +77,7 @@ impl EventLoop {
         let resolver = Resolver::default();
         let mut context = Context { now, time, rng, protocol, resolver, links, documents, events };
         let mirror = Mirror::new(&mut context, subscription);
-        let downloads = Downloads::load(&mut context, requests, waker.clone());
+        let downloads = DownloadDriver::load(&mut context, requests, waker.clone());
 
         let mut node = Self {
             context,

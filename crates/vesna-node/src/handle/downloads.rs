@@ -9,7 +9,7 @@ use crate::channel::Responder;
 use crate::command::Command;
 use crate::context::Context;
 use crate::documents::Document;
-use crate::downloads::Downloads;
+use crate::downloads::DownloadDriver;
 use crate::error::downloads::DownloadCommandError;
 use crate::{
     ContentReader, DeleteOptions, Download, Error, Handle, NewRequest, OtherCopy, Removal, Reply,
@@ -113,7 +113,7 @@ impl Handle {
     fn query_downloads<T: Send>(
         &self,
         id: Option<u64>,
-        query: impl FnOnce(&Downloads, &Context) -> Result<T, Error> + Send + 'static,
+        query: impl FnOnce(&DownloadDriver, &Context) -> Result<T, Error> + Send + 'static,
     ) -> Reply<T> {
         self.run_when_current(id, |it, context, responder| responder.send(query(it, context)))
     }
@@ -122,7 +122,7 @@ impl Handle {
     fn run_when_current<T: Send>(
         &self,
         id: Option<u64>,
-        command: impl FnOnce(&mut Downloads, &mut Context, Responder<T>) + Send + 'static,
+        command: impl FnOnce(&mut DownloadDriver, &mut Context, Responder<T>) + Send + 'static,
     ) -> Reply<T> {
         self.request(|responder| {
             Command::Downloads(Box::new(move |downloads, context| {

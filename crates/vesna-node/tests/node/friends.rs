@@ -76,8 +76,8 @@ fn friendship_that_cannot_be_saved_is_not_confirmed() {
         nodes[0].stop();
         nodes[1].accept_invite("Friend".into(), code).wait().unwrap();
         // A directory at the path of the temporary file fails every save, as a full disk does.
-        let obstacle_path = nodes[failing_index].resolve_path("data/friends.new.vesna");
-        wait_until(|| fs::create_dir(&obstacle_path).is_ok());
+        let blocked_path = nodes[failing_index].resolve_path("data/friends.new.vesna");
+        wait_until(|| fs::create_dir(&blocked_path).is_ok());
         nodes[0].run();
         wait_until(|| {
             nodes[failing_index].get_friend("Friend").problem == Some(ConnectionProblem::NotSaved)
@@ -90,7 +90,7 @@ fn friendship_that_cannot_be_saved_is_not_confirmed() {
         }
 
         nodes[failing_index].stop();
-        fs::remove_dir(obstacle_path).unwrap();
+        fs::remove_dir(blocked_path).unwrap();
         nodes[failing_index].run();
         nodes.iter().for_each(TestNode::wait_for_friends);
     }

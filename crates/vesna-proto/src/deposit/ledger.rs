@@ -10,7 +10,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::message::Digest;
-use super::{DepositId, LibraryFile, Origin, PublisherStorage, StoredFile};
+use super::{DepositId, FileOrigin, LibraryFile, PublisherStorage, StoredFile};
 use crate::{ContentHash, FileInfo};
 
 /// How far a file has come.
@@ -67,7 +67,7 @@ pub struct Ledger {
 struct Record {
     file: FileInfo,
     /// Unknown for an adopted file.
-    origin: Option<Origin>,
+    origin: Option<FileOrigin>,
     /// The position in the library's order, while the library has the file.
     rank: Option<usize>,
     /// Set when the file is first stored.
@@ -185,7 +185,7 @@ impl Ledger {
             self.withdrawals.remove(&file.hash);
             let create_record = || Record::new(file.clone(), !self.is_backlog_closed);
             let record = self.records.entry(file.hash).or_insert_with(create_record);
-            if matches!(origin, Origin::Collection { .. }) {
+            if matches!(origin, FileOrigin::Collection { .. }) {
                 *editions.entry(origin.clone()).or_insert(true) &=
                     record.get_state(self.released_serial) == FileState::Released;
             }
@@ -344,13 +344,15 @@ impl Ledger {
     /// A file that has a new version at the same path leaves the edition alone.
     fn withdraw_files(&mut self, hashes: &[ContentHash]) {
         self.withdrawals.extend(hashes);
-        let mut origins: BTreeSet<Origin> =
+        let mut origins: BTreeSet<FileOrigin> =
             hashes.iter().filter_map(|hash| self.records.remove(hash)?.origin).collect();
         let current_origins =
             self.records.values().filter_map(|record| record.rank.and(record.origin.as_ref()));
         current_origins.for_each(|origin| _ = origins.remove(origin));
         let editions = self.records.extract_if(.., |_, record| match &record.origin {
-            Some(Origin::Collection { directory: Some(directory), .. }) if record.is_superseded => {
+            Some(FileOrigin::Collection { directory: Some(directory), .. })
+                if record.is_superseded =>
+            {
                 origins.iter().any(|origin| origin.is_file_in(directory.as_ref()))
             }
             _ => false,

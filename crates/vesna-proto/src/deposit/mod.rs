@@ -19,10 +19,10 @@ pub use self::ledger::{DepositedFile, FileState, Ledger};
 use self::message::Message;
 pub use self::message::Refusal;
 pub use self::publisher::{
-    Choice, ChoiceError, CustodianLink, Progress, Publisher, SessionState, Tally,
+    Choice, ChoiceError, CustodianLink, DepositProgress, FileTotals, Publisher, SessionState,
 };
 pub use self::schedule::Schedule;
-pub use self::storage::{CustodianStorage, LibraryFile, Origin, PublisherStorage, StoredFile};
+pub use self::storage::{CustodianStorage, FileOrigin, LibraryFile, PublisherStorage, StoredFile};
 use crate::time::WallClock;
 use crate::{LinkId, Time};
 

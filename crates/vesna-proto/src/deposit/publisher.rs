@@ -22,7 +22,7 @@ mod padding;
 mod progress;
 
 use self::padding::Countdown;
-pub use self::progress::{Progress, SessionState, Tally};
+pub use self::progress::{DepositProgress, FileTotals, SessionState};
 
 /// The share of the spare uplink that chunks take. A full line would show in every friend's round
 /// trips, and a share of the whole line in the rate of the downloads that the node relays.

@@ -66,7 +66,7 @@ pub trait CustodianStorage {
 /// Where a library has a file.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Origin {
+pub enum FileOrigin {
     /// At this path in a share.
     Path(String),
     /// As a collection, or as a part of a catalog. A later edition has the same origin.
@@ -78,7 +78,7 @@ pub enum Origin {
     },
 }
 
-impl Origin {
+impl FileOrigin {
     /// Returns whether this is a path at or below `directory`.
     pub(super) fn is_file_in(&self, directory: &Path) -> bool {
         matches!(self, Self::Path(path) if Path::new(path).starts_with(directory))
@@ -91,7 +91,7 @@ pub struct LibraryFile {
     /// Its description.
     pub file: FileInfo,
     /// Where it is. That never leaves the publisher.
-    pub origin: Origin,
+    pub origin: FileOrigin,
 }
 
 /// A publisher's library and its records.
@@ -111,10 +111,10 @@ pub trait PublisherStorage {
 
     /// Returns whether the user has withdrawn or replaced a file that the library no longer lists.
     /// A file that has only vanished, as with its disk, is not withdrawn.
-    fn is_withdrawn(&self, hash: &ContentHash, origin: &Origin) -> bool;
+    fn is_withdrawn(&self, hash: &ContentHash, origin: &FileOrigin) -> bool;
 
     /// Returns whether a file that the library no longer lists has left a share that is still there.
-    fn is_deleted(&self, origin: &Origin) -> bool;
+    fn is_deleted(&self, origin: &FileOrigin) -> bool;
 
     /// Returns the verified, encoded chunk `index` of a file, unless the library has lost the file.
     fn read_library_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>>;

@@ -42,13 +42,13 @@ pub struct CatalogUpdate {
     pub removed_count: usize,
 }
 
-pub(super) struct Session {
+pub(super) struct EditingSession {
     pub(super) editor: CatalogEditor,
     /// The listed editions and statements.
     pub(super) announcements: HashMap<ContentHash, Announcement>,
 }
 
-impl Session {
+impl EditingSession {
     pub(super) fn open(catalog: Catalog, shards: &CopyStore) -> Result<Self, Error> {
         let mut announcements = HashMap::new();
         let editor = CatalogEditor::open(catalog, shards, |file| {

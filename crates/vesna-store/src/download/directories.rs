@@ -48,7 +48,8 @@ impl Directories {
     pub(super) fn reserve_vacant_directory(&self, parent: &Path, title: &str) -> PathBuf {
         let in_use = self.in_use.lock();
         let is_vacant = |path: &PathBuf| {
-            let contains_path = |used: Arc<Path>| used.ancestors().any(|it| is_same_path(it, path));
+            let contains_path =
+                |used: Arc<Path>| used.ancestors().any(|ancestor| is_same_path(ancestor, path));
             !fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some())
                 && !in_use.iter().filter_map(Weak::upgrade).any(contains_path)
         };
@@ -72,7 +73,8 @@ impl Directories {
     /// Refuses an output `path` that is, or lies in, the directory of a collection.
     pub(super) fn check_unreserved(&self, path: &Path) -> Result<(), Error> {
         let canonical = path.ancestors().find_map(|path| path.canonicalize().ok());
-        let mut ancestors = path.ancestors().chain(canonical.iter().flat_map(|it| it.ancestors()));
+        let mut ancestors =
+            path.ancestors().chain(canonical.iter().flat_map(|path| path.ancestors()));
         match ancestors.find(|directory| self.is_reserved(directory)) {
             Some(directory) => Err(Error::SavingInCollection { path: directory.to_owned() }),
             None => Ok(()),
@@ -90,15 +92,16 @@ impl Directories {
             let is_managed = |path: PathBuf| self.data_directory.is_managed_directory(&path);
             // If the path cannot be examined, creating it reports why.
             let metadata = fs::symlink_metadata(path).ok();
-            metadata.is_none_or(|it| it.is_dir() && !path.canonicalize().is_ok_and(is_managed))
-                && !self.is_reserved(path)
+            metadata.is_none_or(|metadata| {
+                metadata.is_dir() && !path.canonicalize().is_ok_and(is_managed)
+            }) && !self.is_reserved(path)
         };
         let iter_paths = |parent: PathBuf, name| {
             name::iter_directory_candidates(name).map(move |name| parent.join(name))
         };
         let home = std::env::home_dir().and_then(|home| home.canonicalize().ok());
-        let is_home_or_above =
-            home.is_some_and(|home| parent.canonicalize().is_ok_and(|it| home.starts_with(it)));
+        let is_home_or_above = home
+            .is_some_and(|home| parent.canonicalize().is_ok_and(|parent| home.starts_with(parent)));
         let own_directory = is_home_or_above
             .then(|| iter_paths(parent.to_owned(), HOME_SUBDIRECTORY.to_owned()).find(&is_usable))
             .flatten();

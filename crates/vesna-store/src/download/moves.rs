@@ -34,13 +34,17 @@ impl Operations {
     /// Returns `file` as it is at `target`, if its content is there.
     fn find_moved_file(&self, file: &SavedFile, target: &Target) -> Option<SavedFile> {
         let destination = Destination::resolve(&self.directories, target);
-        let publication = self.create_publication(target, Some(file.size), &destination);
-        Some(destination.to_saved_file(publication.find_saved_copy()?.0, file.size))
+        let attempt = self.create_attempt(target, Some(file.size), &destination);
+        Some(destination.to_saved_file(attempt.find_saved_copy()?.0, file.size))
     }
 
     /// Moves `file` even if the user has changed it. One that is gone is left to be reported missing.
     fn move_file(&self, file: &mut SavedFile, target: &Target) -> Result<(), Error> {
-        if self.library.find_recorded_file(&file.path).is_some_and(|it| it.is_disk_absent) {
+        if self
+            .library
+            .find_recorded_file(&file.path)
+            .is_some_and(|recorded| recorded.is_disk_absent)
+        {
             return Err(io::ErrorKind::NotFound.into()).add_context("move", &file.path);
         }
         if !file.path.is_file() {
@@ -48,8 +52,8 @@ impl Operations {
             return Ok(());
         }
         let destination = Destination::resolve(&self.directories, target);
-        let publication = self.create_publication(target, Some(file.size), &destination);
-        let path = publication.move_saved_file(&file.path)?;
+        let attempt = self.create_attempt(target, Some(file.size), &destination);
+        let path = attempt.move_saved_file(&file.path)?;
         let old_file = std::mem::replace(file, destination.to_saved_file(path, file.size));
         remove_empty_directories(&old_file)
     }

@@ -52,8 +52,8 @@ pub(super) fn iter_candidates(name: &str) -> impl Iterator<Item = String> {
 }
 
 /// Returns a name for the content of `hash`, with an extension if `header` starts a recording.
-pub(super) fn invent_name(hash: &ContentHash, header: &[u8]) -> String {
-    let stem = invent_stem(hash);
+pub(super) fn derive_default_name(hash: &ContentHash, header: &[u8]) -> String {
+    let stem = derive_default_stem(hash);
     match infer::get(header) {
         Some(format)
             if matches!(format.matcher_type(), MatcherType::Audio | MatcherType::Video) =>
@@ -64,8 +64,8 @@ pub(super) fn invent_name(hash: &ContentHash, header: &[u8]) -> String {
     }
 }
 
-/// Returns the start of the result of [`invent_name`].
-pub(super) fn invent_stem(hash: &ContentHash) -> String {
+/// Returns the start of the result of [`derive_default_name`].
+pub(super) fn derive_default_stem(hash: &ContentHash) -> String {
     hex::encode(&hash.0[..8])
 }
 
@@ -73,11 +73,11 @@ pub(super) fn invent_stem(hash: &ContentHash) -> String {
 pub(super) fn sanitize_directory(directory: &str) -> Vec<String> {
     let components = directory.split('/').filter(|component| !trim_name(component).is_empty());
     let mut len = 0;
-    let has_room = |component: &String| {
+    let is_within_limit = |component: &String| {
         len += component.len() + 1;
         len <= MAX_DIRECTORY_LEN
     };
-    components.take(MAX_DIRECTORY_COUNT).map(sanitize_name).take_while(has_room).collect()
+    components.take(MAX_DIRECTORY_COUNT).map(sanitize_name).take_while(is_within_limit).collect()
 }
 
 /// Like [`iter_candidates`], but a directory's name has no extension.

@@ -11,7 +11,7 @@ use super::destination::Destination;
 use super::directories::Directories;
 use super::name;
 use super::partial::{self, PartialPaths};
-use super::publish::Publication;
+use super::publish::SaveAttempt;
 use super::saved::{RecordedFile, delete_saved_file};
 use crate::event::EventQueue;
 use crate::library::Library;
@@ -57,14 +57,14 @@ impl Operations {
         if let Some(recovery) = self.find_held_copy(target, uses_library) {
             return recovery;
         }
-        let name = find_invented_name(target).unwrap_or_else(|| target.name.clone());
+        let name = find_default_name(target).unwrap_or_else(|| target.name.clone());
         let target = &Target { name, ..target.clone() };
         let destination = Destination::resolve(&self.directories, target);
-        let publication = self.create_publication(target, None, &destination);
-        if let Some((path, size)) = publication.find_saved_copy() {
+        let attempt = self.create_attempt(target, None, &destination);
+        if let Some((path, size)) = attempt.find_saved_copy() {
             return describe_copy(&path, size);
         }
-        if let Some(path) = target.sibling_path.as_ref().filter(|it| publication.has_content(it))
+        if let Some(path) = target.sibling_path.as_ref().filter(|path| attempt.has_content(path))
             && let Ok(metadata) = path.metadata()
         {
             return describe_copy(path, metadata.len());
@@ -80,13 +80,14 @@ impl Operations {
         }
         let name = Some(target.name.clone()).filter(|name| !name.is_empty());
         // A source that has itself downloaded the file gives no name.
-        let name = name
-            .unwrap_or_else(|| name::invent_name(&target.hash, &self.read_header(&target.hash)));
+        let name = name.unwrap_or_else(|| {
+            name::derive_default_name(&target.hash, &self.read_header(&target.hash))
+        });
         let target = &Target { name, ..target.clone() };
         let destination = Destination::resolve(&self.directories, target);
-        let publication = self.create_publication(target, Some(size), &destination);
+        let attempt = self.create_attempt(target, Some(size), &destination);
         let partial = PartialPaths::new(&self.directory, &target.hash);
-        let adopted_path = publication.adopt_saved_copy()?;
+        let adopted_path = attempt.adopt_saved_copy()?;
         let is_new = adopted_path.is_none();
         let (path, tree_path) = match adopted_path {
             // A crash after the rename leaves the tree without its content.
@@ -94,7 +95,7 @@ impl Operations {
                 (path, Some(&*partial.tree))
             }
             Some(path) => (path, None),
-            None => self.write_file(target, &publication, &partial)?,
+            None => self.write_file(target, &attempt, &partial)?,
         };
         let file = destination.to_saved_file(path, size);
         // An offer of a local copy would show that the node has held the file before.
@@ -112,24 +113,24 @@ impl Operations {
     fn write_file<'a>(
         &self,
         target: &Target,
-        publication: &Publication,
+        attempt: &SaveAttempt,
         partial: &'a PartialPaths,
     ) -> Result<(PathBuf, Option<&'a Path>), Error> {
-        match partial.content.exists().then(|| publication.move_from(&partial.content)) {
+        match partial.content.exists().then(|| attempt.move_from(&partial.content)) {
             None | Some(Err(Error::ContentMismatch)) => {}
             Some(result) => return Ok((result?, Some(&partial.tree))),
         }
-        match target.sibling_path.as_ref().map(|path| publication.copy_from(path)) {
+        match target.sibling_path.as_ref().map(|path| attempt.copy_from(path)) {
             Some(Ok(path)) => return Ok((path, None)),
             _ if target.kind.allows_local_copy() => {}
             Some(Err(error)) => return Err(error),
             None => return Err(Error::ContentMismatch),
         }
         if let Some(bytes) = self.library.read_collection(&target.hash) {
-            return Ok((publication.copy_content(&*bytes)?, None));
+            return Ok((attempt.copy_content(&*bytes)?, None));
         }
         while let Some(held) = self.library.find_file(&target.hash) {
-            match publication.copy_from(&held.path) {
+            match attempt.copy_from(&held.path) {
                 Err(Error::ContentMismatch) => self.library.report_corruption(&held.path),
                 result => return Ok((result?, None)),
             }
@@ -151,18 +152,18 @@ impl Operations {
                 return self.library.flush();
             }
         }
-        self.library.forget_download(&path)?;
+        self.library.erase_download(&path)?;
         self.library.flush()
     }
 
-    pub(super) fn create_publication<'a>(
+    pub(super) fn create_attempt<'a>(
         &'a self,
         target: &Target,
         size: Option<u64>,
         destination: &'a Destination,
-    ) -> Publication<'a> {
+    ) -> SaveAttempt<'a> {
         let (directory, is_cancelled) = (&self.directory, &self.is_stopping);
-        Publication {
+        SaveAttempt {
             directory,
             library: &self.library,
             hash: target.hash,
@@ -175,10 +176,10 @@ impl Operations {
 }
 
 /// Returns the name that an earlier attempt has given the file of `target`, if that has none.
-fn find_invented_name(target: &Target) -> Option<String> {
+fn find_default_name(target: &Target) -> Option<String> {
     let directory = target.output_path.as_ref().filter(|_| target.name.is_empty())?;
     let mut names = std::fs::read_dir(directory).ok()?.flatten().map(|entry| entry.file_name());
-    let stem = name::invent_stem(&target.hash);
+    let stem = name::derive_default_stem(&target.hash);
     names.find_map(|name| name.into_string().ok().filter(|name| name.starts_with(&stem)))
 }
 

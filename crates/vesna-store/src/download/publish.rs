@@ -21,7 +21,7 @@ use crate::{DataDirectory, Error, Library, platform};
 const BUFFER_LEN: usize = 128 * 1024;
 
 /// One attempt to save the content of `hash`.
-pub(super) struct Publication<'a> {
+pub(super) struct SaveAttempt<'a> {
     pub(super) directory: &'a DataDirectory,
     pub(super) library: &'a Library,
     pub(super) hash: ContentHash,
@@ -32,7 +32,7 @@ pub(super) struct Publication<'a> {
     pub(super) is_cancelled: &'a AtomicBool,
 }
 
-impl Publication<'_> {
+impl SaveAttempt<'_> {
     /// Returns the path and the size of a file at the destination that has the content.
     pub(super) fn find_saved_copy(&self) -> Option<(PathBuf, u64)> {
         let path = self.destination.iter_existing_paths().find(|path| self.has_content(path))?;

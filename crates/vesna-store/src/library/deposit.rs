@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use vesna_proto::ContentHash;
-use vesna_proto::deposit::{LibraryFile, Origin};
+use vesna_proto::deposit::{FileOrigin, LibraryFile};
 
 use super::{Library, LocalFile, Offer};
 
@@ -15,12 +15,15 @@ impl Library {
         let files = files.filter(|local| local.offer == Offer::ByName);
         let files = files.map(|LocalFile { file, path, .. }| LibraryFile {
             file,
-            origin: Origin::Path(path.to_string_lossy().into_owned()),
+            origin: FileOrigin::Path(path.to_string_lossy().into_owned()),
         });
         let directories = self.list_collection_directories();
         let collections = self.list_collection_files().into_iter().map(|(file, _)| {
             let directory = directories.get(&file.hash).map(|path| path.to_string_lossy().into());
-            LibraryFile { origin: Origin::Collection { name: file.name.clone(), directory }, file }
+            LibraryFile {
+                origin: FileOrigin::Collection { name: file.name.clone(), directory },
+                file,
+            }
         });
         files.chain(collections).collect()
     }
@@ -41,8 +44,12 @@ impl Library {
 
     /// Returns whether the user has withdrawn `hash` at `origin`, or has put other content there.
     /// An empty file is what a crash or a full disk leaves, and replaces nothing.
-    pub(crate) fn is_withdrawn_from_deposit(&self, hash: &ContentHash, origin: &Origin) -> bool {
-        let Origin::Path(path) = origin else { return !self.is_collection_still_shared(hash) };
+    pub(crate) fn is_withdrawn_from_deposit(
+        &self,
+        hash: &ContentHash,
+        origin: &FileOrigin,
+    ) -> bool {
+        let FileOrigin::Path(path) = origin else { return !self.is_collection_still_shared(hash) };
         let is_replaced =
             (self.index.catalog.read().find_by_path(path.as_ref())).is_some_and(|(_, slot)| {
                 slot.current_offer() == Offer::ByName

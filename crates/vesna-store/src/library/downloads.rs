@@ -229,7 +229,7 @@ impl Library {
     }
 
     /// Erases every record of the download at `path`, whose file has been deleted.
-    pub(crate) fn forget_download(&self, path: &Path) -> Result<(), Error> {
+    pub(crate) fn erase_download(&self, path: &Path) -> Result<(), Error> {
         let mut transaction = self.begin_transaction();
         let Some((path, record)) = self.find_record(path) else { return Ok(()) };
         self.index.commit([Record::Remove(path.clone())]);
@@ -276,7 +276,9 @@ impl Library {
     ) -> impl Fn(CompletionId, ContentHash) -> Option<SavedFile> + use<> {
         let restrictions = self.index.restrictions.read();
         let files: HashMap<_, _> = (restrictions.list_downloads().iter())
-            .filter_map(|(_, it)| Some(((it.completion_id?, it.content), it.to_saved_file())))
+            .filter_map(|(_, record)| {
+                Some(((record.completion_id?, record.content), record.to_saved_file()))
+            })
             .collect();
         let key = restrictions.key();
         move |id, hash| files.get(&(id, key.compute_fingerprint(Subject::Content(hash)))).cloned()

@@ -11,7 +11,7 @@ use super::omission::is_transient;
 use super::scan::ShareReport;
 use super::schedule::Control;
 use super::{Library, OmissionReason};
-use crate::{Event, Progress};
+use crate::{Event, IndexProgress};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -34,7 +34,7 @@ impl<'a> Reporter<'a> {
 
     pub(super) fn start(&self, control: &mut Control, jobs: &[Job]) {
         let reports = &self.reports.lock();
-        control.shares.iter_mut().for_each(|share| share.progress = Some(Progress::default()));
+        control.shares.iter_mut().for_each(|share| share.progress = Some(IndexProgress::default()));
         for (index, report) in reports.iter().enumerate() {
             let skipped_count: u64 = report.omissions.counts.values().sum();
             update_progress(control, index, &|progress| {
@@ -70,7 +70,7 @@ impl<'a> Reporter<'a> {
         control.shares.iter_mut().for_each(|share| share.finish_scan());
     }
 
-    pub(super) fn report_progress(&self, job: &Job, change: &dyn Fn(&mut Progress)) {
+    pub(super) fn report_progress(&self, job: &Job, change: &dyn Fn(&mut IndexProgress)) {
         let Some(index) = job.share_index else { return };
         self.library.schedule.update_shares(|control| {
             update_progress(control, index, change);
@@ -105,7 +105,7 @@ impl<'a> Reporter<'a> {
 }
 
 /// Applies `change` to the progress of the share at `index`, and of the shares around it.
-fn update_progress(control: &mut Control, index: usize, change: &dyn Fn(&mut Progress)) {
+fn update_progress(control: &mut Control, index: usize, change: &dyn Fn(&mut IndexProgress)) {
     for index in control.policy.iter_shares(&control.policy.shares()[index].path) {
         control.shares[index].progress.iter_mut().for_each(change);
     }

@@ -10,7 +10,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::omission::Omissions;
 use super::policy::Policy;
-use crate::Progress;
+use crate::IndexProgress;
 
 /// The time without notifications after which a batch of renames is taken to be over.
 const DEBOUNCE_DELAY: Duration = Duration::from_millis(300);
@@ -124,17 +124,17 @@ pub(super) struct ShareState {
     /// Whether the share has not been scanned since it was added or loaded.
     pub(super) is_pending: bool,
     /// Present while files are being hashed. It includes the shares inside this one.
-    pub(super) progress: Option<Progress>,
+    pub(super) progress: Option<IndexProgress>,
     /// As of the last scan, without those of the shares inside this one.
     pub(super) omissions: Omissions,
     pub(super) is_missing: bool,
     /// The counts at the end of the last scan for which the share was pending.
-    final_progress: Progress,
+    final_progress: IndexProgress,
     observers: Vec<Box<Observer>>,
 }
 
 /// Takes the progress of a share and whether it is final, and returns whether to send more.
-pub(super) type Observer = dyn FnMut(Progress, bool) -> bool + Send;
+pub(super) type Observer = dyn FnMut(IndexProgress, bool) -> bool + Send;
 
 impl ShareState {
     pub(super) fn add_observer(&mut self, mut observer: Box<Observer>) {

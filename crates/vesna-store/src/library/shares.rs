@@ -14,7 +14,7 @@ use super::policy::{Policy, ShareRule};
 use super::preview::PreviewedFiles;
 use super::restrictions::{Consent, Verdict};
 use super::{Library, LocalFile, Offer, OmissionReason, ShareOptions, rules};
-use crate::{Error, Event, Progress};
+use crate::{Error, Event, IndexProgress};
 
 /// The most copies that a [`ShareRemoval`] lists.
 const MAX_LISTED_COPY_COUNT: usize = 100;
@@ -137,7 +137,7 @@ impl Library {
     pub fn observe_share(
         &self,
         share_path: &Path,
-        observer: impl FnMut(Progress, bool) -> bool + Send + 'static,
+        observer: impl FnMut(IndexProgress, bool) -> bool + Send + 'static,
     ) {
         let mut control = self.schedule.lock();
         if !control.is_stopping

@@ -7,7 +7,8 @@ use vesna_downloads::{Recovery, SavedFile, Target, TargetKind};
 use vesna_proto::tree::{self, Tree};
 use vesna_proto::{ChunkSet, ContentHash, FileInfo, ReadError, Storage, Tags, WriteStatus, terms};
 use vesna_store::{
-    DataDirectory, DownloadEvent, Error, Event, IDENTITY, Library, Progress, ShareOptions, Store,
+    DataDirectory, DownloadEvent, Error, Event, IDENTITY, IndexProgress, Library, ShareOptions,
+    Store,
 };
 
 /// Only a failing test waits this long.
@@ -138,14 +139,14 @@ impl Fixture {
         }
     }
 
-    pub(crate) fn wait_for_share(&mut self, expected_path: &Path) -> Progress {
+    pub(crate) fn wait_for_share(&mut self, expected_path: &Path) -> IndexProgress {
         let (sender, receiver) = mpsc::channel();
         let observer = move |progress, is_done: bool| !is_done || sender.send(progress).is_ok();
         self.library().observe_share(expected_path, observer);
         receiver.recv_timeout(EVENT_TIMEOUT).unwrap()
     }
 
-    pub(crate) fn index_share(&mut self, relative_path: &str) -> Progress {
+    pub(crate) fn index_share(&mut self, relative_path: &str) -> IndexProgress {
         self.index_share_with(relative_path, ShareOptions::default())
     }
 
@@ -153,7 +154,7 @@ impl Fixture {
         &mut self,
         relative_path: &str,
         options: ShareOptions,
-    ) -> Progress {
+    ) -> IndexProgress {
         let path = self.library().add_share(&self.get_path(relative_path), options).unwrap();
         self.wait_for_share(&path)
     }

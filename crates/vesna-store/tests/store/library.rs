@@ -293,6 +293,6 @@ fn files_are_listed_in_the_order_of_their_numbers_across_pages() {
     }
     fixture.index_share("share");
     let listed = [0, 3, 6].map(|offset| fixture.library().list_files("", offset, 3).files).concat();
-    let listed = listed.iter().map(|it| format!("{}/{}", it.file.directory, it.file.name));
+    let listed = listed.iter().map(|local| format!("{}/{}", local.file.directory, local.file.name));
     assert_eq!(Vec::from_iter(listed), paths);
 }

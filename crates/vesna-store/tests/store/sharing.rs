@@ -405,7 +405,7 @@ fn download_is_offered_by_hash_only_and_for_at_most_an_hour() {
 }
 
 #[test]
-fn download_can_be_withdrawn_and_forgotten() {
+fn download_can_be_withdrawn_and_erased() {
     let mut fixture = Fixture::new();
     let recording = Recording::new("samizdat.ogg", LARGE_SIZE);
     let path = fixture.download(&recording);

@@ -196,7 +196,7 @@ async fn delete_downloads(
 ) -> JsonResult<OtherCopyList> {
     let mut copies = app.node.delete_downloads(body.ids, body.options).await?;
     let is_deposited =
-        |it: &mut OtherCopy| body.options.all_copies && it.kind == CopyKind::Custodian;
+        |copy: &mut OtherCopy| body.options.all_copies && copy.kind == CopyKind::Custodian;
     for copy in Vec::from_iter(copies.extract_if(.., is_deposited)) {
         // The file is not missing if it has left the deposit with its share.
         if let Err(error) = app.node.withdraw_missing_files(Some(copy.hash)).await

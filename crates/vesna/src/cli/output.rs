@@ -116,9 +116,9 @@ pub(crate) fn format_count(count: u64, noun: &str) -> String {
 }
 
 /// A progress bar on stderr. It is drawn only on a terminal, and erased when dropped.
-pub(super) struct Progress(ProgressBar);
+pub(super) struct ProgressDisplay(ProgressBar);
 
-impl Progress {
+impl ProgressDisplay {
     pub(super) fn new() -> Result<Self> {
         let style = ProgressStyle::with_template("{spinner} {percent:>3}% [{bar:20}] {wide_msg}")?;
         let bar = ProgressBar::no_length().with_style(style.progress_chars("=> "));

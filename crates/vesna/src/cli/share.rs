@@ -15,7 +15,7 @@ use vesna_node::{
 };
 
 use super::make_absolute;
-use super::output::{Format, Progress, format_count, format_size, print_notice};
+use super::output::{Format, ProgressDisplay, format_count, format_size, print_notice};
 use crate::api::Client;
 use crate::api::types::{MAX_PAGE_LEN, PathRequest, ShareList, ShareRequest};
 
@@ -179,7 +179,7 @@ fn wait_for_indexing(
     request: &impl Serialize,
 ) -> Result<ShareProgress> {
     let updates = client.open_stream(Method::POST, route, request)?;
-    let progress = Progress::new()?;
+    let progress = ProgressDisplay::new()?;
     for update in updates {
         let update: ShareProgress = update?;
         if update.is_done {

@@ -55,7 +55,7 @@ fn wipe_deletes_downloads_whose_disk_was_absent_at_a_start() {
     let mut node = download_two_files();
     rename_path(&node, "usb", "unplugged");
     restart_node(&mut node);
-    wait_until(|| list_downloads(&node).iter().all(|it| it["state"] == "missing"));
+    wait_until(|| list_downloads(&node).iter().all(|download| download["state"] == "missing"));
     restart_node(&mut node);
     rename_path(&node, "unplugged", "usb");
     node.expect_success(&["wipe", "--yes", "--downloads"]);

@@ -75,7 +75,7 @@ fn incomplete_list_says_so_and_continues_without_repeats() {
 }
 
 #[test]
-fn results_are_judged_ranked_and_counted() {
+fn results_are_filtered_ranked_and_counted() {
     let [anna, boris, vera] = start_line();
     let content = generate_content(1000);
     anna.share_file("Россия 1991.mp3", &content);

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::io;
 
 use vesna_proto::deposit::{
-    Accounts, Choice, Custodian, CustodianStorage, DepositId, Deposits, Ledger, LibraryFile,
-    Origin, Publisher, PublisherStorage, StoredFile,
+    Accounts, Choice, Custodian, CustodianStorage, DepositId, Deposits, FileOrigin, Ledger,
+    LibraryFile, Publisher, PublisherStorage, StoredFile,
 };
 use vesna_proto::{ChunkSet, ContentHash, tree};
 
@@ -158,17 +158,17 @@ impl PublisherStorage for Disk {
         let entries = self.deposits.library.iter().map(|&index| self.catalog.get_entry(index));
         let files = entries.map(|entry| LibraryFile {
             file: entry.info.clone(),
-            origin: Origin::Path(entry.id.to_string()),
+            origin: FileOrigin::Path(entry.id.to_string()),
         });
         files.collect()
     }
 
     /// A scenario has no withdrawals.
-    fn is_withdrawn(&self, _hash: &ContentHash, _origin: &Origin) -> bool {
+    fn is_withdrawn(&self, _hash: &ContentHash, _origin: &FileOrigin) -> bool {
         false
     }
 
-    fn is_deleted(&self, _origin: &Origin) -> bool {
+    fn is_deleted(&self, _origin: &FileOrigin) -> bool {
         false
     }
 

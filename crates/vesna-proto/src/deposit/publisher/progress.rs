@@ -27,7 +27,7 @@ pub enum SessionState {
 
 /// The number and the total size of some files.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tally {
+pub struct FileTotals {
     /// The number of files.
     pub file_count: u64,
     /// Their size, in bytes.
@@ -36,20 +36,20 @@ pub struct Tally {
 
 /// The state of a publisher's deposit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Progress {
+pub struct DepositProgress {
     /// What the two sides are doing.
     pub state: SessionState,
     /// The files of the library that the custodian does not have.
-    pub queued: Tally,
+    pub queued: FileTotals,
     /// The bytes of the current one of those that are sent.
     pub sent_bytes: u64,
     /// The files that the custodian has verified and flushed, and does not offer yet.
-    pub waiting: Tally,
+    pub waiting: FileTotals,
     /// The files that it offers.
-    pub released: Tally,
+    pub released: FileTotals,
     /// The files that the library no longer has, although the user has not withdrawn them.
-    pub missing: Tally,
-    /// Whether the ledger was lost, so that the tallies lack files until the custodian connects.
+    pub missing: FileTotals,
+    /// Whether the ledger was lost, so that the totals lack files until the custodian connects.
     pub is_list_lost: bool,
     /// The number of withdrawals that the custodian has not confirmed.
     pub withdrawal_count: usize,
@@ -65,19 +65,19 @@ pub struct Progress {
 
 impl Publisher {
     /// Returns the state of the deposit.
-    pub fn get_progress(&self) -> Progress {
+    pub fn get_progress(&self) -> DepositProgress {
         let count_files = |is_counted: fn(FileState, bool) -> bool| {
             let files = self
                 .ledger
                 .iter_files()
                 .filter(|&(_, state, is_missing)| is_counted(state, is_missing));
-            files.fold(Tally::default(), |tally, (file, ..)| Tally {
-                file_count: tally.file_count + 1,
-                size: tally.size + file.size,
+            files.fold(FileTotals::default(), |totals, (file, ..)| FileTotals {
+                file_count: totals.file_count + 1,
+                size: totals.size + file.size,
             })
         };
         let report = self.session.report;
-        Progress {
+        DepositProgress {
             state: self.get_state(),
             queued: count_files(|state, is_missing| state == FileState::Queued && !is_missing),
             sent_bytes: self.session.transfer.as_ref().map_or(0, Transfer::get_sent_bytes),

@@ -127,19 +127,21 @@ impl PublisherStorage for Disk {
         let files = files.map(|(name, content)| LibraryFile {
             file: describe_file(name, content),
             origin: match name.ends_with(".list") {
-                true => Origin::Collection { name: name.clone(), directory: Some(String::new()) },
-                false => Origin::Path(name.clone()),
+                true => {
+                    FileOrigin::Collection { name: name.clone(), directory: Some(String::new()) }
+                }
+                false => FileOrigin::Path(name.clone()),
             },
         });
         files.collect()
     }
 
-    fn is_withdrawn(&self, hash: &ContentHash, origin: &Origin) -> bool {
-        let (Origin::Path(name) | Origin::Collection { name, .. }) = origin;
+    fn is_withdrawn(&self, hash: &ContentHash, origin: &FileOrigin) -> bool {
+        let (FileOrigin::Path(name) | FileOrigin::Collection { name, .. }) = origin;
         self.library.get(name).is_none_or(|content| blake3::hash(content) != hash.0)
     }
 
-    fn is_deleted(&self, _: &Origin) -> bool {
+    fn is_deleted(&self, _: &FileOrigin) -> bool {
         !self.is_library_unmounted
     }
 
@@ -301,7 +303,7 @@ impl Testbed {
         self.run_steps(4500);
     }
 
-    pub(super) fn get_progress(&self) -> Progress {
+    pub(super) fn get_progress(&self) -> DepositProgress {
         self.publisher.deposits.publisher.get_progress()
     }
 

@@ -2,7 +2,7 @@
 
 use super::{Action, Environment, Load, Policy, Publication};
 use crate::endpoint::Context;
-use crate::endpoint::transfer::{Downloads, Owner};
+use crate::endpoint::transfer::{DownloadTable, Owner};
 use crate::{ContentHash, Time};
 
 #[derive(Default)]
@@ -30,7 +30,7 @@ impl Agent {
     pub(crate) fn handle_timeout(
         &mut self,
         context: &mut Context<'_>,
-        downloads: &mut Downloads,
+        downloads: &mut DownloadTable,
     ) -> Vec<ContentHash> {
         let (now, storage) = (context.now, context.storage.mirror());
         let verified_hashes = downloads.take_verified_copies();

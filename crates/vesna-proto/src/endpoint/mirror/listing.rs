@@ -8,7 +8,7 @@ use std::task::{Poll, ready};
 
 use super::catalog::{Fingerprint, ShardEntry};
 use super::placement::Placement;
-use super::queue::CopyKind;
+use super::queue::CopyClass;
 use super::{
     Catalog, CopyState, MirrorState, MirrorStorage, Publication, Shard, Space, StoredCopy,
 };
@@ -35,7 +35,7 @@ pub(super) struct Listing {
     /// The edition in force.
     edition: Option<ContentHash>,
     /// The newest edition, the edition in force, and the selected shards in both, without names.
-    pub(super) metadata: BTreeMap<ContentHash, (FileInfo, CopyKind)>,
+    pub(super) metadata: BTreeMap<ContentHash, (FileInfo, CopyClass)>,
     pub(super) files: BTreeMap<ContentHash, ListedFile>,
     pub(super) withdrawals: BTreeSet<Fingerprint>,
     /// Whether a file that is not in `files` is known to be unlisted. It is not without a catalog,
@@ -49,7 +49,7 @@ pub(super) struct Listing {
 
 pub(super) struct ListedFile {
     pub(super) file: FileInfo,
-    pub(super) kind: CopyKind,
+    pub(super) kind: CopyClass,
     /// The position of its first shard in [`Placement::shards`].
     pub(super) rank: usize,
 }
@@ -79,15 +79,15 @@ impl Listing {
             used_bytes += if has_space { footprint } else { 0 };
             !has_space
         };
-        let files = self.files.values().filter(|listed| listed.kind == CopyKind::PriorityFile);
+        let files = self.files.values().filter(|listed| listed.kind == CopyClass::PriorityFile);
         files.filter(is_deferred).map(|listed| listed.file.hash).collect()
     }
 
-    fn add_metadata(&mut self, file: &FileInfo, kind: CopyKind) {
+    fn add_metadata(&mut self, file: &FileInfo, kind: CopyClass) {
         self.metadata.insert(file.hash, (FileInfo::new_unnamed(file.hash, file.size), kind));
     }
 
-    fn add_file(&mut self, file: &FileInfo, kind: CopyKind, rank: usize) {
+    fn add_file(&mut self, file: &FileInfo, kind: CopyClass, rank: usize) {
         let create_entry = || ListedFile { file: file.clone(), kind, rank };
         let listed = self.files.entry(file.hash).or_insert_with(create_entry);
         listed.kind = listed.kind.min(kind);
@@ -118,14 +118,14 @@ impl ListingReader {
             self.add_shards(&mut listing, state);
         }
         for edition in publication.edition.iter().chain(&state.edition) {
-            listing.add_metadata(edition, CopyKind::Catalog);
+            listing.add_metadata(edition, CopyClass::Catalog);
         }
         // Nobody polls a key that is known to be revoked, so every mirror can offer its revocation.
         // The keys before it are still polled, and so many hits would bury their next redirect.
         let revocation = publication.statements.last().filter(|_| publication.is_revoked);
         for statement in &publication.statements {
             if listing.placement.offers_catalog || Some(statement) == revocation {
-                listing.add_file(statement, CopyKind::Shard, 0);
+                listing.add_file(statement, CopyClass::Shard, 0);
             }
         }
         // The failure may have been the disk's, so the next listing reads these again.
@@ -191,17 +191,17 @@ impl ListingReader {
         let previous = std::mem::take(&mut state.shards);
         listing.is_complete = true;
         for (rank, (index, newest)) in listing.placement.shards.clone().into_iter().enumerate() {
-            listing.add_metadata(&newest.to_file_info(), CopyKind::Shard);
+            listing.add_metadata(&newest.to_file_info(), CopyClass::Shard);
             let arrived = get_shard(&newest).map(|_| newest);
             listing.has_pending_shard |= arrived.is_none();
             let Some(entry) = arrived.or(previous.get(&index).copied()) else { continue };
             state.shards.insert(index, entry);
-            listing.add_metadata(&entry.to_file_info(), CopyKind::Shard);
+            listing.add_metadata(&entry.to_file_info(), CopyClass::Shard);
             let Some(shard) = get_shard(&entry) else {
                 listing.is_complete = false;
                 continue;
             };
-            let kind = if entry.is_priority { CopyKind::PriorityFile } else { CopyKind::File };
+            let kind = if entry.is_priority { CopyClass::PriorityFile } else { CopyClass::File };
             shard.files.iter().for_each(|file| listing.add_file(file, kind, rank));
             listing.withdrawals.extend(&shard.withdrawals);
         }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::catalog::{ShardEntry, ShardIndex};
 use super::listing::{Copies, Listing, ListingReader};
 use super::queue::CopyQueue;
-use super::removal::{Removal, select_evicted};
+use super::removal::{RemovalState, select_evicted};
 use super::repair::Repair;
 use super::{CopyState, Load, MirrorStorage, Space, StoredCopy};
 use crate::{ContentHash, FileInfo, Resume, Time};
@@ -55,7 +55,7 @@ pub struct MirrorState {
     /// The stored editions and shards, the oldest first.
     arrivals: Vec<ContentHash>,
     pub(super) repair: Repair,
-    removal: Removal,
+    removal: RemovalState,
     /// Keyed hashes of the files that the user has purged.
     purged: BTreeSet<ContentHash>,
 }

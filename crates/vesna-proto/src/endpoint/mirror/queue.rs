@@ -33,7 +33,7 @@ pub(super) const RESERVE_DIVISOR: u64 = 128;
 
 /// What is copied, the most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum CopyKind {
+pub(super) enum CopyClass {
     Catalog,
     Shard,
     PriorityFile,
@@ -42,7 +42,7 @@ pub(super) enum CopyKind {
 
 struct Job {
     file: FileInfo,
-    kind: CopyKind,
+    kind: CopyClass,
     /// The attempts since the last that brought a chunk.
     failure_count: u32,
 }
@@ -62,7 +62,7 @@ pub(super) struct CopyQueue {
     /// Each is in exactly one of `ready`, `delayed` and `running`.
     jobs: BTreeMap<ContentHash, Job>,
     /// In random order within a kind, so that mirrors soon copy from each other.
-    ready: BTreeSet<(CopyKind, u64, ContentHash)>,
+    ready: BTreeSet<(CopyClass, u64, ContentHash)>,
     delayed: BTreeSet<(Time, ContentHash)>,
     running: BTreeMap<ContentHash, Attempt>,
     pace: Pace,
@@ -76,7 +76,7 @@ impl CopyQueue {
     pub(super) fn set_missing(
         &mut self,
         environment: &mut Environment<'_>,
-        missing: impl Iterator<Item = (FileInfo, CopyKind)>,
+        missing: impl Iterator<Item = (FileInfo, CopyClass)>,
     ) {
         let previous = std::mem::take(&mut self.jobs);
         for (file, kind) in missing {
@@ -106,7 +106,7 @@ impl CopyQueue {
         };
         attempt.is_committed = true;
         // Nothing is known of a catalog until it has been read.
-        let is_offered = job.kind != CopyKind::Catalog;
+        let is_offered = job.kind != CopyClass::Catalog;
         environment.storage.commit_copy(job.file.clone(), is_offered);
     }
 
@@ -122,11 +122,11 @@ impl CopyQueue {
             // Files that nobody has must not use up the starts of a mirror that is slowed down.
             self.ready.insert(match &self.jobs[&hash] {
                 job if job.failure_count < UNAVAILABLE_FAILURE_COUNT
-                    || job.kind <= CopyKind::Shard =>
+                    || job.kind <= CopyClass::Shard =>
                 {
                     (job.kind, environment.rng.random::<u32>().into(), hash)
                 }
-                _ => (CopyKind::File, u64::from(u32::MAX) + retry_at.as_micros(), hash),
+                _ => (CopyClass::File, u64::from(u32::MAX) + retry_at.as_micros(), hash),
             });
         }
         let limit = environment.load.get_running_limit();
@@ -220,7 +220,7 @@ impl CopyQueue {
         let (now, attempt) = (environment.now, self.running.get_mut(&hash)?);
         if environment.storage.get_state(&hash).is_some_and(|state| state != CopyState::Partial) {
             self.running.remove(&hash);
-            self.has_new_listing |= self.jobs.remove(&hash)?.kind <= CopyKind::Shard;
+            self.has_new_listing |= self.jobs.remove(&hash)?.kind <= CopyClass::Shard;
             return None;
         }
         let chunk_count = environment.storage.count_partial_chunks(&hash);
@@ -264,8 +264,8 @@ impl CopyQueue {
 fn has_space(environment: &Environment<'_>, job: &Job) -> bool {
     let space = environment.storage.get_space().unwrap_or_default();
     let limit_bytes = match job.kind {
-        CopyKind::Catalog => u64::MAX,
-        CopyKind::Shard => space.capacity_bytes,
+        CopyClass::Catalog => u64::MAX,
+        CopyClass::Shard => space.capacity_bytes,
         _ => space.capacity_bytes - space.capacity_bytes / RESERVE_DIVISOR,
     };
     environment.storage.get_state(&job.file.hash).is_some()

@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::listing::{Copies, Listing};
-use super::queue::{CopyKind, RESERVE_DIVISOR};
+use super::queue::{CopyClass, RESERVE_DIVISOR};
 use super::{CopyState, MirrorStorage, Space, StoredCopy};
 use crate::ContentHash;
 
@@ -23,7 +23,7 @@ pub(super) const GRACE_PERIOD: Duration = Duration::from_hours(30 * 24);
 const BUDGET_DIVISOR: u64 = 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Removal {
+pub(super) struct RemovalState {
     /// The uptime at which each copy's grace period began.
     expiring: BTreeMap<ContentHash, Duration>,
     /// The uptime and the footprint of each recent rename.
@@ -46,7 +46,7 @@ impl Budget {
     }
 }
 
-impl Removal {
+impl RemovalState {
     /// Brings the complete `copies` as close to `listing` as the budget allows.
     pub(super) fn apply_listing(
         &mut self,
@@ -146,7 +146,7 @@ pub(super) fn select_evicted(
             arrivals.len() - 1
         });
     }
-    let is_edition = |hash| matches!(listing.metadata.get(hash), Some((_, CopyKind::Catalog)));
+    let is_edition = |hash| matches!(listing.metadata.get(hash), Some((_, CopyClass::Catalog)));
     let mut candidates: Vec<_> = copies.iter().filter(|(hash, _)| !is_edition(*hash)).collect();
     candidates.sort_by_cached_key(|&(hash, copy)| {
         let rank = listing.files.get(hash).map(|listed| listed.rank);

@@ -11,7 +11,7 @@ use crate::route::Origin;
 use crate::wire::{Cell, Label, RouteError};
 use crate::{ContentHash, DownloadStatus, Event, FileInfo, LinkId, Time};
 
-pub(crate) struct Downloads {
+pub(crate) struct DownloadTable {
     downloads: BTreeMap<DownloadKey, Download>,
     /// Numbers the downloads. Older ones get circuits first.
     started_count: u64,
@@ -23,7 +23,7 @@ pub(crate) struct Downloads {
     poll_at: Option<Time>,
 }
 
-impl Downloads {
+impl DownloadTable {
     pub(crate) fn new() -> Self {
         Self {
             downloads: BTreeMap::new(),

@@ -21,7 +21,7 @@ mod upload;
 pub(crate) use access_token::AccessToken;
 pub use download::Resume;
 pub(crate) use download::{Owner, Source};
-pub(crate) use downloads::Downloads;
+pub(crate) use downloads::DownloadTable;
 pub use drops::DropCounts;
 pub(crate) use drops::DropReason;
 pub(crate) use upload::Uploads;

@@ -85,7 +85,8 @@ fn id3v1_only_fills_absent_fields() {
 
 #[test]
 fn legacy_encodings_are_detected_from_all_of_the_text() {
-    let cyrillic = [WINDOWS_1251, KOI8_R, IBM866, UTF_8].map(|it| (it, "Пётр", "Вечерний эфир"));
+    let cyrillic =
+        [WINDOWS_1251, KOI8_R, IBM866, UTF_8].map(|encoding| (encoding, "Пётр", "Вечерний эфир"));
     for (encoding, artist, title) in cyrillic.into_iter().chain([(WINDOWS_1252, "Müller", "Café")])
     {
         let [artist_frame, title_frame] = [artist, title].map(|text| encode_frame(text, encoding));

@@ -1,7 +1,7 @@
 //! Deposits as text.
 
 use vesna_node::{
-    DepositRefusal, DepositState, DepositStatus, DepositedFile, DepositedFileState, FileTally,
+    DepositRefusal, DepositState, DepositStatus, DepositedFile, DepositedFileState, FileTotals,
     OwnDeposit, ReleaseSchedule, StoredDeposit,
 };
 
@@ -76,9 +76,9 @@ fn describe_own_deposit(OwnDeposit { custodian, schedule, progress, .. }: &OwnDe
     let sent = format_size(progress.sent_bytes);
     let mut rows = vec![
         ("Custodian", format!("{name} {}", describe_state(progress.state))),
-        ("Released", describe_tally(progress.released)),
-        ("Waiting", format!("{}; {release}", describe_tally(progress.waiting))),
-        ("Queued", format!("{}; {sent} sent", describe_tally(progress.queued))),
+        ("Released", describe_totals(progress.released)),
+        ("Waiting", format!("{}; {release}", describe_totals(progress.waiting))),
+        ("Queued", format!("{}; {sent} sent", describe_totals(progress.queued))),
     ];
     if let Some((used_bytes, quota_bytes)) = progress.used_bytes.zip(progress.quota_bytes) {
         rows.push((
@@ -99,7 +99,7 @@ fn describe_own_deposit(OwnDeposit { custodian, schedule, progress, .. }: &OwnDe
     }
     if progress.missing.file_count > 0 {
         let advice = "not in your library, but not withdrawn; see `vesna deposit withdraw`";
-        rows.push(("Missing", format!("{}; {advice}", describe_tally(progress.missing))));
+        rows.push(("Missing", format!("{}; {advice}", describe_totals(progress.missing))));
     }
     rows
 }
@@ -115,6 +115,6 @@ fn describe_schedule(
     )
 }
 
-fn describe_tally(FileTally { file_count, size }: FileTally) -> String {
+fn describe_totals(FileTotals { file_count, size }: FileTotals) -> String {
     format!("{}, {}", format_count(file_count, "file"), format_size(size))
 }

@@ -14,7 +14,7 @@ use crate::api::{Client, Lines};
 use crate::cli::download::{
     describe_amount, describe_bytes, describe_rate, describe_signature, describe_state,
 };
-use crate::cli::output::{Progress, format_count, print_notice};
+use crate::cli::output::{ProgressDisplay, format_count, print_notice};
 
 /// The least time between two sums over the downloads, of which there may be thousands.
 const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
@@ -27,7 +27,7 @@ pub(super) struct Watcher<'a> {
     downloads: HashMap<u64, Watched>,
     waits_for_holder: bool,
     reported_stalls: Vec<Discriminant<StallReason>>,
-    progress: Progress,
+    progress: ProgressDisplay,
     redraw_time: Instant,
 }
 
@@ -54,7 +54,7 @@ impl<'a> Watcher<'a> {
             downloads: downloads.into_iter().map(to_entry).collect(),
             waits_for_holder,
             reported_stalls: Vec::new(),
-            progress: Progress::new()?,
+            progress: ProgressDisplay::new()?,
             redraw_time: Instant::now(),
         })
     }
@@ -99,7 +99,7 @@ impl<'a> Watcher<'a> {
             (DownloadState::Running, Some(StallReason::NotFound)) if !self.waits_for_holder => {
                 let counts = download.collection.as_ref();
                 let cause = match counts
-                    .map_or(0, |it| it.requested_file_count - it.completed_file_count)
+                    .map_or(0, |counts| counts.requested_file_count - counts.completed_file_count)
                 {
                     0 => DownloadError::NotFound.to_string(),
                     count => format!("no reachable node shares {count} of the collection's files"),
@@ -142,7 +142,8 @@ impl<'a> Watcher<'a> {
 
     fn update_download(&mut self, download: Download, is_removed: bool) {
         if let Some(watched) = self.downloads.get_mut(&download.id) {
-            if let Some(collection) = download.collection.as_ref().filter(|it| !it.is_resolving)
+            if let Some(collection) =
+                download.collection.as_ref().filter(|summary| !summary.is_resolving)
                 && (watched.download.collection.is_none() || is_resolving(&watched.download))
             {
                 let files = format_count(collection.file_count as u64, "file");
@@ -187,17 +188,19 @@ impl<'a> Watcher<'a> {
             let values = self.downloads.values().map(|watched| get_value(&watched.download));
             values.fold(0, u64::saturating_add)
         };
-        let (verified_bytes, size) = (sum(|it| it.verified_bytes), sum(|it| it.size.unwrap_or(0)));
+        let (verified_bytes, size) =
+            (sum(|download| download.verified_bytes), sum(|download| download.size.unwrap_or(0)));
         let current = &self.downloads[&id].download;
         let amount = match is_single {
             true => describe_amount(current),
             false => {
-                let completed_count = sum(|it| u64::from(it.state == DownloadState::Completed));
+                let completed_count =
+                    sum(|download| u64::from(download.state == DownloadState::Completed));
                 let bytes = describe_bytes(verified_bytes, size);
                 format!("{completed_count} of {}, {bytes}", self.downloads.len())
             }
         };
-        let state = match sum(|it| it.bytes_per_s) {
+        let state = match sum(|download| download.bytes_per_s) {
             0 => describe_state(current),
             rate => describe_rate(rate, Some(size.saturating_sub(verified_bytes) / rate)),
         };

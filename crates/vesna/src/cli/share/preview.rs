@@ -12,7 +12,7 @@ use super::omissions;
 use crate::api::Client;
 use crate::api::types::ShareRequest;
 use crate::cli::output::{
-    Format, Progress, format_count, format_size, print_line, print_notice, prompt_line,
+    Format, ProgressDisplay, format_count, format_size, print_line, print_notice, prompt_line,
 };
 
 /// The most files that the question shows, of those without a warning and of those with one.
@@ -67,7 +67,7 @@ pub(super) fn print_preview(client: &Client, request: &ShareRequest, format: For
 
 /// Prints a summary and asks for consent. Returns the canonical path that was shown.
 pub(super) fn confirm_share(client: &Client, request: &ShareRequest) -> Result<PathBuf> {
-    let (mut summary, progress) = (Summary::default(), Progress::new()?);
+    let (mut summary, progress) = (Summary::default(), ProgressDisplay::new()?);
     read_preview(client, request, |item| {
         summary.add_item(item);
         progress.update(0, 0, &format!("read {}", format_count(summary.file_count, "file")));

@@ -74,7 +74,7 @@ impl Model {
     }
 
     /// Delete erases what the node knows of the download `hash`, unless a share has a copy.
-    pub(super) fn forget_download(&mut self, hash: &str) {
+    pub(super) fn erase_download(&mut self, hash: &str) {
         for (path, file) in self.files.clone() {
             let has_shared_copy = (self.files.iter())
                 .any(|(path, other)| other.hash == file.hash && self.is_in_share(path));

@@ -357,7 +357,7 @@ impl Sequence {
             file.download.as_ref() == Some(&hash)
                 || (file.hash == hash && offered_paths.contains(path))
         });
-        self.model.forget_download(&hash);
+        self.model.erase_download(&hash);
         Some(())
     }
 

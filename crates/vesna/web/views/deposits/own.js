@@ -7,7 +7,7 @@ import { confirmAction, createButton, createNotice, setButtonLabel } from "../..
 import { openFilesDialog, openRequestDialog, openScheduleDialog } from "./dialogs.js";
 import { changeDeposits, deposits } from "./state.js";
 
-/** @import { DepositStatus, OwnDeposit, Tally } from "./state.js" */
+/** @import { DepositStatus, OwnDeposit, FileTotals } from "./state.js" */
 
 /** The deposit's part of the library view. */
 export class DepositCard {
@@ -110,7 +110,7 @@ function describeState({ custodian, state }) {
 
 /** @param {OwnDeposit} own */
 function listFacts(own) {
-  /** @param {Tally} tally */
+  /** @param {FileTotals} totals */
   const toParameters = ({ file_count, size }) => ({ count: file_count, size: formatSize(size) });
   const release = { time: formatDate(own.next_release_unix_s), count: own.schedule.max_file_count };
   const quota = { used: formatSize(own.used_bytes ?? 0), quota: formatSize(own.quota_bytes ?? 0) };

@@ -6,7 +6,7 @@ import { Resource, status } from "../../lib/resources.js";
 /**
  * @typedef {"not_entry" | "offline" | "unanswered" | "sending" | "complete" | "no_mirror"
  *   | "not_accepted" | "quota_exceeded" | "disk_full" | "disk_error" | "invalid_request"} DepositState
- * @typedef {{ file_count: number, size: number }} Tally
+ * @typedef {{ file_count: number, size: number }} FileTotals
  * @typedef {{ daily_minute_utc: number | null, max_file_count: number }} Schedule
  */
 
@@ -15,10 +15,10 @@ import { Resource, status } from "../../lib/resources.js";
  * @property {string | null} custodian
  * @property {DepositState} state
  * @property {Schedule} schedule
- * @property {Tally} queued
- * @property {Tally} waiting
- * @property {Tally} released
- * @property {Tally} missing
+ * @property {FileTotals} queued
+ * @property {FileTotals} waiting
+ * @property {FileTotals} released
+ * @property {FileTotals} missing
  * @property {number} sent_bytes
  * @property {number} withdrawal_count
  * @property {boolean} has_backlog

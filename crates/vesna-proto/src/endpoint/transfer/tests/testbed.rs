@@ -6,7 +6,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use crate::endpoint::transfer::Owner;
-use crate::endpoint::transfer::{AccessToken, Downloads, DropReason, Source, Uploads};
+use crate::endpoint::transfer::{AccessToken, DownloadTable, DropReason, Source, Uploads};
 use crate::endpoint::{Context, Path, Resources, Transit};
 use crate::route::{Domain, NextHop, Purpose, Router, VirtualHops};
 use crate::testing::MemoryStorage;
@@ -57,7 +57,7 @@ impl Node {
 
 pub(super) struct Testbed {
     pub(super) downloader: Node,
-    pub(super) downloads: Downloads,
+    pub(super) downloads: DownloadTable,
     pub(super) holder: Node,
     pub(super) uploads: Uploads,
     /// Cells for which this returns `false` are lost.
@@ -74,7 +74,7 @@ impl Testbed {
     pub(super) fn new(seed: u64) -> Self {
         Self {
             downloader: Node::new(2 * seed),
-            downloads: Downloads::new(),
+            downloads: DownloadTable::new(),
             holder: Node::new(2 * seed + 1),
             uploads: Uploads::new(),
             is_delivered: |_| true,
