@@ -34,7 +34,7 @@ struct Backup {
     accounts: Option<Accounts>,
     /// The catalog that the mirror follows, as any version of that document.
     mirror_catalog: Option<serde_json::Value>,
-    /// Absent in the backups of 12702c6, as `usage` is.
+    /// Absent before release 0.2.0, as `usage` is.
     settings: Option<String>,
     #[serde(default)]
     usage: StoredUsage,
@@ -91,7 +91,6 @@ pub fn import_backup(
     path: &Path,
     passphrase: &str,
 ) -> Result<ImportedBackup, Error> {
-    let json = vesna_store::unseal_archive(content, passphrase, path)?;
     let Backup {
         identity,
         mut friends,
@@ -101,8 +100,7 @@ pub fn import_backup(
         mirror_catalog,
         settings,
         usage,
-    } = serde_json::from_slice(&json)
-        .map_err(|_| vesna_store::Error::Damaged { path: path.to_owned() })?;
+    } = decode_backup(content, path, passphrase)?;
     friends.records.retain(|record| record.link.get_invite_expiry_time().is_none());
     for record in &mut friends.records {
         record.is_held = true;
@@ -126,6 +124,17 @@ pub fn import_backup(
     directory.save(IDENTITY, &identity)?;
     let friend_names = friends.records.into_iter().map(|record| record.name).collect();
     Ok(ImportedBackup { friend_names, settings })
+}
+
+/// Fails unless [`import_backup`] can read `content` with `passphrase`.
+pub fn check_backup(content: &[u8], path: &Path, passphrase: &str) -> Result<(), Error> {
+    decode_backup(content, path, passphrase).map(drop)
+}
+
+fn decode_backup(content: &[u8], path: &Path, passphrase: &str) -> Result<Backup, Error> {
+    let json = vesna_store::unseal_archive(content, passphrase, path)?;
+    serde_json::from_slice(&json)
+        .map_err(|_| vesna_store::Error::Damaged { path: path.to_owned() }.into())
 }
 
 fn read_document<T: DeserializeOwned>(

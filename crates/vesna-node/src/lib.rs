@@ -35,7 +35,7 @@ mod series;
 mod status;
 mod traffic;
 
-pub use backup::{ImportedBackup, export_backup, import_backup};
+pub use backup::{ImportedBackup, check_backup, export_backup, import_backup};
 pub use channel::{Reply, Subscription};
 pub use config::{Config, DEFAULT_PORT};
 pub use content_link::{ContentLink, Link, LinkError};

@@ -70,8 +70,7 @@ pub(crate) fn check_replacement(
     if !backup.replace_identity {
         return Err(StartupError::AlreadySetUp.into());
     }
-    vesna_store::unseal_archive(&backup.content, passphrase.unwrap_or_default(), &backup.name)?;
-    Ok(())
+    vesna_node::check_backup(&backup.content, &backup.name, passphrase.unwrap_or_default())
 }
 
 /// Stores the settings of `backup`. `old` and `chosen` are the result of [`choose_config`].

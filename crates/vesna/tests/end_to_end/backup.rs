@@ -1,6 +1,7 @@
 //! Exporting and importing an identity.
 
-use serde_json::Value;
+use serde_json::{Value, json};
+use vesna::api::Client;
 
 use crate::harness::{TestNode, start_line, wait_until};
 
@@ -59,6 +60,29 @@ fn imported_identity_contacts_only_the_friends_that_the_user_confirms() {
     assert_eq!(find_friend(&trusted, "next")["is_duplicated"], false);
     assert_eq!(find_friend(&copy, "next")["problem"], "held");
     assert_eq!(find_friend(&removed, "previous")["online"], false);
+}
+
+#[test]
+fn restore_replaces_an_identity_with_a_backup_but_not_with_a_key_file() {
+    let [_friend, node] = start_line();
+    let copy = export_to_new_home(&TestNode::start());
+    node.write_file("passphrase.txt", &copy.read_file("passphrase.txt"));
+    node.share_file("episode.mp3", b"episode");
+    node.expect_success(&["collection", "create", "radio", "--sign"]);
+    node.expect_success(&["publisher", "export", "key", "--key-passphrase-file", "passphrase.txt"]);
+    let client = Client::connect(&node.resolve_path("data")).unwrap();
+    let restore = |content: Vec<u8>| {
+        let backup =
+            json!({ "name": "file", "content": hex::encode(content), "replace_identity": true });
+        let passphrase = String::from_utf8(node.read_file("passphrase.txt")).unwrap();
+        client.post::<()>("startup", &json!({ "passphrase": passphrase, "backup": backup }))
+    };
+
+    // A key file is sealed as a backup is.
+    assert!(restore(node.read_file("key")).is_err());
+    assert_eq!(node.query_json(&["friend", "list"]).len(), 1);
+    restore(copy.read_file("backup")).unwrap();
+    assert!(node.query_json(&["friend", "list"]).is_empty());
 }
 
 #[test]
