@@ -52,9 +52,14 @@ struct PageQuery {
 
 impl ShareRequest {
     fn resolve_paths(self) -> Result<(PathBuf, ShareOptions), ApiError> {
-        let exclude = self.options.exclude.iter().map(|path| resolve_path("exclude", path));
-        let exclude = exclude.collect::<Result<_, _>>()?;
-        Ok((resolve_path("path", &self.path)?, ShareOptions { exclude, ..self.options }))
+        let Self { path, mut options } = self;
+        for (name, paths) in [("exclude", &mut options.exclude), ("include", &mut options.include)]
+        {
+            for path in paths {
+                *path = resolve_path(name, path)?;
+            }
+        }
+        Ok((resolve_path("path", &path)?, options))
     }
 }
 

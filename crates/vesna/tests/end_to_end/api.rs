@@ -300,3 +300,16 @@ fn routes_with_an_id_act_on_that_download_alone() {
     assert!(list_ids().iter().eq([waiting_id]));
     assert_eq!(send_as_owner(&node, &format!("GET /api/downloads/{kept_id}"), &[], "").status, 404);
 }
+
+#[test]
+fn all_paths_of_a_share_expand_the_home_directory_and_must_be_absolute() {
+    let node = TestNode::start();
+    node.write_file("radio/notes.txt", b"notes");
+    for field in ["exclude", "include"] {
+        for (path, expected_status) in [("~/radio/notes.txt", 200), ("radio/notes.txt", 400)] {
+            let body = json!({ "path": "~/radio", field: [path] }).to_string();
+            let response = send_as_owner(&node, "POST /api/shares/preview", &[], &body);
+            assert_eq!(response.status, expected_status, "{body}: {}", response.body);
+        }
+    }
+}
