@@ -41,6 +41,6 @@ pub(crate) fn create_rng() -> Result<StdRng, Error> {
 }
 
 /// Returns the seconds since the Unix epoch.
-pub(crate) fn get_unix_time() -> u64 {
+pub fn get_unix_time() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }

@@ -39,6 +39,7 @@ pub use backup::{ImportedBackup, check_backup, export_backup, import_backup};
 pub use channel::{Reply, Subscription};
 pub use config::{Config, DEFAULT_PORT};
 pub use content_link::{ContentLink, Link, LinkError};
+pub use context::get_unix_time;
 pub use deposits::{DepositPage, DepositStatus, OwnDeposit, StoredDeposit};
 pub use downloads::{CopyKind, DeleteOptions, OtherCopy, REQUESTS};
 pub use editions::{EditionListing, FollowStatus, ListedFile, Resolved};

@@ -37,21 +37,17 @@ pub fn run_node<E: Into<anyhow::Error>>(
 
 /// Like [`run_node`], but serves the page first if the node needs set-up or a passphrase, or fails
 /// to start.
-pub(crate) fn run_node_from_page(data_directory: &Path, is_default_directory: bool) -> Result<()> {
+pub(crate) fn run_node_from_page(data_directory: &Path) -> Result<()> {
     vesna_store::install_panic_hook();
     let server = Server::bind(data_directory)?;
     let node = vesna_store::is_initialized(data_directory)
-        .then(|| {
-            setup::start_node(data_directory, is_default_directory, &StartupRequest::default()).ok()
-        })
+        .then(|| setup::start_node(data_directory, &StartupRequest::default()).ok())
         .flatten();
     let runtime = build_runtime()?;
     let result = runtime.block_on(async {
         let node = match node {
             Some(node) => Some(node),
-            None => {
-                server.serve_startup(is_default_directory).await.context("cannot serve the page")?
-            }
+            None => server.serve_startup().await.context("cannot serve the page")?,
         };
         match node {
             Some(node) => serve_until_stopped(&server, node).await,

@@ -6,6 +6,11 @@ use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
 
+/// Returns the data directory that is used without `--data-dir`, if the user has a home directory.
+pub(crate) fn find_default_directory() -> Option<PathBuf> {
+    dirs::data_local_dir().map(|directory| directory.join("vesna"))
+}
+
 /// Replaces a leading `~` with the home directory, for paths that no shell has expanded.
 pub(crate) fn expand_home(path: &Path) -> PathBuf {
     match (path.strip_prefix("~"), dirs::home_dir()) {

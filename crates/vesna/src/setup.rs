@@ -1,14 +1,22 @@
-//! What the page can do to a data directory whose node does not run: create, restore or open it.
+//! Creates, restores or opens a data directory whose node does not run.
 
+use std::iter;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::ops::Range;
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use vesna_node::{Cause, Config, ErrorKind, ImportedBackup, Node};
 
 use crate::api::types::{BackupUpload, StartupRequest};
-use crate::cli::choose_config;
 use crate::config;
+use crate::paths::find_default_directory;
+
+/// Where a new node's port is drawn from, since a well-known port would name the protocol.
+/// The range is below every system's ephemeral ports, so the port is still free after a reboot.
+const PORT_RANGE: Range<u16> = 10_000..32_768;
+const MAX_PORT_ATTEMPT_COUNT: usize = 20;
 
 /// Why the page cannot use the node, or cannot start it.
 #[derive(Debug, Serialize, thiserror::Error)]
@@ -34,11 +42,7 @@ impl Cause for StartupError {
 }
 
 /// Creates or imports the identity as `request` says, and starts the node.
-pub(crate) fn start_node(
-    data_directory: &Path,
-    is_default_directory: bool,
-    request: &StartupRequest,
-) -> Result<Node> {
+pub(crate) fn start_node(data_directory: &Path, request: &StartupRequest) -> Result<Node> {
     let passphrase = request.get_passphrase();
     if let Some(backup) = &request.backup
         && vesna_store::is_initialized(data_directory)
@@ -47,8 +51,7 @@ pub(crate) fn start_node(
         vesna_node::wipe(data_directory)?;
     }
     if !vesna_store::is_initialized(data_directory) {
-        let (old, new) = choose_config(data_directory, is_default_directory, None)
-            .map_err(config::convert_error)?;
+        let (old, new) = choose_config(data_directory, None).map_err(config::convert_error)?;
         match &request.backup {
             Some(backup) => import_backup(data_directory, backup, passphrase, (old, new))?,
             None => {
@@ -60,6 +63,46 @@ pub(crate) fn start_node(
     let config = config::load_existing(data_directory).map_err(config::convert_error)?;
     let new_passphrase = request.backup.as_ref().and_then(BackupUpload::get_new_passphrase);
     Ok(Node::start(data_directory, new_passphrase.or(passphrase), config)?)
+}
+
+/// Returns the configuration that is stored, and the one for a new identity in `data_directory`.
+pub(crate) fn choose_config(
+    data_directory: &Path,
+    listen: Option<SocketAddr>,
+) -> Result<(Config, Config)> {
+    ensure!(
+        !vesna_store::is_initialized(data_directory),
+        "{} already has an identity",
+        data_directory.display()
+    );
+    let old = config::load(data_directory)?;
+    let mut new = old.clone();
+    let has_config_file = config::read_text(data_directory)?.is_some();
+    if listen.is_some() || !has_config_file {
+        new.listen = choose_listen_address(listen)?;
+    }
+    // A node with a data directory of its own choice keeps to that directory.
+    if find_default_directory().is_some_and(|path| path == data_directory) && !has_config_file {
+        let downloads = dirs::download_dir().unwrap_or_else(|| "~/Downloads".into());
+        new.download_directory = downloads.join("Vesna");
+    }
+    Ok((old, new))
+}
+
+/// Completes `requested` with a free port. The default is all addresses, of IPv6 too if it works.
+fn choose_listen_address(requested: Option<SocketAddr>) -> Result<SocketAddr> {
+    let ip = match requested {
+        Some(address) if address.port() != 0 => return Ok(address),
+        Some(address) => address.ip(),
+        None if UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok() => Ipv6Addr::UNSPECIFIED.into(),
+        None => Ipv4Addr::UNSPECIFIED.into(),
+    };
+    let candidates: Vec<SocketAddr> = iter::repeat_with(|| rand::random_range(PORT_RANGE))
+        .map(|port| (ip, port).into())
+        .take(MAX_PORT_ATTEMPT_COUNT)
+        .collect();
+    let socket = UdpSocket::bind(&*candidates).with_context(|| format!("cannot listen on {ip}"))?;
+    Ok(socket.local_addr()?)
 }
 
 /// Fails unless `backup` is meant to replace an existing identity, and opens with `passphrase`.

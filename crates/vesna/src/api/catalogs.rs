@@ -72,8 +72,8 @@ async fn create_catalog(app: App, Input(request): Input<CatalogRequest>) -> Json
 
 async fn add_files(app: App, Input(request): Input<CatalogAddition>) -> JsonResult<CatalogUpdate> {
     let CatalogAddition { catalog, links, files, withdrawn, priority } = request;
-    let links = links.iter().map(|text| Link::find_all(text)).collect::<Result<Vec<_>, _>>();
-    let links = links.map_err(vesna_node::Error::from)?.concat();
+    let links =
+        links.iter().map(|text| Link::find_all(text)).collect::<Result<Vec<_>, _>>()?.concat();
     let (added, named) = if withdrawn { (Vec::new(), files) } else { (files, Vec::new()) };
     let change = CatalogChange { added, named, has_priority: priority, ..CatalogChange::default() };
     Ok(Json(app.node.update_catalog(catalog, links, change).await?))
@@ -91,6 +91,6 @@ async fn restore_catalog(
     app: App,
     Input(request): Input<CatalogRestoration>,
 ) -> JsonResult<OwnCatalog> {
-    let link = request.link.parse().map_err(vesna_node::Error::from)?;
+    let link = request.link.parse()?;
     Ok(Json(app.node.restore_catalog(link, request.drop_missing).await?))
 }

@@ -136,8 +136,7 @@ async fn remove_publisher(app: App, Input(request): Input<NameRequest>) -> JsonR
 async fn export_key(app: App, Input(request): Input<PassphraseRequest>) -> JsonResult<Backup> {
     run_to_completion(move || {
         let current = request.current.as_deref().map(String::as_str);
-        vesna_store::check_passphrase(&app.data_directory.blocking_lock(), current)
-            .map_err(vesna_node::Error::from)?;
+        vesna_store::check_passphrase(&app.data_directory.blocking_lock(), current)?;
         Ok(Backup { content: app.node.export_publishing_key(request.new).wait()? })
     })
     .await

@@ -1,4 +1,5 @@
 //! The routes of the node's own deposit, and of those that it stores for friends.
+#![expect(missing_docs, reason = "docs/api.md describes the fields")]
 
 use axum::extract::{Path, Query};
 use axum::routing::{delete, get, post, put};
@@ -9,13 +10,12 @@ use vesna_node::{ContentHash, DepositPage, DepositStatus, ReleaseSchedule, gigab
 use super::routes::{App, AppRouter, Input, JsonResult};
 use super::types::NameRequest;
 
-/// The body of `POST /api/deposits/stored`.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct AcceptRequest {
-    pub(crate) name: String,
+pub struct DepositAcceptance {
+    pub name: String,
     #[serde(rename = "quota_gb", with = "gigabytes")]
-    pub(crate) quota_bytes: u64,
+    pub quota_bytes: u64,
 }
 
 #[derive(Deserialize)]
@@ -73,7 +73,7 @@ async fn set_schedule(app: App, Input(schedule): Input<ReleaseSchedule>) -> Stat
     Ok(Json(app.node.set_release_schedule(schedule).await?))
 }
 
-async fn accept_deposit(app: App, Input(request): Input<AcceptRequest>) -> StatusResult {
+async fn accept_deposit(app: App, Input(request): Input<DepositAcceptance>) -> StatusResult {
     Ok(Json(app.node.accept_deposit(request.name, request.quota_bytes).await?))
 }
 

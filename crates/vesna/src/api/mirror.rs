@@ -39,7 +39,7 @@ async fn follow_catalog(
     app: App,
     Input(request): Input<CatalogLinkRequest>,
 ) -> JsonResult<MirrorStatus> {
-    let link = request.link.parse().and_then(Link::into_stable).map_err(vesna_node::Error::from)?;
+    let link = request.link.parse().and_then(Link::into_stable)?;
     app.node.follow_catalog(link).await?;
     get_mirror_status(app).await
 }

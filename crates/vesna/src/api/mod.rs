@@ -8,7 +8,7 @@ mod client;
 mod collections;
 mod connections;
 mod content;
-pub(crate) mod deposits;
+mod deposits;
 mod directories;
 mod downloads;
 mod endpoint;

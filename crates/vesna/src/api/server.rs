@@ -87,11 +87,8 @@ impl Server {
     }
 
     /// Serves the page until a request has started the node, or has asked for a shutdown.
-    pub(crate) async fn serve_startup(
-        &self,
-        is_default_directory: bool,
-    ) -> io::Result<Option<Node>> {
-        let startup = Startup::new(self.data_directory.clone(), is_default_directory);
+    pub(crate) async fn serve_startup(&self) -> io::Result<Option<Node>> {
+        let startup = Startup::new(self.data_directory.clone());
         let router = Arc::clone(&startup).build_router();
         let mut connections = self.accept_until(router, startup.end.notified()).await?;
         let _ = tokio::time::timeout(DRAIN_TIMEOUT, connections.close_all()).await;

@@ -76,7 +76,6 @@ impl BackupUpload {
 /// What the handlers share while no node runs.
 pub(super) struct Startup {
     data_directory: PathBuf,
-    is_default_directory: bool,
     /// Held during an attempt to start the node.
     pub(super) node: Mutex<Option<Node>>,
     /// Notified once the node has started, or the process is to exit.
@@ -84,13 +83,8 @@ pub(super) struct Startup {
 }
 
 impl Startup {
-    pub(super) fn new(data_directory: PathBuf, is_default_directory: bool) -> Arc<Self> {
-        Arc::new(Self {
-            data_directory,
-            is_default_directory,
-            node: Mutex::default(),
-            end: Notify::new(),
-        })
+    pub(super) fn new(data_directory: PathBuf) -> Arc<Self> {
+        Arc::new(Self { data_directory, node: Mutex::default(), end: Notify::new() })
     }
 
     pub(super) fn build_router(self: Arc<Self>) -> Router {
@@ -149,12 +143,12 @@ async fn start_node(
     Input(request): Input<StartupRequest>,
 ) -> JsonResult<()> {
     run_to_completion(move || {
-        let Startup { data_directory, is_default_directory, node, end } = &*startup;
+        let Startup { data_directory, node, end } = &*startup;
         let mut node = node.blocking_lock();
         if node.is_some() {
             return check_repeated_request(data_directory, &request);
         }
-        let result = setup::start_node(data_directory, *is_default_directory, &request);
+        let result = setup::start_node(data_directory, &request);
         *node = Some(result.map_err(convert_error)?);
         end.notify_one();
         Ok(())
@@ -174,8 +168,7 @@ async fn unlock_pages(app: App, Input(request): Input<StartupRequest>) -> JsonRe
         if let Some(backup) = &request.backup {
             setup::check_replacement(backup, request.get_passphrase())?;
             app.node.shut_down().wait()?;
-            // The settings exist, so it does not matter whether this is the default directory.
-            let node = setup::start_node(&directory, false, &request).map_err(convert_error)?;
+            let node = setup::start_node(&directory, &request).map_err(convert_error)?;
             *app.successor.blocking_lock() = Some(node);
         } else {
             check_repeated_request(&directory, &request)?;

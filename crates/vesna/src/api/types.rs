@@ -1,19 +1,17 @@
 //! The bodies of requests, and of the responses that are not plain `vesna_node` types.
 
-pub use super::catalogs::{
-    CatalogAddition, CatalogList, CatalogRemoval, CatalogRequest, CatalogRestoration,
-    MAX_ADDITION_LEN,
-};
+pub use super::catalogs::*;
 pub use super::collections::*;
+pub use super::deposits::*;
 pub use super::directories::*;
 pub use super::downloads::*;
 pub use super::error::*;
 pub use super::follows::*;
 pub use super::friends::*;
 pub use super::login::*;
-pub use super::mirror::{CatalogLinkRequest, PurgeRequest, PurgeResponse};
+pub use super::mirror::*;
 pub use super::search::*;
 pub use super::secrets::*;
 pub use super::shares::*;
-pub use super::startup::{Autostart, BackupUpload, StartupRequest, StartupState, StartupStatus};
+pub use super::startup::*;
 pub use super::status::*;

@@ -7,12 +7,12 @@ use anyhow::Result;
 use clap::Args;
 
 use super::files::{NewFile, read_small_file};
-use super::lifecycle::{choose_config, parse_listen_address};
+use super::lifecycle::parse_listen_address;
 use super::make_absolute;
 use super::output::{format_count, print_notice};
 use super::passphrase::{PassphraseSource, require_new};
 use crate::config;
-use crate::setup::restore_settings;
+use crate::setup::{choose_config, restore_settings};
 
 #[derive(clap::Subcommand)]
 pub(super) enum BackupCommand {
@@ -66,14 +66,10 @@ pub(super) fn export_backup(data_directory: &Path, arguments: ExportArguments) -
     Ok(())
 }
 
-pub(super) fn import_backup(
-    data_directory: &Path,
-    is_default_directory: bool,
-    arguments: ImportArguments,
-) -> Result<()> {
+pub(super) fn import_backup(data_directory: &Path, arguments: ImportArguments) -> Result<()> {
     let path = make_absolute(&arguments.path)?;
     let content = read_small_file(&path)?;
-    let (old, new) = choose_config(data_directory, is_default_directory, arguments.listen)?;
+    let (old, new) = choose_config(data_directory, arguments.listen)?;
     let backup = arguments.passphrase.unlock(|passphrase| {
         let passphrase = passphrase.ok_or(vesna_store::Error::PassphraseRequired)?;
         vesna_node::import_backup(data_directory, &content, &path, passphrase)

@@ -7,8 +7,7 @@ use clap::Subcommand;
 use vesna_node::{CollectionState, EditionListing, EditionStatus, OwnCollection};
 
 use super::make_absolute;
-use super::output::{Format, confirm_action, format_count, format_size, print_notice};
-use super::passphrase::can_prompt;
+use super::output::{Format, can_prompt, confirm_action, format_count, format_size, print_notice};
 use crate::api::types::{
     CollectionLinkRequest, CollectionList, CollectionRequest, CollectionResponse, DefaultTitle,
     PathRequest,

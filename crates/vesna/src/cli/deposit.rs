@@ -2,7 +2,6 @@
 
 mod description;
 
-use std::io::{self, IsTerminal};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -14,11 +13,9 @@ use vesna_node::{ContentHash, DepositPage, DepositState, DepositStatus, ReleaseS
 pub(super) use self::description::describe_state;
 use self::description::{describe_file, describe_status};
 use super::mirror::parse_quota;
-use super::output::{Format, confirm_action, print_json, print_line, print_notice};
-use super::passphrase::can_prompt;
+use super::output::{Format, confirm_action, is_interactive, print_json, print_line, print_notice};
 use crate::api::Client;
-use crate::api::deposits::AcceptRequest;
-use crate::api::types::{NameRequest, StatusResponse};
+use crate::api::types::{DepositAcceptance, NameRequest, StatusResponse};
 
 /// How long `request` waits for the custodian's node to answer.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -96,9 +93,9 @@ pub(super) struct Confirmation {
 
 impl Confirmation {
     /// Prints `notice`, and fails unless a user at a terminal agrees.
-    fn obtain_consent(&self, notice: &str) -> Result<()> {
+    fn require_confirmation(&self, notice: &str) -> Result<()> {
         print_notice(notice);
-        let may_ask = !self.yes && can_prompt() && io::stdout().is_terminal();
+        let may_ask = !self.yes && is_interactive();
         ensure!(!may_ask || confirm_action("Continue?")?, "nothing was changed");
         Ok(())
     }
@@ -124,7 +121,7 @@ pub(super) fn run_command(client: &Client, command: DepositCommand, format: Form
             client.call(Method::PUT, "deposits/own/schedule", &schedule)?
         }
         DepositCommand::Release(confirmation) => {
-            confirmation.obtain_consent(RELEASE_NOTICE)?;
+            confirmation.require_confirmation(RELEASE_NOTICE)?;
             client.post("deposits/own/release", &())?
         }
         DepositCommand::Withdraw { hash, .. } => {
@@ -132,15 +129,15 @@ pub(super) fn run_command(client: &Client, command: DepositCommand, format: Form
             client.call(Method::DELETE, &format!("deposits/own/missing{suffix}"), &())?
         }
         DepositCommand::Stop(confirmation) => {
-            confirmation.obtain_consent(SERVING_NOTICE)?;
+            confirmation.require_confirmation(SERVING_NOTICE)?;
             client.call(Method::DELETE, "deposits/own", &())?
         }
         DepositCommand::Accept { name, quota_bytes, confirmation } => {
-            confirmation.obtain_consent(CUSTODY_NOTICE)?;
-            client.post("deposits/stored", &AcceptRequest { name, quota_bytes })?
+            confirmation.require_confirmation(CUSTODY_NOTICE)?;
+            client.post("deposits/stored", &DepositAcceptance { name, quota_bytes })?
         }
         DepositCommand::Delete { id, confirmation } => {
-            confirmation.obtain_consent(DELETE_NOTICE)?;
+            confirmation.require_confirmation(DELETE_NOTICE)?;
             client.call(Method::DELETE, &format!("deposits/stored/{id}"), &())?
         }
     };

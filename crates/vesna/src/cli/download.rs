@@ -1,6 +1,6 @@
 //! `download`, and the description of a download.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
@@ -202,6 +202,5 @@ pub(super) fn describe_rate(bytes_per_s: u64, remaining_s: Option<u64>) -> Strin
 
 /// Describes the time from now until `unix_s`.
 pub(super) fn describe_offer_time(unix_s: u64) -> String {
-    let now_unix_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    format_count(unix_s.saturating_sub(now_unix_s).div_ceil(60), "minute")
+    format_count(unix_s.saturating_sub(vesna_node::get_unix_time()).div_ceil(60), "minute")
 }

@@ -1,12 +1,10 @@
 //! The `follow` commands.
 
-use std::time::SystemTime;
-
 use anyhow::Result;
 use clap::Subcommand;
 use vesna_node::FollowStatus;
 
-use super::output::{Format, format_count, print_line};
+use super::output::{Format, format_age, format_count, print_line};
 use crate::api::Client;
 use crate::api::types::{CollectionLinkRequest, FollowList, RefreshRequest};
 
@@ -55,12 +53,6 @@ pub(super) fn run_command(client: &Client, command: FollowCommand, format: Forma
 }
 
 fn describe_follow(follow: &FollowStatus) -> String {
-    let now_unix_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    let format_age = |unix_s: u64| match now_unix_s.saturating_sub(unix_s) / 60 {
-        minutes @ ..120 => format_count(minutes, "minute"),
-        minutes @ ..2880 => format_count(minutes / 60, "hour"),
-        minutes => format_count(minutes / 1440, "day"),
-    };
     let state = match follow.updated_unix_s.zip(follow.checked_unix_s) {
         _ if follow.is_revoked => "the key is revoked: ask the publisher for a new link".to_owned(),
         None => "no holder has answered yet".to_owned(),

@@ -2,7 +2,7 @@
 
 use std::io::{self, IsTerminal, Read};
 use std::thread;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
@@ -14,9 +14,8 @@ use vesna_node::{Friend, FriendName, Transport};
 
 use super::entry::{ENTRY_NOTICE, describe_online_share, report_missing_entry};
 use super::output::{
-    Format, confirm_action, format_rate, print_notice, prompt_answer, prompt_paragraph,
+    Format, can_prompt, confirm_action, format_rate, print_notice, prompt_answer, prompt_paragraph,
 };
-use super::passphrase::can_prompt;
 use crate::api::Client;
 use crate::api::types::{
     AcceptRequest, FriendList, InviteResponse, NameRequest, StatusResponse, VerifyRequest,
@@ -118,11 +117,11 @@ fn create_invite(client: &Client, name: FriendName, format: Format) -> Result<()
         print_qr_code(&qr_rows);
     }
     format.print_result(&invite, &invite.code)?;
-    let expiry = UNIX_EPOCH + Duration::from_secs(invite.expires_at_unix_s);
+    let lifetime_s = invite.expires_at_unix_s.saturating_sub(vesna_node::get_unix_time());
     print_notice(format_args!(
         "Send this code to {} privately. It works once, within {}, and names your address ({}).",
         invite.name,
-        HumanDuration(expiry.duration_since(SystemTime::now()).unwrap_or_default()),
+        HumanDuration(Duration::from_secs(lifetime_s)),
         invite.addresses.join(", ")
     ));
     let StatusResponse { status, .. } = client.get("status")?;

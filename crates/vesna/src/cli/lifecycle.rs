@@ -1,28 +1,23 @@
 //! `init`, `run` and `stop`: the commands that own the data directory.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
-use std::ops::Range;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::path::Path;
 use std::time::{Duration, Instant};
-use std::{io, iter, thread};
+use std::{io, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::Args;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
-use vesna_node::{Config, Node};
+use vesna_node::Node;
 
 use super::mirror;
-use super::output::print_notice;
-use super::passphrase::{PassphraseSource, can_prompt};
+use super::output::{can_prompt, print_notice};
+use super::passphrase::PassphraseSource;
 use crate::api::{Client, lock_data_directory};
+use crate::setup::choose_config;
 use crate::{autostart, config, daemon};
-
-/// Where a new node's port is drawn from, since a well-known port would name the protocol.
-/// The range is below every system's ephemeral ports, so the port is still free after a reboot.
-const PORT_RANGE: Range<u16> = 10_000..32_768;
-const MAX_PORT_ATTEMPT_COUNT: usize = 20;
 
 pub(super) const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -62,10 +57,9 @@ pub(super) fn parse_listen_address(text: &str) -> Result<SocketAddr, &'static st
 
 pub(super) fn init_node(
     data_directory: &Path,
-    is_default_directory: bool,
     InitArguments { listen, mirror_quota_bytes, passphrase: source }: InitArguments,
 ) -> Result<()> {
-    let (old, mut new) = choose_config(data_directory, is_default_directory, listen)?;
+    let (old, mut new) = choose_config(data_directory, listen)?;
     let passphrase = source.choose_new()?;
     // A script that gives a passphrase file may run in a terminal, and expects no question.
     let may_ask = can_prompt() && source.path.is_none() && old.mirror_quota_bytes == 0;
@@ -83,47 +77,6 @@ pub(super) fn init_node(
     print_notice(format_args!("Created {protection} identity in {}.", data_directory.display()));
     print_notice("Start the node with `vesna run`.");
     Ok(())
-}
-
-/// Returns the configuration that is stored, and the one for a new identity in `data_directory`.
-pub(crate) fn choose_config(
-    data_directory: &Path,
-    is_default_directory: bool,
-    listen: Option<SocketAddr>,
-) -> Result<(Config, Config)> {
-    ensure!(
-        !vesna_store::is_initialized(data_directory),
-        "{} already has an identity",
-        data_directory.display()
-    );
-    let old = config::load(data_directory)?;
-    let mut new = old.clone();
-    let has_config_file = config::read_text(data_directory)?.is_some();
-    if listen.is_some() || !has_config_file {
-        new.listen = choose_listen_address(listen)?;
-    }
-    // A node with a data directory of its own choice keeps to that directory.
-    if is_default_directory && !has_config_file {
-        let downloads = dirs::download_dir().unwrap_or_else(|| "~/Downloads".into());
-        new.download_directory = downloads.join("Vesna");
-    }
-    Ok((old, new))
-}
-
-/// Completes `requested` with a free port. The default is all addresses, of IPv6 too if it works.
-fn choose_listen_address(requested: Option<SocketAddr>) -> Result<SocketAddr> {
-    let ip = match requested {
-        Some(address) if address.port() != 0 => return Ok(address),
-        Some(address) => address.ip(),
-        None if UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok() => Ipv6Addr::UNSPECIFIED.into(),
-        None => Ipv4Addr::UNSPECIFIED.into(),
-    };
-    let candidates: Vec<SocketAddr> = iter::repeat_with(|| rand::random_range(PORT_RANGE))
-        .map(|port| (ip, port).into())
-        .take(MAX_PORT_ATTEMPT_COUNT)
-        .collect();
-    let socket = UdpSocket::bind(&*candidates).with_context(|| format!("cannot listen on {ip}"))?;
-    Ok(socket.local_addr()?)
 }
 
 pub(super) fn run_node(

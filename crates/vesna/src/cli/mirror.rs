@@ -1,7 +1,6 @@
 //! `mirror`, and the question about it that `init` asks.
 
-use std::io::{self, IsTerminal};
-use std::time::{Duration, SystemTime};
+use std::io;
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
@@ -10,8 +9,10 @@ use serde::de::IgnoredAny;
 use ureq::http::Method;
 use vesna_node::{ContentLink, FollowedCatalog, MirrorStatus, gigabytes};
 
-use super::output::{Format, confirm_action, format_count, format_size, print_notice, prompt_line};
-use super::passphrase::can_prompt;
+use super::output::{
+    Format, confirm_action, format_age, format_count, format_size, is_interactive, print_notice,
+    prompt_line,
+};
 use crate::api::Client;
 use crate::api::types::{CatalogLinkRequest, PurgeRequest, PurgeResponse};
 
@@ -91,8 +92,7 @@ pub(super) fn run_command(client: &Client, command: MirrorCommand, format: Forma
 fn set_quota(client: &Client, quota_bytes: u64, mut share_downloads: bool) -> Result<()> {
     if client.get::<MirrorStatus>("mirror")?.quota_bytes == 0 && quota_bytes > 0 {
         RISK_NOTICE.into_iter().for_each(print_notice);
-        let may_ask = can_prompt() && io::stdout().is_terminal();
-        share_downloads = share_downloads || (may_ask && prompt_share_downloads()?);
+        share_downloads = share_downloads || (is_interactive() && prompt_share_downloads()?);
     }
     let change = QuotaChange { mirror_quota_gb: quota_bytes, share_downloads };
     client.call::<IgnoredAny>(Method::PATCH, "settings", &change)?;
@@ -147,12 +147,7 @@ fn describe_catalog(catalog: Option<&FollowedCatalog>) -> String {
             format!(" It follows \"{title}\", which it has not found yet.")
         }
         Some(FollowedCatalog { title, updated_at_unix_s, .. }) => {
-            let updated_at = SystemTime::UNIX_EPOCH + Duration::from_secs(*updated_at_unix_s);
-            let hour_count = updated_at.elapsed().unwrap_or_default().as_secs() / 3600;
-            format!(
-                " It follows \"{title}\", last updated {} ago.",
-                format_count(hour_count, "hour")
-            )
+            format!(" It follows \"{title}\", last updated {} ago.", format_age(*updated_at_unix_s))
         }
     }
 }

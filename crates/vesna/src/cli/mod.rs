@@ -35,10 +35,9 @@ use clap::{CommandFactory, Parser};
 
 use self::args::{Arguments, Command};
 use self::backup::BackupCommand;
-pub(crate) use self::lifecycle::choose_config;
 use self::output::{Format, StdoutClosed, print_notice, write_stdout};
 use crate::api::{Client, Endpoint};
-use crate::paths::expand_home;
+use crate::paths::{expand_home, find_default_directory};
 use crate::{demo, process};
 
 const USAGE_EXIT_CODE: u8 = 2;
@@ -84,14 +83,8 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
         || connect().and_then(|client| entry::report_missing_entry(&client).map(|()| client));
 
     match command {
-        Command::Start(arguments) => {
-            let directory = find_directory()?;
-            let is_default = find_data_directory(None).is_ok_and(|default| default == directory);
-            start::start_application(directory, is_default, arguments)
-        }
-        Command::Init(arguments) => {
-            lifecycle::init_node(&find_directory()?, data_directory.is_none(), arguments)
-        }
+        Command::Start(arguments) => start::start_application(find_directory()?, arguments),
+        Command::Init(arguments) => lifecycle::init_node(&find_directory()?, arguments),
         Command::Run(arguments) => lifecycle::run_node(&find_existing_directory()?, arguments),
         Command::Stop => lifecycle::stop_node(&find_existing_directory()?),
         Command::Passphrase(arguments) => {
@@ -106,7 +99,7 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
             backup::export_backup(&find_existing_directory()?, arguments)
         }
         Command::Backup(BackupCommand::Import(arguments)) => {
-            backup::import_backup(&find_directory()?, data_directory.is_none(), arguments)
+            backup::import_backup(&find_directory()?, arguments)
         }
         Command::Share(command) => share::run_command(&connect()?, command, format),
         Command::Collection(command) => collection::run_command(&connect()?, command, format),
@@ -137,9 +130,9 @@ fn run_command(Arguments { data_directory, json, command }: Arguments) -> Result
 fn find_data_directory(argument: Option<&Path>) -> Result<PathBuf> {
     match argument {
         Some(path) => make_absolute(path),
-        None => dirs::data_local_dir()
-            .map(|directory| directory.join("vesna"))
-            .context("this user has no home directory; give --data-dir"),
+        None => {
+            find_default_directory().context("this user has no home directory; give --data-dir")
+        }
     }
 }
 

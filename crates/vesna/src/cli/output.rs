@@ -4,7 +4,7 @@
 //! character through that could start an escape sequence, forge a line or reorder the text.
 
 use std::fmt::{Display, Write as _};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, IsTerminal, Write};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -67,6 +67,16 @@ pub(super) fn write_stdout(bytes: &[u8]) -> Result<()> {
     }
 }
 
+/// Returns whether a person can see a question and answer it.
+pub(crate) fn can_prompt() -> bool {
+    io::stdin().is_terminal() && io::stderr().is_terminal()
+}
+
+/// Returns whether a person, and not a script, also reads the results.
+pub(crate) fn is_interactive() -> bool {
+    can_prompt() && io::stdout().is_terminal()
+}
+
 /// Asks a question on stderr, and returns the line that is typed.
 pub(crate) fn prompt_line(question: &str) -> io::Result<String> {
     write!(io::stderr(), "{}", sanitize_text(question))?;
@@ -113,6 +123,15 @@ pub(crate) fn format_rate(kbit: u64) -> String {
 /// Formats a count with its regular noun: "1 file", "2 files".
 pub(crate) fn format_count(count: u64, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+/// Formats the time since `unix_s` in the largest unit of which it has at least two.
+pub(crate) fn format_age(unix_s: u64) -> String {
+    let age_s = vesna_node::get_unix_time().saturating_sub(unix_s);
+    let units = [(86_400, "day"), (3600, "hour"), (60, "minute")];
+    let (unit_s, noun) =
+        units.into_iter().find(|(unit_s, _)| age_s >= 2 * unit_s).unwrap_or((1, "second"));
+    format_count(age_s / unit_s, noun)
 }
 
 /// A progress bar on stderr. It is drawn only on a terminal, and erased when dropped.

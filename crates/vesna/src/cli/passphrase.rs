@@ -3,7 +3,7 @@
 //! A passphrase is never an argument or an environment variable, which other processes can read.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, IsTerminal, Read};
+use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,7 +11,7 @@ use clap::Args;
 use vesna_node::ErrorKind;
 use zeroize::Zeroizing;
 
-use super::output::print_notice;
+use super::output::{can_prompt, print_notice};
 use crate::api::types::PassphraseRequest;
 use crate::api::{Client, Endpoint};
 
@@ -142,11 +142,6 @@ fn prompt_new_passphrase(prompt: &str) -> Result<Option<Passphrase>> {
 fn read_passphrase(path: &Path) -> Result<Passphrase> {
     read_first_line(path)
         .with_context(|| format!("cannot read the passphrase from {}", path.display()))
-}
-
-/// Returns whether a person can see a question and answer it.
-pub(crate) fn can_prompt() -> bool {
-    io::stdin().is_terminal() && io::stderr().is_terminal()
 }
 
 fn prompt_passphrase(prompt: &str) -> Result<Passphrase> {

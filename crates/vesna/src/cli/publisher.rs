@@ -9,8 +9,8 @@ use vesna_node::{Announcement, Publisher, PublisherKey};
 use vesna_store::PublisherError;
 
 use super::files::{NewFile, read_small_file};
-use super::output::{Format, confirm_action, print_notice};
-use super::passphrase::{PassphraseSource, can_prompt, require_existing, require_new};
+use super::output::{Format, can_prompt, confirm_action, print_notice};
+use super::passphrase::{PassphraseSource, require_existing, require_new};
 use crate::api::Client;
 use crate::api::types::{
     Backup, KeyImport, KeyResponse, NameRequest, PassphraseRequest, PublisherList,

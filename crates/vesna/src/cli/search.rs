@@ -16,8 +16,7 @@ use vesna_node::{
     Suggestion, Tags,
 };
 
-use super::output::{Format, format_count, format_size, print_notice, prompt_line};
-use super::passphrase::can_prompt;
+use super::output::{Format, can_prompt, format_count, format_size, print_notice, prompt_line};
 use crate::api::Client;
 use crate::api::types::{MAX_SEARCH_TIMEOUT_S, SearchRequest};
 

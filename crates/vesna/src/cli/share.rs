@@ -15,7 +15,9 @@ use vesna_node::{
 };
 
 use super::make_absolute;
-use super::output::{Format, ProgressDisplay, format_count, format_size, print_notice};
+use super::output::{
+    Format, ProgressDisplay, format_count, format_size, is_interactive, print_notice,
+};
 use crate::api::Client;
 use crate::api::types::{MAX_PAGE_LEN, PathRequest, ShareList, ShareRequest};
 
@@ -114,7 +116,7 @@ pub(super) fn run_command(client: &Client, command: ShareCommand, format: Format
     match command {
         ShareCommand::Add { share, yes } => {
             let mut request = share.build_request()?;
-            let is_asked = !yes && format == Format::Text && preview::is_interactive();
+            let is_asked = !yes && format == Format::Text && is_interactive();
             if is_asked {
                 super::deposit::print_serving_notice(client)?;
                 request.path = preview::confirm_share(client, &request)?;

@@ -32,14 +32,10 @@ pub(super) struct StartArguments {
 }
 
 /// Starts a background process unless one runs in `data_directory`, and opens its page.
-pub(super) fn start_application(
-    data_directory: PathBuf,
-    is_default_directory: bool,
-    arguments: StartArguments,
-) -> Result<()> {
+pub(super) fn start_application(data_directory: PathBuf, arguments: StartArguments) -> Result<()> {
     autostart::refresh_entry(&data_directory);
     if arguments.background {
-        return daemon::run_node_from_page(&data_directory, is_default_directory);
+        return daemon::run_node_from_page(&data_directory);
     }
     fs::create_dir_all(&data_directory)
         .with_context(|| format!("cannot create {}", data_directory.display()))?;

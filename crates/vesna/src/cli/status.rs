@@ -1,13 +1,15 @@
 //! `status`.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::Result;
 use indicatif::HumanDuration;
 use vesna_node::{CircuitBreak, PortMapping, QuotaState, Role};
 
 use super::entry::{PARTITION_WARNING, describe_entries};
-use super::output::{Format, format_count, format_rate, format_size, print_json, print_line};
+use super::output::{
+    Format, format_age, format_count, format_rate, format_size, print_json, print_line,
+};
 use super::{deposit, share};
 use crate::api::Client;
 use crate::api::types::StatusResponse;
@@ -86,11 +88,9 @@ fn describe_port_mapping(mapping: &PortMapping) -> String {
 }
 
 fn describe_break(CircuitBreak { hash, role, reason, at_unix_s }: &CircuitBreak) -> String {
-    let now_unix_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
     let direction = match role {
         Role::Downloader => "download",
         Role::Source => "upload",
     };
-    let age_s = now_unix_s.saturating_sub(*at_unix_s);
-    format!("{age_s} s ago, {direction} of {:.12}: {reason}", hash.to_string())
+    format!("{} ago, {direction} of {:.12}: {reason}", format_age(*at_unix_s), hash.to_string())
 }

@@ -9,8 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 
 use super::lifecycle::{STOP_TIMEOUT, wait_until_released};
-use super::output::{confirm_action, format_count, print_notice};
-use super::passphrase::{PassphraseSource, can_prompt};
+use super::output::{can_prompt, confirm_action, format_count, print_notice};
+use super::passphrase::PassphraseSource;
 use crate::api::types::SavedFileList;
 use crate::api::{Client, Endpoint};
 use crate::process::{NodeSignal, signal_node};

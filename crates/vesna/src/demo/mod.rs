@@ -22,8 +22,7 @@ use crate::api::types::{
 };
 use crate::cli::friend::wait_until_online;
 use crate::cli::get::fetch_file;
-use crate::cli::output::{format_size, print_line, prompt_line};
-use crate::cli::passphrase::can_prompt;
+use crate::cli::output::{can_prompt, format_size, print_line, prompt_line};
 use crate::cli::share::add_share;
 use crate::cli::web::try_open_browser;
 use crate::daemon::{build_runtime, wait_for_signal};

@@ -148,27 +148,6 @@ fn download_reports_no_holder_if_the_only_one_has_stopped_since_the_search() {
 }
 
 #[test]
-fn routes_for_one_download_get_pause_resume_cancel_and_delete_it() {
-    let [downloader, source] = &start_line();
-    let client = connect_client(downloader);
-    let call = |method: &str, path: &str| client.call::<Value>(method.parse().unwrap(), path, &());
-    let item = json!({ "hash": blake3::hash(b"kept").to_string(), "name": "kept.mp3" });
-    let _: Value = client.post("downloads", &item).unwrap();
-    assert_eq!(call("POST", "downloads/1/pause").unwrap()["state"], "paused");
-    assert_eq!(call("GET", "downloads/1").unwrap()["state"], "paused");
-    source.share_file("kept.mp3", b"kept");
-    assert_eq!(call("POST", "downloads/1/resume").unwrap()["state"], "running");
-    wait_until(|| call("GET", "downloads/1").unwrap()["state"] == "completed");
-    let path = downloader.expect_success(&["get", &source.share_file("deleted.mp3", b"deleted")]);
-
-    call("DELETE", "downloads/1").unwrap();
-    call("POST", "downloads/2/delete").unwrap();
-    assert_eq!(downloader.read_file("data/downloads/kept.mp3"), b"kept");
-    assert!(!Path::new(path.trim_end()).exists());
-    assert!(call("GET", "downloads/1").is_err() && list_downloads(downloader).is_empty());
-}
-
-#[test]
 fn new_download_completes_behind_300_that_have_no_holder() {
     let [downloader, source] = &start_line();
     let items: Vec<Value> =

@@ -1,7 +1,6 @@
 //! Shows what others will get from a share.
 
 use std::collections::BTreeMap;
-use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
@@ -12,7 +11,7 @@ use super::omissions;
 use crate::api::Client;
 use crate::api::types::ShareRequest;
 use crate::cli::output::{
-    Format, ProgressDisplay, format_count, format_size, print_line, print_notice, prompt_line,
+    Format, ProgressDisplay, confirm_action, format_count, format_size, print_line, print_notice,
 };
 
 /// The most files that the question shows, of those without a warning and of those with one.
@@ -30,11 +29,6 @@ struct Summary {
     flagged_files: Vec<PreviewFile>,
     omission_counts: BTreeMap<OmissionReason, u64>,
     omissions: Vec<Omission>,
-}
-
-/// Returns whether a person, and not a script, reads the output and can answer.
-pub(super) fn is_interactive() -> bool {
-    io::stdin().is_terminal() && io::stdout().is_terminal() && io::stderr().is_terminal()
 }
 
 fn read_preview(
@@ -75,12 +69,9 @@ pub(super) fn confirm_share(client: &Client, request: &ShareRequest) -> Result<P
     })?;
     drop(progress);
     summary.print();
-    let question = format!(
-        "Share {} with the whole network? [y/N] ",
-        format_count(summary.file_count, "file")
-    );
-    let answer = prompt_line(&question)?.to_lowercase();
-    ensure!(matches!(answer.as_str(), "y" | "yes" | "д" | "да"), "cancelled; nothing has changed");
+    let question =
+        format!("Share {} with the whole network?", format_count(summary.file_count, "file"));
+    ensure!(confirm_action(&question)?, "cancelled; nothing has changed");
     Ok(summary.root)
 }
 
