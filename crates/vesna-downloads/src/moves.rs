@@ -16,7 +16,7 @@ use crate::{
 const RETRACTED_SUFFIX: &str = " (retracted)";
 
 impl Downloads {
-    /// Handles the answer to [`Action::MoveFiles`]: each move with the place where its file now is.
+    /// Handles the answer to [`Action::MoveFiles`]: each move with the path where its file now is.
     pub fn handle_moved(
         &mut self,
         now: Time,

@@ -69,7 +69,7 @@ pub(crate) struct Request {
     pub(crate) output_path: Option<PathBuf>,
     /// `label.name` is empty until somebody has given one.
     pub(crate) label: Label,
-    /// Those of a hit, which may have the words by which the user found the file.
+    /// The tags of a hit, which may have the words by which the user found the file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) tags: Option<Box<Tags>>,
     pub(crate) state: DownloadState,

@@ -19,6 +19,11 @@ pub const MAX_FETCHED_SIZE: u64 = 8 << 20;
 pub struct ContentHash(pub [u8; 32]);
 
 impl ContentHash {
+    /// Returns the hash of `content`.
+    pub fn from_content(content: &[u8]) -> Self {
+        Self(blake3::hash(content).into())
+    }
+
     /// Returns the value under which this file is searched for.
     pub fn to_locator(self) -> Locator {
         let digest = blake3::derive_key("vesna 1 locator", &self.0);

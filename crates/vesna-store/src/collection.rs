@@ -57,7 +57,7 @@ pub const MAX_COLLECTION_SIZE: u64 = vesna_proto::MAX_FETCHED_SIZE;
 
 pub(crate) const MAX_MEMBER_COUNT: usize = 10_000;
 
-/// In bytes. A hit has room for this much beside the signature.
+/// In bytes. A hit has space for a title of this length beside the signature.
 pub(crate) const MAX_TITLE_LEN: usize = 160;
 
 const MAX_PATH_LEN: usize = 2048;
@@ -247,7 +247,7 @@ fn check_content(title: &str, members: &[CollectionMember]) -> Result<(), Collec
     // A message must stay short whatever the input.
     let shorten_path = |path: &str| path[..path.floor_char_boundary(200)].to_owned();
     let mut paths = HashSet::new();
-    let mut sizes = HashMap::from([(ContentHash(blake3::hash(b"").into()), 0)]);
+    let mut sizes = HashMap::from([(ContentHash::from_content(b""), 0)]);
     for &CollectionMember { ref path, size, hash } in members {
         if !is_safe_path(path) {
             return Err(CollectionError::CollectionUnsafePath { path: shorten_path(path) });

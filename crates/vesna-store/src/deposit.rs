@@ -51,10 +51,7 @@ impl DepositStore {
     pub fn load_deposits(&self, seed: [u8; 32]) -> Result<Deposits, Error> {
         let accounts = self.directory.load(ACCOUNTS)?.unwrap_or_default();
         let choice = self.directory.load_redundant(CHOICE_DOCUMENTS)?.unwrap_or_default();
-        let ledger = match self.directory.load(LEDGER) {
-            Err(Error::Damaged { .. }) => Ledger::default(),
-            result => result?.unwrap_or_default(),
-        };
+        let ledger = self.directory.load_replaceable(LEDGER)?.unwrap_or_default();
         Ok(Deposits::new(Custodian::new(accounts), Publisher::new(choice, ledger, seed)))
     }
 

@@ -85,6 +85,9 @@ pub(crate) const PARTIAL_DIRECTORY: &str = "partial";
 pub(crate) const CATALOG_DIRECTORY: &str = "catalogs";
 pub(crate) const MIRROR_DIRECTORY: &str = "mirror";
 pub(crate) const DEPOSIT_DIRECTORY: &str = "deposits";
+/// The subdirectories whose files the node owns.
+const SUBDIRECTORIES: [&str; 5] =
+    [PARTIAL_DIRECTORY, TREE_DIRECTORY, MIRROR_DIRECTORY, DEPOSIT_DIRECTORY, CATALOG_DIRECTORY];
 
 /// The extension of the files that this crate creates directly in the data directory.
 const EXTENSION: &str = "vesna";
@@ -194,14 +197,7 @@ impl DataDirectory {
     /// Returns whether the canonical `path` is this directory, or is one whose files the node owns.
     pub(crate) fn is_managed_directory(&self, path: &Path) -> bool {
         self.path().canonicalize().is_ok_and(|root| {
-            let subdirectories = [
-                TREE_DIRECTORY,
-                PARTIAL_DIRECTORY,
-                MIRROR_DIRECTORY,
-                DEPOSIT_DIRECTORY,
-                CATALOG_DIRECTORY,
-            ];
-            path == root || subdirectories.iter().any(|name| path.starts_with(root.join(name)))
+            path == root || SUBDIRECTORIES.iter().any(|name| path.starts_with(root.join(name)))
         })
     }
 

@@ -83,7 +83,7 @@ pub enum DownloadEvent {
         /// An unused directory for its files, which is reserved until the caller releases it.
         vacant_directory: PathBuf,
     },
-    /// The answer to [`crate::Store::move_downloads`]: each move with the place where its file now
+    /// The answer to [`crate::Store::move_downloads`]: each move with the path where its file now
     /// is, and why it got no further.
     Moved(Vec<(FileMove, Result<(), Error>)>),
     /// The answer to [`crate::Store::check_downloads`], which follows the events of the changes.

@@ -121,34 +121,35 @@ impl Error {
     /// Returns the class of the failure.
     pub fn kind(&self) -> ErrorKind {
         match self {
-            Self::ShareInDataDirectory { .. }
+            Self::NotEncrypted { .. }
+            | Self::EmptyPassphrase
+            | Self::ShareInDataDirectory { .. }
             | Self::ShareContainsHome { .. }
             | Self::ShareInRecycleBin { .. }
-            | Self::ExclusionNotInShare { .. }
-            | Self::InclusionNotInShare { .. }
             | Self::ShareNotUnicode { .. }
             | Self::ShareIsSpecialFile { .. }
             | Self::ShareIsHidden { .. }
             | Self::ShareIsPartial { .. }
-            | Self::ShareTooLarge { .. } => ErrorKind::InvalidInput,
-            Self::NotInitialized { .. } | Self::NotShared { .. } | Self::NotWithheld { .. } => {
-                ErrorKind::NotFound
-            }
-            Self::Exists { .. } | Self::Locked { .. } | Self::DestinationExists { .. } => {
-                ErrorKind::Conflict
-            }
-            Self::PassphraseRequired | Self::WrongPassphrase => ErrorKind::Passphrase,
-            Self::NotEncrypted { .. } | Self::EmptyPassphrase => ErrorKind::InvalidInput,
-            Self::Missing { .. } => ErrorKind::Io,
-            Self::SavingAmongKeys { .. } | Self::SavingInCollection { .. } => {
-                ErrorKind::InvalidInput
-            }
-            Self::DownloadChanged { .. } | Self::DownloadDiskAbsent { .. } => ErrorKind::Conflict,
-            Self::Collection(_)
+            | Self::ShareTooLarge { .. }
+            | Self::ExclusionNotInShare { .. }
+            | Self::InclusionNotInShare { .. }
             | Self::CollectionNotInShare { .. }
-            | Self::CollectionNeedsDirectoryNames { .. } => ErrorKind::InvalidInput,
-            Self::NoCollection { .. } => ErrorKind::NotFound,
-            Self::ShareIsIndexing { .. } | Self::CollectionTitleTaken { .. } => ErrorKind::Conflict,
+            | Self::CollectionNeedsDirectoryNames { .. }
+            | Self::SavingAmongKeys { .. }
+            | Self::SavingInCollection { .. }
+            | Self::Collection(_) => ErrorKind::InvalidInput,
+            Self::NotInitialized { .. }
+            | Self::NotShared { .. }
+            | Self::NotWithheld { .. }
+            | Self::NoCollection { .. } => ErrorKind::NotFound,
+            Self::Exists { .. }
+            | Self::Locked { .. }
+            | Self::ShareIsIndexing { .. }
+            | Self::CollectionTitleTaken { .. }
+            | Self::DestinationExists { .. }
+            | Self::DownloadChanged { .. }
+            | Self::DownloadDiskAbsent { .. } => ErrorKind::Conflict,
+            Self::PassphraseRequired | Self::WrongPassphrase => ErrorKind::Passphrase,
             Self::Publisher(error) => error.kind(),
             Self::Catalog(error) => error.kind(),
             Self::ContentMismatch => ErrorKind::Corrupt,
@@ -156,9 +157,10 @@ impl Error {
             Self::Io { cause, .. } if cause.kind() == io::ErrorKind::NotFound => {
                 ErrorKind::NotFound
             }
-            Self::Io { .. } | Self::UnsupportedVersion { .. } | Self::Damaged { .. } => {
-                ErrorKind::Io
-            }
+            Self::Io { .. }
+            | Self::Missing { .. }
+            | Self::UnsupportedVersion { .. }
+            | Self::Damaged { .. } => ErrorKind::Io,
         }
     }
 }

@@ -183,7 +183,7 @@ impl SharedMirror {
         let path = self.directory.path().join(MIRROR_DIRECTORY);
         if self.cache.lock().disk_bytes.is_none() {
             let copies = Arc::new(CopyStore::new(path.clone(), &*self.load_key()?));
-            let state = self.load_replaceable(MIRROR_STATE)?;
+            let state = self.directory.load_replaceable(MIRROR_STATE)?;
             *self.cache.lock() = Cache { copies: Some(copies.clone()), state, ..Cache::default() };
             copies.load(&self.is_stopping).add_context("read", &path)?;
         }
@@ -195,22 +195,11 @@ impl SharedMirror {
 
     /// Returns the stored key, or a new one. The network replaces the copies under a lost key.
     fn load_key(&self) -> Result<Zeroizing<[u8; 32]>, Error> {
-        if let Some(key) = self.load_replaceable(MIRROR_KEY)? {
+        if let Some(key) = self.directory.load_replaceable(MIRROR_KEY)? {
             return Ok(Zeroizing::new(key));
         }
         let key = Zeroizing::new(generate_bytes().add_context("encrypt", self.directory.path())?);
         self.directory.save(MIRROR_KEY, &*key).map(|()| key)
-    }
-
-    /// Loads the document `name`, and treats a damaged one as absent.
-    fn load_replaceable<T: serde::de::DeserializeOwned>(
-        &self,
-        name: &'static str,
-    ) -> Result<Option<T>, Error> {
-        match self.directory.load(name) {
-            Err(Error::Damaged { .. }) => Ok(None),
-            result => result,
-        }
     }
 
     fn destroy_copies(&self) -> Result<(), Error> {

@@ -354,17 +354,17 @@ impl Storage for Store {
     }
 }
 
-/// Merges the library's and the mirror's matches, in an order that does not show which are which.
-fn merge_matches(mut merged: Matches, mirrored: Matches, limit: usize, seed: u64) -> Matches {
-    if !mirrored.files.is_empty() {
-        merged.files.extend(mirrored.files);
+/// Merges the matches of two sources, in an order that does not show which are which.
+fn merge_matches(mut merged: Matches, other: Matches, limit: usize, seed: u64) -> Matches {
+    if !other.files.is_empty() {
+        merged.files.extend(other.files);
         merged.files.sort_by_key(|file| (file.hash.0[0] ^ seed as u8, file.hash));
         // Any depositor can describe the content of another's edition without its signature.
         merged.files.dedup_by(|file, kept| {
             file.hash == kept.hash && (file == kept || Announcement::from_file(file).is_none())
         });
     }
-    merged.is_truncated |= mirrored.is_truncated || merged.files.len() > limit;
+    merged.is_truncated |= other.is_truncated || merged.files.len() > limit;
     merged.files.truncate(limit);
     merged
 }

@@ -41,7 +41,7 @@ impl FetchedCollections {
         content: Vec<u8>,
         link: Option<StableLink>,
     ) {
-        let hash = ContentHash(blake3::hash(&content).into());
+        let hash = ContentHash::from_content(&content);
         let announcement = self.announcements.remove(&hash);
         self.submit_job(context, move |library| {
             library.keep_fetched_collection(&directory, &content, announcement.as_ref())

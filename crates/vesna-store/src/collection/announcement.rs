@@ -95,7 +95,7 @@ impl Announcement {
     /// from `content`. Any key can announce another's hash, and format 1 does not sign the size.
     pub fn confirm_collection(self, collection: &Collection, content: &[u8]) -> Option<Self> {
         let size = content.len() as u64;
-        let is_authentic = blake3::hash(content) == self.hash.0
+        let is_authentic = ContentHash::from_content(content) == self.hash
             && (self.is_format_1 || self.size == size)
             && collection.serial == self.serial
             && collection.to_stable_link() == Some(self.to_stable_link());
@@ -133,7 +133,7 @@ impl Announcement {
 
     pub(super) fn sign(signing_key: &SigningKey, header: Header, content: &[u8]) -> Self {
         let unsigned = Self {
-            hash: ContentHash(blake3::hash(content).into()),
+            hash: ContentHash::from_content(content),
             size: content.len() as u64,
             key: header.key,
             title: to_file_stem(&header.title),
@@ -156,7 +156,7 @@ impl Announcement {
             return Collection::check_size(self.size).is_ok();
         }
         let content = self.to_header().encode();
-        self.size == content.len() as u64 && blake3::hash(&content) == self.hash.0
+        self.size == content.len() as u64 && ContentHash::from_content(&content) == self.hash
     }
 
     fn build_name(&self) -> String {
@@ -214,7 +214,7 @@ impl CollectionClaim {
 pub fn describe_unsigned(collection: &Collection, content: &[u8]) -> FileInfo {
     let totals = EditionTotals::from_members(&collection.members);
     FileInfo {
-        hash: ContentHash(blake3::hash(content).into()),
+        hash: ContentHash::from_content(content),
         name: to_file_stem(&collection.title) + COLLECTION_SUFFIX,
         directory: String::new(),
         size: content.len() as u64,

@@ -16,6 +16,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use vesna_proto::ContentHash;
 use vesna_proto::wire::{DecodeError, Reader};
 
 use super::{
@@ -79,7 +80,7 @@ impl Edition {
     ) -> Result<Self, CollectionError> {
         let content = content.into();
         Collection::check_size(content.len() as u64)?;
-        match blake3::hash(&content) == announcement.hash.0 {
+        match ContentHash::from_content(&content) == announcement.hash {
             true => Ok(Self { announcement, content }),
             false => Err(CollectionError::CollectionForged),
         }

@@ -186,7 +186,7 @@ impl Publishers {
         })
     }
 
-    /// Forgets the publisher `name`.
+    /// Removes the publisher `name`.
     pub fn remove_known(&self, name: &str) -> Result<(), Error> {
         self.document.update(|document| {
             let index = (document.known.iter().position(|known| known.name == name.trim()))

@@ -6,11 +6,7 @@ use super::CollectionError::*;
 use super::*;
 
 fn build_member(path: &str, size: u64) -> CollectionMember {
-    CollectionMember {
-        path: path.into(),
-        size,
-        hash: ContentHash(blake3::hash(path.as_bytes()).into()),
-    }
+    CollectionMember { path: path.into(), size, hash: ContentHash::from_content(path.as_bytes()) }
 }
 
 /// Encodes `members` without any check, as a hostile publisher would.

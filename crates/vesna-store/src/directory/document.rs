@@ -84,6 +84,17 @@ impl DataDirectory {
         content.map(|content| format.decode_file(&content, self.cipher(), path)).transpose()
     }
 
+    /// Like [`Self::load`], but treats a damaged document `name` as absent.
+    pub(crate) fn load_replaceable<T: DeserializeOwned>(
+        &self,
+        name: &'static str,
+    ) -> Result<Option<T>, Error> {
+        match self.load(name) {
+            Err(Error::Damaged { .. }) => Ok(None),
+            result => result,
+        }
+    }
+
     /// Replaces the document of `format`, and returns when it would survive a power loss.
     pub fn save<T: Serialize + ?Sized>(
         &self,

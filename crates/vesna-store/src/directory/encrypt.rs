@@ -24,7 +24,7 @@ const STAGED: &str = "staged";
 /// The subdirectories whose files are named after a content hash, and encrypted by the master key.
 const CONTENT_DIRECTORIES: [&str; 2] = [TREE_DIRECTORY, PARTIAL_DIRECTORY];
 
-/// Encrypts the data directory of a stopped node. Its disk needs room for a second copy of the
+/// Encrypts the data directory of a stopped node. Its disk needs space for a second copy of the
 /// unfinished downloads.
 pub fn add_passphrase(path: &Path, passphrase: &str) -> Result<(), Error> {
     if has_passphrase(path) {

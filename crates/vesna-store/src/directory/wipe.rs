@@ -6,9 +6,8 @@ use std::path::Path;
 
 use super::lock::{self, LOCK_FILE, LockFile};
 use super::{
-    CATALOG_DIRECTORY, DEPOSIT_DIRECTORY, IRREPLACEABLE, MIRROR_DIRECTORY, PARTIAL_DIRECTORY,
-    PASSPHRASE, REQUESTS, TREE_DIRECTORY, build_file_path, encrypt, is_initialized,
-    list_content_files, list_files, temporary,
+    DEPOSIT_DIRECTORY, IRREPLACEABLE, PASSPHRASE, REQUESTS, SUBDIRECTORIES, build_file_path,
+    encrypt, is_initialized, list_content_files, list_files, temporary,
 };
 use crate::error::IoResultExt;
 use crate::{Error, platform};
@@ -76,9 +75,7 @@ pub(super) fn delete_state(directory: &Path, kept_names: &[&str]) -> Result<(), 
     for deposit in fs::read_dir(directory.join(DEPOSIT_DIRECTORY)).into_iter().flatten().flatten() {
         delete_content_files(&deposit.path())?;
     }
-    for name in
-        [PARTIAL_DIRECTORY, TREE_DIRECTORY, MIRROR_DIRECTORY, DEPOSIT_DIRECTORY, CATALOG_DIRECTORY]
-    {
+    for name in SUBDIRECTORIES {
         delete_content_files(&directory.join(name))?;
     }
     Ok(())

@@ -64,7 +64,7 @@ impl Operations {
         Collection::check_size(size)?;
         let bytes =
             self.read_content(&target.hash, size).add_context("read", self.directory.path())?;
-        if blake3::hash(&bytes) != target.hash.0 {
+        if ContentHash::from_content(&bytes) != target.hash {
             let held = self.library.find_file(&target.hash);
             held.into_iter().for_each(|held| self.library.report_corruption(&held.path));
             return Err(Error::ContentMismatch);

@@ -13,7 +13,7 @@ use crate::Error;
 use crate::error::IoResultExt;
 
 impl Operations {
-    /// Returns each of `moves` with the place where its file now is, and why it got no further.
+    /// Returns each of `moves` with the path where its file now is, and why it got no further.
     pub(super) fn move_files(&self, moves: Vec<FileMove>) -> Vec<(FileMove, Result<(), Error>)> {
         let mut results: Vec<_> = moves.into_iter().map(|file_move| (file_move, Ok(()))).collect();
         for (FileMove { file, retracted_target, target }, result) in &mut results {

@@ -27,7 +27,7 @@ impl Recording {
     pub(crate) fn new(name: &str, size: usize) -> Self {
         let mut content = vec![0; size];
         blake3::Hasher::new().update(name.as_bytes()).finalize_xof().fill(&mut content);
-        let hash = ContentHash(blake3::hash(&content).into());
+        let hash = ContentHash::from_content(&content);
         let info = FileInfo {
             hash,
             name: name.into(),

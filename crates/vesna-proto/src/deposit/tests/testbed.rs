@@ -152,7 +152,7 @@ impl PublisherStorage for Disk {
 }
 
 pub(super) fn describe_file(name: &str, content: &[u8]) -> FileInfo {
-    let (hash, size) = (ContentHash(blake3::hash(content).into()), content.len() as u64);
+    let (hash, size) = (ContentHash::from_content(content), content.len() as u64);
     FileInfo { hash, name: name.into(), directory: String::new(), size, tags: Tags::default() }
 }
 

@@ -186,7 +186,7 @@ impl CatalogEditor {
         let mut contents = Vec::new();
         for (&index, &(ref shard, is_priority)) in &changed {
             let content = shard.encode();
-            let (hash, size) = (ContentHash(blake3::hash(&content).into()), content.len() as u32);
+            let (hash, size) = (ContentHash::from_content(&content), content.len() as u32);
             let footprint =
                 shard.sum_file_footprints() + CopyState::Offered.compute_footprint(size.into());
             let entry = ShardEntry { hash, size, footprint, is_priority };

@@ -34,7 +34,7 @@ impl MemoryCatalog {
     /// Finishes the changes of `editor`, and makes the result the newest edition.
     pub fn publish_edition(&mut self, editor: &mut CatalogEditor) {
         for content in editor.finish().into_iter().chain([editor.catalog().encode()]) {
-            let hash = ContentHash(blake3::hash(&content).into());
+            let hash = ContentHash::from_content(&content);
             let file = FileInfo::new_unnamed(hash, content.len() as u64);
             self.publication.edition = Some(FileInfo { name: "catalog".into(), ..file });
             self.contents.insert(hash, content);

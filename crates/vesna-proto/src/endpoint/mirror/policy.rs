@@ -75,13 +75,13 @@ impl MirrorState {
 pub struct MirrorProgress {
     /// The complete copies of files, without the catalog and its shards.
     pub copy_count: usize,
-    /// Those of them that the catalog does not list for this mirror.
+    /// The complete copies that the catalog does not list for this mirror.
     pub unlisted_count: usize,
-    /// Those of the unlisted copies that are no longer offered.
+    /// The unlisted copies that are no longer offered.
     pub hidden_count: usize,
     /// The listed files and shards that have no complete copy.
     pub missing_count: usize,
-    /// Those of them that are being downloaded.
+    /// The missing files and shards that are being downloaded.
     pub running_count: usize,
     /// The attempts since the start that ended without a complete copy.
     pub failed_count: u64,
