@@ -108,3 +108,14 @@ export function sanitizeClaim(text) {
 export function formatPercent(fraction) {
   return PERCENT_FORMAT.format(Math.floor(fraction * 100) / 100);
 }
+
+/** Orders names so that episode 2 precedes episode 10. */
+export const compareNames = new Intl.Collator(LANGUAGE, { numeric: true }).compare;
+
+/**
+ * Removes the differences of case, of Unicode composition and between `ё` and `е`.
+ * @param {string} text
+ */
+export function foldText(text) {
+  return text.normalize("NFKC").toLowerCase().replaceAll("ё", "е");
+}

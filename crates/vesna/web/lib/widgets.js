@@ -220,6 +220,18 @@ export function showToast(...children) {
   setTimeout(() => toast.remove(), TOAST_DURATION_MS);
 }
 
+/**
+ * @param {HTMLElement} button
+ * @param {MessageKey} hint
+ */
+export function createActionRow(button, hint) {
+  return createBox(
+    "action-row",
+    button,
+    createElement("p", { className: "muted" }, translate(hint)),
+  );
+}
+
 /** @param {...Child} children */
 export function createNotice(...children) {
   return createBox("notice", createIcon("warning"), createElement("p", {}, ...children));

@@ -1,19 +1,18 @@
 // What a volunteer with a fast line or a mirror can do for the network. It names nobody.
 
-import { createBox, createElement, setText } from "../lib/dom.js";
+import { createElement, setText } from "../lib/dom.js";
 import { translate } from "../lib/i18n.js";
 import { status } from "../lib/resources.js";
-import { createButton } from "../lib/widgets.js";
+import { createActionRow, createButton } from "../lib/widgets.js";
 import { mirror } from "./mirror.js";
 import { autostart, setAutostart } from "./startup.js";
 
 export class AdviceCard {
   #fastFriends = createElement("p", {});
   #stayOnline = createElement("p", {}, translate("advice.stayOnline"));
-  #startAtLogin = createBox(
-    "action-row",
+  #startAtLogin = createActionRow(
     createButton("advice.startAtLogin", () => setAutostart(true)),
-    createElement("p", { className: "muted" }, translate("startup.atLoginHint")),
+    "startup.atLoginHint",
   );
   element = createElement(
     "section",

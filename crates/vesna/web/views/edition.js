@@ -13,12 +13,11 @@ import {
   createRowElement,
   describeError,
   setButtonLabel,
-  showToast,
 } from "../lib/widgets.js";
-import { COLLECTION_SUFFIX, createCopyLinkButton } from "./file.js";
-import { createNote, follows } from "./follows.js";
+import { COLLECTION_SUFFIX, copyLink, createCopyLinkButton } from "./file.js";
+import { follows } from "./follows.js";
+import { createNote, createPublisherMark } from "./notes.js";
 import { isPlayable, playFile } from "./player.js";
-import { createPublisherMark } from "./publisher-mark.js";
 
 /** @import { Download } from "../lib/api.js" */
 /** @import { Row } from "../lib/dom.js" */
@@ -54,10 +53,9 @@ class EditionPanel {
   #heading = createBox("row-lines");
   #followButton = createButton("edition.follow", () => this.#toggleFollow());
   #followHint = createElement("p", { className: "muted" }, translate("edition.followHint"));
-  #copyButton = createIconButton("file.copyLink", "link", async () => {
-    await navigator.clipboard.writeText(this.#listing?.stable_link ?? "");
-    showToast(translate("file.linkCopied"));
-  });
+  #copyButton = createIconButton("file.copyLink", "link", () =>
+    copyLink(this.#listing?.stable_link ?? ""),
+  );
   #newButton = createButton(
     "edition.downloadNew",
     () => this.#downloadMembers(this.#listNewPaths()),

@@ -48,12 +48,17 @@ export function createFileLines(file, ...extraFacts) {
   ];
 }
 
+/** @param {string} link */
+export async function copyLink(link) {
+  await navigator.clipboard.writeText(link);
+  showToast(translate("file.linkCopied"));
+}
+
 /** @param {() => FileReference} getFile */
 export function createCopyLinkButton(getFile) {
-  return createIconButton("file.copyLink", "link", async () => {
+  return createIconButton("file.copyLink", "link", () => {
     const { hash, name } = getFile();
-    await navigator.clipboard.writeText(formatLink(hash, name));
-    showToast(translate("file.linkCopied"));
+    return copyLink(formatLink(hash, name));
   });
 }
 

@@ -4,10 +4,9 @@ import { sendRequest } from "../lib/api.js";
 import { KeyedList, createBox, createElement, setChildren, setText } from "../lib/dom.js";
 import { formatDate, sanitizeClaim } from "../lib/format.js";
 import { translate } from "../lib/i18n.js";
-import { createIcon } from "../lib/icons.js";
 import { Resource, status } from "../lib/resources.js";
 import { createButton, createIconButton, createRowElement, showToast } from "../lib/widgets.js";
-import { createPublisherMark } from "./publisher-mark.js";
+import { createNote, createPublisherMark } from "./notes.js";
 
 /** @import { Row } from "../lib/dom.js" */
 
@@ -106,16 +105,6 @@ function createFollowRow(link, openLink) {
       );
     },
   };
-}
-
-/**
- * A line with an icon, which no stranger's text has.
- * @param {"new" | "warning"} kind
- * @param {string} text
- */
-export function createNote(kind, text) {
-  const icon = createIcon(kind === "new" ? "plus" : "warning");
-  return createElement("p", { className: `result-note ${kind}` }, icon, text);
 }
 
 /** @param {Follow} follow */

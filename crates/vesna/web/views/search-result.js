@@ -1,9 +1,8 @@
 // A search result's row, and the orders of the list.
 
 import { createBox, createElement, setChildren } from "../lib/dom.js";
-import { formatPercent, sanitizeClaim } from "../lib/format.js";
-import { LANGUAGE, translate } from "../lib/i18n.js";
-import { createIcon } from "../lib/icons.js";
+import { compareNames, formatPercent, sanitizeClaim } from "../lib/format.js";
+import { translate } from "../lib/i18n.js";
 import {
   createButton,
   createIconButton,
@@ -19,8 +18,8 @@ import {
   formatName,
   startDownloads,
 } from "./file.js";
+import { createNote, createPublisherMark } from "./notes.js";
 import { isPlayable, playFile } from "./player.js";
-import { createPublisherMark } from "./publisher-mark.js";
 
 /** @import { Download, FileInfo } from "../lib/api.js" */
 /** @import { Child, Row } from "../lib/dom.js" */
@@ -49,8 +48,6 @@ import { createPublisherMark } from "./publisher-mark.js";
  */
 /** @typedef {FileInfo & Claims} Hit */
 /** @typedef {{ file: Hit, download?: Download, isSelected: boolean, gap?: Gap | null }} Result */
-
-const COLLATOR = new Intl.Collator(LANGUAGE, { numeric: true });
 
 /**
  * Each is applied to the node's order, which decides ties.
@@ -85,9 +82,7 @@ export function getTotalSize(file) {
  * @param {Hit} right
  */
 function comparePaths(left, right) {
-  return (
-    COLLATOR.compare(left.directory, right.directory) || COLLATOR.compare(left.name, right.name)
-  );
+  return compareNames(left.directory, right.directory) || compareNames(left.name, right.name);
 }
 
 /**
@@ -151,7 +146,7 @@ function createLines(result) {
   /** @param {string} className @param {...Child} children */
   const createLine = (className, ...children) => createElement("p", { className }, ...children);
   return [
-    result.gap && createLine("result-note gap", createIcon("warning"), describeGap(result.gap)),
+    result.gap && createNote("gap", describeGap(result.gap)),
     publisher && createPublisherMark(publisher),
     directory && createLine("muted result-directory", isolate(directory)),
     ...createFileLines(
@@ -163,13 +158,8 @@ function createLines(result) {
     ),
     collection &&
       collection.edition_status !== "current" &&
-      createLine(
-        "result-note warning",
-        createIcon("warning"),
-        translate(`edition.${collection.edition_status}`),
-      ),
-    (rank === "partial" || rank === "unconfirmed") &&
-      createLine("result-note muted", createIcon("warning"), translate("search.cut")),
+      createNote("warning", translate(`edition.${collection.edition_status}`)),
+    (rank === "partial" || rank === "unconfirmed") && createNote("muted", translate("search.cut")),
   ];
 }
 

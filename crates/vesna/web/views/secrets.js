@@ -5,6 +5,7 @@ import { createBox, createElement, setChildren, setText } from "../lib/dom.js";
 import { translate } from "../lib/i18n.js";
 import {
   Dialog,
+  createActionRow,
   createButton,
   createField,
   createForm,
@@ -110,16 +111,4 @@ export class SecretsCard {
       }),
     );
   }
-}
-
-/**
- * @param {HTMLElement} button
- * @param {MessageKey} hint
- */
-function createActionRow(button, hint) {
-  return createBox(
-    "action-row",
-    button,
-    createElement("p", { className: "muted" }, translate(hint)),
-  );
 }

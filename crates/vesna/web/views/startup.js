@@ -1,10 +1,11 @@
 // Starting and stopping without a terminal: set-up, the passphrase, and the start at login.
 
 import { ApiError, sendRequest } from "../lib/api.js";
-import { createBox, createElement, setChildren } from "../lib/dom.js";
+import { createElement, setChildren } from "../lib/dom.js";
 import { translate } from "../lib/i18n.js";
 import { Resource } from "../lib/resources.js";
 import {
+  createActionRow,
   createButton,
   createField,
   createForm,
@@ -79,10 +80,9 @@ export class StartupCard {
     { className: "card stack" },
     createElement("h2", {}, translate("startup.title")),
     createField("startup.atLogin", this.#autostart, { hint: "startup.atLoginHint" }),
-    createBox(
-      "action-row",
+    createActionRow(
       createButton("startup.stop", () => sendRequest("POST", "/api/shutdown")),
-      createElement("p", { className: "muted" }, translate("startup.stopHint")),
+      "startup.stopHint",
     ),
   );
 

@@ -1,6 +1,6 @@
 // Groups, filters and orders downloads.
 
-import { LANGUAGE } from "../../lib/i18n.js";
+import { compareNames, foldText } from "../../lib/format.js";
 
 /** @import { Download } from "../../lib/api.js" */
 /** @typedef {typeof ORDERS[number]} Order */
@@ -14,13 +14,10 @@ import { LANGUAGE } from "../../lib/i18n.js";
 
 export const ORDERS = /** @type {const} */ (["time", "name", "size"]);
 
-/** Puts episode 2 before episode 10. */
-const COLLATOR = new Intl.Collator(LANGUAGE, { numeric: true });
-
 /** @type {Record<Order, (first: Download, second: Download) => number>} */
 const COMPARATORS = {
   time: (first, second) => first.id - second.id,
-  name: (first, second) => COLLATOR.compare(getFullName(first), getFullName(second)),
+  name: (first, second) => compareNames(getFullName(first), getFullName(second)),
   size: (first, second) => (second.size ?? 0) - (first.size ?? 0),
 };
 
@@ -79,9 +76,4 @@ function compareIndexes(first, second) {
 /** @param {Download} download */
 function getFullName({ directory, name, hash }) {
   return directory ? `${directory}/${name}` : (name ?? hash);
-}
-
-/** @param {string} text */
-function foldText(text) {
-  return text.normalize("NFKC").toLowerCase().replaceAll("ё", "е");
 }

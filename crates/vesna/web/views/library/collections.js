@@ -15,9 +15,9 @@ import {
   createInput,
   createNotice,
   createRowElement,
-  showToast,
 } from "../../lib/widgets.js";
 import { DirectoryPicker } from "../directory-picker.js";
+import { copyLink } from "../file.js";
 import { library, refreshLibrary } from "./state.js";
 
 /** @import { Row } from "../../lib/dom.js" */
@@ -74,10 +74,10 @@ export async function openCollectionDialog(path) {
         {},
         translate(collection.stable_link ? "collections.createdStable" : "collections.created"),
       ),
-      createElement("code", {}, collection.stable_link ?? collection.link),
+      createElement("code", {}, getLink(collection)),
       createBox(
         "cluster actions",
-        createButton("file.copyLink", () => copyLink(collection), {
+        createButton("file.copyLink", () => copyLink(getLink(collection)), {
           icon: "link",
           variant: "primary",
         }),
@@ -100,9 +100,8 @@ export async function openCollectionDialog(path) {
 }
 
 /** @param {OwnCollection} collection */
-async function copyLink({ link, stable_link }) {
-  await navigator.clipboard.writeText(stable_link ?? link);
-  showToast(translate("file.linkCopied"));
+function getLink({ link, stable_link }) {
+  return stable_link ?? link;
 }
 
 /** @param {OwnCollection} collection */
@@ -136,7 +135,7 @@ function createCollectionRow(collection) {
       onConfirm: () =>
         sendRequest("POST", "/api/collections/remove", { path }).then(refreshLibrary),
     });
-  const copyButton = createIconButton("file.copyLink", "link", () => copyLink(collection));
+  const copyButton = createIconButton("file.copyLink", "link", () => copyLink(getLink(collection)));
   const actions = [
     copyButton,
     !collection.is_fetched &&

@@ -2,7 +2,7 @@
 
 import { getContentUrl } from "../../lib/api.js";
 import { KeyedList, createBox, createElement, setText } from "../../lib/dom.js";
-import { sanitizeText } from "../../lib/format.js";
+import { foldText, sanitizeText } from "../../lib/format.js";
 import { translate } from "../../lib/i18n.js";
 import { createIcon } from "../../lib/icons.js";
 import { Pager } from "../../lib/pager.js";
@@ -180,12 +180,4 @@ function createLines({ file, reason, fileCount }, relativePath) {
 /** @param {PreviewFile} [file] */
 function listTags(file) {
   return [file?.title, file?.artist, file?.album, file?.date].flatMap((tag) => tag || []);
-}
-
-/**
- * Removes the differences of case, of Unicode composition and between `ё` and `е`.
- * @param {string} text
- */
-function foldText(text) {
-  return text.normalize().toLowerCase().replaceAll("ё", "е");
 }

@@ -1,5 +1,7 @@
 // Which files of a preview the user has chosen to share.
 
+import { compareNames } from "../../lib/format.js";
+
 /** @import { FileInfo } from "../../lib/api.js" */
 /** @import { OmissionReason } from "./state.js" */
 
@@ -28,8 +30,6 @@ const WARNING_KINDS = ["location", "comment", "owner", "picture", "unchecked"];
  */
 const excludedPaths = new Set();
 
-const collator = new Intl.Collator(undefined, { numeric: true });
-
 export class Selection {
   root = "";
   /** Those that need the user's attention first. @type {Item[]} */
@@ -42,7 +42,7 @@ export class Selection {
   /** @param {Item[]} items */
   setItems(items) {
     this.items = items.sort(
-      (left, right) => rankItem(left) - rankItem(right) || collator.compare(left.path, right.path),
+      (left, right) => rankItem(left) - rankItem(right) || compareNames(left.path, right.path),
     );
     /** @type {Map<string, Directory>} */
     const directories = new Map();
@@ -53,7 +53,7 @@ export class Selection {
       });
     }
     this.directories = [...directories.values()].sort(
-      (left, right) => left.depth - right.depth || collator.compare(left.path, right.path),
+      (left, right) => left.depth - right.depth || compareNames(left.path, right.path),
     );
   }
 
