@@ -46,3 +46,18 @@ test("the mirror needs a quota and consent, and turning it off needs confirmatio
   await page.getByText("The mirror is off.").waitFor();
   await findShareCheckbox(false).waitFor();
 });
+
+test("deleting unlisted copies is not proposed while the catalog is revoked", async () => {
+  const status = await node.sendRequest("GET", "mirror");
+  for (const is_revoked of [false, true]) {
+    const file_count = is_revoked ? null : 1;
+    const catalog = { link: "", title: "Archive", updated_at_unix_s: 0, file_count, is_revoked };
+    const json = { ...status, quota_bytes: 1e9, copy_count: 9, unlisted_count: 9, catalog };
+    const prepare = (page) => page.route("**/api/mirror", (route) => route.fulfill({ json }));
+    const page = await openPage(node, { prepare });
+    await openView(page, "settings");
+    await page.getByText("“Archive”").waitFor();
+    const button = page.getByRole("button", { name: "Delete unlisted copies" });
+    assert.equal(await button.isVisible(), !is_revoked);
+  }
+});

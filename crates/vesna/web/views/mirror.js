@@ -75,9 +75,9 @@ export class MirrorCard {
   /** @param {AbortSignal} signal */
   activate(signal) {
     this.#offButton.hidden = !mirror.value?.quota_bytes;
-    this.#purgeButton.hidden = !mirror.value?.unlisted_count;
+    this.#purgeButton.hidden = !mirror.value || !hasUnlistedCopies(mirror.value);
     mirror.subscribe((status) => {
-      this.#purgeButton.hidden = status.unlisted_count === 0;
+      this.#purgeButton.hidden = !hasUnlistedCopies(status);
       setText(this.#summary, describeStatus(status));
       this.#offButton.hidden = status.quota_bytes === 0;
       setButtonLabel(this.#quotaButton, status.quota_bytes ? "mirror.change" : "mirror.setUp");
@@ -164,6 +164,14 @@ export function parseQuota(text) {
   return Number(digits);
 }
 
+/**
+ * A catalog that is revoked or not found lists nothing, and its successor may list every copy.
+ * @param {MirrorStatus} status
+ */
+function hasUnlistedCopies({ unlisted_count, catalog }) {
+  return unlisted_count > 0 && catalog?.file_count !== null;
+}
+
 /** @param {MirrorStatus} status */
 function describeStatus(status) {
   const { quota_bytes, capacity_bytes, missing_count, unlisted_count } = status;
@@ -178,7 +186,7 @@ function describeStatus(status) {
     describeCatalog(status.catalog),
     status.has_unreadable_edition && translate("mirror.unreadable"),
     missing_count > 0 && translate("mirror.missing", { count: missing_count }),
-    unlisted_count > 0 && translate("mirror.unlisted", { count: unlisted_count }),
+    hasUnlistedCopies(status) && translate("mirror.unlisted", { count: unlisted_count }),
   ];
   return sentences.filter(Boolean).join(" ");
 }
