@@ -224,3 +224,23 @@ test("the notice of an upgrade is shown at once, and dismissed in the node", asy
   assert.equal((await dismissal).status(), 200);
   await findRow(upgraded, "02.wav").waitFor();
 });
+
+test("all other copies of a removed share can be withdrawn with it", async (context) => {
+  const holder = await TestNode.create();
+  context.after(() => holder.destroy());
+  for (const name of ["Original", "Duplicate"]) {
+    const directory = join(holder.homeDirectory, name);
+    await mkdir(directory);
+    for (let index = 0; index < 120; index++) {
+      await writeFile(join(directory, `${index}.mp3`), `episode ${index % 118}`);
+    }
+    await holder.runCommand("share", "add", directory);
+  }
+  const holderPage = await openPage(holder);
+  await openView(holderPage, "library");
+  await clickButton(findRow(holderPage, "Original"), "Stop sharing");
+  await clickButton(holderPage.getByRole("dialog"), "Stop sharing");
+  await clickButton(holderPage, "Stop sharing these too");
+  await holderPage.getByRole("dialog").waitFor({ state: "detached" });
+  assert.equal((await holder.sendRequest("GET", "library")).total_count, 0);
+});

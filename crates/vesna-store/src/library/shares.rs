@@ -16,9 +16,6 @@ use super::restrictions::{Consent, Verdict};
 use super::{Library, LocalFile, Offer, OmissionReason, ShareOptions, rules};
 use crate::{Error, Event, IndexProgress};
 
-/// The most copies that a [`ShareRemoval`] lists.
-const MAX_LISTED_COPY_COUNT: usize = 100;
-
 /// A shared directory or file. The counts include the shares inside it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Share {
@@ -47,7 +44,7 @@ pub struct ShareRemoval {
     pub file_count: u64,
     /// The number of files elsewhere that have the same content, and are still offered.
     pub copy_count: u64,
-    /// The first 100 of those.
+    /// The files that `copy_count` counts, ordered by path.
     pub copies: Vec<LocalFile>,
     /// The number of files elsewhere that have the same content, and were withdrawn with it.
     pub withdrawn_copy_count: u64,
@@ -188,7 +185,6 @@ impl Library {
         removal.copy_count = removal.copies.len() as u64;
         removal.withdrawn_copy_count = old_copy_count.saturating_sub(removal.copies.len()) as u64;
         removal.copies.sort_unstable_by(|left, right| left.path.cmp(&right.path));
-        removal.copies.truncate(MAX_LISTED_COPY_COUNT);
         Ok(removal)
     }
 

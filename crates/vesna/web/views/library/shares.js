@@ -107,14 +107,11 @@ export function confirmWithdrawal(paths) {
         translate("shares.withdrawnCopies", { count: withdrawn_copy_count }),
     ].flatMap((text) => (text ? createNotice(text) : []));
     if (count === 0) return notices.length > 0 ? dialog.show(...notices) : dialog.close();
-    const rows = copies.map(({ path }) => createElement("li", {}, sanitizeText(path)));
+    const list = createElement("ul", { className: "preview-list", tabIndex: 0 });
+    for (const { path } of copies) list.append(createElement("li", {}, sanitizeText(path)));
     dialog.show(
       createForm({
-        fields: [
-          ...notices,
-          createNotice(translate("shares.copies", { count })),
-          createElement("ul", { className: "preview-list", tabIndex: 0 }, ...rows),
-        ],
+        fields: [...notices, createNotice(translate("shares.copies", { count })), list],
         submitLabel: "shares.removeCopies",
         variant: "danger",
         async onSubmit() {
