@@ -3,7 +3,7 @@
 import { createBox, createElement } from "../lib/dom.js";
 import { translate } from "../lib/i18n.js";
 import { createIcon } from "../lib/icons.js";
-import { status } from "../lib/resources.js";
+import { downloads, status } from "../lib/resources.js";
 import { createButton, createEmptyState } from "../lib/widgets.js";
 import { createInviteButtons } from "./invite.js";
 import { mirror, openMirrorDialog } from "./mirror.js";
@@ -35,7 +35,8 @@ export function createGuide() {
   status.subscribe(({ friend_count, shared_file_count }) => {
     friendStep.classList.toggle("done", friend_count > 0);
     shareStep.classList.toggle("done", shared_file_count > 0);
-    steps.hidden = friend_count > 0 && shared_file_count > 0;
+    // A listener shares nothing. The search view keeps `downloads` current.
+    steps.hidden = friend_count > 0 && (shared_file_count > 0 || Boolean(downloads.value?.length));
     introduction.hidden = !steps.hidden;
   });
   mirror.subscribe(({ quota_bytes }) => mirrorStep.classList.toggle("done", quota_bytes > 0));
