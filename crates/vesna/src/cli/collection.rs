@@ -14,6 +14,9 @@ use crate::api::types::{
 };
 use crate::api::{Client, ClientError};
 
+const RELEASE_NOTICE: &str =
+    "Others get it only once your custodian has released it; `vesna deposit status` shows when.";
+
 #[derive(Subcommand)]
 pub(super) enum CollectionCommand {
     /// Offer a list of the shared files in a directory, and print its link
@@ -100,6 +103,7 @@ fn create_collection(client: &Client, request: &CollectionRequest, format: Forma
         print_notice(format_args!("Signed with {key}, which links all that you sign."));
         print_notice(format_args!("This link always gives the newest edition: {link}"));
     }
+    super::deposit::print_custodian_notice(client, RELEASE_NOTICE)?;
     // A nightly script must not take an edition without its episode for a success.
     if let Some(omission) = omissions.first() {
         bail!("{:?} is not in the collection; `vesna share omitted` says why", omission.path);

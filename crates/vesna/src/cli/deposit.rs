@@ -27,8 +27,6 @@ const RELEASE_NOTICE: &str = "A release now shows that you are online now. A few
     friend tell that the recordings are yours.";
 const CUSTODY_NOTICE: &str = "You take this friend's risk: others can confirm that your computer \
     sends these recordings, and that it had them first. You will not see their names.";
-const WITHDRAWAL_NOTICE: &str = "Your custodian serves its copies until you are both online, and \
-    then deletes them. `vesna deposit status` shows what it still has.";
 const DELETE_NOTICE: &str = "The deposit may be the only copy of its recordings.";
 
 #[derive(Subcommand)]
@@ -150,22 +148,23 @@ pub(super) fn run_command(client: &Client, command: DepositCommand, format: Form
 
 /// Says who will serve a new share.
 pub(super) fn print_serving_notice(client: &Client) -> Result<()> {
-    let response: StatusResponse = client.get("status")?;
-    print_notice(match response.status.deposit_state {
-        Some(_) => {
-            "Only your custodian serves your library; `vesna deposit status` shows from when."
-        }
-        None => SERVING_NOTICE,
+    print_notice(match has_custodian(client)? {
+        true => "Only your custodian serves your library; `vesna deposit status` shows from when.",
+        false => SERVING_NOTICE,
     });
     Ok(())
 }
 
-/// Says that a withdrawal takes effect only at the custodian, if there is one.
-pub(super) fn print_withdrawal_notice(client: &Client) -> Result<()> {
-    if client.get::<StatusResponse>("status")?.status.deposit_state.is_some() {
-        print_notice(WITHDRAWAL_NOTICE);
+/// Prints `notice` if the node has a custodian.
+pub(super) fn print_custodian_notice(client: &Client, notice: &str) -> Result<()> {
+    if has_custodian(client)? {
+        print_notice(notice);
     }
     Ok(())
+}
+
+fn has_custodian(client: &Client) -> Result<bool> {
+    Ok(client.get::<StatusResponse>("status")?.status.deposit_state.is_some())
 }
 
 /// Returns once the friend's node has the request, unless it is offline or does not answer.

@@ -30,6 +30,8 @@ const METADATA_NOTICE: &str = "Others get the files' names, the directory names 
     and all that is inside the files: audio tags, comments, locations and pictures. \
     `vesna share preview PATH` shows them. Others can make copies that you cannot take back.";
 
+const WITHDRAWAL_NOTICE: &str = "Your custodian serves its copies until you are both online, and \
+    then deletes them. `vesna deposit status` shows what it still has.";
 const UNSAVED_NOTICE: &str = "Warning: this could not be stored in the data directory, so a restart \
     would undo it. Make room on that disk; the running node then stores it by itself.";
 
@@ -234,7 +236,7 @@ fn remove_share(client: &Client, path: &Path, format: Format) -> Result<()> {
             .iter()
             .for_each(|copy| print_notice(format_args!("  {}", copy.path.display())));
     }
-    super::deposit::print_withdrawal_notice(client)
+    super::deposit::print_custodian_notice(client, WITHDRAWAL_NOTICE)
 }
 
 fn list_shares(client: &Client, format: Format) -> Result<()> {

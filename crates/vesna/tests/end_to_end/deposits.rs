@@ -53,6 +53,8 @@ fn stranger_fetches_a_signed_series_while_its_publisher_is_offline() {
     publisher.expect_success(&["deposit", "request", "next"]);
     wait_for_deposit(&publisher, "no_mirror", [4, 0, 0, 0]);
     assert!(search_names(&custodian).is_empty());
+    let output = publisher.build_command(&["collection", "create", "radio"]).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("once your custodian has released"));
 
     start_deposit(&publisher, &custodian);
     wait_for_deposit(&publisher, "complete", [0, 0, 4, 0]);

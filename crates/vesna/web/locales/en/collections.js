@@ -12,6 +12,7 @@ export const COLLECTIONS = {
   "collections.signed": "signed",
   "collections.createdStable":
     "Others can find it by its title. This link always opens its newest edition:",
+  "collections.awaitsRelease": "Others get it only once your custodian has released it.",
   "collections.omitted":
     "“{path}” is not in the collection. The shared folder’s list of left-out files says why.",
   "collections.fetched": "downloaded",

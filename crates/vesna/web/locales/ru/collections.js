@@ -12,6 +12,7 @@ export const COLLECTIONS = {
   "collections.signed": "подписана",
   "collections.createdStable":
     "Её можно найти по названию. По этой ссылке всегда открывается последнее издание:",
+  "collections.awaitsRelease": "Другие получат её, только когда ваш хранитель её выпустит.",
   "collections.omitted":
     "Файл «{path}» не вошёл в подборку. Причина указана в списке пропущенных файлов папки.",
   "collections.fetched": "скачана",

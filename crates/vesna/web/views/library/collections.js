@@ -5,6 +5,7 @@ import { KeyedList, createBox, createElement, setText } from "../../lib/dom.js";
 import { formatSize, sanitizeText } from "../../lib/format.js";
 import { translate } from "../../lib/i18n.js";
 import { createIcon } from "../../lib/icons.js";
+import { status } from "../../lib/resources.js";
 import {
   Dialog,
   confirmAction,
@@ -75,6 +76,7 @@ export async function openCollectionDialog(path) {
         translate(collection.stable_link ? "collections.createdStable" : "collections.created"),
       ),
       createElement("code", {}, getLink(collection)),
+      status.value?.deposit_state && createNotice(translate("collections.awaitsRelease")),
       createBox(
         "cluster actions",
         createButton("file.copyLink", () => copyLink(getLink(collection)), {
