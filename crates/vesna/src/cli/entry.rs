@@ -69,7 +69,7 @@ pub(super) fn describe_entries(status: &Status) -> String {
         (None, _) if status.quota_state == QuotaState::Exhausted => {
             "none, because the monthly quota is used up".to_owned()
         }
-        (None, _) if status.friend_count == 0 => {
+        (None, _) if status.friend_count == 0 && status.friends.entry_vacancy_count > 0 => {
             "none; your first two friends become entries".to_owned()
         }
         (None, _) if status.friends.online_entry_count > 0 => "connecting".to_owned(),

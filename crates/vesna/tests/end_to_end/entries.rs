@@ -95,3 +95,13 @@ fn verify_friend(node: &TestNode, name: &str, options: &[&str]) {
     let arguments = ["friend", "verify", name, friend["safety_number"].as_str().unwrap()];
     node.expect_success(&[&arguments, options].concat());
 }
+
+#[test]
+fn status_promises_default_entries_only_while_a_new_friend_becomes_one() {
+    let is_promised = |node: &TestNode| node.expect_success(&["status"]).contains("first two");
+    assert!(is_promised(&TestNode::start()));
+    let [node, _friend] = start_line();
+    node.expect_success(&["entry", "remove", "next"]);
+    node.expect_success(&["friend", "remove", "next"]);
+    assert!(!is_promised(&node));
+}
