@@ -5,7 +5,7 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 use vesna_checker::{Rule, Verdict, check_history};
-use vesna_scenario::{HistoryEvent, Id, Scenario, hash_content};
+use vesna_scenario::{Content, HistoryEvent, Id, Scenario};
 
 const FILE_SIZE: u64 = 1_000_000;
 
@@ -52,7 +52,7 @@ impl Case {
     }
 
     fn add_fetch(&mut self, op: u64) {
-        let blake3 = hex::encode(hash_content(&Id::Number(0), FILE_SIZE));
+        let blake3 = hash_prefix(FILE_SIZE);
         self.scenario.push(
             json!({"type": "fetch", "id": op, "at_s": 0, "node": 0, "query": "novosti", "file": 0}),
         );
@@ -140,6 +140,11 @@ fn assert_violates(expected: &[Rule], change: impl FnOnce(&mut Case)) {
     assert_eq!(verdict.list_violated_rules(), expected, "\n{}", verdict.format_table(5));
 }
 
+/// Returns the hash of the first `size` bytes of file 0.
+fn hash_prefix(size: u64) -> String {
+    hex::encode(Content { id: Id::Number(0), size, sparse_stride: None }.compute_hash())
+}
+
 #[test]
 fn correct_history_passes_with_cases() {
     assert_violates(&[], |_| ());
@@ -175,7 +180,7 @@ fn late_harness_is_reported() {
 #[test]
 fn wrong_or_partial_content_is_rejected() {
     let rule = &[Rule::RightContent];
-    let truncated = hex::encode(hash_content(&Id::Number(0), FILE_SIZE - 1));
+    let truncated = hash_prefix(FILE_SIZE - 1);
     assert_violates(rule, |case| case.find_event("completed", 0.0)["blake3"] = truncated.into());
     assert_violates(rule, |case| {
         case.history.push(json!({"event": "stray_file", "node": 0, "t_s": 100, "name": "a.mp3"}));

@@ -31,13 +31,16 @@ impl Scenario {
         (0..self.lines.len() as NodeId).map(select_entries).collect()
     }
 
-    /// Returns the entry with the fastest uplink of each node that has one. A node is expected to
-    /// make that one active.
+    /// Returns the online entry with the fastest uplink of each node that has one. A node is
+    /// expected to make that one active.
     pub fn list_fastest_entries(&self) -> Vec<Option<NodeId>> {
         let get_up_kbit = |node: &NodeId| self.lines[*node as usize].up_kbit;
         let compare =
             |left: &NodeId, right: &NodeId| get_up_kbit(right).total_cmp(&get_up_kbit(left));
-        self.list_entries().into_iter().map(|entries| entries.into_iter().min_by(compare)).collect()
+        let is_online = |node: &NodeId| !self.offline_nodes.contains(node);
+        (self.list_entries().into_iter())
+            .map(|entries| entries.into_iter().filter(is_online).min_by(compare))
+            .collect()
     }
 }
 

@@ -16,7 +16,7 @@ mod reachability;
 pub mod report;
 mod scenario;
 
-pub use content::{hash_content, open_content};
+pub use content::{Content, EXTENT_LEN};
 pub use graph::Graph;
 pub use history::{FaultPhase, HistoryEvent, NodeStats, read_history, write_history};
 pub use jsonl::{FormatError, read_records, write_records};

@@ -10,8 +10,8 @@ use std::ops::Not;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Action, Fault, FaultAction, Fetch, File, FormatError, Header, Id, Line, Link, NodeId, Scenario,
-    Search, read_records, write_records,
+    Action, EXTENT_LEN, Fault, FaultAction, Fetch, File, FormatError, Header, Id, Line, Link,
+    NodeId, Scenario, Search, read_records, write_records,
 };
 
 /// The longest file name that Linux file systems accept, in bytes.
@@ -105,6 +105,12 @@ impl Parser {
         check_range("duration_s", header.duration_s, 0.0, MAX_TIME_S)?;
         check_range("measure_from_s", header.measure_from_s, 0.0, header.duration_s)?;
         check_range("settle_s", header.settle_s.unwrap_or(0.0), 0.0, MAX_TIME_S)?;
+        let stride = header.sparse_stride.unwrap_or(EXTENT_LEN);
+        if stride == 0 || !stride.is_multiple_of(EXTENT_LEN) {
+            return Err(format!(
+                "`sparse_stride` is {stride}, expected a positive multiple of {EXTENT_LEN}"
+            ));
+        }
         Ok(Self {
             scenario: Scenario { header, ..Scenario::default() },
             links: HashSet::new(),

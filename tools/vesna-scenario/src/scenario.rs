@@ -6,6 +6,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 
+use crate::Content;
+
 /// The time within which a result counts for recall, and after which a fetch searches again.
 pub const SEARCH_TIMEOUT_S: f64 = 10.0;
 
@@ -47,6 +49,16 @@ impl Scenario {
     /// Returns whether `node` runs at all. An offline node does so only while mirrors settle.
     pub fn is_started(&self, node: NodeId) -> bool {
         self.header.settle_s.is_some() || !self.offline_nodes.contains(&node)
+    }
+
+    /// Returns the nodes that run after time 0.
+    pub fn list_online_nodes(&self) -> impl Iterator<Item = NodeId> {
+        (0..self.lines.len() as NodeId).filter(|node| !self.offline_nodes.contains(node))
+    }
+
+    /// Returns the bytes of `file`.
+    pub fn get_content(&self, file: &File) -> Content {
+        Content { id: file.id.clone(), size: file.size, sparse_stride: self.header.sparse_stride }
     }
 
     /// Returns the mirror that maintains the catalog of the listed files: the first that is online.
@@ -96,6 +108,9 @@ pub struct Header {
     /// replication. It changes nothing in a run, and the report states it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub placed_copies: Option<f64>,
+    /// Makes the files sparse: of each run of this many bytes, all but the first 4,096 are zero.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sparse_stride: Option<u64>,
 }
 
 impl Header {
@@ -156,7 +171,7 @@ pub struct Link {
     pub b: NodeId,
 }
 
-/// A shared file. [`open_content`](crate::open_content) yields its bytes.
+/// A shared file. [`Scenario::get_content`] returns its bytes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct File {
     /// Unique among the files.

@@ -4,9 +4,9 @@ use foldhash::HashMap;
 use rayon::prelude::*;
 use vesna_proto::tree::{self, TreeBuilder};
 use vesna_proto::{CHUNK_LEN, ContentHash, FileInfo, Locator, Tags, Term, terms};
-use vesna_scenario::{File, Id, open_content};
+use vesna_scenario::{Content, File, Id, Scenario};
 
-/// The position of a file in [`Scenario::files`](vesna_scenario::Scenario::files).
+/// The position of a file in [`Scenario::files`].
 pub(crate) type FileIndex = u32;
 
 /// The hashes, trees and search terms of a scenario's files.
@@ -17,7 +17,7 @@ pub struct Catalog {
 }
 
 pub(crate) struct CatalogEntry {
-    pub(crate) id: Id,
+    pub(crate) content: Content,
     pub(crate) info: FileInfo,
     pub(crate) locator: Locator,
     /// Sorted.
@@ -26,10 +26,12 @@ pub(crate) struct CatalogEntry {
 }
 
 impl Catalog {
-    /// Hashes `files` in parallel.
-    pub fn new(files: &[File]) -> Self {
-        let entries: Vec<_> = files.par_iter().with_max_len(16).map(CatalogEntry::new).collect();
-        let index_by_id = entries.iter().map(|entry| entry.id.clone()).zip(0..).collect();
+    /// Hashes the files of `scenario` in parallel.
+    pub fn new(scenario: &Scenario) -> Self {
+        let entries: Vec<_> = (scenario.files.par_iter().with_max_len(16))
+            .map(|file| CatalogEntry::new(file, scenario.get_content(file)))
+            .collect();
+        let index_by_id = entries.iter().map(|entry| entry.content.id.clone()).zip(0..).collect();
         let index_by_hash = entries.iter().map(|entry| entry.info.hash).zip(0..).collect();
         Self { entries, index_by_id, index_by_hash }
     }
@@ -53,15 +55,14 @@ impl Catalog {
 }
 
 impl CatalogEntry {
-    fn new(file: &File) -> Self {
-        let mut content = open_content(&file.id);
+    fn new(file: &File, content: Content) -> Self {
         let mut builder = TreeBuilder::new(file.size);
         let mut nodes = Vec::with_capacity(tree::count_nodes(file.size) as usize);
         let mut buffer = vec![0; file.size.min(CHUNK_LEN as u64) as usize];
         let mut chunk_index = 0;
         let hash = loop {
             let data = &mut buffer[..tree::get_chunk_len(file.size, chunk_index)];
-            content.fill(data);
+            content.read_at(tree::get_chunk_offset(chunk_index), data);
             if let Some(hash) = builder.push_chunk(data, &mut nodes) {
                 break hash;
             }
@@ -75,7 +76,7 @@ impl CatalogEntry {
             tags: Tags::default(),
         };
         let terms = terms::extract_file_terms(&info);
-        Self { id: file.id.clone(), info, locator: hash.to_locator(), terms, nodes }
+        Self { content, info, locator: hash.to_locator(), terms, nodes }
     }
 
     /// Appends the encoded chunk `index` to `output`.
@@ -85,8 +86,6 @@ impl CatalogEntry {
         }
         let data_start = output.len();
         output.resize(data_start + tree::get_chunk_len(self.info.size, index), 0);
-        let mut content = open_content(&self.id);
-        content.set_position(tree::get_chunk_offset(index));
-        content.fill(&mut output[data_start..]);
+        self.content.read_at(tree::get_chunk_offset(index), &mut output[data_start..]);
     }
 }

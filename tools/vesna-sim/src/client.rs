@@ -205,7 +205,7 @@ impl Client {
         let Some(op) = self.op_by_search.get(&search).cloned() else { return };
         let file_index = self.catalog.find_index(&file.hash);
         if self.seen_results.insert((op.clone(), file_index)) {
-            let file = file_index.map(|index| self.catalog.get_entry(index).id.clone());
+            let file = file_index.map(|index| self.catalog.get_entry(index).content.id.clone());
             let t_s = session.now.as_secs_f64();
             self.history.push(HistoryEvent::Result { op: op.clone(), t_s, file });
         }

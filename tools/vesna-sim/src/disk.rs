@@ -228,11 +228,11 @@ impl Storage for Disk {
         let entry = self.catalog.get_entry(file_index);
         let mut expected = Vec::with_capacity(encoded_chunk.len());
         entry.append_chunk(index, &mut expected);
-        assert_eq!(size, entry.info.size, "proved size of file {}", entry.id);
-        assert!(encoded_chunk == expected, "chunk {index} of file {} is wrong", entry.id);
+        assert_eq!(size, entry.info.size, "proved size of file {}", entry.content.id);
+        assert!(encoded_chunk == expected, "chunk {index} of file {} is wrong", entry.content.id);
         let create_set = || ChunkSet::new(tree::count_chunks(size));
         let is_new = self.partials.entry(file_index).or_insert_with(create_set).insert(index);
-        assert!(is_new, "chunk {index} of file {} is stored twice", entry.id);
+        assert!(is_new, "chunk {index} of file {} is stored twice", entry.content.id);
         self.written_count += 1;
         Ok(())
     }

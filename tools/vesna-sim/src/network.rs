@@ -35,12 +35,7 @@ pub struct Network {
 impl Network {
     /// Creates the network at time 0, with every link up and every action scheduled.
     pub fn new(scenario: &Scenario, tuning: &Tuning, seed: u64) -> Self {
-        Self::with_catalog(
-            scenario,
-            Arc::new(Catalog::new(&scenario.files)),
-            |_| tuning.clone(),
-            seed,
-        )
+        Self::with_catalog(scenario, Arc::new(Catalog::new(scenario)), |_| tuning.clone(), seed)
     }
 
     /// Like [`Self::new`], but reuses the `catalog` of the scenario's files and tunes each node.

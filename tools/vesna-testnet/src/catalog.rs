@@ -8,7 +8,7 @@ use serde::Serialize;
 use vesna::api::types::{CatalogAddition, CatalogLinkRequest, CatalogRequest};
 use vesna_node::provision::{derive_publisher_key, provision_publishing_key};
 use vesna_node::{ContentHash, CopyState, FileInfo, StableLink};
-use vesna_scenario::{NodeId, Scenario, hash_content};
+use vesna_scenario::{NodeId, Scenario};
 
 use crate::client::ApiError;
 use crate::driver::NodeHandle;
@@ -44,7 +44,10 @@ impl Catalog {
                 .filter(|file| !scenario.unlisted_files.contains(&file.id));
             let files = listed.map(|file| FileInfo {
                 name: file.name.clone(),
-                ..FileInfo::new_unnamed(ContentHash(hash_content(&file.id, file.size)), file.size)
+                ..FileInfo::new_unnamed(
+                    ContentHash(scenario.get_content(file).compute_hash()),
+                    file.size,
+                )
             });
             catalog.maintainer = Some((maintainer, files.collect()));
         }

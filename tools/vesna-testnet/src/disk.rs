@@ -5,10 +5,16 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use vesna_scenario::{NodeId, Scenario};
+use vesna_scenario::{EXTENT_LEN, NodeId, Scenario};
 
-/// The allocation unit of common file systems.
-const BLOCK_SIZE: u64 = 4096;
+/// The size of a shared file's record in its node's index.
+const INDEX_BYTES_PER_FILE: u64 = 256;
+
+/// A hash tree has 64 bytes for each chunk of 16 KiB.
+const BYTES_PER_TREE_BYTE: u64 = 256;
+
+/// If completed downloads are deleted, those count that would be unfinished at this rate.
+const SLOW_DOWNLOAD_KBIT: f64 = 2000.0;
 
 /// The number of copies of each file that replication aims at.
 const MIRROR_COPY_COUNT: u64 = 3;
@@ -17,7 +23,7 @@ const MIRROR_COPY_COUNT: u64 = 3;
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct DiskUsage {
     pub(crate) share_bytes: u64,
-    /// Downloads and the mirrors' stores.
+    /// Indexes, hash trees, downloads and the mirrors' stores.
     pub(crate) work_bytes: u64,
 }
 
@@ -30,26 +36,34 @@ impl DiskUsage {
     ) -> Vec<Self> {
         let get_host = |node: NodeId| host_indexes[node as usize];
         let mut hosts = vec![Self::default(); host_indexes.iter().max().map_or(0, |max| max + 1)];
-        let sizes: HashMap<_, _> = scenario
-            .files
-            .iter()
-            .map(|file| (&file.id, file.size.next_multiple_of(BLOCK_SIZE)))
-            .collect();
-        for file in &scenario.files {
-            // The copies on one machine are hard links.
-            let holders = file.holders.iter().copied().filter(|&node| scenario.is_started(node));
-            let mut indexes: Vec<usize> = holders.map(get_host).collect();
-            indexes.sort_unstable();
-            indexes.dedup();
-            indexes.into_iter().for_each(|index| hosts[index].share_bytes += sizes[&file.id]);
+        let is_started: Vec<bool> =
+            (0..).take(host_indexes.len()).map(|node| scenario.is_started(node)).collect();
+        let mut last_file_indexes = vec![None; hosts.len()];
+        for (file_index, file) in scenario.files.iter().enumerate() {
+            let allocated_bytes = scenario.get_content(file).count_allocated_bytes();
+            for &holder in file.holders.iter().filter(|&&node| is_started[node as usize]) {
+                let host = get_host(holder);
+                hosts[host].work_bytes += INDEX_BYTES_PER_FILE + file.size / BYTES_PER_TREE_BYTE;
+                // The copies on one machine are hard links.
+                if last_file_indexes[host].replace(file_index) != Some(file_index) {
+                    hosts[host].share_bytes += allocated_bytes;
+                }
+            }
         }
-        for fetch in scenario.fetches().filter(|_| !deletes_downloads) {
-            let bytes_per_s = scenario.lines[fetch.node as usize].down_kbit * 125.0;
-            let max_bytes = bytes_per_s * (scenario.header.duration_s - fetch.at_s);
-            hosts[get_host(fetch.node)].work_bytes += sizes[&fetch.file].min(max_bytes as u64);
+        let large_files = scenario.files.iter().filter(|file| file.size > EXTENT_LEN);
+        let sizes: HashMap<_, _> = large_files.map(|file| (&file.id, file.size)).collect();
+        for fetch in scenario.fetches() {
+            let size = sizes.get(&fetch.file).copied().unwrap_or(EXTENT_LEN);
+            let to_bytes =
+                |kbit: f64| (kbit * 125.0 * (scenario.header.duration_s - fetch.at_s)) as u64;
+            if !deletes_downloads || size > to_bytes(SLOW_DOWNLOAD_KBIT) {
+                let max_bytes = to_bytes(scenario.lines[fetch.node as usize].down_kbit);
+                hosts[get_host(fetch.node)].work_bytes += size.min(max_bytes);
+            }
         }
         let mirror_count = (scenario.mirror_bytes.len() as u64).max(MIRROR_COPY_COUNT);
-        let mean_bytes = sizes.values().sum::<u64>() * MIRROR_COPY_COUNT / mirror_count;
+        let sizes = scenario.files.iter().map(|file| file.size.next_multiple_of(EXTENT_LEN));
+        let mean_bytes = sizes.sum::<u64>() * MIRROR_COPY_COUNT / mirror_count;
         for (&node, &quota) in &scenario.mirror_bytes {
             hosts[get_host(node)].work_bytes += quota.min(mean_bytes);
         }

@@ -9,7 +9,7 @@ use anyhow::Result;
 use futures_util::future::join_all;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use vesna::api::types::StatusResponse;
 use vesna_node::{ContentHash, Status};
 use vesna_scenario::{
@@ -19,6 +19,7 @@ use vesna_scenario::{
 use crate::catalog::Catalog;
 use crate::deposits::run_deposits;
 use crate::operations::{Fetcher, perform_search};
+use crate::queries::{QUERY_COUNTER, QuerySampler};
 use crate::recorder::{Record, Recorder};
 use crate::session::Session;
 use crate::settling::Settling;
@@ -66,6 +67,7 @@ impl<'a> Driver<'a> {
     pub(crate) fn new(
         shard: &'a Shard<'a>,
         scenario: &'a Scenario,
+        whole_scenario: &Scenario,
         files: &LocalFiles<'_>,
         recorder: Arc<Recorder>,
         earlier_records: Vec<Record>,
@@ -77,7 +79,7 @@ impl<'a> Driver<'a> {
             }
         }
         if !shard.is_resumed {
-            hashes = files.compute_hashes();
+            hashes = files.compute_hashes(whole_scenario);
             for (file, &hash) in &hashes {
                 recorder.record(&Record::FileHash { file: file.clone(), hash });
             }
@@ -121,8 +123,11 @@ impl<'a> Driver<'a> {
             self.recorder.start_clock(time_zero);
             self.instruct_all(|| Instruction::ResetUsage);
         }
-        let ((), report) =
-            tokio::join!(self.perform_steps(first_s, &mut operations), self.monitor_machine());
+        let ((), report, query_counts) = tokio::join!(
+            self.perform_steps(first_s, &mut operations),
+            self.monitor_machine(),
+            self.count_queries()
+        );
         self.instruct_all(|| Instruction::RecordUsage);
         operations.join_all().await;
 
@@ -134,21 +139,21 @@ impl<'a> Driver<'a> {
             }
         }
         let max_lateness_s = self.recorder.get_max_lateness_s();
-        Ok(MachineReport { max_lateness_s, counters, settling, ..report? })
+        Ok(MachineReport { max_lateness_s, counters, query_counts, settling, ..report? })
     }
 
     /// Waits until every link is up and every share is indexed, but not beyond `start`.
     async fn wait_until_ready(&self, start: Option<Instant>) {
         let began = Instant::now();
-        let mut link_deadline = began + LINK_TIMEOUT;
+        let mut indexed_at = began;
         let mut unready: Vec<NodeId> = self.nodes.keys().copied().collect();
         while !unready.is_empty()
-            && Instant::now() + STATUS_TIMEOUT < start.unwrap_or(link_deadline)
+            && Instant::now() + STATUS_TIMEOUT < start.unwrap_or(indexed_at + LINK_TIMEOUT)
         {
             sleep(READINESS_POLL_INTERVAL).await;
             let statuses = self.fetch_statuses(unready.iter().copied()).await;
             if statuses.values().flatten().any(|status| status.is_indexing) {
-                link_deadline = Instant::now() + LINK_TIMEOUT;
+                indexed_at = Instant::now();
             }
             unready.retain(|node| {
                 statuses[node].as_ref().is_none_or(|status| {
@@ -163,7 +168,10 @@ impl<'a> Driver<'a> {
         }
         let (ready_count, elapsed_s) =
             (self.nodes.len() - unready.len(), began.elapsed().as_secs_f64());
-        eprintln!("{ready_count} nodes ready {elapsed_s:.1} s after their start");
+        let indexing_s = (indexed_at - began).as_secs_f64();
+        eprintln!(
+            "{ready_count} nodes ready after {elapsed_s:.1} s; indexing took {indexing_s:.1} s"
+        );
     }
 
     /// Lets holders deposit and mirrors replicate until all are idle or `settle_s` has passed. Shards
@@ -263,6 +271,24 @@ impl<'a> Driver<'a> {
             kernel_drop_count: last.kernel_drop_count.saturating_sub(first.kernel_drop_count),
             ..MachineReport::default()
         })
+    }
+
+    /// Returns the queries that the nodes flood in each second of the scenario, if they are counted.
+    async fn count_queries(&self) -> Vec<u64> {
+        let (mut sampler, mut counts) = (QuerySampler::default(), Vec::new());
+        while self.shard.counts_queries && counts.len() < self.recorder.duration_s as usize {
+            let end_s = (counts.len() + 1) as f64;
+            sleep_until(self.recorder.to_instant(end_s)).await;
+            let fetch_count = async |&node: &NodeId| {
+                // A node that is down must not delay the next sample.
+                let deadline = self.recorder.to_instant(end_s + 1.0);
+                let statuses = timeout_at(deadline, self.fetch_statuses([node].into_iter())).await;
+                Some((node, *statuses.ok()?[&node].as_ref()?.counters.get(QUERY_COUNTER)?))
+            };
+            let samples = join_all(self.nodes.keys().map(fetch_count)).await.into_iter().flatten();
+            counts.push(samples.map(|(node, count)| sampler.add_sample(node, count)).sum());
+        }
+        counts
     }
 
     /// Records the outage as a `kill` of every node, and follows the fetches that it interrupted.

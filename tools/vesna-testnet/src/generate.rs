@@ -4,11 +4,11 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum, value_parser};
-use vesna_scenario::Scenario;
 use vesna_scenario::generate::{
     Burst, LineMix, Mirrors, Outage, Peak, build_busy_relay, build_idle_hops, build_line_faults,
     build_route_age, build_slow_hop, build_unshaped_relay,
 };
+use vesna_scenario::{EXTENT_LEN, Scenario};
 
 use crate::merge::create_output;
 
@@ -91,6 +91,13 @@ pub(crate) struct GenerateArgs {
     /// Multiplies fetches only, in those presets
     #[arg(long, default_value_t = 1.0)]
     fetch_load: f64,
+    /// Starts in the steady state: adds to the warm-up the fetches that would still be running
+    /// after an hour of arrivals, if those on fast lines got this rate
+    #[arg(long)]
+    steady_rate_mbit: Option<f64>,
+    /// Takes a random half of the nodes offline, in the presets that are based on the peak
+    #[arg(long)]
+    evening: bool,
     /// The share of the searches that match nearly every library, in those presets
     #[arg(long, default_value_t = Peak::default().broad_share)]
     broad_share: f64,
@@ -121,6 +128,9 @@ pub(crate) struct GenerateArgs {
     /// Gives the files that nobody fetches the sizes of recordings, for the simulator
     #[arg(long)]
     true_sizes: bool,
+    /// Makes the files sparse: of each run of this many 4 KiB blocks, all but the first are zero
+    #[arg(long, value_name = "BLOCKS", value_parser = value_parser!(u64).range(2..=65_536))]
+    sparse: Option<u64>,
     /// The number of circuits in slow-hop and busy-relay
     #[arg(long, default_value_t = 2000, value_parser = value_parser!(u32).range(..=100_000))]
     circuits: u32,
@@ -141,16 +151,25 @@ impl GenerateArgs {
             (0.0..=1.0).contains(&self.priority_share),
             "--priority-share must be between 0 and 1"
         );
-        let scenario = self.build_scenario();
+        ensure!(
+            self.steady_rate_mbit
+                .is_none_or(|rate_mbit| rate_mbit >= 0.1 && self.measure_from_s > 0),
+            "--steady-rate-mbit must be at least 0.1, and needs --measure-from-s above 0"
+        );
+        let mut scenario = self.build_scenario();
+        scenario.header.sparse_stride = self.sparse.map(|block_count| block_count * EXTENT_LEN);
         match &self.output {
             Some(path) => scenario.write(create_output(path)?)?,
             None => scenario.write(std::io::BufWriter::new(std::io::stdout().lock()))?,
         }
+        // The process ends now, and freeing 3 million files takes a second.
+        std::mem::forget(scenario);
         Ok(())
     }
 
     fn build_scenario(&self) -> Scenario {
         let reference = Peak::default();
+        let is_evening = self.evening || matches!(self.preset, Preset::Evening);
         let mut peak = Peak {
             seed: self.seed,
             node_count: self.nodes,
@@ -158,6 +177,8 @@ impl GenerateArgs {
             measure_from_s: self.measure_from_s.into(),
             searches_per_s: reference.searches_per_s * self.load,
             fetch_load: self.load * self.fetch_load,
+            steady_rate_mbit: self.steady_rate_mbit,
+            offline_share: if is_evening { 0.5 } else { 0.0 },
             keeps_mirrors_online: self.mirrors_stay_online,
             mirrors_share_downloads: self.mirrors_share_downloads,
             extra_fiber_friend_count: self.extra_fiber_friends.into(),
@@ -180,15 +201,16 @@ impl GenerateArgs {
             is_from_one_node: false,
         };
         match self.preset {
-            Preset::Peak => {}
-            Preset::Evening => peak.offline_share = 0.5,
+            Preset::Peak | Preset::Evening => {}
             Preset::SlowLines => {
                 peak.line_mix = LineMix::Slow;
                 peak.fetch_load /= 5.0;
             }
             Preset::SearchesOnly => peak.fetch_load = 0.0,
             Preset::Churn => peak.churn_per_minute = 0.05,
-            Preset::Faults => peak.faults_per_action = self.nodes.div_ceil(100),
+            Preset::Faults => {
+                peak.faults_per_action = self.nodes.div_ceil(if is_evening { 200 } else { 100 })
+            }
             Preset::RollingRestart => peak.has_rolling_restart = true,
             Preset::Overload => peak.burst = Some(burst),
             Preset::Flooder => peak.burst = Some(Burst { is_from_one_node: true, ..burst }),
@@ -206,8 +228,9 @@ impl GenerateArgs {
         }
         let mut scenario = peak.generate();
         if let Some(preset) = self.preset.to_possible_value() {
+            let suffix = if self.evening { "-evening" } else { "" };
             scenario.header.name =
-                format!("{}-{}-seed-{}", preset.get_name(), self.nodes, self.seed);
+                format!("{}{suffix}-{}-seed-{}", preset.get_name(), self.nodes, self.seed);
         }
         scenario
     }

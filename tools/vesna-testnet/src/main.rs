@@ -14,6 +14,7 @@ mod merge;
 mod node_process;
 mod operations;
 mod placement;
+mod queries;
 mod recorder;
 mod session;
 mod settling;
@@ -56,6 +57,9 @@ enum Command {
         /// The number of machines
         #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
         machines: u16,
+        /// Plans for a run with this option
+        #[arg(long)]
+        delete_downloads: bool,
     },
     /// Runs one machine's part of a scenario, and writes shard-INDEX.jsonl
     Shard(ShardArgs),
@@ -95,6 +99,10 @@ struct RunArgs {
     /// download again
     #[arg(long)]
     delete_downloads: bool,
+    /// Asks each node once a second for the number of its queries, and reports how many each fault
+    /// adds. The requests count towards the nodes' CPU time
+    #[arg(long)]
+    count_queries: bool,
 }
 
 #[derive(Args)]
@@ -111,6 +119,10 @@ struct ShardArgs {
     /// option, the shard prints `ready` after its set-up, and reads time 0 from standard input
     #[arg(long)]
     start_time: Option<u32>,
+    /// Starts the nodes' processes no earlier than this Unix time. The files are written at once,
+    /// so a run can be prepared before an earlier one on the same machines begins
+    #[arg(long)]
+    launch_time: Option<u32>,
     /// The MTU between the machines. Above 1500, one datagram carries several emulated packets
     #[arg(long, default_value_t = ETHERNET_MTU, value_parser = value_parser!(u16).range(1500..))]
     mtu: u16,
@@ -126,7 +138,9 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Generate(args) => args.write_scenario(),
         Command::Run(args) => run_scenario(&args),
-        Command::Plan { scenario, machines } => print_disk_usage(&scenario, machines.into()),
+        Command::Plan { scenario, machines, delete_downloads } => {
+            print_disk_usage(&scenario, machines.into(), delete_downloads)
+        }
         Command::Shard(args) => run_shard(&args),
         Command::Merge { scenario: path, shards, output_directory } => read_scenario(&path)
             .and_then(|scenario| write_outputs(&scenario, &shards, &output_directory)),
@@ -150,12 +164,14 @@ fn run_scenario(args: &RunArgs) -> Result<()> {
     let shard = Shard {
         hosts: &[IpAddr::from([127, high + 1, middle, low])],
         host_index: 0,
+        launch_time: None,
         start_time: StartTime::WhenReady,
         mtu: ETHERNET_MTU.into(),
         work_directory: work_directory.path(),
         share_directory: work_directory.path(),
         output_directory: &args.output_directory,
         deletes_downloads: args.delete_downloads,
+        counts_queries: args.count_queries,
         is_resumed: false,
     };
     let records_path = shard.run(&scenario)?;
@@ -164,11 +180,15 @@ fn run_scenario(args: &RunArgs) -> Result<()> {
     Ok(work_directory.close()?)
 }
 
-fn print_disk_usage(scenario_path: &Path, host_count: usize) -> Result<()> {
+fn print_disk_usage(
+    scenario_path: &Path,
+    host_count: usize,
+    deletes_downloads: bool,
+) -> Result<()> {
     let scenario = read_scenario(scenario_path)?;
     let locations = place_nodes(&scenario, &vec![Ipv4Addr::LOCALHOST.into(); host_count])?;
     let host_indexes: Vec<_> = locations.iter().map(|location| location.host_index).collect();
-    let hosts = DiskUsage::estimate(&scenario, &host_indexes, false);
+    let hosts = DiskUsage::estimate(&scenario, &host_indexes, deletes_downloads);
     let find_max_gb =
         |get: fn(&DiskUsage) -> u64| hosts.iter().map(get).max().unwrap_or(0) as f64 / 1e9;
     println!(
@@ -195,12 +215,14 @@ fn run_shard(args: &ShardArgs) -> Result<()> {
     let shard = Shard {
         hosts: &args.hosts,
         host_index: args.index,
+        launch_time: args.launch_time,
         start_time: args.start_time.map_or(StartTime::FromStdin, StartTime::Fixed),
         mtu: args.mtu.into(),
         work_directory: &work_directory,
         share_directory: &share_directory,
         output_directory: &args.run.output_directory,
         deletes_downloads: args.run.delete_downloads,
+        counts_queries: args.run.count_queries,
         is_resumed: args.resume,
     };
     let outcome = shard.run(&scenario);

@@ -11,10 +11,9 @@ use rayon::prelude::*;
 use serde::Serialize;
 use vesna_node::ContentHash;
 use vesna_scenario::report::Distribution;
-use vesna_scenario::{
-    HistoryEvent, Id, Report, Scenario, hash_content, read_records, write_history,
-};
+use vesna_scenario::{HistoryEvent, Id, Report, Scenario, read_records, write_history};
 
+use crate::queries::AddedQueries;
 use crate::recorder::Record;
 use crate::settling::Settling;
 use crate::setup::MAX_SMALL_FILE_SIZE;
@@ -27,8 +26,8 @@ const REPORT_FILE_NAME: &str = "report.json";
 /// Above this CPU use, nodes wait for a core and the figures describe the machine.
 const OVERLOAD_CPU_PERCENT: f64 = 85.0;
 
-/// The number of warnings that are printed. The report has all of them.
-const PRINTED_WARNING_COUNT: usize = 10;
+/// The number of warnings, and of faults, that are printed. The report has all of them.
+const PRINTED_ROW_COUNT: usize = 10;
 
 /// The contents of `report.json`.
 #[derive(Serialize)]
@@ -37,6 +36,9 @@ struct RunReport {
     metrics: Report,
     /// The nodes' diagnostic counters, summed.
     counters: BTreeMap<String, u64>,
+    /// The queries that all nodes flooded in each second, if they were counted.
+    query_counts: Vec<u64>,
+    added_queries: Vec<AddedQueries>,
     /// The mirrors at time 0.
     settling: Option<Settling>,
     machines: Vec<MachineReport>,
@@ -112,12 +114,19 @@ pub(crate) fn merge_shards(
     {
         *counters.entry(name).or_default() += count;
     }
+    let mut query_counts = Vec::new();
+    for counts in machines.iter_mut().map(|machine| std::mem::take(&mut machine.query_counts)) {
+        query_counts.resize(counts.len().max(query_counts.len()), 0);
+        query_counts.iter_mut().zip(counts).for_each(|(sum, count)| *sum += count);
+    }
+    let added_queries = AddedQueries::list(scenario, &query_counts);
 
     std::fs::create_dir_all(output_directory)?;
     write_history(create_output(&output_directory.join(HISTORY_FILE_NAME))?, &history)?;
     let metrics = Report::build(&[(scenario, &history)]);
     let settling = machines.iter().filter_map(|machine| machine.settling).reduce(Settling::merge);
-    let report = RunReport { metrics, counters, settling, machines, warnings };
+    let report =
+        RunReport { metrics, counters, query_counts, added_queries, settling, machines, warnings };
     let mut writer = create_output(&output_directory.join(REPORT_FILE_NAME))?;
     serde_json::to_writer_pretty(&mut writer, &report)?;
     writer.flush()?;
@@ -131,7 +140,7 @@ fn index_files(
 ) -> HashMap<ContentHash, Vec<Option<Id>>> {
     let mut hashes: HashMap<&Id, ContentHash> = (scenario.files.par_iter())
         .filter(|file| file.size <= MAX_SMALL_FILE_SIZE)
-        .map(|file| (&file.id, ContentHash(hash_content(&file.id, file.size))))
+        .map(|file| (&file.id, ContentHash(scenario.get_content(file).compute_hash())))
         .collect();
     for record in shards.iter().flatten() {
         if let Record::FileHash { file, hash } = record {
@@ -151,6 +160,9 @@ fn print_summary(output: &mut impl Write, report: &RunReport) -> std::io::Result
     let find_mean =
         |get: fn(&MachineReport) -> f64| machines.iter().map(get).collect::<Distribution>().mean;
     write!(output, "{}", report.metrics)?;
+    for added in report.added_queries.iter().take(PRINTED_ROW_COUNT) {
+        writeln!(output, "{added}")?;
+    }
     report.settling.iter().try_for_each(|settling| writeln!(output, "{settling}"))?;
     writeln!(
         output,
@@ -170,7 +182,7 @@ fn print_summary(output: &mut impl Write, report: &RunReport) -> std::io::Result
         find_mean(|machine| machine.transit_excess_ms),
         find_mean(|machine| machine.transit_lateness_ms),
     )?;
-    for warning in report.warnings.iter().take(PRINTED_WARNING_COUNT) {
+    for warning in report.warnings.iter().take(PRINTED_ROW_COUNT) {
         writeln!(output, "warning: {}", warning.replace(char::is_control, " "))?;
     }
     Ok(())

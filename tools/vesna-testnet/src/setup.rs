@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fs;
-use std::io::{self, BufWriter, Read};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use vesna_node::ContentHash;
 use vesna_node::provision::{NodeSpec, provision_node};
-use vesna_scenario::{FaultAction, File, Id, NodeId, Scenario, hash_content, open_content};
+use vesna_scenario::{Content, FaultAction, File, Id, NodeId, Scenario};
 
 use crate::node_process::{NodePaths, NodeSettings};
 
@@ -29,6 +29,7 @@ pub(crate) struct LocalNode {
 
 /// The files that this machine's nodes hold or fetch, and where their copies are.
 pub(crate) struct LocalFiles<'a> {
+    scenario: &'a Scenario,
     copies: Vec<(&'a File, Vec<(NodeId, PathBuf)>)>,
     /// The copies that a `corrupt_file` fault damages. They are never hard links.
     corrupted_copies: HashSet<(NodeId, &'a Id)>,
@@ -56,19 +57,21 @@ impl<'a> LocalFiles<'a> {
             .filter_map(|fault| Some((fault.node, fault.file.as_ref()?)))
             .collect();
         let fetched_files = scenario.fetches().map(|fetch| &fetch.file).collect();
-        Self { copies, corrupted_copies, fetched_files }
+        Self { scenario, copies, corrupted_copies, fetched_files }
     }
 
     /// Writes every copy. The copies of one file are hard links to one another.
     pub(crate) fn write_copies(&self) -> Result<()> {
+        let paths = self.copies.iter().flat_map(|(_, copies)| copies);
+        let directories: HashSet<_> = paths.filter_map(|(_, path)| path.parent()).collect();
+        directories.into_iter().try_for_each(fs::create_dir_all)?;
         self.copies.par_iter().with_max_len(16).try_for_each(|(file, copies)| {
             let mut original = None;
             for (holder, path) in copies {
-                fs::create_dir_all(path.parent().unwrap_or(path))?;
                 let is_private = self.corrupted_copies.contains(&(*holder, &file.id));
                 match original {
                     Some(original) if !is_private => fs::hard_link(original, path),
-                    _ => write_content(file, path),
+                    _ => write_content(&self.scenario.get_content(file), path),
                 }
                 .with_context(|| format!("cannot write {}", path.display()))?;
                 original = original.or((!is_private).then_some(path));
@@ -77,16 +80,22 @@ impl<'a> LocalFiles<'a> {
         })
     }
 
-    /// Returns the hashes of the files that are large, fetched or damaged.
-    pub(crate) fn compute_hashes(&self) -> HashMap<Id, ContentHash> {
+    /// Returns the hashes of the files that are fetched or damaged here, and of the large files
+    /// whose first started holder is here.
+    pub(crate) fn compute_hashes(&self, whole_scenario: &Scenario) -> HashMap<Id, ContentHash> {
         let corrupted: HashSet<_> = self.corrupted_copies.iter().map(|&(_, id)| id).collect();
-        (self.copies.par_iter().with_max_len(16).map(|&(file, _)| file))
-            .filter(|file| {
-                file.size > MAX_SMALL_FILE_SIZE
+        (self.copies.par_iter().with_max_len(16))
+            .filter(|(file, copies)| {
+                let first_holder =
+                    file.holders.iter().find(|&&node| whole_scenario.is_started(node));
+                let is_first_copy = copies.iter().any(|(node, _)| Some(node) == first_holder);
+                (file.size > MAX_SMALL_FILE_SIZE && is_first_copy)
                     || self.fetched_files.contains(&file.id)
                     || corrupted.contains(&file.id)
             })
-            .map(|file| (file.id.clone(), ContentHash(hash_content(&file.id, file.size))))
+            .map(|(file, _)| {
+                (file.id.clone(), ContentHash(self.scenario.get_content(file).compute_hash()))
+            })
             .collect()
     }
 
@@ -126,9 +135,13 @@ pub(crate) fn corrupt_file(path: &Path) -> io::Result<()> {
     file.set_modified(metadata.modified()?)
 }
 
-fn write_content(file: &File, path: &Path) -> io::Result<()> {
-    let buffer_len = file.size.clamp(64, 1 << 18) as usize;
-    let mut writer = BufWriter::with_capacity(buffer_len, fs::File::create_new(path)?);
-    io::copy(&mut open_content(&file.id).take(file.size), &mut writer)?;
-    io::Write::flush(&mut writer)
+fn write_content(content: &Content, path: &Path) -> io::Result<()> {
+    let file = fs::File::create_new(path)?;
+    file.set_len(content.size)?;
+    let mut buffer = Vec::new();
+    content.list_extents(0..content.size).try_for_each(|extent| {
+        buffer.resize((extent.end - extent.start) as usize, 0);
+        content.read_at(extent.start, &mut buffer);
+        file.write_all_at(&buffer, extent.start)
+    })
 }

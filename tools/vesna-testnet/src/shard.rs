@@ -7,11 +7,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
+use rayon::prelude::*;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tokio::time::timeout_at;
 use vesna_scenario::{Graph, NodeId, Scenario};
 
 use crate::audit::record_stray_files;
@@ -25,7 +27,7 @@ use crate::placement::{Location, place_nodes};
 use crate::recorder::{Record, Recorder};
 use crate::session::Session;
 use crate::setup::{LocalFiles, LocalNode, provision_nodes};
-use crate::start_time::StartTime;
+use crate::start_time::{StartTime, to_instant};
 use crate::supervisor::Supervisor;
 
 /// The harness only relays small messages, and must leave the cores to the nodes.
@@ -35,6 +37,8 @@ const WORKER_THREAD_COUNT: usize = 2;
 pub(crate) struct Shard<'a> {
     pub(crate) hosts: &'a [IpAddr],
     pub(crate) host_index: usize,
+    /// The earliest time at which the nodes' processes start, in seconds since the Unix epoch.
+    pub(crate) launch_time: Option<u32>,
     pub(crate) start_time: StartTime,
     pub(crate) mtu: usize,
     /// Holds the nodes' directories. It must be empty unless `is_resumed`.
@@ -43,6 +47,7 @@ pub(crate) struct Shard<'a> {
     pub(crate) share_directory: &'a Path,
     pub(crate) output_directory: &'a Path,
     pub(crate) deletes_downloads: bool,
+    pub(crate) counts_queries: bool,
     /// Whether to continue a run whose processes were all killed, as by a power loss.
     pub(crate) is_resumed: bool,
 }
@@ -60,6 +65,12 @@ impl Shard<'_> {
         // Handling these from now on lets the caller remove the work directory.
         let (mut interrupts, mut terminations) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let mut wait_for_signal = async || {
+            tokio::select! {
+                _ = interrupts.recv() => anyhow!("interrupted"),
+                _ = terminations.recv() => anyhow!("terminated"),
+            }
+        };
 
         let records_path = self.output_directory.join(format!("shard-{}.jsonl", self.host_index));
         let log_directory = self.output_directory.join("logs");
@@ -86,9 +97,16 @@ impl Shard<'_> {
             catalog = Some(Catalog::provision(whole_scenario, &nodes)?);
         }
         let recorder = Arc::new(Recorder::open(&records_path, scenario.header.duration_s)?);
-        let mut driver = Driver::new(self, &scenario, &files, recorder.clone(), earlier_records);
+        let mut driver =
+            Driver::new(self, &scenario, whole_scenario, &files, recorder.clone(), earlier_records);
 
         eprintln!("{} nodes set up in {:.1} s", nodes.len(), began.elapsed().as_secs_f64());
+
+        if let Some(unix_s) = self.launch_time
+            && let Ok(error) = runtime.block_on(timeout_at(to_instant(unix_s), wait_for_signal()))
+        {
+            return Err(error);
+        }
 
         let fetched_hashes = driver.list_fetched_hashes();
         let download_directories: Vec<_> =
@@ -111,8 +129,7 @@ impl Shard<'_> {
             let outcome = tokio::select! {
                 report = driver.run(catalog, whole_scenario.list_custodians()) => report,
                 Some(Ok(Err(error))) = supervisors.join_next() => Err(error),
-                _ = interrupts.recv() => Err(anyhow::anyhow!("interrupted")),
-                _ = terminations.recv() => Err(anyhow::anyhow!("terminated")),
+                error = wait_for_signal() => Err(error),
             };
             // The driver is dropped, which tells every supervisor to kill its node.
             let outcomes = supervisors.join_all().await;
@@ -179,7 +196,7 @@ fn select_part(scenario: &Scenario, nodes: &HashMap<NodeId, LocalNode>) -> Scena
     let used_files: HashSet<_> = (part.fetches().map(|fetch| &fetch.file))
         .chain(part.faults().filter_map(|fault| fault.file.as_ref()))
         .collect();
-    let files = (scenario.files.iter())
+    let files = (scenario.files.par_iter())
         .filter(|file| {
             file.holders.iter().any(|holder| nodes.contains_key(holder))
                 || used_files.contains(&file.id)

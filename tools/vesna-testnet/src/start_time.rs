@@ -42,7 +42,7 @@ async fn request_start_time() -> Result<u32> {
     line.trim().parse().with_context(|| format!("the start time {line:?} is not a Unix time"))
 }
 
-fn to_instant(unix_s: u32) -> Instant {
+pub(crate) fn to_instant(unix_s: u32) -> Instant {
     match (SystemTime::UNIX_EPOCH + Duration::from_secs(unix_s.into())).elapsed() {
         Ok(age) => Instant::now() - age,
         Err(lead) => Instant::now() + lead.duration(),

@@ -55,6 +55,9 @@ pub(crate) struct MachineReport {
     pub(crate) settling: Option<Settling>,
     /// The nodes' diagnostic counters, summed. They start with each node's last process.
     pub(crate) counters: BTreeMap<String, u64>,
+    /// The queries that the nodes flooded in each second, if they were counted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) query_counts: Vec<u64>,
 }
 
 impl MachineReport {

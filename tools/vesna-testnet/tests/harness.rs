@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use vesna_scenario::{FaultAction, FaultPhase, HistoryEvent, Id, hash_content, read_history};
+use vesna_scenario::{Content, FaultAction, FaultPhase, HistoryEvent, Id, read_history};
 
 const FILE_SIZE: u64 = 300_000;
 
@@ -53,7 +53,8 @@ fn build_fetch(at_s: u32) -> Value {
 
 fn assert_delivered(history: &[HistoryEvent]) {
     let file = Id::Text("news".into());
-    let expected = blake3::Hash::from(hash_content(&file, FILE_SIZE)).to_string();
+    let content = Content { id: file.clone(), size: FILE_SIZE, sparse_stride: None };
+    let expected = blake3::Hash::from(content.compute_hash()).to_string();
     let has_event = |predicate: &dyn Fn(&HistoryEvent) -> bool| history.iter().any(predicate);
     assert!(has_event(
         &|event| matches!(event, HistoryEvent::Result { file: Some(id), .. } if *id == file)

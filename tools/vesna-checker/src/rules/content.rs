@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use rayon::prelude::*;
-use vesna_scenario::{FaultAction, HistoryEvent, NodeId, hash_content};
+use vesna_scenario::{FaultAction, HistoryEvent, NodeId};
 
 use crate::Outcome;
 use crate::run::{Ending, Run};
@@ -20,9 +20,9 @@ const IDLE_BYTES_PER_S: f64 = 4000.0;
 
 pub(super) fn check_deliveries(run: &Run<'_>, outcome: &mut Outcome) {
     let completed = run.list_fetches().filter(|(operation, _)| operation.is_completed());
-    let delivered_files: HashSet<_> = completed.map(|(_, file)| (&file.id, file.size)).collect();
+    let delivered_files: HashMap<_, _> = completed.map(|(_, file)| (&file.id, file)).collect();
     let hashes: HashMap<_, _> = (delivered_files.into_par_iter())
-        .map(|(id, size)| (id, hex::encode(hash_content(id, size))))
+        .map(|(id, file)| (id, hex::encode(run.scenario.get_content(file).compute_hash())))
         .collect();
     for (operation, file) in run.list_fetches() {
         if let Some(Ending::Completed { blake3 }) = operation.ending {

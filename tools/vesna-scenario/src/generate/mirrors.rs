@@ -1,14 +1,14 @@
 //! Mirrors, and copies that are placed on them as a settled catalog would place them.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::{SliceRandom, index};
 
 use super::catalog::Catalog;
-use crate::{Fetch, Line, LineClass, NodeId};
+use crate::{Fetch, Id, Line, LineClass, NodeId};
 
 /// The quota of each mirror.
 pub(super) const QUOTA_BYTES: u64 = 100_000_000_000;
@@ -74,19 +74,20 @@ pub(super) fn place_copies(
     let shard_holders =
         assign_shards(rng, mirror_nodes, file_count.div_ceil(SHARD_LEN), priority_count);
 
-    let fetched: HashSet<_> =
-        fetches.iter().map(|fetch| (fetch.file.clone(), fetch.node)).collect();
-    let mut copy_count = 0;
-    for (shard, holders) in file_indexes.chunks(SHARD_LEN).zip(shard_holders) {
-        copy_count += shard.len() * holders.len();
-        for &index in shard {
-            let file = &mut catalog.files[index];
-            let is_fetching = |node: NodeId| fetched.contains(&(file.id.clone(), node));
-            file.holders.extend(holders.iter().filter(|&&node| !is_fetching(node)));
-            file.holders.sort_unstable();
-            file.holders.dedup();
-        }
+    let mut downloaders = HashMap::<&Id, Vec<NodeId>>::new();
+    fetches.iter().for_each(|fetch| downloaders.entry(&fetch.file).or_default().push(fetch.node));
+    let mut mirrors_by_file = vec![&[][..]; file_count];
+    for (shard, holders) in file_indexes.chunks(SHARD_LEN).zip(&shard_holders) {
+        shard.iter().for_each(|&index| mirrors_by_file[index] = holders);
     }
+    for (file, mirrors) in catalog.files.iter_mut().zip(&mirrors_by_file) {
+        let downloaders = downloaders.get(&file.id).map_or(&[][..], Vec::as_slice);
+        file.holders.reserve_exact(mirrors.len());
+        file.holders.extend(mirrors.iter().filter(|node| !downloaders.contains(node)));
+        file.holders.sort_unstable();
+        file.holders.dedup();
+    }
+    let copy_count: usize = mirrors_by_file.iter().map(|mirrors| mirrors.len()).sum();
     copy_count as f64 / file_count as f64
 }
 

@@ -10,6 +10,7 @@ mod names;
 mod network;
 mod peak;
 mod presets;
+mod steady_state;
 mod variants;
 
 use rand::RngExt;

@@ -11,6 +11,7 @@ use super::faults::FaultPlan;
 use super::mirrors::{QUOTA_BYTES, draw_mirror_nodes, place_copies, place_deposits};
 use super::names::{BROAD_QUERY, Subject};
 use super::network::add_fiber_links;
+use super::steady_state::EarlierArrivals;
 use super::variants::{add_bottleneck, add_series, draw_arbitrary_entries, draw_true_sizes};
 use super::{
     LineMix, Mirrors, Outage, draw_arrivals, finish_scenario, generate_lines, generate_links,
@@ -52,6 +53,8 @@ pub struct Peak {
     pub broad_share: f64,
     /// The fetches of each online node, as a multiple of 75 a second on 40,000 nodes.
     pub fetch_load: f64,
+    /// If set, the run starts in the steady state of downloads that get at most this rate.
+    pub steady_rate_mbit: Option<f64>,
     /// The share of the nodes that are offline. The evening has 0.5.
     pub offline_share: f64,
     /// Whether the mirror nodes among those stay online.
@@ -111,6 +114,7 @@ impl Default for Peak {
             searches_per_s: 400.0,
             broad_share: 0.02,
             fetch_load: 1.0,
+            steady_rate_mbit: None,
             offline_share: 0.0,
             keeps_mirrors_online: false,
             extra_fiber_friend_count: 0,
@@ -142,7 +146,7 @@ impl Peak {
         let users: Vec<NodeId> =
             (0..self.node_count).filter(|&node| reachability.has_entry(node)).collect();
         let mut catalog = Catalog::generate(&mut fork_rng(), self.node_count);
-        let online_count = scenario.lines.len() - scenario.offline_nodes.len();
+        let online_count = scenario.list_online_nodes().count();
         let fetches_per_s = self.fetch_load * FETCHES_PER_NODE_S * online_count as f64;
         let mut fetches =
             self.generate_fetches(&mut fork_rng(), &mut catalog, &users, fetches_per_s);
@@ -170,12 +174,22 @@ impl Peak {
         let searchers = (&users[..], &scenario.lines[..]);
         let mut searches =
             self.generate_searches(&mut fork_rng(), &catalog, searchers, fetches_per_s);
+        let mut crowd_rng = fork_rng();
+        let variant_rngs = std::array::from_fn(|_| fork_rng());
+        if let Some(rate_mbit) = self.steady_rate_mbit {
+            let (scenario, reachability, users) = (&scenario, &reachability, &users[..]);
+            let arrivals =
+                EarlierArrivals { scenario, reachability, users, fetches_per_s, rate_mbit };
+            let earlier_fetches = arrivals.generate_fetches(&mut fork_rng(), &mut catalog);
+            arrivals.remove_searches(&mut fork_rng(), &mut searches, earlier_fetches.len());
+            fetches.extend(earlier_fetches);
+        }
         scenario.files = catalog.files;
         // The crowd's recording is in the shard of the most popular file.
         let mut crowd_mirrors = scenario.files[0].holders.clone();
         crowd_mirrors
             .retain(|node| scenario.header.placed_copies.is_some() && mirror_nodes.contains(node));
-        fetches.extend(self.generate_crowd(&mut fork_rng(), &mut scenario, &users, crowd_mirrors));
+        fetches.extend(self.generate_crowd(&mut crowd_rng, &mut scenario, &users, crowd_mirrors));
 
         // Nobody uses a node that is not running. Its searches move to the next one that is.
         for search in
@@ -197,7 +211,7 @@ impl Peak {
             .chain(fetches.into_iter().map(Action::Fetch))
             .chain(plan.into_faults().map(Action::Fault))
             .collect();
-        self.apply_variants(&mut scenario, &mirror_nodes, std::array::from_fn(|_| fork_rng()));
+        self.apply_variants(&mut scenario, &mirror_nodes, variant_rngs);
         scenario.actions.retain(|action| !scenario.offline_nodes.contains(&action.node()));
         finish_scenario(scenario)
     }
@@ -488,6 +502,7 @@ mod tests {
             has_true_sizes: true,
             has_series: true,
             offline_share: 0.1,
+            steady_rate_mbit: Some(8.0),
             fetch_load: 3.0,
             extra_fiber_friend_count: 2,
             mirrors_share_downloads: true,

@@ -49,7 +49,8 @@ pub enum Outage {
 impl Outage {
     /// Adds the faults at `at_s`, and removes the later operations of the failed nodes.
     pub(super) fn apply(self, scenario: &mut Scenario, mirror_nodes: &[NodeId], at_s: f64) {
-        let entry_count = (FAILED_ENTRY_SHARE * scenario.lines.len() as f64).ceil() as usize;
+        let online_count = scenario.list_online_nodes().count();
+        let entry_count = (FAILED_ENTRY_SHARE * online_count as f64).ceil() as usize;
         let failed_nodes = match self {
             Self::ActiveEntries => select_active_entries(scenario, at_s, entry_count),
             Self::BusiestNodes => (select_busiest_entries(scenario, entry_count).into_iter())
@@ -93,6 +94,7 @@ fn select_busiest_mirrors(scenario: &Scenario, mirror_nodes: &[NodeId]) -> Vec<N
         file.holders.iter().for_each(|&holder| file_counts[holder as usize] += 1);
     }
     let mut nodes = mirror_nodes.to_vec();
+    nodes.retain(|node| !scenario.offline_nodes.contains(node));
     nodes.sort_by_key(|&node| {
         Reverse((file_counts[node as usize], scenario.lines[node as usize].up_kbit as u64))
     });
@@ -117,7 +119,7 @@ pub(super) fn draw_true_sizes(rng: &mut StdRng, scenario: &mut Scenario) {
 /// Adds three series of 300 episodes, spread over 1, 9 and 50 nodes, and searches for their titles.
 pub(super) fn add_series(rng: &mut StdRng, scenario: &mut Scenario) {
     for (title, holder_count) in SERIES {
-        let mut nodes: Vec<NodeId> = (0..scenario.lines.len() as NodeId).collect();
+        let mut nodes: Vec<NodeId> = scenario.list_online_nodes().collect();
         nodes.shuffle(rng);
         let (holders, searchers) = nodes.split_at(holder_count.min(nodes.len() - 1));
         let first_index = scenario.files.len();
@@ -125,7 +127,7 @@ pub(super) fn add_series(rng: &mut StdRng, scenario: &mut Scenario) {
             id: (first_index + episode).into(),
             name: format!("{title} {:03}.mp3", episode + 1),
             size: UNFETCHED_SIZE,
-            holders: vec![holders[episode % holders.len()]],
+            holders: holders.iter().cycle().skip(episode).take(1).copied().collect(),
         }));
         let expect: Vec<Id> = (first_index..scenario.files.len()).map(Id::from).collect();
         let (from_s, duration_s) = (scenario.header.measure_from_s, scenario.header.duration_s);
@@ -146,7 +148,7 @@ pub(super) fn add_series(rng: &mut StdRng, scenario: &mut Scenario) {
 pub(super) fn add_bottleneck(rng: &mut StdRng, scenario: &mut Scenario) {
     let holders: HashSet<_> = scenario.files.iter().flat_map(|file| &file.holders).collect();
     let (holders, others): (Vec<NodeId>, Vec<NodeId>) =
-        (0..scenario.lines.len() as NodeId).partition(|node| holders.contains(node));
+        scenario.list_online_nodes().partition(|node| holders.contains(node));
     let Some((&relay, searchers @ [_, ..])) = others.split_first() else { return };
     scenario.lines[relay as usize] = build_line(20.0);
     scenario.links.clear();

@@ -22,7 +22,7 @@ pub use fetch::{FetchOutcome, FetchReport, FetchSample};
 pub use nodes::{NodeReport, NodeUsage};
 pub use search::SearchReport;
 
-use crate::{HistoryEvent, NodeId, Scenario};
+use crate::{HistoryEvent, Scenario};
 use run::Run;
 
 /// The length of an interval of the timeline.
@@ -110,10 +110,8 @@ impl Report {
             placed_copies: runs.iter().find_map(|run| run.scenario.header.placed_copies),
             online_entry: (runs.iter())
                 .flat_map(|run| {
-                    (0..run.scenario.lines.len() as NodeId).map(move |node| (run, node))
+                    run.scenario.list_online_nodes().map(|node| run.reachability.has_entry(node))
                 })
-                .filter(|(run, node)| !run.scenario.offline_nodes.contains(node))
-                .map(|(run, node)| run.reachability.has_entry(node))
                 .collect(),
             fetch: FetchReport::build(&runs),
             search: SearchReport::build(&runs, &pairs),

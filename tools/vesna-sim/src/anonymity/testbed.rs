@@ -133,7 +133,7 @@ impl Testbed {
 
     /// Creates the network at time 0. The `observers` have no virtual hops.
     pub(super) fn create_network(&mut self, observers: &[NodeId]) -> Network {
-        let catalog = Arc::new(Catalog::new(&self.scenario.files));
+        let catalog = Arc::new(Catalog::new(&self.scenario));
         let get_tuning = |node| match observers.contains(&node) {
             true => super::remove_defences(&self.tuning),
             false => self.tuning.clone(),

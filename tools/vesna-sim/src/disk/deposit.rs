@@ -158,7 +158,7 @@ impl PublisherStorage for Disk {
         let entries = self.deposits.library.iter().map(|&index| self.catalog.get_entry(index));
         let files = entries.map(|entry| LibraryFile {
             file: entry.info.clone(),
-            origin: FileOrigin::Path(entry.id.to_string()),
+            origin: FileOrigin::Path(entry.content.id.to_string()),
         });
         files.collect()
     }
