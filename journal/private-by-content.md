@@ -46,7 +46,8 @@ compute again, so the index is only a cache.
   middle of each file, and one match identifies a possible copy before any hashing. As that is no proof, its other files are only
   `unreviewed`, which one click undoes. The same holds for a directory that a scan saw with nothing but withdrawn files. That takes a
   mark: judged at the moment alone, episodes that return from the trash beside a memo would be withheld. A directory that offers a
-  file is exempt, and so is a share's root, or one stray copy would withhold a whole library.
+  file is exempt, and so is a share's root, or one stray copy would withhold a whole library. A copy whose old files were all
+  renamed matched no path, so the size and the sample alone now suffice for the directory that holds the file.
 
 ## The model-based test
 

@@ -53,7 +53,11 @@ impl<'a> PrivateDirectories<'a> {
             }
             // With a constant bit rate, different recordings have the same name and size.
             let find_original = || {
-                self.find_decision(Subject::Member { directory, path, size })?;
+                // A renamed file does not show how many of the directories above it were copied.
+                self.find_decision(Subject::Member { directory, path, size }).or_else(|| {
+                    path.parent().filter(|&parent| parent == directory)?;
+                    self.find_decision(Subject::Size(size))
+                })?;
                 self.find_decision(Subject::Sample(&read_sample(path, size)?))
             };
             if let Some(id) =

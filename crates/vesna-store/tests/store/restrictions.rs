@@ -264,7 +264,10 @@ fn withdrawn_directory_stays_withdrawn_in_a_copy_of_its_share() {
     fixture.index_share("disk");
     fixture.write_recording("disk/d/new.ogg", 400);
     fixture.index_share("disk");
-    assert_eq!(fixture.search("ogg"), ["unrelated.ogg"]);
+    // `other/d` may be a copy too, but only the files of `d` are withdrawn.
+    assert_eq!(fixture.search("ogg"), [""; 0]);
+    fixture.library().accept_changes(&fixture.get_path("disk")).unwrap();
+    assert_eq!(fixture.share_and_list("disk"), ["unrelated.ogg"]);
     for path in ["disk/d", "disk"] {
         assert_eq!(fixture.share_and_list(path), ["memo.ogg", "new.ogg", "unrelated.ogg"]);
     }
@@ -336,4 +339,15 @@ fn same_name_and_size_do_not_make_a_directory_a_copy() {
     fs::create_dir(fixture.get_path("share/e")).unwrap();
     fs::write(fixture.get_path("share/e/memo.ogg"), [7; 200]).unwrap();
     assert_eq!(fixture.share_and_list("share"), ["memo.ogg", "public.ogg"]);
+}
+
+#[test]
+fn new_file_needs_a_review_if_the_copied_directory_has_its_old_files_renamed() {
+    for share in ["share", "disk"] {
+        let mut fixture = Fixture::with_exclusion("share/d");
+        fixture.copy_file("share/d/memo.ogg", &format!("{share}/new/backup/renamed.ogg"));
+        fixture.write_recording(&format!("{share}/new/backup/new.ogg"), 300);
+        fixture.write_recording(&format!("{share}/new/series/episode.ogg"), 400);
+        assert_eq!(fixture.share_and_list(share), ["episode.ogg", "public.ogg"]);
+    }
 }
