@@ -63,7 +63,11 @@ cached files there, the whole wipe took 0.23 s (one run, debug build).
 
 ## What the wipe cannot know
 
-A file that was moved out of the shares and of its output directory, or cleared from the list by an earlier release, has no record. So the wipe also names the
+A file that was moved out of the shares and of its output directory, as into the trash, has only a tombstone. The wipe first said
+nothing of it, and reported success. It now counts the tombstones that match no file. The status stays 0, since deleting by hand leaves
+the same tombstone.
+
+A file that an earlier release cleared from the list has no record. So the wipe also names the
 download directory if anything is left in it. A running collection could save files between the wipe's listing and the node's exit;
 the final rename now fails once the wipe has begun.
 

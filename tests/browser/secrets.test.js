@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
-import { readFile, rm, stat, writeFile } from "node:fs/promises";
+import { readFile, rename, rm, stat, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { pathToFileURL } from "node:url";
@@ -132,6 +132,9 @@ test("the page destroys the node's data and its downloads", async () => {
   await friend.shareFiles({ "news.wav": createWave(5) });
   const path = await node.runCommand("get", await friend.getHash("news.wav"));
   assert.ok(existsSync(path));
+  await friend.shareFiles({ "moved.wav": createWave(6) });
+  const movedPath = await node.runCommand("get", await friend.getHash("moved.wav"));
+  await rename(movedPath, join(node.homeDirectory, "moved.wav"));
   const page = await openSettings();
   await page.getByRole("button", { name: "Destroy my data" }).scrollIntoViewIfNeeded();
   await checkLayout(page, "secrets");
@@ -140,6 +143,7 @@ test("the page destroys the node's data and its downloads", async () => {
   await checkLayout(page, "wipe");
   await clickButton(page, "Destroy");
   await page.getByText("Vesna’s data is destroyed").waitFor();
+  await page.getByText("were not found: 1.").waitFor();
   await checkLayout(page, "wiped");
   assert.deepEqual([existsSync(path), existsSync(node.dataDirectory)], [false, false]);
 });

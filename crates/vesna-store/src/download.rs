@@ -26,7 +26,7 @@ pub use self::destination::{OutputKind, check_download_directory};
 use self::directories::Directories;
 use self::operations::Operations;
 use self::partial::{OpenPartials, PartialPaths};
-pub use self::saved::RecordedFile;
+pub use self::saved::{RecordedFile, RecordedFileList};
 use crate::chunk_io::ChunkWriter;
 use crate::directory::{PARTIAL_DIRECTORY, list_content_files};
 use crate::event::EventQueue;

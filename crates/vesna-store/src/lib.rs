@@ -38,7 +38,8 @@ pub use directory::{
     is_initialized, seal_archive, unseal_archive, wipe,
 };
 pub use download::{
-    DownloadEvent, OutputKind, RecordedFile, check_download_directory, expects_collection,
+    DownloadEvent, OutputKind, RecordedFile, RecordedFileList, check_download_directory,
+    expects_collection,
 };
 pub use error::{Error, ErrorKind};
 pub use event::{Event, EventQueue, IndexProgress};

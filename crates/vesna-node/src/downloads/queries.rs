@@ -9,7 +9,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use vesna_proto::terms::{Query as SearchQuery, Rank};
-use vesna_store::{RecordedFile, SavedDownload};
+use vesna_store::{RecordedFileList, SavedDownload};
 
 use super::DownloadDriver;
 use super::jobs::JobKind;
@@ -132,7 +132,7 @@ impl DownloadDriver {
     pub(crate) fn list_recorded_files(
         &self,
         context: &Context,
-        responder: Responder<Vec<RecordedFile>>,
+        responder: Responder<RecordedFileList>,
     ) {
         let library = context.protocol.storage().library().clone();
         let list_files = move || library.list_recorded_files();

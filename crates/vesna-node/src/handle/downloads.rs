@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use vesna_proto::{ContentHash, ReadError};
-use vesna_store::RecordedFile;
+use vesna_store::RecordedFileList;
 
 use crate::channel::Responder;
 use crate::command::Command;
@@ -17,7 +17,7 @@ use crate::{
 
 impl Handle {
     /// Returns every file that a download has saved, whether or not it is still listed.
-    pub fn list_recorded_files(&self) -> Reply<Vec<RecordedFile>> {
+    pub fn list_recorded_files(&self) -> Reply<RecordedFileList> {
         self.request(|responder| {
             Command::Downloads(Box::new(|it, context| it.list_recorded_files(context, responder)))
         })

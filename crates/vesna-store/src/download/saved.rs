@@ -8,6 +8,16 @@ use vesna_downloads::SavedFile;
 use crate::error::IoResultExt;
 use crate::{Error, platform};
 
+/// The files that downloads have saved, as a search of the disks has found them.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct RecordedFileList {
+    /// Those that exist, or may exist on an absent disk.
+    pub files: Vec<RecordedFile>,
+    /// How many others the user has deleted by hand, or moved beyond the search.
+    #[serde(default)]
+    pub missing_count: u64,
+}
+
 /// A file that a download has saved, whether or not the list of downloads still has it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordedFile {

@@ -19,7 +19,7 @@ use super::policy::DOWNLOAD_OFFER_DURATION_S;
 use super::restrictions::{DownloadRecord, Restrictions, Verdict, decode_restrictions};
 use super::{Library, LocalFile, Offer, OmissionReason, Presence};
 use crate::directory::{RESTRICTIONS, generate_bytes};
-use crate::{DetachedDocument, Error, Event, RecordedFile};
+use crate::{DetachedDocument, Error, Event, RecordedFile, RecordedFileList};
 
 /// A file that a download has saved, whether or not the list of downloads still has it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -305,7 +305,7 @@ impl Library {
     }
 
     /// Returns every recorded download, with what the disk now says of it.
-    pub fn list_recorded_files(&self) -> Vec<RecordedFile> {
+    pub fn list_recorded_files(&self) -> RecordedFileList {
         let list_files = prepare_file_list(&self.index.restrictions.read());
         list_files()
     }
@@ -336,7 +336,7 @@ impl Library {
 }
 
 /// Returns a function that looks for every download on disk, and needs no lock on `restrictions`.
-fn prepare_file_list(restrictions: &Restrictions) -> impl FnOnce() -> Vec<RecordedFile> + use<> {
+fn prepare_file_list(restrictions: &Restrictions) -> impl FnOnce() -> RecordedFileList + use<> {
     let (records, mut tombstones) = (restrictions.list_downloads(), restrictions.copy_tombstones());
     move || {
         let mut files = BTreeMap::new();
@@ -348,10 +348,14 @@ fn prepare_file_list(restrictions: &Restrictions) -> impl FnOnce() -> Vec<Record
                 tombstones.insert(&path, &record);
             }
         }
-        for (path, (_, file)) in tombstones.find_files() {
+        for (path, (key, file)) in tombstones.find_files() {
+            tombstones.remove(key);
             files.entry(path).or_insert(RecordedFile { file, is_disk_absent: false });
         }
-        files.into_values().collect()
+        RecordedFileList {
+            files: files.into_values().collect(),
+            missing_count: tombstones.len() as u64,
+        }
     }
 }
 
@@ -418,11 +422,11 @@ impl DetachedDownloads {
     }
 
     /// Returns the saved files. There are none if only an earlier release has run in the directory.
-    pub fn decode(&self, passphrase: Option<&str>) -> Result<Vec<RecordedFile>, Error> {
-        let Some(document) = &self.0 else { return Ok(Vec::new()) };
+    pub fn decode(&self, passphrase: Option<&str>) -> Result<RecordedFileList, Error> {
+        let Some(document) = &self.0 else { return Ok(RecordedFileList::default()) };
         document.decode_with(passphrase, |content, cipher, path| {
             if super::migration::is_old_index(content, &path) {
-                return Ok(Vec::new());
+                return Ok(RecordedFileList::default());
             }
             let list_files = prepare_file_list(&decode_restrictions(content, cipher, &path)?.0);
             Ok(list_files())

@@ -5,7 +5,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use vesna_node::Node;
-use vesna_store::RecordedFile;
+use vesna_store::RecordedFileList;
 use zeroize::Zeroizing;
 
 use super::error::ApiError;
@@ -30,11 +30,6 @@ pub struct Backup {
     /// The file, in hexadecimal.
     #[serde(with = "hex")]
     pub content: Vec<u8>,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct SavedFileList {
-    pub files: Vec<RecordedFile>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -94,8 +89,8 @@ async fn export_backup(app: App, Input(request): Input<PassphraseRequest>) -> Js
     .await
 }
 
-async fn list_saved_files(app: App) -> JsonResult<SavedFileList> {
-    Ok(Json(SavedFileList { files: app.node.list_recorded_files().await? }))
+async fn list_saved_files(app: App) -> JsonResult<RecordedFileList> {
+    Ok(Json(app.node.list_recorded_files().await?))
 }
 
 async fn wipe_node(app: App, Input(request): Input<WipeRequest>) -> JsonResult<WipeReport> {

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use vesna_store::RecordedFileList;
 
 use super::lifecycle::{STOP_TIMEOUT, wait_until_released};
 use super::output::{can_prompt, confirm_action, format_count, print_notice};
 use super::passphrase::PassphraseSource;
-use crate::api::types::SavedFileList;
 use crate::api::{Client, Endpoint};
 use crate::process::{NodeSignal, signal_node};
 use crate::wipe::{self, DownloadRecords, RemainingFile, WipeReport};
@@ -49,9 +49,8 @@ pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Resu
     let wipe_result =
         end_process(data_directory).and_then(|()| wipe::delete_directory(data_directory));
     // A running node's list is newer than the stored one, and needs no passphrase.
-    let files = file_list.try_recv().ok().map(|list| list.files);
-    let files = files.or_else(|| records.decode_files(None).ok());
-    let may_have_files = files.as_ref().is_none_or(|files| !files.is_empty());
+    let files = file_list.try_recv().ok().or_else(|| records.decode_files(None).ok());
+    let may_have_files = files.as_ref().is_none_or(|list| !list.files.is_empty());
     let question = "The keys are destroyed. Delete the completed downloads too?";
     if !(arguments.downloads || (may_have_files && !arguments.yes && confirm_action(question)?)) {
         wipe_result?;
@@ -61,7 +60,7 @@ pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Resu
     let decode_files =
         || arguments.passphrase.unlock(|passphrase| records.decode_files(passphrase));
     let files = files.map_or_else(decode_files, Ok);
-    let report = records.delete_files(files.as_deref().unwrap_or_default());
+    let report = records.delete_files(files.as_ref().unwrap_or(&RecordedFileList::default()));
     wipe::remove_empty_directories(data_directory);
     let remainder_result = print_remainder(&report);
     wipe_result.and(files.context("wiped, but no download is deleted")).and(remainder_result)?;
@@ -80,6 +79,12 @@ fn print_remainder(report: &WipeReport) -> Result<()> {
         };
         print_notice(format_args!("Not deleted: {path} ({cause})"));
     }
+    if report.missing_count > 0 {
+        let downloads = format_count(report.missing_count, "download");
+        print_notice(format_args!(
+            "Not found: {downloads} that you moved or deleted. Check the trash and other directories."
+        ));
+    }
     if let Some(directory) = &report.remaining_directory {
         print_notice(format_args!("Files remain in the download directory {directory}"));
     }
@@ -89,7 +94,7 @@ fn print_remainder(report: &WipeReport) -> Result<()> {
 }
 
 /// Asks the node, if there is one, for its downloads and then to stop, without waiting for it.
-fn request_shutdown(data_directory: &Path) -> mpsc::Receiver<SavedFileList> {
+fn request_shutdown(data_directory: &Path) -> mpsc::Receiver<RecordedFileList> {
     let (sender, receiver) = mpsc::channel();
     if let Ok(client) = Endpoint::read(data_directory).map(Client::new) {
         thread::spawn(move || {

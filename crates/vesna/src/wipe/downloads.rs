@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use vesna_node::StoredRequests;
-use vesna_store::{DetachedDocument, DetachedDownloads, Error, RecordedFile};
+use vesna_store::{DetachedDocument, DetachedDownloads, Error, RecordedFile, RecordedFileList};
 
 use crate::config;
 
@@ -16,6 +16,8 @@ use crate::config;
 pub struct WipeReport {
     pub deleted_count: u64,
     pub remaining_files: Vec<RemainingFile>,
+    /// The downloads that were not found. They may be in the trash or in another directory.
+    pub missing_count: u64,
     /// The download directory, if it still has any file.
     pub remaining_directory: Option<String>,
 }
@@ -48,28 +50,26 @@ impl DownloadRecords {
     }
 
     /// Returns the downloaded files of a node that was not running.
-    pub(crate) fn decode_files(
-        &self,
-        passphrase: Option<&str>,
-    ) -> Result<Vec<RecordedFile>, Error> {
+    pub(crate) fn decode_files(&self, passphrase: Option<&str>) -> Result<RecordedFileList, Error> {
         let Some((records, list)) = &self.documents else {
             return Err(Error::Damaged { path: self.data_directory.clone() });
         };
-        let mut files = records.decode(passphrase)?;
+        let mut file_list = records.decode(passphrase)?;
         if let Some(list) = list {
+            let files = &mut file_list.files;
             let mut paths: HashSet<PathBuf> = files.iter().map(|it| it.file.path.clone()).collect();
             let requests: StoredRequests = list.decode(passphrase)?;
             let listed_files =
                 requests.iter_saved_files().filter(|it| paths.insert(it.path.clone()));
             files.extend(listed_files.cloned().map(RecordedFile::examine));
         }
-        Ok(files)
+        Ok(file_list)
     }
 
-    /// Deletes `files`. A failure does not spare the others.
-    pub(crate) fn delete_files(&self, files: &[RecordedFile]) -> WipeReport {
+    /// Deletes the files of `list`. A failure does not spare the others.
+    pub(crate) fn delete_files(&self, list: &RecordedFileList) -> WipeReport {
         let (mut deleted_count, mut remaining_files) = (0, Vec::new());
-        for recorded in files {
+        for recorded in &list.files {
             let is_present = recorded.file.path.exists();
             match recorded.delete() {
                 Ok(()) => deleted_count += u64::from(is_present),
@@ -79,7 +79,12 @@ impl DownloadRecords {
                 }),
             }
         }
-        WipeReport { deleted_count, remaining_files, ..self.report_undeleted() }
+        WipeReport {
+            deleted_count,
+            remaining_files,
+            missing_count: list.missing_count,
+            ..self.report_undeleted()
+        }
     }
 
     /// Returns the report of a wipe that deletes no download.

@@ -290,3 +290,18 @@ fn delete_and_the_wipe_find_downloads_that_have_just_been_moved() {
         assert_eq!(node.read_file("usb/sorted/1968/own.mp3"), b"a.mp3");
     }
 }
+
+#[test]
+fn wipe_counts_the_downloads_that_it_cannot_find() {
+    for is_name_erased in [false, true] {
+        let mut node = download_two_files();
+        rename_path(&node, "usb/a.mp3", "elsewhere.mp3");
+        if is_name_erased {
+            wait_until(|| list_downloads(&node)[0]["presence"] == "gone");
+            node.stop_process();
+        }
+        rename_path(&node, "usb/b.mp3", "usb/renamed.mp3");
+        let (status, stderr) = run_command(&node, &["wipe", "--yes", "--downloads"]);
+        assert!(status == Some(0) && stderr.contains("Not found: 1 download "), "{stderr}");
+    }
+}

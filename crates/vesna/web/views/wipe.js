@@ -3,13 +3,14 @@
 import { logOutOtherTabs, sendRequest } from "../lib/api.js";
 import { createElement, setChildren } from "../lib/dom.js";
 import { translate } from "../lib/i18n.js";
-import { Dialog, createField, createForm, createInput } from "../lib/widgets.js";
+import { Dialog, createField, createForm, createInput, createNotice } from "../lib/widgets.js";
 import { createGate } from "./gate.js";
 import { createPathList } from "./path-list.js";
 
 /**
  * @typedef {object} WipeReport
  * @property {{ path: string, reason: string }[]} remaining_files
+ * @property {number} missing_count
  * @property {string | null} remaining_directory
  */
 
@@ -44,7 +45,10 @@ export function openWipeDialog({ canDeleteDownloads }) {
  * @param {WipeReport} report
  * @param {boolean} hasDeletedDownloads
  */
-function createReport({ remaining_files, remaining_directory }, hasDeletedDownloads) {
+function createReport(
+  { remaining_files, missing_count, remaining_directory },
+  hasDeletedDownloads,
+) {
   const listPaths = (/** @type {boolean} */ isDiskAbsent) =>
     remaining_files
       .filter(({ reason }) => (reason === "download_disk_absent") === isDiskAbsent)
@@ -59,6 +63,10 @@ function createReport({ remaining_files, remaining_directory }, hasDeletedDownlo
   const notes = hasDeletedDownloads
     ? []
     : [createElement("p", {}, translate("wipe.keptDownloads"))];
-  gate.querySelector("h1")?.after(...notes, ...lists);
+  const warnings =
+    missing_count > 0
+      ? [createNotice(translate("wipe.missingFiles", { count: missing_count }))]
+      : [];
+  gate.querySelector("h1")?.after(...notes, ...lists, ...warnings);
   return gate;
 }

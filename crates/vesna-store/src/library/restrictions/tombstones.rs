@@ -85,6 +85,14 @@ impl Tombstones {
         fingerprint
     }
 
+    pub(in crate::library) fn remove(&mut self, key: Fingerprint) {
+        self.by_path.remove(&key);
+    }
+
+    pub(in crate::library) fn len(&self) -> usize {
+        self.by_path.len()
+    }
+
     /// Returns each file that has the identity or the path of a tombstone, with that one's key.
     pub(in crate::library) fn find_files(&self) -> HashMap<PathBuf, (Fingerprint, SavedFile)> {
         let (mut depths, mut by_identity) = (HashMap::new(), HashMap::new());

@@ -50,6 +50,8 @@ export const SESSION = {
     "The disk or folder of these recordings is absent. Connect it, and delete them yourself:",
   "wipe.undeletedFiles":
     "These recordings have changed, or could not be deleted. Delete them yourself:",
+  "wipe.missingFiles":
+    "Downloads that you moved or deleted, and that were not found: {count}. Check the trash and your other folders.",
   "wipe.remainingDirectory": "Files remain in the download folder:",
   "wipe.confirm": "Destroy",
   "error.passphrases_differ": "The two passphrases differ.",
