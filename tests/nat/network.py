@@ -18,6 +18,13 @@ PORT = 20000
 # Bounds a hung case. A paced beacon takes up to 52 s, and a loaded machine takes longer.
 WAIT_TIMEOUT_S = 150
 
+# The `faketime` command forks, so a signal to it would not reach the node.
+FAKETIME_PREFIX = [
+    "env",
+    "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1",
+    "FAKETIME_DONT_FAKE_MONOTONIC=1",
+]
+
 # A home router: it forwards replies only, and answers nothing from outside.
 ROUTER_RULES = """
 table inet router {{
@@ -167,6 +174,7 @@ class Host(Namespace):
         self.directory = network.directory / name
         self.router = None
         self.process = None
+        self.passphrase_options = []
         self.set_host_names({})
         self.run_vesna("init", "--listen", str(PORT))
 
@@ -187,16 +195,30 @@ class Host(Namespace):
             "".join(f"{ip} {name}\n" for name, ip in ips_by_name.items())
         )
 
-    def start(self, **settings):
+    def start(self, clock_offset_days=0, **settings):
         settings = {"listen": f"[::]:{PORT}"} | settings
         lines = [f"{name} = {json.dumps(value)}\n" for name, value in settings.items()]
         (self.directory / "config.toml").write_text("".join(lines))
-        self.process = self.spawn(*self.build_command("run", "--log-level", "warn"))
+        prefix = [*FAKETIME_PREFIX, f"FAKETIME={clock_offset_days:+}d"] if clock_offset_days else []
+        command = self.build_command("run", "--log-level", "warn", *self.passphrase_options)
+        self.process = self.spawn(*prefix, *command)
         wait_until((self.directory / "api.json").exists, f"{self.friend_name} has started")
 
     def stop(self):
         self.process.terminate()
         assert self.process.wait() == 0
+
+    def restore_backup(self, original):
+        """Replaces this host's identity with that of the host `original`."""
+        backup_path = self.network.directory / "backup"
+        passphrase_path = self.network.directory / "passphrase"
+        passphrase_path.write_text("five words for the backup")
+        original.run_vesna(
+            "backup", "export", backup_path, "--backup-passphrase-file", passphrase_path
+        )
+        shutil.rmtree(self.directory)
+        self.passphrase_options = ["--passphrase-file", passphrase_path]
+        self.run_vesna("backup", "import", backup_path, *self.passphrase_options)
 
     def create_invite(self, other):
         return self.run_vesna("friend", "invite", other.friend_name).strip()
