@@ -315,7 +315,7 @@ impl<'a> Driver<'a> {
         for fetch in self.scenario.fetches().filter(|fetch| open_operations.contains(&fetch.id)) {
             let is_own_hit = |record: &Record| {
                 matches!(record, Record::Hit { op, hash, .. }
-                    if *op == fetch.id && *hash == self.hashes[&fetch.file])
+                    if *op == fetch.id && *hash == self.hashes[&fetch.file].into())
             };
             if self.earlier_records.iter().any(is_own_hit) {
                 operations.spawn(self.create_fetcher(fetch).resume());

@@ -14,7 +14,7 @@ use vesna_scenario::report::Distribution;
 use vesna_scenario::{HistoryEvent, Id, Report, Scenario, read_records, write_history};
 
 use crate::queries::AddedQueries;
-use crate::recorder::Record;
+use crate::recorder::{HashPrefix, Record};
 use crate::settling::Settling;
 use crate::setup::MAX_SMALL_FILE_SIZE;
 use crate::usage::MachineReport;
@@ -137,7 +137,7 @@ pub(crate) fn merge_shards(
 fn index_files(
     scenario: &Scenario,
     shards: &[Vec<Record>],
-) -> HashMap<ContentHash, Vec<Option<Id>>> {
+) -> HashMap<HashPrefix, Vec<Option<Id>>> {
     let mut hashes: HashMap<&Id, ContentHash> = (scenario.files.par_iter())
         .filter(|file| file.size <= MAX_SMALL_FILE_SIZE)
         .map(|file| (&file.id, ContentHash(scenario.get_content(file).compute_hash())))
@@ -149,7 +149,7 @@ fn index_files(
     }
     let mut files_by_hash: HashMap<_, Vec<_>> = HashMap::new();
     for (file, hash) in hashes {
-        files_by_hash.entry(hash).or_default().push(Some(file.clone()));
+        files_by_hash.entry(hash.into()).or_default().push(Some(file.clone()));
     }
     files_by_hash
 }

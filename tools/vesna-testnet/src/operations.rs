@@ -66,7 +66,7 @@ impl Searcher<'_> {
             let (recorder, hash) = (&self.session.recorder, result.file.hash);
             if self.seen.insert(hash) {
                 let (op, t_s) = (self.op.clone(), recorder.get_time_s());
-                recorder.record(&Record::Hit { op, t_s, hash });
+                recorder.record(&Record::Hit { op, t_s, hash: hash.into() });
                 handle_hash(hash);
             }
         }

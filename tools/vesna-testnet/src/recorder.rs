@@ -24,7 +24,7 @@ pub(crate) enum Record {
     Hit {
         op: Id,
         t_s: f64,
-        hash: ContentHash,
+        hash: HashPrefix,
     },
     FileHash {
         file: Id,
@@ -33,6 +33,17 @@ pub(crate) enum Record {
     /// Something that casts doubt on the run, such as a node that crashed.
     Warning(String),
     Machine(MachineReport),
+}
+
+/// The first 64 bits of a file's hash. Whole hashes of broad searches' results would be most of a
+/// shard's compressed output.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct HashPrefix(u64);
+
+impl From<ContentHash> for HashPrefix {
+    fn from(hash: ContentHash) -> Self {
+        Self(u64::from_be_bytes(std::array::from_fn(|index| hash.0[index])))
+    }
 }
 
 /// Appends records to a file. Only whole lines are written, so a killed shard leaves valid output.

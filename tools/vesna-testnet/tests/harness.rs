@@ -124,10 +124,11 @@ fn shards_merge_into_one_history() {
     let directory = tempfile::tempdir().unwrap();
     write_scenario(directory.path(), 3, 30, &[build_fetch(0)]);
     let [.., high, low] = std::process::id().to_be_bytes();
+    let launch_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 3;
     let mut shards = [0, 1].map(|index| {
         let arguments = format!(
             "shard input.jsonl --output-directory out --work-directory work --index {index} \
-             --hosts 127.200.{high}.{low},127.201.{high}.{low}"
+             --hosts 127.200.{high}.{low},127.201.{high}.{low} --launch-time {launch_time}"
         );
         let mut command = build_command(directory.path(), &arguments);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap()
@@ -137,6 +138,7 @@ fn shards_merge_into_one_history() {
         assert_eq!(lines.next().unwrap().unwrap(), "ready");
     }
     let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 1;
+    assert!(start_time > launch_time);
     for shard in &mut shards {
         writeln!(shard.stdin.as_mut().unwrap(), "{start_time}").unwrap();
     }
