@@ -27,6 +27,7 @@ mod log;
 mod migration;
 mod omission;
 mod open;
+mod path_key;
 mod paths;
 mod persistence;
 mod policy;

@@ -12,6 +12,7 @@ use vesna_proto::{ContentHash, Locator, Term};
 
 use super::OmissionReason;
 use super::entry::Entry;
+use super::path_key::PathKey;
 use super::policy::{Offer, Policy};
 use super::restrictions::Restrictions;
 use super::term_index::{FileId, FileTerms, TermIndex};
@@ -66,7 +67,7 @@ impl Slot {
 #[derive(Default)]
 pub(super) struct Catalog {
     slots: Vec<Option<Slot>>,
-    by_path: BTreeMap<Arc<OsStr>, FileId>,
+    by_path: BTreeMap<PathKey, FileId>,
     /// Keyed by a prefix of the locator. Copies of a file have the same one.
     by_locator: BTreeSet<(u64, FileId)>,
     by_term: TermIndex,
@@ -100,7 +101,7 @@ impl Catalog {
         restrictions: &Restrictions,
     ) {
         let copies = hash.into_iter().flat_map(|hash| self.find_ids(&hash.to_locator()));
-        for id in Vec::from_iter(copies.chain(self.by_path.get(path).copied())) {
+        for id in Vec::from_iter(copies.chain(self.by_path.get(&path.into()).copied())) {
             self.decide_offer(id, restrictions);
         }
     }
@@ -119,7 +120,7 @@ impl Catalog {
     ) -> Option<Entry> {
         let replaced = self.remove(&entry.path);
         let id = self.next_id();
-        self.by_path.insert(entry.path.clone(), id);
+        self.by_path.insert(PathKey(entry.path.clone()), id);
         self.by_locator.insert((get_prefix(&entry.hash().to_locator()), id));
         self.by_term.insert(id, terms);
         let (state, offer) = (State::Present, Offer::None);
@@ -129,7 +130,7 @@ impl Catalog {
     }
 
     pub(super) fn remove(&mut self, path: &OsStr) -> Option<Entry> {
-        let id = self.by_path.remove(path)?;
+        let id = self.by_path.remove(&path.into())?;
         self.update(id, |slot| slot.state = State::Missing);
         let entry = self.slots[id as usize].take()?.entry;
         self.by_locator.remove(&(get_prefix(&entry.hash().to_locator()), id));
@@ -208,7 +209,7 @@ impl Catalog {
     }
 
     pub(super) fn find_by_path(&self, path: &OsStr) -> Option<(FileId, &Slot)> {
-        let id = *self.by_path.get(path)?;
+        let id = *self.by_path.get(&path.into())?;
         Some((id, self.get(id)?))
     }
 
@@ -240,7 +241,7 @@ impl Catalog {
         &self,
         path: &OsStr,
     ) -> impl Iterator<Item = (FileId, &Slot)> + use<'_> {
-        let ids = self.by_path.range::<OsStr, _>((Bound::Excluded(path), Bound::Unbounded));
+        let ids = self.by_path.range((Bound::Excluded(PathKey::from(path)), Bound::Unbounded));
         ids.filter_map(|(_, &id)| Some((id, self.get(id)?)))
     }
 

@@ -1,7 +1,5 @@
 //! The lists that the user sees.
 
-use std::cmp::Ordering;
-use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -64,22 +62,19 @@ impl Library {
             let text = fold_text(&fields.join("/"));
             fragments.iter().all(|fragment| contains_fragment(&text, fragment))
         };
-        let mut matches = Vec::new();
+        let mut page = Page::default();
         self.index.visit_slots(&terms, |slot, has_terms| {
             let offer = self.resolve_offer(slot.current_offer());
             if offer != Offer::None
                 && (fragments.is_empty() || has_terms || contains_fragments(&slot.entry))
             {
-                matches.push((slot.entry.path.clone(), offer));
+                if page.total_count >= offset as u64 && page.files.len() < limit {
+                    page.files.push(LocalFile::new(&slot.entry, offer));
+                }
+                page.total_count += 1;
             }
         });
-        let total_count = matches.len() as u64;
-        matches.sort_by(|(left, _), (right, _)| compare_paths(left, right));
-        let catalog = self.index.catalog.read();
-        let files = (matches.iter().skip(offset).take(limit)).filter_map(|(path, offer)| {
-            Some(LocalFile::new(&catalog.find_by_path(path)?.1.entry, *offer))
-        });
-        Page { total_count, files: files.collect() }
+        page
     }
 
     /// Returns up to `limit` omissions from `offset` on, among those at and below `path`.
@@ -117,19 +112,6 @@ impl Library {
 
 fn is_held(slot: &Slot, offer: Offer) -> bool {
     offer != Offer::None || slot.is_download
-}
-
-/// Orders paths by their bytes, except that a shorter number precedes a longer one.
-fn compare_paths(left: &OsStr, right: &OsStr) -> Ordering {
-    let (left, right) = (left.as_encoded_bytes(), right.as_encoded_bytes());
-    let prefix_len = left.iter().zip(right).take_while(|(left, right)| left == right).count();
-    let (left_rest, right_rest) = (&left[prefix_len..], &right[prefix_len..]);
-    let count_digits = |rest: &[u8]| rest.iter().take_while(|byte| byte.is_ascii_digit()).count();
-    let (left_count, right_count) = (count_digits(left_rest), count_digits(right_rest));
-    let is_in_number = left[..prefix_len].last().is_some_and(u8::is_ascii_digit)
-        || (left_count > 0 && right_count > 0);
-    let by_length = if is_in_number { left_count.cmp(&right_count) } else { Ordering::Equal };
-    by_length.then_with(|| left_rest.first().cmp(&right_rest.first()))
 }
 
 /// Removes the differences of case, of Unicode composition and between `ё` and `е`.
