@@ -140,9 +140,8 @@ impl Index {
         terms: &[Term],
         seed: u64,
     ) -> impl Iterator<Item = &FileInfo> {
-        let end = self.copies.len() as FileId;
-        let start = (seed % u64::from(end.max(1))) as FileId;
-        (self.by_term.intersect(terms, start..end).chain(self.by_term.intersect(terms, 0..start)))
+        self.by_term
+            .find_files(terms, self.copies.len() as FileId, seed)
             .filter_map(|id| self.copies[id as usize].as_ref()?.get_offered_file())
     }
 }

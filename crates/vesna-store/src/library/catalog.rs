@@ -230,10 +230,7 @@ impl Catalog {
 
     /// Returns the offered files that have all of `terms`, from a position that `seed` selects.
     pub(super) fn find_by_terms(&self, terms: &[Term], seed: u64) -> impl Iterator<Item = &Entry> {
-        let start = (seed % u64::from(self.next_id().max(1))) as FileId;
-        (self.by_term.intersect(terms, start..self.next_id()))
-            .chain(self.by_term.intersect(terms, 0..start))
-            .filter_map(|id| self.get_offered(id))
+        self.by_term.find_files(terms, self.next_id(), seed).filter_map(|id| self.get_offered(id))
     }
 
     /// Returns the slots whose paths follow `path`, in the order of their paths.

@@ -71,11 +71,22 @@ impl TermIndex {
         });
     }
 
+    /// Returns the files below `end_id` that have all of `terms`, from a position that `seed` selects.
+    pub(crate) fn find_files(
+        &self,
+        terms: &[Term],
+        end_id: FileId,
+        seed: u64,
+    ) -> impl Iterator<Item = FileId> + use<'_> {
+        let start_id = (seed % u64::from(end_id.max(1))) as FileId;
+        self.intersect(terms, start_id..end_id).chain(self.intersect(terms, 0..start_id))
+    }
+
     /// Returns, in order, the files in `range` that have all of `terms`; none if `terms` is empty.
     ///
-    /// The lists take turns to skip to each other's next file, so the time to exhaust the iterator
+    /// The lists alternately skip to each other's next file, so the time to exhaust the iterator
     /// is bounded by the length of the shortest.
-    pub(crate) fn intersect(
+    fn intersect(
         &self,
         terms: &[Term],
         range: Range<FileId>,
