@@ -25,6 +25,13 @@ pub trait Storage {
     /// number.
     fn find_by_terms(&mut self, terms: &[Term], limit: usize, seed: u64) -> Matches;
 
+    /// Returns the number of distinct shared files that have all of `terms`, up to `max_count`.
+    ///
+    /// It may count a file that has just changed, which [`Self::find_by_terms`] would leave out.
+    fn count_by_terms(&mut self, terms: &[Term], max_count: usize) -> usize {
+        self.find_by_terms(terms, max_count, 0).files.len()
+    }
+
     /// Returns whether the node offers anything. If not, it gets no summaries.
     fn has_files(&self) -> bool {
         true

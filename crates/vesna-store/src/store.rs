@@ -297,6 +297,10 @@ impl Storage for Store {
         matches.reduce(|merged, next| merge_matches(merged, next, limit, seed)).unwrap_or_default()
     }
 
+    fn count_by_terms(&mut self, terms: &[Term], max_count: usize) -> usize {
+        self.sources.count_by_terms(terms, max_count)
+    }
+
     fn has_files(&self) -> bool {
         self.sources.has_files()
     }

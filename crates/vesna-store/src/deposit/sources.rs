@@ -85,6 +85,17 @@ impl Sources {
         shared.into_iter().chain(stores.map(move |store| store.find_by_terms(terms, limit, seed)))
     }
 
+    /// Returns the number of distinct files in all sources that have `terms`, up to `max_count`.
+    pub(crate) fn count_by_terms(&self, terms: &[Term], max_count: usize) -> usize {
+        let stores = self.list_served_stores().into_iter();
+        let copies = stores.flat_map(|store| store.find_by_terms(terms, max_count, 0).files);
+        let mut hashes = copies.map(|file| file.hash).collect();
+        if let Some(library) = self.get_served_library() {
+            library.collect_hashes(terms, max_count, &mut hashes);
+        }
+        hashes.len().min(max_count)
+    }
+
     pub(crate) fn find_by_locator(&self, locator: &Locator) -> Option<FileInfo> {
         let shared = self.get_served_library().and_then(|library| library.find_by_locator(locator));
         shared.or_else(|| {

@@ -1,6 +1,6 @@
 //! Answers queries on the event loop, and reads chunks on the reader's thread.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::path::Path;
 
 use vesna_proto::{ContentHash, FileInfo, Locator, Matches, ReadError, Tags, Term};
@@ -42,9 +42,7 @@ impl Library {
     }
 
     pub(crate) fn find_by_terms(&self, terms: &[Term], limit: usize, seed: u64) -> Matches {
-        let collections = self.find_collections(|_, own_terms| {
-            !terms.is_empty() && terms.iter().all(|term| own_terms.contains(term))
-        });
+        let collections = self.find_collections_by_terms(terms);
         let mut changed_count = 0;
         loop {
             let catalog = self.index.catalog.read();
@@ -63,6 +61,30 @@ impl Library {
                 return Matches { is_truncated: true, ..matches };
             }
         }
+    }
+
+    /// Adds the hashes of the files with all of `terms` to `hashes`, until that has `max_count`.
+    /// It does not check their stamps.
+    pub(crate) fn collect_hashes(
+        &self,
+        terms: &[Term],
+        max_count: usize,
+        hashes: &mut BTreeSet<ContentHash>,
+    ) {
+        hashes.extend(self.find_collections_by_terms(terms).iter().map(|file| file.hash));
+        let catalog = self.index.catalog.read();
+        let mut entries = catalog.find_by_terms(terms, 0);
+        while hashes.len() < max_count
+            && let Some(entry) = entries.next()
+        {
+            hashes.insert(entry.hash());
+        }
+    }
+
+    fn find_collections_by_terms(&self, terms: &[Term]) -> Vec<FileInfo> {
+        self.find_collections(|_, own_terms| {
+            !terms.is_empty() && terms.iter().all(|term| own_terms.contains(term))
+        })
     }
 
     /// Returns those of `entries` whose files have changed, as far as the disk tells in time.

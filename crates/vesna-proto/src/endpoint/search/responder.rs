@@ -79,13 +79,13 @@ impl Responder {
     /// Returns whether to request the query of `summary`.
     pub(crate) fn handle_summary(&mut self, context: &mut Context<'_>, summary: &Summary) -> bool {
         let Summary { scope, target, .. } = *summary;
-        let matches = find_matches(context, scope, target);
-        if scope == Scope::LOCATOR || matches.files.is_empty() {
-            return !matches.files.is_empty();
+        let match_count = count_matches(context, scope, target);
+        if scope == Scope::LOCATOR || match_count == 0 {
+            return match_count > 0;
         }
         let repeat_count = self.recent_targets.record(context.now, target);
         scope == Scope::PAGE
-            || !matches.is_truncated
+            || match_count <= MAX_SAMPLE_LEN
             || self.broad_budget.try_take(context.now, 1, repeat_count)
     }
 
@@ -185,6 +185,17 @@ pub(super) fn send_hit(
     Some(())
 }
 
+/// Returns the number of matches, up to one more than [`MAX_SAMPLE_LEN`].
+fn count_matches(context: &mut Context<'_>, scope: Scope, target: Target) -> usize {
+    match (scope, &target.to_terms()[..]) {
+        (Scope::SAMPLE | Scope::PAGE, terms @ [_, ..]) => {
+            context.storage.count_by_terms(terms, MAX_SAMPLE_LEN + 1)
+        }
+        _ => find_matches(context, scope, target).files.len(),
+    }
+}
+
+/// Returns all matches, or one if there are more than [`MAX_SAMPLE_LEN`].
 fn find_matches(context: &mut Context<'_>, scope: Scope, target: Target) -> Matches {
     match scope {
         Scope::LOCATOR => {
@@ -193,7 +204,11 @@ fn find_matches(context: &mut Context<'_>, scope: Scope, target: Target) -> Matc
         }
         Scope::SAMPLE | Scope::PAGE => match &target.to_terms()[..] {
             [] => Matches::default(),
-            terms => context.storage.find_by_terms(terms, MAX_SAMPLE_LEN, context.rng.random()),
+            terms => {
+                let match_count = context.storage.count_by_terms(terms, MAX_SAMPLE_LEN + 1);
+                let limit = if match_count > MAX_SAMPLE_LEN { 1 } else { MAX_SAMPLE_LEN };
+                context.storage.find_by_terms(terms, limit, context.rng.random())
+            }
         },
         _ => Matches::default(),
     }
