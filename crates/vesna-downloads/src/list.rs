@@ -155,7 +155,11 @@ impl RequestList {
     }
 
     /// Returns the IDs of the requests for `hash` that satisfy `predicate`.
-    pub(crate) fn list_ids(&self, hash: ContentHash, predicate: fn(&Request) -> bool) -> Vec<u64> {
+    pub(crate) fn list_ids(
+        &self,
+        hash: ContentHash,
+        predicate: impl Fn(&Request) -> bool,
+    ) -> Vec<u64> {
         self.iter_by_hash(hash)
             .filter(|request| predicate(request))
             .map(|request| request.id)

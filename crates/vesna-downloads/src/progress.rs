@@ -119,7 +119,12 @@ impl Downloads {
                 && (std::mem::replace(&mut request.activity, activity), old_bytes)
                     != (activity, verified_bytes)
         };
-        let mut ids = self.requests.list_ids(hash, Request::needs_content);
+        let is_outdated = |request: &Request| {
+            request.needs_content()
+                && ((request.verified_bytes, request.activity) != (verified_bytes, activity)
+                    || status.size.is_some_and(|size| request.label.size != Some(size)))
+        };
+        let mut ids = self.requests.list_ids(hash, is_outdated);
         ids.retain(|&id| self.requests.update(id, update_request) == Some(true));
         ids
     }
