@@ -4,7 +4,7 @@
 //! A query has one key, so the file's word has one for each. For Cyrillic, those are its
 //! romanizations. For a Latin word, they are its *readings*: its spellings in the standard one.
 
-use super::spelling::fold_spelling;
+use super::spelling::{fold_spelling, iter_lowercase};
 use super::tokens::APOSTROPHES;
 
 /// The standard romanization of `а` to `я`.
@@ -87,7 +87,8 @@ impl Romanization {
             .filter(move |romanization| {
                 letter_count >= romanization.min_letter_count
                     && romanization.letters.iter().any(|&(letter, _)| cyrillic.contains(letter))
-                    && romanization.accepts(&romanization.romanize(cyrillic))
+                    && (!romanization.has_marks()
+                        || romanization.accepts(&romanization.romanize(cyrillic)))
             })
     }
 
@@ -114,7 +115,7 @@ impl Romanization {
         if word.starts_with('е') {
             output += self.find_spelling('й').unwrap_or_default();
         }
-        for character in word.chars().flat_map(char::to_lowercase) {
+        for character in iter_lowercase(word) {
             match (character, self.find_spelling(character)) {
                 (_, Some(spelling)) => output += spelling,
                 _ if APOSTROPHES.contains(&character) => {}

@@ -54,6 +54,21 @@ pub(super) fn is_cyrillic(character: char) -> bool {
     matches!(character, '\u{400}'..='\u{52f}')
 }
 
+/// Returns whether `character` is in the Russian alphabet, except for `ё`. Such a letter needs no
+/// search in the Unicode tables, which is slow.
+pub(super) fn is_basic_cyrillic(character: char) -> bool {
+    matches!(character, 'А'..='я')
+}
+
+/// Returns the characters of normalized `text` in lower case.
+pub(super) fn iter_lowercase(text: &str) -> impl Iterator<Item = char> {
+    text.chars().map(|character| match character {
+        'а'..='я' => character,
+        // Only `İ` has a longer lower case, and normalization has removed its dot.
+        _ => character.to_lowercase().next().unwrap_or(character),
+    })
+}
+
 /// Puts lower-case `word` into one script, if its letters of the other script have look-alikes.
 pub(super) fn replace_homoglyphs(word: String) -> String {
     // A Cyrillic keyboard gives Roman numerals such as `ХХ` and `ІІ`.
@@ -110,7 +125,8 @@ pub(super) fn fold_hard_e(word: &str) -> impl Iterator<Item = char> {
 /// Returns `text` with `č`, `š` and `ž` spelled as in English, if it has any of them.
 pub(super) fn expand_carons(text: &str) -> Option<String> {
     const CARON: char = '\u{30c}';
-    text.nfd().any(|character| character == CARON).then(|| {
+    let others = text.chars().filter(|&letter| !letter.is_ascii() && !is_basic_cyrillic(letter));
+    others.nfd().any(|character| character == CARON).then(|| {
         let decomposed = text.nfd().collect::<String>().to_lowercase();
         ["c", "s", "z"].iter().fold(decomposed, |text, letter| {
             text.replace(&format!("{letter}{CARON}"), &format!("{letter}h"))
@@ -128,12 +144,14 @@ pub(super) fn fold_spelling(word: &str) -> Vec<u8> {
         .map_or(word.into(), |start| format!("{start}e"));
     let mut rest = word.as_str();
     while !rest.is_empty() {
-        let (pattern, replacement) =
-            match CONSONANT_RULES.iter().find(|rule| rest.starts_with(rule.0)) {
-                Some(&rule) => rule,
-                None if rest == "off" && !folded.is_empty() => (rest, "ov"),
-                None => (&rest[..1], &rest[..1]),
-            };
+        let is_match = |pattern: &str| {
+            pattern.as_bytes()[0] == rest.as_bytes()[0] && rest.starts_with(pattern)
+        };
+        let (pattern, replacement) = match CONSONANT_RULES.iter().find(|rule| is_match(rule.0)) {
+            Some(&rule) => rule,
+            None if rest == "off" && !folded.is_empty() => (rest, "ov"),
+            None => (&rest[..1], &rest[..1]),
+        };
         rest = &rest[pattern.len()..];
         for letter in replacement.bytes() {
             push_letter(&mut folded, letter, rest);

@@ -3,6 +3,8 @@
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::{canonical_combining_class, is_combining_mark};
 
+use super::spelling::is_basic_cyrillic;
+
 /// They stand for a soft sign in romanized text, and inside Ukrainian and Belarusian words.
 pub(super) const APOSTROPHES: [char; 8] = ['\'', '`', '‘', '’', 'ʹ', 'ʺ', 'ʻ', 'ʼ'];
 
@@ -51,7 +53,7 @@ impl Token<'_> {
 /// Removes diacritics, invisible characters and differences of normalization form, and makes digits
 /// ASCII. Keeps letter case, and `й`.
 pub(super) fn normalize_text(text: &str) -> String {
-    if text.is_ascii() {
+    if text.chars().all(|character| character.is_ascii() || is_basic_cyrillic(character)) {
         return text.to_owned();
     }
     let mut previous = ' ';
@@ -77,7 +79,8 @@ pub(super) fn normalize_text(text: &str) -> String {
 /// An identifier is split too, unless `keep_identifiers` is set.
 pub(super) fn split_tokens(text: &str, keep_identifiers: bool) -> Vec<Token<'_>> {
     let is_in_word = |character: char| {
-        character.is_alphanumeric()
+        is_basic_cyrillic(character)
+            || character.is_alphanumeric()
             || is_combining_mark(character)
             || APOSTROPHES.contains(&character)
     };
@@ -157,7 +160,8 @@ fn is_format_name(word: &str) -> bool {
 
 /// Korean has spaces, but attaches particles to its words, so it is included.
 fn is_unspaced(character: char) -> bool {
-    !character.is_numeric()
+    !is_basic_cyrillic(character)
+        && !character.is_numeric()
         && matches!(character,
             '\u{e00}'..='\u{eff}' // Thai, Lao
             | '\u{1000}'..='\u{109f}' // Myanmar

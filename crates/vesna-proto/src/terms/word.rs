@@ -7,7 +7,7 @@ use super::query::Rank;
 use super::romanization::Romanization;
 use super::spelling::{
     RUSSIAN_ONLY_LETTERS, fold_cyrillic, fold_hard_e, fold_spelling, is_cyrillic,
-    is_ukrainian_text, replace_homoglyphs,
+    is_ukrainian_text, iter_lowercase, replace_homoglyphs,
 };
 use super::stem::{reduce_to_stem, strip_dative, strip_genitive_plural};
 use super::tokens::APOSTROPHES;
@@ -51,8 +51,8 @@ pub(super) enum Case {
 impl Word {
     /// `token` is normalized.
     pub(super) fn new(token: &str, is_ukrainian: bool) -> Self {
-        let letters = token.chars().filter(|letter| !APOSTROPHES.contains(letter));
-        let text = replace_homoglyphs(letters.flat_map(char::to_lowercase).collect());
+        let letters = iter_lowercase(token).filter(|letter| !APOSTROPHES.contains(letter));
+        let text = replace_homoglyphs(letters.collect());
         let case =
             match (token.starts_with(char::is_uppercase), token.ends_with(char::is_uppercase)) {
                 (true, false) => Case::Capitalized,
