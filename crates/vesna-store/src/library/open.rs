@@ -10,12 +10,22 @@ pub(super) fn open_regular_file(path: &Path) -> io::Result<File> {
     if file.metadata()?.is_file() { Ok(file) } else { Err(io::ErrorKind::InvalidInput.into()) }
 }
 
-/// Each name is opened relative to the one before it, so no rename in between can redirect it.
+/// Without `openat2`, each name is opened relative to the one before it, so no rename in between
+/// can redirect it.
 #[cfg(unix)]
 fn open_without_links(path: &Path) -> io::Result<File> {
     use rustix::fs::{CWD, Mode, OFlags, openat};
 
     let flags = OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    // Without `NONBLOCK`, opening a named pipe would wait for a writer.
+    let file_flags = flags | OFlags::RDONLY | OFlags::NONBLOCK;
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::fs::{ResolveFlags, openat2};
+        if let Ok(file) = openat2(CWD, path, file_flags, Mode::empty(), ResolveFlags::NO_SYMLINKS) {
+            return Ok(file.into());
+        }
+    }
     // With `PATH`, a directory needs only the permission to search it.
     let access = cfg_select! {
         target_os = "linux" => OFlags::PATH,
@@ -28,8 +38,6 @@ fn open_without_links(path: &Path) -> io::Result<File> {
     for name in names.skip(1) {
         directory = openat(&directory, name, directory_flags, Mode::empty())?;
     }
-    // Without `NONBLOCK`, opening a named pipe would wait for a writer.
-    let file_flags = flags | OFlags::RDONLY | OFlags::NONBLOCK;
     Ok(openat(&directory, file_name, file_flags, Mode::empty())?.into())
 }
 
