@@ -16,7 +16,8 @@ pub trait Socket {
     fn receive(&mut self, handle: &mut dyn FnMut(ReceivedBatch<'_>)) -> io::Result<bool>;
 
     /// Blocks until `deadline`, until a waker fires, until a TCP socket becomes ready or, if
-    /// `wake_on_arrival` is set, until a datagram is waiting. It may return early. A wake before the call is not lost.
+    /// `wake_on_arrival` is set, until a datagram is waiting. It may return early. A wake before
+    /// the call is not lost.
     fn wait(&mut self, deadline: Option<Instant>, wake_on_arrival: bool) -> io::Result<()>;
 
     /// Returns a handle with which any thread can interrupt [`Socket::wait`].
@@ -44,6 +45,9 @@ pub trait Socket {
 
     /// Opens or closes the TCP port as `mode` requires. It is cheap if the mode is unchanged.
     fn set_tcp_mode(&mut self, _mode: TcpMode) {}
+
+    /// Blocks until `deadline`, whatever arrives, so that TCP segments accumulate.
+    fn defer_tcp_reads(&mut self, _deadline: Instant) {}
 
     /// Returns an incoming TCP connection and its source, or `WouldBlock`.
     fn accept_tcp(&mut self) -> io::Result<(Box<dyn ByteStream>, SocketAddr)> {

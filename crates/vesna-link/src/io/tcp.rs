@@ -129,6 +129,10 @@ impl Socket for UdpTcpSocket {
         self.start_listening(bind_listener(address));
     }
 
+    fn defer_tcp_reads(&mut self, deadline: Instant) {
+        std::thread::sleep(deadline.saturating_duration_since(Instant::now()));
+    }
+
     fn accept_tcp(&mut self) -> io::Result<(Box<dyn ByteStream>, SocketAddr)> {
         let (listener, readiness) = self.listener.as_ref().ok_or(io::ErrorKind::WouldBlock)?;
         let (stream, mut source) = readiness.readable.try_io(|| listener.accept())?;

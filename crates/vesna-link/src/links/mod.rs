@@ -30,6 +30,11 @@ use crate::transport::tcp::listener::Listener;
 /// The shortest sleep for a pacer. It is below the shortest burst, so the line does not run dry.
 const MIN_PACER_SLEEP: Duration = Duration::from_millis(8);
 
+/// The least time between two iterations while bulk moves on TCP, which would otherwise wake the
+/// node for each segment. It adds to delay samples, so it is no longer than the shortest delay that
+/// counts as a queue.
+const TCP_READ_INTERVAL: Duration = Duration::from_millis(4);
+
 /// Gives the next message on a lane, for one of the links that the predicate accepts.
 ///
 /// A message must not be longer than [`vesna_proto::MAX_MESSAGE_LEN`].
@@ -276,6 +281,10 @@ impl Links {
             None => self.get_timeout().into_iter().chain(deadline).min(),
         };
         self.wake_time = timer_time.into_iter().chain(resume_time).min();
+        if self.may_defer_tcp_reads(now) {
+            let read_time = iteration_time + TCP_READ_INTERVAL;
+            socket.defer_tcp_reads(self.wake_time.map_or(read_time, |time| time.min(read_time)));
+        }
         socket.wait(self.wake_time, tick.is_none())
     }
 
@@ -308,6 +317,15 @@ impl Links {
 
     fn has_bulk(&self, now: Instant) -> bool {
         self.context.last_bulk_time.is_some_and(|time| now < time + BULK_LINGER)
+    }
+
+    /// A capacity probe needs exact arrival times.
+    fn may_defer_tcp_reads(&self, now: Instant) -> bool {
+        let mut connections = self.peers.iter().filter_map(|peer| peer.connection.as_deref());
+        self.context.tcp_link_count > 0
+            && self.has_bulk(now)
+            && connections.clone().any(|connection| connection.has_tcp_bulk(now))
+            && !connections.any(|connection| connection.is_receiving_probe())
     }
 
     fn get_timeout(&mut self) -> Option<Instant> {

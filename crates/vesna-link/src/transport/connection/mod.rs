@@ -28,6 +28,7 @@ use crate::congestion::path::{Feedback, Path};
 use crate::context::Context;
 use crate::event::{Event, OfflineReason, Transport};
 use crate::io::socket::Socket;
+use crate::timing::BULK_LINGER;
 
 /// QUIC's timers run this much late, because a busy friend reads its socket only once a tick.
 const TIMER_LAG: Duration = Duration::from_millis(50);
@@ -230,6 +231,14 @@ impl Connection {
             self.repeated_probe_count += 1;
             self.path.restart_probes();
         }
+    }
+
+    pub(crate) fn has_tcp_bulk(&self, now: Instant) -> bool {
+        self.get_transport() == Transport::Tcp && now < self.last_bulk_time + BULK_LINGER
+    }
+
+    pub(crate) fn is_receiving_probe(&self) -> bool {
+        self.probe_receiver.get_report_time().is_some()
     }
 
     pub(crate) fn is_udp_throttled(&self) -> bool {
