@@ -10,6 +10,7 @@ use rand::rngs::StdRng;
 use crate::congestion::uplink::Uplink;
 use crate::event::{Event, Stats};
 use crate::friend::record::SERIAL_EPOCH_LEN;
+use crate::transport::quic::packet_pool::PacketPool;
 use crate::transport::quic::session::Session;
 use crate::transport::quic::tls::TlsIdentity;
 
@@ -42,6 +43,7 @@ pub(crate) struct Context {
     pub(crate) clock: (Instant, Duration),
     /// Scratch space for QUIC packets, and for the datagrams made of them.
     pub(crate) buffers: [Vec<u8>; 2],
+    pub(crate) packet_pool: PacketPool,
 }
 
 impl Context {

@@ -86,6 +86,7 @@ impl Links {
             last_bulk_time: None,
             clock: (now, unix_time),
             buffers: Default::default(),
+            packet_pool: Default::default(),
         };
         Self {
             peers: Vec::new(),

@@ -61,8 +61,15 @@ impl Handshake {
     }
 
     /// Returns whether `datagram` is a masked packet of this handshake.
-    pub(super) fn handle_masked(&mut self, time: Instant, datagram: &mut [u8]) -> bool {
-        let Some(trailer) = self.session.handle_masked(time, datagram) else { return false };
+    pub(super) fn handle_masked(
+        &mut self,
+        time: Instant,
+        datagram: &mut [u8],
+        context: &mut Context,
+    ) -> bool {
+        let Some(trailer) = self.session.handle_masked(time, datagram, context) else {
+            return false;
+        };
         if let Some(trailer) = trailer {
             self.session.delays.record_arrival(time, trailer);
         }
@@ -97,7 +104,7 @@ impl Handshake {
         for (index, datagrams) in inputs.into_iter().enumerate() {
             let (mut is_first_reply, mut buffer) = (false, Vec::new());
             for mut datagram in datagrams {
-                if !self.handle_masked(now, &mut datagram)
+                if !self.handle_masked(now, &mut datagram, context)
                     && let Some(Envelope::Handshake(packet)) =
                         self.session.open_envelope(&datagram, &mut buffer)
                 {

@@ -27,7 +27,7 @@ impl Peer {
     ) -> bool {
         if let Some(connection) = &mut self.connection
             && connection.get_transport() == Transport::Udp
-            && let Some(trailer) = connection.session.handle_masked(time, datagram)
+            && let Some(trailer) = connection.session.handle_masked(time, datagram, context)
         {
             if let Some(trailer) = trailer {
                 connection.handle_trailer(time, trailer, context);
@@ -38,9 +38,9 @@ impl Peer {
             return true;
         }
         let mut handshakes = self.handshakes.iter_mut();
-        if handshakes
-            .any(|one| one.get_transport() == Transport::Udp && one.handle_masked(time, datagram))
-        {
+        if handshakes.any(|one| {
+            one.get_transport() == Transport::Udp && one.handle_masked(time, datagram, context)
+        }) {
             return true;
         }
         let mut buffer = std::mem::take(&mut context.buffers[0]);

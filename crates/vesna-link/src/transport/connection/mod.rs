@@ -151,7 +151,7 @@ impl Connection {
     ) {
         for mut datagram in self.session.receive_tcp(now, context).into_iter().flatten() {
             self.receive_rate.record_packet(now, datagram.len());
-            match self.session.handle_masked(now, &mut datagram) {
+            match self.session.handle_masked(now, &mut datagram, context) {
                 Some(Some(trailer)) => self.handle_trailer(now, trailer, context),
                 Some(None) => {}
                 None => _ = self.handle_sealed(now, &datagram, &mut context.buffers[0]),

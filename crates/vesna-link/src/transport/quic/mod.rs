@@ -6,5 +6,6 @@ pub(crate) mod framing;
 pub(crate) mod lengths;
 pub(crate) mod mask;
 pub(crate) mod migration;
+pub(crate) mod packet_pool;
 pub(crate) mod session;
 pub(crate) mod tls;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use quinn_proto::{Connection, ConnectionError, TransportErrorCode};
 use rustls::AlertDescription;
 
@@ -125,9 +125,14 @@ impl Session {
         &mut self,
         time: Instant,
         datagram: &mut [u8],
+        context: &mut Context,
     ) -> Option<Option<Trailer>> {
         let (packet, trailer) = self.mask.unmask(datagram)?;
-        Some(self.quic.handle_datagram(time, BytesMut::from(packet)).then_some(trailer))
+        Some(
+            self.quic
+                .handle_datagram(time, context.packet_pool.copy_packet(packet))
+                .then_some(trailer),
+        )
     }
 
     /// Drains QUIC's events and reads signals. Fails if the connection has ended.
