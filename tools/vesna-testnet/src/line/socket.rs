@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Wake, Waker};
 use std::time::{Duration, Instant};
 
-use bytes::Buf;
+use bytes::{Buf, BytesMut};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use vesna_link::{ReceivedBatch, SendBatch, Socket};
@@ -59,7 +59,7 @@ struct Packet {
     /// Keeps packets with equal times in order.
     number: u64,
     source: SocketAddr,
-    contents: Box<[u8]>,
+    contents: BytesMut,
 }
 
 /// Tells a return of the inner `wait` that a waker caused from one that a datagram caused.
@@ -115,25 +115,24 @@ impl<S: Socket> EmulatedSocket<S> {
         let mut handle_batch = |batch: ReceivedBatch<'_>| {
             let friend_index = self.friends.iter().position(|&friend| friend == batch.source);
             let arrival_us = self.clock.to_timestamp(batch.arrival_time);
-            for mut datagram in batch.contents.chunks(batch.segment_len) {
-                while let Some((sent_us, delay, contents)) = split_frame(&mut datagram) {
-                    let excess = friend_index.map_or(Duration::ZERO, |index| {
-                        let difference_us = arrival_us.wrapping_sub(sent_us);
-                        self.transit_filters[index]
-                            .measure_excess(batch.arrival_time, difference_us)
-                    });
-                    let lateness = excess.saturating_sub(delay);
-                    self.control.add(Counter::TransitCount, 1);
-                    self.control.add(Counter::TransitExcessUs, excess.as_micros() as u64);
-                    self.control.add(Counter::TransitLatenessUs, lateness.as_micros() as u64);
-                    self.packet_count += 1;
-                    self.in_flight.push(Reverse(Packet {
-                        due: batch.arrival_time + delay.saturating_sub(excess) + self.delay,
-                        number: self.packet_count,
-                        source: batch.source,
-                        contents: contents.into(),
-                    }));
-                }
+            // No frame spans two datagrams, so the packets of a batch share one allocation.
+            let mut frames = BytesMut::from(&*batch.contents);
+            while let Some((sent_us, delay, contents)) = split_frame(&mut frames) {
+                let excess = friend_index.map_or(Duration::ZERO, |index| {
+                    let difference_us = arrival_us.wrapping_sub(sent_us);
+                    self.transit_filters[index].measure_excess(batch.arrival_time, difference_us)
+                });
+                let lateness = excess.saturating_sub(delay);
+                self.control.add(Counter::TransitCount, 1);
+                self.control.add(Counter::TransitExcessUs, excess.as_micros() as u64);
+                self.control.add(Counter::TransitLatenessUs, lateness.as_micros() as u64);
+                self.packet_count += 1;
+                self.in_flight.push(Reverse(Packet {
+                    due: batch.arrival_time + delay.saturating_sub(excess) + self.delay,
+                    number: self.packet_count,
+                    source: batch.source,
+                    contents,
+                }));
             }
         };
         for _ in 0..MAX_READ_COUNT {
@@ -257,13 +256,12 @@ impl<S: Socket> Socket for EmulatedSocket<S> {
     }
 }
 
-/// Removes the first frame from `datagram`, and returns its timestamp, delay and packet.
-fn split_frame<'a>(datagram: &mut &'a [u8]) -> Option<(u32, Duration, &'a [u8])> {
-    let sent_us = datagram.try_get_u32_le().ok()?;
-    let delay = Duration::from_micros(datagram.try_get_u32_le().ok()?.into());
-    let len = datagram.try_get_u16_le().ok()?;
-    let packet = datagram.split_off(..usize::from(len))?;
-    (!packet.is_empty()).then_some((sent_us, delay, packet))
+/// Removes the first frame from `frames`, and returns its timestamp, delay and packet.
+fn split_frame(frames: &mut BytesMut) -> Option<(u32, Duration, BytesMut)> {
+    let sent_us = frames.try_get_u32_le().ok()?;
+    let delay = Duration::from_micros(frames.try_get_u32_le().ok()?.into());
+    let len = usize::from(frames.try_get_u16_le().ok()?);
+    (1..=frames.len()).contains(&len).then(|| (sent_us, delay, frames.split_to(len)))
 }
 
 #[cfg(test)]
