@@ -184,8 +184,7 @@ impl<'a> Run<'a> {
             outcome.add_case(incident.is_some(), || format!("{fault:?} was not injected"));
         }
         let measured_nodes: HashSet<_> = self.node_stats.iter().map(|stats| stats.node).collect();
-        let nodes = 0..self.scenario.lines.len() as NodeId;
-        for node in nodes.filter(|node| !self.scenario.offline_nodes.contains(node)) {
+        for node in self.scenario.list_online_nodes() {
             let is_measured = measured_nodes.contains(&node);
             outcome.add_case(is_measured, || format!("node {node} has no `node_stats`"));
         }

@@ -253,7 +253,7 @@ fn both_ends_report_break_in_time() {
 }
 
 #[test]
-fn restarted_downloader_owes_a_report_only_after_a_new_chunk() {
+fn restarted_downloader_must_report_only_after_a_new_chunk() {
     // Its figure at 62 s includes what it verified before it was stopped.
     for (killed_s, expected) in [(62.5, &[][..]), (63.5, &[Rule::ReportedBreaks])] {
         assert_violates(expected, |case| {

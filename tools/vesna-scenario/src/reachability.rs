@@ -49,7 +49,7 @@ mod tests {
     use crate::generate::build_idle_hops;
 
     #[test]
-    fn offline_node_splits_a_line_and_strands_its_client() {
+    fn offline_node_splits_a_line_and_disconnects_its_client() {
         let mut scenario = build_idle_hops();
         scenario.offline_nodes.insert(3);
         scenario.entries.insert(4, vec![3]);

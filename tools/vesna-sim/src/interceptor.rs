@@ -10,9 +10,9 @@ use crate::{Message, NodeId};
 /// What becomes of an intercepted message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
-    /// It goes on, with any changes.
+    /// The message is forwarded, with any changes.
     Pass,
-    /// It is discarded.
+    /// The message is discarded.
     Drop,
 }
 

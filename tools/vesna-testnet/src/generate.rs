@@ -214,7 +214,7 @@ impl GenerateArgs {
             Preset::RollingRestart => peak.has_rolling_restart = true,
             Preset::Overload => peak.burst = Some(burst),
             Preset::Flooder => peak.burst = Some(Burst { is_from_one_node: true, ..burst }),
-            Preset::FlashCrowd => (peak.crowd_share, peak.fetch_load) = (0.3, 0.0),
+            Preset::FlashCrowd => (peak.flash_crowd_share, peak.fetch_load) = (0.3, 0.0),
             Preset::Series => peak.has_series = true,
             Preset::Bottleneck => (peak.has_bottleneck, peak.fetch_load) = (true, 0.0),
             Preset::EntryFailure => peak.outage = Some(Outage::ActiveEntries),

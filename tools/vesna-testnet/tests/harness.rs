@@ -87,12 +87,13 @@ fn wait_until(condition: impl Fn() -> bool) {
 #[test]
 fn run_injects_every_fault_and_delivers_file() {
     let directory = tempfile::tempdir().unwrap();
-    let decoy = json!({"type": "file", "id": 9, "name": "x.mp3", "size": 99, "holders": [2, 3]});
+    let other_file =
+        json!({"type": "file", "id": 9, "name": "x.mp3", "size": 99, "holders": [2, 3]});
     let faults = FaultAction::ALL.map(|action| {
         json!({"type": "fault", "at_s": 1, "action": action, "node": 3, "for_s": 2, "up_kbit": 100,
                "file": 9})
     });
-    write_scenario(directory.path(), 4, 30, &[&[decoy, build_fetch(0)], &faults[..]].concat());
+    write_scenario(directory.path(), 4, 30, &[&[other_file, build_fetch(0)], &faults[..]].concat());
     assert!(spawn_run(directory.path()).wait().unwrap().success());
 
     let history = load_history(directory.path());

@@ -32,7 +32,7 @@ const FETCHES_PER_NODE_S: f64 = 75.0 / 40_000.0;
 const MIN_FETCH_TIME_S: f64 = 20.0;
 
 /// The size of the recording that a flash crowd fetches, in bytes.
-const CROWD_FILE_SIZE: u64 = 25_000_000;
+const FLASH_CROWD_FILE_SIZE: u64 = 25_000_000;
 
 /// The parameters of the reference peak. The default is the peak itself, on 200 nodes.
 #[derive(Clone, Debug, PartialEq)]
@@ -75,7 +75,7 @@ pub struct Peak {
     pub burst: Option<Burst>,
     /// The share of the nodes that fetch one new recording from one 10 Mbit/s holder at
     /// `measure_from_s`.
-    pub crowd_share: f64,
+    pub flash_crowd_share: f64,
     /// How half of the fiber nodes get copies.
     pub mirrors: Mirrors,
     /// Whether each node's entries are two random friends, whatever their lines.
@@ -124,7 +124,7 @@ impl Default for Peak {
             faults_per_action: 0,
             has_rolling_restart: false,
             burst: None,
-            crowd_share: 0.0,
+            flash_crowd_share: 0.0,
             mirrors: Mirrors::Off,
             has_arbitrary_entries: false,
             has_true_sizes: false,
@@ -174,7 +174,7 @@ impl Peak {
         let searchers = (&users[..], &scenario.lines[..]);
         let mut searches =
             self.generate_searches(&mut fork_rng(), &catalog, searchers, fetches_per_s);
-        let mut crowd_rng = fork_rng();
+        let mut flash_crowd_rng = fork_rng();
         let variant_rngs = std::array::from_fn(|_| fork_rng());
         if let Some(rate_mbit) = self.steady_rate_mbit {
             let (scenario, reachability, users) = (&scenario, &reachability, &users[..]);
@@ -186,10 +186,15 @@ impl Peak {
         }
         scenario.files = catalog.files;
         // The crowd's recording is in the shard of the most popular file.
-        let mut crowd_mirrors = scenario.files[0].holders.clone();
-        crowd_mirrors
+        let mut flash_crowd_mirrors = scenario.files[0].holders.clone();
+        flash_crowd_mirrors
             .retain(|node| scenario.header.placed_copies.is_some() && mirror_nodes.contains(node));
-        fetches.extend(self.generate_crowd(&mut crowd_rng, &mut scenario, &users, crowd_mirrors));
+        fetches.extend(self.generate_flash_crowd(
+            &mut flash_crowd_rng,
+            &mut scenario,
+            &users,
+            flash_crowd_mirrors,
+        ));
 
         // Nobody uses a node that is not running. Its searches move to the next one that is.
         for search in
@@ -364,17 +369,17 @@ impl Peak {
         plan
     }
 
-    fn generate_crowd(
+    fn generate_flash_crowd(
         &self,
         rng: &mut StdRng,
         scenario: &mut Scenario,
         users: &[NodeId],
         mut holders: Vec<NodeId>,
     ) -> Vec<Fetch> {
-        let crowd_size = (self.crowd_share * users.len() as f64).round() as usize;
+        let flash_crowd_size = (self.flash_crowd_share * users.len() as f64).round() as usize;
         let mut nodes = users.to_vec();
         nodes.retain(|node| !holders.contains(node));
-        if crowd_size == 0 || nodes.is_empty() {
+        if flash_crowd_size == 0 || nodes.is_empty() {
             return Vec::new();
         }
         let Scenario { lines, files, .. } = scenario;
@@ -391,8 +396,8 @@ impl Peak {
         let name = "Срочный выпуск - прямое включение.mp3".to_owned();
         holders.push(holder);
         holders.sort_unstable();
-        files.push(File { id: file.clone(), name, size: CROWD_FILE_SIZE, holders });
-        (nodes.into_iter().skip(1).take(crowd_size))
+        files.push(File { id: file.clone(), name, size: FLASH_CROWD_FILE_SIZE, holders });
+        (nodes.into_iter().skip(1).take(flash_crowd_size))
             .map(|node| Fetch {
                 id: Id::Number(0),
                 at_s: round_to_thousandths(self.measure_from_s + rng.random::<f64>()),
@@ -496,7 +501,7 @@ mod tests {
             churn_per_minute: 0.05,
             faults_per_action: 2,
             burst: Some(burst),
-            crowd_share: 0.3,
+            flash_crowd_share: 0.3,
             mirrors: Mirrors::Replicated { settle_s: 60.0 },
             has_arbitrary_entries: true,
             has_true_sizes: true,

@@ -50,13 +50,7 @@ pub(super) fn run(testbed: &mut Testbed, has_padding: bool) -> Flags {
         };
         for (index, response) in PING_RESPONSES.into_iter().enumerate() {
             let differences = std::array::from_fn(|pair| before[pair][index] - after[pair][index]);
-            let line = testbed.get_line(trial.friend);
-            flags.record_trial(
-                response,
-                line,
-                trial.is_friend_publisher(),
-                is_significant(&differences),
-            );
+            flags.record_trial(testbed, trial, response, is_significant(&differences));
         }
     }
     flags

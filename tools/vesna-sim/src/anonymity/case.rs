@@ -34,11 +34,11 @@ pub(super) enum Feature {
     OfferLeadOverFirst,
     OfferLeadOverMean,
     OfferLeadOverMutualFriends,
-    OfferLeadOverStrangers,
+    OfferLeadOverNonFriends,
     SummaryLeadOverFirst,
     SummaryLeadOverMean,
     SummaryLeadOverMutualFriends,
-    SummaryLeadOverStrangers,
+    SummaryLeadOverNonFriends,
 
     /// The slots at the end of a route that did not return intact.
     ErasedSlots,

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use vesna_scenario::{Line, LineClass};
+use vesna_scenario::LineClass;
+
+use super::testbed::Testbed;
+use super::trial::Trial;
 
 /// The pairs of windows, one with the stimulus and one without, that a test compares.
 pub(super) const WINDOW_PAIR_COUNT: usize = 8;
@@ -28,11 +31,13 @@ pub struct Flags(pub BTreeMap<(&'static str, &'static str), [FlagCount; 2]>);
 impl Flags {
     pub(super) fn record_trial(
         &mut self,
+        testbed: &Testbed,
+        trial: &Trial,
         response: &'static str,
-        line: &Line,
-        is_publisher: bool,
         is_flagged: bool,
     ) {
+        let (line, is_publisher) =
+            (testbed.get_line(trial.friend), trial.friend == trial.publisher);
         let class = if line.classify() == LineClass::Fiber { "Fiber" } else { "Other" };
         let count = &mut self.0.entry((response, class)).or_default()[usize::from(!is_publisher)];
         count.flagged += u32::from(is_flagged);

@@ -22,12 +22,12 @@ const CONTEXT: &[Feature] =
     &[Uplink, MutualFriendCount, ExpectedClientCount, CandidatePrior, CandidateUplink];
 
 const OFFERS: &[Feature] =
-    &[OfferLeadOverFirst, OfferLeadOverMean, OfferLeadOverMutualFriends, OfferLeadOverStrangers];
+    &[OfferLeadOverFirst, OfferLeadOverMean, OfferLeadOverMutualFriends, OfferLeadOverNonFriends];
 const SUMMARIES: &[Feature] = &[
     SummaryLeadOverFirst,
     SummaryLeadOverMean,
     SummaryLeadOverMutualFriends,
-    SummaryLeadOverStrangers,
+    SummaryLeadOverNonFriends,
 ];
 const SLOTS: &[Feature] = &[ErasedSlots];
 const TIMING: &[Feature] =

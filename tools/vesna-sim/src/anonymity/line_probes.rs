@@ -37,7 +37,7 @@ pub(super) enum Probe {
 struct Test {
     probe: Probe,
     trial: Trial,
-    /// An accomplice and the index of its file: the publisher's, and then one of the friend's.
+    /// A colluder and the index of its file: the publisher's, and then one of the friend's.
     fetches: [(NodeId, usize); 2],
     is_stimulated: bool,
     /// For each response and pair of windows, its mean with the stimulus less its mean without.
@@ -77,19 +77,13 @@ pub(super) fn run(testbed: &mut Testbed, probe: Probe) -> Flags {
     let mut flags = Flags::default();
     for Test { trial, differences, .. } in &tests {
         for (response, differences) in differences {
-            let line = testbed.get_line(trial.friend);
-            flags.record_trial(
-                response,
-                line,
-                trial.is_friend_publisher(),
-                is_significant(differences),
-            );
+            flags.record_trial(testbed, trial, response, is_significant(differences));
         }
     }
     flags
 }
 
-/// Adds the files, and gives each trial two accomplices on fiber for as long as there are any.
+/// Adds the files, and gives each trial two colluders on fiber for as long as there are any.
 fn plan_tests(
     testbed: &mut Testbed,
     probe: Probe,
@@ -99,17 +93,17 @@ fn plan_tests(
     let users = trials.iter().flat_map(|trial| [trial.friend, trial.publisher]);
     let users_and_servers = users.flat_map(|user| [user, testbed.get_server(user)]);
     let used_nodes: BTreeSet<NodeId> = users_and_servers.chain(observers.iter().copied()).collect();
-    let mut accomplices = Vec::from_iter(0..testbed.node_count());
-    accomplices.retain(|&node| {
+    let mut colluders = Vec::from_iter(0..testbed.node_count());
+    colluders.retain(|&node| {
         testbed.get_line(node).classify() == LineClass::Fiber && !used_nodes.contains(&node)
     });
-    accomplices.shuffle(&mut testbed.rng);
+    colluders.shuffle(&mut testbed.rng);
     let mut plan_fetch = |user, is_fetched| {
         let server = testbed.get_server(user);
         let window_bytes =
             testbed.get_line(server).up_kbit * 125.0 * (PING_INTERVAL * STEP_COUNT).as_secs_f64();
         let size = if is_fetched { window_bytes as u64 } else { UNFETCHED_SIZE };
-        Some((accomplices.pop()?, testbed.add_file(None, server, size)))
+        Some((colluders.pop()?, testbed.add_file(None, server, size)))
     };
     let plan_test = |trial: Trial| {
         let fetches = [
@@ -128,9 +122,9 @@ impl Test {
             return;
         }
         let states = [self.is_stimulated, self.probe == Probe::FilePairs];
-        for ((accomplice, file_index), is_running) in self.fetches.into_iter().zip(states) {
+        for ((colluder, file_index), is_running) in self.fetches.into_iter().zip(states) {
             let hash = network.catalog().get_info(&file_index.into()).hash;
-            let (protocol, now) = network.node_mut(accomplice).protocol_mut().expect("it runs");
+            let (protocol, now) = network.node_mut(colluder).protocol_mut().expect("it runs");
             protocol.stop_download(now, &hash);
             protocol.storage_mut().discard_partials();
             if is_running {
@@ -145,9 +139,9 @@ impl Test {
             Probe::FullDownlink
                 if step.is_multiple_of(STEPS_PER_SEARCH) && step <= LAST_SEARCH_STEP =>
             {
-                let ((accomplice, file_index), now) = (self.fetches[0], network.now());
+                let ((colluder, file_index), now) = (self.fetches[0], network.now());
                 let (protocol, uptime) =
-                    network.node_mut(accomplice).protocol_mut().expect("it runs");
+                    network.node_mut(colluder).protocol_mut().expect("it runs");
                 let search = protocol.start_search(uptime, &format_word(file_index));
                 self.get_hit_timer(network)
                     .start_times
@@ -167,9 +161,9 @@ impl Test {
                 vec![("Hit delay", Samples::from_iter(delays_s).compute_mean())]
             }
             Probe::FilePairs => {
-                let (accomplice, file_index) = self.fetches[1];
+                let (colluder, file_index) = self.fetches[1];
                 let hash = network.catalog().get_info(&file_index.into()).hash;
-                let protocol = network.node(accomplice).protocol().expect("it runs");
+                let protocol = network.node(colluder).protocol().expect("it runs");
                 let status = protocol.get_download_status(&hash);
                 vec![("Lower rate", -status.map_or(0.0, |status| status.verified_bytes as f32))]
             }
@@ -181,7 +175,7 @@ impl Test {
     }
 
     fn get_hit_timer<'a>(&self, network: &'a mut Network) -> &'a mut HitTimer {
-        network.node_mut(self.fetches[0].0).get_interceptor_mut().expect("the accomplice has one")
+        network.node_mut(self.fetches[0].0).get_interceptor_mut().expect("the colluder has one")
     }
 }
 

@@ -50,13 +50,13 @@ pub enum Experiment {
     Circuits,
     /// Observers search for a file repeatedly, deliver the query late, and exchange files with users.
     Holders,
-    /// Observers watch a friend's uplink while an accomplice downloads a file.
+    /// Observers watch a friend's uplink while a colluder downloads a file.
     SharedLine,
-    /// Observers time a friend's packets and answers while an accomplice downloads in bursts.
+    /// Observers time a friend's packets and answers while a colluder downloads in bursts.
     Pings,
-    /// Observers fill a friend's downlink in bursts while an accomplice times a file's hits.
+    /// Observers fill a friend's downlink in bursts while a colluder times a file's hits.
     FullDownlink,
-    /// An accomplice downloads a friend's file, while another downloads a second file in bursts.
+    /// A colluder downloads a friend's file, while another downloads a second file in bursts.
     FilePairs,
     /// Observers download from a custodian, and time its other friends.
     Depositors,

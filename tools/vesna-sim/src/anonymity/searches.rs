@@ -35,13 +35,13 @@ const OFFER_FEATURES: [Feature; 4] = [
     Feature::OfferLeadOverFirst,
     Feature::OfferLeadOverMean,
     Feature::OfferLeadOverMutualFriends,
-    Feature::OfferLeadOverStrangers,
+    Feature::OfferLeadOverNonFriends,
 ];
 const SUMMARY_FEATURES: [Feature; 4] = [
     Feature::SummaryLeadOverFirst,
     Feature::SummaryLeadOverMean,
     Feature::SummaryLeadOverMutualFriends,
-    Feature::SummaryLeadOverStrangers,
+    Feature::SummaryLeadOverNonFriends,
 ];
 
 /// When each friend first sent an offer, or a summary, of one query, in seconds.

@@ -1,7 +1,7 @@
 //! The experiment in which observers watch a friend's uplink.
 //!
 //! A node's relay and endpoint share one line. An observer keeps a download of its own running
-//! through a friend's relay, while an accomplice elsewhere starts to download a file. If the
+//! through a friend's relay, while a colluder elsewhere starts to download a file. If the
 //! observer's rate falls, that friend sends the file: as its holder, or as a relay.
 
 use std::time::Duration;
@@ -15,7 +15,7 @@ use super::testbed::{OBSERVER_LINE, Testbed};
 use super::trial::Trial;
 use crate::{Network, NodeId};
 
-/// When the observer's download starts, and when the accomplice's does, in seconds.
+/// When the observer's download starts, and when the colluder's does, in seconds.
 const COVER_START_S: f64 = 2.0;
 const PROBE_START_S: f64 = 16.0;
 const END_S: f64 = 27.0;
@@ -49,8 +49,7 @@ pub(super) fn run(testbed: &mut Testbed) -> Flags {
     let mut flags = Flags::default();
     for (index, Test { trial, .. }) in tests.iter().enumerate() {
         let is_flagged = probed_bytes[index] < MAX_RATE_SHARE * idle_bytes[index];
-        let (line, is_publisher) = (testbed.get_line(trial.friend), trial.is_friend_publisher());
-        flags.record_trial("Slower relaying", line, is_publisher, is_flagged);
+        flags.record_trial(testbed, trial, "Slower relaying", is_flagged);
     }
     flags
 }
@@ -68,7 +67,7 @@ impl Test {
         let mut nodes = std::iter::repeat_with(|| testbed.rng.random_range(0..node_count));
         let is_fiber =
             |&node: &NodeId| testbed.scenario.lines[node as usize].classify() == LineClass::Fiber;
-        let accomplice = nodes.find(is_fiber).expect("the sequence is endless");
+        let colluder = nodes.find(is_fiber).expect("the sequence is endless");
         let holder = testbed.get_server(publisher);
 
         let bytes_per_s = testbed.scenario.lines[friend as usize].up_kbit * 125.0;
@@ -81,7 +80,7 @@ impl Test {
             Id::from(index)
         };
         let cover_file = add_fetch(COVER_START_S, observer, cover_source);
-        add_fetch(PROBE_START_S, accomplice, holder);
+        add_fetch(PROBE_START_S, colluder, holder);
         Self { trial, cover_file }
     }
 

@@ -57,10 +57,6 @@ impl Trial {
         (observers, trials)
     }
 
-    pub(super) fn is_friend_publisher(&self) -> bool {
-        self.friend == self.publisher
-    }
-
     /// Reads the delay of one of the friend's packets, and sends an offer for it to answer.
     pub(super) fn send_ping(&mut self, testbed: &mut Testbed, network: &mut Network) {
         self.packet_delays_s

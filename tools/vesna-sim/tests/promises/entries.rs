@@ -88,7 +88,7 @@ fn death_of_either_active_entry_stalls_a_download_for_less_than_15_s() {
 
 /// Returns a mesh of 30 with a holder, and three more nodes in a row that hang between nodes 0 and 9.
 /// Node 0's entries are the first of the row, which is the faster, and one node of the mesh.
-fn build_peninsula(rng: &mut StdRng) -> Scenario {
+fn build_client_with_isolable_entry(rng: &mut StdRng) -> Scenario {
     let mut links = generate_links(rng, 30);
     let mesh_entry = links.iter().find(|link| link.a.min(link.b) == 0).map(|link| link.a + link.b);
     links.extend([(0, 30), (30, 31), (31, 32), (32, 9)].map(|(a, b)| Link { a, b }));
@@ -130,7 +130,7 @@ fn check_failover(rng: &mut StdRng, scenario: &Scenario, (node, peer): (NodeId, 
 #[test]
 fn entry_that_loses_its_other_friends_gives_way_within_15_s_in_an_idle_network() {
     check_seeds(16, |rng| {
-        let scenario = build_peninsula(rng);
+        let scenario = build_client_with_isolable_entry(rng);
         check_failover(rng, &scenario, (30, 31));
     });
 }
@@ -138,7 +138,7 @@ fn entry_that_loses_its_other_friends_gives_way_within_15_s_in_an_idle_network()
 #[test]
 fn entry_in_a_small_partition_gives_way_within_15_s() {
     check_seeds(16, |rng| {
-        let mut scenario = build_peninsula(rng);
+        let mut scenario = build_client_with_isolable_entry(rng);
         let create_action =
             |id| create_search(id, id as f64 / 40.0 - 2.0, 1 + id as u32 % 28, "absent");
         scenario.actions.extend((100..5000).map(create_action));
@@ -169,7 +169,7 @@ fn fastest_of_twelve_entries_is_active_at_once_and_the_last_one_online_suffices(
 }
 
 #[test]
-fn search_that_a_dead_entry_swallowed_is_sent_again() {
+fn search_that_a_failed_entry_dropped_is_sent_again() {
     check_seeds(8, |rng| {
         let scenario = build_mesh(rng, 30, &[29], 1000);
         let mut network = start_network(rng, &scenario);
