@@ -34,6 +34,8 @@ const COMMON_ROUND_ALLOWANCE: u32 = 3;
 const MAX_HOLDER_COUNT: usize = 64;
 
 /// Above this many hits, a common query is broad. Only a part of its holders answer it.
+///
+/// One common word is broad with any number, since a full relay may have dropped all other hits.
 const MAX_COMMON_HIT_COUNT: usize = 10;
 
 /// The files in a sample from which the loss of one is likely enough to be checked for.
@@ -91,10 +93,11 @@ pub(super) struct Paging {
     failed_round_count: u32,
     max_file_count: usize,
     max_round_count: u32,
+    is_single_word: bool,
 }
 
 impl Paging {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(term_count: usize) -> Self {
         Self {
             found: BTreeSet::new(),
             round: Round::default(),
@@ -106,6 +109,7 @@ impl Paging {
             failed_round_count: 0,
             max_file_count: FILE_ALLOWANCE,
             max_round_count: ROUND_ALLOWANCE,
+            is_single_word: term_count == 1,
         }
     }
 
@@ -170,7 +174,8 @@ impl Paging {
                     > 2 * round.repeated_count * FILE_ALLOWANCE;
                 if is_common {
                     self.max_round_count = COMMON_ROUND_ALLOWANCE;
-                    (share, holder_count.max(round.hit_count) > MAX_COMMON_HIT_COUNT)
+                    let hit_count = holder_count.max(round.hit_count);
+                    (share, self.is_single_word || hit_count > MAX_COMMON_HIT_COUNT)
                 } else {
                     (share, holder_count > MAX_HOLDER_COUNT && has_many_files)
                 }

@@ -122,8 +122,8 @@ impl Searcher {
         context.events.extend(own_matches.files.into_iter().map(to_event));
         let expires_at = context.now + IDLE_TIMEOUT;
         let search = Search {
+            paging: Paging::new(terms.len()),
             terms,
-            paging: Paging::new(),
             phase: Phase::Due,
             state: None,
             has_more_own_files: own_matches.is_truncated,

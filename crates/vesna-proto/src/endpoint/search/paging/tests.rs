@@ -23,8 +23,16 @@ fn sample_with_only_low_tags_or_many_common_hits_is_broad() {
         (0..9, 400, common_flags, SearchState::Paging),
         (0..20, 200, common_flags, SearchState::Incomplete),
     ] {
-        assert_eq!(run_round(&mut Paging::new(), files, tag_step, flags), expected);
+        assert_eq!(run_round(&mut Paging::new(2), files, tag_step, flags), expected);
     }
+}
+
+#[test]
+fn one_common_word_is_broad_however_few_of_its_hits_arrive() {
+    let flags = HitFlags { has_more: true, ..HitFlags::default() };
+    assert_eq!(run_round(&mut Paging::new(1), 0..1, 1, flags), SearchState::Paging);
+    let flags = HitFlags { is_common: true, ..flags };
+    assert_eq!(run_round(&mut Paging::new(1), 0..1, 1, flags), SearchState::Incomplete);
 }
 
 #[test]
@@ -35,7 +43,7 @@ fn many_holders_of_the_same_files_need_not_all_confirm() {
         // These holders could each have 9 files of their own.
         (200, 22, SearchState::Paging),
     ] {
-        let (paging, flags) = (&mut Paging::new(), HitFlags::default());
+        let (paging, flags) = (&mut Paging::new(2), HitFlags::default());
         run_round(paging, 0..40, 100, HitFlags { has_more: true, ..flags });
         run_round(paging, 0..file_count, 1, flags);
         run_round(paging, 0..0, 1, flags);
@@ -48,7 +56,7 @@ fn many_holders_of_the_same_files_need_not_all_confirm() {
 
 #[test]
 fn hit_after_a_long_silence_starts_another_round() {
-    let (mut paging, flags) = (Paging::new(), HitFlags::default());
+    let (mut paging, flags) = (Paging::new(2), HitFlags::default());
     assert_eq!(run_round(&mut paging, 0..1, 1, flags), SearchState::Complete);
     paging.record_hit(Time::ZERO + 2 * MAX_SILENCE, (1, 0), ContentHash([1; 32]), flags);
     assert_eq!(paging.end_round(), SearchState::Paging);
