@@ -71,7 +71,7 @@ impl Message {
             _ if self.get_channel() == Some(Channel::Deposit) => MessageKind::Deposit,
             (Lane::Search, _) if self.get_channel() == Some(Channel::Relay) => MessageKind::Batch,
             (Lane::Search, _) => MessageKind::Client,
-            (_, Some(Kind::Hit)) => MessageKind::Hit,
+            (_, Some(Kind::Hit | Kind::PackedHit)) => MessageKind::Hit,
             (_, Some(Kind::Open)) => MessageKind::Open,
             (_, Some(Kind::Request)) => MessageKind::Request,
             (_, Some(Kind::Status)) => MessageKind::Status,

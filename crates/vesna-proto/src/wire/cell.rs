@@ -30,6 +30,8 @@ pub type Label = u64;
 pub enum Kind {
     /// From a source to a searcher.
     Hit,
+    /// A hit on its way to the source's entry, with the end of its body in its reverse route.
+    PackedHit,
     /// From a downloader that has had no reply yet, with the ticket.
     Open,
     /// From a downloader.
@@ -43,7 +45,8 @@ pub enum Kind {
 }
 
 impl Kind {
-    const KNOWN: [Self; 5] = [Self::Hit, Self::Open, Self::Request, Self::Status, Self::Data];
+    const KNOWN: [Self; 6] =
+        [Self::Hit, Self::PackedHit, Self::Open, Self::Request, Self::Status, Self::Data];
     const CLASS_LEN: u8 = 8;
     const ERROR_CODE: u8 = 4 * Self::CLASS_LEN;
 
@@ -58,6 +61,7 @@ impl Kind {
     pub(crate) fn to_code(self) -> u8 {
         match self {
             Self::Hit => 0,
+            Self::PackedHit => 1,
             Self::Open => Self::CLASS_LEN,
             Self::Request => Self::CLASS_LEN + 1,
             Self::Status => 2 * Self::CLASS_LEN,

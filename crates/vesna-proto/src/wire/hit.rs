@@ -9,8 +9,9 @@
 //! do not fit, the longest are cut and end in an ellipsis, or in one and their extension. The flags
 //! are *more* in bit 0, *common* in bit 3 and *end* in bit 4.
 //!
-//! The holder's entry adds the padding, because a weak holder's uplink limits what it can answer.
-//! Beyond that entry, all hits have one length.
+//! A weak holder's uplink limits what it can answer. So its entry adds the padding, and the holder
+//! *packs* the last 108 bytes of the body into the slots of the reverse route that no relay has
+//! used yet. Beyond that entry, all hits have one length.
 
 use hpke::aead::ChaCha20Poly1305;
 use hpke::kdf::HkdfSha256;
@@ -21,14 +22,18 @@ use rand::rngs::StdRng;
 
 use crate::endpoint::transfer::AccessToken;
 use crate::terms::{cut_text, is_cut, list_fields};
-use crate::wire::{Body, DecodeError, Marks, Reader};
-use crate::{ContentHash, FileInfo, MAX_FILE_SIZE, Tags};
+use crate::wire::{Body, Cell, DecodeError, Kind, Marks, Reader, Route};
+use crate::{ContentHash, FileInfo, LinkId, MAX_FILE_SIZE, Tags};
 
 const TEXTS_LEN: usize = 480;
 const MAX_PLAINTEXT_LEN: usize = 125 + TEXTS_LEN;
 const KEY_LEN: usize = 32;
 const TAG_LEN: usize = 16;
 const PADDED_BODY_LEN: usize = KEY_LEN + size_of::<u16>() + MAX_PLAINTEXT_LEN + 2 * TAG_LEN;
+
+/// The last slots of a route, in which the endpoint that started it has no layer.
+const UNUSED_SLOT_COUNT: u8 = 18;
+const PACKED_LEN: usize = UNUSED_SLOT_COUNT as usize * LinkId::LEN;
 
 const INFO: &[u8] = b"vesna 2 hit";
 
@@ -156,6 +161,25 @@ impl Hit {
         let len = body.as_mut_slice().len();
         body.as_output().extend(std::iter::repeat_n(0, PADDED_BODY_LEN.saturating_sub(len)));
         rng.fill_bytes(&mut body.as_mut_slice()[len..]);
+    }
+
+    /// Moves the end of a sealed hit's body into the unused slots of its reverse route.
+    pub(crate) fn pack(cell: &mut Cell) {
+        let start = cell.get_encoded_len() - PACKED_LEN;
+        let buffer = cell.body.as_output();
+        cell.reverse.0[Route::LEN - PACKED_LEN..].copy_from_slice(&buffer[start..]);
+        buffer.truncate(start);
+        cell.kind = Kind::PackedHit;
+    }
+
+    /// Reverses [`Self::pack`], with new random bytes in the unused slots.
+    pub(crate) fn unpack(cell: &mut Cell, rng: &mut StdRng) {
+        let buffer = cell.body.as_output();
+        buffer.extend(&cell.reverse.0[Route::LEN - PACKED_LEN..]);
+        // The next relay would close its link over a cell that has outgrown the control lane.
+        buffer.truncate(Cell::HEADER_LEN + PADDED_BODY_LEN);
+        cell.reverse.erase_slots(UNUSED_SLOT_COUNT, rng);
+        cell.kind = Kind::Hit;
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {

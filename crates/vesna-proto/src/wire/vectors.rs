@@ -43,6 +43,7 @@ fn search_messages() {
         locator_rate: 5,
         is_draining: true,
         is_leaf: true,
+        unpacks_hits: true,
         sample_bits: 4,
     };
     for (message, channel, fields) in [
@@ -55,7 +56,7 @@ fn search_messages() {
         (
             SearchMessage::EntryStatus(entry_status),
             Channel::ToClient,
-            "82 0000000001 00000002 0000000003 0004 0005 43",
+            "82 0000000001 00000002 0000000003 0004 0005 47",
         ),
         (
             SearchMessage::Attach([Scope::SAMPLE, Scope::LOCATOR].into_iter().collect()),
@@ -79,8 +80,8 @@ fn search_messages() {
 
 #[test]
 fn cells_and_errors() {
-    let kinds = [Kind::Hit, Kind::Open, Kind::Request, Kind::Status, Kind::Data];
-    check(&kinds.map(Kind::to_code), "00 08 09 10 18");
+    let kinds = [Kind::Hit, Kind::PackedHit, Kind::Open, Kind::Request, Kind::Status, Kind::Data];
+    check(&kinds.map(Kind::to_code), "00 01 08 09 10 18");
     let (forward, reverse) = (Route([0x11; Route::LEN]), Route([0x22; Route::LEN]));
     let (marks, body) = (Marks::new(0.5), Body::with_capacity(0));
     let cell = Cell { kind: Kind::Open, label: 1, counter: 2, forward, reverse, marks, body };

@@ -77,3 +77,37 @@ fn endpoints_of_a_next_version_fetch_through_relays_of_this_one() {
         assert!(network.nodes().iter().all(|node| node.traffic().link_down_count == 0));
     });
 }
+
+/// Makes an entry announce what those of the previous release do, and drop what they cannot unpack.
+struct PreviousEntry;
+
+impl Interceptor for PreviousEntry {
+    fn on_send(&mut self, _: &mut Context, _: NodeId, message: &mut Message) -> Verdict {
+        if let Some(SearchMessage::EntryStatus(mut status)) = message.parse_search() {
+            status.unpacks_hits = false;
+            message.bytes = SearchMessage::EntryStatus(status).encode();
+            Channel::ToClient.write(&mut message.bytes);
+        }
+        Verdict::Pass
+    }
+
+    fn on_receive(&mut self, _: &mut Context, _: NodeId, message: &mut Message) -> Verdict {
+        match message.parse_header().and_then(|header| header.kind) {
+            Some(Kind::PackedHit) => Verdict::Drop,
+            _ => Verdict::Pass,
+        }
+    }
+}
+
+#[test]
+fn holder_answers_through_an_entry_that_unpacks_no_hit() {
+    check_seeds(1, |rng| {
+        let scenario = build_chain(rng, 3, 1000);
+        let mut network = start_network(rng, &scenario);
+        network.node_mut(2).set_interceptor(PreviousEntry);
+        network.schedule(create_fault(0.0, vesna_scenario::FaultAction::Kill, 3, 1.0));
+        network.run_for(to_duration(5.0));
+        start_fetch(&mut network, 0);
+        wait_for_completion(&mut network, 0, 60.0);
+    });
+}

@@ -24,7 +24,7 @@ pub(super) const MAX_SAMPLE_LEN: usize = 8;
 const MAX_NARROW_HIT_RATE: f64 = 500.0;
 
 /// The bytes that a typical hit takes of an uplink.
-const HIT_LEN: f64 = 800.0;
+const HIT_LEN: f64 = 600.0;
 
 /// The most hits per second that say that the node has many matches.
 const MAX_BROAD_HIT_RATE: f64 = 30.0;
