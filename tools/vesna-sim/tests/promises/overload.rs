@@ -152,3 +152,22 @@ fn common_word_in_a_small_library_takes_few_bytes_and_hides_no_popular_file() {
         assert!((500..2000).contains(&others.len()), "{} other results", others.len());
     });
 }
+
+#[test]
+fn weak_bridge_exceeds_its_budget_for_queries_that_have_no_other_path() {
+    check_seeds(2, |rng| {
+        let mut scenario = build_chain(rng, 4, 1);
+        scenario.lines.iter_mut().for_each(|line| (line.up_kbit, line.loss_percent) = (2e4, 0.0));
+        // The 400 queries a second take 60% of this uplink.
+        scenario.lines[2].up_kbit = 1400.0;
+        scenario.actions.extend((0..4000).map(|id| {
+            let query = if id % 40 == 0 { QUERY } else { "absent" };
+            create_search(id, 1.0 + id as f64 / 400.0, 0, query)
+        }));
+        let mut network = start_network(rng, &scenario);
+        network.run_until(to_duration(20.0));
+        let is_result = |event: &&HistoryEvent| matches!(event, HistoryEvent::Result { .. });
+        let found_count = network.collect_history().iter().filter(is_result).count();
+        assert!(found_count >= 95, "{found_count} of 100 searches found the file");
+    });
+}
