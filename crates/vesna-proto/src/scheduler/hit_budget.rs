@@ -23,6 +23,12 @@ const MIN_BURST: f64 = 32_000.0;
 
 pub(super) struct HitBudget([TokenBucket; 4]);
 
+/// Limits the redundant and background hits on one link to their share of that link's rate.
+///
+/// Their share of a few fast uplinks would fill a slower friend's downlink, ahead of the narrow
+/// hits from its other friends.
+pub(super) struct LinkHitBudget(TokenBucket);
+
 /// Returns the share of the uplink that hits of `class` get while there are no others.
 pub(super) fn get_share(class: HitClass) -> f64 {
     LIMITS[count_limits(class) - 1].1
@@ -32,6 +38,10 @@ fn count_limits(class: HitClass) -> usize {
     LIMITS.partition_point(|&(first_class, _)| first_class <= class)
 }
 
+fn set_limit(bucket: &mut TokenBucket, rate: f64) {
+    bucket.set_rate(rate, rate.max(MIN_BURST));
+}
+
 impl HitBudget {
     pub(super) fn new() -> Self {
         Self(std::array::from_fn(|_| TokenBucket::new(1.0, MIN_BURST)))
@@ -39,7 +49,7 @@ impl HitBudget {
 
     pub(super) fn set_uplink_rate(&mut self, rate: f64) {
         for (bucket, (_, share)) in self.0.iter_mut().zip(LIMITS) {
-            bucket.set_rate(rate * share, (rate * share).max(MIN_BURST));
+            set_limit(bucket, rate * share);
         }
     }
 
@@ -63,5 +73,23 @@ impl HitBudget {
     /// Returns when each limit has a balance again.
     pub(super) fn iter_ready_times(&self) -> impl Iterator<Item = Time> {
         self.0.iter().map(|bucket| bucket.get_ready_time(1.0))
+    }
+}
+
+impl LinkHitBudget {
+    pub(super) fn new() -> Self {
+        Self(TokenBucket::new(1.0, MIN_BURST))
+    }
+
+    /// Returns whether a hit of `class` may leave on a link that carries `link_rate` bytes a second.
+    pub(super) fn allows_hit(&mut self, now: Time, class: HitClass, link_rate: f64) -> bool {
+        set_limit(&mut self.0, link_rate * get_share(HitClass::Redundant));
+        class < HitClass::Redundant || self.0.refill(now) >= 0.0
+    }
+
+    pub(super) fn charge_hit(&mut self, class: HitClass, len: f64) {
+        if class >= HitClass::Redundant {
+            self.0.take(len);
+        }
     }
 }

@@ -23,11 +23,19 @@ fn create_hit(class: HitClass, label: Label, file_tag: u32) -> Cell {
     Cell { kind: Kind::Hit, label, counter, forward, reverse, marks, body }
 }
 
-/// Pushes the cells of each millisecond for 20 s, and returns the label and tag of each sent hit.
 fn forward_hits(list_cells: impl Fn(u32) -> Vec<Cell>) -> Vec<(Label, u32)> {
+    forward_hits_on_link(f64::INFINITY, list_cells)
+}
+
+/// Pushes the cells of each millisecond for 20 s, and returns the label and tag of each sent hit.
+fn forward_hits_on_link(
+    link_rate: f64,
+    list_cells: impl Fn(u32) -> Vec<Cell>,
+) -> Vec<(Label, u32)> {
     let (mut scheduler, mut now, mut sent) = (Scheduler::new(), Time::ZERO, Vec::new());
     scheduler.add_link(NEXT, 1);
     scheduler.set_uplink_rate(1e6 / PAYLOAD_SHARE);
+    scheduler.set_link_rate(NEXT, link_rate / PAYLOAD_SHARE);
     for millisecond in 0..20_000 {
         now = now + Duration::from_millis(1);
         scheduler.handle_timeout(now);
@@ -64,6 +72,14 @@ fn each_class_gets_its_share_of_an_idle_line() {
         (HitClass::Background, 0.03),
     ] {
         assert_share(&forward_hits(|index| vec![create_hit(class, index.into(), 0)]), expected);
+    }
+}
+
+#[test]
+fn redundant_hits_get_their_share_of_a_slower_link() {
+    for (class, expected) in [(HitClass::Page, 0.34), (HitClass::Redundant, 0.08 / 4.0)] {
+        let list_cells = |index: u32| vec![create_hit(class, index.into(), 0)];
+        assert_share(&forward_hits_on_link(1e6 / 4.0, list_cells), expected);
     }
 }
 

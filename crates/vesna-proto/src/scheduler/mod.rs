@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use self::hit_budget::HitBudget;
+use self::hit_budget::{HitBudget, LinkHitBudget};
 use self::hit_filter::HitFilter;
 use self::hit_queue::HitQueue;
 use self::queue::FairQueue;
@@ -84,6 +84,7 @@ struct LinkQueues {
     /// For each [`Class`], the virtual time at which this link is served next.
     start_tags: [f64; 2],
     hits: HitQueue,
+    hit_budget: LinkHitBudget,
     errors: VecDeque<(Time, RouteError)>,
     shedder: Shedder,
     rate: f64,
@@ -128,6 +129,7 @@ impl Scheduler {
             queues: Default::default(),
             start_tags: [0.0; 2],
             hits: HitQueue::default(),
+            hit_budget: LinkHitBudget::new(),
             errors: VecDeque::new(),
             shedder: Shedder::new(key),
             rate: f64::INFINITY,
@@ -378,9 +380,13 @@ impl Scheduler {
         now: Time,
         is_ready: &dyn Fn(LinkId) -> bool,
     ) -> Option<(LinkId, Vec<u8>)> {
-        let ((class, ..), index) = (self.links.iter().enumerate())
-            .filter_map(|(index, link)| Some((link.hits.peek()?, index)))
-            .filter(|&(_, index)| is_ready(self.links[index].id))
+        let ((class, ..), index) = (self.links.iter_mut().enumerate())
+            .filter_map(|(index, link)| {
+                let (order, rate) = (link.hits.peek()?, link.rate.min(self.uplink_rate));
+                let is_sendable =
+                    is_ready(link.id) && link.hit_budget.allows_hit(now, order.0, rate);
+                is_sendable.then_some((order, index))
+            })
             .min()?;
         if self.hit_budget.find_blocked_class(now).is_some_and(|blocked| class >= blocked) {
             return None;
@@ -389,6 +395,7 @@ impl Scheduler {
         let link = &mut self.links[index];
         let mut cell = link.hits.pop()?;
         self.hit_budget.charge_hit(class, cell.get_encoded_len() as f64, is_idle);
+        link.hit_budget.charge_hit(class, cell.get_encoded_len() as f64);
         self.sent_hits.record(now, cell.get_encoded_len());
         // A hit stands for a new circuit.
         let rate = self.usage.estimate_initial_rate(now, self.uplink_rate);
