@@ -85,10 +85,8 @@ impl HitQueue {
         self.hits.insert((class, rank, self.sequence), Box::new(hit));
 
         let mut dropped_count = 0;
-        while self.queued_bytes > max_bytes
-            && let Some((_, hit)) = self.hits.pop_last()
-        {
-            self.release(&hit);
+        while self.queued_bytes > max_bytes {
+            self.drop_last();
             dropped_count += 1;
         }
         dropped_count
@@ -103,6 +101,13 @@ impl HitQueue {
         let (_, hit) = self.hits.pop_first()?;
         self.release(&hit);
         Some(hit.cell)
+    }
+
+    /// Drops the least informative hit.
+    pub(super) fn drop_last(&mut self) {
+        if let Some((_, hit)) = self.hits.pop_last() {
+            self.release(&hit);
+        }
     }
 
     /// Drops the hits that have waited too long, and returns their number.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{PAYLOAD_SHARE, Scheduler};
+use super::{MAX_QUEUED_HIT_BYTES, PAYLOAD_SHARE, Scheduler};
 use crate::route::Route;
 use crate::wire::hit::{FILE_TAG_COUNT, HitClass};
 use crate::wire::{Body, Cell, CellHeader, Kind, Label};
@@ -119,4 +119,21 @@ fn broad_query_keeps_its_first_hit_and_its_lowest_tags() {
         assert!([4000, 0, 4, 8, 12, 16, 20].iter().all(|&tag| sent.contains(&(label, tag))));
     }
     assert_share(&sent, 0.03);
+}
+
+#[test]
+fn hits_of_all_links_have_one_limit_and_the_longest_queue_yields() {
+    let mut scheduler = Scheduler::new();
+    scheduler.set_uplink_rate(1e8);
+    for (byte, hit_count) in (10..20).map(|byte| (byte, 1000)).chain([(2, 100)]) {
+        let link = LinkId::from_bytes([byte; LinkId::LEN]);
+        scheduler.add_link(link, 1);
+        for label in 0..hit_count {
+            scheduler.push_cell(Time::ZERO, ARRIVAL, link, create_hit(HitClass::Page, label, 0));
+        }
+    }
+    let queued_bytes = scheduler.get_queued_bytes();
+    assert!(queued_bytes <= MAX_QUEUED_HIT_BYTES);
+    scheduler.remove_link(NEXT);
+    assert_eq!(queued_bytes - scheduler.get_queued_bytes(), 100 * HIT_LEN);
 }

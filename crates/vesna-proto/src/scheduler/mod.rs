@@ -46,6 +46,9 @@ const CONTROL_SHARE: f64 = 0.25;
 /// The bounds of the bytes of hits that wait for one link.
 const HIT_QUEUE_LIMITS: (usize, usize) = (64 << 10, 1 << 20);
 
+/// The bytes of the hits of all links. A queued hit takes nearly twice its length in memory.
+const MAX_QUEUED_HIT_BYTES: usize = 2 << 20;
+
 /// The bytes of data that may wait for a link that has not sent any yet: one full request.
 const MAX_INITIAL_BURST: usize = 64 * MAX_MESSAGE_LEN;
 
@@ -244,6 +247,13 @@ impl Scheduler {
                 .clamp(HIT_QUEUE_LIMITS.0, HIT_QUEUE_LIMITS.1);
             let priority = self.hit_filter.classify_hit(now, link.key, &cell, uplink_rate);
             self.dropped_count += link.hits.push(now, arrival, cell, priority, limit);
+            while self.get_queued_hit_bytes() > MAX_QUEUED_HIT_BYTES
+                && let Some(link) =
+                    self.links.iter_mut().max_by_key(|link| link.hits.get_queued_bytes())
+            {
+                link.hits.drop_last();
+                self.dropped_count += 1;
+            }
             return;
         }
         link.queues[class as usize].push(now, arrival, cell);
@@ -349,8 +359,11 @@ impl Scheduler {
 
     pub(crate) fn get_queued_bytes(&self) -> usize {
         let queues = self.links.iter().flat_map(|link| &link.queues);
-        let hit_bytes = self.links.iter().map(|link| link.hits.get_queued_bytes());
-        queues.map(FairQueue::get_queued_bytes).chain(hit_bytes).sum()
+        queues.map(FairQueue::get_queued_bytes).sum::<usize>() + self.get_queued_hit_bytes()
+    }
+
+    fn get_queued_hit_bytes(&self) -> usize {
+        self.links.iter().map(|link| link.hits.get_queued_bytes()).sum()
     }
 
     /// Returns the weight of the circuits that wait on `lane`, and at least that of one.
