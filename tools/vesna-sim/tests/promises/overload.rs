@@ -7,6 +7,7 @@ use rand::rngs::StdRng;
 use vesna_proto::Tuning;
 use vesna_scenario::generate::{Burst, Peak};
 use vesna_scenario::{File, HistoryEvent, Report, Scenario};
+use vesna_sim::Network;
 
 use crate::recorder::{Recorder, check_routing};
 use crate::support::*;
@@ -57,6 +58,11 @@ fn measure_recall(rng: &mut StdRng, scenario: &Scenario) -> Vec<f64> {
     scenario.header.duration_s += 10.0;
     let report = Report::build(&[(&scenario, &network.collect_history())]);
     report.timeline.iter().filter_map(|interval| interval.recall.share).collect()
+}
+
+fn count_results(network: &Network) -> usize {
+    let is_result = |event: &&HistoryEvent| matches!(event, HistoryEvent::Result { .. });
+    network.collect_history().iter().filter(is_result).count()
 }
 
 #[test]
@@ -166,8 +172,23 @@ fn weak_bridge_exceeds_its_budget_for_queries_that_have_no_other_path() {
         }));
         let mut network = start_network(rng, &scenario);
         network.run_until(to_duration(20.0));
-        let is_result = |event: &&HistoryEvent| matches!(event, HistoryEvent::Result { .. });
-        let found_count = network.collect_history().iter().filter(is_result).count();
+        let found_count = count_results(&network);
         assert!(found_count >= 95, "{found_count} of 100 searches found the file");
+    });
+}
+
+#[test]
+fn burst_of_searches_lists_a_bounded_number_of_own_files() {
+    check_seeds(1, |rng| {
+        let mut scenario = build_chain(rng, 2, 1);
+        scenario.files.extend((1..=1000usize).map(|index| {
+            let name = format!("Interview {index}.mp3");
+            File { id: index.into(), name, size: 32, holders: vec![0] }
+        }));
+        scenario.actions.extend((0..13).map(|id| create_search(id, 1.0, 0, "interview")));
+        scenario.actions.push(create_search(13, 7.0, 0, "interview"));
+        let mut network = start_network(rng, &scenario);
+        network.run_until(to_duration(10.0));
+        assert_eq!(count_results(&network), 3 * 1000 + 10 * 64 + 1000);
     });
 }

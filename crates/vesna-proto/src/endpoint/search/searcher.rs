@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::paging::Paging;
 use crate::endpoint::transfer::Source;
 use crate::endpoint::{Context, Path};
+use crate::rate::TokenBucket;
 use crate::route::VirtualHops;
 use crate::terms::{extract_file_terms, extract_terms};
 use crate::wire::hit::{Hit, QueryKey};
@@ -38,6 +39,14 @@ const MAX_COUNTED_SOURCES: usize = 99;
 
 /// The most of the node's own files that a search reports.
 const MAX_OWN_RESULT_COUNT: usize = 1000;
+
+/// The own files that all searches report per second, and in a burst. The node keeps about 1 KB for
+/// each result of a search.
+const OWN_RESULT_RATE: f64 = 200.0;
+const OWN_RESULT_BURST: f64 = 3000.0;
+
+/// The own files that a search reports while that budget is spent.
+const MIN_OWN_RESULT_COUNT: usize = 64;
 
 /// Why a search was not started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -87,7 +96,6 @@ enum Phase {
     Idle,
 }
 
-#[derive(Default)]
 pub(crate) struct Searcher {
     queries: BTreeMap<QueryId, OwnQuery>,
     /// When each query was sent, oldest first.
@@ -97,12 +105,27 @@ pub(crate) struct Searcher {
     due_locators: Vec<ContentHash>,
     /// No search needs attention before this time.
     poll_at: Option<Time>,
+    own_result_budget: TokenBucket,
     search_count: u64,
     pub(crate) sent_query_count: u64,
     pub(crate) sent_locator_count: u64,
 }
 
 impl Searcher {
+    pub(crate) fn new() -> Self {
+        Self {
+            queries: BTreeMap::new(),
+            sent: VecDeque::new(),
+            searches: BTreeMap::new(),
+            due_locators: Vec::new(),
+            poll_at: None,
+            own_result_budget: TokenBucket::new(OWN_RESULT_RATE, OWN_RESULT_BURST),
+            search_count: 0,
+            sent_query_count: 0,
+            sent_locator_count: 0,
+        }
+    }
+
     pub(crate) fn start_search(
         &mut self,
         context: &mut Context<'_>,
@@ -117,7 +140,10 @@ impl Searcher {
         }
         self.search_count += 1;
         let id = SearchId(self.search_count);
-        let own_matches = context.storage.find_by_terms(&terms, MAX_OWN_RESULT_COUNT, 0);
+        let balance = self.own_result_budget.refill(context.now) as usize;
+        let limit = balance.clamp(MIN_OWN_RESULT_COUNT, MAX_OWN_RESULT_COUNT);
+        let own_matches = context.storage.find_by_terms(&terms, limit, 0);
+        self.own_result_budget.take(own_matches.files.len().min(balance) as f64);
         let to_event = |file| Event::SearchResult { search: id, file, source_count: 0 };
         context.events.extend(own_matches.files.into_iter().map(to_event));
         let expires_at = context.now + IDLE_TIMEOUT;
