@@ -8,7 +8,7 @@
 //!
 //! A query's terms are on the wire, so a change to them or to the two Unicode dependencies is a
 //! change of the protocol version. A file may gain terms, if the library derives its stored ones
-//! again. The judgement can change freely.
+//! again. The ranking can change freely.
 
 mod date;
 mod fields;

@@ -143,7 +143,7 @@ mod tests {
 
     const FRIENDS: [LinkId; 2] = [LinkId::from_bytes([1; 6]), LinkId::from_bytes([2; 6])];
 
-    /// Room for 200 hits.
+    /// The length of 200 hits.
     const MAX_BYTES: usize = 200 * Cell::HEADER_LEN;
 
     fn push(queue: &mut HitQueue, friend: usize, (label, file_tag): (Label, u32), class: HitClass) {

@@ -17,7 +17,7 @@ pub(crate) fn list_fields(FileInfo { name, directory, tags, .. }: &FileInfo) -> 
     [name, directory, &tags.title, &tags.artist, &tags.album, &tags.date].map(String::as_str)
 }
 
-/// Shortens `text` to `max_len` bytes, which must leave room for the mark and an extension.
+/// Shortens `text` to `max_len` bytes, which must exceed the mark and an extension.
 pub(crate) fn cut_text(text: &str, max_len: usize) -> Cow<'_, str> {
     if text.len() <= max_len {
         return text.into();

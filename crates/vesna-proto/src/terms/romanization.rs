@@ -30,8 +30,8 @@ pub(super) struct Romanization {
 }
 
 impl Romanization {
-    pub(super) const STANDARD: Self = Self::replacing(&[]);
-    const UKRAINIAN: Self = Self::replacing(&[('г', "h")]);
+    pub(super) const STANDARD: Self = Self::from_letters(&[]);
+    const UKRAINIAN: Self = Self::from_letters(&[('г', "h")]);
 
     /// `Čajkovskij`, once its diacritics are removed. In a file they are expanded instead.
     const SCIENTIFIC: Self = Self {
@@ -42,9 +42,9 @@ impl Romanization {
 
     #[rustfmt::skip]
     const COMMON: [Self; 6] = [
-        Self::replacing(&[('ж', "j")]),
-        Self::replacing(&[('х', "x")]),
-        Self::replacing(&[('х', "ch")]),
+        Self::from_letters(&[('ж', "j")]),
+        Self::from_letters(&[('х', "x")]),
+        Self::from_letters(&[('х', "ch")]),
         // German
         Self {
             letters: &[
@@ -72,7 +72,7 @@ impl Romanization {
         },
     ];
 
-    const fn replacing(letters: &'static [(char, &'static str)]) -> Self {
+    const fn from_letters(letters: &'static [(char, &'static str)]) -> Self {
         Self { letters, marks: &[], min_letter_count: 0 }
     }
 

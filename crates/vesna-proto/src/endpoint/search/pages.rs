@@ -1,8 +1,8 @@
 //! The pages that a holder is sending.
 //!
 //! Each match is on a page or not by its own random draw, so no page shows that two files have one
-//! holder. Pages with different matches take turns on the line, so repeating a common word delays
-//! a series and does not hide it.
+//! holder. Pages with different matches share the line round-robin, so repeating a common word
+//! delays a series and does not hide it.
 //!
 //! The last hit of a page says whether the holder has more. It names any match, even one that the
 //! query leaves out: a choice among the others would show which of them this holder lacks.
@@ -30,7 +30,7 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The most pages at a time, and the most of them that have the same matches.
 const MAX_PAGE_COUNT: usize = 12;
-const MAX_SAME_COUNT: usize = 3;
+const MAX_DUPLICATE_PAGE_COUNT: usize = 3;
 
 /// The most hits per second for all pages together.
 const MAX_HIT_RATE: f64 = 300.0;
@@ -56,7 +56,7 @@ struct Page {
 }
 
 pub(super) struct Pages {
-    /// The first one has the next turn.
+    /// The first one sends the next hit.
     pages: VecDeque<Page>,
     hit_budget: TokenBucket,
     listing_budget: TokenBucket,
@@ -143,7 +143,7 @@ impl Pages {
     /// Returns whether a page of `len` hits may start. It displaces a longer one if it must.
     fn try_reserve(&mut self, match_digest: u64, len: usize) -> bool {
         if self.pages.iter().filter(|page| page.match_digest == match_digest).count()
-            >= MAX_SAME_COUNT
+            >= MAX_DUPLICATE_PAGE_COUNT
         {
             return false;
         }

@@ -79,7 +79,7 @@ struct Round {
 }
 
 pub(super) struct Paging {
-    pub(super) found: BTreeSet<ContentHash>,
+    pub(super) found_hashes: BTreeSet<ContentHash>,
     round: Round,
     /// The finished rounds.
     round_count: u32,
@@ -99,7 +99,7 @@ pub(super) struct Paging {
 impl Paging {
     pub(super) fn new(term_count: usize) -> Self {
         Self {
-            found: BTreeSet::new(),
+            found_hashes: BTreeSet::new(),
             round: Round::default(),
             round_count: 0,
             share: None,
@@ -129,12 +129,12 @@ impl Paging {
         hash: ContentHash,
         flags: HitFlags,
     ) {
-        let HitFlags { has_more, is_common, is_end, .. } = flags;
+        let HitFlags { has_more, is_common, is_end } = flags;
         let round = &mut self.round;
         self.latency.get_or_insert((now - round.started_at).min(MAX_LATENCY));
-        let is_new = !self.found.contains(&hash);
-        if self.found.len() <= MAX_LISTED_COUNT {
-            self.found.insert(hash);
+        let is_new = !self.found_hashes.contains(&hash);
+        if self.found_hashes.len() <= MAX_LISTED_COUNT {
+            self.found_hashes.insert(hash);
         }
         round.has_stalled |= round.hit_count > 0 && now > round.last_hit_at + MAX_SILENCE;
         round.last_hit_at = round.last_hit_at.max(now);
@@ -188,18 +188,18 @@ impl Paging {
         };
         self.share = Some(share.min(1.0));
         self.round_count += 1;
-        let is_exhausted = self.found.len() >= self.max_file_count
+        let is_exhausted = self.found_hashes.len() >= self.max_file_count
             || self.round_count >= self.max_round_count
             || self.failed_round_count >= MAX_FAILED_ROUND_COUNT;
         if is_broad || is_exhausted { SearchState::Incomplete } else { SearchState::Paging }
     }
 
     /// Renews the allowances, and returns whether another page can exclude all that is found.
-    pub(super) fn extend(&mut self) -> bool {
-        self.max_file_count = (self.found.len() + PAGE_LEN / 2).min(MAX_LISTED_COUNT + 1);
+    pub(super) fn renew_allowances(&mut self) -> bool {
+        self.max_file_count = (self.found_hashes.len() + PAGE_LEN / 2).min(MAX_LISTED_COUNT + 1);
         self.max_round_count = self.round_count + ROUND_ALLOWANCE;
         self.failed_round_count = 0;
-        self.found.len() <= MAX_LISTED_COUNT
+        self.found_hashes.len() <= MAX_LISTED_COUNT
     }
 
     /// Adds the round to the evidence that the list is complete, and returns whether that suffices.
@@ -211,12 +211,12 @@ impl Paging {
             return self.holder_count == 0 && new_count < MIN_CHECKED_COUNT && !has_stalled;
         };
         // Each of these holders has more files than a sample, so a quorum has some of them twice.
-        let quorum = (self.found.len() / MAX_SAMPLE_LEN + 1).max(MIN_QUORUM);
+        let quorum = (self.found_hashes.len() / MAX_SAMPLE_LEN + 1).max(MIN_QUORUM);
         if new_count > 0 {
             (self.miss_probability, self.failed_round_count) = (1.0, 0);
         } else if share == 1.0 && truncated_count == 0 && end_count >= self.holder_count.min(quorum)
         {
-            self.miss_probability *= compute_false_positive_rate(self.found.len());
+            self.miss_probability *= compute_false_positive_rate(self.found_hashes.len());
             return self.miss_probability <= MAX_MISS_PROBABILITY;
         } else {
             self.failed_round_count += 1;

@@ -13,8 +13,8 @@ const LIFETIME: Duration = Duration::from_secs(2);
 pub(super) struct RecentTargets(VecDeque<(Time, Target, u32)>);
 
 impl RecentTargets {
-    /// Records `target`, and returns its new [`Self::count`].
-    pub(super) fn record(&mut self, now: Time, target: Target) -> u32 {
+    /// Records `target`, and returns its new [`Self::count_repeats`].
+    pub(super) fn record_target(&mut self, now: Time, target: Target) -> u32 {
         let target = target.normalize();
         match self.0.iter_mut().rfind(|(at, other, _)| *other == target && now - *at < LIFETIME / 2)
         {
@@ -26,11 +26,11 @@ impl RecentTargets {
                 self.0.push_back((now, target, 1));
             }
         }
-        self.count(target)
+        self.count_repeats(target)
     }
 
     /// Returns how often the terms of `target` were recorded in the last 1 to 2 s.
-    pub(super) fn count(&self, target: Target) -> u32 {
+    pub(super) fn count_repeats(&self, target: Target) -> u32 {
         let target = target.normalize();
         self.0.iter().filter(|(_, other, _)| *other == target).map(|&(.., count)| count).sum()
     }

@@ -83,7 +83,7 @@ impl Responder {
         if scope == Scope::LOCATOR || match_count == 0 {
             return match_count > 0;
         }
-        let repeat_count = self.recent_targets.record(context.now, target);
+        let repeat_count = self.recent_targets.record_target(context.now, target);
         scope == Scope::PAGE
             || match_count <= MAX_SAMPLE_LEN
             || self.broad_budget.try_take(context.now, 1, repeat_count)
@@ -92,7 +92,7 @@ impl Responder {
     /// Sends the hits for a query that was requested from the entry `link`.
     pub(crate) fn handle_query(&mut self, context: &mut Context<'_>, link: LinkId, query: &Query) {
         let (now, scope, target) = (context.now, query.body.scope, query.body.target);
-        let repeat_count = self.recent_targets.count(target);
+        let repeat_count = self.recent_targets.count_repeats(target);
         let is_common = repeat_count >= COMMON_COUNT;
         let Matches { mut files, is_truncated } = find_matches(context, scope, target);
         if scope == Scope::PAGE {

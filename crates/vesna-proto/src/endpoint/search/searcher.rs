@@ -31,7 +31,7 @@ const MAX_RESENT_AGE: Duration = Duration::from_secs(12);
 const MAX_QUERY_COUNT: usize = 8192;
 
 /// The most hits that are opened for one query. A popular file's holders count against it, and
-/// must leave room for a rare file that matches too.
+/// must not exclude a rare file that matches too.
 const MAX_HIT_COUNT: usize = 8192;
 
 /// Bounds the work of counting one file's hits.
@@ -60,14 +60,14 @@ pub enum SearchError {
 }
 
 #[derive(Clone)]
-enum Goal {
+enum QueryPurpose {
     Terms { search: SearchId, terms: Vec<Term> },
     File(ContentHash),
 }
 
 /// A query that waits for its hits.
 struct OwnQuery {
-    goal: Goal,
+    purpose: QueryPurpose,
     key: QueryKey,
     hops: VirtualHops,
     entry: LinkId,
@@ -80,7 +80,7 @@ struct Search {
     terms: Vec<Term>,
     paging: Paging,
     phase: Phase,
-    /// What was last judged of the network's answers.
+    /// The state after the last round, without regard to the node's own files.
     state: Option<SearchState>,
     /// Whether this node has more matches than were reported, so that the list is never complete.
     has_more_own_files: bool,
@@ -99,7 +99,7 @@ enum Phase {
 pub(crate) struct Searcher {
     queries: BTreeMap<QueryId, OwnQuery>,
     /// When each query was sent, oldest first.
-    sent: VecDeque<(Time, QueryId)>,
+    send_times: VecDeque<(Time, QueryId)>,
     searches: BTreeMap<SearchId, Search>,
     /// The locators that wait for an entry.
     due_locators: Vec<ContentHash>,
@@ -115,7 +115,7 @@ impl Searcher {
     pub(crate) fn new() -> Self {
         Self {
             queries: BTreeMap::new(),
-            sent: VecDeque::new(),
+            send_times: VecDeque::new(),
             searches: BTreeMap::new(),
             due_locators: Vec::new(),
             poll_at: None,
@@ -163,7 +163,7 @@ impl Searcher {
     /// Resumes an incomplete search, and returns whether it can find more.
     pub(crate) fn continue_search(&mut self, context: &mut Context<'_>, id: SearchId) -> bool {
         let Some(search) = self.searches.get_mut(&id) else { return false };
-        if search.state == Some(SearchState::Incomplete) && search.paging.extend() {
+        if search.state == Some(SearchState::Incomplete) && search.paging.renew_allowances() {
             search.set_state(context, id, SearchState::Paging);
         }
         let is_running = search.phase != Phase::Idle;
@@ -178,7 +178,7 @@ impl Searcher {
     pub(crate) fn send_locator(&mut self, context: &mut Context<'_>, hash: ContentHash) {
         let (key, public_key) = QueryKey::generate(context.rng);
         let body = QueryBody::new(Scope::LOCATOR, public_key, Target(hash.to_locator().0));
-        match self.send_query(context, Goal::File(hash), key, body) {
+        match self.send_query(context, QueryPurpose::File(hash), key, body) {
             Some(_) => self.sent_locator_count += 1,
             None => self.due_locators.push(hash),
         }
@@ -186,13 +186,18 @@ impl Searcher {
 
     /// Schedules again the recent queries whose hits would have come through `entry`.
     pub(crate) fn handle_entry_lost(&mut self, now: Time, entry: LinkId) {
-        for (_, id) in self.sent.iter().rev().take_while(|(at, _)| now - *at < MAX_RESENT_AGE) {
-            match self.queries.get(id).filter(|query| query.entry == entry).map(|query| &query.goal)
+        for (_, id) in self.send_times.iter().rev().take_while(|(at, _)| now - *at < MAX_RESENT_AGE)
+        {
+            match self
+                .queries
+                .get(id)
+                .filter(|query| query.entry == entry)
+                .map(|query| &query.purpose)
             {
-                Some(Goal::File(hash)) if !self.due_locators.contains(hash) => {
+                Some(QueryPurpose::File(hash)) if !self.due_locators.contains(hash) => {
                     self.due_locators.push(*hash);
                 }
-                Some(Goal::Terms { search, .. }) => {
+                Some(QueryPurpose::Terms { search, .. }) => {
                     self.searches.entry(*search).and_modify(|search| search.phase = Phase::Due);
                 }
                 _ => {}
@@ -223,10 +228,10 @@ impl Searcher {
         if !query.hits.insert((file_key, *hit.token.ticket.first_chunk()?)) {
             return None;
         }
-        match &query.goal {
-            Goal::File(hash) if *hash != hit.file.hash => return None,
-            Goal::File(_) => {}
-            Goal::Terms { search: id, terms } => {
+        match &query.purpose {
+            QueryPurpose::File(hash) if *hash != hit.file.hash => return None,
+            QueryPurpose::File(_) => {}
+            QueryPurpose::Terms { search: id, terms } => {
                 // The query carried only the first terms, and the source may lie.
                 let file_terms = extract_file_terms(&hit.file);
                 let is_match = hit.is_cut() || terms.iter().all(|term| file_terms.contains(term));
@@ -260,7 +265,7 @@ impl Searcher {
 
     pub(crate) fn handle_timeout(&mut self, context: &mut Context<'_>) {
         let now = context.now;
-        while let Some((_, id)) = self.sent.pop_front_if(|(at, _)| now - *at >= HIT_TIMEOUT) {
+        while let Some((_, id)) = self.send_times.pop_front_if(|(at, _)| now - *at >= HIT_TIMEOUT) {
             self.queries.remove(&id);
         }
         if self.poll_at.take_if(|poll_at| *poll_at <= now).is_some() {
@@ -272,7 +277,12 @@ impl Searcher {
     }
 
     pub(crate) fn poll_timeout(&self) -> Option<Time> {
-        self.sent.front().map(|&(at, _)| at + HIT_TIMEOUT).into_iter().chain(self.poll_at).min()
+        self.send_times
+            .front()
+            .map(|&(at, _)| at + HIT_TIMEOUT)
+            .into_iter()
+            .chain(self.poll_at)
+            .min()
     }
 
     pub(crate) fn count_records(&self) -> usize {
@@ -295,13 +305,14 @@ impl Searcher {
             if let Some(share) = search.paging.share {
                 body.scope = Scope::PAGE;
                 body.extension =
-                    PageRequest::encode(share, &public_key, search.paging.found.iter());
+                    PageRequest::encode(share, &public_key, search.paging.found_hashes.iter());
             }
             (search.phase, search.expires_at) = (Phase::Collecting, now + HIT_TIMEOUT);
-            query = Some((Goal::Terms { search: id, terms: search.terms.clone() }, key, body));
+            query =
+                Some((QueryPurpose::Terms { search: id, terms: search.terms.clone() }, key, body));
         }
         let query_id =
-            query.and_then(|(goal, key, body)| self.send_query(context, goal, key, body));
+            query.and_then(|(purpose, key, body)| self.send_query(context, purpose, key, body));
         let search = self.searches.get_mut(&id)?;
         if let Some(query_id) = query_id {
             search.paging.start_round(now, query_id);
@@ -313,19 +324,19 @@ impl Searcher {
     fn send_query(
         &mut self,
         context: &mut Context<'_>,
-        goal: Goal,
+        purpose: QueryPurpose,
         key: QueryKey,
         body: QueryBody,
     ) -> Option<QueryId> {
         let (id, entry, hops) = context.flood(body)?;
         self.sent_query_count += 1;
-        if self.sent.len() == MAX_QUERY_COUNT
-            && let Some((_, oldest)) = self.sent.pop_front()
+        if self.send_times.len() == MAX_QUERY_COUNT
+            && let Some((_, oldest)) = self.send_times.pop_front()
         {
             self.queries.remove(&oldest);
         }
-        self.queries.insert(id, OwnQuery { goal, key, hops, entry, hits: BTreeSet::new() });
-        self.sent.push_back((context.now, id));
+        self.queries.insert(id, OwnQuery { purpose, key, hops, entry, hits: BTreeSet::new() });
+        self.send_times.push_back((context.now, id));
         Some(id)
     }
 }
