@@ -91,13 +91,12 @@ impl Job {
             });
         }
         let is_marked = !index.restrictions.read().find_decisions(unreviewed).is_empty();
+        let (tags, disclosures) = tags::read_metadata(file, self.path());
         Entry {
-            tags: tags::read_tags(file, self.path()),
+            tags,
             description_version: DESCRIPTION_VERSION,
             needs_review: previous.is_none_or(|previous| previous.needs_review)
-                && (is_marked
-                    || (tags::read_disclosures(file, self.path()).iter())
-                        .any(|disclosure| disclosure.needs_review())),
+                && (is_marked || disclosures.iter().any(tags::Disclosure::needs_review)),
             ..entry
         }
     }

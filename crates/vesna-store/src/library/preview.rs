@@ -209,13 +209,13 @@ impl Preview {
 
     fn describe_file(&self, path: &Path, stamp: Stamp) -> Option<PreviewFile> {
         let file = open_regular_file(path).ok()?;
+        let (tags, disclosures) = tags::read_metadata(&file, path);
         let entry = Entry {
-            tags: tags::read_tags(&file, path),
+            tags,
             directory_depth: self.policy.get_directory_depth(path),
             ..Entry::new(path.as_os_str().into(), ContentHash([0; 32]), stamp)
         };
         let FileInfo { name, directory, size, tags, .. } = entry.to_file_info();
-        let disclosures = tags::read_disclosures(&file, path);
         self.shown_files.0.lock().insert(stamp.state());
         Some(PreviewFile { path: path.to_owned(), name, directory, size, tags, disclosures })
     }

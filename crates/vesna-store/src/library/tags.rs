@@ -13,7 +13,6 @@ use encoding_rs::Encoding;
 use positioned_io::ReadAt;
 use vesna_proto::Tags;
 
-pub(crate) use self::disclosures::read_disclosures;
 pub use self::disclosures::{Disclosure, DisclosureKind};
 use crate::panic::confine_panic;
 
@@ -58,9 +57,13 @@ impl Field {
     }
 }
 
-/// Returns the tags of `file`, or `None` if it has none or is not in a known audio format.
-pub(crate) fn read_tags(file: &File, path: &Path) -> Option<Box<Tags>> {
-    let raw_tags = read_raw_tags(file, path)?;
+/// Returns the tags of `file`, if it is in a known audio format and has any, and its disclosures.
+pub(crate) fn read_metadata(file: &File, path: &Path) -> (Option<Box<Tags>>, Vec<Disclosure>) {
+    let raw_tags = read_raw_tags(file, path);
+    (raw_tags.as_ref().and_then(decode_tags), disclosures::read_disclosures(file, path, raw_tags))
+}
+
+fn decode_tags(raw_tags: &RawTags) -> Option<Box<Tags>> {
     let fields = [Field::Title, Field::Artist, Field::Album, Field::Date, Field::DayAndMonth];
     let values = fields.map(|field| raw_tags.list_values(field));
     let legacy_texts: Vec<_> = values.iter().flatten().filter_map(|text| to_bytes(text)).collect();

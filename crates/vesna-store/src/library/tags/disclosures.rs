@@ -117,10 +117,15 @@ impl DisclosureKind {
 }
 
 /// Returns at most one disclosure of each kind, the gravest first.
-pub(crate) fn read_disclosures(file: &File, path: &Path) -> Vec<Disclosure> {
+pub(super) fn read_disclosures(
+    file: &File,
+    path: &Path,
+    raw_tags: Option<RawTags>,
+) -> Vec<Disclosure> {
     use DisclosureKind::*;
 
-    let Some(raw_tags) = read_all_tags(file, path).filter(|_| rules::is_recording(path)) else {
+    let Some(raw_tags) = add_skipped_fields(file, raw_tags).filter(|_| rules::is_recording(path))
+    else {
         return vec![Disclosure {
             kind: Unchecked,
             text: find_format(file).unwrap_or_default().into(),
@@ -163,8 +168,8 @@ fn read_header(file: &File) -> Option<[u8; 8]> {
     file.read_exact_at(0, &mut header).ok().map(|()| header)
 }
 
-/// Adds what indexing skips: pictures, and the fields that lofty has no name for.
-fn read_all_tags(file: &File, path: &Path) -> Option<RawTags> {
+/// Adds to `raw_tags` what indexing skips: pictures, and the fields that lofty has no name for.
+fn add_skipped_fields(file: &File, raw_tags: Option<RawTags>) -> Option<RawTags> {
     let unnamed_fields = match &read_header(file)? {
         [.., b'f', b't', b'y', b'p'] => containers::read_mp4_user_data(file),
         [b'R', b'I', b'F', b'F', ..] => containers::read_broadcast_extension(file),
@@ -173,14 +178,11 @@ fn read_all_tags(file: &File, path: &Path) -> Option<RawTags> {
         }
         _ => None,
     };
-    let skipped_fields = confine_panic(|| libraries::read_skipped_fields(file)).flatten();
-    [
-        super::read_raw_tags(file, path),
-        unnamed_fields,
-        skipped_fields,
-        containers::list_embedded_objects(file),
-    ]
-    .into_iter()
-    .flatten()
-    .reduce(RawTags::merge)
+    // Without `raw_tags`, lofty has already failed to parse the file.
+    let skipped_fields =
+        raw_tags.as_ref().and_then(|_| confine_panic(|| libraries::read_skipped_fields(file))?);
+    [raw_tags, unnamed_fields, skipped_fields, containers::list_embedded_objects(file)]
+        .into_iter()
+        .flatten()
+        .reduce(RawTags::merge)
 }

@@ -70,7 +70,9 @@ pub(super) fn read_with_lofty(file: &File, is_aac: bool) -> Option<RawTags> {
         let options = ParseOptions::new().read_cover_art(false).read_properties(with_duration);
         parse_audio(file, options, max_seek_count)
     };
-    let audio = parse(true).or_else(|| parse(false))?;
+    // In this order, a file without audio frames is searched for them only once.
+    let without_duration = parse(false)?;
+    let audio = parse(true).unwrap_or(without_duration);
     let sets = (audio.primary_tag().into_iter().chain(audio.tags()))
         .map(|tag| tag.items().filter_map(convert_lofty_item).collect());
     Some(RawTags { sets: sets.collect(), duration_s: audio.properties().duration().as_secs_f64() })

@@ -14,7 +14,7 @@ const SAMPLES: [&[u8]; 3] = [
 fn parse_tags(content: &[u8]) -> Tags {
     let mut file = tempfile::tempfile().unwrap();
     file.write_all(content).unwrap();
-    read_tags(&file, Path::new("a")).map(|tags| *tags).unwrap_or_default()
+    read_metadata(&file, Path::new("a")).0.map(|tags| *tags).unwrap_or_default()
 }
 
 /// Returns an ID3v2.3 tag, and 3 s of 128 kbit/s frames. Each body starts with its encoding.
@@ -144,7 +144,7 @@ fn id3v1_text_that_is_cut_inside_a_utf_8_letter_is_read() {
 fn needs_review(content: &[u8]) -> bool {
     let mut file = tempfile::tempfile().unwrap();
     file.write_all(content).unwrap();
-    read_disclosures(&file, Path::new("a.mp3")).iter().any(Disclosure::needs_review)
+    read_metadata(&file, Path::new("a.mp3")).1.iter().any(Disclosure::needs_review)
 }
 
 fn build_wav(id: &[u8; 4], body: &[u8]) -> Vec<u8> {
