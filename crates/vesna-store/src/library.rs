@@ -1,6 +1,6 @@
 //! The complete files that a node holds: its shares and its finished downloads.
 //!
-//! [`policy`] alone decides how a file is offered. The catalog caches that decision for each file,
+//! [`policy`] alone decides how a file is offered. The file table caches that decision for each file,
 //! and the lists, the totals and the answers to queries all read it there.
 //!
 //! [`restrictions`] is the one record of downloads and of what the user left out.
@@ -8,15 +8,15 @@
 //! verified before it is served, so a change that no scan has seen yet gives no wrong answer.
 //!
 //! Locks are taken in this order: the collections' writer, a transaction, `open_files`, the schedule,
-//! the index's writer, the restrictions, the catalog.
+//! the index's writer, the restrictions, the file table.
 
-mod catalog;
 mod collections;
 mod content;
 mod deposit;
 mod downloads;
 mod draft;
 mod entry;
+mod file_table;
 mod fingerprint;
 mod hashing;
 mod index;
@@ -57,11 +57,11 @@ use std::time::SystemTime;
 
 use parking_lot::{Mutex, RwLock};
 
-pub use self::catalog::Totals;
 use self::collections::Collections;
 pub use self::collections::{CollectionState, Follow, OwnCollection};
 pub use self::content::ContentReader;
 pub use self::downloads::{DetachedDownloads, SavedDownload};
+pub use self::file_table::Totals;
 use self::index::Index;
 pub use self::listing::{LocalFile, Page};
 pub use self::omission::{Omission, OmissionPage, OmissionReason};
@@ -86,7 +86,7 @@ pub struct Library {
     events: Arc<EventQueue>,
     /// Locked for a [`persistence::Transaction`].
     has_unsaved_rules: Mutex<bool>,
-    /// The files that are being served, and the catalog's revision when they were opened.
+    /// The files that are being served, and the file table's revision when they were opened.
     open_files: Mutex<(Lru<OpenFile>, u64)>,
     collections: Collections,
     /// The files that the last preview showed.

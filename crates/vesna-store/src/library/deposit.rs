@@ -51,7 +51,7 @@ impl Library {
     ) -> bool {
         let FileOrigin::Path(path) = origin else { return !self.is_collection_still_shared(hash) };
         let is_replaced =
-            (self.index.catalog.read().find_by_path(path.as_ref())).is_some_and(|(_, slot)| {
+            (self.index.table.read().find_by_path(path.as_ref())).is_some_and(|(_, slot)| {
                 slot.current_offer() == Offer::ByName
                     && slot.entry.hash() != *hash
                     && slot.entry.stamp.size > 0

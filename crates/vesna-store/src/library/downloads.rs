@@ -12,8 +12,8 @@ use std::sync::Arc;
 use vesna_downloads::{CompletionId, SavedFile};
 use vesna_proto::ContentHash;
 
-use super::catalog::State;
 use super::entry::{Entry, Record, Stamp};
+use super::file_table::State;
 use super::fingerprint::{Fingerprint, Subject};
 use super::policy::DOWNLOAD_OFFER_DURATION_S;
 use super::restrictions::{DownloadRecord, Restrictions, Verdict, decode_restrictions};
@@ -83,7 +83,7 @@ impl Library {
     /// Returns the paths at which the shares have `hash` other than as a download.
     fn list_own_paths(&self, hash: &ContentHash) -> Vec<PathBuf> {
         let policy = self.get_policy();
-        (self.index.catalog.read().find_by_hash(hash))
+        (self.index.table.read().find_by_hash(hash))
             .filter(|slot| matches!(slot.reason, None | Some(OmissionReason::Unreviewed)))
             .filter(|slot| policy.is_shared(slot.entry.path()))
             .map(|slot| slot.entry.path().to_owned())
@@ -317,7 +317,7 @@ impl Library {
 
     fn describe_download(&self, path: &OsStr, record: &DownloadRecord) -> SavedDownload {
         let offer =
-            self.index.catalog.read().find_by_path(path).map(|(_, slot)| slot.current_offer());
+            self.index.table.read().find_by_path(path).map(|(_, slot)| slot.current_offer());
         SavedDownload {
             file: record.to_saved_file(),
             presence: record.presence,
@@ -329,7 +329,7 @@ impl Library {
 
     /// Returns every indexed file with `hash`, offered or not. It does not read the disk.
     pub fn list_copies(&self, hash: &ContentHash) -> Vec<LocalFile> {
-        (self.index.catalog.read().find_by_hash(hash))
+        (self.index.table.read().find_by_hash(hash))
             .map(|slot| LocalFile::new(&slot.entry, self.resolve_offer(slot.current_offer())))
             .collect()
     }

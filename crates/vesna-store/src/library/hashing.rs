@@ -125,7 +125,7 @@ impl Hashing<'_> {
         self.index.commit_results(records);
         for job in jobs.iter().flatten() {
             let reason =
-                self.index.catalog.read().find_by_path(&job.path).and_then(|(_, slot)| slot.reason);
+                self.index.table.read().find_by_path(&job.path).and_then(|(_, slot)| slot.reason);
             self.reporter.report_result(job, reason);
         }
     }

@@ -1,9 +1,9 @@
-//! Changes to the library, applied to the restrictions, the log, the catalog and the trees together.
+//! Changes to the library, applied to the restrictions, the log, the file table and the trees together.
 //!
 //! The index is a cache. Loading stops at its first damaged batch, and the next scan hashes whatever
 //! that loses. It is never written ahead of the restrictions, which it depends on.
 //!
-//! Writers hold one mutex during disk I/O. The locks of the restrictions and of the catalog are held
+//! Writers hold one mutex during disk I/O. The locks of the restrictions and of the file table are held
 //! for one batch in memory at most, so the event loop never waits for the disk here.
 
 use std::collections::HashMap;
@@ -16,8 +16,8 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use vesna_proto::{ContentHash, Term};
 
-use super::catalog::{Catalog, Slot, State};
 use super::entry::{Entry, Record};
+use super::file_table::{FileTable, Slot, State};
 use super::fingerprint::FingerprintKey;
 use super::log::{Extent, Log, MAX_BATCH_LEN, read_batches};
 use super::migration::{OldIndex, is_old_index};
@@ -38,7 +38,7 @@ pub(super) struct Index {
     pub(super) directory: DataDirectory,
     /// Only this module takes the write lock.
     pub(super) restrictions: RwLock<Restrictions>,
-    pub(super) catalog: RwLock<Catalog>,
+    pub(super) table: RwLock<FileTable>,
     writer: Mutex<Writer>,
 }
 
@@ -60,10 +60,10 @@ impl Index {
         let (restrictions, extent) = load_restrictions(&directory, &mut rules, &old_index)?;
         let restriction_log = RestrictionLog::new(directory.clone(), extent);
         let policy = Arc::new(Policy::new(Rules { withdrawals: None, ..rules }, &restrictions));
-        let mut catalog = Catalog::default();
-        catalog.set_policy(policy.clone(), &restrictions);
+        let mut table = FileTable::default();
+        table.set_policy(policy.clone(), &restrictions);
 
-        let mut apply = |record| drop(apply_record(&mut catalog, record, &restrictions));
+        let mut apply = |record| drop(apply_record(&mut table, record, &restrictions));
         let extent = match open_index(&directory, INDEX) {
             Some((version, reader)) if version == Format::INDEX.version => {
                 Some(read_batches(reader, INDEX, directory.cipher(), apply))
@@ -72,14 +72,14 @@ impl Index {
         };
         let log = Log::new(directory.clone(), INDEX, Format::INDEX.build_header().into(), extent);
         let writer = Mutex::new(Writer { log, restriction_log, removed_hashes: Vec::new() });
-        let (restrictions, catalog) = (RwLock::new(restrictions), RwLock::new(catalog));
-        Ok((Self { directory, restrictions, catalog, writer }, policy))
+        let (restrictions, table) = (RwLock::new(restrictions), RwLock::new(table));
+        Ok((Self { directory, restrictions, table, writer }, policy))
     }
 
     /// Decides anew how each entry is offered.
     pub(super) fn set_policy(&self, policy: Arc<Policy>) {
         let restrictions = self.restrictions.read();
-        self.catalog.write().set_policy(policy, &restrictions);
+        self.table.write().set_policy(policy, &restrictions);
     }
 
     /// Stores the `changes` of a draft durably, and then applies them.
@@ -107,7 +107,7 @@ impl Index {
         let mut writer = self.writer.lock();
         let mut restrictions = self.restrictions.write();
         update(&mut restrictions);
-        self.catalog.write().decide_offers(path, hash, &restrictions);
+        self.table.write().decide_offers(path, hash, &restrictions);
         writer.restriction_log.queue_changes(restrictions.take_changes());
     }
 
@@ -155,7 +155,7 @@ impl Index {
             restrictions.apply_consents(entry);
             let changes = restrictions.take_changes();
             if changes.iter().any(Change::may_affect_offers) {
-                self.catalog.write().decide_offers(&entry.path, Some(entry.hash()), &restrictions);
+                self.table.write().decide_offers(&entry.path, Some(entry.hash()), &restrictions);
             }
             writer.restriction_log.queue_changes(changes);
         }
@@ -172,9 +172,9 @@ impl Index {
             writer.log.invalidate();
         }
         let restrictions = self.restrictions.read();
-        let mut catalog = self.catalog.write();
+        let mut table = self.table.write();
         let removed = (batch.into_iter())
-            .filter_map(|record| apply_record(&mut catalog, record, &restrictions))
+            .filter_map(|record| apply_record(&mut table, record, &restrictions))
             .filter(|entry| entry.stamp.has_stored_tree());
         writer.removed_hashes.extend(removed.map(|entry| entry.hash()));
     }
@@ -189,24 +189,24 @@ impl Index {
     }
 
     /// Frees what removed entries leave behind. Only the scanning thread may call this, because
-    /// it changes the catalog's identifiers. If `is_urgent`, no obsolete record stays in a log.
+    /// it changes the file table's identifiers. If `is_urgent`, no obsolete record stays in a log.
     pub(super) fn collect_garbage(&self, is_urgent: bool) -> io::Result<()> {
         let mut writer = self.writer.lock();
         for hash in std::mem::take(&mut writer.removed_hashes) {
-            if self.catalog.read().find_by_hash(&hash).next().is_none() {
+            if self.table.read().find_by_hash(&hash).next().is_none() {
                 let _ = fs::remove_file(self.get_tree_path(&hash));
             }
         }
-        self.catalog.write().compact();
+        self.table.write().compact();
         writer.restriction_log.collect_garbage(&self.restrictions, is_urgent)?;
-        let entry_count = self.catalog.read().len();
+        let entry_count = self.table.read().len();
         if !writer.log.is_rewrite_due(entry_count, is_urgent) {
             return Ok(());
         }
-        let terms = self.catalog.read().list_file_terms();
-        let ids = 0..self.catalog.read().next_id();
+        let terms = self.table.read().list_file_terms();
+        let ids = 0..self.table.read().next_id();
         let records = ids.filter_map(|id| {
-            Some(Record::Insert(self.catalog.read().get(id)?.entry.clone(), terms.get(id).to_vec()))
+            Some(Record::Insert(self.table.read().get(id)?.entry.clone(), terms.get(id).to_vec()))
         });
         writer.log.rewrite(records)
     }
@@ -238,29 +238,29 @@ impl Index {
 
     /// Sets the state of `entry`, unless it has been replaced or is already unverified.
     pub(super) fn set_state(&self, entry: &Entry, state: State) {
-        let mut catalog = self.catalog.write();
-        if let Some((id, slot)) = catalog.find_by_path(&entry.path)
+        let mut table = self.table.write();
+        if let Some((id, slot)) = table.find_by_path(&entry.path)
             && slot.entry.hash == entry.hash
             && slot.state != State::Unverified
         {
-            catalog.update(id, |slot| slot.state = state);
+            table.update(id, |slot| slot.state = state);
         }
     }
 
     pub(super) fn get_entry(&self, path: &OsStr) -> Option<Entry> {
-        Some(self.catalog.read().find_by_path(path)?.1.entry.clone())
+        Some(self.table.read().find_by_path(path)?.1.entry.clone())
     }
 
     /// Passes each slot to `visit`, in the order of the paths, with whether it has all of `terms`.
     ///
-    /// The catalog is locked for one batch at a time, so that the event loop never waits for long.
+    /// The file table is locked for one batch at a time, so that the event loop never waits for long.
     pub(super) fn visit_slots(&self, terms: &[Term], mut visit: impl FnMut(&Slot, bool)) {
         let mut last_path: Arc<OsStr> = OsStr::new("").into();
         loop {
-            let catalog = self.catalog.read();
+            let table = self.table.read();
             let mut last_slot = None;
-            for (id, slot) in catalog.iter_after(&last_path).take(MAX_BATCH_LEN) {
-                visit(slot, catalog.has_terms(id, terms));
+            for (id, slot) in table.iter_after(&last_path).take(MAX_BATCH_LEN) {
+                visit(slot, table.has_terms(id, terms));
                 last_slot = Some(slot);
             }
             let Some(slot) = last_slot else { return };
@@ -268,23 +268,23 @@ impl Index {
         }
     }
 
-    /// Returns a copy of each entry, and locks the catalog for one at a time.
+    /// Returns a copy of each entry, and locks the file table for one at a time.
     pub(super) fn iter_entries(&self) -> impl Iterator<Item = Entry> {
-        let ids = 0..self.catalog.read().next_id();
-        ids.filter_map(|id| Some(self.catalog.read().get(id)?.entry.clone()))
+        let ids = 0..self.table.read().next_id();
+        ids.filter_map(|id| Some(self.table.read().get(id)?.entry.clone()))
     }
 }
 
 fn apply_record(
-    catalog: &mut Catalog,
+    table: &mut FileTable,
     record: Record,
     restrictions: &Restrictions,
 ) -> Option<Entry> {
     match record {
         Record::Insert(entry, terms) => {
-            catalog.insert(entry, terms.into_iter().map(Term), restrictions)
+            table.insert(entry, terms.into_iter().map(Term), restrictions)
         }
-        Record::Remove(path) => catalog.remove(&path),
+        Record::Remove(path) => table.remove(&path),
     }
 }
 

@@ -43,7 +43,7 @@ struct Indexer<'a> {
     library: &'a Library,
     watcher: Watcher,
     writers: Writers,
-    /// The catalog's revision at the last [`Event::LibraryChanged`].
+    /// The file table's revision at the last [`Event::LibraryChanged`].
     revision: u64,
     earliest_at: Instant,
     periodic_at: Instant,
@@ -56,7 +56,7 @@ impl Library {
             library: &self,
             watcher: Watcher::new(self.index.directory.path().to_owned(), self.schedule.clone()),
             writers: Writers::default(),
-            revision: self.index.catalog.read().revision(),
+            revision: self.index.table.read().revision(),
             earliest_at: Instant::now(),
             periodic_at: Instant::now(),
         };
@@ -163,7 +163,7 @@ impl Indexer<'_> {
     }
 
     fn announce_changes(&mut self) {
-        let revision = self.library.index.catalog.read().revision();
+        let revision = self.library.index.table.read().revision();
         if std::mem::replace(&mut self.revision, revision) != revision {
             self.library.events.push(Event::LibraryChanged);
         }

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 use vesna_proto::{ContentHash, FileInfo, terms};
 
-use super::catalog::{Slot, State};
 use super::entry::Entry;
+use super::file_table::{Slot, State};
 use super::paths::{resolve_path, serialize_path_lossily};
 use super::{Library, Offer, Omission, OmissionPage, Totals};
 
@@ -42,12 +42,12 @@ pub struct Page {
 impl Library {
     /// Returns the number and the size of the files that are offered by name.
     pub fn get_totals(&self) -> Totals {
-        self.index.catalog.read().totals()
+        self.index.table.read().totals()
     }
 
     /// Returns a number that changes whenever the list of offered files does, except by the clock.
     pub fn get_revision(&self) -> u64 {
-        self.index.catalog.read().revision()
+        self.index.table.read().revision()
     }
 
     /// Returns up to `limit` offered files from `offset` on, recent downloads included.
@@ -104,7 +104,7 @@ impl Library {
 
     /// Returns whether the index has a file for [`Self::find_file`]. It does not read the disk.
     pub fn has_file(&self, hash: &ContentHash) -> bool {
-        (self.index.catalog.read().find_by_hash(hash)).any(|slot| {
+        (self.index.table.read().find_by_hash(hash)).any(|slot| {
             slot.state == State::Present && is_held(slot, self.resolve_offer(slot.offer))
         })
     }

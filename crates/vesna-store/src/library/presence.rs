@@ -8,8 +8,8 @@ use std::sync::Arc;
 pub use vesna_downloads::Presence;
 
 use super::Library;
-use super::catalog::State;
 use super::entry::{Stamp, find_absent_mount_point};
+use super::file_table::State;
 use super::fingerprint::Subject;
 use super::restrictions::{DownloadRecord, RETENTION_S, Tombstones};
 use crate::Event;
@@ -80,7 +80,7 @@ impl Library {
 
     /// Returns whether the index has `path` with `stamp`, and suspends an entry that differs.
     fn check_entry(&self, path: &OsStr, stamp: Option<Stamp>) -> bool {
-        let entry = (self.index.catalog.read().find_by_path(path))
+        let entry = (self.index.table.read().find_by_path(path))
             .and_then(|(_, slot)| (slot.state != State::Missing).then(|| slot.entry.clone()));
         let is_current =
             entry.as_ref().map(|entry| entry.stamp.state()) == stamp.map(|stamp| stamp.state());

@@ -1,4 +1,4 @@
-//! Compares the shares with the catalog, and lists the files that have to be read.
+//! Compares the shares with the file table, and lists the files that have to be read.
 //!
 //! Every scan covers the whole library. A move, even between shares, is then simply a file that
 //! vanished and a file that appeared with the same stamp.
@@ -13,8 +13,8 @@ use std::sync::atomic::Ordering;
 
 use parking_lot::RwLockUpgradableReadGuard;
 
-use super::catalog::State;
 use super::entry::{Entry, Record, Stamp, find_absent_mount_point};
+use super::file_table::State;
 use super::index::Index;
 use super::job::Job;
 use super::omission::Omissions;
@@ -64,7 +64,7 @@ impl<'a> Scan<'a> {
             library,
             index,
             policy,
-            is_seen: vec![false; index.catalog.read().next_id() as usize],
+            is_seen: vec![false; index.table.read().next_id() as usize],
             unreadable_paths: Vec::new(),
             redescribed: Vec::new(),
             jobs: Vec::new(),
@@ -86,7 +86,7 @@ impl<'a> Scan<'a> {
         scan.match_jobs_with_entries();
         scan.apply_deletions();
         // Freeing the old entries first keeps a move of the whole library from doubling its memory.
-        index.catalog.write().compact();
+        index.table.write().compact();
         index.commit(scan.redescribed.drain(..).map(Record::from_entry));
         Some(scan)
     }
@@ -116,7 +116,7 @@ impl<'a> Scan<'a> {
         };
         // Its entry is kept, so that asking for all files later hashes nothing.
         if reason == OmissionReason::NotRecording
-            && let Some((id, slot)) = self.index.catalog.read().find_by_path(path.as_os_str())
+            && let Some((id, slot)) = self.index.table.read().find_by_path(path.as_os_str())
             && !slot.is_download
             && let Some(is_seen) = self.is_seen.get_mut(id as usize)
         {
@@ -143,15 +143,15 @@ impl<'a> Scan<'a> {
 
     /// Returns whether the entry at `path` was found unchanged, or is newer than the scan.
     fn is_path_seen(&self, path: &OsStr) -> bool {
-        let id = self.index.catalog.read().find_by_path(path).map(|(id, _)| id);
+        let id = self.index.table.read().find_by_path(path).map(|(id, _)| id);
         id.is_some_and(|id| self.is_seen.get(id as usize).is_none_or(|&is_seen| is_seen))
     }
 
     fn visit_file(&mut self, path: &Path, stamp: Stamp, share_index: Option<usize>) {
         let directory_depth = self.policy.get_directory_depth(path);
         let restrictions = self.index.restrictions.read();
-        let catalog = self.index.catalog.upgradable_read();
-        let known = catalog.find_by_path(path.as_os_str()).filter(|(_, slot)| {
+        let table = self.index.table.upgradable_read();
+        let known = table.find_by_path(path.as_os_str()).filter(|(_, slot)| {
             slot.state != State::Unverified
                 && slot.entry.stamp.state() == stamp.state()
                 && (slot.is_described() || share_index.is_none())
@@ -170,7 +170,7 @@ impl<'a> Scan<'a> {
             }
         }
         if slot.state == State::Missing || slot.entry.stamp.device != stamp.device {
-            RwLockUpgradableReadGuard::upgrade(catalog).update(id, |slot| {
+            RwLockUpgradableReadGuard::upgrade(table).update(id, |slot| {
                 (slot.state, slot.entry.stamp) = (State::Present, stamp);
             });
         }
@@ -230,7 +230,7 @@ impl<'a> Scan<'a> {
     /// Returns copies of the entries that were not found unchanged.
     fn iter_unseen(&self) -> impl Iterator<Item = (FileId, Entry)> {
         let ids = (0..).zip(&self.is_seen).filter(|(_, is_seen)| !**is_seen);
-        ids.filter_map(|(id, _)| Some((id, self.index.catalog.read().get(id)?.entry.clone())))
+        ids.filter_map(|(id, _)| Some((id, self.index.table.read().get(id)?.entry.clone())))
     }
 }
 

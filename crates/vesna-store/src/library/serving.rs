@@ -5,8 +5,8 @@ use std::path::Path;
 
 use vesna_proto::{ContentHash, FileInfo, Locator, Matches, ReadError, Tags, Term};
 
-use super::catalog::{Slot, State};
 use super::entry::Entry;
+use super::file_table::{Slot, State};
 use super::reader::OpenFile;
 use super::{Library, Offer};
 
@@ -17,10 +17,10 @@ const MAX_CHANGED_FILE_COUNT: usize = 16;
 impl Library {
     /// Returns whether any file may be offered. It can stay `true` for an hour after the last was.
     pub fn has_files(&self) -> bool {
-        let catalog = self.index.catalog.read();
-        catalog.totals().file_count > 0
+        let table = self.index.table.read();
+        table.totals().file_count > 0
             || self.has_standalone_editions()
-            || catalog.last_offer_end_unix_s() > self.get_unix_time()
+            || table.last_offer_end_unix_s() > self.get_unix_time()
     }
 
     pub(crate) fn find_by_locator(&self, locator: &Locator) -> Option<FileInfo> {
@@ -45,10 +45,10 @@ impl Library {
         let collections = self.find_collections_by_terms(terms);
         let mut changed_count = 0;
         loop {
-            let catalog = self.index.catalog.read();
+            let table = self.index.table.read();
             let (mut matches, entries) =
-                select_files(collections.clone(), catalog.find_by_terms(terms, seed), limit);
-            drop(catalog);
+                select_files(collections.clone(), table.find_by_terms(terms, seed), limit);
+            drop(table);
             let changed_entries = self.find_changed_entries(entries);
             if changed_entries.is_empty() {
                 return matches;
@@ -72,8 +72,8 @@ impl Library {
         hashes: &mut BTreeSet<ContentHash>,
     ) {
         hashes.extend(self.find_collections_by_terms(terms).iter().map(|file| file.hash));
-        let catalog = self.index.catalog.read();
-        let mut entries = catalog.find_by_terms(terms, 0);
+        let table = self.index.table.read();
+        let mut entries = table.find_by_terms(terms, 0);
         while hashes.len() < max_count
             && let Some(entry) = entries.next()
         {
@@ -115,8 +115,8 @@ impl Library {
         is_unchanged: impl Fn(&Entry) -> bool,
     ) -> Option<(Entry, Offer)> {
         let find_next = || {
-            let catalog = self.index.catalog.read();
-            (catalog.find_by_locator(locator))
+            let table = self.index.table.read();
+            (table.find_by_locator(locator))
                 .filter(|slot| slot.state == State::Present)
                 .map(|slot| (slot, self.resolve_offer(slot.offer)))
                 .filter(|&(slot, offer)| is_eligible(slot, offer))
@@ -169,7 +169,7 @@ impl Library {
         mut operation: impl FnMut(&mut OpenFile) -> Result<T, ReadError>,
     ) -> Result<T, ReadError> {
         let (files, revision) = &mut *self.open_files.lock();
-        let current_revision = self.index.catalog.read().revision();
+        let current_revision = self.index.table.read().revision();
         if std::mem::replace(revision, current_revision) != current_revision {
             files.clear();
         }
@@ -201,7 +201,7 @@ impl Library {
 
     /// Returns whether the offer of `entry` ended while it was open, as a download's does.
     fn has_offer_ended(&self, entry: &Entry) -> bool {
-        let offer = self.index.catalog.read().find_by_path(&entry.path).map(|(_, slot)| slot.offer);
+        let offer = self.index.table.read().find_by_path(&entry.path).map(|(_, slot)| slot.offer);
         self.resolve_offer(offer.unwrap_or_default()) == Offer::None
     }
 

@@ -214,15 +214,15 @@ impl Library {
     /// Returns the shares, in the order in which they were added.
     pub fn list_shares(&self) -> Vec<Share> {
         let control = self.schedule.lock();
-        let catalog = self.index.catalog.read();
+        let table = self.index.table.read();
         let states = control.policy.shares().iter().zip(&control.shares).enumerate();
         let mut shares: Vec<Share> = states
             .map(|(index, (rule, state))| Share {
                 path: rule.path.clone(),
                 all_files: rule.all_files,
                 directory_names: rule.directory_names,
-                file_count: catalog.get_share_totals(index).file_count,
-                size: catalog.get_share_totals(index).size,
+                file_count: table.get_share_totals(index).file_count,
+                size: table.get_share_totals(index).size,
                 omitted: BTreeMap::new(),
                 is_indexing: state.is_indexing(),
                 is_missing: state.is_missing,
@@ -236,7 +236,7 @@ impl Library {
             }
         }
         let policy = control.policy.clone();
-        drop((catalog, control));
+        drop((table, control));
         for (share, rule) in shares.iter_mut().zip(policy.shares()) {
             share.is_missing |= !rule.is_present();
         }

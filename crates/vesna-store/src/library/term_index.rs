@@ -10,7 +10,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use vesna_proto::Term;
 
-/// A file's position in the catalog.
+/// A file's position in the file table.
 pub(crate) type FileId = u32;
 
 #[derive(Default)]

@@ -7,9 +7,9 @@ use std::sync::atomic::Ordering;
 use vesna_proto::ContentHash;
 use walkdir::WalkDir;
 
-use super::catalog::Slot;
 use super::draft::read_file_id;
 use super::entry::Stamp;
+use super::file_table::Slot;
 use super::fingerprint::{Fingerprint, Subject};
 use super::job::{Job, Work};
 use super::policy::{Policy, Rule};

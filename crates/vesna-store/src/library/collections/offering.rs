@@ -11,7 +11,7 @@ use vesna_proto::{FileInfo, Locator, Tags, Term, terms};
 
 use super::CollectionState;
 use crate::collection::is_forbidden_in_path;
-use crate::library::catalog::Catalog;
+use crate::library::file_table::FileTable;
 use crate::library::{Library, Offer, rules, tags};
 use crate::{Announcement, Collection, CollectionMember, Edition};
 
@@ -42,7 +42,7 @@ pub(super) struct Offering {
     pub(super) collection: Option<Collection>,
     /// The record's own file, and then its statements.
     pub(super) files: Vec<Arc<ServedFile>>,
-    /// The state, and the catalog's revision when that was found.
+    /// The state, and the file table's revision when that was found.
     cached_state: Mutex<Option<(CollectionState, u64)>>,
 }
 
@@ -82,16 +82,16 @@ impl Offering {
         matches!(self.get_state(library), CollectionState::Offered | CollectionState::Incomplete)
     }
 
-    /// The state is cached under the catalog's revision, so a withdrawal needs no scan to take effect.
+    /// The state is cached under the file table's revision, so a withdrawal needs no scan to take effect.
     pub(super) fn get_state(&self, library: &Library) -> CollectionState {
         let Some(root) = self.path() else { return CollectionState::Offered };
-        let revision = library.index.catalog.read().revision();
+        let revision = library.index.table.read().revision();
         let cached =
             self.cached_state.lock().filter(|&(_, cached_revision)| cached_revision == revision);
         let state = match cached {
             Some((state, _)) => state,
             None if self.is_outdated(library) => CollectionState::Outdated,
-            None => self.compute_state(root, &library.index.catalog.read()),
+            None => self.compute_state(root, &library.index.table.read()),
         };
         *self.cached_state.lock() = Some((state, revision));
         state
@@ -110,8 +110,8 @@ impl Offering {
 
     /// Returns whether the index has one of the members in the directory, even on an absent disk.
     pub(super) fn has_indexed_member(&self, library: &Library) -> bool {
-        let catalog = library.index.catalog.read();
-        let mut slots = self.members().iter().flat_map(|member| catalog.find_by_hash(&member.hash));
+        let table = library.index.table.read();
+        let mut slots = self.members().iter().flat_map(|member| table.find_by_hash(&member.hash));
         slots.any(|slot| self.path().is_some_and(|root| slot.entry.path().starts_with(root)))
     }
 
@@ -119,13 +119,13 @@ impl Offering {
         self.collection.as_ref().map_or(&[], |collection| &collection.members)
     }
 
-    fn compute_state(&self, root: &Path, catalog: &Catalog) -> CollectionState {
+    fn compute_state(&self, root: &Path, table: &FileTable) -> CollectionState {
         // Sharing one file of a fetched collection does not publish its title and its list.
-        if catalog.policy().find_share(root).is_none() {
+        if table.policy().find_share(root).is_none() {
             return CollectionState::Suspended;
         }
         let iter_offered_paths = |member: &CollectionMember| {
-            let slots = catalog.find_by_locator(member.hash.to_locator());
+            let slots = table.find_by_locator(member.hash.to_locator());
             (slots.filter(|slot| slot.current_offer() == Offer::ByName))
                 .filter_map(|slot| name_member(root, slot.entry.path()))
         };

@@ -7,8 +7,8 @@ use std::path::Path;
 
 use super::Scan;
 use crate::library::OmissionReason;
-use crate::library::catalog::{Slot, State};
 use crate::library::entry::{Entry, Record, Stamp};
+use crate::library::file_table::{Slot, State};
 use crate::library::fingerprint::Subject;
 use crate::library::job::{Job, Work};
 
@@ -33,9 +33,9 @@ impl Scan<'_> {
         let mut moved_downloads = Vec::new();
         let mut jobs = std::mem::take(&mut self.jobs);
         jobs.retain_mut(|job| {
-            let catalog = self.index.catalog.read();
-            let in_place = catalog.find_by_path(&job.path).map(|(_, slot)| slot);
-            let get_moved = |id: Option<&_>| catalog.get(*id?);
+            let table = self.index.table.read();
+            let in_place = table.find_by_path(&job.path).map(|(_, slot)| slot);
+            let get_moved = |id: Option<&_>| table.get(*id?);
             let known = (in_place
                 .filter(|slot| slot.entry.stamp.identity() == job.stamp.identity()))
             .or_else(|| get_moved(by_identity.get(&digest_identity(&job.stamp))))
@@ -49,7 +49,7 @@ impl Scan<'_> {
                 && slot.state != State::Unverified
                 && slot.reason.is_none()
                 && slot.is_described();
-            drop(catalog);
+            drop(table);
             job.is_new_content = false;
             if old.path == job.path {
                 kept_paths.insert(old.path);

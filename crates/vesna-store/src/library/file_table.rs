@@ -65,7 +65,7 @@ impl Slot {
 }
 
 #[derive(Default)]
-pub(super) struct Catalog {
+pub(super) struct FileTable {
     slots: Vec<Option<Slot>>,
     by_path: BTreeMap<PathKey, FileId>,
     /// Keyed by a prefix of the locator. Copies of a file have the same one.
@@ -81,7 +81,7 @@ pub(super) struct Catalog {
     revision: u64,
 }
 
-impl Catalog {
+impl FileTable {
     /// Decides anew how each entry is offered.
     pub(super) fn set_policy(&mut self, policy: Arc<Policy>, restrictions: &Restrictions) {
         if policy != self.policy {
