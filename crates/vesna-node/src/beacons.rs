@@ -84,7 +84,7 @@ impl BeaconSchedule {
         }
     }
 
-    /// Forgets `link`, which is up or removed.
+    /// Removes the state of `link`, which is up or removed.
     pub(crate) fn cancel(&mut self, link: LinkId) {
         self.links.remove(&link);
         self.update_deadline();

@@ -30,7 +30,7 @@ pub struct Config {
     pub relay: bool,
     /// Whether a completed download is offered by hash for 20 to 60 minutes.
     ///
-    /// It spreads a crowd on a recording that no catalog lists. It is off by default because any
+    /// It spreads the load of a popular recording that no catalog lists. It is off by default because any
     /// friend can confirm what a node serves. Turn it on for a mirror, which takes that risk anyway.
     /// See `journal/deposits.md`.
     pub share_downloads: bool,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 /// The longest time between two saves of a changed count.
 const SAVE_INTERVAL: Duration = Duration::from_secs(10 * 60);
 
-/// A crash forgets at most one part in this many of the quota, plus a second's traffic.
+/// A crash loses at most one part in this many of the quota, plus a second's traffic.
 const SAVE_DIVISOR: u64 = 100;
 
 /// Relaying stops at one part in this many of the quota. A relay's traffic would otherwise use the

@@ -123,7 +123,7 @@ impl DelayMeter {
         Some(STAMP_UNIT * (delay.wrapping_sub(base) as i16).max(0) as u32)
     }
 
-    /// Forgets the base delay, after the path has changed.
+    /// Discards the base delay, after the path has changed.
     pub(crate) fn reset_base(&mut self) {
         self.base_delays = None;
     }

@@ -50,8 +50,8 @@ const MAX_COMPETING_EPOCH_COUNT: u8 = 250;
 /// other traffic. Yielding to it again and again would leave us nothing.
 const MAX_FOREIGN_EXCESS: f64 = 0.25;
 
-/// The steep steps in a row that show a lower capacity while we send far below the estimate.
-const MIN_STEEP_STEP_COUNT: u8 = 3;
+/// The consecutive steps of fast queue growth that show a lower capacity while we send far below the estimate.
+const MIN_FAST_GROWTH_COUNT: u8 = 3;
 
 /// The growth per epoch is slow for the first epochs after a queue, and then accelerates. It stays
 /// slow near the peak, where the limit probably is, because feedback is several epochs late.
@@ -133,8 +133,8 @@ pub(crate) struct RateController {
     /// The median of quiet epochs' delays.
     jitter: f64,
     full_epoch_count: i32,
-    /// How many times in a row the standing queue has grown steeply.
-    steep_step_count: u8,
+    /// How many times in a row the standing queue has grown faster than [`MAX_FOREIGN_EXCESS`].
+    fast_growth_count: u8,
     quiet_epoch_count: u8,
     /// The epochs in which the uplink's present queue has not shrunk, although the rate was reduced.
     standing_epoch_count: u8,
@@ -161,7 +161,7 @@ impl RateController {
             queue_delay: 0.0,
             jitter: MIN_THRESHOLD / 2.0,
             full_epoch_count: 0,
-            steep_step_count: 0,
+            fast_growth_count: 0,
             quiet_epoch_count: 0,
             standing_epoch_count: 0,
             busy_epoch_count: 0,
@@ -314,13 +314,13 @@ impl RateController {
         let is_growing = growth > self.get_threshold() / 2.0 && send_span + growth > 0.08;
         // Before a queue stood, the line may have been idle, unless we kept it busy.
         let is_busy = sent_len > 0.9 * self.capacity * send_span;
-        // Far below the capacity, a cut is deep, and one or two steep steps may be a delay spike.
+        // Far below the capacity, a cut is deep, and one or two fast steps may be a delay spike.
         if is_growing || growth < 0.0 || !had_queue {
-            let is_steep = is_growing && growth > MAX_FOREIGN_EXCESS * send_span;
-            self.steep_step_count =
-                if is_steep && had_queue { self.steep_step_count.saturating_add(1) } else { 0 };
+            let is_fast = is_growing && growth > MAX_FOREIGN_EXCESS * send_span;
+            self.fast_growth_count =
+                if is_fast && had_queue { self.fast_growth_count.saturating_add(1) } else { 0 };
         }
-        let is_overdriven = is_busy || self.steep_step_count >= MIN_STEEP_STEP_COUNT;
+        let is_overdriven = is_busy || self.fast_growth_count >= MIN_FAST_GROWTH_COUNT;
         if is_growing && is_overdriven && sent_len > min_len {
             self.lower_capacity(sent_len / (send_span + growth));
         }

@@ -137,10 +137,14 @@ impl Uplink {
 
     /// Ends the epoch of the uplink and of every connected link.
     pub(crate) fn end_epoch(&mut self, now: Instant, paths: &mut [&mut Path]) {
-        let mut lossy = paths.iter().map(|one| &one.controller).filter(|one| one.is_overflowing);
+        let mut lossy = paths
+            .iter()
+            .map(|path| &path.controller)
+            .filter(|controller| controller.is_overflowing);
         let overflows = Overflows {
             is_shared: lossy.clone().count() >= paths.len().min(2),
-            has_main_link: lossy.any(|one| one.usage.sent > 0.7 * self.controller.usage.sent),
+            has_main_link: lossy
+                .any(|controller| controller.usage.sent > 0.7 * self.controller.usage.sent),
         };
         self.end_own_epoch(now, paths.len(), overflows);
         for path in paths.iter_mut() {
@@ -148,7 +152,7 @@ impl Uplink {
         }
         if self.is_probe_due(now) {
             // The friend with the fastest line is the least likely to be the bottleneck.
-            let fastest = paths.iter_mut().max_by_key(|one| one.controller.get_peak() as u64);
+            let fastest = paths.iter_mut().max_by_key(|path| path.controller.get_peak() as u64);
             fastest.into_iter().for_each(|path| path.restart_probes());
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! An invite code travels through a messenger, so its secret only opens the first connection. Over
 //! that connection the inviter sends the permanent secret and binds the record to the acceptor's
-//! key. Each end forgets the code's secret once it knows that the other has the permanent one, so
+//! key. Each end erases the code's secret once it knows that the other has the permanent one, so
 //! a crash at any step leaves the two able to connect.
 
 use std::fmt;

@@ -119,7 +119,7 @@ impl Links {
         self.context.is_iteration_due = true;
     }
 
-    /// Closes the connection and forgets the friend. No further event names `link`.
+    /// Closes the connection and removes the friend. No further event names `link`.
     pub fn remove_friend(&mut self, now: Instant, link: LinkId) {
         self.disconnect(now, link, OfflineReason::Closed);
         self.peers.retain(|peer| peer.link != link);
@@ -333,7 +333,7 @@ impl Links {
         let get_timeouts = |peer: &mut Peer| {
             let connection = peer.connection.as_mut();
             [
-                connection.map(|one| one.get_timeout(&self.context)),
+                connection.map(|connection| connection.get_timeout(&self.context)),
                 peer.get_dial_timeout(&self.context),
             ]
         };

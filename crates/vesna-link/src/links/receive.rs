@@ -122,12 +122,15 @@ impl Links {
         let mut connections: Vec<_> =
             self.peers.iter_mut().filter_map(|peer| peer.connection.as_mut()).collect();
         let uplink = &mut self.context.uplink;
-        if uplink.is_queue_suspected() && connections.iter().any(|one| one.is_active(now)) {
+        if uplink.is_queue_suspected()
+            && connections.iter().any(|connection| connection.is_active(now))
+        {
             for connection in connections.iter_mut().take(PINGED_LINK_COUNT + 1) {
                 connection.request_sample(now, EPOCH);
             }
         }
-        let mut paths: Vec<_> = connections.into_iter().map(|one| &mut one.path).collect();
+        let mut paths: Vec<_> =
+            connections.into_iter().map(|connection| &mut connection.path).collect();
         uplink.end_epoch(now, &mut paths);
     }
 

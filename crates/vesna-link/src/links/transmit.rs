@@ -46,10 +46,13 @@ impl Links {
                 used += len;
             }
         }
-        connections.iter_mut().for_each(|one| one.flush_priority(now, socket, context));
-        let queued_len = connections.iter().map(|one| one.get_priority_len()).sum();
+        connections
+            .iter_mut()
+            .for_each(|connection| connection.flush_priority(now, socket, context));
+        let queued_len = connections.iter().map(|connection| connection.get_priority_len()).sum();
         if context.uplink.is_probe_allowed(now)
-            && let Some(connection) = connections.iter_mut().find(|one| one.is_probe_pending(now))
+            && let Some(connection) =
+                connections.iter_mut().find(|connection| connection.is_probe_pending(now))
         {
             connection.send_probe(now, socket, context);
         }
@@ -76,7 +79,7 @@ impl Links {
         let pacer = &context.uplink.pacer;
         self.resume_time = match budget {
             0 => Some(pacer.get_drain_time()),
-            _ => connections.iter().filter_map(|one| one.get_resume_time()).min(),
+            _ => connections.iter().filter_map(|connection| connection.get_resume_time()).min(),
         };
     }
 
@@ -94,7 +97,9 @@ fn pull_message<'a>(
     connections: &'a mut [&mut Connection],
     source: &mut MessageSource<'_>,
 ) -> Option<(&'a mut Connection, usize)> {
-    let is_ready = |link| connections.iter().any(|one| one.link == link && one.is_ready(lane));
+    let is_ready = |link| {
+        connections.iter().any(|connection| connection.link == link && connection.is_ready(lane))
+    };
     let (link, message) = source(lane, &is_ready)?;
     let connection = connections.iter_mut().find(|connection| connection.link == link)?;
     let len = message.len();

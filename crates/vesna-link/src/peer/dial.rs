@@ -42,7 +42,8 @@ const MAX_DIAL_STREAM_COUNT: usize = 112;
 
 impl Peer {
     pub(crate) fn count_handshake_streams(&mut self) -> usize {
-        let groups = self.handshakes.iter_mut().filter_map(|one| one.session.carrier.as_tcp());
+        let groups =
+            self.handshakes.iter_mut().filter_map(|handshake| handshake.session.carrier.as_tcp());
         groups.map(|group| group.count_streams()).sum()
     }
 
@@ -124,7 +125,7 @@ impl Peer {
     /// Returns whether the friend's dial with `serial` is no replay, and may be answered.
     pub(super) fn is_new_dial(&self, serial: u64) -> bool {
         let has_chosen =
-            self.friend.is_inviter && self.handshakes.iter().any(|one| one.is_verified);
+            self.friend.is_inviter && self.handshakes.iter().any(|handshake| handshake.is_verified);
         self.friend.is_new_serial(serial) && !has_chosen
     }
 
@@ -173,14 +174,14 @@ impl Peer {
     fn get_dial_time(&self, transport: Transport, context: &Context) -> Option<Instant> {
         let is_allowed = (transport == Transport::Tcp || context.proxy.is_none())
             && !self.has_handshake(transport, true)
-            && !self.handshakes.iter().any(|one| one.is_verified);
+            && !self.handshakes.iter().any(|handshake| handshake.is_verified);
         self.schedule.get_dial_time(transport).filter(|_| is_allowed)
     }
 
     fn has_handshake(&self, transport: Transport, is_dialer: bool) -> bool {
-        self.handshakes
-            .iter()
-            .any(|one| (one.get_transport(), one.is_dialer) == (transport, is_dialer))
+        self.handshakes.iter().any(|handshake| {
+            (handshake.get_transport(), handshake.is_dialer) == (transport, is_dialer)
+        })
     }
 
     /// Returns `None` if there is nothing to dial.
@@ -224,8 +225,11 @@ impl Peer {
         match context.proxy {
             None => addresses.map(Route::Dialed).collect(),
             Some(proxy) => {
-                let hosts =
-                    self.friend.addresses.iter().filter(|one| matches!(one, Address::Host(..)));
+                let hosts = self
+                    .friend
+                    .addresses
+                    .iter()
+                    .filter(|address| matches!(address, Address::Host(..)));
                 let targets = hosts.cloned().chain(addresses.map(Address::Ip));
                 targets.map(|target| Route::Proxied { proxy, target }).collect()
             }

@@ -80,14 +80,16 @@ impl Peer {
             address: connection.and_then(Connection::get_address),
             instance: connection.map(|_| self.instance),
             round_trip_time: quic.map(|quic| quic.rtt()),
-            sent_bytes: self.sent_bytes + connection.map_or(0, |up| up.session.sent_bytes),
+            sent_bytes: self.sent_bytes
+                + connection.map_or(0, |connection| connection.session.sent_bytes),
             received_bytes: self.count_received_bytes(),
         }
     }
 
     /// Returns the IP bytes received since the start.
     pub(crate) fn count_received_bytes(&self) -> u64 {
-        self.received_bytes + self.connection.as_ref().map_or(0, |up| up.session.received_tcp_bytes)
+        self.received_bytes
+            + self.connection.as_ref().map_or(0, |connection| connection.session.received_tcp_bytes)
     }
 
     /// Reads the TCP connections, acts on what has arrived, and runs the timers.

@@ -38,8 +38,9 @@ impl Peer {
             return true;
         }
         let mut handshakes = self.handshakes.iter_mut();
-        if handshakes.any(|one| {
-            one.get_transport() == Transport::Udp && one.handle_masked(time, datagram, context)
+        if handshakes.any(|handshake| {
+            handshake.get_transport() == Transport::Udp
+                && handshake.handle_masked(time, datagram, context)
         }) {
             return true;
         }
@@ -57,7 +58,9 @@ impl Peer {
         mut stream: UnclaimedStream,
         context: &mut Context,
     ) -> Option<UnclaimedStream> {
-        if let Some(group) = self.connection.as_mut().and_then(|up| up.session.carrier.as_tcp()) {
+        if let Some(group) =
+            self.connection.as_mut().and_then(|connection| connection.session.carrier.as_tcp())
+        {
             stream = group.claim_stream(now, stream)?;
         }
         let open_token = |secret: &Secret| {
@@ -106,7 +109,9 @@ impl Peer {
                     );
                 }
                 let handshakes = self.handshakes.iter_mut();
-                for handshake in handshakes.filter(|one| one.get_transport() == Transport::Udp) {
+                for handshake in
+                    handshakes.filter(|handshake| handshake.get_transport() == Transport::Udp)
+                {
                     handshake.handle_udp_packet(time, source, packet);
                 }
             }

@@ -18,7 +18,7 @@ const TICK_INTERVAL: Duration = Duration::from_secs(60);
 /// The time after a poll at which the next is due, in seconds.
 const POLL_INTERVAL_S: u64 = 330 * 60;
 
-/// The same after a poll that no holder answered, which may be online for an hour at a time.
+/// The seconds until an unanswered poll is repeated. A holder may be online for an hour at a time.
 const RETRY_INTERVAL_S: u64 = 60 * 60;
 
 /// The mean delay of a poll that is due, in ticks.

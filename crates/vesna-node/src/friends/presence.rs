@@ -10,7 +10,7 @@ use super::Friends;
 use crate::context::Context;
 use crate::documents::Document;
 
-/// The running time before a mean is reported, and that over which it forgets: weeks of evenings.
+/// The running time before a mean is reported, and its time constant: weeks of evenings.
 const MIN_WEIGHT: Duration = Duration::from_mins(5);
 const MAX_WEIGHT: Duration = Duration::from_hours(72);
 

@@ -51,7 +51,7 @@ impl Handle {
         self.query_library(move |library| Ok(library.publishers().add_known(&name, &key_text)?))
     }
 
-    /// Forgets the publisher `name`.
+    /// Removes the publisher `name`.
     pub fn remove_publisher(&self, name: String) -> Reply<()> {
         self.query_library(move |library| Ok(library.publishers().remove_known(&name)?))
     }

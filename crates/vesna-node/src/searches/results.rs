@@ -1,4 +1,4 @@
-//! The list of one search: hits, judged against the query and grouped by hash.
+//! The list of one search: hits, ranked against the query and grouped by hash.
 //!
 //! Anyone who sees a query can forge hits for it, so everything that a hit adds is bounded.
 

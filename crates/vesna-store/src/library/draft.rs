@@ -13,7 +13,7 @@ use super::fingerprint::Subject;
 use super::index::Index;
 use super::policy::{Policy, Rules, ShareRule};
 use super::preview::PreviewedFiles;
-use super::restrictions::{Consent, DecisionId, Restrictions, Verdict};
+use super::restrictions::{DecisionId, Grant, Restrictions, Verdict};
 use super::walk::{Item, walk_tree};
 use super::{Library, ShareOptions, rules};
 
@@ -36,7 +36,7 @@ impl Draft {
 
     /// Shares the canonical `root`, and returns the share that then covers it.
     ///
-    /// With `shown_files`, the command is no consent for any other file.
+    /// With `shown_files`, the command grants nothing for any other file.
     pub(super) fn add_share(
         &mut self,
         index: &Index,
@@ -46,26 +46,26 @@ impl Draft {
     ) -> ShareRule {
         let old_shares = self.rules.shares.iter().map(|share| share.path.clone());
         let old_roots: Vec<PathBuf> = old_shares.filter(|path| path.starts_with(root)).collect();
-        let mut named_paths: HashMap<&Path, Vec<Consent>> = HashMap::new();
+        let mut named_paths: HashMap<&Path, Vec<Grant>> = HashMap::new();
         let withdrawal_ids = self.restore_path(root);
         let share = self.insert_rule(root, options, !withdrawal_ids.is_empty());
-        let consents = withdrawal_ids.into_iter().map(Consent::Directory);
-        let consents = consents.chain(root.is_file().then_some(Consent::File));
+        let grants = withdrawal_ids.into_iter().map(Grant::Directory);
+        let grants = grants.chain(root.is_file().then_some(Grant::File));
         named_paths
-            .insert(root, consents.chain(options.downloads.then_some(Consent::Download)).collect());
+            .insert(root, grants.chain(options.downloads.then_some(Grant::Download)).collect());
         for path in &options.include {
-            let (ids, consents) = (self.restore_path(path), named_paths.entry(path).or_default());
-            consents.extend((ids.is_empty() || path.is_file()).then_some(Consent::File));
-            consents.extend(ids.into_iter().map(Consent::Directory));
+            let (ids, grants) = (self.restore_path(path), named_paths.entry(path).or_default());
+            grants.extend((ids.is_empty() || path.is_file()).then_some(Grant::File));
+            grants.extend(ids.into_iter().map(Grant::Directory));
         }
         self.restore_inner_shares(root);
         self.withdraw_paths(index, &options.exclude);
-        self.record_consents(root, &old_roots, &named_paths, shown_files);
+        self.record_grants(root, &old_roots, &named_paths, shown_files);
         share
     }
 
     /// Ends the withdrawal of exactly `path`, and returns the decisions that made it. Their marks
-    /// on content remain until a consent removes them.
+    /// on content remain until a grant removes them.
     fn restore_path(&mut self, path: &Path) -> BTreeSet<DecisionId> {
         let subjects = Vec::from_iter(Subject::iter_identifiers(path, read_file_id(path)));
         let ids = self.restrictions.find_ids(Verdict::Withdrawn, subjects.clone());
@@ -163,11 +163,11 @@ impl Draft {
     /// Records what the command allows for each file that is now at or below `root`.
     ///
     /// Outside `old_roots`, which were shares before, that includes the files' metadata.
-    fn record_consents(
+    fn record_grants(
         &mut self,
         root: &Path,
         old_roots: &[PathBuf],
-        named_paths: &HashMap<&Path, Vec<Consent>>,
+        named_paths: &HashMap<&Path, Vec<Grant>>,
         shown_files: Option<&PreviewedFiles>,
     ) {
         let (policy, mut ids) = (self.build_policy(), HashMap::new());
@@ -177,18 +177,17 @@ impl Draft {
                 continue;
             }
             let named = path.ancestors().filter_map(|ancestor| named_paths.get(ancestor));
-            let mut consents: Vec<Consent> = named.flatten().copied().collect();
+            let mut grants: Vec<Grant> = named.flatten().copied().collect();
             if !old_roots.iter().any(|old_root| path.starts_with(old_root)) {
                 // A directory that came with a download, such as a collection's, stands for it.
                 let directory_count = (self.restrictions.get_download(path.as_os_str()))
                     .map_or(0, |record| record.directory_count);
                 let is_named = path.ancestors().take(1 + directory_count).any(|own| own == root);
-                consents.push(if is_named { Consent::Download } else { Consent::Metadata });
+                grants.push(if is_named { Grant::Download } else { Grant::Metadata });
             }
-            for consent in consents {
-                let create_decision =
-                    || self.restrictions.create_decision(Verdict::Consent(consent));
-                let id = *ids.entry(consent).or_insert_with(create_decision);
+            for grant in grants {
+                let create_decision = || self.restrictions.create_decision(Verdict::Grant(grant));
+                let id = *ids.entry(grant).or_insert_with(create_decision);
                 self.restrictions.add_mark(id, Subject::State(stamp));
             }
         }

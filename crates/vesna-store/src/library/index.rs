@@ -152,7 +152,7 @@ impl Index {
             let previous = self.get_entry(&entry.path);
             let mut restrictions = self.restrictions.write();
             needs_flush |= restrictions.restrict_edit(entry, previous.as_ref());
-            restrictions.apply_consents(entry);
+            restrictions.apply_grants(entry);
             let changes = restrictions.take_changes();
             if changes.iter().any(Change::may_affect_offers) {
                 self.table.write().decide_offers(&entry.path, Some(entry.hash()), &restrictions);

@@ -26,10 +26,10 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The pause after a walk, in multiples of its duration, before one that a change causes.
 const NOTIFIED_PAUSE_FACTOR: u32 = 5;
 
-/// The same before a retry, which therefore takes at most 4% of a core.
+/// The factor of the pause before a retry, which therefore takes at most 4% of a core.
 const RETRY_PAUSE_FACTOR: u32 = 25;
 
-/// The same before a periodic one, which therefore takes at most 0.2% of a core.
+/// The factor of the pause before a periodic scan, which therefore takes at most 0.2% of a core.
 const PERIODIC_PAUSE_FACTOR: u32 = 500;
 
 /// Open files are closed this often, so that a disk can be unmounted and deleted files free space.

@@ -32,7 +32,7 @@ pub(super) struct Job {
 pub(super) enum Work {
     /// Three chunks are verified against the file's entry, and the tags are read.
     Sample,
-    /// The same, so that the file is offered at once. It is hashed after all other jobs.
+    /// The file is sampled, so that it is offered at once, and hashed after all other jobs.
     SampleThenHash,
     Hash,
     /// The file is hashed only for this decision to withdraw its content. It gets no entry.

@@ -28,7 +28,7 @@ pub enum OmissionReason {
     WithdrawnCopy,
     /// The disk that it was on is absent.
     DiskAbsent,
-    /// The disk of the data directory has no room for its tree.
+    /// The disk of the data directory has no space for its tree.
     DataDiskFull,
     /// It cannot be read.
     Unreadable,

@@ -33,7 +33,7 @@ impl Library {
         Transaction { library: self, has_unsaved_rules: self.has_unsaved_rules.lock() }
     }
 
-    /// Creates the reserve, if there is a share and the disk has room.
+    /// Creates the reserve, if there is a share and the disk has space for it.
     pub(super) fn reserve_space(&self) {
         let directory = &self.index.directory;
         if !self.get_policy().shares().is_empty() && !directory.get_file_path(RESERVE).exists() {
@@ -88,9 +88,9 @@ impl Transaction<'_> {
     pub(super) fn save_choices(&mut self) -> Result<(), Error> {
         let reserve_path = self.library.index.directory.get_file_path(RESERVE);
         self.try_saving().or_else(|error| {
-            let has_room =
+            let has_freed_space =
                 error.kind() == ErrorKind::DiskFull && fs::remove_file(reserve_path).is_ok();
-            if has_room { self.try_saving() } else { Err(error) }
+            if has_freed_space { self.try_saving() } else { Err(error) }
         })
     }
 

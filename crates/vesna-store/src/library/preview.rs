@@ -135,7 +135,7 @@ impl Preview {
                 Item::File(path, stamp) => {
                     match self.examine_file(&path, stamp, &directories, &mut restrictions) {
                         Some((file, entry)) if restrictions.find_reason(&entry).is_some() => {
-                            // The consent for a later file with the same content would offer this one.
+                            // The grant for a later file with the same content would offer this one.
                             withheld_files.push((file, entry));
                             continue;
                         }
@@ -189,13 +189,13 @@ impl Preview {
             None => {
                 let may_be_private = directories.find_withdrawal(path).is_some();
                 if may_be_private {
-                    restrictions.remove_implied_consent(stamp);
+                    restrictions.remove_implied_grant(stamp);
                 }
                 let needs_review =
                     may_be_private || file.disclosures.iter().any(Disclosure::needs_review);
                 // Only these files are hashed, because nothing depends on the content of the others.
                 let needs_hash = previous.is_some()
-                    || (needs_review && !restrictions.has_consent(stamp))
+                    || (needs_review && !restrictions.has_grant(stamp))
                     || restrictions
                         .is_marked(restrictions.compute_fingerprint(Subject::Size(stamp.size)));
                 let hash = if needs_hash { hash_file(path)? } else { ContentHash([0; 32]) };
@@ -203,7 +203,7 @@ impl Preview {
             }
         };
         restrictions.restrict_edit(&entry, previous);
-        restrictions.apply_consents(&entry);
+        restrictions.apply_grants(&entry);
         Some((file, entry))
     }
 

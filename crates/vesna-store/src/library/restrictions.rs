@@ -64,7 +64,7 @@ pub(super) enum Verdict {
     /// The user accepted the metadata in this content.
     Accepted,
     /// Waits on the states of files until their content is known.
-    Consent(Consent),
+    Grant(Grant),
     /// The options that a removed share had.
     FormerShare {
         all_files: bool,
@@ -74,7 +74,7 @@ pub(super) enum Verdict {
 
 /// What the user has allowed for a file. Each variant also accepts its metadata.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) enum Consent {
+pub(super) enum Grant {
     Metadata,
     Change,
     Download,

@@ -155,7 +155,7 @@ impl<'a> Scan<'a> {
             slot.state != State::Unverified
                 && slot.entry.stamp.state() == stamp.state()
                 && (slot.is_described() || share_index.is_none())
-                && !restrictions.has_consent(stamp)
+                && !restrictions.has_grant(stamp)
         });
         let Some((id, slot)) = known else {
             return self.jobs.push(Job::new(path, stamp, share_index, directory_depth));

@@ -109,7 +109,7 @@ pub(super) struct Control {
     pub(super) shares: Vec<ShareState>,
     /// A scan starts at once.
     is_scan_requested: bool,
-    /// A file was withdrawn or forgotten, and its name must leave the log.
+    /// A file was withdrawn or deleted, and its name must leave the log.
     pub(super) is_purge_requested: bool,
     pub(super) is_stopping: bool,
     /// The first and the latest notification since the last scan began.

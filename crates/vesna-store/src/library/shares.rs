@@ -12,7 +12,7 @@ use super::fingerprint::Subject;
 use super::paths::resolve_path;
 use super::policy::{Policy, ShareRule};
 use super::preview::PreviewedFiles;
-use super::restrictions::{Consent, Verdict};
+use super::restrictions::{Grant, Verdict};
 use super::{Library, LocalFile, Offer, OmissionReason, ShareOptions, rules};
 use crate::{Error, Event, IndexProgress};
 
@@ -103,7 +103,7 @@ impl Library {
         let target = self.resolve_known_path(path);
         let mut transaction = self.begin_transaction();
         let (mut draft, mut is_withheld) = (self.create_draft(), false);
-        let id = draft.restrictions.create_decision(Verdict::Consent(Consent::Change));
+        let id = draft.restrictions.create_decision(Verdict::Grant(Grant::Change));
         self.index.visit_slots(&[], |slot, _| {
             if matches!(slot.reason, Some(OmissionReason::Changed | OmissionReason::Unreviewed))
                 && slot.entry.path().starts_with(&target)

@@ -136,7 +136,7 @@ impl Library {
             job.related_withdrawal = directories.find_withdrawal(job.path());
         }
         for job in jobs.iter().filter(|job| job.related_withdrawal.is_some()) {
-            restrictions.remove_implied_consent(job.stamp);
+            restrictions.remove_implied_grant(job.stamp);
         }
     }
 
@@ -152,7 +152,7 @@ impl Library {
         let mut candidates: Vec<(PathBuf, Subject<'_>)> = Vec::new();
         for job in scan.jobs.iter().filter(|job| job.is_new_content && job.share_index.is_some()) {
             if restrictions.is_marked(restrictions.compute_fingerprint(Subject::Name(job.path())))
-                && !restrictions.has_consent(job.stamp)
+                && !restrictions.has_grant(job.stamp)
             {
                 candidates.extend(read_parent_id(job.path()).map(|id| (job.path().into(), id)));
             }

@@ -21,7 +21,7 @@ use crate::transport::quic::lengths::draw_probe_len;
 /// QUIC's header, its tag and one stream frame's header.
 const PACKET_OVERHEAD: usize = 28;
 
-/// Room in a batch for an ACK frame and the other streams' frame headers.
+/// The bytes of a batch for an ACK frame and the other streams' frame headers.
 const BATCH_OVERHEAD: usize = 24;
 
 /// A small send quota is exceeded by at most one UDP packet.
@@ -94,7 +94,7 @@ impl Connection {
         }
     }
 
-    /// Returns when the link's own pacer will have room again, if that is what holds it back.
+    /// Returns when the link's own pacer will have budget again, if that is what holds it back.
     pub(crate) fn get_resume_time(&self) -> Option<Instant> {
         self.path.get_resume_time(self.get_ungranted_len() > 0)
     }

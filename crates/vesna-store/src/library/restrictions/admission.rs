@@ -2,7 +2,7 @@
 
 use vesna_proto::ContentHash;
 
-use super::{Consent, DecisionId, Restrictions, Verdict};
+use super::{DecisionId, Grant, Restrictions, Verdict};
 use crate::library::OmissionReason;
 use crate::library::entry::{Entry, Stamp};
 use crate::library::fingerprint::Subject;
@@ -13,13 +13,13 @@ impl Verdict {
     }
 }
 
-impl Consent {
+impl Grant {
     fn overrides_decision(self, id: DecisionId, verdict: Verdict) -> bool {
         match verdict {
             Verdict::Withdrawn => self == Self::File || self == Self::Directory(id),
             Verdict::Downloaded => self.shares_download(),
             Verdict::Changed => self == Self::Change,
-            Verdict::Accepted | Verdict::Consent(_) | Verdict::FormerShare { .. } => false,
+            Verdict::Accepted | Verdict::Grant(_) | Verdict::FormerShare { .. } => false,
         }
     }
 
@@ -36,7 +36,7 @@ impl Restrictions {
         hash: ContentHash,
         stamp: Stamp,
     ) {
-        self.take_consents(stamp);
+        self.take_grants(stamp);
         self.mark_content(id, hash, stamp.size);
         self.add_mark(id, Subject::State(stamp));
     }
@@ -73,18 +73,18 @@ impl Restrictions {
     }
 
     /// Applies, once, what the user has allowed for the file of `entry` in its current state.
-    pub(in crate::library) fn apply_consents(&mut self, entry: &Entry) {
+    pub(in crate::library) fn apply_grants(&mut self, entry: &Entry) {
         let content = Subject::Content(entry.hash());
-        for consent in self.take_consents(entry.stamp) {
+        for grant in self.take_grants(entry.stamp) {
             for (id, verdict) in self.find_decisions(content) {
-                if consent.overrides_decision(id, verdict) {
+                if grant.overrides_decision(id, verdict) {
                     self.remove_mark(id, content);
                     if let Some(file_id) = entry.stamp.file_id() {
                         self.remove_mark(id, Subject::FileId(file_id));
                     }
                 }
             }
-            if consent.shares_download() {
+            if grant.shares_download() {
                 self.update_download(&entry.path, |record| record.is_shared = true);
             }
             if entry.needs_review {
@@ -98,34 +98,34 @@ impl Restrictions {
         self.acceptance_id.unwrap_or_else(|| self.create_decision(Verdict::Accepted))
     }
 
-    fn find_consents(&self, stamp: Stamp) -> Vec<(DecisionId, Consent)> {
-        let select_consent = |(id, verdict)| match verdict {
-            Verdict::Consent(consent) => Some((id, consent)),
+    fn find_grants(&self, stamp: Stamp) -> Vec<(DecisionId, Grant)> {
+        let select_grant = |(id, verdict)| match verdict {
+            Verdict::Grant(grant) => Some((id, grant)),
             _ => None,
         };
-        self.find_decisions(Subject::State(stamp)).into_iter().filter_map(select_consent).collect()
+        self.find_decisions(Subject::State(stamp)).into_iter().filter_map(select_grant).collect()
     }
 
-    fn take_consents(&mut self, stamp: Stamp) -> Vec<Consent> {
-        let consents = self.find_consents(stamp);
-        consents.iter().for_each(|&(id, _)| self.remove_mark(id, Subject::State(stamp)));
-        consents.into_iter().map(|(_, consent)| consent).collect()
+    fn take_grants(&mut self, stamp: Stamp) -> Vec<Grant> {
+        let grants = self.find_grants(stamp);
+        grants.iter().for_each(|&(id, _)| self.remove_mark(id, Subject::State(stamp)));
+        grants.into_iter().map(|(_, grant)| grant).collect()
     }
 
-    /// Removes the consent that the file with `stamp` has only because it is in a new share.
-    pub(in crate::library) fn remove_implied_consent(&mut self, stamp: Stamp) {
-        for id in self.find_ids(Verdict::Consent(Consent::Metadata), [Subject::State(stamp)]) {
+    /// Removes the grant that the file with `stamp` has only because it is in a new share.
+    pub(in crate::library) fn remove_implied_grant(&mut self, stamp: Stamp) {
+        for id in self.find_ids(Verdict::Grant(Grant::Metadata), [Subject::State(stamp)]) {
             self.remove_mark(id, Subject::State(stamp));
         }
     }
 
-    pub(in crate::library) fn has_consent(&self, stamp: Stamp) -> bool {
-        !self.find_consents(stamp).is_empty()
+    pub(in crate::library) fn has_grant(&self, stamp: Stamp) -> bool {
+        !self.find_grants(stamp).is_empty()
     }
 
     /// Returns whether `entry` is a download that the user has not asked to share.
     pub(in crate::library) fn is_unshared_download(&self, entry: &Entry) -> bool {
         self.find_reason(entry) == Some(OmissionReason::Download)
-            && !self.find_consents(entry.stamp).iter().any(|(_, consent)| consent.shares_download())
+            && !self.find_grants(entry.stamp).iter().any(|(_, grant)| grant.shares_download())
     }
 }
