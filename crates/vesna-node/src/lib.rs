@@ -20,6 +20,7 @@ mod error;
 mod event;
 mod event_loop;
 mod friends;
+pub mod gigabytes;
 mod handle;
 mod interfaces;
 mod library;
@@ -47,7 +48,7 @@ pub use error::{Cause, Error, ErrorKind};
 pub use event::{CircuitBreak, Event, ShareProgress};
 pub use friends::{ConnectionProblem, EntryList, Friend, FriendName, FriendSummary, Invite};
 pub use handle::{FetchedCollection, Handle};
-pub use mirror::{FollowedCatalog, MirrorStatus, gigabytes};
+pub use mirror::{FollowedCatalog, MirrorStatus};
 pub use node::{Node, init, wipe};
 pub use quota::QuotaState;
 pub use searches::{

@@ -3,7 +3,7 @@
 //! A record is durable before its file has a name, and is erased only after the file is gone. So
 //! no scan takes a download for a file of the user's, and Delete and the wipe find every one.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -16,10 +16,10 @@ use super::entry::{Entry, Record, Stamp};
 use super::file_table::State;
 use super::fingerprint::{Fingerprint, Subject};
 use super::policy::DOWNLOAD_OFFER_DURATION_S;
-use super::restrictions::{DownloadRecord, Restrictions, Verdict, decode_restrictions};
+use super::restrictions::{DownloadRecord, Verdict};
 use super::{Library, LocalFile, Offer, OmissionReason, Presence};
-use crate::directory::{RESTRICTIONS, generate_bytes};
-use crate::{DetachedDocument, Error, Event, RecordedFile, RecordedFileList};
+use crate::directory::generate_bytes;
+use crate::{Error, Event};
 
 /// A file that a download has saved, whether or not the list of downloads still has it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -255,7 +255,7 @@ impl Library {
         self.begin_transaction().save_choices()
     }
 
-    fn find_record(&self, path: &Path) -> Option<(Arc<OsStr>, DownloadRecord)> {
+    pub(super) fn find_record(&self, path: &Path) -> Option<(Arc<OsStr>, DownloadRecord)> {
         self.index.restrictions.read().find_download(path.as_os_str())
     }
 
@@ -304,17 +304,6 @@ impl Library {
         downloads
     }
 
-    /// Returns every recorded download, with what the disk now says of it.
-    pub fn list_recorded_files(&self) -> RecordedFileList {
-        let list_files = prepare_file_list(&self.index.restrictions.read());
-        list_files()
-    }
-
-    /// Returns the download that was saved as `path`, with what the disk now says of it.
-    pub(crate) fn find_recorded_file(&self, path: &Path) -> Option<RecordedFile> {
-        self.find_record(path).map(|(path, record)| record.to_recorded_file(&path))
-    }
-
     fn describe_download(&self, path: &OsStr, record: &DownloadRecord) -> SavedDownload {
         let offer =
             self.index.table.read().find_by_path(path).map(|(_, slot)| slot.current_offer());
@@ -332,30 +321,6 @@ impl Library {
         (self.index.table.read().find_by_hash(hash))
             .map(|slot| LocalFile::new(&slot.entry, self.resolve_offer(slot.current_offer())))
             .collect()
-    }
-}
-
-/// Returns a function that looks for every download on disk, and needs no lock on `restrictions`.
-fn prepare_file_list(restrictions: &Restrictions) -> impl FnOnce() -> RecordedFileList + use<> {
-    let (records, mut tombstones) = (restrictions.list_downloads(), restrictions.copy_tombstones());
-    move || {
-        let mut files = BTreeMap::new();
-        for (path, record) in records {
-            let recorded = record.to_recorded_file(&path);
-            if recorded.is_disk_absent || Path::new(&path).exists() {
-                files.insert(PathBuf::from(&*path), recorded);
-            } else {
-                tombstones.insert(&path, &record);
-            }
-        }
-        for (path, (key, file)) in tombstones.find_files() {
-            tombstones.remove(key);
-            files.entry(path).or_insert(RecordedFile { file, is_disk_absent: false });
-        }
-        RecordedFileList {
-            files: files.into_values().collect(),
-            missing_count: tombstones.len() as u64,
-        }
     }
 }
 
@@ -396,40 +361,13 @@ impl DownloadRecord {
         self.directory_count = file.directory_count;
     }
 
-    fn to_saved_file(&self) -> SavedFile {
+    pub(super) fn to_saved_file(&self) -> SavedFile {
         let Self { size, directory_count, .. } = *self;
         SavedFile { path: (&*self.saved_path).into(), size, directory_count }
-    }
-
-    fn to_recorded_file(&self, path: &OsStr) -> RecordedFile {
-        let is_disk_absent = !Path::new(path).exists() && self.is_disk_absent(Path::new(path));
-        RecordedFile { file: self.to_saved_file(), is_disk_absent }
     }
 
     /// Returns the directory that the user chose for the download at `path`.
     pub(super) fn get_output_directory<'a>(&self, path: &'a Path) -> &'a Path {
         path.ancestors().take(2 + self.directory_count).last().unwrap_or(path)
-    }
-}
-
-/// The records of the downloads in memory, to be decoded after a wipe has destroyed their file.
-pub struct DetachedDownloads(Option<DetachedDocument>);
-
-impl DetachedDownloads {
-    /// Reads the records without the lock of `data_directory`.
-    pub fn read(data_directory: &Path) -> Result<Self, Error> {
-        DetachedDocument::read(data_directory, RESTRICTIONS).map(Self)
-    }
-
-    /// Returns the saved files. There are none if only an earlier release has run in the directory.
-    pub fn decode(&self, passphrase: Option<&str>) -> Result<RecordedFileList, Error> {
-        let Some(document) = &self.0 else { return Ok(RecordedFileList::default()) };
-        document.decode_with(passphrase, |content, cipher, path| {
-            if super::migration::is_old_index(content, &path) {
-                return Ok(RecordedFileList::default());
-            }
-            let list_files = prepare_file_list(&decode_restrictions(content, cipher, &path)?.0);
-            Ok(list_files())
-        })
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! They kept withdrawals by name in the shares, and marked downloads and withheld files in the
 //! index. Version 2 of the index had a copy of those entries in the file of the restrictions.
+//!
+//! The upgrade notice is set only here, and is removed with the migration from 0.1.0.
 
 use std::collections::{BTreeMap, HashSet};
 use std::ffi::{OsStr, OsString};
@@ -14,14 +16,15 @@ use serde_json::{Value, json};
 use vesna_downloads::SavedFile;
 use vesna_proto::{ContentHash, Tags};
 
+use super::Library;
 use super::entry::{Entry, Record, Stamp};
 use super::fingerprint::Subject;
 use super::index::{INDEX, open_index};
 use super::log::read_batches;
 use super::policy::Rules;
 use super::restrictions::{DownloadRecord, Restrictions, Verdict};
-use crate::DataDirectory;
 use crate::directory::{Format, RESTRICTIONS};
+use crate::{DataDirectory, Error};
 
 /// A withdrawn file or directory in version 2 of the shares.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +68,21 @@ pub(super) struct OldIndex {
     entries: BTreeMap<Arc<OsStr>, (EntryV2, Vec<NonZeroU32>)>,
     /// Version 1 offered its downloads for ever.
     is_version_1: bool,
+}
+
+impl Library {
+    /// Returns whether the user has yet to be told that an upgrade narrowed what is offered.
+    pub fn has_upgrade_notice(&self) -> bool {
+        self.get_policy().rules().has_upgrade_notice
+    }
+
+    /// Records that the user has seen the notice of [`Self::has_upgrade_notice`].
+    pub fn dismiss_upgrade_notice(&self) -> Result<(), Error> {
+        let mut transaction = self.begin_transaction();
+        let mut draft = self.create_draft();
+        draft.rules.has_upgrade_notice = false;
+        transaction.commit_draft(draft)
+    }
 }
 
 impl OldIndex {

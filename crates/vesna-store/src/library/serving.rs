@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 use std::path::Path;
 
-use vesna_proto::{ContentHash, FileInfo, Locator, Matches, ReadError, Tags, Term};
+use vesna_proto::{ContentHash, FileInfo, Locator, Matches, ReadError, Term};
 
 use super::entry::Entry;
 use super::file_table::{Slot, State};
@@ -31,13 +31,7 @@ impl Library {
         };
         Some(match copy {
             (entry, Offer::ByName) => entry.to_file_info(),
-            (entry, _) => FileInfo {
-                hash: entry.hash(),
-                name: String::new(),
-                directory: String::new(),
-                size: entry.stamp.size,
-                tags: Tags::default(),
-            },
+            (entry, _) => FileInfo::new_unnamed(entry.hash(), entry.stamp.size),
         })
     }
 

@@ -247,17 +247,4 @@ impl Library {
     pub fn is_indexing(&self) -> bool {
         self.schedule.lock().shares.iter().any(|share| share.is_indexing())
     }
-
-    /// Returns whether the user has yet to be told that an upgrade narrowed what is offered.
-    pub fn has_upgrade_notice(&self) -> bool {
-        self.get_policy().rules().has_upgrade_notice
-    }
-
-    /// Records that the user has seen the notice of [`Self::has_upgrade_notice`].
-    pub fn dismiss_upgrade_notice(&self) -> Result<(), Error> {
-        let mut transaction = self.begin_transaction();
-        let mut draft = self.create_draft();
-        draft.rules.has_upgrade_notice = false;
-        transaction.commit_draft(draft)
-    }
 }
