@@ -30,9 +30,9 @@ pub struct Config {
     pub relay: bool,
     /// Whether a completed download is offered by hash for 20 to 60 minutes.
     ///
-    /// It spreads the load of a popular recording that no catalog lists. It is off by default because any
-    /// friend can confirm what a node serves. Turn it on for a mirror, which takes that risk anyway.
-    /// See `journal/deposits.md`.
+    /// It spreads the load of a popular recording that no catalog lists. It is off by default
+    /// because any friend can confirm what a node serves. Turn it on for a mirror, which takes that
+    /// risk anyway. See `journal/deposits.md`.
     pub share_downloads: bool,
     /// The disk space for copies of other users' files. Zero, the default, is no mirror.
     #[serde(rename = "mirror_quota_gb", with = "crate::gigabytes")]

@@ -50,7 +50,8 @@ const MAX_COMPETING_EPOCH_COUNT: u8 = 250;
 /// other traffic. Yielding to it again and again would leave us nothing.
 const MAX_FOREIGN_EXCESS: f64 = 0.25;
 
-/// The consecutive steps of fast queue growth that show a lower capacity while we send far below the estimate.
+/// The consecutive steps of fast queue growth that show a lower capacity while we send far below
+/// the estimate.
 const MIN_FAST_GROWTH_COUNT: u8 = 3;
 
 /// The growth per epoch is slow for the first epochs after a queue, and then accelerates. It stays

@@ -141,7 +141,7 @@ fn stalled_bulk_connections_delay_no_search_and_lose_no_message() {
         network.run_for(2.0);
         list_open_connections(&network)[1..=stalled_count]
             .iter()
-            .for_each(|one| one.set_stalled(true));
+            .for_each(|connection| connection.set_stalled(true));
         network.get_friend(ends[sender]).bulk_count = 200;
         network.run_for(30.0);
         let receiver = network.get_friend(ends[1 - sender]);
@@ -160,7 +160,7 @@ fn a_stalled_link_takes_no_bulk_and_leaves_the_uplink_to_the_others() {
     network.cuts = BOTH_WAYS.to_vec();
     let [slow, fast] = [1, 2].map(|friend| network.add_friendship(0, friend));
     network.run_for(5.0);
-    list_open_connections(&network)[1..].iter().for_each(|one| one.set_stalled(true));
+    list_open_connections(&network)[1..].iter().for_each(|connection| connection.set_stalled(true));
     for ends in [slow, fast] {
         network.get_friend(ends[0]).bulk_count = u64::MAX;
     }

@@ -49,7 +49,7 @@ fn provisioned_nodes_connect_and_keep_friends_and_shares_without_their_volatile_
     std::fs::write(share.join("interview.mp3"), "content").unwrap();
     let addresses: [SocketAddr; 2] = [(); 2]
         .map(|()| UdpSocket::bind("127.0.0.1:0").unwrap())
-        .map(|one| one.local_addr().unwrap());
+        .map(|socket| socket.local_addr().unwrap());
     let get_directory = |index: u32| root.path().join(index.to_string());
     let start_node = |index: u32| {
         let config = Config { listen: addresses[index as usize], ..Config::new(root.path()) };

@@ -1,10 +1,10 @@
-//! Changes to the library, applied to the restrictions, the log, the file table and the trees together.
+//! Applies each change to the restrictions, the log, the file table and the trees together.
 //!
 //! The index is a cache. Loading stops at its first damaged batch, and the next scan hashes whatever
 //! that loses. It is never written ahead of the restrictions, which it depends on.
 //!
-//! Writers hold one mutex during disk I/O. The locks of the restrictions and of the file table are held
-//! for one batch in memory at most, so the event loop never waits for the disk here.
+//! Writers hold one mutex during disk I/O. The locks of the restrictions and of the file table are
+//! held for one batch in memory at most, so the event loop never waits for the disk here.
 
 use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};

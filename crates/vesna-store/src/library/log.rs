@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use crate::DataDirectory;
 use crate::directory::Cipher;
 
-/// The most records in a batch, which bounds both a buffer and the time that the file table is locked.
+/// The most records in a batch, which bounds a buffer and the time that the file table is locked.
 pub(super) const MAX_BATCH_LEN: usize = 256;
 
 /// How long the names of deleted files may stay in the log, for each record that a rewrite must

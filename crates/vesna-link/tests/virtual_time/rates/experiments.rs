@@ -28,7 +28,7 @@ pub(crate) fn measure_idle(seed: u64, line: Line) -> Vec<f64> {
     network.run_for(10.0);
     let center = &network.nodes[0];
     let packets =
-        network.capture.iter().flatten().filter(|one| one.source == center.socket.address);
+        network.capture.iter().flatten().filter(|packet| packet.source == center.socket.address);
     columns.extend([center.iteration_count as f64 / 10.0, packets.count() as f64 / 10.0]);
     columns
 }

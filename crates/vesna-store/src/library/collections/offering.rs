@@ -82,7 +82,7 @@ impl Offering {
         matches!(self.get_state(library), CollectionState::Offered | CollectionState::Incomplete)
     }
 
-    /// The state is cached under the file table's revision, so a withdrawal needs no scan to take effect.
+    /// The state is cached under the file table's revision, so a withdrawal needs no scan.
     pub(super) fn get_state(&self, library: &Library) -> CollectionState {
         let Some(root) = self.path() else { return CollectionState::Offered };
         let revision = library.index.table.read().revision();

@@ -43,7 +43,8 @@ impl Tombstone {
 impl Restrictions {
     /// Gives the canonical `path` a tombstone if its `record` is not stored, and otherwise none.
     pub(super) fn update_tombstone(&mut self, path: &OsStr, record: Option<&DownloadRecord>) {
-        let tombstone = record.filter(|it| !it.is_stored()).map(|it| Tombstone::new(path, it));
+        let tombstone =
+            record.filter(|record| !record.is_stored()).map(|record| Tombstone::new(path, record));
         let fingerprint = self.compute_fingerprint(Subject::from_path(path));
         if self.tombstones.get(&fingerprint) != tombstone.as_ref() {
             self.make_change(Change::Tombstone(fingerprint, tombstone.map(Box::new)));
