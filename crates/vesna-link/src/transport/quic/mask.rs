@@ -123,9 +123,8 @@ impl MaskKeys {
         let (padding, [first, ..]) = head.split_at_mut_checked(padding_len.into())? else {
             return None;
         };
-        let mut expected = vec![0; padding.len()];
-        self.fill_padding(ciphertext, &mut expected);
-        if *padding != *expected {
+        // A full packet has no padding, and `memcmp` of an empty vector is slow with AVX-512.
+        if !padding.is_empty() && !self.is_valid_padding(ciphertext, padding) {
             return None;
         }
         *first ^= block[0];
@@ -137,6 +136,12 @@ impl MaskKeys {
             echo_delay: read_field(10),
         };
         Some((&datagram[padding_len.into()..packet_end], trailer))
+    }
+
+    fn is_valid_padding(&self, ciphertext: &[u8; BLOCK_LEN], padding: &[u8]) -> bool {
+        let expected = &mut [0; u8::MAX as usize][..padding.len()];
+        self.fill_padding(ciphertext, expected);
+        padding == expected
     }
 
     fn fill_padding(&self, ciphertext: &[u8; BLOCK_LEN], padding: &mut [u8]) {
