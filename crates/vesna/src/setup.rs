@@ -18,6 +18,9 @@ use crate::paths::find_default_directory;
 const PORT_RANGE: Range<u16> = 10_000..32_768;
 const MAX_PORT_ATTEMPT_COUNT: usize = 20;
 
+/// The default download directory, in the user's own directory for downloads.
+pub(crate) const DOWNLOAD_SUBDIRECTORY: &str = "Vesna";
+
 /// Why the page cannot use the node, or cannot start it.
 #[derive(Debug, Serialize, thiserror::Error)]
 #[serde(tag = "reason", rename_all = "snake_case")]
@@ -84,7 +87,7 @@ pub(crate) fn choose_config(
     // A node with a data directory of its own choice keeps to that directory.
     if find_default_directory().is_some_and(|path| path == data_directory) && !has_config_file {
         let downloads = dirs::download_dir().unwrap_or_else(|| "~/Downloads".into());
-        new.download_directory = downloads.join("Vesna");
+        new.download_directory = downloads.join(DOWNLOAD_SUBDIRECTORY);
     }
     Ok((old, new))
 }

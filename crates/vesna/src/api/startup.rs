@@ -193,7 +193,7 @@ async fn wipe_waiting_node(State(startup): State<Arc<Startup>>) -> JsonResult<Wi
         // Another tab may just have started the node.
         let mut node = startup.node.blocking_lock();
         *node = None;
-        let report = DownloadRecords::read(&startup.data_directory).report_undeleted();
+        let report = DownloadRecords::read(&startup.data_directory).clean_up_directory();
         let result = wipe::delete_directory(&startup.data_directory);
         startup.end.notify_one();
         result.map(|()| report).map_err(convert_error)

@@ -55,7 +55,7 @@ pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Resu
     if !(arguments.downloads || (may_have_files && !arguments.yes && confirm_action(question)?)) {
         wipe_result?;
         print_notice("Wiped. Shared files and completed downloads are still on disk.");
-        return print_remainder(&records.report_undeleted());
+        return print_remainder(&records.clean_up_directory());
     }
     let decode_files =
         || arguments.passphrase.unlock(|passphrase| records.decode_files(passphrase));

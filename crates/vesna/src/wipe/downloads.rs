@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use vesna_node::StoredRequests;
 use vesna_store::{DetachedDocument, DetachedDownloads, Error, RecordedFile, RecordedFileList};
 
-use crate::config;
+use crate::{config, setup};
 
 /// What a wipe has done with the completed downloads.
 #[derive(Default, Serialize, Deserialize)]
@@ -45,7 +45,9 @@ impl DownloadRecords {
         Self {
             documents: records.zip(list),
             data_directory: data_directory.to_owned(),
-            download_directory: config::load(data_directory).ok().map(|it| it.download_directory),
+            download_directory: config::load(data_directory)
+                .ok()
+                .map(|config| config.download_directory),
         }
     }
 
@@ -57,10 +59,11 @@ impl DownloadRecords {
         let mut file_list = records.decode(passphrase)?;
         if let Some(list) = list {
             let files = &mut file_list.files;
-            let mut paths: HashSet<PathBuf> = files.iter().map(|it| it.file.path.clone()).collect();
+            let mut paths: HashSet<PathBuf> =
+                files.iter().map(|recorded| recorded.file.path.clone()).collect();
             let requests: StoredRequests = list.decode(passphrase)?;
             let listed_files =
-                requests.iter_saved_files().filter(|it| paths.insert(it.path.clone()));
+                requests.iter_saved_files().filter(|file| paths.insert(file.path.clone()));
             files.extend(listed_files.cloned().map(RecordedFile::examine));
         }
         Ok(file_list)
@@ -83,14 +86,20 @@ impl DownloadRecords {
             deleted_count,
             remaining_files,
             missing_count: list.missing_count,
-            ..self.report_undeleted()
+            ..self.clean_up_directory()
         }
     }
 
-    /// Returns the report of a wipe that deletes no download.
-    pub(crate) fn report_undeleted(&self) -> WipeReport {
+    /// Removes the download directory if it is empty and names the program, and returns the report
+    /// of a wipe that has deleted no download.
+    pub(crate) fn clean_up_directory(&self) -> WipeReport {
+        let own_directory = self
+            .download_directory
+            .as_ref()
+            .filter(|path| path.ends_with(setup::DOWNLOAD_SUBDIRECTORY));
+        let _ = own_directory.map(fs::remove_dir);
         let has_files =
-            |path: &&PathBuf| fs::read_dir(path).is_ok_and(|mut it| it.next().is_some());
+            |path: &&PathBuf| fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_some());
         let directory = self.download_directory.as_ref().filter(has_files);
         let remaining_directory = directory.map(|path| path.display().to_string());
         WipeReport { remaining_directory, ..WipeReport::default() }

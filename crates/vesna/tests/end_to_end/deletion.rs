@@ -305,3 +305,16 @@ fn wipe_counts_the_downloads_that_it_cannot_find() {
         assert!(status == Some(0) && stderr.contains("Not found: 1 download "), "{stderr}");
     }
 }
+
+#[test]
+fn wipe_removes_an_empty_download_directory_only_if_that_names_the_program() {
+    for name in ["Vesna", "Radio"] {
+        let node = TestNode::new();
+        let config = format!("download_directory = '~/{name}'");
+        node.init(&[]);
+        node.write_file("data/config.toml", config.as_bytes());
+        fs::create_dir(node.resolve_path(name)).unwrap();
+        node.expect_success(&["wipe", "--yes"]);
+        assert_eq!(node.resolve_path(name).exists(), name == "Radio");
+    }
+}
