@@ -23,3 +23,18 @@ test that takes 0.04 s alone was reported at 146 s.
 
 The first run of the fuzz targets found that `vesna-proto` no longer compiled outside the workspace, and the first check of links
 found one dead anchor. Two runs of 150 s for each target, with 4.3 million inputs in all, found no panic.
+
+## Five minutes on 8 cores
+
+The README's test command must take under five minutes on 8 cores, after the build. Each row is one run under `taskset`, on a machine
+with a load average of 35 to 115 on 32 cores. The 948 tests need 21 minutes of CPU, so 8 cores need at least 155 s.
+
+| Option | Time, s | Result |
+| --- | --- | --- |
+| `cargo test --workspace` | 280 for `end_to_end` alone, with 8 threads and without `taskset` | Its 190 tests mostly wait for timers. |
+| The same with 32 threads | 554 | Cargo runs one binary at a time. For about 290 s, the running one mostly waits. |
+| `cargo test`, without the tools, with 32 threads | About 215, as the sum of its binaries | Rejected: it leaves out the promises. |
+| cargo-nextest | Not tried | A fresh machine would have to build it first. |
+| `tests/run`: CI's parallel stages, with 32 threads for `end_to_end` | 207 | Chosen. No test changed. |
+
+From a fresh clone, the demo took 114 s and 4 minutes of CPU, and building the tests took 26 minutes of CPU.
