@@ -24,3 +24,4 @@ Most came from one rule that was written in two places. Each fix has a test that
 | Generate the page's types with `ts-rs` or `schemars` | It needs a derive and a dependency in four crates. Every property in the page's annotations of API objects still occurs in the Rust source, and the browser tests run on real nodes. |
 | Put `provision` behind a Cargo feature | The product and the tools would then compile the store and the node separately. No command or route calls it. |
 | Give every private type a name that is unique in the workspace | `State`, `Job` or `Slot` is clear within its module. Only types that meet in one file or cross a crate were renamed. |
+| One natural order instead of `natord` and the library's `PathKey` | `natord` ignores case and spaces, so it cannot key a map of paths. Its order is part of each collection's hash, so `PathKey` cannot replace it. |

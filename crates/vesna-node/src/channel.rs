@@ -109,15 +109,15 @@ impl<T: 'static> Responder<T> {
 }
 
 /// Creates the two ends of a subscription.
-pub(crate) fn create_subscription<T>() -> (Publisher<T>, Subscription<T>) {
+pub(crate) fn create_subscription<T>() -> (SubscriptionSender<T>, Subscription<T>) {
     let (sender, receiver) = flume::bounded(MAX_BACKLOG_LEN);
-    (Publisher(sender), Subscription { stream: receiver.clone().into_stream(), receiver })
+    (SubscriptionSender(sender), Subscription { stream: receiver.clone().into_stream(), receiver })
 }
 
 /// The loop's end of a [`Subscription`]. Dropping it ends the stream.
-pub(crate) struct Publisher<T>(flume::Sender<T>);
+pub(crate) struct SubscriptionSender<T>(flume::Sender<T>);
 
-impl<T> Publisher<T> {
+impl<T> SubscriptionSender<T> {
     /// Returns `false` if the subscriber has gone or fallen behind, and must be dropped.
     #[must_use]
     pub(crate) fn send(&self, item: T) -> bool {
@@ -126,20 +126,20 @@ impl<T> Publisher<T> {
 }
 
 /// The subscribers to one kind of item.
-pub(crate) struct Publishers<T>(Vec<Publisher<T>>);
+pub(crate) struct Subscribers<T>(Vec<SubscriptionSender<T>>);
 
-impl<T: Clone> Publishers<T> {
+impl<T: Clone> Subscribers<T> {
     pub(crate) fn new() -> Self {
         Self(Vec::new())
     }
 
-    pub(crate) fn add(&mut self, publisher: Publisher<T>) {
-        self.0.retain(|publisher| !publisher.0.is_disconnected());
-        self.0.push(publisher);
+    pub(crate) fn add(&mut self, sender: SubscriptionSender<T>) {
+        self.0.retain(|sender| !sender.0.is_disconnected());
+        self.0.push(sender);
     }
 
     pub(crate) fn publish(&mut self, item: T) {
-        self.0.retain(|publisher| publisher.send(item.clone()));
+        self.0.retain(|sender| sender.send(item.clone()));
     }
 }
 
@@ -150,10 +150,10 @@ mod tests {
 
     #[test]
     fn stalled_subscriber_gets_a_gapless_prefix_and_does_not_affect_others() {
-        let mut publishers = Publishers::new();
+        let mut publishers = Subscribers::new();
         let [mut stalled, mut reading] = [(); 2].map(|()| {
-            let (publisher, subscription) = create_subscription();
-            publishers.add(publisher);
+            let (sender, subscription) = create_subscription();
+            publishers.add(sender);
             subscription
         });
         for index in 0..2 * MAX_BACKLOG_LEN {

@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 
 use vesna_store::EventQueue;
 
-use crate::channel::{Publisher, Responder};
+use crate::channel::{Responder, SubscriptionSender};
 use crate::context::Context;
 use crate::deposits::DepositCall;
 use crate::downloads::DownloadDriver;
@@ -52,7 +52,7 @@ pub(crate) enum Command {
     /// The second half of `SetConfig`, after the checks that read the disk.
     ApplyConfig(Config, Responder<()>),
     RotateKey(Responder<()>),
-    Subscribe(Publisher<Event>),
+    Subscribe(SubscriptionSender<Event>),
     ShutDown,
     Drain,
 }

@@ -8,7 +8,7 @@ use vesna_link::Links;
 use vesna_proto::{Protocol, Time};
 use vesna_store::Store;
 
-use crate::channel::Publishers;
+use crate::channel::Subscribers;
 use crate::documents::{Document, Documents};
 use crate::editions::Resolver;
 use crate::error::system::SystemError;
@@ -24,7 +24,7 @@ pub(crate) struct Context {
     pub(crate) resolver: Resolver,
     pub(crate) links: Links,
     pub(crate) documents: Documents,
-    pub(crate) events: Publishers<Event>,
+    pub(crate) events: Subscribers<Event>,
 }
 
 impl Context {

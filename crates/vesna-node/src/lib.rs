@@ -72,8 +72,8 @@ pub use vesna_store::{
     Announcement, CatalogChange, CatalogUpdate, EditionStatus, OwnCatalog, Resolution, StableLink,
 };
 pub use vesna_store::{
-    CollectionClaim, CollectionState, ContentReader, Disclosure, DisclosureKind,
+    CollectionClaim, CollectionState, ContentReader, Disclosure, DisclosureKind, KnownPublisher,
     LocalFile as LibraryFile, Offer, Omission, OmissionPage, OmissionReason, OwnCollection,
-    Page as LibraryPage, Preview, PreviewFile, PreviewItem, Publisher, PublisherKey, Share,
-    ShareOptions, ShareRemoval,
+    Page as LibraryPage, Preview, PreviewFile, PreviewItem, PublisherKey, Share, ShareOptions,
+    ShareRemoval,
 };

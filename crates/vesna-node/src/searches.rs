@@ -20,7 +20,7 @@ use self::results::{Hit, Results};
 pub use self::updates::{
     SearchOptions, SearchProgress, SearchResult, SearchRow, SearchState, SearchUpdate, Suggestion,
 };
-use crate::channel::{Publisher, Subscription, create_subscription};
+use crate::channel::{Subscription, SubscriptionSender, create_subscription};
 use crate::context::Context;
 use crate::error::search::QueryError;
 use crate::{Error, Label, Link, LinkError};
@@ -67,7 +67,7 @@ struct Search {
 }
 
 struct Subscriber {
-    publisher: Publisher<SearchUpdate>,
+    publisher: SubscriptionSender<SearchUpdate>,
     reports_progress: bool,
     reported_state: Option<SearchState>,
     /// When the results that were sent since the last order get their positions.

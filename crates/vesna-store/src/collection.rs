@@ -41,7 +41,7 @@ use self::keys::SIGNATURE_LEN;
 pub use self::keys::{PublisherKey, SigningKey};
 pub(crate) use self::publishers::Signer;
 pub use self::publishers::{
-    PUBLISHERS, Publisher, PublisherError, Publishers, provision_signing_key,
+    KnownPublisher, PUBLISHERS, PublisherError, Publishers, provision_signing_key,
 };
 pub use self::resolution::{EditionStatus, Resolution};
 pub use self::stable_link::StableLink;

@@ -26,7 +26,7 @@ pub use catalogs::{CatalogChange, CatalogError, CatalogUpdate, Catalogs, OwnCata
 pub use collection::{
     Announcement, COLLECTION_MAGIC, COLLECTION_SUFFIX, Collection, CollectionClaim,
     CollectionError, CollectionMember, Edition, EditionKind, EditionStatus, EditionTotals,
-    MAX_COLLECTION_SIZE, PUBLISHERS, Publisher, PublisherError, PublisherKey, Publishers,
+    KnownPublisher, MAX_COLLECTION_SIZE, PUBLISHERS, PublisherError, PublisherKey, Publishers,
     Resolution, SigningKey, StableLink, describe_unsigned, provision_signing_key,
 };
 pub use copy_store::{CopyDescription, CopyStore, CopyUsage};

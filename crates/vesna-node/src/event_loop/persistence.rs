@@ -12,7 +12,7 @@ use vesna_store::{DataDirectory, EventQueue, JobQueue, Store};
 
 use super::EventLoop;
 use crate::breaks::RecentBreaks;
-use crate::channel::Publishers;
+use crate::channel::Subscribers;
 use crate::clock::ProtocolClock;
 use crate::command::Command;
 use crate::context::{Context, create_rng, get_unix_time};
@@ -73,7 +73,7 @@ impl EventLoop {
             links.set_initial_uplink_rate(bits_per_s);
         }
         let documents = Documents::new(directory.clone(), waker.clone());
-        let events = Publishers::new();
+        let events = Subscribers::new();
         let resolver = Resolver::default();
         let mut context = Context { now, time, rng, protocol, resolver, links, documents, events };
         let mirror = Mirror::new(&mut context, subscription);

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use zeroize::Zeroizing;
 
 use crate::error::check_path;
-use crate::{Announcement, Handle, OwnCollection, Publisher, PublisherKey, Reply};
+use crate::{Announcement, Handle, KnownPublisher, OwnCollection, PublisherKey, Reply};
 
 impl Handle {
     /// Makes and offers the collection of the shared directory at the absolute `path`.
@@ -40,14 +40,14 @@ impl Handle {
     }
 
     /// Returns the known publishers, and the user's own key if the user has signed a collection.
-    pub fn list_publishers(&self) -> Reply<(Vec<Publisher>, Option<PublisherKey>)> {
+    pub fn list_publishers(&self) -> Reply<(Vec<KnownPublisher>, Option<PublisherKey>)> {
         self.query_library(|library| {
             Ok((library.publishers().list_known(), library.publishers().get_own_key()))
         })
     }
 
     /// Marks what the key in `key_text` has signed as coming from the publisher `name`.
-    pub fn add_publisher(&self, name: String, key_text: String) -> Reply<Publisher> {
+    pub fn add_publisher(&self, name: String, key_text: String) -> Reply<KnownPublisher> {
         self.query_library(move |library| Ok(library.publishers().add_known(&name, &key_text)?))
     }
 

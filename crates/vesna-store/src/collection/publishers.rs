@@ -33,7 +33,7 @@ const KEY_FILE_HEADER: &[u8] = b"vesna publishing key 1";
 
 /// A publisher whose collections are marked as verified.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Publisher {
+pub struct KnownPublisher {
     /// The name that the user gave. It never leaves the node.
     pub name: String,
     /// The key.
@@ -117,7 +117,7 @@ struct Document {
     /// here so that a backup has them.
     #[serde(default)]
     redirects: Vec<Announcement>,
-    known: Vec<Publisher>,
+    known: Vec<KnownPublisher>,
 }
 
 impl Drop for Document {
@@ -155,7 +155,7 @@ impl Publishers {
     }
 
     /// Returns the known publishers, in the order in which they were added.
-    pub fn list_known(&self) -> Vec<Publisher> {
+    pub fn list_known(&self) -> Vec<KnownPublisher> {
         self.document.get_snapshot().known.clone()
     }
 
@@ -166,19 +166,20 @@ impl Publishers {
     }
 
     /// Adds the key in `key_text` as `name`. Neither may belong to another publisher.
-    pub fn add_known(&self, name: &str, key_text: &str) -> Result<Publisher, Error> {
-        let publisher = Publisher { name: name.trim().to_owned(), key: key_text.parse()? };
+    pub fn add_known(&self, name: &str, key_text: &str) -> Result<KnownPublisher, Error> {
+        let publisher = KnownPublisher { name: name.trim().to_owned(), key: key_text.parse()? };
         let name_len = publisher.name.chars().count();
         if !(1..=MAX_NAME_LEN).contains(&name_len) || publisher.name.contains(char::is_control) {
             return Err(PublisherError::InvalidPublisherName { max_len: MAX_NAME_LEN }.into());
         }
         self.document.update(|document| {
-            let is_similar =
-                |known: &&Publisher| known.name == publisher.name || known.key == publisher.key;
+            let is_similar = |known: &&KnownPublisher| {
+                known.name == publisher.name || known.key == publisher.key
+            };
             match document.known.iter().find(is_similar).cloned() {
                 None => document.known.push(publisher.clone()),
                 Some(known) if known == publisher => {}
-                Some(Publisher { name, .. }) => {
+                Some(KnownPublisher { name, .. }) => {
                     return Err(PublisherError::PublisherExists { name }.into());
                 }
             }

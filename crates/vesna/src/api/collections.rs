@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use vesna_node::{Announcement, ContentLink, OwnCollection, Publisher, PublisherKey};
+use vesna_node::{Announcement, ContentLink, KnownPublisher, OwnCollection, PublisherKey};
 use zeroize::Zeroizing;
 
 use super::routes::{App, AppRouter, Input, JsonResult, resolve_path};
@@ -42,7 +42,7 @@ pub struct PublisherRequest {
 
 #[derive(Serialize, Deserialize)]
 pub struct PublisherList {
-    pub publishers: Vec<Publisher>,
+    pub publishers: Vec<KnownPublisher>,
     pub own_key: Option<PublisherKey>,
 }
 
@@ -124,7 +124,10 @@ async fn list_publishers(app: App) -> JsonResult<PublisherList> {
     Ok(Json(PublisherList { publishers, own_key }))
 }
 
-async fn add_publisher(app: App, Input(request): Input<PublisherRequest>) -> JsonResult<Publisher> {
+async fn add_publisher(
+    app: App,
+    Input(request): Input<PublisherRequest>,
+) -> JsonResult<KnownPublisher> {
     Ok(Json(app.node.add_publisher(request.name, request.key).await?))
 }
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use serde_json::json;
-use vesna_node::{Announcement, Publisher, PublisherKey};
+use vesna_node::{Announcement, KnownPublisher, PublisherKey};
 use vesna_store::PublisherError;
 
 use super::files::{NewFile, read_small_file};
@@ -86,7 +86,7 @@ pub(super) fn run_command(
     let print_key = |key: PublisherKey| format.print_result(&json!({ "key": key }), key);
     match command {
         PublisherCommand::Add { name, key } => {
-            let publisher: Publisher =
+            let publisher: KnownPublisher =
                 client.post("publishers/add", &PublisherRequest { name, key })?;
             let text = format_args!(
                 "Collections signed by {} are now marked as verified.",
