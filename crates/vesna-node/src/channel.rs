@@ -150,14 +150,14 @@ mod tests {
 
     #[test]
     fn stalled_subscriber_gets_a_gapless_prefix_and_does_not_affect_others() {
-        let mut publishers = Subscribers::new();
+        let mut subscribers = Subscribers::new();
         let [mut stalled, mut reading] = [(); 2].map(|()| {
             let (sender, subscription) = create_subscription();
-            publishers.add(sender);
+            subscribers.add(sender);
             subscription
         });
         for index in 0..2 * MAX_BACKLOG_LEN {
-            publishers.publish(index);
+            subscribers.publish(index);
             assert_eq!(reading.recv_timeout(Duration::ZERO), Some(index));
         }
         let received = std::iter::from_fn(|| stalled.recv_timeout(Duration::ZERO));

@@ -67,7 +67,7 @@ struct Search {
 }
 
 struct Subscriber {
-    publisher: SubscriptionSender<SearchUpdate>,
+    sender: SubscriptionSender<SearchUpdate>,
     reports_progress: bool,
     reported_state: Option<SearchState>,
     /// When the results that were sent since the last order get their positions.
@@ -121,11 +121,11 @@ impl Searches {
             true => (self.resume_search(context, &text)?, Duration::ZERO),
             false => (Search::start(context, text)?, MIN_DURATION),
         };
-        let (publisher, subscription) = create_subscription();
+        let (sender, subscription) = create_subscription();
         let end_after =
             |duration| context.now + options.timeout.unwrap_or(duration).min(MAX_DURATION);
         let subscriber = Subscriber {
-            publisher,
+            sender,
             reports_progress: options.reports_progress,
             reported_state: None,
             order_at: None,
@@ -232,7 +232,7 @@ impl Searches {
                 let expiry_time = now + CLAIM_LIFETIME;
                 self.claims.push_back(Claim { file: result.file.clone(), expiry_time });
             }
-            is_connected &= subscriber.publisher.send(SearchUpdate::Result(Box::new(result)));
+            is_connected &= subscriber.sender.send(SearchUpdate::Result(Box::new(result)));
         }
         if let Some(order) = order {
             let is_fruitless = search.results.is_empty() && (is_final || !is_waiting);
@@ -243,7 +243,7 @@ impl Searches {
             };
             let can_continue = state == SearchState::Incomplete && search.can_continue();
             let progress = SearchProgress { state, is_final, can_continue, suggestions, order };
-            is_connected &= subscriber.publisher.send(SearchUpdate::Progress(progress));
+            is_connected &= subscriber.sender.send(SearchUpdate::Progress(progress));
         }
         if is_final || !is_connected {
             self.end_search(context, id, state);

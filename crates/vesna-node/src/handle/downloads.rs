@@ -19,7 +19,9 @@ impl Handle {
     /// Returns every file that a download has saved, whether or not it is still listed.
     pub fn list_recorded_files(&self) -> Reply<RecordedFileList> {
         self.request(|responder| {
-            Command::Downloads(Box::new(|it, context| it.list_recorded_files(context, responder)))
+            Command::Downloads(Box::new(|driver, context| {
+                driver.list_recorded_files(context, responder)
+            }))
         })
     }
 
@@ -78,7 +80,7 @@ impl Handle {
 
     /// Returns the copies that [`Self::delete_downloads`] would leave, without `all_copies`.
     pub fn list_other_copies(&self, ids: Vec<u64>) -> Reply<Vec<OtherCopy>> {
-        self.query_downloads(None, move |it, context| it.list_other_copies(context, &ids))
+        self.query_downloads(None, move |driver, context| driver.list_other_copies(context, &ids))
     }
 
     /// Deletes the files of `ids` and every record of them, and returns the copies that remain.
@@ -115,7 +117,9 @@ impl Handle {
         id: Option<u64>,
         query: impl FnOnce(&DownloadDriver, &Context) -> Result<T, Error> + Send + 'static,
     ) -> Reply<T> {
-        self.run_when_current(id, |it, context, responder| responder.send(query(it, context)))
+        self.run_when_current(id, |driver, context, responder| {
+            responder.send(query(driver, context))
+        })
     }
 
     /// Runs `command` when the request `id`, or else every request, agrees with the disk.
@@ -126,7 +130,8 @@ impl Handle {
     ) -> Reply<T> {
         self.request(|responder| {
             Command::Downloads(Box::new(move |downloads, context| {
-                downloads.run_query(context, id, |it, context| command(it, context, responder));
+                downloads
+                    .run_query(context, id, |driver, context| command(driver, context, responder));
             }))
         })
     }
