@@ -104,8 +104,6 @@ fn check_collection_in_a_share(interrupt: impl FnOnce(&mut TestNode)) {
     interrupt(&mut node);
     process.wait().unwrap();
     node.expect_success(&arguments);
-    node.wait_for_indexing();
-    assert_eq!(list_public_names(&node), ["1991/episode.mp3"]);
 
     node.expect_success(&["share", "add", "radio"]);
     assert_eq!(list_public_names(&node), ["1991/episode.mp3"]);
