@@ -118,9 +118,9 @@ impl FileTable {
         terms: impl IntoIterator<Item = Term>,
         restrictions: &Restrictions,
     ) -> Option<Entry> {
-        let replaced = self.remove(&entry.path);
         let id = self.next_id();
-        self.by_path.insert(PathKey(entry.path.clone()), id);
+        let replaced_id = self.by_path.insert(PathKey(entry.path.clone()), id);
+        let replaced = replaced_id.and_then(|id| self.clear_slot(id));
         self.by_locator.insert((get_prefix(&entry.hash().to_locator()), id));
         self.by_term.insert(id, terms);
         let (state, offer) = (State::Present, Offer::None);
@@ -131,6 +131,10 @@ impl FileTable {
 
     pub(super) fn remove(&mut self, path: &OsStr) -> Option<Entry> {
         let id = self.by_path.remove(&path.into())?;
+        self.clear_slot(id)
+    }
+
+    fn clear_slot(&mut self, id: FileId) -> Option<Entry> {
         self.update(id, |slot| slot.state = State::Missing);
         let entry = self.slots[id as usize].take()?.entry;
         self.by_locator.remove(&(get_prefix(&entry.hash().to_locator()), id));
