@@ -30,11 +30,6 @@ use crate::transport::tcp::listener::Listener;
 /// The shortest sleep for a pacer. It is below the shortest burst, so the line does not run dry.
 const MIN_PACER_SLEEP: Duration = Duration::from_millis(8);
 
-/// The least time between two iterations while bulk moves on TCP, which would otherwise wake the
-/// node for each segment. It adds to delay samples, so it is no longer than the shortest delay that
-/// counts as a queue.
-const TCP_READ_INTERVAL: Duration = Duration::from_millis(4);
-
 /// Gives the next message on a lane, for one of the links that the predicate accepts.
 ///
 /// A message must not be longer than [`vesna_proto::MAX_MESSAGE_LEN`].
@@ -282,8 +277,9 @@ impl Links {
             None => self.get_timeout().into_iter().chain(deadline).min(),
         };
         self.wake_time = timer_time.into_iter().chain(resume_time).min();
-        if self.may_defer_tcp_reads(now) {
-            let read_time = iteration_time + TCP_READ_INTERVAL;
+        if self.may_defer_tcp_reads(now)
+            && let Some(read_time) = self.read_schedule.get_tcp_read_time()
+        {
             socket.defer_tcp_reads(self.wake_time.map_or(read_time, |time| time.min(read_time)));
         }
         socket.wait(self.wake_time, tick.is_none())

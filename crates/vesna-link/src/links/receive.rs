@@ -36,7 +36,7 @@ impl Links {
                 break;
             }
         }
-        self.read_schedule.record_iteration(now, batch_count, len);
+        self.read_schedule.record_iteration(now, batch_count, len, self.context.stats);
         self.advance_tcp(now, socket);
         for peer in iter_unpaused(&mut self.peers, &self.paused_links) {
             peer.advance(now, socket, &mut self.context);
