@@ -64,7 +64,7 @@ and 1.98 after. The price is build time. Each release binary links for about 3 m
 ## Version 0.2.0
 
 The manual's figures were measured again. The earlier ones are from a more heavily loaded machine, and `release` has since lost
-link-time optimization, so a difference is not that of the code alone. None was profiled.
+link-time optimization, so a difference is not that of the code alone.
 
 | Figure | Earlier | 0.2.0 |
 | --- | --- | --- |
@@ -78,3 +78,52 @@ link-time optimization, so a difference is not that of the code alone. None was 
 
 Much of the last difference is not the code's. On the same idle machine, one run each of the previous release took 13.0 s per GB for 20 MB
 on home links and 4.4 for 200 MB unshaped. Its published figures were 10.0 and 3.4, and 0.2.0 takes 15.5 and 5.0.
+
+## Profiling those regressions
+
+"Before" is b353f37. Builds alternated, three runs each, at a load average of 15 to 50. They are `release` with frame pointers, and
+`dist` for the test network. b353f37 itself was faster here than in the last table (47 s per GB on TCP, not 74; the loop 2.8%, not 4.5%),
+so much of each regression was the state of the machine. 12702c6 was not run again.
+
+| Figure | Cause | Change | Before | After |
+| --- | --- | --- | --- | --- |
+| A relay on TCP, CPU s per GB | An iteration for each segment | Read at most every 4 ms | 45–49 | 30 |
+| Its rate, Mbit/s | | | 14.7–15.3 | 15.3–16.1 |
+| A page of 100,000 files, ms | A sort of all paths | The table keeps the listing's order | 45–78 | 5–6 |
+| The loop when every search matches, % | Two waits for `stat`, of 8 files each | A summary only counts its matches, and only a hit's file is checked | 4.2–4.7 | 2.8–3.3 |
+| The loop when 1 in 30 matches, % | | | 2.7–2.8 | 2.4–2.8 |
+| Index 200 random files of 5 MB, CPU s | lofty searched each for audio frames five times | Once | 2.0–2.1 | 0.8 |
+| Move 100,000 files, s | Unicode tables were searched for each Russian letter | A fast path | 10.0–10.1 | 6.3–7.8 |
+| Index 100,000 tiny files, s (six runs) | Those, and two system calls for each directory of a path | `openat2` | 4.6–5.9 | 3.9–6.1 |
+| 5,000 waiting downloads, % (six runs) | Each request was indexed again every second | Unchanged ones are skipped | 4.0–4.8 | 3.7–4.2 |
+| The link layer, Gbit/s per core (four runs) | Two allocations for each packet | A pool of buffers | 2.7–3.0 | 2.6–3.2 |
+| | `memcmp` of empty padding: 2.4% of the samples | No comparison | 2.6–3.2 | 2.9–3.3 |
+| A relay on UDP and home links, CPU s per GB | | Both | 12.3–13.0 | 11.8–12.1 |
+| A whole node, `unshaped-relay` at an eighth, Gbit/s per core | | Both | 2.4–2.6 | 2.4–2.7 |
+
+The peak was `generate peak --nodes 48 --mirrors placed --duration-s 50 --measure-from-s 10 --fetch-load 10`, with the searches moved
+to six nodes as above, and the broad ones kept. The builds ran at the same time. The last two also have other changes up to 628f428.
+
+| Mean of the other 42 nodes | CPU s, three runs | Sent MB | Peak RSS, MB |
+| --- | --- | --- | --- |
+| Before | 1.00, 0.92, 0.89 | 52, 40, 43 | 21.8 |
+| Counted summaries, the pool, and one allocation for each batch of the emulator | 0.95, 0.90, 0.90 | 49, 41, 46 | 22.2 |
+| All changes | 0.92, 0.89, 0.86 | 42, 39, 42 | 22.3 |
+| Those with `opt-level = 3` everywhere; rejected | 0.90, 0.88, 0.85 | 43, 42, 46 | 26.4 |
+
+So the gain at equal traffic is about 4%. The allocator fell from 9.0% to 6.6% of the samples, and lookups from 4.4% to 2.8%. What remains
+is flat: quinn with its encryption 20%, `sendmsg` and `recvmmsg` 11%, the relay's handling of messages 7%, sealing hits 6%, and the
+emulator and the wait 5% each.
+
+### What failed or was left
+
+- **Other allocators**, preloaded, one run: 0.99 s of CPU with glibc, 0.97 with mimalloc and 0.99 with jemalloc, for 2.7 and 3.7 MB more.
+- **Deferring TCP reads at any rate** lowered unshaped links from 223–267 to 146–162 Mbit/s, and saved no CPU time there. With the
+  limit of 64 Mbit/s, they run at 216–249 against 187–225.
+- **The listing's order costs time at a start:** 0.68–0.84 s until 100,000 files are searchable, against 0.49–0.72.
+- **A lookup for a hit still takes 10 to 70 µs**, nearly all of it two thread switches. `openat2` with `RESOLVE_CACHED` could check a
+  cached file on the loop. It was not built: closing a file that was just deleted writes to the disk, and a network file system would
+  answer from stale attributes.
+- **Indexing tiny files barely gained in wall time.** Of 3.8 s in one profile, 1.2 are serial: two walks, of which the first records the
+  user's grants. Deriving terms is still 3.6 s of the CPU time.
+- **Waiting downloads** spend about as much on the proof of work for 40 locators a second as on polling each download in the protocol.
