@@ -121,7 +121,7 @@ emulator and the wait 5% each.
 - **Deferring TCP reads at any rate** lowered unshaped links from 223–267 to 146–162 Mbit/s, and saved no CPU time there. With the
   limit of 64 Mbit/s, they run at 216–249 against 187–225.
 - **The listing's order costs time at a start:** 0.68–0.84 s until 100,000 files are searchable, against 0.49–0.72.
-- **A lookup for a hit still takes 10 to 70 µs**, nearly all of it two thread switches. `openat2` with `RESOLVE_CACHED` could check a
+- **A lookup for a hit still takes 10 to 77 µs**, nearly all of it two thread switches. `openat2` with `RESOLVE_CACHED` could check a
   cached file on the loop. It was not built: closing a file that was just deleted writes to the disk, and a network file system would
   answer from stale attributes.
 - **Indexing tiny files barely gained in wall time.** Of 3.8 s in one profile, 1.2 are serial: two walks, of which the first records the
