@@ -44,3 +44,25 @@ lower priority than the machines' network software. It was not split.
 - Disks of 250 MB/s would have needed 30 s more for set-up and would have delayed downloads, so files were kept in RAM.
   That also left room to keep downloads. Deleting them ends re-sharing, and would have hidden the fall in recall.
 - The 232 shards of the full run came to 28 MB compressed.
+
+## Fitting 8,000 downloads on 254 machines
+
+With placed copies and 190 arrivals a second, the fullest machine needed 42.5 GB of shares, against a mean of 28. The steady start raises
+the mean to 40, so balancing alone could not fit 24 GB of disk. It brought the fullest machine from 1.5 to 1.13 times the mean, and
+`--sparse 4` then to 11.4 GB. Files of only zeros were rejected, because a chunk that a download never wrote would go unnoticed.
+
+On 8 cores of a busy machine, with the files in RAM, one shard was generated, read and written in 16 s, and indexed in 9 s. Over half of
+the indexing was the tag reader's search for MPEG frames. The harness took 2% of a core at one shard's load, so it was left alone.
+
+## The searches that a busy relay's restart adds
+
+`busy-relay` with `--count-queries`, from the kill until 30 s after the return, against 400 searches a second:
+
+| Machine CPU | Added queries | Mean | Busiest 10 s |
+| --- | --- | --- | --- |
+| 81% | 245 | 1.8% | 5.1% |
+| 82% | 357 | 2.5% | 7.5% |
+| 80% | 293 | 2.1% | 6.6% |
+| 100%, with a load of about 90 on 32 cores | 1,384 | 9.9% | 15.6% |
+
+In the last run, circuits broke as `congested` 8,000 times, and the 30 s before the kill already had 22% added.

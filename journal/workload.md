@@ -63,3 +63,26 @@ slow protocol.
 
 Completion first counted only fetches that had ended. When downloads began to wait for a lost holder instead of failing,
 that would have raised it for nothing, so a stalled fetch now counts as not completed.
+
+## Starting in the steady state
+
+With Poisson arrivals from an empty network, a run of 140 s has less than half of its final downloads, and overstates the median by 30%.
+A run of 12 minutes is too expensive on 40,000 processes. `--steady-rate-mbit` adds the fetches that earlier arrivals would have left.
+
+The simulator ran `evening --nodes 2000 --mirrors placed --load 0.125 --fetch-load 14.4`, on seeds 1 to 3. Counts are summed.
+
+| Run | Measured, s | Running at the start; 20 s before the end | Median / slowest 5%, Mbit/s | Fetches |
+| --- | --- | --- | --- | --- |
+| Long, from empty | 500–720 | 636; 803 | 6.08 / 1.00 | 2,057 |
+| Short, from empty | 40–140 | 264; 358 | 7.88 / 1.84 | 800 |
+| `--steady-rate-mbit 7` | 40–140 | 582; 630 | 6.36 / 1.30 | 800 |
+| **5** | 40–140 | 697; 695 | 6.00 / 1.33 | 800 |
+| 4 | 40–140 | 828; 781 | 5.47 / 1.16 | 800 |
+
+The rate at which the count is level also gives the long run's median. It does not give its slowest 5%, which stays a third too high.
+The model does not know which relays are congested, so it may leave too few downloads behind them; that was not tested. The first guess,
+a rate near the median, was too high.
+
+- Only fetches that outlast the warm-up are started. At 190 arrivals a second, those fit into 20 s of the searches that they replace.
+- A file of its own for each such fetch added 38 GB to each of 254 machines, and gave one node 58 GB. Rounding the sizes, so that
+  fetches of one popular file share a few, and cutting them at 1.5 instead of 2.5 times the run's length, left 12 GB.
