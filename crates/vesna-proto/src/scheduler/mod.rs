@@ -181,12 +181,12 @@ impl Scheduler {
     }
 
     pub(crate) fn get_spare_rate(&self, now: Time) -> f64 {
-        self.uplink_rate - self.usage.get_rate(now)
+        self.usage.get_spare_rate(now, self.uplink_rate)
     }
 
     /// Returns the rate that one more circuit would get: what is spare, or else its fair share.
     pub(crate) fn get_attainable_rate(&self, now: Time) -> f64 {
-        self.get_spare_rate(now).max(self.usage.estimate_fair_share(self.uplink_rate))
+        self.usage.estimate_attainable_rate(now, self.uplink_rate)
     }
 
     pub(crate) fn set_link_rate(&mut self, id: LinkId, rate: f64) {
@@ -411,8 +411,8 @@ impl Scheduler {
         link.hit_budget.charge_hit(class, cell.get_encoded_len() as f64);
         self.sent_hits.record(now, cell.get_encoded_len());
         // A hit stands for a new circuit.
-        let rate = self.usage.estimate_initial_rate(now, self.uplink_rate);
-        let rate = rate.min(link.usage.estimate_initial_rate(now, link.rate));
+        let rate = self.usage.estimate_attainable_rate(now, self.uplink_rate);
+        let rate = rate.min(link.usage.estimate_attainable_rate(now, link.rate));
         cell.marks.record_hop(rate, Duration::ZERO);
         link.shedder.record_sent(now, Class::Control, link.id);
         Some((link.id, cell.encode()))
@@ -454,8 +454,8 @@ impl Scheduler {
 
     /// Returns the rate that a circuit could add on `link`.
     fn estimate_available_rate(&self, now: Time, link: &LinkQueues) -> f64 {
-        let rate = self.usage.estimate_spare_rate(now, self.uplink_rate);
-        rate.min(link.usage.estimate_spare_rate(now, link.rate))
+        let rate = self.usage.get_spare_rate(now, self.uplink_rate);
+        rate.min(link.usage.get_spare_rate(now, link.rate))
     }
 
     fn find_link(&mut self, id: LinkId) -> Option<&mut LinkQueues> {

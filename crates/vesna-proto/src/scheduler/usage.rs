@@ -11,9 +11,6 @@ const TIME_CONSTANT: Duration = Duration::from_millis(300);
 /// The time over which circuits are counted.
 const COUNT_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Most circuits have their bottleneck elsewhere. This share is assumed to take spare capacity.
-const GROWING_SHARE: f64 = 0.25;
-
 const BIT_COUNT: f64 = u128::BITS as f64;
 
 /// The recent traffic of one link or of the whole uplink.
@@ -58,19 +55,14 @@ impl Usage {
         self.sent.get_rate(now)
     }
 
-    /// Returns the rate that one circuit can add on a line of `capacity`, if the others do too.
-    pub(super) fn estimate_spare_rate(&self, now: Time, capacity: f64) -> f64 {
-        (capacity - self.get_rate(now)) / (self.circuit_count * GROWING_SHARE).max(1.0)
+    /// Returns the unused part of a line of `capacity`.
+    pub(super) fn get_spare_rate(&self, now: Time, capacity: f64) -> f64 {
+        capacity - self.get_rate(now)
     }
 
-    /// Returns the rate that a new circuit gets: what is spare, or else its fair share.
-    pub(super) fn estimate_initial_rate(&self, now: Time, capacity: f64) -> f64 {
-        self.estimate_spare_rate(now, capacity).max(self.estimate_fair_share(capacity))
-    }
-
-    /// Returns the rate of one more circuit if all circuits divide `capacity` evenly.
-    pub(super) fn estimate_fair_share(&self, capacity: f64) -> f64 {
-        capacity / (self.circuit_count.max(1.0) + 1.0)
+    /// Returns the rate that one more circuit would get: what is spare, or else its fair share.
+    pub(super) fn estimate_attainable_rate(&self, now: Time, capacity: f64) -> f64 {
+        self.get_spare_rate(now, capacity).max(capacity / (self.circuit_count.max(1.0) + 1.0))
     }
 }
 
@@ -79,11 +71,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn many_circuits_are_not_all_offered_the_whole_spare_rate() {
+    fn full_line_offers_a_new_circuit_its_fair_share() {
         let (mut usage, now) = (Usage::new(), Time::ZERO + COUNT_INTERVAL);
-        assert_eq!(usage.estimate_spare_rate(now, 1e6), 1e6);
-        (0..32).for_each(|label| usage.record_circuit(label));
-        usage.update_count(now);
-        assert!((0.1e6..0.13e6).contains(&usage.estimate_spare_rate(now, 1e6)));
+        assert_eq!(usage.estimate_attainable_rate(now, 1e6), 1e6);
+        (0..9).for_each(|label| usage.record_circuit(label));
+        usage.record_bytes(now, 1_000_000);
+        assert!((0.09e6..0.11e6).contains(&usage.estimate_attainable_rate(now, 1e6)));
     }
 }
