@@ -1,8 +1,10 @@
 //! How downloads share a source, and how one download uses several routes.
 
 use rand::rngs::StdRng;
-use vesna_scenario::{Action, Fetch, File, HistoryEvent, Id, Link, Scenario};
-use vesna_sim::{Network, NodeId};
+use vesna_proto::Tuning;
+use vesna_proto::tree::count_chunks;
+use vesna_scenario::{Action, FaultAction, Fetch, File, HistoryEvent, Id, Link, Scenario};
+use vesna_sim::{MessageKind, Network, NodeId};
 
 use crate::support::*;
 
@@ -68,6 +70,49 @@ fn download_adds_up_the_rates_of_three_weak_holders() {
         start_fetch(&mut network, 4);
         // One holder needs 47 s, and two need 24 s.
         wait_for_completions(&mut network, 1, 22.0);
+    });
+}
+
+#[test]
+fn download_adds_up_the_rates_of_eight_holders() {
+    check_seeds(4, |rng| {
+        let mut scenario = build_star(rng, 9, &Vec::from_iter(1..=8), 80_000_000);
+        scenario.lines[1..=8].iter_mut().for_each(|line| line.up_kbit = 8000.0);
+        let mut network = start_network(rng, &scenario);
+        network.run_for(to_duration(2.0));
+        start_fetch(&mut network, 9);
+        // Five holders need 19 s.
+        wait_for_completions(&mut network, 1, 18.0);
+    });
+}
+
+#[test]
+fn routes_with_one_bottleneck_waste_few_chunks() {
+    const SIZE: u64 = 20_000_000;
+    check_seeds(4, |rng| {
+        let mut scenario = build_star(rng, 17, &Vec::from_iter(1..=16), SIZE);
+        scenario.lines[0].up_kbit = 4000.0;
+        let mut network = start_network(rng, &scenario);
+        network.run_for(to_duration(2.0));
+        start_fetch(&mut network, 17);
+        wait_for_completions(&mut network, 1, 60.0);
+        let sent_count = network.node(0).traffic().count_messages(MessageKind::Data);
+        assert!(sent_count * 100 < u64::from(count_chunks(SIZE)) * 103, "{sent_count} cells");
+    });
+}
+
+#[test]
+fn fast_holder_replaces_a_weak_one_at_the_circuit_limit() {
+    check_seeds(4, |rng| {
+        let mut scenario = build_star(rng, 4, &[1, 2, 3], 60_000_000);
+        scenario.lines[1..=2].iter_mut().for_each(|line| line.up_kbit = 3000.0);
+        scenario.actions.push(create_fault(0.0, FaultAction::Kill, 3, 6.0));
+        let tuning = Tuning { max_circuit_count: 2, ..Tuning::default() };
+        let mut network = start_tuned_network(rng, &scenario, &tuning);
+        network.run_for(to_duration(2.0));
+        start_fetch(&mut network, 4);
+        // The weak holders need over 90 s.
+        wait_for_completions(&mut network, 1, 35.0);
     });
 }
 

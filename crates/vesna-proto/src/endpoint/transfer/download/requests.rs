@@ -12,7 +12,7 @@ use crate::wire::frame::{Request, Run};
 const DUPLICATION_GAIN: Duration = Duration::from_millis(300);
 
 /// The least share of its download's weight that a circuit has.
-const MIN_SHARE: f64 = 0.125;
+pub(super) const MIN_SHARE: f64 = 0.0625;
 
 /// Beyond this many chunks, 8 MB, the weight is inversely proportional to the chunks received.
 const FULL_WEIGHT_CHUNK_COUNT: f64 = 512.0;

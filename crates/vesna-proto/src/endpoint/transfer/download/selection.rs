@@ -3,12 +3,16 @@
 //! Anyone who knows a hash can send hits for it, with any size and any mark. Only a chunk shows
 //! that a source is real. So while none arrives, the download tries more and more sources at once,
 //! in random order.
+//!
+//! Honest marks promise too much as well: routes often share their bottleneck, and no hit shows
+//! that. Each circuit that is opened or closed in vain wastes a window of chunks there.
 
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 
 use super::circuit::Circuit;
+use super::requests::MIN_SHARE;
 use super::source::{MIN_INITIAL_RATE, Source};
 use super::{CircuitTable, Download, POLL_INTERVAL, get_progress};
 use crate::endpoint::Context;
@@ -21,11 +25,22 @@ use crate::{BreakReason, Time};
 const MAX_SPARE_SOURCE_COUNT: usize = 16;
 const MAX_CANDIDATE_COUNT: usize = 1024;
 
-/// The most circuits of a download whose hits have brought no chunk.
+/// The circuits that a download whose hits have brought no chunk may always try at once, and the most.
+const MIN_TRIAL_COUNT: usize = 4;
 const MAX_TRIAL_COUNT: usize = 256;
 
-/// The chunks per second of the best hit's rate, or the overdue circuits, that allow one more trial.
-const CHUNKS_PER_TRIAL: usize = 4;
+/// Below this rate, in chunks per second, a circuit's window is at its minimum. Its weight then
+/// cannot limit it, and several such circuits would take several shares.
+const MIN_EXTRA_RATE: f64 = 2.0;
+
+/// The rate that a hit's mark must promise for each circuit that is already open.
+const RATE_PER_CIRCUIT: f64 = 2.0 * MIN_EXTRA_RATE;
+
+/// The `n`th circuit starts at its hit's rate divided by `n` to this power.
+const START_EXPONENT: f64 = 0.3;
+
+/// The factor on the rates of all spare sources whenever a circuit is closed for being slow.
+const SPARE_RATE_DISCOUNT: f64 = 0.6;
 
 /// Each claimed size has its own chunk sets. So while [`MAX_SIZE_COUNT`] are being tried, further
 /// ones wait if they exceed this: 4 GiB, whose sets take 64 kB.
@@ -36,11 +51,7 @@ pub(super) const MAX_SIZE_COUNT: usize = 4;
 const MAX_BUSY_SOURCE_COUNT: usize = 3;
 
 /// The rate, in chunks per second, from which a download opens no further circuit.
-const SUFFICIENT_RATE: f64 = 24.0 * MBIT / CELL_LEN;
-
-/// Below this rate, in chunks per second, a circuit's window is at its minimum. Its weight then
-/// cannot limit it, and several such circuits would take several shares.
-const MIN_EXTRA_RATE: f64 = 2.0;
+const SUFFICIENT_RATE: f64 = 72.0 * MBIT / CELL_LEN;
 
 /// The age at which a circuit has shown its rate, and may be closed for being slow.
 const TRIAL_TIME: Duration = Duration::from_secs(5);
@@ -135,9 +146,8 @@ impl Download {
             let candidates = (0..untried_count).filter(|&index| is_ready(&self.sources[index]));
             let index = candidates.choose(context.rng)?;
             // Behind one slow relay honest hits are overdue too, and more trials starve them all.
-            let affordable_count = (rate as usize + overdue_count) / CHUNKS_PER_TRIAL;
-            let max_count =
-                context.tuning.max_circuit_count + affordable_count.min(2 * overdue_count);
+            let affordable_count = (rate as usize + overdue_count) / RATE_PER_CIRCUIT as usize;
+            let max_count = MIN_TRIAL_COUNT + affordable_count.min(2 * overdue_count);
             return (active_count < max_count).then_some((index, MIN_INITIAL_RATE));
         }
 
@@ -146,18 +156,21 @@ impl Download {
         // A size that no circuit has claimed yet may be the true one.
         if let Some(progress) = progress
             && (f64::from(progress.count_unclaimed()) <= expected_rate
-                || rate < 1.5 * self.get_negligible_rate(context)
+                || rate < 1.5 * self.get_negligible_rate()
                 || expected_rate >= SUFFICIENT_RATE)
         {
             return None;
         }
-        if active_count >= context.tuning.max_circuit_count {
-            let slowest = self.find_slowest_circuit(now)?;
-            if rate < 2.0 * self.circuits[slowest].controller.get_rate() {
-                return None;
-            }
-            self.close_circuit(context, table, slowest, None);
+        if active_count < context.tuning.max_circuit_count
+            && (progress.is_none() || rate >= RATE_PER_CIRCUIT * active_count.max(1) as f64)
+        {
+            return Some((best, rate / (1.0 + active_count as f64).powf(START_EXPONENT)));
         }
+        // A mark nearly always exceeds the rate of one circuit among several on the same bottleneck.
+        if rate < (2.0 * expected_rate).max(RATE_PER_CIRCUIT) {
+            return None;
+        }
+        self.close_circuit(context, table, self.find_slowest_circuit(now)?, None);
         Some((best, rate))
     }
 
@@ -168,15 +181,19 @@ impl Download {
 
     /// Closes a circuit that adds little here, and whose weak hop may be all that others have.
     fn close_negligible_circuit(&mut self, context: &mut Context<'_>, table: &mut CircuitTable) {
-        let min_rate = self.get_negligible_rate(context);
         if let Some(index) = self.find_slowest_circuit(context.now)
-            && self.circuits[index].controller.get_rate() < min_rate
+            && self.circuits[index].controller.get_rate() < self.get_negligible_rate()
             && self.count_proven_circuits() > usize::from(self.circuits[index].is_proven)
         {
-            let mut source = self.close_circuit(context, table, index, None);
-            source.rate = source.rate.min(min_rate);
+            let source = self.close_circuit(context, table, index, None);
             self.add_source(source);
+            self.sources.iter_mut().for_each(|source| source.rate *= SPARE_RATE_DISCOUNT);
         }
+    }
+
+    /// Returns the rate below which a circuit is not worth having beside others.
+    fn get_negligible_rate(&self) -> f64 {
+        (MIN_SHARE * self.get_delivered_rate()).max(MIN_EXTRA_RATE)
     }
 
     /// Returns the index of the slowest circuit that may be closed for being slow.
@@ -191,10 +208,5 @@ impl Download {
                     && channel.heard_at.is_some_and(|at| now - at <= POLL_INTERVAL)
             })
             .min_by(|a, b| get_rate(a).total_cmp(&get_rate(b)))
-    }
-
-    /// Returns the rate below which a circuit is not worth having beside others.
-    fn get_negligible_rate(&self, context: &Context<'_>) -> f64 {
-        (context.tuning.min_circuit_share * self.get_delivered_rate()).max(MIN_EXTRA_RATE)
     }
 }
