@@ -8,12 +8,8 @@ use crate::rate::TokenBucket;
 use crate::wire::hit::HitClass;
 
 /// The share of the uplink for each class and all that follow it.
-const LIMITS: [(HitClass, f64); 4] = [
-    (HitClass::Narrow, 0.8),
-    (HitClass::Broad, 0.34),
-    (HitClass::Redundant, 0.08),
-    (HitClass::Background, 0.03),
-];
+const LIMITS: [(HitClass, f64); 3] =
+    [(HitClass::Narrow, 0.8), (HitClass::Broad, 0.34), (HitClass::Redundant, 0.08)];
 
 /// The first of those shares while data waits for the uplink.
 const BUSY_LINE_SHARE: f64 = 0.4;
@@ -21,7 +17,7 @@ const BUSY_LINE_SHARE: f64 = 0.4;
 /// The least burst of each limit, in bytes. Otherwise a burst is one second of its rate.
 const MIN_BURST: f64 = 32_000.0;
 
-pub(super) struct HitBudget([TokenBucket; 4]);
+pub(super) struct HitBudget([TokenBucket; 3]);
 
 /// Limits the redundant and background hits on one link to their share of that link's rate.
 ///

@@ -69,7 +69,7 @@ fn each_class_gets_its_share_of_an_idle_line() {
         (HitClass::Broad, 0.34),
         (HitClass::Page, 0.34),
         (HitClass::Redundant, 0.08),
-        (HitClass::Background, 0.03),
+        (HitClass::Background, 0.08),
     ] {
         assert_share(&forward_hits(|index| vec![create_hit(class, index.into(), 0)]), expected);
     }
@@ -118,7 +118,7 @@ fn broad_query_keeps_its_first_hit_and_its_lowest_tags() {
     for label in 0..18 {
         assert!([4000, 0, 4, 8, 12, 16, 20].iter().all(|&tag| sent.contains(&(label, tag))));
     }
-    assert_share(&sent, 0.03);
+    assert_share(&sent, 0.08);
 }
 
 #[test]
