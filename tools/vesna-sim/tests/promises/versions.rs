@@ -78,13 +78,16 @@ fn endpoints_of_a_next_version_fetch_through_relays_of_this_one() {
     });
 }
 
-/// Makes an entry announce what those of the previous release do, and drop what they cannot unpack.
-struct PreviousEntry;
+/// Sets whether an entry announces that it unpacks hits, and records the kinds of those that it gets.
+struct EntryVersion {
+    unpacks_hits: bool,
+    hit_kinds: Vec<Kind>,
+}
 
-impl Interceptor for PreviousEntry {
+impl Interceptor for EntryVersion {
     fn on_send(&mut self, _: &mut Context, _: NodeId, message: &mut Message) -> Verdict {
         if let Some(SearchMessage::EntryStatus(mut status)) = message.parse_search() {
-            status.unpacks_hits = false;
+            status.unpacks_hits &= self.unpacks_hits;
             message.bytes = SearchMessage::EntryStatus(status).encode();
             Channel::ToClient.write(&mut message.bytes);
         }
@@ -92,22 +95,29 @@ impl Interceptor for PreviousEntry {
     }
 
     fn on_receive(&mut self, _: &mut Context, _: NodeId, message: &mut Message) -> Verdict {
-        match message.parse_header().and_then(|header| header.kind) {
-            Some(Kind::PackedHit) => Verdict::Drop,
-            _ => Verdict::Pass,
+        if message.get_kind() == MessageKind::Hit {
+            self.hit_kinds.extend(Kind::read(&message.bytes));
         }
+        Verdict::Pass
     }
 }
 
 #[test]
-fn holder_answers_through_an_entry_that_unpacks_no_hit() {
-    check_seeds(1, |rng| {
-        let scenario = build_chain(rng, 3, 1000);
-        let mut network = start_network(rng, &scenario);
-        network.node_mut(2).set_interceptor(PreviousEntry);
-        network.schedule(create_fault(0.0, vesna_scenario::FaultAction::Kill, 3, 1.0));
-        network.run_for(to_duration(5.0));
-        start_fetch(&mut network, 0);
-        wait_for_completion(&mut network, 0, 60.0);
-    });
+fn holder_packs_its_hits_only_for_an_entry_that_unpacks_them() {
+    for (unpacks_hits, expected) in [(true, Kind::PackedHit), (false, Kind::Hit)] {
+        check_seeds(1, |rng| {
+            let scenario = build_chain(rng, 3, 1000);
+            let mut network = start_network(rng, &scenario);
+            network
+                .node_mut(2)
+                .set_interceptor(EntryVersion { unpacks_hits, hit_kinds: Vec::new() });
+            // The holder gets a new status when it reconnects.
+            network.schedule(create_fault(0.0, vesna_scenario::FaultAction::Kill, 3, 1.0));
+            network.run_for(to_duration(5.0));
+            start_fetch(&mut network, 0);
+            wait_for_completion(&mut network, 0, 60.0);
+            let entry: &EntryVersion = network.node(2).get_interceptor().unwrap();
+            assert_eq!(entry.hit_kinds, [expected]);
+        });
+    }
 }
