@@ -23,11 +23,28 @@ const ROUTE_PREFIX_LEN: usize = 16;
 /// The seconds of the uplink that the narrow hits of one query may take, and the least number of
 /// them. A query with more is broad, although each of its holders has few matches.
 const NARROW_QUERY_TIME_S: f64 = 0.02;
-const MIN_NARROW_HIT_COUNT: u32 = 12;
+const MIN_NARROW_HIT_COUNT: u8 = 12;
 
 /// The tags under which all narrow hits of a query are counted, and all broad ones.
 const NARROW_QUERY_TAG: u32 = FILE_TAG_COUNT;
 const BROAD_QUERY_TAG: u32 = FILE_TAG_COUNT + 1;
+
+/// What the filter knows about a hit.
+#[derive(Clone, Copy)]
+pub(super) struct Classification {
+    /// The class in which the hit waits.
+    pub(super) class: HitClass,
+    /// The earlier narrow hits of its query for its file.
+    pub(super) duplicate_count: u32,
+    /// Whether the narrow hits of its query have named more files than a slot counts.
+    pub(super) is_saturated: bool,
+}
+
+impl From<HitClass> for Classification {
+    fn from(class: HitClass) -> Self {
+        Self { class, duplicate_count: 0, is_saturated: false }
+    }
+}
 
 #[derive(Clone, Copy, Default)]
 struct Slot {
@@ -45,36 +62,42 @@ pub(super) struct HitFilter {
 }
 
 impl HitFilter {
-    /// Records `hit`. Returns the class in which it waits, and the earlier hits for its file.
+    /// Records `hit`, and compares it with the earlier ones.
     pub(super) fn classify_hit(
         &mut self,
         now: Time,
         key: u128,
         hit: &Cell,
         uplink_rate: f64,
-    ) -> (HitClass, u32) {
+    ) -> Classification {
         match HitClass::from_marks(hit.marks) {
             HitClass::Narrow => {
-                let copy_count = self.record_hit(now, key, hit, hit.counter % FILE_TAG_COUNT);
+                let duplicate_count =
+                    self.add_count(now, key, hit, hit.counter % FILE_TAG_COUNT, 1);
+                let is_first = duplicate_count == 0;
+                let file_count = self.add_count(now, key, hit, NARROW_QUERY_TAG, is_first.into());
                 let max_count = uplink_rate * NARROW_QUERY_TIME_S / hit.get_encoded_len() as f64;
-                let is_narrow = copy_count == 0
-                    && self.record_hit(now, key, hit, NARROW_QUERY_TAG)
-                        < (max_count as u32).max(MIN_NARROW_HIT_COUNT);
-                (if is_narrow { HitClass::Narrow } else { HitClass::Redundant }, copy_count)
+                let is_narrow =
+                    is_first && file_count < (max_count as u8).max(MIN_NARROW_HIT_COUNT);
+                Classification {
+                    class: if is_narrow { HitClass::Narrow } else { HitClass::Redundant },
+                    duplicate_count: duplicate_count.into(),
+                    is_saturated: file_count == u8::MAX,
+                }
             }
             // Whichever file it names, the first one makes the searcher ask for pages.
-            HitClass::Broad if self.record_hit(now, key, hit, BROAD_QUERY_TAG) > 0 => {
-                (HitClass::Background, 0)
+            HitClass::Broad if self.add_count(now, key, hit, BROAD_QUERY_TAG, 1) > 0 => {
+                HitClass::Background.into()
             }
-            class => (class, 0),
+            class => class.into(),
         }
     }
 
-    /// Records `hit`, and returns the number of earlier ones for its query with the same `tag`.
+    /// Adds `increment` to the count of `tag` for the query of `hit`, and returns the former count.
     ///
     /// The query is identified by the route and not by the label, which a friend could copy onto a
     /// hit to itself in order to read the count.
-    fn record_hit(&mut self, now: Time, key: u128, hit: &Cell, tag: u32) -> u32 {
+    fn add_count(&mut self, now: Time, key: u128, hit: &Cell, tag: u32, increment: u8) -> u8 {
         self.sweep_at.get_or_insert(now + SWEEP_INTERVAL);
         self.slots.resize(SLOT_COUNT, Slot::default());
         let mut bytes = [0; ROUTE_PREFIX_LEN + size_of::<u32>()];
@@ -86,8 +109,8 @@ impl HitFilter {
             *slot = Slot { fingerprint: digest as u16, ..Slot::default() };
         }
         let earlier_count = slot.hit_count;
-        slot.hit_count = earlier_count.saturating_add(1);
-        earlier_count.into()
+        slot.hit_count = earlier_count.saturating_add(increment);
+        earlier_count
     }
 
     pub(super) fn handle_timeout(&mut self, now: Time) {

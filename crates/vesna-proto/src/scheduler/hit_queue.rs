@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
+use super::hit_filter::Classification;
 use crate::wire::hit::{FILE_TAG_COUNT, HitClass};
 use crate::wire::{Cell, Label};
 use crate::{LinkId, MAX_QUEUE_DELAY, Time};
@@ -42,10 +43,12 @@ pub(super) struct HitQueue {
 
 /// Returns the most hits of `class` that wait for one query from one friend, and how many of them
 /// raise the rank of the next by one.
-fn get_query_limits(class: HitClass) -> (u32, u32) {
+fn get_query_limits(class: HitClass, is_saturated: bool) -> (u32, u32) {
     match class {
         HitClass::Narrow => (48, 8),
         HitClass::Page => (48, 2),
+        // Only the first relay tells a forger's hits from others, so it must pass few of them.
+        HitClass::Redundant if is_saturated => (2, 1),
         HitClass::Redundant => (24, 1),
         HitClass::Broad | HitClass::Background => (12, 1),
     }
@@ -58,7 +61,7 @@ impl HitQueue {
         now: Time,
         arrival: LinkId,
         cell: Cell,
-        (class, duplicate_count): (HitClass, u32),
+        Classification { class, duplicate_count, is_saturated }: Classification,
         max_bytes: usize,
     ) -> u64 {
         let groups = [Group::File(cell.label, cell.counter), Group::Query(cell.label), Group::All]
@@ -72,7 +75,7 @@ impl HitQueue {
             }
             _ => (query_count, file_count.max(duplicate_count)),
         };
-        let (max_position, hits_per_penalty) = get_query_limits(class);
+        let (max_position, hits_per_penalty) = get_query_limits(class, is_saturated);
         if file_count >= MAX_FILE_COUNT || position >= max_position {
             return 1;
         }
@@ -151,7 +154,7 @@ mod tests {
         let (marks, body) = (class.to_marks(), Body::with_capacity(0));
         let cell =
             Cell { kind: Kind::Hit, label, counter: file_tag, forward, reverse, marks, body };
-        queue.push(Time::ZERO, FRIENDS[friend], cell, (class, 0), MAX_BYTES);
+        queue.push(Time::ZERO, FRIENDS[friend], cell, class.into(), MAX_BYTES);
     }
 
     fn find_position(queue: &mut HitQueue, hit: (Label, u32)) -> Option<usize> {

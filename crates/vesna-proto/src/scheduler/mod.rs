@@ -245,8 +245,8 @@ impl Scheduler {
         if cell.kind.is_hit() {
             let limit = (link.rate.min(uplink_rate) as usize * 2 / 3)
                 .clamp(HIT_QUEUE_LIMITS.0, HIT_QUEUE_LIMITS.1);
-            let priority = self.hit_filter.classify_hit(now, link.key, &cell, uplink_rate);
-            self.dropped_count += link.hits.push(now, arrival, cell, priority, limit);
+            let classification = self.hit_filter.classify_hit(now, link.key, &cell, uplink_rate);
+            self.dropped_count += link.hits.push(now, arrival, cell, classification, limit);
             while self.get_queued_hit_bytes() > MAX_QUEUED_HIT_BYTES
                 && let Some(link) =
                     self.links.iter_mut().max_by_key(|link| link.hits.get_queued_bytes())
