@@ -11,7 +11,7 @@ use crate::Time;
 use crate::wire::Cell;
 use crate::wire::hit::{FILE_TAG_COUNT, HitClass};
 
-/// A collision replaces the older fingerprint, whose next duplicate then counts as a first hit.
+/// A collision loses one fingerprint, whose next duplicate then counts as a first hit.
 const SLOT_COUNT: usize = 8192;
 
 /// A fingerprint is erased at the second sweep after its first hit.
@@ -106,6 +106,10 @@ impl HitFilter {
         let digest = SipHasher13::new_with_key(&key.to_be_bytes()).hash(&bytes);
         let slot = &mut self.slots[(digest >> u16::BITS) as usize % SLOT_COUNT];
         if slot.fingerprint != digest as u16 {
+            // Or the many tags of one query would erase the count of that query.
+            if slot.hit_count >= MIN_NARROW_HIT_COUNT {
+                return 0;
+            }
             *slot = Slot { fingerprint: digest as u16, ..Slot::default() };
         }
         let earlier_count = slot.hit_count;

@@ -111,11 +111,13 @@ fn query_with_very_many_narrow_hits_is_redundant() {
 
 #[test]
 fn query_with_more_than_255_files_passes_two_hits_of_each_burst() {
-    let sent = forward_hits(|index| {
-        let tags = (5 * index..5 * index + 250).filter(|_| index < 2000 && index % 50 == 0);
-        tags.map(|tag| create_hit(HitClass::Narrow, 1, tag)).collect()
-    });
-    assert!((100..140).contains(&sent.len()), "{}", sent.len());
+    for label in 0..8 {
+        let sent = forward_hits(|index| {
+            let tags = (5 * index..5 * index + 250).filter(|_| index < 2000 && index % 50 == 0);
+            tags.map(|tag| create_hit(HitClass::Narrow, label, tag)).collect()
+        });
+        assert!((100..140).contains(&sent.len()), "{} hits for label {label}", sent.len());
+    }
 }
 
 #[test]
