@@ -42,7 +42,7 @@ In a small network, each holder answers far more narrow queries than among 40,00
 | One common word is redundant, even with few matches | The same: hits on fiber, Mbit/s | 10.2 | 6.2 |
 | `recent_files`, which skipped a repeated file on a full line | `slow-lines`: recall, % | 99.91 | 99.91; deleted |
 
-The nested limits replace `OverdueHit` and the background rate that followed the flood. Those two were not measured alone.
+The nested limits replace `OverdueHit` and the background rate that followed the flood. [A later entry](recall.md) measures each alone.
 
 **The filter.** A queue forgets a file when its hit has left, and duplicates arrive over a second or more. We had rejected a memory of
 hits as state about a search. It is now a duplicate filter like that for queries: fixed, keyed, without a link, and gone in 4 s. It is
