@@ -69,3 +69,53 @@ a node, so it excuses nothing that a fault causes: a holder with one offline and
 rules were wrong at first. `CompleteHistory` demanded `node_stats` of nodes that do not run. `MatchingResults` used the reduced
 graph, and so rejected every result from a mirror whose original holder is offline. It now accepts one if mirrors had time to
 settle and the searcher can reach an online mirror.
+
+## An independent check of 0dac84f
+
+A model that wrote none of the code listed the promises from the brief and the manual, which includes the checker's table of rules.
+It wrote its own script for them before reading the checker's source. **Seed 4 fails `BoundedNodes`, and seed 5 has a `timeout` that no
+fault explains.**
+
+1. A completed file has the hash of its result. No partial or stray file appears, and each fetch ends once.
+2. Verified bytes never fall without a wipe. A download resumes after a break and after its node's restart.
+3. A fetch fails only if its node was wiped, or no copy was reachable.
+4. Both ends report a break within 15 s.
+5. A break names its true reason. A starved circuit reports `congested`, and only lost keys give `invalid_route`.
+6. No download with a reachable copy stalls for 30 s without a reason.
+7. Results match their query, and 99% of the reachable files are found.
+8. No node crashes, and memory is bounded. The script only prints the peak.
+9. Relays forget a search within 60 s, and a route lasts 10 minutes. These runs show neither.
+
+The options were fixed before the first run. Each seed ran on one machine with 32 cores, and had each of the eight faults four times.
+`line-faults` ran beside seed 1, and `slow-hop` beside seeds 3 and 4.
+
+    vesna-testnet generate faults --nodes 400 --duration-s 120 --fetch-load 3 --steady-rate-mbit 6 --seed $seed --output faults.jsonl
+    vesna-testnet run faults.jsonl --output-directory out --work-directory /dev/shm
+    vesna-checker faults.jsonl out/history.jsonl
+
+| Seed | 1 | 2 | 3 | 4 | 5 | `line-faults` |
+| --- | --- | --- | --- | --- | --- | --- |
+| Running downloads per node | 0.32 | 0.62 | 0.31 | 0.33 | 0.42 | |
+| The machine's mean CPU, % | 35 | 45 | 42 | 45 | 38 | |
+| Completed files, all with the right hash | 216 | 203 | 209 | 218 | 184 | 23 |
+| Downloads that advanced after a break | 55 | 130 | 73 | 76 | 99 | 13 |
+| Failed by a wipe; without a reachable copy | 0; 0 | 6; 0 | 0; 0 | 2; 0 | 1; 3 | 1; 2 |
+| Recall by the checker, % | 99.67 | 99.42 | 99.40 | 99.58 | 99.35 | 100 |
+| Recall by the script, without the warm-up, % | 99.56 | 99.17 | 99.17 | 99.42 | 99.07 | |
+| Slowest report of a break, s | 7.3 | 7.9 | 13.9 | 11.9 | 7.9 | 11.8 |
+| Longest stall without `congested` or `source_busy`, s | 24 | 23 | 13 | 17 | 24 | 11 |
+| Largest RSS, MB | 43.9 | 47.5 | 42.0 | **53.2** | 41.0 | 19.4 |
+| Violated rules of the checker | none | none | none | **`BoundedNodes`** | none | none |
+
+`QuickRestart` had no case, and `NoRefetch` none in the five seeds. In `slow-hop`, all 11,822 breaks were `congested`. It still violates
+`Recall` (43.6%) and `NoFailure` (360 of 2,008).
+
+| Finding | Cause |
+| --- | --- |
+| Seed 4: node 68 used 53.2 MB, above its limit of 51.0. | It was a source and a relay, and sent 88 of its 96 Mbit/s. In a diagnostic run, which does not replace the verdict, it reached 45.3 MB: 15 of file-backed pages, and 22 in one allocator arena. That arena grew by 14 MB within 8 s, before the first fault, and never shrank. The allocations were not attributed. The relay and the endpoint may each queue 6 MiB, and the reader 4 MB. |
+| Seed 5: fetch 40016 began at 99.8 s, and reported `timeout` at 116.2 s. No fault began after 88.2 s, and none of its holders restarted. | One holder, on 1.8 Mbit/s, closed circuits as `congested` at 108.1 and 109.5 s. Probable, from the code and not reproduced: `check_admission` sheds the `Close` frame with the circuit's data. A relay then refuses the downloader's requests, but a source's own endpoint does not, so the downloader gets no reason. `ValidRoutes` misses this, because any earlier wipe excuses any timeout. |
+| Seeds 1 and 4, and `line-faults`: `timeout` 13 to 27 s after a wiped source had returned, while it served the same download. | An endpoint silently drops a cell whose route it cannot open. Only relays send `invalid_route`. |
+| 40 gaps of 16 s or more between two chunks, without a break in their first 16 s. | In 39, the only holder had under 2 Mbit/s. The other, fetch 5794 of seed 2, had 13 holders and got nothing for 23 s; its cause is unknown. |
+
+The script's other alarms were its own mistakes. It expected a report after a relay's restart of 2 s, which the circuit survived, and for a
+circuit that had already closed. It also rejected 31 romanized matches.
