@@ -95,6 +95,10 @@ impl Shard<'_> {
             files.write_copies()?;
             provision_nodes(&nodes)?;
             catalog = Some(Catalog::provision(whole_scenario, &nodes)?);
+            // A resumed shard needs its set-up to have survived the power loss.
+            for directory in [self.work_directory, self.share_directory] {
+                rustix::fs::syncfs(fs::File::open(directory)?)?;
+            }
         }
         let recorder = Arc::new(Recorder::open(&records_path, scenario.header.duration_s)?);
         let mut driver =
