@@ -1,5 +1,7 @@
 //! How downloads share a source, and how one download uses several routes.
 
+use std::collections::BTreeSet;
+
 use rand::rngs::StdRng;
 use vesna_proto::Tuning;
 use vesna_proto::tree::count_chunks;
@@ -173,5 +175,30 @@ fn download_with_a_fast_holder_leaves_a_weak_one_to_others() {
             [1, 2].map(|holder| get_stats(&network, holder).upload_count > 0),
             [true, false]
         );
+    });
+}
+
+#[test]
+fn source_that_sheds_a_circuit_tells_its_downloader_why() {
+    const DOWNLOADER_COUNT: NodeId = 80;
+    check_seeds(4, |rng| {
+        let mut scenario = build_star(rng, 1 + DOWNLOADER_COUNT, &[1], 1);
+        scenario.lines[1].up_kbit = 800.0;
+        for node in 2..2 + DOWNLOADER_COUNT {
+            let (id, title) = (Id::Number(node.into()), format!("lecture {}", 1000 + node));
+            let name = format!("{title}.mp3");
+            scenario.files.push(File { id: id.clone(), name, size: 2_000_000, holders: vec![1] });
+            let fetch = Fetch::new(id.clone(), f64::from(node) / 4.0, node, title, id);
+            scenario.actions.push(Action::Fetch(fetch));
+        }
+        let mut network = start_network(rng, &scenario);
+        network.run_for(to_duration(70.0));
+        let get_reason = |event| match event {
+            HistoryEvent::CircuitBroken { op: Some(_), reason, .. } => Some(reason),
+            _ => None,
+        };
+        let reasons: BTreeSet<_> =
+            network.collect_history().into_iter().filter_map(get_reason).collect();
+        assert_eq!(Vec::from_iter(reasons), ["congested"]);
     });
 }
