@@ -31,7 +31,7 @@ Seed 1, without priorities. Each row below the second changes only that one thin
 | **Hold by attainable rate, at most 900 ms** | **6.8 / 2.15** | Seeds 2 and 3: from 6.1 / 1.14 to 7.0 / 1.79, and from 5.6 / 1.04 to 6.5 / 1.55. An ADSL line's search upload falls from 0.35 to 0.17 Mbit/s. |
 | Hold by the line's rate alone | 5.3 / 1.96 | Routes pile up on the best cable relays. |
 | Priority for 1% of the files; 2% | 7.3 / 1.93; 7.2 / 2.09 | Built, with the catalogs |
-| Eight circuits; two | 6.9 / 1.97; 5.8 / 2.0 | Four stay. |
+| Eight circuits; two | 6.9 / 1.97; 5.8 / 2.0 | Four stayed, until [later](circuit-count.md). |
 | Twice the locators, sooner, or with longer holds | 6.8 / 2.0 | The other routes are full too. |
 | Weights that favour slow downloads; other curves by size | 6.5–6.8 / 1.9–2.0 | |
 | Queries of half the length | 6.9 / 2.13 | It needs link numbers of 2 or 3 bytes, which could misroute. |
@@ -62,7 +62,7 @@ Half of 6,000 nodes, 1.7 times the fetches, no broad queries, 469 fetches, one s
 | Then, on a later commit with 5.60 / 0.95: trials bounded by the marks | 5.61 / 1.11 | **Shipped** |
 | Further circuits start at a half, a third and a quarter of their mark | 5.25 / 0.98 | We expected fewer drops to pay. |
 | Growth of 1.6 instead of 1.25 without spare capacity | 5.19 / 0.98 | |
-| Spare capacity is not divided among circuits | 5.54 / 0.91 | The division stays, with a test. |
+| Spare capacity is not divided among circuits | 5.54 / 0.91 | [Deleted later](circuit-count.md) |
 | Six circuits; a queue of 120 ms; later duplicates; lower weights for slow circuits | No gain | |
 
 On half of 2,000 nodes the new hold gained nothing, 6.92 / 0.70 against 6.81 / 0.90, and we nearly dropped it. Eleven of the twelve
@@ -102,6 +102,17 @@ own gain is 13% / 31%. The flow model had predicted the old rule within 10%, and
 More entries serve more users, and lower the figures. With `--max-entries 2`, 72% of the users of the first seed above have an entry
 online, and fetch at 7.35 / 3.46. With all trusted friends, about 95% have one, and those who were added often have only a weak one.
 
+After [the change to the circuits](circuit-count.md), `12702c6` and `0dac84f` ran alternately on one machine, for 120 s with `--fetch-load 2`.
+The host was contended during the old version's seed 1.
+
+| Scenario | `12702c6`, seeds 1 to 3 | `0dac84f` |
+| --- | --- | --- |
+| Half of 1,600, placed copies and priorities | 6.92 / 1.65, 8.11 / 1.35, 8.17 / 1.14 | 8.67 / 2.95, 8.74 / 2.39, 9.50 / 1.62 |
+| Half of 1,600, no mirrors | 4.76 / 0.74, 5.16 / 0.57, 4.64 / 0.50 | 5.54 / 0.78, 5.46 / 0.93, 5.75 / 0.79 |
+| 800 slow lines | 1.61 / 0.16, 1.09 / 0.13, 0.98 / 0.05 | 1.75 / 0.54, 1.45 / 0.14, 1.27 / 0.23 |
+
+A node's peak memory is 2 to 3 MB higher, and its CPU time the same or lower.
+
 ## Crowds
 
 With listeners serving nothing, 150 of 500 nodes that fetched from one 10 Mbit/s holder had a median of zero, and four finished. The
@@ -111,9 +122,9 @@ crowd, and 6.17 against 8.12 for one in a priority shard.
 
 ## Which commit each published figure has
 
-The runs of 40,000 nodes are `a511efc`, and the pooled runs and the anonymity tables are `a5fd198`. The single runs are from commits
-up to `cd800e3`. After `a511efc`, the protocol changed only for crowds, deposits, mirrors' copying, the matching of romanized names, and the
-time at which a relay stops calling a query recent.
+The runs of 40,000 nodes are `a511efc`. The comparison with the previous release, the anonymity tables, the five fault seeds and the faults on
+2,000 nodes are `0dac84f`. The other workloads are from commits up to `cd800e3`, but for the bottleneck's recall and the restart's searches,
+which [recall.md](recall.md) and [scale.md](scale.md) describe.
 
 ## Do longer holds cost anonymity?
 

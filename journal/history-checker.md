@@ -119,3 +119,13 @@ The options were fixed before the first run. Each seed ran on one machine with 3
 
 The script's other alarms were its own mistakes. It expected a report after a relay's restart of 2 s, which the circuit survived, and for a
 circuit that had already closed. It also rejected 31 romanized matches.
+
+### What became of the findings
+
+- **The false `timeout`** was as suspected. 80 downloads from one source of 0.8 Mbit/s reproduce it in the simulator. The source now
+  sends its statuses past its own shedder, and `source_that_sheds_a_circuit_tells_its_downloader_why` passes.
+- **A wiped source** stays silent. Without its keys it cannot tell an old circuit from a probe, and an error would mark it as an end.
+- **The memory is not fixed.** Under heaptrack, node 68's heap peaked at 20.5 MB: 7.1 of sealed cells in the endpoint's queue, 2.3 of chunks
+  that were read ahead, 3.2 in the links, and about 3.4 for its own searches. The relay's queue hardly appears. A source seals each chunk when
+  it is requested, although a waiting request takes a few bytes. Sealing late would remove the largest part, but the delay mark must then count
+  the request's wait too. The five seeds must be repeated after that.

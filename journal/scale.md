@@ -66,3 +66,11 @@ the indexing was the tag reader's search for MPEG frames. The harness took 2% of
 | 100%, with a load of about 90 on 32 cores | 1,384 | 9.9% | 15.6% |
 
 In the last run, circuits broke as `congested` 8,000 times, and the 30 s before the kill already had 22% added.
+
+## A power loss 32 s after the start
+
+On 2,000 nodes at a 1,500-byte MTU, none of the 100 nodes on the machine came back: the harness had not flushed their settings. It now flushes
+its set-up, and the run must be repeated. An earlier attempt, of which only 4 of 20 shards were collected, did resume. Three downloads
+there lost 2 to 20 MB, which `MonotonicProgress` reports because the outage is recorded as a `kill`.
+
+Removing a shard's files from a virtual disk took up to two minutes, which made the next run late. Keep them in RAM between runs.
