@@ -22,3 +22,9 @@ real series needs mirrors or a deposit.
 The generated searches for this series had a recall of 100% within 30 s on seeds 2 and 3, and 96.4% on seed 1. Seed 1's overall recall
 was only 73%, also before the two users started, and 11 of its fetches found no hit. The eight of those that the summary lists have one
 holder, on 1.4 Mbit/s.
+
+## A possible regression
+
+With the protocol of 0dac84f on an idle machine, seed 3 was unfinished at 80 s in one run, and took 114 s in another, against 44 to 49 s above.
+All hashes matched in the second. Its sources reported 123 breaks as `congested`. The cause is not known. One suspect is the
+[deleted division](circuit-count.md#two-older-mechanisms) of spare capacity, which was not measured with hundreds of small files.
