@@ -32,3 +32,4 @@ mod sharing;
 mod signed_directory;
 mod upgrade;
 mod upgrade_12702c6;
+mod upgrade_fb2d487;
