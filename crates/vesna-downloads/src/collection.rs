@@ -29,6 +29,8 @@ pub struct CollectionListing {
     pub publisher_key: Option<String>,
     /// Orders the editions that have one key and one title.
     pub serial: u64,
+    /// Whether `publisher_key` is revoked or redirected, so that anyone may have signed with it.
+    pub is_key_retired: bool,
     /// Who has chosen the files.
     pub origin: CollectionOrigin,
     /// The files, in order.
@@ -77,6 +79,8 @@ pub(crate) struct Collection {
     pub(crate) fingerprints: BTreeSet<Fingerprint>,
     /// Whether the collection is being fetched again, to request more of its files.
     pub(crate) is_reloading: bool,
+    /// Whether no lookup of its stable link has been completed and stored since it was opened.
+    pub(crate) needs_lookup: bool,
 }
 
 impl Downloads {
@@ -113,6 +117,45 @@ impl Downloads {
         is_accepted.then_some(directory)
     }
 
+    /// Returns whether [`Self::handle_collection`] would give `listing` another edition's files.
+    pub fn replaces_edition(
+        &self,
+        id: u64,
+        listing: &CollectionListing,
+        vacant_directory: &Path,
+    ) -> bool {
+        self.requests.get(id).is_some_and(|request| {
+            request.collection.is_none()
+                && self.find_directory(request, listing, vacant_directory) != vacant_directory
+        })
+    }
+
+    /// Replaces [`Self::handle_collection`] for a request for `hash` that is no longer active.
+    pub fn skip_collection(&mut self, now: Time, hash: ContentHash, vacant_directory: PathBuf) {
+        self.actions.push_back(Action::ReleaseDirectory(vacant_directory));
+        self.end_publication(now, hash);
+        self.refresh_collections(now);
+    }
+
+    /// Returns the IDs of the collections whose stable links have yet to be looked up.
+    pub fn list_unchecked_collections(&self) -> Vec<u64> {
+        let unchecked = self.iter_collections().filter(|(_, collection)| collection.needs_lookup);
+        unchecked.map(|(request, _)| request.id).collect()
+    }
+
+    /// Returns whether the stable link of a collection with `hash` has yet to be looked up.
+    pub fn needs_lookup(&self, hash: ContentHash) -> bool {
+        let mut requests = self.requests.iter_by_hash(hash);
+        requests.any(|request| request.collection.as_ref().is_some_and(|found| found.needs_lookup))
+    }
+
+    /// Sets whether the stable link of the collections with `hash` has yet to be looked up.
+    pub fn set_needs_lookup(&mut self, hash: ContentHash, needs_lookup: bool) {
+        for id in self.requests.list_ids(hash, |request| request.collection.is_some()) {
+            self.update_collection(id, |collection| collection.needs_lookup = needs_lookup);
+        }
+    }
+
     /// Handles the answer to [`Action::StoreEdition`].
     pub fn handle_edition_stored(&mut self, now: Time, id: u64) {
         self.unstored_ids.remove(&id);
@@ -128,6 +171,14 @@ impl Downloads {
             .filter(|collection| !collection.is_superseded)?
             .publisher_key
             .as_deref()
+    }
+
+    /// Returns the hash, the key, the title and the serial of the signed collection `id`.
+    pub fn find_edition(&self, id: u64) -> Option<(ContentHash, &str, &str, u64)> {
+        let request = self.requests.get(id)?;
+        let collection = request.collection.as_ref()?;
+        let key = collection.publisher_key.as_ref()?;
+        Some((request.hash, key, &request.label.name, collection.serial))
     }
 
     /// Returns the directory of each collection in the list.
@@ -167,7 +218,8 @@ impl Downloads {
     ///
     /// Editions have one title and one key. Anyone can make an unsigned collection, so those must
     /// also list a file in common. Whether the user has kept that file must not matter, since the
-    /// author of `listing` sees which files are then requested.
+    /// author of `listing` sees which files are then requested. An edition under a retired key
+    /// follows no other.
     fn find_directory<'a>(
         &'a self,
         request: &'a Request,
@@ -183,6 +235,7 @@ impl Downloads {
             old_request.label.name == listing.title
                 && old.publisher_key == listing.publisher_key
                 && old.serial <= listing.serial
+                && (!listing.is_key_retired || request.hash == old_request.hash)
                 && (may_be_elsewhere || old.directory.parent() == vacant_directory.parent())
                 && (is_signed || listing.members.iter().any(is_common))
         });

@@ -135,6 +135,9 @@ pub struct CollectionSummary {
     pub is_revoked: bool,
     /// Whether a known publisher's mark waits for the lookup of the edition's stable link.
     pub is_resolving: bool,
+    /// Whether that lookup has failed, so that the mark waits for a later one.
+    #[serde(default)]
+    pub is_unchecked: bool,
 }
 
 /// The position of a file in a collection.

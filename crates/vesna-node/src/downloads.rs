@@ -5,6 +5,7 @@ mod collections;
 mod destination;
 mod format;
 mod jobs;
+mod lookups;
 mod queries;
 mod removal;
 
@@ -18,6 +19,7 @@ use vesna_store::Offer;
 
 pub use self::format::REQUESTS;
 use self::jobs::Jobs;
+use self::lookups::Lookups;
 use self::queries::Queries;
 use self::removal::PendingRemoval;
 pub use self::removal::{CopyKind, DeleteOptions, OtherCopy};
@@ -28,6 +30,7 @@ use crate::{Download, DownloadState, Error};
 pub(crate) struct DownloadDriver {
     machine: vesna_downloads::Downloads,
     fetched_collections: FetchedCollections,
+    lookups: Lookups,
     queries: Queries,
     jobs: Jobs,
     removals: Vec<PendingRemoval>,
@@ -47,11 +50,13 @@ impl DownloadDriver {
         let mut downloads = Self {
             machine,
             fetched_collections,
+            lookups: Lookups::new(),
             queries: Queries::new(context.now),
             jobs: Jobs::new(waker),
             removals: Vec::new(),
             removed_hashes: HashSet::new(),
         };
+        downloads.restore_lookups(context);
         downloads.reconcile_files(context);
         downloads
     }
@@ -142,10 +147,10 @@ impl DownloadDriver {
 
     /// Runs what is due, and what other threads have made possible.
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
-        self.record_resolutions(context);
         while let Some(continuation) = self.jobs.poll_continuation() {
             continuation(self, context);
         }
+        self.advance_lookups(context);
         self.machine
             .handle_timeout(context.time, |hash| context.protocol.get_download_status(hash));
         self.run_actions(context);
@@ -154,6 +159,7 @@ impl DownloadDriver {
 
     /// Returns the next timeouts on the monotonic clock and on the protocol's.
     pub(crate) fn poll_timeouts(&self) -> (Option<Instant>, Option<Time>) {
-        (self.queries.poll_timeout(), self.machine.poll_timeout())
+        let times = self.machine.poll_timeout().into_iter().chain(self.poll_lookup_timeout());
+        (self.queries.poll_timeout(), times.min())
     }
 }

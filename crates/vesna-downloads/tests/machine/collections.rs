@@ -25,6 +25,7 @@ pub(crate) fn create_listing(
         title: "Series".into(),
         publisher_key: publisher_key.map(Into::into),
         serial: 0,
+        is_key_retired: false,
         origin: CollectionOrigin::Stranger,
         members: numbers.map(create_member).collect(),
     }

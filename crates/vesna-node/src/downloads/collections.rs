@@ -3,16 +3,26 @@
 use std::path::{Path, PathBuf};
 
 use vesna_downloads::{CollectionListing, CollectionOrigin, Label, Member};
-use vesna_proto::FileInfo;
+use vesna_proto::{ContentHash, FileInfo, StallReason};
 use vesna_store::{Collection, CollectionMember};
 
 use super::DownloadDriver;
 use super::actions::to_failure_cause;
+use super::lookups::Lookup;
 use crate::context::Context;
-use crate::{Download, EditionStatus, PublisherKey, StableLink};
+use crate::{Download, EditionStatus, Resolution};
+
+/// The content of the request `id`, which the state machine has not been given yet.
+pub(super) struct ReadCollection {
+    pub(super) id: u64,
+    collection: Collection,
+    content: Vec<u8>,
+    pub(super) vacant_directory: PathBuf,
+}
 
 impl DownloadDriver {
-    /// Requests the members of `collection`, the content of `id`.
+    /// Requests the members of `collection`, the content of `id`. An edition that would replace
+    /// another waits for the lookup of its link.
     pub(super) fn open_collection(
         &mut self,
         context: &mut Context,
@@ -21,29 +31,60 @@ impl DownloadDriver {
         content: Vec<u8>,
         vacant_directory: PathBuf,
     ) {
-        let link = collection.to_stable_link();
-        let listing = CollectionListing {
-            origin: self.find_origin(context, id, &collection),
-            title: collection.title,
-            publisher_key: collection.publisher_key.map(|key| key.to_string()),
-            serial: collection.serial,
-            members: collection.members.into_iter().map(to_member).collect(),
-        };
+        let (hash, link) = (ContentHash::from_content(&content), collection.to_stable_link());
+        let read = ReadCollection { id, collection, content, vacant_directory };
+        let Some(link) = link else { return self.accept_collection(context, read, None) };
+        if let Some(resolution) = context.resolver.find_recent(&hash, &link).cloned() {
+            self.accept_collection(context, read, Some(&resolution));
+            return self.save_lookup(context, hash, resolution);
+        }
+        let listing = self.build_listing(context, &read, None);
+        if listing.origin != CollectionOrigin::Local
+            && self.machine.replaces_edition(id, &listing, &read.vacant_directory)
+        {
+            return self.start_lookup(context, (hash, link), Some(read));
+        }
+        self.accept_collection(context, read, None);
+        self.start_lookup(context, (hash, link), None);
+    }
+
+    /// Gives the state machine `read`. `resolution` is the result of its lookup, if that has ended.
+    pub(super) fn accept_collection(
+        &mut self,
+        context: &Context,
+        read: ReadCollection,
+        resolution: Option<&Resolution>,
+    ) {
+        let listing = self.build_listing(context, &read, resolution);
+        let ReadCollection { id, collection, content, vacant_directory } = read;
         let directory = self.machine.handle_collection(context.time, id, listing, vacant_directory);
         if let Some(directory) = directory {
-            self.fetched_collections.keep_collection(context, directory, content, link);
+            let hash = ContentHash::from_content(&content);
+            self.machine.set_needs_lookup(hash, collection.publisher_key.is_some());
+            self.fetched_collections.keep_collection(context, directory, content);
         }
     }
 
-    /// Stores the results for the collections that were fetched by hash, and then reports their marks.
-    pub(super) fn record_resolutions(&mut self, context: &mut Context) {
-        while let Some((hash, resolution)) = self.fetched_collections.poll_resolution(context) {
-            let notify = self.jobs.create_callback(move |downloads, context, _| {
-                downloads.fetched_collections.finish_resolution(&hash);
-                downloads.machine.report_collection(hash);
-                downloads.run_actions(context);
-            });
-            self.fetched_collections.record_resolution(context, resolution, notify);
+    fn build_listing(
+        &self,
+        context: &Context,
+        ReadCollection { id, collection, .. }: &ReadCollection,
+        resolution: Option<&Resolution>,
+    ) -> CollectionListing {
+        let is_key_retired = collection.to_stable_link().is_some_and(|link| {
+            context.protocol.storage().library().is_key_retired(&link, collection.serial)
+                || resolution.is_some_and(|resolution| resolution.is_key_retired(link.key))
+        });
+        CollectionListing {
+            origin: match self.find_origin(context, *id, collection) {
+                CollectionOrigin::KnownPublisher if is_key_retired => CollectionOrigin::Stranger,
+                origin => origin,
+            },
+            title: collection.title.clone(),
+            publisher_key: collection.publisher_key.map(|key| key.to_string()),
+            serial: collection.serial,
+            is_key_retired,
+            members: collection.members.iter().cloned().map(to_member).collect(),
         }
     }
 
@@ -88,18 +129,33 @@ impl DownloadDriver {
         context: &Context,
         download: &mut Download,
     ) -> Option<()> {
-        let key = PublisherKey::from_stored(self.machine.find_publisher_key(download.id)?)?;
+        let lookup = self.lookups.get(&download.hash);
+        if lookup.is_some_and(|lookup| lookup.blocks_request(download.id)) {
+            let is_online = context.protocol.get_active_entry().is_some();
+            download.stall =
+                Some(if is_online { StallReason::Searching } else { StallReason::Offline });
+        }
         let id = download.member_of.map_or(download.id, |membership| membership.id);
-        let Download { hash, name: title, collection, .. } = self.machine.get_download(id).ok()?;
+        let (hash, link, serial) = self.find_edition(id)?;
         let library = context.protocol.storage().library();
-        match library.get_edition_status(&StableLink::new(key, &title?), collection?.serial) {
-            EditionStatus::Current if self.fetched_collections.is_resolving(&hash) => {
-                download.collection.as_mut()?.is_resolving =
-                    library.find_publisher_name(key).is_some();
+        match library.get_edition_status(&link, serial) {
+            EditionStatus::Current => {
+                self.machine.find_publisher_key(download.id)?;
+                let name = library.find_publisher_name(link.key)?;
+                if self.machine.needs_lookup(hash) {
+                    let summary = download.collection.as_mut()?;
+                    summary.is_resolving = self.lookups.get(&hash).is_some_and(Lookup::is_running);
+                    summary.is_unchecked = !summary.is_resolving;
+                } else {
+                    download.publisher_name = Some(name);
+                }
             }
-            EditionStatus::Current => download.publisher_name = library.find_publisher_name(key),
             EditionStatus::Superseded => download.collection.as_mut()?.is_superseded = true,
-            EditionStatus::Revoked => download.collection.as_mut()?.is_revoked = true,
+            // The edition with the greater serial may be a thief's.
+            EditionStatus::Revoked => {
+                let summary = download.collection.as_mut()?;
+                (summary.is_revoked, summary.is_superseded) = (true, false);
+            }
         }
         Some(())
     }

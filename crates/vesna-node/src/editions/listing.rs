@@ -97,8 +97,9 @@ impl EditionListing {
     /// Describes the stored edition of `follow`, if it has one.
     pub(crate) fn from_follow(library: &Library, follow: &Follow) -> Option<Self> {
         let edition = follow.edition.as_ref()?;
+        let new_hashes = library.list_new_hashes(follow);
         let current = follow.members.iter().map(|member| ListedFile {
-            is_new: follow.new_hashes.contains(&member.hash),
+            is_new: new_hashes.contains(&member.hash),
             ..ListedFile::new(member)
         });
         let retracted = (follow.retracted.iter())
@@ -155,6 +156,7 @@ impl FollowStatus {
     pub(crate) fn new(library: &Library, follow: &Follow) -> Self {
         let is_revoked = library.get_resolution(follow.link.clone()).find_revoked_key().is_some();
         let key = follow.edition.as_ref().map_or(follow.link.key, |edition| edition.key);
+        let new_hashes = library.list_new_hashes(follow);
         Self {
             link: follow.link.clone(),
             title: follow.title.clone(),
@@ -162,7 +164,7 @@ impl FollowStatus {
             is_revoked,
             file_count: follow.members.len(),
             new_files: (follow.members.iter())
-                .filter(|member| follow.new_hashes.contains(&member.hash))
+                .filter(|member| new_hashes.contains(&member.hash))
                 .map(|member| ListedFile { is_new: true, ..ListedFile::new(member) })
                 .collect(),
             retracted_count: follow.retracted.len(),

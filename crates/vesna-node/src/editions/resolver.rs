@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use vesna_proto::{ContentHash, FileInfo, Protocol, SearchId, SearchState, Time};
+use vesna_proto::{ContentHash, FileInfo, LinkId, Protocol, SearchId, SearchState, Time};
 use vesna_store::{Announcement, Resolution, StableLink, Store};
 
 /// With half of the network offline, 95% of the hits take less than 5.5 s.
@@ -30,7 +30,8 @@ pub struct Resolved {
     pub resolution: Resolution,
     /// Whether a holder has answered with the resolution's edition.
     pub is_offered: bool,
-    /// Whether an entry was online, so that the searches were sent.
+    /// Whether every search was sent, and had one entry online for a whole round. If not, the
+    /// lookup has failed, and a revocation may be missing.
     pub is_online: bool,
 }
 
@@ -48,6 +49,12 @@ struct Task {
     searches: Vec<Search>,
     round_count: usize,
     round_end: Time,
+    /// The active entry when the task was last polled.
+    entry: Option<LinkId>,
+    /// Whether `entry` has changed during this round.
+    is_interrupted: bool,
+    /// Whether the searches went to an entry that has since gone offline.
+    has_lost_entry: bool,
 }
 
 struct Search {
@@ -66,7 +73,15 @@ impl Resolver {
         previous: Resolution,
     ) -> ResolutionId {
         let resolved = Resolved { resolution: previous, is_offered: false, is_online: false };
-        let mut task = Task { resolved, searches: Vec::new(), round_count: 0, round_end: now };
+        let mut task = Task {
+            resolved,
+            searches: Vec::new(),
+            round_count: 0,
+            round_end: now,
+            entry: protocol.get_active_entry(),
+            is_interrupted: false,
+            has_lost_entry: false,
+        };
         // This node's own editions are not searchable while a custodian serves them.
         let link = task.resolved.resolution.link.clone();
         let known = protocol.storage().library().get_resolution(link);
@@ -112,11 +127,14 @@ impl Resolver {
     }
 
     pub(crate) fn handle_timeout(&mut self, protocol: &mut Protocol<Store>, now: Time) {
+        self.running.values_mut().for_each(|task| task.set_entry(protocol.get_active_entry()));
         let is_finished =
             |_: &_, task: &mut Task| task.round_end <= now && !task.try_start_round(protocol, now);
         for (id, task) in Vec::from_iter(self.running.extract_if(.., is_finished)) {
             task.searches.iter().for_each(|search| protocol.stop_search(search.id));
-            self.recent.push_back((now + RESULT_LIFETIME, task.resolved.resolution.clone()));
+            if task.resolved.is_online {
+                self.recent.push_back((now + RESULT_LIFETIME, task.resolved.resolution.clone()));
+            }
             self.finished.insert(id, task.resolved);
         }
         while self.recent.pop_front_if(|(expiry_time, _)| *expiry_time <= now).is_some() {}
@@ -129,23 +147,36 @@ impl Resolver {
 }
 
 impl Task {
+    fn set_entry(&mut self, entry: Option<LinkId>) {
+        if entry != self.entry {
+            self.has_lost_entry |= self.entry.is_some();
+            (self.entry, self.is_interrupted) = (entry, true);
+        }
+    }
+
     /// Starts another round if there is a search to send or to wait for, and returns whether it did.
     fn try_start_round(&mut self, protocol: &mut Protocol<Store>, now: Time) -> bool {
+        let mut texts = self.resolved.resolution.list_search_texts();
+        let is_unsent =
+            |searches: &[Search], text: &String| searches.iter().all(|search| search.text != *text);
+        // The searches have waited for the entry, and so have had less than a round.
+        let has_come_online = std::mem::take(&mut self.is_interrupted) && self.entry.is_some();
+        self.resolved.is_online = self.entry.is_some()
+            && !has_come_online
+            && !texts.iter().any(|text| is_unsent(&self.searches, text));
         if self.round_count == MAX_ROUND_COUNT {
             return false;
         }
+        if has_come_online && std::mem::take(&mut self.has_lost_entry) {
+            self.searches.drain(..).for_each(|search| protocol.stop_search(search.id));
+        }
         let search_count = self.searches.len();
-        for text in self.resolved.resolution.list_search_texts() {
-            if self.searches.iter().all(|search| search.text != text)
-                && let Ok(id) = protocol.start_search(now, &text)
-            {
+        texts.retain(|text| is_unsent(&self.searches, text));
+        for text in texts {
+            if let Ok(id) = protocol.start_search(now, &text) {
                 self.searches.push(Search { id, text, is_paging: false });
             }
         }
-        let is_online = protocol.get_active_entry().is_some();
-        // The searches have waited for the entry, and so have had less than a round.
-        let has_come_online = is_online && !self.resolved.is_online;
-        self.resolved.is_online |= is_online;
         (self.round_count, self.round_end) = (self.round_count + 1, now + ROUND_DURATION);
         has_come_online
             || self.searches.len() > search_count

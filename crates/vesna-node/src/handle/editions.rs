@@ -149,6 +149,7 @@ impl Handle {
                     |error| if error.kind == ErrorKind::Io { Err(error) } else { Ok(()) },
                 )?;
             }
+            handle.query_library(|library| Ok(library.save_resolutions()?)).wait()?;
             handle.select_follows(link.as_ref())
         })
     }

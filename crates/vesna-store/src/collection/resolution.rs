@@ -85,6 +85,11 @@ impl Resolution {
         }
     }
 
+    /// Returns whether a revocation or a redirect keeps `key` from signing for this link.
+    pub fn is_key_retired(&self, key: PublisherKey) -> bool {
+        self.find_revoked_key().is_some() || key != self.get_last_key()
+    }
+
     /// Returns the texts of the searches that find all that could change this resolution.
     pub fn list_search_texts(&self) -> Vec<String> {
         let revoked_key = self.find_revoked_key();

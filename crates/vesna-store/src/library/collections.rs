@@ -13,6 +13,7 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use vesna_proto::tree;
 use vesna_proto::{ContentHash, FileInfo, Locator, ReadError, Term};
@@ -22,7 +23,7 @@ use self::following::KnownEditions;
 use self::offering::{Offering, Record, ServedFile};
 use super::{Library, Omission, OmissionReason};
 use crate::directory::SharedDocument;
-use crate::{CollectionClaim, DataDirectory, DocumentFormat, Error, Event, Publishers};
+use crate::{CollectionClaim, DataDirectory, DocumentFormat, Error, Event, Publishers, Resolution};
 
 /// Version 1 has only collections that the user made.
 const FORMAT: DocumentFormat = DocumentFormat::new("collections", &[Some]);
@@ -69,6 +70,8 @@ pub(super) struct Collections {
     /// The newest last.
     offerings: SharedDocument<Vec<Arc<Offering>>>,
     known_editions: SharedDocument<KnownEditions>,
+    /// What the disk has refused to store in `known_editions`, one element for each link.
+    unsaved_resolutions: Mutex<Vec<Resolution>>,
     publishers: Publishers,
 }
 
@@ -77,6 +80,7 @@ impl Collections {
         Ok(Self {
             offerings: SharedDocument::load(directory, FORMAT)?,
             known_editions: SharedDocument::load(directory, following::FORMAT)?,
+            unsaved_resolutions: Mutex::default(),
             publishers: Publishers::load(directory)?,
         })
     }

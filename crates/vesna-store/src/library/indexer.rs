@@ -71,6 +71,8 @@ impl Library {
                 Task::Poll if indexer.watcher.has_target_moved() => self.schedule.report_change(),
                 Task::Poll => {}
             }
+            // After a failure, the resolutions stay in memory for the next task.
+            let _ = self.save_resolutions();
             if closed_at.elapsed() >= CLOSE_INTERVAL {
                 self.close_files();
                 closed_at = Instant::now();
@@ -83,6 +85,7 @@ impl Library {
         // A name that the user has withdrawn, deleted or retagged must not outlast a quick shutdown.
         self.schedule.lock().is_purge_requested = true;
         indexer.collect_garbage();
+        let _ = self.save_resolutions();
     }
 }
 

@@ -116,6 +116,9 @@ pub(super) fn describe_signature(download: &Download) -> Option<String> {
             "signed with a revoked key, so anyone may have made it".to_owned()
         }
         _ if collection.is_resolving => "looking for a newer edition or a revocation".to_owned(),
+        _ if collection.is_unchecked => {
+            "not verified until the node has looked for a revocation".to_owned()
+        }
         (_, Some(name)) => format!("verified: signed by {name:?}"),
         (Some(key), None) => format!("signed by the unknown publisher {key}"),
         (None, None) => "not signed".to_owned(),

@@ -22,6 +22,7 @@ mod mirror;
 mod model;
 mod privacy;
 mod relays;
+mod revocation;
 mod search;
 #[cfg(unix)]
 mod secrets;

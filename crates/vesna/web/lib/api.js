@@ -49,6 +49,7 @@
  * @property {boolean} is_superseded
  * @property {boolean} is_revoked
  * @property {boolean} is_resolving
+ * @property {boolean} is_unchecked
  */
 
 /**

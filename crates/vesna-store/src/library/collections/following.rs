@@ -37,7 +37,7 @@ pub struct Follow {
     /// Its files, the newest first.
     pub members: Vec<CollectionMember>,
     /// The files that were added or corrected since the user last opened the link.
-    pub new_hashes: HashSet<ContentHash>,
+    pub(super) new_hashes: HashSet<ContentHash>,
     /// The files of earlier editions that this one no longer lists, the latest first.
     pub retracted: Vec<CollectionMember>,
     /// When a holder last offered `edition`, in seconds since the Unix epoch.
@@ -55,19 +55,36 @@ pub(super) struct KnownEditions {
 impl Library {
     /// Returns what this node knows about `link`, without a search.
     pub fn get_resolution(&self, link: StableLink) -> Resolution {
+        // A resolution leaves this list after it was saved, so the list is read first.
+        let unsaved = self.collections.unsaved_resolutions.lock().clone();
         let (known, offerings) =
             (self.get_known_editions(), self.collections.offerings.get_snapshot());
         let mut resolution = Resolution::new(link);
         let held = offerings
             .iter()
             .flat_map(|held| held.record.statements.iter().chain(&held.announcement));
-        resolution.merge(held.chain(&known.announcements));
+        let unsaved = unsaved.iter().flat_map(Resolution::iter_announcements);
+        resolution.merge(held.chain(&known.announcements).chain(unsaved));
         resolution
     }
 
     /// Returns the status of the edition of `link` with `serial`.
     pub fn get_edition_status(&self, link: &StableLink, serial: u64) -> EditionStatus {
         self.get_resolution(link.clone()).get_status(link.key, serial)
+    }
+
+    /// Returns whether the key of `link` is revoked or redirected, or whether the redirects that
+    /// led to it when the edition before `serial` was fetched now lead elsewhere.
+    pub fn is_key_retired(&self, link: &StableLink, serial: u64) -> bool {
+        let offerings = self.collections.offerings.get_snapshot();
+        let editions = offerings.iter().filter_map(|held| Some((held, held.collection.as_ref()?)));
+        let newest = editions
+            .filter(|(_, listed)| listed.serial <= serial)
+            .filter(|(_, listed)| listed.to_stable_link().as_ref() == Some(link))
+            .max_by_key(|(_, listed)| listed.serial);
+        let statements = newest.iter().flat_map(|(held, _)| &held.record.statements);
+        (statements.map(|statement| statement.key).chain([link.key]))
+            .any(|key| self.get_resolution(to_statement_link(key)).is_key_retired(link.key))
     }
 
     /// Like [`CollectionClaim::extract`], but with the edition's status.
@@ -91,25 +108,35 @@ impl Library {
     }
 
     /// Returns `resolution` with all that this node knows, and stores what is kept of it.
+    ///
+    /// If the disk refuses that, it applies from memory until [`Self::save_resolutions`] succeeds.
     pub fn record_resolution(&self, resolution: &Resolution) -> Resolution {
         let mut merged = self.get_resolution(resolution.link.clone());
         merged.merge(resolution.iter_announcements());
-        // A full disk must not hide a new edition or a revocation.
         if let Err(error) = self.save_resolution(&merged) {
             tracing::warn!(cause = ?error.kind(), "cannot save the newest editions");
+            let mut unsaved = self.collections.unsaved_resolutions.lock();
+            match unsaved.iter_mut().find(|earlier| earlier.link == merged.link) {
+                Some(earlier) => earlier.merge(merged.iter_announcements()),
+                None => unsaved.push(merged.clone()),
+            }
         }
         merged
+    }
+
+    /// Stores the resolutions that [`Self::record_resolution`] could not.
+    pub fn save_resolutions(&self) -> Result<(), Error> {
+        let unsaved = self.collections.unsaved_resolutions.lock().clone();
+        unsaved.iter().try_for_each(|resolution| {
+            self.save_resolution(resolution)?;
+            self.collections.unsaved_resolutions.lock().retain(|other| other != resolution);
+            Ok(())
+        })
     }
 
     fn save_resolution(&self, resolution: &Resolution) -> Result<(), Error> {
         self.update_known_editions(|known| {
             known.announcements.extend(resolution.iter_announcements().cloned());
-            // The last additions under a revoked key may be a thief's.
-            if resolution.find_revoked_key().is_some()
-                && let Some(follow) = known.find_follow(&resolution.link)
-            {
-                follow.new_hashes.clear();
-            }
             Ok(())
         })?;
         let keys: HashSet<_> = resolution.iter_announcements().map(|found| found.key).collect();
@@ -132,7 +159,19 @@ impl Library {
 
     /// Returns the number of new files in all followed links.
     pub fn count_new_episodes(&self) -> usize {
-        self.get_known_editions().follows.iter().map(|follow| follow.new_hashes.len()).sum()
+        self.list_follows().iter().map(|follow| self.list_new_hashes(follow).len()).sum()
+    }
+
+    /// Returns the new files of `follow`. It has none while its edition's key is retired, since
+    /// the last additions may be a thief's. Those that the next key lists are new again.
+    pub fn list_new_hashes(&self, follow: &Follow) -> HashSet<ContentHash> {
+        let is_retired = |edition: &Announcement| {
+            self.get_resolution(follow.link.clone()).is_key_retired(edition.key)
+        };
+        match follow.new_hashes.is_empty() || follow.edition.as_ref().is_some_and(is_retired) {
+            true => HashSet::new(),
+            false => follow.new_hashes.clone(),
+        }
     }
 
     /// Returns the record of `link`, if that is followed.
@@ -202,7 +241,9 @@ impl Library {
     /// Records that the user has seen the new files of `link`, if that is followed.
     pub fn mark_follow_seen(&self, link: &StableLink) -> Result<(), Error> {
         self.update_known_editions(|known| {
-            known.find_follow(link).into_iter().for_each(|follow| follow.new_hashes.clear());
+            if let Some(follow) = known.find_follow(link) {
+                follow.new_hashes = &follow.new_hashes - &self.list_new_hashes(follow);
+            }
             Ok(())
         })
     }

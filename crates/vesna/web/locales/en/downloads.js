@@ -21,6 +21,7 @@ export const DOWNLOADS = {
     "Retracted: the newest edition does not have this file. It is kept as {path}",
   "downloads.retractedCount": "retracted: {count}",
   "downloads.resolving": "Checking that this edition is still valid",
+  "downloads.unchecked": "Not verified: Vesna could not yet check that this edition is valid",
   "downloads.superseded": "An old edition: its publisher has replaced it",
   "downloads.verified": "intact",
   "downloads.remaining": "{time} left",

@@ -21,6 +21,7 @@ export const DOWNLOADS = {
     "Отозван: в последней редакции подборки этого файла нет. Он сохранён как {path}",
   "downloads.retractedCount": "отозвано: {count}",
   "downloads.resolving": "Проверяем, действительно ли ещё это издание",
+  "downloads.unchecked": "Подпись не подтверждена: пока не удалось проверить это издание",
   "downloads.superseded": "Старая редакция: издатель заменил её",
   "downloads.verified": "без повреждений",
   "downloads.remaining": "ещё {time}",

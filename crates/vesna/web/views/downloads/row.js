@@ -220,6 +220,7 @@ function describePublisher({ publisher_name: name, collection }) {
   if (collection.is_superseded) return translate("downloads.superseded");
   if (collection.is_revoked) return translate("edition.revoked");
   if (collection.is_resolving) return translate("downloads.resolving");
+  if (collection.is_unchecked) return translate("downloads.unchecked");
   if (name) return translate("search.verified", { name: sanitizeText(name) });
   return translate(collection.publisher_key ? "downloads.unknownPublisher" : "downloads.unsigned");
 }

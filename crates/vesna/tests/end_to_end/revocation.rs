@@ -1,0 +1,134 @@
+//! A revocation holds through restarts, restores and disk faults.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::editions::{export_key, get_stable_link, import_key, publish_episode, show_files};
+use crate::harness::{TestNode, start_line, wait_until};
+
+/// Lets `colleague` offer the revocation of the key with which `seized` goes on signing.
+fn publish_revocation(seized: &TestNode, colleague: &TestNode) {
+    seized.expect_success(&["publisher", "revoke", "--output", "revocation"]);
+    colleague.write_file("revocation", &seized.read_file("revocation"));
+    colleague.expect_success(&["publisher", "revoke", "--from", "revocation", "--yes"]);
+}
+
+/// Signs an edition in which `1.mp3` has other content, and returns its hash link.
+fn forge_edition(seized: &TestNode, content: &str) -> String {
+    seized.write_file("radio/Эфир/1.mp3", content.as_bytes());
+    seized.expect_success(&["collection", "create", "radio/Эфир"]).trim().to_owned()
+}
+
+fn get_first_download(node: &TestNode) -> Value {
+    node.query_json(&["download", "list"]).remove(0)
+}
+
+#[track_caller]
+fn assert_genuine_episode(listener: &TestNode) {
+    assert_eq!(
+        listener.read_file("data/downloads/Эфир/1.mp3"),
+        b"1.mp3",
+        "the episode is replaced"
+    );
+    assert!(!listener.resolve_path("data/downloads/Эфир (retracted)").exists());
+}
+
+#[test]
+fn edition_under_a_revoked_key_replaces_no_file() {
+    let [seized, listener, colleague] = &start_line();
+    let link = get_stable_link(&publish_episode(seized, "1.mp3"));
+    listener.expect_success(&["get", &link]);
+    publish_revocation(seized, colleague);
+
+    // The first edition's own lookup finds the revocation, which the second finds stored.
+    for content in ["first forgery", "second forgery"] {
+        let forgery = listener.query_json(&["get", &forge_edition(seized, content)]).remove(0);
+        assert_genuine_episode(listener);
+        let path = format!("{}/1.mp3", forgery["path"].as_str().unwrap());
+        assert_eq!(fs::read(path).unwrap(), content.as_bytes());
+    }
+    let genuine = &get_first_download(listener)["collection"];
+    assert_eq!((&genuine["is_revoked"], &genuine["is_superseded"]), (&json!(true), &json!(false)));
+}
+
+#[test]
+fn edition_under_a_working_key_that_the_root_key_has_replaced_replaces_no_file() {
+    let [seized, listener, colleague] = &start_line();
+    let link = get_stable_link(&publish_episode(seized, "1.mp3"));
+    let root_path = export_key(seized);
+    seized.expect_success(&["publisher", "redirect"]);
+    listener.expect_success(&["publisher", "add", "Архив", &link]);
+    listener.expect_success(&["get", &link]);
+    import_key(colleague, &root_path);
+    colleague.expect_success(&["publisher", "redirect"]);
+    publish_episode(colleague, "2.mp3");
+    assert_eq!(show_files(listener, &link), ["2.mp3"]);
+
+    listener.expect_success(&["get", &forge_edition(seized, "forgery")]);
+    assert_genuine_episode(listener);
+}
+
+#[test]
+fn edition_is_not_verified_until_a_lookup_has_succeeded() {
+    let (mut node, colleague) = (TestNode::start(), TestNode::start());
+    let edition = publish_episode(&node, "1.mp3");
+    node.expect_success(&["publisher", "add", "Архив", &get_stable_link(&edition)]);
+    publish_revocation(&node, &colleague);
+    node.expect_success(&["get", edition["link"].as_str().unwrap()]);
+    node.stop_process();
+    node.run(&[]);
+    let downloads = node.query_json(&["download", "list"]);
+    assert!(downloads.iter().all(|row| row["publisher_name"].is_null()), "{downloads:?}");
+    assert_eq!(downloads[0]["collection"]["is_unchecked"], true);
+
+    let code = colleague.expect_success(&["friend", "invite", "listener"]);
+    node.expect_success(&["friend", "accept", "colleague", code.trim()]);
+    wait_until(|| get_first_download(&node)["collection"]["is_revoked"] == true);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn follower_applies_a_revocation_that_it_cannot_store_and_stores_it_later() {
+    let [mut listener, publisher] = start_line();
+    let link = get_stable_link(&publish_episode(&publisher, "1.mp3"));
+    listener.expect_success(&["follow", "add", &link]);
+    publisher.expect_success(&["publisher", "revoke", "--yes"]);
+    listener.stop_process();
+    listener.run_with_faulty_disk();
+    listener.wait_for_friends();
+    let stored = listener.read_file("data/editions.vesna");
+
+    listener.set_writes_failing(true);
+    listener.expect_failure(&["follow", "refresh"], "editions.vesna");
+    assert_eq!(listener.query_json(&["follow", "list"])[0]["is_revoked"], true);
+    drop(publisher);
+    listener.set_writes_failing(false);
+    wait_until(|| listener.read_file("data/editions.vesna") != stored);
+    listener.kill();
+    listener.run(&[]);
+    assert_eq!(listener.query_json(&["follow", "list"])[0]["is_revoked"], true);
+}
+
+#[test]
+fn unseen_episode_is_new_again_when_the_next_key_lists_it() {
+    let [seized, listener, colleague] = &start_line();
+    let link = get_stable_link(&publish_episode(seized, "1.mp3"));
+    let root_path = export_key(seized);
+    seized.expect_success(&["publisher", "redirect"]);
+    listener.expect_success(&["follow", "add", &link]);
+    let refresh_new_files = || {
+        let files = listener.query_json(&["follow", "refresh"]).remove(0)["new_files"].take();
+        Vec::from_iter(files.as_array().unwrap().iter().map(|file| file["path"].clone()))
+    };
+    publish_episode(seized, "2.mp3");
+    publish_episode(seized, "false.mp3");
+    assert_eq!(refresh_new_files().len(), 2);
+    publish_revocation(seized, colleague);
+    assert_eq!(refresh_new_files().len(), 0);
+
+    import_key(colleague, &root_path);
+    colleague.expect_success(&["publisher", "redirect"]);
+    publish_episode(colleague, "2.mp3");
+    assert_eq!(refresh_new_files(), ["2.mp3"]);
+}
