@@ -53,6 +53,28 @@ test("each setting is saved when it is changed, and keeps those of another tab",
   await Promise.all([older.close(), newer.close()]);
 });
 
+test("a refused number changes nothing, and is reported also after the view is left", async () => {
+  const expected = await node.sendRequest("GET", "settings");
+  for (const [text, message] of [
+    ["1,000", "can be read in two ways"],
+    ["10 TB", "must be a number"],
+    ["1".repeat(20), "must be a number"],
+  ]) {
+    const page = await openSettings();
+    await page.getByLabel("Monthly traffic quota").fill(text);
+    await openView(page, "search");
+    await page.locator(".toast").getByText(message).waitFor();
+    await page.close();
+  }
+  const page = await openSettings();
+  await clickButton(page, "Set up a mirror");
+  await page.getByLabel("Disk space, GB").fill("1,500 GB");
+  await clickButton(page, "I agree");
+  await page.getByRole("dialog").getByText("can be read in two ways").waitFor();
+  assert.deepEqual(await node.sendRequest("GET", "settings"), expected);
+  await page.close();
+});
+
 test("locking one tab locks another browser, a hidden tab and an unused address", async () => {
   const [page, otherBrowser] = [await openSettings(), await openSettings()];
   const unusedUrl = await node.runCommand("web", "--no-open");

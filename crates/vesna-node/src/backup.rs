@@ -40,14 +40,8 @@ struct Backup {
     usage: StoredUsage,
 }
 
-/// The result of [`import_backup`].
-#[derive(Debug)]
-pub struct ImportedBackup {
-    /// The names of the friends.
-    pub friend_names: Vec<String>,
-    /// What was passed to [`export_backup`], for the caller to store.
-    pub settings: Option<String>,
-}
+/// A decrypted backup.
+pub struct OpenedBackup(Backup);
 
 /// Returns a backup of `data_directory`, whose node may be running, encrypted under
 /// `backup_passphrase`. `passphrase` is the directory's own, and `settings` is the caller's stored
@@ -83,58 +77,54 @@ pub fn export_backup(
     Ok(vesna_store::seal_archive(&Zeroizing::new(json), backup_passphrase, data_directory)?)
 }
 
-/// Creates `data_directory` from the backup `content`, which was read from `path`.
-/// The directory is encrypted under the backup's `passphrase`.
-pub fn import_backup(
-    data_directory: &Path,
-    content: &[u8],
-    path: &Path,
-    passphrase: &str,
-) -> Result<ImportedBackup, Error> {
-    let Backup {
-        identity,
-        mut friends,
-        publishers,
-        custodian,
-        accounts,
-        mirror_catalog,
-        settings,
-        usage,
-    } = decode_backup(content, path, passphrase)?;
-    friends.records.retain(|record| record.link.get_invite_expiry_time().is_none());
-    for record in &mut friends.records {
-        record.is_held = true;
-        record.link.skip_used_serials();
+impl OpenedBackup {
+    /// Decrypts the backup `content`, which was read from `path`.
+    pub fn open(content: &[u8], path: &Path, passphrase: &str) -> Result<Self, Error> {
+        let json = vesna_store::unseal_archive(content, passphrase, path)?;
+        let damaged = |_| vesna_store::Error::Damaged { path: path.to_owned() }.into();
+        serde_json::from_slice(&json).map(Self).map_err(damaged)
     }
-    // The vacancies of that time may have been filled since.
-    if !friends.records.is_empty() {
-        friends.trust.entry_vacancy_count = 0;
+
+    /// Returns the `settings` that were passed to [`export_backup`], for the caller to store.
+    pub fn get_settings(&self) -> Option<&str> {
+        self.0.settings.as_deref()
     }
-    // A former custodian of that time may be the current one, and have the only copies.
-    let custodian = custodian.map(|choice| Choice { former_custodians: Vec::new(), ..choice });
 
-    let directory = DataDirectory::create(data_directory, Some(passphrase))?;
-    directory.save(format::FORMAT, &friends)?;
-    publishers.map_or(Ok(()), |document| directory.save(PUBLISHERS, &document))?;
-    custodian.map_or(Ok(()), |document| directory.save(CUSTODIAN, &document))?;
-    accounts.map_or(Ok(()), |document| directory.save(ACCOUNTS, &document))?;
-    mirror_catalog
-        .map_or(Ok(()), |document| directory.save(Document::Mirror.get_format(), &document))?;
-    directory.save(Document::Usage.get_format(), &usage)?;
-    directory.save(IDENTITY, &identity)?;
-    let friend_names = friends.records.into_iter().map(|record| record.name).collect();
-    Ok(ImportedBackup { friend_names, settings })
-}
+    /// Saves all but the settings in the newly created `directory`, with the identity last.
+    /// Returns the number of friends.
+    pub fn restore(self, directory: &DataDirectory) -> Result<usize, Error> {
+        let Backup {
+            identity,
+            mut friends,
+            publishers,
+            custodian,
+            accounts,
+            mirror_catalog,
+            settings: _,
+            usage,
+        } = self.0;
+        friends.records.retain(|record| record.link.get_invite_expiry_time().is_none());
+        for record in &mut friends.records {
+            record.is_held = true;
+            record.link.skip_used_serials();
+        }
+        // The vacancies of that time may have been filled since.
+        if !friends.records.is_empty() {
+            friends.trust.entry_vacancy_count = 0;
+        }
+        // A former custodian of that time may be the current one, and have the only copies.
+        let custodian = custodian.map(|choice| Choice { former_custodians: Vec::new(), ..choice });
 
-/// Fails unless [`import_backup`] can read `content` with `passphrase`.
-pub fn check_backup(content: &[u8], path: &Path, passphrase: &str) -> Result<(), Error> {
-    decode_backup(content, path, passphrase).map(drop)
-}
-
-fn decode_backup(content: &[u8], path: &Path, passphrase: &str) -> Result<Backup, Error> {
-    let json = vesna_store::unseal_archive(content, passphrase, path)?;
-    serde_json::from_slice(&json)
-        .map_err(|_| vesna_store::Error::Damaged { path: path.to_owned() }.into())
+        directory.save(format::FORMAT, &friends)?;
+        publishers.map_or(Ok(()), |document| directory.save(PUBLISHERS, &document))?;
+        custodian.map_or(Ok(()), |document| directory.save(CUSTODIAN, &document))?;
+        accounts.map_or(Ok(()), |document| directory.save(ACCOUNTS, &document))?;
+        mirror_catalog
+            .map_or(Ok(()), |document| directory.save(Document::Mirror.get_format(), &document))?;
+        directory.save(Document::Usage.get_format(), &usage)?;
+        directory.save(IDENTITY, &identity)?;
+        Ok(friends.records.len())
+    }
 }
 
 fn read_document<T: DeserializeOwned>(

@@ -48,6 +48,7 @@ pub(crate) enum Command {
     GetStatus(Responder<Status>),
     GetTraffic(Responder<Vec<TrafficSample>>),
     GetConfig(Responder<Config>),
+    CheckConfig(Config, Responder<()>),
     SetConfig(Config, Responder<()>),
     /// The second half of `SetConfig`, after the checks that read the disk.
     ApplyConfig(Config, Responder<()>),

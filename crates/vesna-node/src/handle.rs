@@ -57,6 +57,11 @@ impl Handle {
         self.request(Command::GetConfig)
     }
 
+    /// Fails if [`Self::set_config`] would refuse `config` now. It changes nothing.
+    pub fn check_config(&self, config: Config) -> Reply<()> {
+        self.request(|responder| Command::CheckConfig(config, responder))
+    }
+
     /// Applies `config`. A changed `listen` takes effect at the next start.
     pub fn set_config(&self, config: Config) -> Reply<()> {
         self.request(|responder| Command::SetConfig(config, responder))

@@ -36,7 +36,7 @@ mod series;
 mod status;
 mod traffic;
 
-pub use backup::{ImportedBackup, check_backup, export_backup, import_backup};
+pub use backup::{OpenedBackup, export_backup};
 pub use channel::{Reply, Subscription};
 pub use config::{Config, DEFAULT_PORT};
 pub use content_link::{ContentLink, Link, LinkError};
@@ -49,7 +49,7 @@ pub use event::{CircuitBreak, Event, ShareProgress};
 pub use friends::{ConnectionProblem, EntryList, Friend, FriendName, FriendSummary, Invite};
 pub use handle::{FetchedCollection, Handle};
 pub use mirror::{FollowedCatalog, MirrorStatus};
-pub use node::{Node, init, wipe};
+pub use node::{Node, check_listen_address, create_identity, init, wipe};
 pub use quota::QuotaState;
 pub use searches::{
     SearchOptions, SearchProgress, SearchResult, SearchRow, SearchState, SearchUpdate, Suggestion,

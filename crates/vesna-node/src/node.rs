@@ -1,5 +1,7 @@
 //! Creating, starting and stopping a node.
 
+use std::io;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::thread::{self, JoinHandle};
 
@@ -15,8 +17,23 @@ use crate::{Config, Error, Handle};
 
 /// Creates a data directory with a new identity, encrypted if there is a `passphrase`.
 pub fn init(data_directory: &Path, passphrase: Option<&str>) -> Result<(), Error> {
+    create_identity(&DataDirectory::create(data_directory, passphrase)?)
+}
+
+/// Saves a new identity in the newly created `directory`, which commits its creation.
+pub fn create_identity(directory: &DataDirectory) -> Result<(), Error> {
     let identity = Identity::generate(&mut create_rng()?);
-    Ok(DataDirectory::create(data_directory, passphrase)?.save(vesna_store::IDENTITY, &identity)?)
+    Ok(directory.save(vesna_store::IDENTITY, &identity)?)
+}
+
+/// Fails if another program uses the port of `listen`.
+pub fn check_listen_address(listen: SocketAddr) -> Result<(), Error> {
+    match UdpTcpSocket::bind(listen) {
+        Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
+            Err(SystemError::from_bind_failure(listen, error).into())
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Destroys the identity, friends, keys, index and partial downloads of a stopped node.

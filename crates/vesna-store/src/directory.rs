@@ -9,6 +9,7 @@ mod encrypt;
 mod format;
 mod key_file;
 mod lock;
+mod own_files;
 mod passphrase;
 mod shared_document;
 mod temporary;
@@ -29,11 +30,13 @@ pub use self::encrypt::add_passphrase;
 pub(crate) use self::format::{Format, HEADER_LEN};
 pub(crate) use self::lock::LOCK_FILE;
 use self::lock::LockFile;
+use self::own_files::list_files;
 pub use self::passphrase::{
     change_passphrase, check_passphrase, has_passphrase, seal_archive, unseal_archive,
 };
 pub(crate) use self::shared_document::SharedDocument;
 pub use self::wipe::{destroy_keys, discard_volatile_state, wipe};
+use crate::atomic_file::{WriteMode, write_file};
 use crate::error::IoResultExt;
 use crate::{Error, platform};
 
@@ -61,6 +64,9 @@ pub(crate) const MIRROR_KEY: &str = "mirror-key";
 pub(crate) const RESTRICTIONS: &str = "restrictions";
 
 const PASSPHRASE: &str = "passphrase";
+
+/// The name of an empty file that exists from [`DataDirectory::create`] until the identity is saved.
+const CREATION_MARKER: &str = "identity.pending";
 
 /// The files that cannot be computed or fetched again. Each gets an empty marker file once it
 /// exists, so that its loss is an error and not an empty list.
@@ -105,7 +111,8 @@ struct Inner {
 }
 
 impl DataDirectory {
-    /// Creates the directory, or adopts one without an identity. The caller then saves [`IDENTITY`].
+    /// Creates the directory, or adopts one without a node's data. The caller saves [`IDENTITY`]
+    /// last, which commits the creation.
     pub fn create(path: &Path, passphrase: Option<&str>) -> Result<Self, Error> {
         let path = std::path::absolute(path).add_context("create", path)?;
         platform::create_durable_directory(&path).add_context("create", &path)?;
@@ -116,8 +123,14 @@ impl DataDirectory {
         check_absence()?;
         let lock_file = LockFile::acquire(&path)?;
         check_absence()?;
-        // An interrupted creation or wipe may have left files under another key.
-        wipe::delete_state(&path, &[])?;
+        // Only an interrupted creation or wipe has left files that may be deleted.
+        let marker_path = build_file_path(&path, CREATION_MARKER);
+        if lock_file.has_wipe_mark() || marker_path.exists() {
+            wipe::delete_state(&path, &[CREATION_MARKER])?;
+        } else if !list_files(&path)?.is_empty() {
+            return Err(Error::DataWithoutIdentity { path });
+        }
+        platform::build_private_options().open(&marker_path).add_context("create", &path)?;
         lock_file.clear_wipe_mark().add_context("create", &path)?;
         let cipher = match passphrase {
             Some(passphrase) => passphrase::create_master_key(&path, passphrase)?,
@@ -133,6 +146,7 @@ impl DataDirectory {
             return Err(Error::NotInitialized { path: path.to_owned() });
         }
         let lock_file = LockFile::acquire(path)?;
+        end_creation(path);
         encrypt::resolve_interrupted(path)?;
         let directory = Self::new(path, passphrase::unlock(path, passphrase)?, lock_file)?;
         temporary::delete_recorded_files(path);
@@ -249,27 +263,20 @@ fn replace_file_with(
 ) -> io::Result<()> {
     let path = build_file_path(directory, name);
     let temporary_path = build_file_path(directory, &format!("{name}.new"));
-    let mut file = platform::build_private_options().truncate(true).open(&temporary_path)?;
-    let temporary_path = tempfile::TempPath::try_from_path(temporary_path)?;
-    write_content(&mut file)?;
+    let mode = if is_durable { WriteMode::Replace } else { WriteMode::ReplaceUnsynced };
+    write_file(&path, &temporary_path, mode, write_content)?;
     if is_durable {
-        file.sync_all()?;
-    }
-    temporary_path.persist(&path)?;
-    if is_durable {
-        platform::sync_parent(&path)?;
         create_marker(directory, name);
+    }
+    if name == IDENTITY {
+        end_creation(directory);
     }
     Ok(())
 }
 
-/// Returns the files with [`EXTENSION`] directly in `directory`.
-fn list_files(directory: &Path) -> Result<Vec<PathBuf>, Error> {
-    let paths: io::Result<Vec<PathBuf>> = fs::read_dir(directory)
-        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
-    let mut paths = paths.add_context("list", directory)?;
-    paths.retain(|path| path.extension().is_some_and(|found| found == EXTENSION) && path.is_file());
-    Ok(paths)
+/// Deletes the [`CREATION_MARKER`]. After a failure, the next start tries again.
+fn end_creation(directory: &Path) {
+    let _ = fs::remove_file(build_file_path(directory, CREATION_MARKER));
 }
 
 /// Returns the files in `subdirectory` that are named after a hash. An adopted data directory may

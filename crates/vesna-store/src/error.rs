@@ -14,6 +14,10 @@ pub enum Error {
     NotInitialized { path: PathBuf },
     #[error("{path:?} already has an identity")]
     Exists { path: PathBuf },
+    #[error(
+        "{path:?} has a node's data but not its identity.vesna; put that file back, use another directory, or destroy the data with `vesna wipe`"
+    )]
+    DataWithoutIdentity { path: PathBuf },
     #[error("{path:?} is in use by a running node")]
     Locked { path: PathBuf },
     #[error("the data is encrypted and needs its passphrase")]
@@ -143,6 +147,7 @@ impl Error {
             | Self::NotWithheld { .. }
             | Self::NoCollection { .. } => ErrorKind::NotFound,
             Self::Exists { .. }
+            | Self::DataWithoutIdentity { .. }
             | Self::Locked { .. }
             | Self::ShareIsIndexing { .. }
             | Self::CollectionTitleTaken { .. }

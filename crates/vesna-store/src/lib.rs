@@ -4,6 +4,7 @@
 //! [`Store`] holds what can be computed or fetched again. It flushes little, and instead verifies
 //! whatever it reads against a checksum or a content hash.
 
+mod atomic_file;
 mod catalogs;
 mod chunk_io;
 mod collection;
@@ -22,6 +23,7 @@ mod platform;
 mod store;
 mod tree_file;
 
+pub use atomic_file::{REPLACEMENT_SUFFIX, create_file, replace_file};
 pub use catalogs::{CatalogChange, CatalogError, CatalogUpdate, Catalogs, OwnCatalog};
 pub use collection::{
     Announcement, COLLECTION_MAGIC, COLLECTION_SUFFIX, Collection, CollectionClaim,

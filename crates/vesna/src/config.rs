@@ -18,7 +18,7 @@ use vesna_node::Config;
 
 use self::error::ConfigError;
 pub(crate) use self::error::convert_error;
-use crate::paths::{expand_home, stage_file};
+use crate::paths::expand_home;
 
 pub(crate) const FILE_NAME: &str = "config.toml";
 pub(crate) const DEFAULT_DOWNLOAD_DIRECTORY: &str = vesna_store::DOWNLOAD_DIRECTORY;
@@ -81,9 +81,13 @@ pub(crate) fn get_path(data_directory: &Path) -> PathBuf {
 
 /// Reads the configuration. An absent file or value means the default.
 pub(crate) fn load(data_directory: &Path) -> Result<Config> {
-    let path = get_path(data_directory);
     let text = read_text(data_directory)?.unwrap_or_default();
-    let file = parse(&text).with_context(|| path.display().to_string())?;
+    load_text(data_directory, &text).with_context(|| get_path(data_directory).display().to_string())
+}
+
+/// Returns the configuration that a file with `text` would give in `data_directory`.
+pub(crate) fn load_text(data_directory: &Path, text: &str) -> Result<Config> {
+    let file = parse(text)?;
     Ok(Config {
         listen: file.listen,
         advertised_addresses: file.advertised_addresses,
@@ -123,7 +127,11 @@ pub(crate) fn load_existing(data_directory: &Path) -> Result<Config> {
 /// A failure, as on a full disk, costs only the check of a later start.
 fn update_proxy_marker(data_directory: &Path, config: &Config) {
     let path = data_directory.join(PROXY_MARKER_NAME);
-    let _ = if config.proxy.is_empty() { fs::remove_file(path) } else { fs::write(path, "") };
+    let _ = match config.proxy.is_empty() {
+        true => fs::remove_file(path),
+        false if path.exists() => Ok(()),
+        false => vesna_store::replace_file(&path, &[]),
+    };
 }
 
 /// Converts a limit in which 0 means none.
@@ -133,9 +141,18 @@ pub(crate) fn convert_limit(limit_kbit: u64) -> Option<u64> {
 
 /// Stores the values in which `new` differs from `old`. An absent file is created in full.
 pub(crate) fn save_changes(data_directory: &Path, old: &Config, new: &Config) -> Result<()> {
+    save_changed_text(data_directory, read_text(data_directory)?.as_deref(), old, new)
+}
+
+/// Like [`save_changes`], but starts from `text` instead of the stored file.
+pub(crate) fn save_changed_text(
+    data_directory: &Path,
+    text: Option<&str>,
+    old: &Config,
+    new: &Config,
+) -> Result<()> {
     let path = get_path(data_directory);
-    let text = read_text(data_directory)?;
-    let base = text.as_deref().unwrap_or(TEMPLATE);
+    let base = text.unwrap_or(TEMPLATE);
     parse(base).with_context(|| path.display().to_string())?;
     let mut document: DocumentMut = base.parse()?;
     let serialize = |config: &Config| {
@@ -164,12 +181,6 @@ pub(crate) fn save_changes(data_directory: &Path, old: &Config, new: &Config) ->
 pub(crate) fn export_text(data_directory: &Path) -> Result<Option<String>> {
     load(data_directory)?;
     read_text(data_directory)
-}
-
-/// Replaces the file with a backup's `text`.
-pub(crate) fn import_text(data_directory: &Path, text: &str) -> Result<()> {
-    write_text(data_directory, text)
-        .with_context(|| format!("cannot write {}", get_path(data_directory).display()))
 }
 
 /// Replaces `target`, and keeps the comment at the end of its line.
@@ -224,10 +235,7 @@ fn migrate_text(text: &str) -> Option<String> {
 }
 
 fn write_text(data_directory: &Path, text: &str) -> io::Result<()> {
-    let file = stage_file(data_directory, text.as_bytes())?;
-    file.as_file().sync_all()?;
-    file.persist(get_path(data_directory))?;
-    Ok(())
+    vesna_store::replace_file(&get_path(data_directory), text.as_bytes())
 }
 
 #[cfg(test)]

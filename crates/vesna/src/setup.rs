@@ -1,5 +1,7 @@
 //! Creates, restores or opens a data directory whose node does not run.
 
+mod restore;
+
 use std::iter;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
@@ -7,8 +9,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use vesna_node::{Cause, Config, ErrorKind, ImportedBackup, Node};
+use vesna_node::{Cause, Config, ErrorKind, Node, OpenedBackup};
+use vesna_store::DataDirectory;
 
+pub(crate) use self::restore::RestorePlan;
 use crate::api::types::{BackupUpload, StartupRequest};
 use crate::config;
 use crate::paths::find_default_directory;
@@ -46,26 +50,49 @@ impl Cause for StartupError {
 
 /// Creates or imports the identity as `request` says, and starts the node.
 pub(crate) fn start_node(data_directory: &Path, request: &StartupRequest) -> Result<Node> {
-    let passphrase = request.get_passphrase();
-    if let Some(backup) = &request.backup
-        && vesna_store::is_initialized(data_directory)
-    {
-        check_replacement(backup, passphrase)?;
-        vesna_node::wipe(data_directory)?;
+    if let Some(upload) = &request.backup {
+        let plan = plan_restore(data_directory, upload, request.get_passphrase(), None)?;
+        return start_restored_node(data_directory, plan, upload, request.get_passphrase());
     }
     if !vesna_store::is_initialized(data_directory) {
         let (old, new) = choose_config(data_directory, None).map_err(config::convert_error)?;
-        match &request.backup {
-            Some(backup) => import_backup(data_directory, backup, passphrase, (old, new))?,
-            None => {
-                config::save_changes(data_directory, &old, &new)?;
-                vesna_node::init(data_directory, passphrase)?;
-            }
-        }
+        create_node(data_directory, request.get_passphrase(), &old, &new)?;
     }
+    start_existing_node(data_directory, request.get_passphrase())
+}
+
+fn start_existing_node(data_directory: &Path, passphrase: Option<&str>) -> Result<Node> {
     let config = config::load_existing(data_directory).map_err(config::convert_error)?;
-    let new_passphrase = request.backup.as_ref().and_then(BackupUpload::get_new_passphrase);
-    Ok(Node::start(data_directory, new_passphrase.or(passphrase), config)?)
+    Ok(Node::start(data_directory, passphrase, config)?)
+}
+
+/// Creates an identity. `old` and `new` are the result of [`choose_config`].
+pub(crate) fn create_node(
+    data_directory: &Path,
+    passphrase: Option<&str>,
+    old: &Config,
+    new: &Config,
+) -> Result<()> {
+    let directory = create_directory(data_directory, passphrase)?;
+    config::save_changes(data_directory, old, new)?;
+    Ok(vesna_node::create_identity(&directory)?)
+}
+
+/// The caller saves the identity last, so that no node exists without its settings.
+fn create_directory(
+    data_directory: &Path,
+    passphrase: Option<&str>,
+) -> Result<DataDirectory, vesna_node::Error> {
+    Ok(DataDirectory::create(data_directory, passphrase)?)
+}
+
+pub(crate) fn check_no_identity(data_directory: &Path) -> Result<()> {
+    ensure!(
+        !vesna_store::is_initialized(data_directory),
+        "{} already has an identity",
+        data_directory.display()
+    );
+    Ok(())
 }
 
 /// Returns the configuration that is stored, and the one for a new identity in `data_directory`.
@@ -73,11 +100,12 @@ pub(crate) fn choose_config(
     data_directory: &Path,
     listen: Option<SocketAddr>,
 ) -> Result<(Config, Config)> {
-    ensure!(
-        !vesna_store::is_initialized(data_directory),
-        "{} already has an identity",
-        data_directory.display()
-    );
+    check_no_identity(data_directory)?;
+    propose_config(data_directory, listen)
+}
+
+/// Like [`choose_config`], whether or not `data_directory` has an identity.
+fn propose_config(data_directory: &Path, listen: Option<SocketAddr>) -> Result<(Config, Config)> {
     let old = config::load(data_directory)?;
     let mut new = old.clone();
     let has_config_file = config::read_text(data_directory)?.is_some();
@@ -108,55 +136,39 @@ fn choose_listen_address(requested: Option<SocketAddr>) -> Result<SocketAddr> {
     Ok(socket.local_addr()?)
 }
 
-/// Fails unless `backup` is meant to replace an existing identity, and opens with `passphrase`.
-pub(crate) fn check_replacement(
-    backup: &BackupUpload,
+/// Checks all that can be checked of a restore from the page, and changes nothing. `own_port` is
+/// that of the running node, which the restore stops.
+pub(crate) fn plan_restore(
+    data_directory: &Path,
+    upload: &BackupUpload,
     passphrase: Option<&str>,
-) -> Result<(), vesna_node::Error> {
-    if !backup.replace_identity {
+    own_port: Option<u16>,
+) -> Result<RestorePlan, vesna_node::Error> {
+    if vesna_store::is_initialized(data_directory) && !upload.replace_identity {
         return Err(StartupError::AlreadySetUp.into());
     }
-    vesna_node::check_backup(&backup.content, &backup.name, passphrase.unwrap_or_default())
+    let backup = OpenedBackup::open(&upload.content, &upload.name, passphrase.unwrap_or_default())?;
+    let mut plan = RestorePlan::new(data_directory, backup, None).map_err(config::convert_error)?;
+    if upload.resume_mirror {
+        plan.resume_mirror();
+    }
+    if own_port != Some(plan.get_listen_address().port()) {
+        vesna_node::check_listen_address(plan.get_listen_address())?;
+    }
+    Ok(plan)
 }
 
-/// Stores the settings of `backup`. `old` and `chosen` are the result of [`choose_config`].
-pub(crate) fn restore_settings(
+/// Carries out the result of [`plan_restore`] in the directory of a stopped node, and starts it.
+pub(crate) fn start_restored_node(
     data_directory: &Path,
-    backup: &ImportedBackup,
-    (old, chosen): (Config, Config),
-    has_listen_option: bool,
-) -> Result<()> {
-    let Some(text) = &backup.settings else {
-        return config::save_changes(data_directory, &old, &chosen);
-    };
-    config::import_text(data_directory, text)?;
-    let restored = config::load(data_directory)?;
-    let mut new = restored.clone();
-    if has_listen_option {
-        new.listen = chosen.listen;
+    plan: RestorePlan,
+    upload: &BackupUpload,
+    backup_passphrase: Option<&str>,
+) -> Result<Node> {
+    if upload.replace_identity && vesna_store::is_initialized(data_directory) {
+        vesna_node::wipe(data_directory)?;
     }
-    if !chosen.proxy.is_empty() {
-        new.proxy = chosen.proxy;
-    }
-    // The path may be one of another computer.
-    if !restored.download_directory.is_dir() {
-        new.download_directory = chosen.download_directory;
-    }
-    config::save_changes(data_directory, &restored, &new)
-}
-
-fn import_backup(
-    data_directory: &Path,
-    backup: &BackupUpload,
-    passphrase: Option<&str>,
-    configs: (Config, Config),
-) -> Result<()> {
-    let passphrase = passphrase.unwrap_or_default();
-    let imported =
-        vesna_node::import_backup(data_directory, &backup.content, &backup.name, passphrase)?;
-    restore_settings(data_directory, &imported, configs, false)?;
-    if let Some(new_passphrase) = backup.get_new_passphrase() {
-        vesna_store::change_passphrase(data_directory, passphrase, new_passphrase)?;
-    }
-    Ok(())
+    let passphrase = upload.get_new_passphrase().or(backup_passphrase).unwrap_or_default();
+    plan.apply(data_directory, passphrase)?;
+    start_existing_node(data_directory, Some(passphrase))
 }

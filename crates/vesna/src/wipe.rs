@@ -16,7 +16,11 @@ use crate::{autostart, config, login_file, process};
 /// Deletes all that a stopped node has stored, and `data_directory` unless it has other files.
 pub(crate) fn delete_directory(data_directory: &Path) -> Result<()> {
     let store_result = vesna_node::wipe(data_directory).map_err(Into::into);
+    let [config_copy, marker_copy] = [config::FILE_NAME, config::PROXY_MARKER_NAME]
+        .map(|name| format!("{name}{}", vesna_store::REPLACEMENT_SUFFIX));
     let names = [
+        &config_copy,
+        &marker_copy,
         config::FILE_NAME,
         config::PROXY_MARKER_NAME,
         LOCK_FILE_NAME,

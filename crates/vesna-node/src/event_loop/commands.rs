@@ -48,7 +48,15 @@ impl EventLoop {
             Command::GetStatus(responder) => responder.send(Ok(self.get_status())),
             Command::GetTraffic(responder) => responder.send(Ok(self.traffic.get_samples())),
             Command::GetConfig(responder) => responder.send(Ok(self.config.clone())),
-            Command::SetConfig(config, responder) => self.check_config(config, responder),
+            Command::CheckConfig(config, responder) => {
+                self.check_config(config, responder, |_, responder| responder.send(Ok(())));
+            }
+            Command::SetConfig(config, responder) => {
+                let commands = CommandSender::new(&self.commands);
+                self.check_config(config, responder, move |config, responder| {
+                    commands.send(Command::ApplyConfig(config, responder));
+                });
+            }
             Command::ApplyConfig(config, responder) => responder.send(self.set_config(config)),
             Command::RotateKey(responder) => self.route_keys.request_rotation(responder),
             Command::Subscribe(publisher) => context.events.add(publisher),
@@ -60,11 +68,20 @@ impl EventLoop {
         }
     }
 
-    /// Applies `config` once a job has checked its download directory, if that is new.
-    fn check_config(&mut self, config: Config, responder: Responder<()>) {
+    /// Calls `accept` once `config` is valid, and a job has checked its download directory if that
+    /// is new.
+    fn check_config(
+        &mut self,
+        config: Config,
+        responder: Responder<()>,
+        accept: impl FnOnce(Config, Responder<()>) + Send + 'static,
+    ) {
+        if let Err(error) = self.check_values(&config) {
+            return responder.send(Err(error));
+        }
         // A directory whose disk is absent must not prevent changes of other settings.
         let is_new = config.download_directory != self.config.download_directory;
-        let (directory, commands) = (self.directory.clone(), CommandSender::new(&self.commands));
+        let directory = self.directory.clone();
         let check_directory = move |path: &Path| -> Result<(), Error> {
             check_path(path, "download directory")?;
             Ok(vesna_store::check_download_directory(&directory, path)?)
@@ -72,17 +89,22 @@ impl EventLoop {
         self.config_jobs.submit((), move || {
             match is_new.then(|| check_directory(&config.download_directory)) {
                 Some(Err(error)) => responder.send(Err(error)),
-                _ => commands.send(Command::ApplyConfig(config, responder)),
+                _ => accept(config, responder),
             }
         });
     }
 
-    pub(super) fn set_config(&mut self, config: Config) -> Result<(), Error> {
-        let context = &mut self.context;
+    fn check_values(&self, config: &Config) -> Result<(), Error> {
         check_path(&config.download_directory, "download directory")?;
-        if config.mirror_quota_bytes == 0 && context.protocol.storage().has_deposits() {
+        if config.mirror_quota_bytes == 0 && self.context.protocol.storage().has_deposits() {
             return Err(DepositError::MirrorHasDeposits.into());
         }
+        self.reachability.check_addresses(config)
+    }
+
+    pub(super) fn set_config(&mut self, config: Config) -> Result<(), Error> {
+        self.check_values(&config)?;
+        let context = &mut self.context;
         self.reachability.set_addresses(context, &config)?;
         self.mirror.set_quota(context, config.mirror_quota_bytes);
         self.deposits.set_mirror_quota(config.mirror_quota_bytes);

@@ -36,6 +36,11 @@ impl Format {
         [b'v', b'e', b's', b'n', b'a', b'-', self.kind, self.version]
     }
 
+    /// Returns whether the header at the start of `content` has this kind, if there is a header.
+    pub(crate) fn has_kind(self, content: &[u8]) -> Option<bool> {
+        Some(*content.strip_prefix(&self.build_header()[..HEADER_LEN - 2])?.first()? == self.kind)
+    }
+
     /// Returns the stored version, from 1 to `self.version`, and what follows the header in
     /// `content`, which was read from `path`.
     pub(crate) fn split_header<'a>(

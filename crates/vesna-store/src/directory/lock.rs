@@ -1,11 +1,13 @@
 //! The lock file, which admits one process and tells it of a wipe.
 //!
-//! The file is empty until a wipe extends it. That needs neither the lock nor free space, and the
+//! The file is empty until a wipe extends it to one zero byte. That needs neither the lock nor free space, and the
 //! holder of the lock sees it through its own descriptor even after the file is deleted.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io;
 use std::path::Path;
+
+use positioned_io::ReadAt;
 
 use crate::error::IoResultExt;
 use crate::{Error, platform};
@@ -27,7 +29,7 @@ impl LockFile {
     }
 
     pub(super) fn has_wipe_mark(&self) -> bool {
-        self.0.metadata().is_ok_and(|metadata| metadata.len() > 0)
+        is_wipe_mark(&self.0)
     }
 
     pub(super) fn clear_wipe_mark(&self) -> io::Result<()> {
@@ -47,9 +49,20 @@ impl Drop for LockFile {
 }
 
 pub(super) fn set_wipe_mark(directory: &Path) -> io::Result<()> {
-    platform::build_private_options().open(directory.join(LOCK_FILE))?.set_len(1)
+    let file = platform::build_private_options().open(directory.join(LOCK_FILE))?;
+    if !is_wipe_mark(&file) {
+        file.set_len(0)?;
+    }
+    file.set_len(1)
 }
 
 pub(super) fn has_wipe_mark(directory: &Path) -> bool {
-    fs::metadata(directory.join(LOCK_FILE)).is_ok_and(|metadata| metadata.len() > 0)
+    File::open(directory.join(LOCK_FILE)).is_ok_and(|file| is_wipe_mark(&file))
+}
+
+/// Any other content is damage. On Windows, only the holder of the lock can read the byte.
+fn is_wipe_mark(file: &File) -> bool {
+    let mut byte = [0];
+    file.metadata().is_ok_and(|metadata| metadata.len() == 1)
+        && (file.read_exact_at(0, &mut byte).is_err() || byte == [0])
 }

@@ -17,16 +17,17 @@ async fn get_settings(app: App) -> JsonResult<Config> {
     Ok(Json(app.node.get_config().await?))
 }
 
-/// Applies and saves the given fields, or else changes nothing.
+/// Saves and applies the given fields, or else changes nothing.
 async fn patch_settings(app: App, Input(changes): Input<Map<String, Value>>) -> JsonResult<Config> {
     let data_directory = app.data_directory.lock().await;
     let old = app.node.get_config().await?;
     let new = merge_changes(&old, changes)?;
-    // The node validates the values, so they reach the file only after it has accepted them.
-    app.node.set_config(new.clone()).await?;
-    if let Err(error) = save_changes(&data_directory, &old, &new) {
-        app.node.set_config(old).await?;
-        return Err(convert_error(error).into());
+    app.node.check_config(new.clone()).await?;
+    // Applying a value can delete copies or dial without a proxy, which no failed save could undo.
+    save_changes(&data_directory, &old, &new).map_err(convert_error)?;
+    if let Err(error) = app.node.set_config(new.clone()).await {
+        save_changes(&data_directory, &new, &old).map_err(convert_error)?;
+        return Err(error.into());
     }
     Ok(Json(new))
 }

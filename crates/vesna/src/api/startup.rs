@@ -53,6 +53,8 @@ pub struct BackupUpload {
     pub new_passphrase: Option<Zeroizing<String>>,
     #[serde(default)]
     pub replace_identity: bool,
+    #[serde(default)]
+    pub resume_mirror: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -166,9 +168,12 @@ async fn unlock_pages(app: App, Input(request): Input<StartupRequest>) -> JsonRe
     run_to_completion(move || {
         let directory = app.data_directory.blocking_lock();
         if let Some(backup) = &request.backup {
-            setup::check_replacement(backup, request.get_passphrase())?;
+            let (passphrase, listen) =
+                (request.get_passphrase(), app.node.get_status().wait()?.listen);
+            let plan = setup::plan_restore(&directory, backup, passphrase, Some(listen.port()))?;
             app.node.shut_down().wait()?;
-            let node = setup::start_node(&directory, &request).map_err(convert_error)?;
+            let node = setup::start_restored_node(&directory, plan, backup, passphrase)
+                .map_err(convert_error)?;
             *app.successor.blocking_lock() = Some(node);
         } else {
             check_repeated_request(&directory, &request)?;

@@ -5,14 +5,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::Args;
+use zeroize::Zeroizing;
 
 use super::files::{NewFile, read_small_file};
 use super::lifecycle::parse_listen_address;
 use super::make_absolute;
-use super::output::{format_count, print_notice};
+use super::output::{can_prompt, confirm_action, format_count, format_size, print_notice};
 use super::passphrase::{PassphraseSource, require_new};
 use crate::config;
-use crate::setup::{choose_config, restore_settings};
+use crate::setup::{RestorePlan, check_no_identity};
 
 #[derive(clap::Subcommand)]
 pub(super) enum BackupCommand {
@@ -69,20 +70,38 @@ pub(super) fn export_backup(data_directory: &Path, arguments: ExportArguments) -
 pub(super) fn import_backup(data_directory: &Path, arguments: ImportArguments) -> Result<()> {
     let path = make_absolute(&arguments.path)?;
     let content = read_small_file(&path)?;
-    let (old, new) = choose_config(data_directory, arguments.listen)?;
-    let backup = arguments.passphrase.unlock(|passphrase| {
+    check_no_identity(data_directory)?;
+    let (backup, passphrase) = arguments.passphrase.unlock(|passphrase| {
         let passphrase = passphrase.ok_or(vesna_store::Error::PassphraseRequired)?;
-        vesna_node::import_backup(data_directory, &content, &path, passphrase)
+        let backup = vesna_node::OpenedBackup::open(&content, &path, passphrase)?;
+        Ok::<_, vesna_node::Error>((backup, Zeroizing::new(passphrase.to_owned())))
     })?;
-    restore_settings(data_directory, &backup, (old, new), arguments.listen.is_some())?;
-    if backup.settings.is_none() {
+    let has_settings = backup.get_settings().is_some();
+    let mut plan = RestorePlan::new(data_directory, backup, arguments.listen)?;
+    if let Some(quota_bytes) = plan.get_pending_mirror_quota() {
+        print_notice(format_args!(
+            "This backup has a mirror of {}, which stores and serves other people's recordings.",
+            format_size(quota_bytes)
+        ));
+        // A script that gives a passphrase file may run in a terminal, and expects no question.
+        let may_ask = can_prompt() && arguments.passphrase.path.is_none();
+        if !may_ask || confirm_action("Run that mirror again?")? {
+            plan.resume_mirror();
+            print_notice("It runs again; `vesna mirror quota 0` turns it off.");
+        }
+    }
+    if plan.omits_share_downloads() {
+        print_notice("This backup shared your downloads. That is off until you turn it on again.");
+    }
+    let friend_count = plan.apply(data_directory, &passphrase)?;
+    if !has_settings {
         print_notice(
             "Warning: this backup has no settings. If you used a proxy, set it again first.",
         );
     }
     print_notice(format_args!(
         "Restored the identity and {} in {}, encrypted with the backup's passphrase.",
-        format_count(backup.friend_names.len() as u64, "friend"),
+        format_count(friend_count as u64, "friend"),
         data_directory.display()
     ));
     print_notice(

@@ -5,7 +5,6 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use tempfile::NamedTempFile;
 
 use super::make_absolute;
 use crate::paths::stage_file;
@@ -21,21 +20,18 @@ impl NewFile {
     pub(super) fn create(path: &Path) -> Result<Self> {
         let file = Self(make_absolute(path)?);
         ensure!(!file.0.exists(), "{} already exists; name a new file", file.0.display());
-        file.stage_content(&[])?;
+        stage_file(file.0.parent().unwrap_or(&file.0), &[])
+            .with_context(|| file.describe_failure())?;
         Ok(file)
     }
 
     /// Returns when `content` is on disk under the file's name.
     pub(super) fn save(self, content: &[u8]) -> Result<()> {
-        let staged = self.stage_content(content)?;
-        (staged.as_file().sync_all())
-            .and_then(|()| Ok(staged.persist_noclobber(&self.0).map(drop)?))
-            .with_context(|| format!("cannot write {}", self.0.display()))
+        vesna_store::create_file(&self.0, content).with_context(|| self.describe_failure())
     }
 
-    fn stage_content(&self, content: &[u8]) -> Result<NamedTempFile> {
-        stage_file(self.0.parent().unwrap_or(&self.0), content)
-            .with_context(|| format!("cannot write {}", self.0.display()))
+    fn describe_failure(&self) -> String {
+        format!("cannot write {}", self.0.display())
     }
 }
 

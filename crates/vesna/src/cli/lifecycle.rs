@@ -16,7 +16,7 @@ use super::mirror;
 use super::output::{can_prompt, print_notice};
 use super::passphrase::PassphraseSource;
 use crate::api::{Client, lock_data_directory};
-use crate::setup::choose_config;
+use crate::setup::{choose_config, create_node};
 use crate::{autostart, config, daemon};
 
 pub(super) const STOP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -71,8 +71,7 @@ pub(super) fn init_node(
     if may_ask && mirror_quota_bytes.is_none() && new.mirror_quota_bytes > 0 {
         new.share_downloads = mirror::prompt_share_downloads()?;
     }
-    vesna_node::init(data_directory, passphrase.as_deref().map(String::as_str))?;
-    config::save_changes(data_directory, &old, &new)?;
+    create_node(data_directory, passphrase.as_deref().map(String::as_str), &old, &new)?;
     let protection = if passphrase.is_some() { "an encrypted" } else { "an unencrypted" };
     print_notice(format_args!("Created {protection} identity in {}.", data_directory.display()));
     print_notice("Start the node with `vesna run`.");

@@ -173,13 +173,20 @@ pub(super) fn prompt_share_downloads() -> io::Result<bool> {
 }
 
 /// Parses gigabytes as people type them, and returns bytes.
-pub(super) fn parse_quota(text: &str) -> Result<u64, gigabytes::RangeError> {
+pub(super) fn parse_quota(text: &str) -> Result<u64> {
     let text = text.trim().to_lowercase();
     if ["n", "no", "off", "нет"].contains(&text.as_str()) {
         return Ok(0);
     }
     let number = ["gb", "g", "гб"].iter().find_map(|unit| text.strip_suffix(unit)).unwrap_or(&text);
-    gigabytes::to_bytes(number.trim().replace(',', ".").parse().or(Err(gigabytes::RangeError))?)
+    let number = number.trim();
+    if let Some((whole, fraction)) = number.split_once(',') {
+        ensure!(
+            fraction.len() != 3 || whole.trim_start_matches('0').is_empty(),
+            "{number} is ambiguous; write {whole}{fraction} or {whole}.{fraction}"
+        );
+    }
+    Ok(gigabytes::to_bytes(number.replace(',', ".").parse().or(Err(gigabytes::RangeError))?)?)
 }
 
 #[cfg(test)]
@@ -188,11 +195,14 @@ mod tests {
 
     #[test]
     fn quota_is_parsed_as_typed() {
-        for (text, expected_bytes) in [("50", 50e9), (" 0,5 ГБ", 5e8), ("1.5GB", 15e8), ("No", 0.0)]
+        for (text, expected_bytes) in
+            [("50", 50e9), (" 0,5 ГБ", 5e8), ("1.5GB", 15e8), ("No", 0.0), ("0,125", 125e6)]
         {
             assert_eq!(parse_quota(text).unwrap(), expected_bytes as u64, "{text}");
         }
-        for text in ["", "yes", "-1", "nan", "inf", "500 MB", "1 TB", "2000000"] {
+        for text in
+            ["", "yes", "-1", "nan", "inf", "500 MB", "1 TB", "2000000", "1,000", "1,500 GB"]
+        {
             assert!(parse_quota(text).is_err(), "{text}");
         }
     }

@@ -20,6 +20,7 @@ mod harness;
 mod mirror;
 #[cfg(target_os = "linux")]
 mod model;
+mod operator;
 mod privacy;
 mod relays;
 mod revocation;

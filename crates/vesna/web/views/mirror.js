@@ -4,6 +4,7 @@ import { ApiError, sendRequest } from "../lib/api.js";
 import { createBox, createElement, setText } from "../lib/dom.js";
 import { formatDate, formatSize, sanitizeText } from "../lib/format.js";
 import { LANGUAGE, translate } from "../lib/i18n.js";
+import { normalizeDecimal } from "../lib/number.js";
 import { Resource } from "../lib/resources.js";
 import {
   Dialog,
@@ -158,9 +159,8 @@ async function setQuota(gigabytes, shareDownloads) {
  * @param {string} text
  */
 export function parseQuota(text) {
-  const digits = text.replace(/\s|(gb|гб)\s*$/gi, "").replace(",", ".");
-  if (!/^\d{0,6}(\.\d*)?$/.test(digits) || !(Number(digits) > 0))
-    throw new ApiError("invalid_quota");
+  const digits = normalizeDecimal(text.replace(/(gb|гб)\s*$/i, ""));
+  if (!(Number(digits) > 0)) throw new ApiError("invalid_quota");
   return Number(digits);
 }
 

@@ -41,6 +41,7 @@ export function openRestoreDialog(onStart, { isReplacing = false, typedPassphras
   const fileInput = createInput({ type: "file", required: true });
   const passphrase = createInput({ type: "password", required: true });
   const [first, second] = typedPassphrases.map((value) => createInput({ type: "password", value }));
+  const resumeMirror = createInput({ type: "checkbox" });
   const dialog = new Dialog(translate("backup.restore"));
   dialog.show(
     createForm({
@@ -50,6 +51,7 @@ export function openRestoreDialog(onStart, { isReplacing = false, typedPassphras
         createField("backup.passphrase", passphrase),
         createField("recovery.passphrase", first, { hint: "recovery.passphraseHint" }),
         createField("passphrase.repeat", second),
+        createField("recovery.mirror", resumeMirror, { hint: "recovery.mirrorHint" }),
       ],
       submitLabel: isReplacing ? "recovery.replace" : "startup.start",
       variant: isReplacing ? "danger" : "primary",
@@ -63,6 +65,7 @@ export function openRestoreDialog(onStart, { isReplacing = false, typedPassphras
           content: Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join(""),
           new_passphrase: first.value || null,
           replace_identity: isReplacing,
+          resume_mirror: resumeMirror.checked,
         };
         const body = { passphrase: passphrase.value, backup };
         const result = await sendRequest("POST", "/api/startup", body);

@@ -4,6 +4,7 @@ import { ApiError, sendRequest } from "../lib/api.js";
 import { createBox, createElement, setChildren, setText } from "../lib/dom.js";
 import { formatSize } from "../lib/format.js";
 import { LANGUAGE, translate } from "../lib/i18n.js";
+import { normalizeDecimal } from "../lib/number.js";
 import { status } from "../lib/resources.js";
 import {
   Dialog,
@@ -172,11 +173,13 @@ function saveOnChange(name, control, readValue) {
       await sendRequest("PATCH", "/api/settings", { [name]: readValue() });
     } catch (error) {
       control.checked = !checked;
-      return setChildren(
-        alert,
+      const describeFailure = () => [
         createElement("p", {}, translate("settings.notSaved")),
         ...describeError(error),
-      );
+      ];
+      // A text field is often committed by the click that leaves the view.
+      if (document.activeElement !== control) showToast(...describeFailure());
+      return setChildren(alert, ...describeFailure());
     }
     setChildren(alert);
     status.refresh();
@@ -198,8 +201,8 @@ function createLimitInput(limit) {
  * @param {string} text
  */
 function parseLimit(text) {
-  const digits = text.replace(/\s/g, "").replace(",", ".");
-  if (!/^(\d{1,6}\.?\d*|\.\d+|)$/.test(digits)) throw new ApiError("invalid_limit");
+  const digits = normalizeDecimal(text);
+  if (digits === null) throw new ApiError("invalid_limit");
   return Math.ceil(Number(`${digits || 0}e3`)) || null;
 }
 

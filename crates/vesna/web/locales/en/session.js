@@ -7,6 +7,8 @@ export const SESSION = {
     "Unfinished downloads will continue when it runs again. To start it, click Vesna’s icon, or run this in a terminal:",
 
   "error.not_initialized": "“{path}” has no Vesna identity. Create one with “vesna init”.",
+  "error.data_without_identity":
+    "“{path}” has Vesna’s data, but its file identity.vesna is gone. Put that file back, or move the folder away to start anew.",
   "error.exists": "“{path}” already has a Vesna identity.",
   "error.locked": "Vesna is already running in “{path}”.",
   "error.passphrase_required": "Enter the passphrase.",
@@ -36,7 +38,7 @@ export const SESSION = {
   "backup.make": "Save a backup",
   "backup.hint": "One encrypted file that brings back your friends on another computer.",
   "backup.text":
-    "The file holds your identity and your friends, but no recordings. Move it off this computer. A new Vesna offers to restore it when it first starts.",
+    "The file holds your identity, your friends and your settings, but no recordings. Move it off this computer. A new Vesna offers to restore it when it first starts.",
   "backup.passphrase": "Passphrase for the backup",
   "wipe.open": "Destroy my data",
   "wipe.hint": "Destroys your identity, friends and keys at once, and stops Vesna.",

@@ -49,6 +49,8 @@ export const SETTINGS = {
   "privacy.lockHint":
     "Locks every tab. If you have a passphrase, the page then asks for it. Vesna keeps running and still obeys this computer’s terminal, so if you expect a search, stop it.",
 
+  "error.ambiguous_number":
+    "This number can be read in two ways. Write 1500 without a comma, or 1.5 with a point.",
   "error.invalid_limit": "A limit must be a number, such as 2 or 0.5, or empty.",
   "error.invalid_proxy":
     "“{address}” is not an IP address with a port, such as 127.0.0.1:1080. Only SOCKS5 without a password works.",

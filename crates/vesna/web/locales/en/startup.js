@@ -19,6 +19,9 @@ export const STARTUP = {
   "recovery.passphrase": "From now on, unlock Vesna with",
   "recovery.passphraseHint":
     "A new passphrase. If you leave this empty, Vesna will ask for the backup’s passphrase at every start.",
+  "recovery.mirror": "If the backup has a mirror, run it again",
+  "recovery.mirrorHint":
+    "It will store and serve other people’s recordings and your friends’ deposits, as it did when the backup was made.",
   "recovery.replace": "Replace my data",
   "recovery.replaceText":
     "This destroys the identity on this computer for good, with its shares, its mirror and any friends added after the backup. Your recordings stay on disk, and Vesna will no longer know of them.",

@@ -1,0 +1,55 @@
+//! Tells the node's files in a data directory from the user's, such as a backup named `my.vesna`.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use super::{EXTENSION, Format, HEADER_LEN, IRREPLACEABLE};
+use crate::Error;
+use crate::error::IoResultExt;
+
+/// The names that the node uses besides [`IRREPLACEABLE`]. They identify a file whose header is
+/// damaged.
+const FILE_NAMES: &[&str] = &[
+    "catalogs",
+    "collections",
+    "custodian-copy",
+    "deposit-key",
+    "deposit-key-copy",
+    "editions",
+    "index",
+    "keys",
+    "ledger",
+    "mirror-key",
+    "mirror-state",
+    "reserve",
+    "uplink",
+    "usage",
+];
+
+/// Returns the node's files directly in `directory`.
+pub(super) fn list_files(directory: &Path) -> Result<Vec<PathBuf>, Error> {
+    let paths: io::Result<Vec<PathBuf>> = fs::read_dir(directory)
+        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    let mut paths = paths.add_context("list", directory)?;
+    paths.retain(|path| {
+        path.extension().is_some_and(|found| found == EXTENSION)
+            && path.is_file()
+            && is_own_file(path)
+    });
+    Ok(paths)
+}
+
+fn is_own_file(path: &Path) -> bool {
+    let mut header = Vec::new();
+    let read_result =
+        File::open(path).and_then(|file| file.take(HEADER_LEN as u64).read_to_end(&mut header));
+    if let Some(is_archive) = Format::ARCHIVE.has_kind(&header) {
+        return !is_archive;
+    }
+    let stem = path.file_stem().unwrap_or_default().to_string_lossy();
+    let name = stem.strip_suffix(".new").unwrap_or(&stem);
+    // A marker is empty, and a wipe first fills each file with zeros.
+    (read_result.is_ok() && header.iter().all(|&byte| byte == 0))
+        || IRREPLACEABLE.iter().chain(FILE_NAMES).any(|&known| known == name)
+}

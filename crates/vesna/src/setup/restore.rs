@@ -1,0 +1,98 @@
+//! Decides the settings of a restored node, and creates its data directory.
+//!
+//! A backup cannot know which consent was withdrawn after it was made. So it turns on no serving
+//! by itself, and of two limits the stricter one holds.
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use vesna_node::{Config, OpenedBackup};
+
+use super::{create_directory, propose_config};
+use crate::config;
+
+/// A restore that has changed nothing yet.
+pub(crate) struct RestorePlan {
+    backup: OpenedBackup,
+    /// The text from which the file is derived: the backup's, or else this computer's.
+    base_text: Option<String>,
+    base: Config,
+    new: Config,
+}
+
+impl RestorePlan {
+    /// Combines the settings of `backup` with those in `data_directory`, and with `listen`.
+    pub(crate) fn new(
+        data_directory: &Path,
+        backup: OpenedBackup,
+        listen: Option<SocketAddr>,
+    ) -> Result<Self> {
+        let local_text = config::read_text(data_directory)?;
+        let (stored, local) = propose_config(data_directory, listen)?;
+        let Some(text) = backup.get_settings().map(str::to_owned) else {
+            return Ok(Self { backup, base_text: local_text, base: stored, new: local });
+        };
+        let base = config::load_text(data_directory, &text).context("the backup's settings")?;
+        let mut new = Config {
+            upload_limit_kbit: choose_limit(base.upload_limit_kbit, local.upload_limit_kbit),
+            download_limit_kbit: choose_limit(base.download_limit_kbit, local.download_limit_kbit),
+            monthly_quota_bytes: choose_limit(
+                config::convert_limit(base.monthly_quota_bytes),
+                config::convert_limit(local.monthly_quota_bytes),
+            )
+            .unwrap_or(0),
+            relay: base.relay && local.relay,
+            port_mapping: base.port_mapping && (local.port_mapping || local_text.is_none()),
+            share_downloads: base.share_downloads && local.share_downloads,
+            mirror_quota_bytes: local.mirror_quota_bytes,
+            ..base.clone()
+        };
+        if listen.is_some() {
+            new.listen = local.listen;
+        }
+        if !local.proxy.is_empty() {
+            new.proxy = local.proxy;
+        }
+        // The path may be one of another computer.
+        if !base.download_directory.is_dir() {
+            new.download_directory = local.download_directory;
+        }
+        Ok(Self { backup, base_text: Some(text), base, new })
+    }
+
+    pub(crate) fn get_listen_address(&self) -> SocketAddr {
+        self.new.listen
+    }
+
+    /// Returns the quota of the backup's mirror, in bytes, if that needs the user's consent.
+    pub(crate) fn get_pending_mirror_quota(&self) -> Option<u64> {
+        let quota_bytes = self.base.mirror_quota_bytes;
+        (quota_bytes > 0 && self.new.mirror_quota_bytes == 0).then_some(quota_bytes)
+    }
+
+    /// Records the user's consent to run the backup's mirror again.
+    pub(crate) fn resume_mirror(&mut self) {
+        if let Some(quota_bytes) = self.get_pending_mirror_quota() {
+            self.new.mirror_quota_bytes = quota_bytes;
+        }
+    }
+
+    /// Returns whether the backup has `share_downloads` on, and the restored node has it off.
+    pub(crate) fn omits_share_downloads(&self) -> bool {
+        self.base.share_downloads && !self.new.share_downloads
+    }
+
+    /// Creates `data_directory`, encrypted under `passphrase`, and returns the number of friends.
+    pub(crate) fn apply(self, data_directory: &Path, passphrase: &str) -> Result<usize> {
+        let directory = create_directory(data_directory, Some(passphrase))?;
+        let Self { backup, base_text, base, new } = self;
+        config::save_changed_text(data_directory, base_text.as_deref(), &base, &new)?;
+        Ok(backup.restore(&directory)?)
+    }
+}
+
+/// Returns the stricter of two limits, of which `None` is no limit.
+fn choose_limit(first: Option<u64>, second: Option<u64>) -> Option<u64> {
+    first.into_iter().chain(second).min()
+}

@@ -1,0 +1,168 @@
+//! What `init`, a restore, a new passphrase and a change of settings may destroy or turn on.
+
+use std::fs;
+use std::net::UdpSocket;
+
+use serde_json::{Value, json};
+use ureq::http::Method;
+use vesna::api::Client;
+
+use crate::backup::{export_to_new_home, import_and_run};
+use crate::downloads::connect_client;
+use crate::harness::{TestNode, start_line, wait_until};
+
+const PASSPHRASE: [&str; 2] = ["--passphrase-file", "passphrase.txt"];
+
+fn change_settings(client: &Client, changes: &Value) -> anyhow::Result<Value> {
+    Ok(client.call(Method::PATCH, "settings", changes)?)
+}
+
+/// Replaces the identity of the running `node` as the page does, with the backup in `source`.
+fn restore_from_page(node: &TestNode, source: &TestNode, options: Value) -> anyhow::Result<()> {
+    let mut backup = options;
+    backup["name"] = "backup".into();
+    backup["content"] = hex::encode(source.read_file("backup")).into();
+    backup["replace_identity"] = true.into();
+    let passphrase = String::from_utf8(source.read_file("passphrase.txt")).unwrap();
+    Ok(connect_client(node)
+        .post("startup", &json!({ "passphrase": passphrase, "backup": backup }))?)
+}
+
+#[test]
+fn damaged_lock_file_is_no_wipe() {
+    let [_friend, mut node] = start_line();
+    node.stop_process();
+    for content in [&b"garbage\n"[..], b"\n", &[0; 4096]] {
+        node.write_file("data/vesna.lock", content);
+        let init = node.build_command(&["init", "--listen", "127.0.0.1"]).output().unwrap();
+        assert!(!init.status.success(), "init replaced the identity after {content:?}");
+        node.run(&[]);
+        assert_eq!(node.query_json(&["friend", "list"]).len(), 1);
+        node.stop_process();
+    }
+    node.expect_success(&["wipe", "--yes"]);
+    assert!(!node.resolve_path("data").exists());
+}
+
+#[test]
+fn new_identity_does_not_replace_data_that_has_lost_its_identity() {
+    let [_friend, mut node] = start_line();
+    let _copy = export_to_new_home(&node);
+    node.stop_process();
+    let identity = node.read_file("data/identity.vesna");
+    for path in ["data/identity.vesna", "data/identity.required.vesna"] {
+        fs::remove_file(node.resolve_path(path)).unwrap();
+    }
+    let expected = "not its identity.vesna";
+    node.expect_failure(&["init", "--listen", "127.0.0.1"], expected);
+    let import = node.build_command(&["backup", "import", "backup"]).args(PASSPHRASE).output();
+    assert!(String::from_utf8(import.unwrap().stderr).unwrap().contains(expected));
+
+    node.write_file("data/identity.vesna", &identity);
+    node.run(&[]);
+    node.wait_for_friends();
+    assert_eq!(node.query_json(&["friend", "list"]).len(), 1);
+}
+
+#[test]
+fn files_of_the_user_in_a_data_directory_are_never_deleted() {
+    let node = export_to_new_home(&TestNode::start());
+    let files = [
+        ("data/my-backup.vesna", node.read_file("backup")),
+        ("data/editions.old.vesna", b"notes".to_vec()),
+    ];
+    files.iter().for_each(|(path, content)| node.write_file(path, content));
+    let import = [&["backup", "import", "data/my-backup.vesna"][..], &PASSPHRASE].concat();
+    let commands: [&[&str]; 5] = [
+        &import,
+        &["wipe", "--yes"],
+        &["init", "--listen", "127.0.0.1"],
+        &["passphrase", "--new-passphrase-file", "passphrase.txt"],
+        &["wipe", "--yes"],
+    ];
+    for command in commands {
+        node.expect_success(command);
+        for (path, content) in &files {
+            let actual = fs::read(node.resolve_path(path)).ok();
+            assert!(actual.as_ref() == Some(content), "{command:?} destroyed {path}");
+        }
+    }
+    assert_eq!(fs::read_dir(node.resolve_path("data")).unwrap().count(), files.len());
+}
+
+#[test]
+fn failed_set_up_leaves_no_identity_and_can_be_repeated() {
+    let mut node = export_to_new_home(&TestNode::start());
+    // The settings cannot be written while a directory has the name of their temporary copy.
+    let obstacle = node.resolve_path("data/config.toml.new");
+    fs::create_dir_all(&obstacle).unwrap();
+    node.expect_failure(&["init", "--listen", "127.0.0.1"], "config.toml");
+    node.expect_failure(
+        &[&["backup", "import", "backup"][..], &PASSPHRASE].concat(),
+        "config.toml",
+    );
+    fs::remove_dir(obstacle).unwrap();
+    import_and_run(&mut node);
+    node.expect_success(&["status"]);
+}
+
+#[test]
+fn restore_gives_back_no_consent_and_lifts_no_limit() {
+    let node = TestNode::start();
+    let client = connect_client(&node);
+    change_settings(&client, &json!({ "mirror_quota_gb": 1, "share_downloads": true })).unwrap();
+    let mut copy = export_to_new_home(&node);
+    let expected = json!({
+        "mirror_quota_gb": 0, "share_downloads": false, "monthly_quota_gb": 5, "relay": false,
+        "upload_limit_kbit": 800,
+    });
+    change_settings(&client, &expected).unwrap();
+
+    restore_from_page(&node, &copy, json!({})).unwrap();
+    let settings: Value = connect_client(&node).get("settings").unwrap();
+    for (name, value) in expected.as_object().unwrap() {
+        assert_eq!(&settings[name], value, "{name}");
+    }
+
+    restore_from_page(&node, &copy, json!({ "resume_mirror": true })).unwrap();
+    import_and_run(&mut copy);
+    for restored in [&node, &copy] {
+        let settings: Value = connect_client(restored).get("settings").unwrap();
+        assert_eq!(settings["mirror_quota_gb"], 1);
+        assert_eq!(settings["share_downloads"], false);
+    }
+}
+
+#[test]
+fn restore_that_cannot_start_destroys_nothing() {
+    let [_friend, node] = start_line();
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let other = TestNode::new();
+    other.init(&[]);
+    let settings = format!("listen = '{}'\n", socket.local_addr().unwrap());
+    other.write_file("data/config.toml", settings.as_bytes());
+    let copy = export_to_new_home(&other);
+
+    let error = restore_from_page(&node, &copy, json!({})).unwrap_err();
+    assert!(error.to_string().contains("another program uses it"), "{error}");
+    assert_eq!(node.query_json(&["friend", "list"]).len(), 1);
+}
+
+#[test]
+fn setting_that_cannot_be_saved_is_never_applied() {
+    let mut node = TestNode::new();
+    node.init(&["--mirror-quota-gb", "1"]);
+    node.run(&[]);
+    let key_path = node.resolve_path("data/mirror-key.vesna");
+    wait_until(|| key_path.exists());
+    let key = fs::read(&key_path).unwrap();
+
+    // A file that the user has left with a syntax error is not overwritten.
+    let path = node.resolve_path("data/config.toml");
+    let text = node.read_file("data/config.toml");
+    fs::write(&path, "relay = ").unwrap();
+    change_settings(&connect_client(&node), &json!({ "mirror_quota_gb": 0 })).unwrap_err();
+    fs::write(&path, text).unwrap();
+    node.stop_process();
+    assert!(fs::read(&key_path).ok() == Some(key), "the mirror was destroyed");
+}
