@@ -82,7 +82,7 @@ test("a later recording waits, and releasing it now needs confirmation", async (
 test("a deleted deposit is reported, and only the user makes the node serve", async () => {
   await clickButton(custodianPage, RUSSIAN["custody.delete"]);
   await confirmDialog(custodianPage, RUSSIAN["custody.delete"]);
-  await page.locator(".alerts").getByText(ENGLISH["deposit.state.not_accepted"]).waitFor();
+  await page.locator(".alerts").getByText(ENGLISH["deposit.state.deleted"]).waitFor();
   await clickButton(page, ENGLISH["deposit.stop"]);
   await confirmDialog(page, ENGLISH["deposit.stop"]);
   await page.locator("main").getByText(ENGLISH["deposit.risk"]).waitFor();

@@ -13,16 +13,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::Serialize;
 use vesna_proto::deposit::{
-    Accounts, Choice, Custodian, CustodianStorage, DepositId, Deposits, FileOrigin, Ledger,
-    LibraryFile, Publisher, PublisherStorage, StoredFile,
+    Absence, AbsentFile, Accounts, Choice, Custodian, CustodianStorage, DepositId, Deposits,
+    FileOrigin, Ledger, LibraryFile, Publisher, PublisherStorage, Removal, StoredFile,
 };
 use vesna_proto::mirror::CopyState;
-use vesna_proto::{CHUNK_LEN, ChunkSet, ContentHash};
+use vesna_proto::{CHUNK_LEN, ChunkSet, ContentHash, FileInfo};
 use zeroize::Zeroizing;
 
 pub(crate) use self::sources::{OpenDeposits, Sources};
 use crate::directory::{ACCOUNTS, CUSTODIAN, DEPOSIT_DIRECTORY, generate_bytes};
-use crate::{CopyDescription, CopyStore, DataDirectory, Error, platform};
+use crate::{CopyDescription, CopyStore, DataDirectory, Error, library, platform};
 
 /// The name of the document with a publisher's [`Ledger`].
 const LEDGER: &str = "ledger";
@@ -188,25 +188,43 @@ impl PublisherStorage for DepositStore {
     }
 
     fn list_library(&self) -> Vec<LibraryFile> {
-        // A catalog's shards come first, and so are released before its edition.
-        let shards =
-            self.sources.catalogs.shards().into_iter().flat_map(|shards| shards.list_copies());
-        (shards.filter(|shard| shard.state.is_offered()))
-            .map(|CopyDescription { file, .. }| LibraryFile {
-                origin: FileOrigin::Collection { name: String::new(), directory: None },
-                file,
-            })
-            .chain(self.sources.library.list_deposit_files())
-            .collect()
+        let Sources { library, catalogs, .. } = &*self.sources;
+        let (mut files, stored_shards) = (library.list_deposit_files(), catalogs.shards());
+        let describe_shard = |hash: &ContentHash| {
+            let origin = FileOrigin::Collection { name: String::new(), directory: None };
+            Some(LibraryFile::new(stored_shards?.find_by_locator(&hash.to_locator())?, origin))
+        };
+        // An edition comes after its files and its shards, and so is released after them.
+        for (edition, shards) in library.list_deposit_editions() {
+            if shards.is_empty() || stored_shards.is_some() {
+                files.extend(shards.iter().filter_map(describe_shard).chain([edition]));
+            }
+        }
+        files
     }
 
-    fn is_withdrawn(&self, hash: &ContentHash, origin: &FileOrigin) -> bool {
-        self.sources.library.is_withdrawn_from_deposit(hash, origin)
-            && !self.sources.catalogs.has_part(hash)
+    fn take_removals(&mut self) -> Vec<Removal> {
+        self.sources.library.take_removals()
     }
 
-    fn is_deleted(&self, origin: &FileOrigin) -> bool {
-        matches!(origin, FileOrigin::Path(path) if self.sources.library.is_in_present_share(Path::new(path)))
+    fn is_withdrawn(&self, hash: &ContentHash) -> bool {
+        self.sources.library.has_content_withdrawal(hash)
+    }
+
+    fn explain_absences(&self, files: &[AbsentFile]) -> Vec<Absence> {
+        self.sources.library.explain_absences(files)
+    }
+
+    fn is_successor(
+        &self,
+        new: (&FileInfo, Option<&FileOrigin>),
+        old: (&FileInfo, Option<&FileOrigin>),
+    ) -> bool {
+        library::is_successor(new, old)
+    }
+
+    fn has_file(&self, hash: &ContentHash) -> bool {
+        self.sources.library.find_file(hash).is_some() || self.sources.catalogs.has_part(hash)
     }
 
     fn read_library_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>> {

@@ -57,8 +57,10 @@ use std::thread::{self, JoinHandle};
 use std::time::SystemTime;
 
 use parking_lot::{Mutex, RwLock};
+use vesna_proto::deposit::Removal;
 
 use self::collections::Collections;
+pub(crate) use self::collections::is_successor;
 pub use self::collections::{CollectionState, Follow, OwnCollection};
 pub use self::content::ContentReader;
 pub use self::downloads::SavedDownload;
@@ -93,6 +95,8 @@ pub struct Library {
     collections: Collections,
     /// The files that the last preview showed.
     previewed_files: Mutex<Arc<PreviewedFiles>>,
+    /// The commands that the deposit has not seen.
+    removals: Mutex<Vec<Removal>>,
     schedule: Arc<Schedule>,
     stamp_checker: StampChecker,
     share_downloads: AtomicBool,
@@ -116,6 +120,7 @@ impl Library {
             open_files: Mutex::new((Lru::new(), 0)),
             collections: Collections::load(&directory)?,
             previewed_files: Mutex::default(),
+            removals: Mutex::default(),
             stamp_checker: StampChecker::new(),
             schedule: Arc::new(Schedule::new(policy)),
             share_downloads: AtomicBool::new(share_downloads),

@@ -39,8 +39,8 @@ impl DepositWorker {
             .get_progress()
             .quota_bytes
             .ok_or(DepositError::CustodianUnavailable)?;
-        self.deposits.publisher.release_files(&mut self.store);
-        Ok(())
+        let result = self.deposits.publisher.release_files(&mut self.store);
+        result.map_err(|cause| self.create_write_error(cause))
     }
 
     pub(crate) fn stop_padding(&mut self) -> Result<(), Error> {
@@ -65,14 +65,20 @@ impl DepositWorker {
     ) -> Result<(), Error> {
         self.check_custodian()?;
         match (self.deposits.publisher.withdraw_missing_files(&mut self.store, hash), hash) {
-            (0, Some(hash)) => Err(DepositError::FileNotMissing { hash }.into()),
-            _ => Ok(()),
+            (Ok(0), Some(hash)) => Err(DepositError::FileNotMissing { hash }.into()),
+            (result, _) => result.map(drop).or(Err(DepositError::WithdrawalNotSaved.into())),
         }
+    }
+
+    /// Withdraws what the user has removed from the library, and returns when that is durable.
+    pub(crate) fn save_removals(&mut self) -> Result<(), Error> {
+        let result = self.deposits.publisher.save_removals(&mut self.store);
+        result.or(Err(DepositError::WithdrawalNotSaved.into()))
     }
 
     /// Fails if the custodian has the only copies of files from the share at `path`.
     pub(crate) fn check_share_removal(&mut self, path: &Path) -> Result<(), Error> {
-        match self.deposits.publisher.count_only_copies(&self.store, path) {
+        match self.deposits.publisher.count_only_copies(&mut self.store, path) {
             0 => Ok(()),
             count => Err(DepositError::DepositHasMissingFiles { count }.into()),
         }

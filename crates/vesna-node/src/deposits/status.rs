@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use vesna_proto::LinkId;
-use vesna_proto::deposit::{DepositProgress, DepositSummary, DepositedFile, Deposits, Schedule};
+use vesna_proto::deposit::{
+    DepositProgress, DepositSummary, DepositedFile, Deposits, FormerState, Schedule,
+};
 
 use super::{DepositFriend, DepositWorker};
 use crate::context::get_unix_time;
@@ -16,6 +18,8 @@ pub struct DepositStatus {
     pub candidates: Vec<String>,
     /// The earlier custodians that have not yet confirmed the deletion of their deposits.
     pub former_custodians: Vec<String>,
+    /// The earlier custodians that keep files which this node does not know, as with an old disk.
+    pub former_custodians_with_unknown_files: Vec<String>,
     /// The friends that ask this node to be their custodian.
     pub requests: Vec<String>,
     /// The deposits that this node stores.
@@ -58,11 +62,13 @@ pub struct DepositPage {
 impl DepositWorker {
     pub(crate) fn get_status(&mut self, friends: &[DepositFriend]) -> DepositStatus {
         let Deposits { publisher, custodian, .. } = &mut self.deposits;
-        publisher.refresh_ledger(&self.store);
+        publisher.refresh_ledger(&mut self.store);
         let list_names = |is_listed: &dyn Fn(LinkId) -> bool| {
             let listed = friends.iter().filter(|friend| is_listed(friend.link));
             Vec::from_iter(listed.map(|friend| friend.name.clone()))
         };
+        let list_formers =
+            |state| list_names(&|link| publisher.get_former_state(link) == Some(state));
         let choice = publisher.choice();
         let stored = custodian.list_deposits().into_iter().map(|summary| StoredDeposit {
             friend: list_names(&|link| custodian.get_presented_id(link) == Some(summary.id)).pop(),
@@ -79,9 +85,8 @@ impl DepositWorker {
                 .filter(|friend| friend.can_be_custodian && publisher.has_mirror(friend.link))
                 .map(|friend| friend.name.clone())
                 .collect(),
-            former_custodians: list_names(&|link| {
-                choice.former_custodians.iter().any(|former| former.link() == link)
-            }),
+            former_custodians: list_formers(FormerState::Pending),
+            former_custodians_with_unknown_files: list_formers(FormerState::HasUnknownFiles),
             requests: list_names(&|link| {
                 custodian.iter_requesting_links().any(|other| other == link)
             }),
@@ -90,7 +95,7 @@ impl DepositWorker {
     }
 
     pub(crate) fn list_files(&mut self, offset: usize, limit: usize) -> DepositPage {
-        self.deposits.publisher.refresh_ledger(&self.store);
+        self.deposits.publisher.refresh_ledger(&mut self.store);
         let files = self.deposits.publisher.iter_files();
         DepositPage { total_count: files.len(), files: files.skip(offset).take(limit).collect() }
     }

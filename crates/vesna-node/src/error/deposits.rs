@@ -35,6 +35,11 @@ pub(crate) enum DepositError {
          you have with `vesna share remove`"
     )]
     FileNotMissing { hash: ContentHash },
+    #[error(
+        "the withdrawal cannot be stored, because the disk of the data directory is full or fails; \
+         a restart undoes it, unless the custodian or the disk confirms it first"
+    )]
+    WithdrawalNotSaved,
     #[error("{name:?} has not asked for a deposit since this node started")]
     DepositNotRequested { name: String },
     #[error(
@@ -56,6 +61,7 @@ impl Cause for DepositError {
     fn kind(&self) -> ErrorKind {
         match self {
             Self::InvalidSchedule | Self::InvalidDepositQuota { .. } => ErrorKind::InvalidInput,
+            Self::WithdrawalNotSaved => ErrorKind::Io,
             Self::NoCustodian
             | Self::FileNotMissing { .. }
             | Self::DepositNotRequested { .. }

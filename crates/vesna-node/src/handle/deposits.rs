@@ -69,6 +69,12 @@ impl Handle {
         Ok(())
     }
 
+    /// Returns when the deposit has durably recorded each earlier [`Self::remove_share`] and
+    /// [`Self::remove_collection`].
+    pub fn save_deposit_removals(&self) -> Reply<()> {
+        self.call_deposits(|worker, _| worker.save_removals())
+    }
+
     fn change_deposits(
         &self,
         change: impl FnOnce(&mut DepositWorker, &[DepositFriend]) -> Result<(), Error> + Send + 'static,

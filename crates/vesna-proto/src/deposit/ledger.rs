@@ -10,8 +10,11 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::message::Digest;
-use super::{DepositId, FileOrigin, LibraryFile, PublisherStorage, StoredFile};
+use super::{DepositId, FileOrigin, Member, PublisherStorage, StoredFile};
 use crate::{ContentHash, FileInfo};
+
+mod editions;
+mod library;
 
 /// How far a file has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,7 +24,7 @@ pub enum FileState {
     Queued,
     /// The custodian has verified and flushed it, and does not offer it yet.
     Waiting,
-    /// The user deleted it before its release, so the custodian keeps it and does not release it.
+    /// The custodian keeps it and does not offer it: it was edited, or deleted before its release.
     Withheld,
     /// The custodian offers it.
     Released,
@@ -61,6 +64,24 @@ pub struct Ledger {
     /// Whether the padding after the last chunk has not ended.
     #[serde(default)]
     pub(super) is_padding: bool,
+    /// The highest `released_serial` so far, which a custodian's old disk does not lower.
+    #[serde(default)]
+    peak_released_serial: u64,
+    /// The first time at which the schedule releases files after the custodian's last report.
+    #[serde(default)]
+    pub(super) next_release_unix_s: u64,
+    /// Replaces `last_serial` for the first list after a change of custodian, which has other serials.
+    #[serde(default)]
+    inherited_serial: Option<u64>,
+    /// Whether the user has given up the files of a lost list, and the list has not arrived since.
+    #[serde(default)]
+    is_list_abandoned: bool,
+    /// Whether the custodian has ever accepted this deposit.
+    #[serde(default)]
+    pub(super) was_accepted: bool,
+    /// Whether a decision was made that the next start could not make again.
+    #[serde(skip)]
+    pub(super) needs_save: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,12 +97,36 @@ struct Record {
     digest: Option<Digest>,
     /// Whether it is released as soon as all queued files are stored.
     is_backlog: bool,
-    /// Whether it is an edition that stays only until its successor is released.
+    /// Whether it is an edition, or a shard of one, that stays only until its successor is released.
     is_superseded: bool,
     /// Whether the user has deleted it before its release.
     is_withheld: bool,
     /// Whether the custodian may have it even without a `serial`, whose confirmation can be lost.
     may_be_stored: bool,
+    /// Whether it is withheld even if it was released.
+    #[serde(default)]
+    is_hidden: bool,
+    /// The serial under which a hidden file was released, and is offered again if it returns.
+    #[serde(default)]
+    former_serial: Option<u64>,
+    #[serde(default)]
+    is_deleted: bool,
+    /// When `is_deleted` was set, unless that was before the start.
+    #[serde(skip)]
+    deleted_unix_s: Option<u64>,
+    #[serde(default)]
+    is_disk_absent: bool,
+    #[serde(default)]
+    file_id: Option<u64>,
+    /// What an edition names. Unknown for an adopted one.
+    #[serde(default)]
+    members: Option<Vec<Member>>,
+    /// The edition that replaces this one. The ledger has a record of it.
+    #[serde(default)]
+    successor: Option<ContentHash>,
+    /// Whether a member was withdrawn while the library listed this edition.
+    #[serde(default)]
+    names_withdrawn_file: bool,
 }
 
 impl Record {
@@ -96,12 +141,31 @@ impl Record {
             is_superseded: false,
             is_withheld: false,
             may_be_stored: false,
+            is_hidden: false,
+            former_serial: None,
+            is_deleted: false,
+            deleted_unix_s: None,
+            is_disk_absent: false,
+            file_id: None,
+            members: None,
+            successor: None,
+            names_withdrawn_file: false,
         }
     }
 
-    /// Returns whether the library has the file, or the custodian has ever confirmed it.
+    /// Returns whether the library has the file, the custodian has ever confirmed it, or the
+    /// backlog waits for it.
     fn is_listed(&self) -> bool {
-        self.rank.is_some() || self.serial.is_some()
+        self.rank.is_some() || self.serial.is_some() || self.is_awaited()
+    }
+
+    fn is_file_in(&self, directory: &Path) -> bool {
+        let path = self.origin.as_ref().and_then(FileOrigin::get_path);
+        path.is_some_and(|path| path.starts_with(directory))
+    }
+
+    fn must_be_withheld(&self) -> bool {
+        self.is_withheld || self.is_hidden
     }
 
     fn is_missing(&self) -> bool {
@@ -132,10 +196,18 @@ impl Ledger {
         Self { is_backlog_closed: true, is_list_lost: id.is_some(), ..Self::new(id) }
     }
 
-    /// Continues with the empty deposit `id`, which is to release what this one has released.
-    pub(super) fn change_deposit(&mut self, id: DepositId) {
-        (self.id, self.released_serial) = (Some(id), 0);
+    /// Continues with the deposit `id`, which is to release what this one has released. If an
+    /// earlier deposit is left there, `last_serial` is the highest serial that it is known to have.
+    pub(super) fn change_deposit(&mut self, id: DepositId, last_serial: u64) {
+        self.record_released(0);
         self.record_deletion();
+        (self.id, self.inherited_serial, self.was_accepted) = (Some(id), Some(last_serial), false);
+        self.last_serial = self.last_serial.max(last_serial);
+    }
+
+    /// Returns the highest serial that was ever stored, unless the user has given up the list.
+    pub(super) fn get_last_known_serial(&self) -> Option<u64> {
+        Some(self.inherited_serial.unwrap_or(self.last_serial)).filter(|_| !self.is_list_abandoned)
     }
 
     /// Records that the custodian has no file.
@@ -148,7 +220,10 @@ impl Ledger {
 
     /// Returns each file, its state, and whether it is missing from the library.
     pub(super) fn iter_files(&self) -> impl Iterator<Item = (&FileInfo, FileState, bool)> {
-        self.records.values().filter(|record| record.is_listed()).map(|record| {
+        let is_shown = |record: &&Record| {
+            record.is_listed() && (record.digest.is_some() || !record.is_superseded)
+        };
+        self.records.values().filter(is_shown).map(|record| {
             (&record.file, record.get_state(self.released_serial), record.is_missing())
         })
     }
@@ -163,69 +238,34 @@ impl Ledger {
     }
 
     /// Counts the files that only the custodian has, among those from `directory` or among all.
-    pub(super) fn count_only_copies(&self, directory: Option<&Path>) -> usize {
-        let records = self.records.values().filter(|record| {
-            directory.is_none_or(|directory| {
-                record.origin.as_ref().is_some_and(|origin| origin.is_file_in(directory))
-            })
-        });
-        records.filter(|record| record.is_missing() && record.digest.is_some()).count()
+    pub(super) fn count_only_copies(
+        &self,
+        storage: &impl PublisherStorage,
+        directory: Option<&Path>,
+    ) -> usize {
+        let is_only_copy = |record: &&Record| {
+            record.digest.is_some()
+                && directory.is_none_or(|directory| record.is_file_in(directory))
+                && match record.rank {
+                    Some(_) => !storage.has_file(&record.file.hash),
+                    None => record.is_missing(),
+                }
+        };
+        self.records.values().filter(is_only_copy).count()
+    }
+
+    /// Returns whether the backlog waits for files on an absent disk.
+    pub(super) fn is_awaiting_disk(&self) -> bool {
+        self.records.values().any(Record::is_awaited)
+    }
+
+    /// Returns whether `hash` is a file of the backlog.
+    pub(super) fn is_in_backlog(&self, hash: &ContentHash) -> bool {
+        self.records.get(hash).is_some_and(|record| record.is_backlog)
     }
 
     pub(super) fn count_files(&self) -> u32 {
         self.records.len() as u32
-    }
-
-    /// Follows the library, and returns whether that withdrew a file.
-    pub(super) fn read_library(&mut self, storage: &impl PublisherStorage) -> bool {
-        self.records.values_mut().for_each(|record| record.rank = None);
-        // For each collection in the library, whether it is released.
-        let mut editions = BTreeMap::new();
-        for (rank, LibraryFile { file, origin }) in storage.list_library().into_iter().enumerate() {
-            self.withdrawals.remove(&file.hash);
-            let create_record = || Record::new(file.clone(), !self.is_backlog_closed);
-            let record = self.records.entry(file.hash).or_insert_with(create_record);
-            if matches!(origin, FileOrigin::Collection { .. }) {
-                *editions.entry(origin.clone()).or_insert(true) &=
-                    record.get_state(self.released_serial) == FileState::Released;
-            }
-            if record.rank.is_none() {
-                (record.file, record.origin, record.rank) = (file, Some(origin), Some(rank));
-            }
-        }
-        let mut withdrawn_hashes = Vec::new();
-        self.records.retain(|hash, record| {
-            let origin = record.origin.as_ref().filter(|_| record.rank.is_none());
-            record.is_superseded = origin
-                .is_some_and(|origin| editions.get(origin) == Some(&false))
-                && record.get_state(self.released_serial) == FileState::Released;
-            if !record.is_superseded
-                && origin.is_some_and(|origin| storage.is_withdrawn(hash, origin))
-            {
-                withdrawn_hashes.push(*hash);
-                return true;
-            }
-            let is_unreleased = record.serial.is_none()
-                || record.get_state(self.released_serial) == FileState::Waiting;
-            record.is_withheld = origin.is_some_and(|origin| {
-                record.is_withheld || (is_unreleased && storage.is_deleted(origin))
-            });
-            record.is_listed() || record.may_be_stored
-        });
-        self.withdraw_files(&withdrawn_hashes);
-        self.started_hash.take_if(|hash| !self.records.get(hash).is_some_and(Record::is_listed));
-        !withdrawn_hashes.is_empty()
-    }
-
-    /// Withdraws the missing file `selected_hash`, or else all of them, and returns their number.
-    pub(super) fn withdraw_missing(&mut self, selected_hash: Option<ContentHash>) -> usize {
-        self.is_list_lost &= selected_hash.is_some();
-        let records = self.records.iter().filter(|&(&hash, record)| {
-            record.is_missing() && selected_hash.is_none_or(|selected_hash| selected_hash == hash)
-        });
-        let hashes = Vec::from_iter(records.map(|(&hash, _)| hash));
-        self.withdraw_files(&hashes);
-        hashes.len()
     }
 
     /// Records that any of the current files may be committed before the ledger is saved again.
@@ -235,7 +275,19 @@ impl Ledger {
 
     /// Erases the deleted files that were never stored. The ledger must agree with the custodian.
     pub(super) fn remove_unlisted(&mut self) {
-        self.records.retain(|_, record| record.is_listed());
+        (self.inherited_serial, self.is_list_abandoned) = (None, false);
+        self.remove_records(|record| !record.is_listed());
+    }
+
+    fn remove_records(&mut self, is_removed: impl Fn(&Record) -> bool) {
+        let removed = self.records.extract_if(.., |_, record| is_removed(record));
+        let successors =
+            BTreeMap::from_iter(removed.map(|(hash, record)| (hash, record.successor)));
+        for record in self.records.values_mut() {
+            while let Some(&next) = record.successor.and_then(|hash| successors.get(&hash)) {
+                record.successor = next;
+            }
+        }
     }
 
     /// Returns the digest of a deposit that has exactly the files that are recorded as stored.
@@ -247,11 +299,12 @@ impl Ledger {
     pub(super) fn merge_list(&mut self, files: Vec<StoredFile>) {
         self.records.values_mut().for_each(|record| record.digest = None);
         self.is_list_lost = false;
-        if self.last_serial == 0 && files.iter().any(|stored| !self.may_have_stored(stored)) {
+        let is_new = self.records.values().all(|record| record.serial.is_none());
+        if is_new && files.iter().any(|stored| !self.may_have_stored(stored)) {
             // A node that was restored from before its request has found a deposit, with embargoes.
             self.cancel_backlog();
         }
-        let last_known_serial = self.last_serial;
+        let last_known_serial = self.inherited_serial.unwrap_or(self.last_serial);
         for stored in files {
             let hash = stored.file.hash;
             if !self.records.contains_key(&hash) {
@@ -271,6 +324,9 @@ impl Ledger {
             self.last_serial = self.last_serial.max(stored.serial);
         }
         if let Some(record) = self.records.get_mut(&stored.file.hash) {
+            record.former_serial = (record.get_release_serial().or(record.former_serial))
+                .filter(|&serial| serial <= self.peak_released_serial)
+                .filter(|_| stored.serial == StoredFile::WITHHELD_SERIAL);
             (record.serial, record.digest) = (Some(stored.serial), Some(stored.compute_digest()));
         }
     }
@@ -278,14 +334,16 @@ impl Ledger {
     /// Returns whether `released_serial` is news.
     pub(super) fn record_released(&mut self, released_serial: u64) -> bool {
         self.due_serial = self.due_serial.max(released_serial);
+        self.peak_released_serial =
+            self.peak_released_serial.max(self.released_serial).max(released_serial);
         std::mem::replace(&mut self.released_serial, released_serial) != released_serial
     }
 
-    /// Returns the files to rename or withhold, and then those below `size_limit` to send: the one
-    /// that was started, those that were stored before, and the others.
+    /// Returns the files to withhold and to rename, and then those below `size_limit` to send: the
+    /// one that was started, those that were stored before, the backlog, and the others.
     pub(super) fn build_queue(&self, size_limit: u64) -> VecDeque<ContentHash> {
         let is_queued = |record: &&Record| match record.digest {
-            Some(digest) if record.rank.is_some() || record.is_withheld => {
+            Some(digest) if record.rank.is_some() || record.must_be_withheld() => {
                 digest != self.to_stored(record).compute_digest()
             }
             _ => record.rank.is_some() && record.file.size < size_limit,
@@ -293,7 +351,15 @@ impl Ledger {
         let mut records: Vec<_> = self.records.values().filter(is_queued).collect();
         records.sort_by_key(|record| {
             let is_started = self.started_hash == Some(record.file.hash);
-            (record.digest.is_none(), !is_started, record.serial.unwrap_or(u64::MAX), record.rank)
+            let serial = record.serial.unwrap_or(u64::MAX);
+            (
+                record.digest.is_none(),
+                !record.must_be_withheld(),
+                !is_started,
+                serial,
+                !record.is_backlog,
+                record.rank,
+            )
         });
         records.into_iter().map(|record| record.file.hash).collect()
     }
@@ -303,10 +369,10 @@ impl Ledger {
         self.records.get(hash).map(|record| (self.to_stored(record), record.digest.is_some()))
     }
 
-    /// Makes the stored files due, and the queued ones a backlog.
+    /// Makes the stored files due, and the queued ones a backlog that no later file joins.
     pub(super) fn release_all(&mut self) {
         self.due_serial = self.due_serial.max(self.last_serial);
-        self.is_backlog_closed = false;
+        self.is_backlog_closed |= self.records.values().any(Record::is_listed);
         self.records.values_mut().for_each(|record| {
             record.is_backlog =
                 record.rank.is_some() && record.digest.and(record.get_release_serial()).is_none()
@@ -316,6 +382,9 @@ impl Ledger {
     /// Makes the stored part of the backlog due. What did not fit stays a backlog, but follows the
     /// schedule if it is stored after a waiting file, which its release would include.
     pub(super) fn close_backlog(&mut self) {
+        if self.is_awaiting_disk() {
+            return;
+        }
         let first_scheduled_serial = (self.records.values())
             .filter_map(|record| record.get_release_serial().filter(|_| !record.is_backlog))
             .filter(|&serial| serial > self.due_serial)
@@ -340,35 +409,15 @@ impl Ledger {
         Some(self.due_serial).filter(|&serial| serial > self.released_serial)
     }
 
-    /// Withdraws the files with `hashes`, and each superseded edition that may name one of them.
-    /// A file that has a new version at the same path leaves the edition alone.
-    fn withdraw_files(&mut self, hashes: &[ContentHash]) {
-        self.withdrawals.extend(hashes);
-        let mut origins: BTreeSet<FileOrigin> =
-            hashes.iter().filter_map(|hash| self.records.remove(hash)?.origin).collect();
-        let current_origins =
-            self.records.values().filter_map(|record| record.rank.and(record.origin.as_ref()));
-        current_origins.for_each(|origin| _ = origins.remove(origin));
-        let editions = self.records.extract_if(.., |_, record| match &record.origin {
-            Some(FileOrigin::Collection { directory: Some(directory), .. })
-                if record.is_superseded =>
-            {
-                origins.iter().any(|origin| origin.is_file_in(directory.as_ref()))
-            }
-            _ => false,
-        });
-        self.withdrawals.extend(editions.map(|(hash, _)| hash));
-    }
-
     fn may_have_stored(&self, stored: &StoredFile) -> bool {
         self.records.get(&stored.file.hash).is_some_and(|record| record.may_be_stored)
     }
 
     fn to_stored(&self, record: &Record) -> StoredFile {
         let next_serial = self.last_serial.max(self.due_serial).saturating_add(1);
-        let serial = match record.is_withheld {
+        let serial = match record.must_be_withheld() {
             true => StoredFile::WITHHELD_SERIAL,
-            false => record.get_release_serial().unwrap_or(next_serial),
+            false => record.get_release_serial().or(record.former_serial).unwrap_or(next_serial),
         };
         StoredFile { file: record.file.clone(), serial }
     }

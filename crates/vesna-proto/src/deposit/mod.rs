@@ -19,10 +19,15 @@ pub use self::ledger::{DepositedFile, FileState, Ledger};
 use self::message::Message;
 pub use self::message::Refusal;
 pub use self::publisher::{
-    Choice, ChoiceError, CustodianLink, DepositProgress, FileTotals, Publisher, SessionState,
+    Choice, ChoiceError, CustodianLink, DepositProgress, FileTotals, FormerCustodian, FormerState,
+    Publisher, SessionState,
 };
 pub use self::schedule::Schedule;
-pub use self::storage::{CustodianStorage, FileOrigin, LibraryFile, PublisherStorage, StoredFile};
+use self::storage::FileKind;
+pub use self::storage::{
+    Absence, AbsentFile, CustodianStorage, FileOrigin, LibraryFile, Member, PublisherStorage,
+    Removal, StoredFile,
+};
 use crate::time::WallClock;
 use crate::{LinkId, Time};
 
@@ -65,6 +70,7 @@ impl Deposits {
     /// Sets the wall clock, in seconds since 1970, by which files are released.
     pub fn set_wall_clock(&mut self, now: Time, unix_s: u64) {
         self.clock = WallClock::new(now, unix_s);
+        self.publisher.set_unix_time(unix_s);
     }
 
     /// Sets whether the node has to save traffic, and so neither sends nor accepts padding.
@@ -130,6 +136,7 @@ impl Deposits {
         S: CustodianStorage + PublisherStorage,
     {
         self.custodian.handle_timeout(now, self.clock.read(now), storage);
+        self.publisher.set_unix_time(self.clock.read(now));
         self.publisher.handle_timeout(now, storage);
     }
 

@@ -18,9 +18,12 @@ use super::{DepositKey, Ledger, PublisherStorage, Schedule, WINDOW};
 use crate::rate::{MBIT, TokenBucket};
 use crate::{CHUNK_LEN, ContentHash, LinkId, Time};
 
+mod former;
 mod padding;
 mod progress;
 
+use self::former::Step;
+pub use self::former::{FormerCustodian, FormerState};
 use self::padding::Countdown;
 pub use self::progress::{DepositProgress, FileTotals, SessionState};
 
@@ -70,8 +73,8 @@ pub struct Choice {
     pub custodian: Option<CustodianLink>,
     /// When files that are no backlog are released.
     pub schedule: Schedule,
-    /// The earlier custodians that are still to delete their deposits.
-    pub former_custodians: Vec<CustodianLink>,
+    /// The earlier custodians, which are to delete their deposits.
+    pub former_custodians: Vec<FormerCustodian>,
 }
 
 /// Why a [`Choice`] was not changed.
@@ -108,6 +111,7 @@ pub struct Publisher {
     save_at: Option<Time>,
     /// Whether the library was read after the last commit.
     has_new_origins: bool,
+    unix_s: u64,
 }
 
 #[derive(Default)]
@@ -118,6 +122,7 @@ struct Connection {
     unanswered_padding_count: usize,
     /// The last request, unless its responses no longer matter. Chunks are kept without their data.
     request: Option<Request>,
+    former_step: Step,
 }
 
 impl Connection {
@@ -134,10 +139,9 @@ impl Connection {
 impl Publisher {
     /// Continues from the stored `choice` and `ledger`. `seed` must be secret and random.
     pub fn new(choice: Choice, ledger: Ledger, seed: [u8; 32]) -> Self {
-        let id = choice.custodian.map(|custodian| custodian.key.to_id());
         Self {
+            ledger: adapt_ledger(ledger, &choice),
             choice,
-            ledger: if ledger.id == id { ledger } else { Ledger::replace_lost(id) },
             entries: BTreeSet::new(),
             connections: BTreeMap::new(),
             session: Session::default(),
@@ -149,6 +153,7 @@ impl Publisher {
             read_at: Time::ZERO,
             save_at: None,
             has_new_origins: true,
+            unix_s: 0,
         }
     }
 
@@ -170,27 +175,39 @@ impl Publisher {
     ) -> Result<(), ChoiceError> {
         let id = custodian.map(|custodian| custodian.key.to_id());
         self.read_library(storage);
-        match self.ledger.count_only_copies(None) {
-            _ if id == self.ledger.id => {}
-            0 if self.ledger.is_list_lost => return Err(ChoiceError::ListLost),
-            0 => {}
-            count => return Err(ChoiceError::MissingFiles(count)),
+        let old_custodian = self.choice.custodian.filter(|old| Some(old.key.to_id()) != id);
+        if old_custodian.is_some() {
+            match self.ledger.count_only_copies(storage, None) {
+                0 if self.ledger.is_list_lost => return Err(ChoiceError::ListLost),
+                0 => {}
+                count => return Err(ChoiceError::MissingFiles(count)),
+            }
         }
         let mut choice = Choice { custodian, ..self.choice.clone() };
-        choice.former_custodians.extend(self.choice.custodian);
-        choice.former_custodians.retain(|former| Some(former.key.to_id()) != id);
+        let formers = &mut choice.former_custodians;
+        formers.extend(old_custodian.map(|old| FormerCustodian::new(old, &self.ledger)));
+        let resumed =
+            formers.extract_if(.., |former| Some(former.custodian.key.to_id()) == id).last();
         storage.save_choice(&choice)?;
 
         (self.choice, self.session) = (choice, Session::default());
-        self.connections.values_mut().for_each(|connection| connection.request = None);
-        if id != self.ledger.id {
-            match self.ledger.id.and(id) {
-                Some(id) => self.ledger.change_deposit(id),
-                None => self.ledger = Ledger::new(id),
+        for connection in self.connections.values_mut() {
+            (connection.request, connection.former_step) = (None, Step::Hello);
+        }
+        // After a stop, the ledger follows the library until the custodian confirms the deletion.
+        if let Some(id) = id.filter(|&id| Some(id) != self.ledger.id) {
+            if old_custodian.is_none() {
+                self.ledger = Ledger::new(None);
             }
-            self.save_at = Some(Time::ZERO);
+            let last_serial = resumed.as_ref().and_then(|former| former.last_serial);
+            self.ledger.change_deposit(id, last_serial.unwrap_or(0));
+            self.ledger
+                .withdrawals
+                .extend(resumed.into_iter().flat_map(|former| former.withdrawals));
             self.read_library(storage);
         }
+        // The choice is the commit point, and the next start adapts an older ledger to it.
+        self.save_now(storage).ok();
         Ok(())
     }
 
@@ -198,7 +215,8 @@ impl Publisher {
     /// stored link is up. A friend that is removed and invited again keeps its key, and not its link.
     pub fn update_link(&mut self, storage: &mut impl PublisherStorage, friend: CustodianLink) {
         let Choice { custodian, former_custodians, .. } = &mut self.choice;
-        let mut custodians = custodian.iter_mut().chain(former_custodians);
+        let formers = former_custodians.iter_mut().map(|former| &mut former.custodian);
+        let mut custodians = custodian.iter_mut().chain(formers);
         if let Some(stored) = custodians.find(|stored| stored.key == friend.key)
             && *stored != friend
             && !self.connections.contains_key(&stored.link())
@@ -215,43 +233,53 @@ impl Publisher {
         storage: &mut impl PublisherStorage,
         schedule: Schedule,
     ) -> io::Result<()> {
+        // In the other order, a crash would release the backlog despite its schedule.
+        self.commit_change(storage, Ledger::cancel_backlog)?;
         storage.save_choice(&Choice { schedule, ..self.choice.clone() })?;
         (self.choice.schedule, self.session.has_presented_key) = (schedule, false);
-        self.ledger.cancel_backlog();
-        storage.save_ledger(&self.ledger)
+        Ok(())
     }
 
     /// Releases the stored files now, and the queued ones as soon as they are all stored.
-    pub fn release_files(&mut self, storage: &mut impl PublisherStorage) {
+    /// After an error, nothing has changed.
+    pub fn release_files(&mut self, storage: &mut impl PublisherStorage) -> io::Result<()> {
         self.read_library(storage);
-        self.ledger.release_all();
-        self.save_at = Some(Time::ZERO);
+        self.commit_change(storage, Ledger::release_all)
     }
 
     /// Withdraws `selected_hash` if it is missing from the library, and returns the number of files.
     /// `None` selects all missing files, and gives up those of a lost ledger.
+    ///
+    /// After an error, the withdrawal applies, and does not survive a restart until a later save.
     pub fn withdraw_missing_files(
         &mut self,
         storage: &mut impl PublisherStorage,
         selected_hash: Option<ContentHash>,
-    ) -> usize {
+    ) -> io::Result<usize> {
         self.read_library(storage);
-        self.save_at = Some(Time::ZERO);
-        self.ledger.withdraw_missing(selected_hash)
+        let is_repeated = selected_hash.is_some_and(|hash| self.ledger.withdrawals.contains(&hash));
+        let count = self.ledger.withdraw_missing(selected_hash) + usize::from(is_repeated);
+        self.save_now(storage).map(|()| count)
+    }
+
+    /// Applies what the user has removed from the library, and returns when that is durable.
+    pub fn save_removals(&mut self, storage: &mut impl PublisherStorage) -> io::Result<()> {
+        self.read_library(storage);
+        self.ledger.id.map_or(Ok(()), |_| self.save_now(storage))
     }
 
     /// Counts the files from `directory` that the custodian has and the library does not.
     pub fn count_only_copies(
         &mut self,
-        storage: &impl PublisherStorage,
+        storage: &mut impl PublisherStorage,
         directory: &Path,
     ) -> usize {
         self.read_library(storage);
-        self.ledger.count_only_copies(Some(directory))
+        self.ledger.count_only_copies(storage, Some(directory))
     }
 
     /// Reads the library now, if it has changed. The caller does this before it shows the progress.
-    pub fn refresh_ledger(&mut self, storage: &impl PublisherStorage) {
+    pub fn refresh_ledger(&mut self, storage: &mut impl PublisherStorage) {
         if self.is_library_changed {
             self.read_library(storage);
         }
@@ -264,7 +292,15 @@ impl Publisher {
 
     /// Saves what is unsaved. The caller does this at shutdown.
     pub fn save_ledger(&mut self, storage: &mut impl PublisherStorage) -> io::Result<()> {
-        self.save_at.take().map_or(Ok(()), |_| storage.save_ledger(&self.ledger))
+        self.refresh_ledger(storage);
+        match self.save_at.is_some() || self.ledger.needs_save {
+            true => self.save_now(storage),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn set_unix_time(&mut self, unix_s: u64) {
+        self.unix_s = unix_s;
     }
 
     pub(super) fn set_entry(&mut self, link: LinkId, is_entry: bool) {
@@ -293,6 +329,9 @@ impl Publisher {
     pub(super) fn handle_notice(&mut self, link: LinkId, has_mirror: bool, is_metered: bool) {
         if let Some(connection) = self.connections.get_mut(&link) {
             (connection.has_mirror, connection.is_metered) = (has_mirror, is_metered);
+            if matches!(connection.former_step, Step::Failed) {
+                connection.former_step = Step::Hello;
+            }
         }
         self.stop_metered_padding();
         self.session.has_presented_key &= !self.is_custodian(link);
@@ -306,6 +345,7 @@ impl Publisher {
         response: Result<Response, Refusal>,
         spare_rate: f64,
     ) {
+        let is_custodian = self.is_custodian(link);
         let connection = self.connections.get_mut(&link);
         let Some(connection) = connection.filter(|connection| connection.unanswered_count > 0)
         else {
@@ -314,17 +354,14 @@ impl Publisher {
         connection.unanswered_count -= 1;
         match &connection.request {
             None => {}
-            // After a failure here or at the custodian, the next connection repeats the request.
-            Some(Request::End { key }) => {
-                self.choice
-                    .former_custodians
-                    .retain(|former| former.key != *key || response.is_err());
-                storage.save_choice(&self.choice).ok();
-            }
+            Some(_) if !is_custodian => self.handle_former_response(storage, link, response),
             Some(request) => {
                 if let Ok(Response::Report(report)) = response {
                     // The release of an edition withdraws its predecessor.
                     self.is_library_changed |= self.ledger.record_released(report.released_serial);
+                    self.ledger.next_release_unix_s =
+                        self.choice.schedule.get_next_time(self.unix_s);
+                    self.ledger.was_accepted = true;
                 }
                 if !matches!(request, Request::Chunk { .. }) {
                     self.save_at.get_or_insert(now + compute_save_delay(&self.ledger));
@@ -345,14 +382,8 @@ impl Publisher {
         now: Time,
         storage: &mut impl PublisherStorage,
     ) -> Option<(LinkId, Request)> {
-        let is_unasked = |former: &&CustodianLink| {
-            let connection = self.connections.get(&former.link());
-            connection.is_some_and(|connection| {
-                connection.unanswered_count == 0 && connection.request.is_none()
-            })
-        };
-        let (link, request) = match self.choice.former_custodians.iter().find(is_unasked) {
-            Some(former) => (former.link(), Request::End { key: former.key }),
+        let (link, request) = match self.poll_former_request() {
+            Some(former_request) => former_request,
             None => (self.choice.custodian?.link(), self.poll_session(now, storage)?),
         };
         let connection = self.connections.get_mut(&link)?;
@@ -373,7 +404,10 @@ impl Publisher {
         if self.session.retry_at.take_if(|time| *time <= now).is_some() {
             self.session.has_presented_key = false;
         }
-        if self.save_at.is_some_and(|time| time <= now) && self.save_ledger(storage).is_err() {
+        if std::mem::take(&mut self.ledger.needs_save) {
+            self.save_at = Some(now);
+        }
+        if self.save_at.is_some_and(|time| time <= now) && self.save_now(storage).is_err() {
             self.save_at = Some(now + RETRY_INTERVAL);
         }
     }
@@ -381,10 +415,16 @@ impl Publisher {
     pub(super) fn poll_timeout(&self) -> Option<Time> {
         let can_send = self.can_send_chunk() || self.can_send_padding();
         let send_time = can_send.then(|| self.budget.get_ready_time(1.0));
-        [send_time, self.get_read_time(), self.session.retry_at, self.save_at]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            send_time,
+            self.get_read_time(),
+            self.session.retry_at,
+            self.save_at,
+            self.ledger.needs_save.then_some(Time::ZERO),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     fn poll_session(&mut self, now: Time, storage: &mut impl PublisherStorage) -> Option<Request> {
@@ -405,12 +445,12 @@ impl Publisher {
                 schedule: self.choice.schedule,
             });
         }
-        let request = match self.session.poll_withdrawal(&self.ledger) {
-            None if self.is_custodian_entry() => {
-                self.session.poll_request(&mut self.ledger, !self.is_library_changed)
-            }
-            withdrawal => withdrawal,
-        }?;
+        if std::mem::take(&mut self.session.needs_reading) {
+            self.is_library_changed = true;
+        }
+        let (is_settled, is_entry) = (!self.is_library_changed, self.is_custodian_entry());
+        let request = (self.session.poll_withdrawal(&self.ledger))
+            .or_else(|| self.session.poll_request(&mut self.ledger, is_settled, is_entry))?;
         let needs_save = match request {
             // Without its origin, a file could be neither withdrawn nor withheld after a crash.
             Request::Commit(_) if std::mem::take(&mut self.has_new_origins) => {
@@ -438,18 +478,38 @@ impl Publisher {
             && self.session.has_chunk(&self.ledger)
     }
 
-    fn read_library(&mut self, storage: &impl PublisherStorage) {
-        if self.choice.custodian.is_some() {
-            self.is_library_changed = storage.is_indexing();
-            (self.session.queue, self.has_new_origins) = (None, true);
-            if self.ledger.read_library(storage) {
-                self.save_at = Some(Time::ZERO);
-            }
+    fn read_library(&mut self, storage: &mut impl PublisherStorage) {
+        if self.ledger.id.is_none() {
+            storage.take_removals();
+            return;
         }
+        self.is_library_changed = storage.is_indexing();
+        (self.session.queue, self.has_new_origins) = (None, true);
+        self.ledger.read_library(storage, self.unix_s, self.session.report.is_some());
+    }
+
+    /// Saves the ledger. After an error, the next timeout tries again.
+    fn save_now(&mut self, storage: &mut impl PublisherStorage) -> io::Result<()> {
+        let result = storage.save_ledger(&self.ledger);
+        (self.save_at, self.ledger.needs_save) = (result.is_err().then_some(Time::ZERO), false);
+        result
+    }
+
+    /// Saves what `change` makes of the ledger, and then applies it.
+    fn commit_change(
+        &mut self,
+        storage: &mut impl PublisherStorage,
+        change: fn(&mut Ledger),
+    ) -> io::Result<()> {
+        let mut ledger = self.ledger.clone();
+        change(&mut ledger);
+        storage.save_ledger(&ledger)?;
+        (self.ledger, self.session.queue) = (ledger, None);
+        Ok(())
     }
 
     fn get_read_time(&self) -> Option<Time> {
-        (self.is_library_changed && self.choice.custodian.is_some()).then_some(self.read_at)
+        (self.is_library_changed && self.ledger.id.is_some()).then_some(self.read_at)
     }
 
     fn is_custodian(&self, link: LinkId) -> bool {
@@ -463,6 +523,20 @@ impl Publisher {
     fn find_connection(&self) -> Option<&Connection> {
         self.connections.get(&self.choice.custodian?.link())
     }
+}
+
+/// Returns the ledger for `choice`, which is saved before `ledger`.
+fn adapt_ledger(mut ledger: Ledger, choice: &Choice) -> Ledger {
+    let id = choice.custodian.map(|custodian| custodian.key.to_id());
+    let is_ending = (choice.former_custodians.iter())
+        .any(|former| !former.is_ended && Some(former.custodian.key.to_id()) == ledger.id);
+    match id {
+        _ if id == ledger.id => {}
+        _ if !is_ending => return Ledger::replace_lost(id),
+        Some(id) => ledger.change_deposit(id, 0),
+        None => {}
+    }
+    ledger
 }
 
 fn compute_save_delay(ledger: &Ledger) -> Duration {

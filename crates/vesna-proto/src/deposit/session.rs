@@ -33,6 +33,10 @@ pub(super) struct Session {
     requested_serial: u64,
     /// Whether the ledger knows that the queue is empty.
     is_drained: bool,
+    /// Whether the ledger knows that the queue has no file of the backlog.
+    is_backlog_sent: bool,
+    /// Whether the library has to be read again, since a chunk was unreadable or a list has arrived.
+    pub(super) needs_reading: bool,
 }
 
 pub(super) struct Transfer {
@@ -73,6 +77,7 @@ impl Session {
         transfer.next_index += 1;
         let encoded_chunk = storage.read_library_chunk(&transfer.hash, index);
         if encoded_chunk.is_none() {
+            self.needs_reading = true;
             self.finish_file();
         }
         Some(Request::Chunk { index, encoded_chunk: encoded_chunk? })
@@ -84,11 +89,13 @@ impl Session {
     }
 
     /// Returns the next request that lists, releases, starts or commits files.
-    /// `is_library_settled` says that `ledger` has all of the library.
+    /// `is_library_settled` says that `ledger` has all of the library. A custodian that is no entry
+    /// only withholds files.
     pub(super) fn poll_request(
         &mut self,
         ledger: &mut Ledger,
         is_library_settled: bool,
+        is_entry: bool,
     ) -> Option<Request> {
         let report = self.report?;
         if self.queue.is_none() && self.listed_files.is_none() {
@@ -100,9 +107,21 @@ impl Session {
         if let Some(files) = &self.listed_files {
             return Some(Request::List { after: files.last().map(|stored| stored.file.hash) });
         }
+        if let Some(withdrawal) = self.poll_withdrawal(ledger) {
+            return Some(withdrawal);
+        }
         let next_file = self.find_next_file(ledger);
-        if next_file.is_none() && is_library_settled && !self.is_drained {
-            self.is_drained = true;
+        if !is_entry {
+            let (stored, has_content) = next_file?;
+            return (has_content && stored.serial == StoredFile::WITHHELD_SERIAL)
+                .then(|| Request::Commit(stored.into()));
+        }
+        self.is_drained |= next_file.is_none() && is_library_settled;
+        if is_library_settled
+            && !self.is_backlog_sent
+            && !self.queue.iter().flatten().any(|hash| ledger.is_in_backlog(hash))
+        {
+            self.is_backlog_sent = true;
             ledger.close_backlog();
         }
         if let Some(serial) = self.find_due_serial(ledger) {
@@ -192,6 +211,7 @@ impl Session {
         let mut files = self.listed_files.take().unwrap_or_default();
         if page.is_empty() {
             ledger.merge_list(files);
+            self.needs_reading = true;
             self.build_queue(ledger);
         } else if files.len() < MAX_FILE_COUNT {
             files.extend(page);
@@ -203,10 +223,11 @@ impl Session {
     }
 
     fn build_queue(&mut self, ledger: &mut Ledger) {
+        ledger.apply_releases(true);
         ledger.remove_unlisted();
         let queue = ledger.build_queue(self.refused_size.unwrap_or(u64::MAX));
         self.transfer.take_if(|transfer| queue.front() != Some(&transfer.hash));
-        (self.queue, self.is_drained) = (Some(queue), false);
+        (self.queue, self.is_drained, self.is_backlog_sent) = (Some(queue), false, false);
     }
 
     fn find_next_file(&self, ledger: &Ledger) -> Option<(StoredFile, bool)> {

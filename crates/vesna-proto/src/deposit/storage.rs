@@ -1,7 +1,8 @@
 //! The interfaces through which the two sides of a deposit use the disk. Every call may block.
 
+use std::ffi::OsString;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,31 @@ pub struct StoredFile {
 impl StoredFile {
     /// The serial of a file that is stored, and that no release includes.
     pub(super) const WITHHELD_SERIAL: u64 = u64::MAX;
+}
+
+/// What a deposited file is, going by its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum FileKind {
+    /// Any file of a share.
+    Recording,
+    Collection,
+    Catalog,
+    /// A redirect or a revocation.
+    Statement,
+    /// A part of a catalog.
+    Shard,
+}
+
+impl FileKind {
+    pub(super) fn from_name(name: &str) -> Self {
+        match name.rsplit_once(".vesna-").map(|(_, suffix)| suffix) {
+            Some("collection") => Self::Collection,
+            Some("catalog") => Self::Catalog,
+            Some("redirect" | "revocation") => Self::Statement,
+            _ if name.is_empty() => Self::Shard,
+            _ => Self::Recording,
+        }
+    }
 }
 
 /// The copies that a custodian stores. Each deposit has its own, also of a file that another has.
@@ -69,7 +95,9 @@ pub trait CustodianStorage {
 pub enum FileOrigin {
     /// At this path in a share.
     Path(String),
-    /// As a collection, or as a part of a catalog. A later edition has the same origin.
+    /// At this path in a share, which is not Unicode.
+    RawPath(OsString),
+    /// As a collection, a statement, or a part of a catalog.
     Collection {
         /// The name under which it is offered.
         name: String,
@@ -79,19 +107,103 @@ pub enum FileOrigin {
 }
 
 impl FileOrigin {
-    /// Returns whether this is a path at or below `directory`.
-    pub(super) fn is_file_in(&self, directory: &Path) -> bool {
-        matches!(self, Self::Path(path) if Path::new(path).starts_with(directory))
+    /// Returns the origin of the file at `path`.
+    pub fn from_path(path: &Path) -> Self {
+        path.to_str().map_or_else(|| Self::RawPath(path.into()), |text| Self::Path(text.into()))
+    }
+
+    /// Returns the directory that a collection lists.
+    pub fn get_directory(&self) -> Option<&Path> {
+        match self {
+            Self::Collection { directory, .. } => directory.as_deref().map(Path::new),
+            Self::Path(_) | Self::RawPath(_) => None,
+        }
+    }
+
+    pub(super) fn get_path(&self) -> Option<&Path> {
+        match self {
+            Self::Path(path) => Some(Path::new(path)),
+            Self::RawPath(path) => Some(Path::new(path)),
+            Self::Collection { .. } => None,
+        }
     }
 }
 
-/// A file that is meant for deposit.
+/// A file that is meant for deposit. Only its description leaves the publisher.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LibraryFile {
     /// Its description.
     pub file: FileInfo,
-    /// Where it is. That never leaves the publisher.
+    /// Where it is.
     pub origin: FileOrigin,
+    /// What identifies it in its file system through a rename and an edit, if anything does.
+    pub file_id: Option<u64>,
+    /// The files of a collection, or the shards of a catalog.
+    pub members: Vec<Member>,
+}
+
+impl LibraryFile {
+    /// Returns a file without an identifier and without members.
+    pub fn new(file: FileInfo, origin: FileOrigin) -> Self {
+        Self { file, origin, file_id: None, members: Vec::new() }
+    }
+}
+
+/// A file that an edition names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Member {
+    pub(super) hash: ContentHash,
+    path_digest: u64,
+}
+
+impl Member {
+    /// Returns the member that has `hash`, and the name `path` in its edition.
+    pub fn new(hash: ContentHash, path: &str) -> Self {
+        let digest = blake3::hash(path.as_bytes());
+        let path_digest = u64::from_be_bytes(std::array::from_fn(|index| digest.as_bytes()[index]));
+        Self { hash, path_digest }
+    }
+}
+
+/// A command by which the user has stopped sharing a path, or only its collection.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Removal {
+    /// The canonical path.
+    pub path: PathBuf,
+    /// The content that the library had at and below `path` at the time of the command.
+    pub hashes: Vec<ContentHash>,
+    /// Whether the command concerns all at and below `path`, and not only its collection.
+    pub has_files: bool,
+}
+
+/// A deposited file that the library no longer lists.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AbsentFile {
+    /// Its content.
+    pub hash: ContentHash,
+    /// Where a share last had it, if that is known.
+    pub path: Option<PathBuf>,
+    /// Its last [`LibraryFile::file_id`].
+    pub file_id: Option<u64>,
+}
+
+/// What is known about an [`AbsentFile`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Absence {
+    /// Nothing: it may be unreadable or not scanned, or the list of shares may be lost.
+    Unknown,
+    /// Its disk is not mounted.
+    DiskAbsent,
+    /// Its path is gone from a disk that is still there, or has an empty file.
+    Deleted,
+    /// Its path has other content.
+    Overwritten,
+    /// The file itself has other content, under any name.
+    Edited,
+    /// The user's rules leave its path out, and do not name its content.
+    Excluded,
+    /// The user has withdrawn its content.
+    Withdrawn,
 }
 
 /// A publisher's library and its records.
@@ -109,12 +221,25 @@ pub trait PublisherStorage {
     /// Returns the files that can be read now, in the order in which to release them.
     fn list_library(&self) -> Vec<LibraryFile>;
 
-    /// Returns whether the user has withdrawn or replaced a file that the library no longer lists.
-    /// A file that has only vanished, as with its disk, is not withdrawn.
-    fn is_withdrawn(&self, hash: &ContentHash, origin: &FileOrigin) -> bool;
+    /// Returns the user's commands since the last call. The library no longer lists what they name.
+    fn take_removals(&mut self) -> Vec<Removal>;
 
-    /// Returns whether a file that the library no longer lists has left a share that is still there.
-    fn is_deleted(&self, origin: &FileOrigin) -> bool;
+    /// Returns whether a stored command of the user's withdraws the content `hash`.
+    fn is_withdrawn(&self, hash: &ContentHash) -> bool;
+
+    /// Returns what is known about each of `files`, in their order.
+    fn explain_absences(&self, files: &[AbsentFile]) -> Vec<Absence>;
+
+    /// Returns whether the edition or statement `new`, which the library lists, replaces `old`.
+    /// Each is a description, and an origin if that is known.
+    fn is_successor(
+        &self,
+        new: (&FileInfo, Option<&FileOrigin>),
+        old: (&FileInfo, Option<&FileOrigin>),
+    ) -> bool;
+
+    /// Returns whether the disk has the content `hash` now, whatever the last scan found.
+    fn has_file(&self, hash: &ContentHash) -> bool;
 
     /// Returns the verified, encoded chunk `index` of a file, unless the library has lost the file.
     fn read_library_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>>;

@@ -4,20 +4,22 @@
 //! while one of its files is. A catalog or a statement has no directory, and is always offered.
 
 mod creation;
+mod deposit;
 mod fetched;
 mod following;
 mod offering;
 mod signing;
 
-use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use vesna_proto::deposit::Removal;
 use vesna_proto::tree;
 use vesna_proto::{ContentHash, FileInfo, Locator, ReadError, Term};
 
+pub(crate) use self::deposit::is_successor;
 pub use self::following::Follow;
 use self::following::KnownEditions;
 use self::offering::{Offering, Record, ServedFile};
@@ -108,28 +110,14 @@ impl Library {
                 0 => Err(Error::NoCollection { path: path.to_owned() }),
                 _ => Ok(()),
             }
-        })
+        })?;
+        self.record_removal(Removal { path: root, hashes: Vec::new(), has_files: false });
+        Ok(())
     }
 
     /// Returns the description and the content of each offered collection, edition and statement.
     pub fn list_collection_files(&self) -> Vec<(FileInfo, Arc<[u8]>)> {
         self.map_served_files(|_| true, |served| (served.file.clone(), served.content.clone()))
-    }
-
-    /// Returns the directory of each collection, by the collection's hash.
-    pub(super) fn list_collection_directories(&self) -> HashMap<ContentHash, PathBuf> {
-        (self.collections.offerings.get_snapshot().iter())
-            .filter_map(|offering| Some((offering.record.file.hash, offering.path()?.to_owned())))
-            .collect()
-    }
-
-    /// Returns whether the collection with `hash` is offered, or would be if its files were present.
-    pub(super) fn is_collection_still_shared(&self, hash: &ContentHash) -> bool {
-        self.collections.offerings.get_snapshot().iter().any(|offering| {
-            offering.files.iter().any(|served| served.file.hash == *hash)
-                && offering.get_state(self) != CollectionState::Outdated
-                && offering.path().is_none_or(|path| self.get_policy().find_share(path).is_some())
-        })
     }
 
     /// Returns the content of the collection or the edition with `hash`, if that is offered.

@@ -1,31 +1,33 @@
 //! The library as a deposit sees it.
 
+use std::collections::HashMap;
+use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use vesna_proto::ContentHash;
-use vesna_proto::deposit::{FileOrigin, LibraryFile};
+use vesna_proto::deposit::{Absence, AbsentFile, FileOrigin, LibraryFile, Removal};
 
-use super::{Library, LocalFile, Offer};
+use super::entry::find_absent_mount_point;
+use super::file_table::{Slot, State};
+use super::fingerprint::Subject;
+use super::policy::{Policy, Rule};
+use super::restrictions::Verdict;
+use super::{Library, Offer, rules};
+use crate::Event;
 
 impl Library {
-    /// Returns the files that are offered by name, in the order of their paths, and then the
-    /// collections, which so are released after their files.
+    /// Returns the files that are offered by name, in the order of their paths.
     pub(crate) fn list_deposit_files(&self) -> Vec<LibraryFile> {
-        let files = self.list_files("", 0, usize::MAX).files.into_iter();
-        let files = files.filter(|local| local.offer == Offer::ByName);
-        let files = files.map(|LocalFile { file, path, .. }| LibraryFile {
-            file,
-            origin: FileOrigin::Path(path.to_string_lossy().into_owned()),
-        });
-        let directories = self.list_collection_directories();
-        let collections = self.list_collection_files().into_iter().map(|(file, _)| {
-            let directory = directories.get(&file.hash).map(|path| path.to_string_lossy().into());
-            LibraryFile {
-                origin: FileOrigin::Collection { name: file.name.clone(), directory },
-                file,
+        let mut files = Vec::new();
+        self.index.visit_slots(&[], |slot @ Slot { entry, .. }, _| {
+            if slot.current_offer() == Offer::ByName {
+                let file =
+                    LibraryFile::new(entry.to_file_info(), FileOrigin::from_path(entry.path()));
+                files.push(LibraryFile { file_id: entry.stamp.file_id(), ..file });
             }
         });
-        files.chain(collections).collect()
+        files
     }
 
     /// Returns the shares at and below `path` that are gone from their disks.
@@ -35,28 +37,93 @@ impl Library {
         shares.map(|share| share.path).filter(|path| path.starts_with(&root)).collect()
     }
 
-    /// Returns whether the share of `path` is on its disk, and has been scanned.
-    pub(crate) fn is_in_present_share(&self, path: &Path) -> bool {
-        let policy = self.get_policy();
-        !self.is_indexing()
-            && policy.find_share(path).is_some_and(|index| policy.shares()[index].is_present())
+    /// Returns the removal of the canonical `path`, with the files that are there now.
+    pub(super) fn describe_share_removal(&self, path: &Path) -> Removal {
+        let mut hashes = Vec::new();
+        self.index.visit_slots(&[], |slot, _| {
+            if slot.state == State::Present && slot.entry.path().starts_with(path) {
+                hashes.push(slot.entry.hash());
+            }
+        });
+        Removal { path: path.to_owned(), hashes, has_files: true }
     }
 
-    /// Returns whether the user has withdrawn `hash` at `origin`, or has put other content there.
-    /// An empty file is what a crash or a full disk leaves, and replaces nothing.
-    pub(crate) fn is_withdrawn_from_deposit(
-        &self,
-        hash: &ContentHash,
-        origin: &FileOrigin,
-    ) -> bool {
-        let FileOrigin::Path(path) = origin else { return !self.is_collection_still_shared(hash) };
-        let is_replaced =
-            (self.index.table.read().find_by_path(path.as_ref())).is_some_and(|(_, slot)| {
-                slot.current_offer() == Offer::ByName
-                    && slot.entry.hash() != *hash
-                    && slot.entry.stamp.size > 0
-            });
-        // A scan may yet find the old content under another name.
-        (is_replaced && !self.is_indexing()) || !self.is_still_shared(Path::new(path), hash)
+    /// Passes `removal` to the deposit. The library must no longer offer what it names.
+    pub(super) fn record_removal(&self, removal: Removal) {
+        self.removals.lock().push(removal);
+        self.events.push(Event::LibraryChanged);
     }
+
+    pub(crate) fn take_removals(&self) -> Vec<Removal> {
+        std::mem::take(&mut self.removals.lock())
+    }
+
+    /// Returns whether the restrictions withdraw the content `hash`.
+    pub(crate) fn has_content_withdrawal(&self, hash: &ContentHash) -> bool {
+        let restrictions = self.index.restrictions.read();
+        !restrictions.find_ids(Verdict::Withdrawn, [Subject::Content(*hash)]).is_empty()
+    }
+
+    /// Returns what the rules, the index and the disk say about each of `files`.
+    pub(crate) fn explain_absences(&self, files: &[AbsentFile]) -> Vec<Absence> {
+        let (policy, is_indexing) = (self.get_policy(), self.is_indexing());
+        let mut contents: HashMap<u64, Option<ContentHash>> =
+            files.iter().filter_map(|file| Some((file.file_id?, None))).collect();
+        if !contents.is_empty() {
+            self.index.visit_slots(&[], |slot, _| {
+                if let Some(file_id) = slot.entry.stamp.file_id().filter(|_| has_content(slot)) {
+                    contents.entry(file_id).and_modify(|hash| *hash = Some(slot.entry.hash()));
+                }
+            });
+        }
+        let explain_absence = |AbsentFile { hash, path, file_id }: &AbsentFile| {
+            if self.has_content_withdrawal(hash) {
+                return Absence::Withdrawn;
+            }
+            let current_hash = file_id.and_then(|file_id| contents[&file_id]);
+            match path.as_ref().map(|path| self.examine_path(&policy, path, hash)) {
+                Some(Absence::Deleted | Absence::Overwritten)
+                    if current_hash.is_some_and(|current_hash| current_hash != *hash) =>
+                {
+                    Absence::Edited
+                }
+                // A scan may yet find it under another name.
+                Some(Absence::Deleted) if is_indexing => Absence::Unknown,
+                absence => absence.unwrap_or(Absence::Unknown),
+            }
+        };
+        files.iter().map(explain_absence).collect()
+    }
+
+    /// Returns why the file at `path` no longer offers `hash`.
+    fn examine_path(&self, policy: &Policy, path: &Path, hash: &ContentHash) -> Absence {
+        let share = match policy.find_rule(path) {
+            None => return Absence::Unknown,
+            Some(Rule::Share(index)) if policy.is_shared(path) => &policy.shares()[index],
+            Some(_) => return Absence::Excluded,
+        };
+        let indexed = (self.index.table.read().find_by_path(path.as_os_str())).map(|(_, slot)| {
+            (has_content(slot) && slot.entry.hash() != *hash, slot.entry.stamp.device)
+        });
+        let has_parent = || share.is_file && path.parent().is_some_and(rules::is_canonical);
+        match indexed {
+            Some((true, _)) => Absence::Overwritten,
+            _ if !share.is_present() && !has_parent() => Absence::DiskAbsent,
+            _ => match fs::symlink_metadata(path) {
+                Ok(metadata) if metadata.len() == 0 => Absence::Deleted,
+                Err(error) if error.kind() == ErrorKind::NotFound => {
+                    match indexed.and_then(|(_, device)| find_absent_mount_point(path, device)) {
+                        Some(_) => Absence::DiskAbsent,
+                        None => Absence::Deleted,
+                    }
+                }
+                _ => Absence::Unknown,
+            },
+        }
+    }
+}
+
+/// An empty file is what a crash or a full disk leaves, and replaces nothing.
+fn has_content(slot: &Slot) -> bool {
+    slot.state == State::Present && slot.entry.stamp.size > 0
 }

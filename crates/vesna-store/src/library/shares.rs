@@ -14,7 +14,7 @@ use super::policy::{Policy, ShareRule};
 use super::preview::PreviewedFiles;
 use super::restrictions::{Grant, Verdict};
 use super::{Library, LocalFile, Offer, OmissionReason, ShareOptions, rules};
-use crate::{Error, Event, IndexProgress};
+use crate::{Error, IndexProgress};
 
 /// A shared directory or file. The counts include the shares inside it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -174,11 +174,12 @@ impl Library {
         };
         let old_copy_count = list_offered_copies().len();
 
-        let mut draft = self.create_draft();
+        let (mut draft, deposit_removal) =
+            (self.create_draft(), self.describe_share_removal(&target));
         draft.withdraw_paths(&self.index, std::slice::from_ref(&target));
         transaction.apply_draft(draft);
         self.schedule.restart_scan(|control| control.is_purge_requested = true);
-        self.events.push(Event::LibraryChanged);
+        self.record_removal(deposit_removal);
         removal.is_saved = transaction.save_choices().is_ok();
 
         removal.copies = list_offered_copies();
@@ -191,10 +192,7 @@ impl Library {
     /// Returns whether a share takes the canonical `path`, and the user has not withdrawn `hash`.
     /// The file may be absent or changed. It does not read the disk.
     pub fn is_still_shared(&self, path: &Path, hash: &ContentHash) -> bool {
-        self.get_policy().is_shared(path)
-            && (self.index.restrictions.read())
-                .find_ids(Verdict::Withdrawn, [Subject::Content(*hash)])
-                .is_empty()
+        self.get_policy().is_shared(path) && !self.has_content_withdrawal(hash)
     }
 
     /// Returns the path that the rules and the index use for what the user calls `path`.

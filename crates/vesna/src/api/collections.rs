@@ -116,7 +116,8 @@ async fn create_collection(
 }
 
 async fn remove_collection(app: App, Input(request): Input<PathRequest>) -> JsonResult<()> {
-    Ok(Json(app.node.remove_collection(resolve_path("path", &request.path)?).await?))
+    app.node.remove_collection(resolve_path("path", &request.path)?).await?;
+    Ok(Json(app.node.save_deposit_removals().await?))
 }
 
 async fn list_publishers(app: App) -> JsonResult<PublisherList> {

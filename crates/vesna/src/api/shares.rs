@@ -122,7 +122,9 @@ async fn accept_changes(
 async fn remove_share(app: App, Input(request): Input<PathRequest>) -> JsonResult<ShareRemoval> {
     let path = resolve_path("path", &request.path)?;
     app.node.check_share_removal(path.clone()).await?;
-    Ok(Json(app.node.remove_share(path).await?))
+    let mut removal = app.node.remove_share(path).await?;
+    removal.is_saved &= app.node.save_deposit_removals().await.is_ok();
+    Ok(Json(removal))
 }
 
 async fn list_omissions(app: App, Query(page): Query<PageQuery>) -> JsonResult<OmissionPage> {

@@ -201,7 +201,7 @@ fn publisher_never_serves_whatever_its_custodian_does() {
         "delete",
         get_status(custodian)["stored"][0]["id"].as_str().unwrap(),
     ]);
-    wait_for_deposit(publisher, "not_accepted", [2, 0, 0, 0]);
+    wait_for_deposit(publisher, "deleted", [2, 0, 0, 0]);
     assert!(!custodian.build_command(&["get", &hash]).output().unwrap().status.success());
 
     publisher.expect_success(&["entry", "remove", "next"]);

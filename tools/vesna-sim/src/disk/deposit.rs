@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::io;
 
 use vesna_proto::deposit::{
-    Accounts, Choice, Custodian, CustodianStorage, DepositId, Deposits, FileOrigin, Ledger,
-    LibraryFile, Publisher, PublisherStorage, StoredFile,
+    Absence, AbsentFile, Accounts, Choice, Custodian, CustodianStorage, DepositId, Deposits,
+    FileOrigin, Ledger, LibraryFile, Publisher, PublisherStorage, Removal, StoredFile,
 };
-use vesna_proto::{ChunkSet, ContentHash, tree};
+use vesna_proto::{ChunkSet, ContentHash, FileInfo, tree};
 
 use super::Disk;
 use crate::catalog::FileIndex;
@@ -156,20 +156,35 @@ impl PublisherStorage for Disk {
 
     fn list_library(&self) -> Vec<LibraryFile> {
         let entries = self.deposits.library.iter().map(|&index| self.catalog.get_entry(index));
-        let files = entries.map(|entry| LibraryFile {
-            file: entry.info.clone(),
-            origin: FileOrigin::Path(entry.content.id.to_string()),
+        let files = entries.map(|entry| {
+            LibraryFile::new(entry.info.clone(), FileOrigin::Path(entry.content.id.to_string()))
         });
         files.collect()
     }
 
-    /// A scenario has no withdrawals.
-    fn is_withdrawn(&self, _hash: &ContentHash, _origin: &FileOrigin) -> bool {
+    /// A scenario has no withdrawals and no editions.
+    fn take_removals(&mut self) -> Vec<Removal> {
+        Vec::new()
+    }
+
+    fn is_withdrawn(&self, _hash: &ContentHash) -> bool {
         false
     }
 
-    fn is_deleted(&self, _origin: &FileOrigin) -> bool {
+    fn explain_absences(&self, files: &[AbsentFile]) -> Vec<Absence> {
+        vec![Absence::Unknown; files.len()]
+    }
+
+    fn is_successor(
+        &self,
+        _new: (&FileInfo, Option<&FileOrigin>),
+        _old: (&FileInfo, Option<&FileOrigin>),
+    ) -> bool {
         false
+    }
+
+    fn has_file(&self, hash: &ContentHash) -> bool {
+        self.catalog.find_index(hash).is_some_and(|index| self.deposits.library.contains(&index))
     }
 
     fn read_library_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>> {

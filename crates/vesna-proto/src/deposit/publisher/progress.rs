@@ -20,6 +20,8 @@ pub enum SessionState {
     Sending,
     /// The custodian has the whole library.
     Complete,
+    /// The custodian had accepted the deposit, and no longer has it.
+    Deleted,
     /// The custodian has refused the deposit or a part of it.
     #[serde(untagged)]
     Refused(Refusal),
@@ -49,6 +51,8 @@ pub struct DepositProgress {
     pub released: FileTotals,
     /// The files that the library no longer has, although the user has not withdrawn them.
     pub missing: FileTotals,
+    /// Those of the missing files that the custodian keeps and does not offer.
+    pub withheld: FileTotals,
     /// Whether the ledger was lost, so that the totals lack files until the custodian connects.
     pub is_list_lost: bool,
     /// The number of withdrawals that the custodian has not confirmed.
@@ -84,6 +88,7 @@ impl Publisher {
             waiting: count_files(|state, _| state == FileState::Waiting),
             released: count_files(|state, _| state == FileState::Released),
             missing: count_files(|_, is_missing| is_missing),
+            withheld: count_files(|state, is_missing| state == FileState::Withheld && is_missing),
             is_list_lost: self.ledger.is_list_lost,
             withdrawal_count: self.ledger.withdrawals.len(),
             has_backlog: self.ledger.has_backlog(),
@@ -95,7 +100,8 @@ impl Publisher {
 
     /// Returns the files of the deposit: first the missing ones, and then by state and name.
     pub fn iter_files(&self) -> impl ExactSizeIterator<Item = DepositedFile> {
-        let mut files = Vec::from_iter(self.ledger.iter_files());
+        let mut files =
+            Vec::from_iter(self.ledger.iter_files().filter(|_| self.choice.custodian.is_some()));
         files.sort_by_key(|&(file, state, is_missing)| (!is_missing, state as u8, &file.name));
         (files.into_iter()).map(|(file, state, is_missing)| DepositedFile {
             file: file.clone(),
@@ -112,9 +118,12 @@ impl Publisher {
         let Some(connection) = self.find_connection() else { return SessionState::Offline };
         let is_idle = self.session.is_idle() && connection.unanswered_count == 0;
         match self.session.refusal {
+            Some(Refusal::NotAccepted) if self.ledger.was_accepted => SessionState::Deleted,
             Some(refusal) => SessionState::Refused(refusal),
             None if self.session.report.is_none() => SessionState::Unanswered,
-            None if is_idle && !self.is_library_changed => SessionState::Complete,
+            None if is_idle && !self.is_library_changed && !self.ledger.is_awaiting_disk() => {
+                SessionState::Complete
+            }
             None => SessionState::Sending,
         }
     }

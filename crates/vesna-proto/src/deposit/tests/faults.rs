@@ -53,7 +53,7 @@ fn custodian_with_an_old_or_empty_disk_offers_again_what_it_offered_last() {
     testbed.add_file("b", 1);
     testbed.run_until_idle();
     let old_disk = testbed.custodian.disk.clone();
-    testbed.change_library().library.remove("a");
+    testbed.change_library().withdraw_file("a");
     testbed.add_file("c", 1);
     release_now(&mut testbed);
     testbed.add_file("embargoed", 1);
@@ -104,7 +104,12 @@ fn publisher_with_an_old_or_empty_disk_deletes_and_releases_nothing_and_can_stil
         assert_eq!(testbed.get_progress().missing.file_count, expected_missing_count);
     }
     assert_eq!(testbed.sent_chunk_count, 301);
-    testbed.publisher.deposits.publisher.withdraw_missing_files(&mut testbed.publisher.disk, None);
+    testbed
+        .publisher
+        .deposits
+        .publisher
+        .withdraw_missing_files(&mut testbed.publisher.disk, None)
+        .unwrap();
     testbed.run_until_idle();
     assert!(testbed.custodian.disk.copies.is_empty());
 }
@@ -125,7 +130,7 @@ fn lost_ledger_releases_no_scheduled_file_and_ends_no_deposit_unasked() {
     testbed.restart_publisher();
     assert!(matches!(testbed.set_custodian(None), Err(ChoiceError::ListLost)));
     let Node { deposits, disk, .. } = &mut testbed.publisher;
-    deposits.publisher.withdraw_missing_files(disk, None);
+    deposits.publisher.withdraw_missing_files(disk, None).unwrap();
     testbed.set_custodian(None).unwrap();
 }
 
@@ -151,7 +156,7 @@ fn file_that_is_withdrawn_or_deleted_after_a_crash_at_its_commit_is_not_released
             testbed.run_steps(1);
         }
         match is_withdrawn {
-            true => _ = testbed.publisher.disk.library.remove("memo"),
+            true => testbed.publisher.disk.withdraw_file("memo"),
             false => _ = testbed.publisher.disk.deleted_names.insert("memo".into()),
         }
         testbed.restart_publisher();
@@ -198,7 +203,7 @@ fn deposit_equals_the_library_after_random_faults() {
             let name = format!("file{}", rng.random_range(0..6));
             match rng.random_range(0..14) {
                 0..3 => testbed.add_file(&name, rng.random_range(1..5)),
-                3 => _ = testbed.change_library().library.remove(&name),
+                3 => testbed.change_library().withdraw_file(&name),
                 4 => testbed.change_library().is_library_unmounted = rng.random_bool(0.3),
                 5 => testbed.custodian.disk.is_full = rng.random_bool(0.3),
                 6 => testbed.restart_publisher(),
@@ -224,7 +229,8 @@ fn deposit_equals_the_library_after_random_faults() {
             .publisher
             .deposits
             .publisher
-            .withdraw_missing_files(&mut testbed.publisher.disk, None);
+            .withdraw_missing_files(&mut testbed.publisher.disk, None)
+            .unwrap();
         release_now(&mut testbed);
         let names = Vec::from_iter(testbed.publisher.disk.library.keys().cloned());
         assert_eq!(testbed.list_offered(), names.join(" "), "seed {seed}");
@@ -244,7 +250,7 @@ fn random_faults_release_no_file_early_and_hide_no_released_one() {
             let name = format!("file{}", rng.random_range(0..6));
             match (rng.random_range(0..12), is_publisher_faulty) {
                 (0..3, _) => testbed.add_file(&name, rng.random_range(1..9)),
-                (3, _) => _ = testbed.change_library().library.remove(&name),
+                (3, _) => testbed.change_library().withdraw_file(&name),
                 (4, _) => _ = testbed.change_library().deleted_names.insert(name),
                 (5, _) => testbed.change_library().deleted_names.clear(),
                 (6, _) => testbed.custodian.disk.is_full = rng.random_bool(0.3),

@@ -2,7 +2,7 @@
 
 use super::testbed::*;
 use crate::CHUNK_LEN;
-use crate::deposit::{ChoiceError, Refusal, Schedule, SessionState};
+use crate::deposit::{ChoiceError, FormerState, Refusal, Schedule, SessionState};
 
 /// Returns a testbed whose backlog, the file `a`, is released.
 pub(super) fn deposit_backlog() -> Testbed {
@@ -14,7 +14,7 @@ pub(super) fn deposit_backlog() -> Testbed {
 }
 
 pub(super) fn release_now(testbed: &mut Testbed) {
-    testbed.publisher.deposits.publisher.release_files(&mut testbed.publisher.disk);
+    testbed.publisher.deposits.publisher.release_files(&mut testbed.publisher.disk).unwrap();
     testbed.run_until_idle();
 }
 
@@ -100,8 +100,8 @@ fn rename_and_withdrawal_take_effect_when_both_are_online_and_send_no_chunk() {
     testbed.add_file("b", 1);
     release_now(&mut testbed);
     testbed.disconnect();
+    testbed.change_library().withdraw_file("a");
     let library = &mut testbed.change_library().library;
-    library.remove("a");
     let content = library.remove("b").unwrap();
     library.insert("я".repeat(300), content);
     testbed.run_until_idle();
@@ -116,7 +116,7 @@ fn rename_and_withdrawal_take_effect_when_both_are_online_and_send_no_chunk() {
 fn edition_stays_until_its_successor_is_released() {
     let mut testbed = Testbed::start_deposit();
     for chunk_count in 1..=3 {
-        testbed.add_file("series.list", chunk_count);
+        testbed.add_edition(&[], chunk_count);
         testbed.run_until_idle();
     }
     let list_sizes = |testbed: &Testbed| {
@@ -132,12 +132,14 @@ fn edition_stays_until_its_successor_is_released() {
 #[test]
 fn superseded_edition_outlasts_a_corrected_file_and_not_a_withdrawn_one() {
     let mut testbed = Testbed::start_deposit();
-    ["a", "memo", "series.list"].into_iter().for_each(|name| testbed.add_file(name, 1));
+    ["a", "memo"].into_iter().for_each(|name| testbed.add_file(name, 1));
+    testbed.add_edition(&["a", "memo"], 1);
     testbed.run_until_idle();
-    ["a", "series.list"].into_iter().for_each(|name| testbed.add_file(name, 2));
+    testbed.add_file("a", 2);
+    testbed.add_edition(&["a", "memo"], 2);
     testbed.run_until_idle();
-    assert_eq!(testbed.list_offered(), "memo series.list");
-    testbed.change_library().library.remove("memo");
+    assert_eq!(testbed.list_offered(), format!("memo {EDITION}"));
+    testbed.change_library().withdraw_file("memo");
     testbed.run_until_idle();
     assert_eq!(testbed.list_offered(), "");
 }
@@ -156,14 +158,15 @@ fn stop_deletes_the_deposit_but_never_the_only_copy_of_a_file() {
     testbed.restart_publisher();
     testbed.run_until_idle();
     assert!(testbed.custodian.disk.copies.is_empty() && testbed.custodian.disk.accounts.is_empty());
-    assert!(testbed.publisher.disk.choice.former_custodians.is_empty());
+    let state = testbed.publisher.deposits.publisher.get_former_state(LINK);
+    assert_eq!(state, Some(FormerState::Ended));
 }
 
 #[test]
 fn custodian_that_is_no_longer_an_entry_only_gets_withdrawals() {
     let mut testbed = deposit_backlog();
     testbed.publisher.queues.set_entries([].into());
-    testbed.change_library().library.remove("a");
+    testbed.change_library().withdraw_file("a");
     testbed.add_file("b", 1);
     testbed.run_until_idle();
     assert_eq!(testbed.get_progress().state, SessionState::NotEntry);

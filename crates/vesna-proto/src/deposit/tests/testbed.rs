@@ -18,6 +18,8 @@ pub(super) const DAY_S: u64 = 24 * 3600;
 /// Friday, 8 January 2027, 00:00 UTC.
 pub(super) const START_UNIX_S: u64 = 1_799_366_400;
 
+pub(super) const EDITION: &str = "series.vesna-collection";
+
 const STEP: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Default)]
@@ -27,6 +29,9 @@ pub(super) struct Disk {
     pub(super) library: BTreeMap<String, Vec<u8>>,
     /// The files of `library` that are gone from the disk without a withdrawal.
     pub(super) deleted_names: BTreeSet<String>,
+    pub(super) withdrawn_hashes: BTreeSet<ContentHash>,
+    /// The members of each collection.
+    pub(super) members: BTreeMap<ContentHash, Vec<Member>>,
     pub(super) ledger: Ledger,
     pub(super) choice: Choice,
     pub(super) accounts: Accounts,
@@ -35,6 +40,12 @@ pub(super) struct Disk {
 }
 
 impl Disk {
+    /// Does what `share remove` does.
+    pub(super) fn withdraw_file(&mut self, name: &str) {
+        let content = self.library.remove(name);
+        self.withdrawn_hashes.extend(content.map(|content| ContentHash::from_content(&content)));
+    }
+
     fn check_space(&self) -> io::Result<()> {
         if self.is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
@@ -124,25 +135,55 @@ impl PublisherStorage for Disk {
     fn list_library(&self) -> Vec<LibraryFile> {
         let files = self.library.iter().filter(|_| !self.is_library_unmounted);
         let files = files.filter(|(name, _)| !self.deleted_names.contains(*name));
-        let files = files.map(|(name, content)| LibraryFile {
-            file: describe_file(name, content),
-            origin: match name.ends_with(".list") {
-                true => {
-                    FileOrigin::Collection { name: name.clone(), directory: Some(String::new()) }
-                }
-                false => FileOrigin::Path(name.clone()),
+        let files = files.map(|(name, content)| match name.ends_with(".vesna-collection") {
+            true => LibraryFile {
+                members: self
+                    .members
+                    .get(&ContentHash::from_content(content))
+                    .cloned()
+                    .unwrap_or_default(),
+                ..LibraryFile::new(
+                    describe_file(name, content),
+                    FileOrigin::Collection { name: name.clone(), directory: Some(String::new()) },
+                )
             },
+            false => LibraryFile::new(describe_file(name, content), FileOrigin::Path(name.clone())),
         });
         files.collect()
     }
 
-    fn is_withdrawn(&self, hash: &ContentHash, origin: &FileOrigin) -> bool {
-        let (FileOrigin::Path(name) | FileOrigin::Collection { name, .. }) = origin;
-        self.library.get(name).is_none_or(|content| blake3::hash(content) != hash.0)
+    fn take_removals(&mut self) -> Vec<Removal> {
+        Vec::new()
     }
 
-    fn is_deleted(&self, _: &FileOrigin) -> bool {
-        !self.is_library_unmounted
+    fn is_withdrawn(&self, hash: &ContentHash) -> bool {
+        self.withdrawn_hashes.contains(hash)
+    }
+
+    fn explain_absences(&self, files: &[AbsentFile]) -> Vec<Absence> {
+        let explain_absence = |file: &AbsentFile| {
+            let name = file.path.as_ref().and_then(|path| path.to_str());
+            match name.filter(|name| self.library.contains_key(*name)) {
+                _ if self.is_withdrawn(&file.hash) => Absence::Withdrawn,
+                None => Absence::Unknown,
+                Some(_) if self.is_library_unmounted => Absence::DiskAbsent,
+                Some(name) if self.deleted_names.contains(name) => Absence::Deleted,
+                Some(_) => Absence::Overwritten,
+            }
+        };
+        files.iter().map(explain_absence).collect()
+    }
+
+    fn is_successor(
+        &self,
+        (new, _): (&FileInfo, Option<&FileOrigin>),
+        (old, _): (&FileInfo, Option<&FileOrigin>),
+    ) -> bool {
+        new.name == old.name
+    }
+
+    fn has_file(&self, hash: &ContentHash) -> bool {
+        self.list_library().iter().any(|listed| listed.file.hash == *hash)
     }
 
     fn read_library_chunk(&mut self, hash: &ContentHash, index: u32) -> Option<Vec<u8>> {
@@ -277,8 +318,19 @@ impl Testbed {
     }
 
     pub(super) fn add_file(&mut self, name: &str, chunk_count: usize) {
-        let content = name.bytes().cycle().take(chunk_count * CHUNK_LEN).collect();
-        self.change_library().library.insert(name.into(), content);
+        let content = Vec::from_iter(name.bytes().cycle().take(chunk_count * CHUNK_LEN));
+        let disk = self.change_library();
+        disk.withdrawn_hashes.remove(&ContentHash::from_content(&content));
+        disk.library.insert(name.into(), content);
+    }
+
+    /// Makes the edition of `chunk_count` chunks, which names the files `names`.
+    pub(super) fn add_edition(&mut self, names: &[&str], chunk_count: usize) {
+        self.add_file(EDITION, chunk_count);
+        let disk = self.change_library();
+        let get_hash = |name: &str| ContentHash::from_content(&disk.library[name]);
+        let members = names.iter().map(|name| Member::new(get_hash(name), name)).collect();
+        disk.members.insert(get_hash(EDITION), members);
     }
 
     pub(super) fn run_steps(&mut self, step_count: u32) {

@@ -20,6 +20,10 @@ pub(super) fn describe_status(status: &DepositStatus) -> Vec<Row> {
     rows.extend(status.former_custodians.iter().map(|name| {
         ("Former", format!("{name} deletes your earlier deposit when you are both online"))
     }));
+    rows.extend(status.former_custodians_with_unknown_files.iter().map(|name| {
+        let advice = "`vesna deposit request` for that friend lists them";
+        ("Former", format!("{name} keeps files that this node does not know; {advice}"))
+    }));
     rows.extend(status.requests.iter().map(|name| {
         ("Request", format!("{name} asks you to store a deposit; see `vesna deposit accept`"))
     }));
@@ -42,6 +46,7 @@ pub(in crate::cli) fn describe_state(state: DepositState) -> &'static str {
         DepositState::Unanswered => "has not answered, and may need to upgrade Vesna",
         DepositState::Sending => "is receiving your library",
         DepositState::Complete => "has your whole library",
+        DepositState::Deleted => "has deleted or lost the deposit, so nobody serves your library",
         DepositState::Refused(refusal) => match refusal {
             DepositRefusal::NoMirror => "runs no mirror, so nobody serves your library",
             DepositRefusal::NotAccepted => {
@@ -100,6 +105,10 @@ fn describe_own_deposit(OwnDeposit { custodian, schedule, progress, .. }: &OwnDe
     if progress.missing.file_count > 0 {
         let advice = "not in your library, but not withdrawn; see `vesna deposit withdraw`";
         rows.push(("Missing", format!("{}; {advice}", describe_totals(progress.missing))));
+    }
+    if progress.withheld.file_count > 0 {
+        let advice = "missing files that are kept and not served; see `vesna deposit files`";
+        rows.push(("Withheld", format!("{}; {advice}", describe_totals(progress.withheld))));
     }
     rows
 }

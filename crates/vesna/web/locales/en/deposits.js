@@ -18,6 +18,8 @@ export const DEPOSITS = {
   "deposit.details": "Details",
   "deposit.custodian": "Custodian: {name}.",
   "deposit.former": "{name} deletes your earlier deposit when you are both online.",
+  "deposit.formerUnknown":
+    "{name} keeps files of your earlier deposit that this computer does not know. Choose this custodian again to see them.",
 
   "deposit.state.not_entry":
     "Your custodian is no longer a confirmed entry friend, and gets no new recordings. Choose who sends them.",
@@ -29,13 +31,15 @@ export const DEPOSITS = {
   "deposit.state.complete": "Your custodian has your whole library.",
   "deposit.state.no_mirror": "Your custodian runs no mirror, so nobody can get your recordings.",
   "deposit.state.not_accepted": "Your custodian has not agreed, so nobody can get your recordings.",
+  "deposit.state.deleted":
+    "Your custodian has deleted or lost your recordings, so nobody can get them.",
   "deposit.state.quota_exceeded":
     "Some of your recordings do not fit the space that your custodian gave you. Ask for more.",
   "deposit.state.disk_full": "Your custodian’s disk is full.",
   "deposit.state.disk_error": "Your custodian’s disk fails.",
   "deposit.state.invalid_request": "Your custodian’s program refuses your recordings.",
 
-  "deposit.released": "Released: {count} ({size})",
+  "deposit.released": "Released: {count} ({size}), counting collections",
   "deposit.waiting": "With the custodian, not released yet: {count} ({size})",
   "deposit.queued": "Not with the custodian yet: {count} ({size}, {sent} sent)",
   "deposit.padding":
@@ -45,6 +49,7 @@ export const DEPOSITS = {
   "deposit.quota": "Space used: {used} of {quota}",
   "deposit.withdrawals": "Withdrawn, but not yet deleted by the custodian: {count}",
   "deposit.missing": "Gone from your library, but not withdrawn: {count} ({size})",
+  "deposit.withheld": "Of those, kept by the custodian and sent to nobody: {count} ({size})",
   "deposit.listLost":
     "The list of your deposited files is lost. The custodian restores it when you are both online.",
   "deposit.withdrawalNotice":
@@ -52,7 +57,7 @@ export const DEPOSITS = {
   "deposit.files": "Deposited files",
   "deposit.file.queued": "not with the custodian",
   "deposit.file.waiting": "waits for its release",
-  "deposit.file.withheld": "will not be released",
+  "deposit.file.withheld": "kept, and sent to nobody",
   "deposit.file.released": "released",
   "deposit.file.missing": "gone from your library",
 
@@ -83,6 +88,7 @@ export const DEPOSITS = {
   "custody.quotaHint": "A part of your mirror’s space. Lowering it deletes nothing.",
   "custody.unnamed": "Deposit {id}, whose owner has not connected",
   "custody.usage": "Files: {count}, in {used} of {quota}",
+  "custody.change": "Change the space",
   "custody.delete": "Delete the recordings",
   "custody.deleteText":
     "All recordings that you store for this friend are deleted. They may be the only copies.",
@@ -97,6 +103,8 @@ export const DEPOSITS = {
   "error.deposit_list_lost":
     "The list of your deposited files is lost, so your custodian might delete their only copies. Wait until the custodian connects, or withdraw the missing files first.",
   "error.file_not_missing": "This is not a deposited file that is gone from your library.",
+  "error.withdrawal_not_saved":
+    "The withdrawal cannot be saved, because your disk is full or fails. A restart may undo it.",
   "error.deposit_not_requested": "{name} has not asked for this since Vesna started.",
   "error.deposit_needs_mirror":
     "Set up a mirror in Settings first. A friend’s recordings are a part of it.",

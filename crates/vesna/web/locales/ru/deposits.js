@@ -18,6 +18,8 @@ export const DEPOSITS = {
   "deposit.details": "Подробнее",
   "deposit.custodian": "Хранитель: {name}.",
   "deposit.former": "Прежний хранитель ({name}) удалит ваши записи, когда вы оба будете в сети.",
+  "deposit.formerUnknown":
+    "У прежнего хранителя ({name}) остались файлы, о которых этот компьютер не знает. Чтобы увидеть их, снова выберите этого хранителя.",
 
   "deposit.state.not_entry":
     "Ваш хранитель больше не подтверждённый входной друг и не получает новых записей. Выберите, кто будет их раздавать.",
@@ -30,13 +32,15 @@ export const DEPOSITS = {
     "У хранителя выключено зеркало, поэтому ваши записи никому не доступны.",
   "deposit.state.not_accepted":
     "Хранитель не дал согласия, поэтому ваши записи никому не доступны.",
+  "deposit.state.deleted":
+    "Хранитель удалил или потерял ваши записи, поэтому они никому не доступны.",
   "deposit.state.quota_exceeded":
     "Часть записей не помещается в место, выделенное хранителем. Попросите его выделить больше.",
   "deposit.state.disk_full": "Диск хранителя заполнен.",
   "deposit.state.disk_error": "Диск хранителя работает с ошибками.",
   "deposit.state.invalid_request": "Программа хранителя отклоняет ваши записи.",
 
-  "deposit.released": "Выпущено: {count} ({size})",
+  "deposit.released": "Выпущено: {count} ({size}), считая подборки",
   "deposit.waiting": "У хранителя, ещё не выпущено: {count} ({size})",
   "deposit.queued": "Ещё не у хранителя: {count} ({size}, передано {sent})",
   "deposit.padding":
@@ -46,6 +50,7 @@ export const DEPOSITS = {
   "deposit.quota": "Занято места: {used} из {quota}",
   "deposit.withdrawals": "Отозвано, но ещё не удалено хранителем: {count}",
   "deposit.missing": "Пропало из фонотеки, но не отозвано: {count} ({size})",
+  "deposit.withheld": "Из них хранится, но никому не раздаётся: {count} ({size})",
   "deposit.listLost":
     "Список переданных файлов потерян. Хранитель восстановит его, когда вы оба будете в сети.",
   "deposit.withdrawalNotice":
@@ -53,7 +58,7 @@ export const DEPOSITS = {
   "deposit.files": "Файлы у хранителя",
   "deposit.file.queued": "нет у хранителя",
   "deposit.file.waiting": "ждёт выпуска",
-  "deposit.file.withheld": "не будет выпущен",
+  "deposit.file.withheld": "хранится, но не раздаётся",
   "deposit.file.released": "выпущен",
   "deposit.file.missing": "пропал из фонотеки",
 
@@ -84,6 +89,7 @@ export const DEPOSITS = {
   "custody.quotaHint": "Это часть объёма вашего зеркала. Если её уменьшить, ничего не удалится.",
   "custody.unnamed": "Хранилище {id}, владелец не подключался",
   "custody.usage": "Файлов: {count}, занято {used} из {quota}",
+  "custody.change": "Изменить объём",
   "custody.delete": "Удалить записи",
   "custody.deleteText":
     "Все записи, которые вы храните для этого друга, будут удалены. Других копий может не быть.",
@@ -98,6 +104,8 @@ export const DEPOSITS = {
   "error.deposit_list_lost":
     "Список переданных файлов потерян, и хранитель мог бы удалить их единственные копии. Дождитесь, пока он подключится, или сначала отзовите пропавшие файлы.",
   "error.file_not_missing": "Этого файла нет среди пропавших из фонотеки.",
+  "error.withdrawal_not_saved":
+    "Отзыв не сохранён: диск заполнен или работает с ошибками. Перезапуск может его отменить.",
   "error.deposit_not_requested":
     "С момента запуска Vesna такой просьбы от этого друга ({name}) не было.",
   "error.deposit_needs_mirror":

@@ -47,6 +47,9 @@ export class DepositCard {
     const facts = [
       ...(own ? listFacts(own) : []),
       ...former_custodians.map((name) => translate("deposit.former", { name: sanitizeText(name) })),
+      ...status.former_custodians_with_unknown_files.map((name) =>
+        translate("deposit.formerUnknown", { name: sanitizeText(name) }),
+      ),
     ];
     this.element.hidden = !own && candidates.length + facts.length === 0;
     setText(this.#summary, own ? describeState(own) : describeRisk(status));
@@ -128,5 +131,6 @@ function listFacts(own) {
     own.is_padding && translate("deposit.padding"),
     own.is_list_lost && translate("deposit.listLost"),
     own.missing.file_count > 0 && translate("deposit.missing", toParameters(own.missing)),
+    own.withheld.file_count > 0 && translate("deposit.withheld", toParameters(own.withheld)),
   ];
 }

@@ -5,7 +5,8 @@ import { Resource, status } from "../../lib/resources.js";
 
 /**
  * @typedef {"not_entry" | "offline" | "unanswered" | "sending" | "complete" | "no_mirror"
- *   | "not_accepted" | "quota_exceeded" | "disk_full" | "disk_error" | "invalid_request"} DepositState
+ *   | "not_accepted" | "deleted" | "quota_exceeded" | "disk_full" | "disk_error"
+ *   | "invalid_request"} DepositState
  * @typedef {{ file_count: number, size: number }} FileTotals
  * @typedef {{ daily_minute_utc: number | null, max_file_count: number }} Schedule
  */
@@ -19,6 +20,7 @@ import { Resource, status } from "../../lib/resources.js";
  * @property {FileTotals} waiting
  * @property {FileTotals} released
  * @property {FileTotals} missing
+ * @property {FileTotals} withheld
  * @property {number} sent_bytes
  * @property {number} withdrawal_count
  * @property {boolean} has_backlog
@@ -43,6 +45,7 @@ import { Resource, status } from "../../lib/resources.js";
  * @property {OwnDeposit | null} own
  * @property {string[]} candidates
  * @property {string[]} former_custodians
+ * @property {string[]} former_custodians_with_unknown_files
  * @property {string[]} requests
  * @property {StoredDeposit[]} stored
  */

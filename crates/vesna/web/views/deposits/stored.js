@@ -64,7 +64,7 @@ function createDepositRow({ id, friend }) {
     : translate("custody.unnamed", { id: id.slice(0, SHORT_ID_LENGTH) });
   const usage = createElement("p", { className: "muted" });
   const actions = [
-    friend && createButton("mirror.change", () => openQuotaDialog(friend)),
+    friend && createButton("custody.change", () => openQuotaDialog(friend)),
     createButton("custody.delete", () =>
       confirmAction({
         title,

@@ -1,0 +1,154 @@
+//! When an edition, a statement or a shard gives way to its successor.
+//!
+//! A released edition stays until its successor is released, and a shard for as long as any edition
+//! in the deposit lists it.
+
+use std::collections::BTreeSet;
+
+use super::{FileState, Ledger, Record};
+use crate::ContentHash;
+use crate::deposit::{FileKind, FileOrigin, PublisherStorage};
+
+impl Ledger {
+    /// Links each edition that the library no longer lists to the one that replaces it there.
+    pub(super) fn find_successors(&mut self, storage: &impl PublisherStorage) {
+        let editions = Vec::from_iter(self.records.values().filter(|record| record.is_edition()));
+        let find_successor = |old: &&Record| {
+            let new = editions.iter().find(|new| {
+                new.rank.is_some()
+                    && storage.is_successor(
+                        (&new.file, new.origin.as_ref()),
+                        (&old.file, old.origin.as_ref()),
+                    )
+            })?;
+            Some((old.file.hash, new.file.hash, new.origin.clone()))
+        };
+        let unlinked = editions.iter().filter(|old| old.rank.is_none() && old.successor.is_none());
+        for (old_hash, new_hash, origin) in Vec::from_iter(unlinked.filter_map(find_successor)) {
+            if let Some(old) = self.records.get_mut(&old_hash) {
+                // The removal of the successor's directory then includes an adopted edition.
+                (old.successor, old.origin) = (Some(new_hash), old.origin.take().or(origin));
+                self.needs_save = true;
+            }
+        }
+    }
+
+    /// Withdraws the superseded editions that are no longer needed.
+    pub(super) fn retire_editions(&mut self, is_report_current: bool) {
+        loop {
+            let hashes = self.select_hashes(|record| self.is_obsolete(record, is_report_current));
+            if hashes.is_empty() {
+                break;
+            }
+            hashes.iter().for_each(|hash| self.withdraw_record(hash));
+        }
+        let catalogs = self.records.values().filter(|record| record.is_catalog());
+        let shards = self.list_shards(catalogs.filter(|record| record.successor.is_some()));
+        for (hash, record) in &mut self.records {
+            record.is_superseded =
+                record.rank.is_none() && (record.successor.is_some() || shards.contains(hash));
+        }
+    }
+
+    /// Has the custodian delete `hash`, and the shards that only this file lists.
+    pub(super) fn withdraw_record(&mut self, hash: &ContentHash) {
+        let Some(removed) = self.records.remove(hash) else { return };
+        self.withdrawals.insert(*hash);
+        self.needs_save = true;
+        if removed.is_edition() {
+            let predecessors = self.records.values_mut().filter(|old| old.successor == Some(*hash));
+            predecessors.for_each(|old| old.successor = removed.successor);
+        }
+        if removed.is_catalog() {
+            let needed = self.list_shards(self.records.values().filter(|other| other.is_catalog()));
+            let unneeded = &self.list_shards([&removed].into_iter()) - &needed;
+            unneeded.iter().for_each(|hash| self.withdraw_record(hash));
+        }
+    }
+
+    /// Returns the shards of `catalogs` that the library does not list. A catalog whose members are
+    /// unknown may have any.
+    fn list_shards<'a>(&self, catalogs: impl Iterator<Item = &'a Record>) -> BTreeSet<ContentHash> {
+        let (mut members, mut has_unknown_members) = (BTreeSet::<&ContentHash>::new(), false);
+        for catalog in catalogs {
+            members.extend(catalog.iter_members());
+            has_unknown_members |= catalog.members.is_none();
+        }
+        self.select_hashes(|record| {
+            record.rank.is_none()
+                && record.get_kind() == FileKind::Shard
+                && (has_unknown_members || members.contains(&record.file.hash))
+        })
+    }
+
+    fn is_obsolete(&self, old: &Record, is_report_current: bool) -> bool {
+        let Some(new) = old.successor.and_then(|hash| self.records.get(&hash)) else {
+            return false;
+        };
+        let was_released = old
+            .get_release_serial()
+            .is_some_and(|serial| serial <= self.peak_released_serial.max(self.released_serial));
+        (old.names_withdrawn_file
+            && old.iter_members().any(|hash| !self.records.contains_key(hash)))
+            || self.is_usable(new)
+            || match old.get_state(self.released_serial) {
+                FileState::Waiting => {
+                    is_report_current && !was_released && !self.is_earlier_part(old, new)
+                }
+                FileState::Queued | FileState::Withheld | FileState::Released => false,
+            }
+    }
+
+    /// Returns whether the edition `record` is released, and so are its shards.
+    fn is_usable(&self, record: &Record) -> bool {
+        self.is_released(&record.file.hash)
+            && (!record.is_catalog() || record.iter_members().all(|hash| self.is_released(hash)))
+    }
+
+    /// Returns whether `new` adds files to `old`, and takes back nothing that is still secret. Then
+    /// `old` is released with its own files, or a publisher who deposits ahead would release none.
+    fn is_earlier_part(&self, old: &Record, new: &Record) -> bool {
+        let (Some(old_members), Some(new_members)) = (&old.members, &new.members) else {
+            return false;
+        };
+        let (old_members, new_members) =
+            (BTreeSet::from_iter(old_members), BTreeSet::from_iter(new_members));
+        old.file.name == new.file.name
+            && new_members.difference(&old_members).any(|member| !self.is_released(&member.hash))
+            && old_members.difference(&new_members).all(|member| self.is_released(&member.hash))
+    }
+
+    fn is_released(&self, hash: &ContentHash) -> bool {
+        let record = self.records.get(hash);
+        record.is_some_and(|record| record.get_state(self.released_serial) == FileState::Released)
+    }
+}
+
+impl Record {
+    pub(super) fn iter_members(&self) -> impl Iterator<Item = &ContentHash> {
+        self.members.iter().flatten().map(|member| &member.hash)
+    }
+
+    pub(super) fn is_recording(&self) -> bool {
+        self.get_kind() == FileKind::Recording
+    }
+
+    pub(super) fn is_collection(&self) -> bool {
+        self.get_kind() == FileKind::Collection
+    }
+
+    fn is_catalog(&self) -> bool {
+        self.get_kind() == FileKind::Catalog
+    }
+
+    fn is_edition(&self) -> bool {
+        !matches!(self.get_kind(), FileKind::Recording | FileKind::Shard)
+    }
+
+    fn get_kind(&self) -> FileKind {
+        match self.origin.as_ref().and_then(FileOrigin::get_path) {
+            Some(_) => FileKind::Recording,
+            None => FileKind::from_name(&self.file.name),
+        }
+    }
+}

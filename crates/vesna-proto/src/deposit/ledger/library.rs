@@ -1,0 +1,205 @@
+//! How the ledger follows the library.
+//!
+//! The custodian deletes a recording only after a command that named its content. Any other change
+//! at most *withholds* it, which the return of the content undoes.
+
+use std::collections::BTreeSet;
+
+use super::{FileState, Ledger, Record};
+use crate::ContentHash;
+use crate::deposit::{Absence, AbsentFile, FileOrigin, LibraryFile, PublisherStorage, Removal};
+
+/// For how long other content at the path of a deleted file counts as its new version, in seconds.
+/// An editor may delete the original before it exports. After that, or a restart, the name is reused.
+const REPLACEMENT_WINDOW_S: u64 = 3600;
+
+impl Ledger {
+    /// Follows the library at the time `unix_s`. `has_report` says that the custodian is connected,
+    /// and has reported what it offers.
+    pub(in crate::deposit) fn read_library(
+        &mut self,
+        storage: &mut impl PublisherStorage,
+        unix_s: u64,
+        has_report: bool,
+    ) {
+        // In this order, the list has nothing that a removal has taken out of the library.
+        let (removals, is_indexing) = (storage.take_removals(), storage.is_indexing());
+        self.records.values_mut().for_each(|record| record.rank = None);
+        for (rank, listed) in storage.list_library().into_iter().enumerate() {
+            self.record_listed(listed, rank, is_indexing);
+        }
+        removals.into_iter().for_each(|removal| self.apply_removal(removal));
+        self.apply_absences(storage, unix_s);
+        self.find_successors(storage);
+        self.apply_releases(has_report || unix_s < self.next_release_unix_s);
+        self.remove_records(|record| !record.is_listed() && !record.may_be_stored);
+        self.started_hash.take_if(|hash| !self.records.get(hash).is_some_and(Record::is_listed));
+    }
+
+    /// Makes the decisions that depend on what the custodian has released. Unless `is_report_current`,
+    /// it may have released any waiting file since its last report.
+    pub(in crate::deposit) fn apply_releases(&mut self, is_report_current: bool) {
+        for record in self.records.values_mut().filter(|record| record.is_deleted) {
+            let is_unreleased = record.get_release_serial().is_some_and(|serial| {
+                is_report_current && serial > self.peak_released_serial.max(self.released_serial)
+            });
+            if is_unreleased && !std::mem::replace(&mut record.is_withheld, true) {
+                self.needs_save = true;
+            }
+        }
+        self.retire_editions(is_report_current);
+    }
+
+    /// Withdraws the missing file `selected_hash`, or else all of them, and returns their number.
+    pub(in crate::deposit) fn withdraw_missing(
+        &mut self,
+        selected_hash: Option<ContentHash>,
+    ) -> usize {
+        if selected_hash.is_none() && std::mem::take(&mut self.is_list_lost) {
+            self.is_list_abandoned = true;
+        }
+        let hashes = self.select_hashes(|record| {
+            record.is_missing() && selected_hash.is_none_or(|hash| hash == record.file.hash)
+        });
+        self.withdraw_files(&hashes);
+        hashes.len()
+    }
+
+    pub(super) fn select_hashes(
+        &self,
+        is_selected: impl Fn(&Record) -> bool,
+    ) -> BTreeSet<ContentHash> {
+        let records = self.records.iter().filter(|(_, record)| is_selected(record));
+        records.map(|(&hash, _)| hash).collect()
+    }
+
+    pub(super) fn hide_files(&mut self, hashes: &BTreeSet<ContentHash>) {
+        for hash in hashes {
+            if let Some(record) = self.records.get_mut(hash) {
+                self.needs_save |= !std::mem::replace(&mut record.is_hidden, true);
+            }
+        }
+    }
+
+    fn record_listed(&mut self, listed: LibraryFile, rank: usize, is_indexing: bool) {
+        let LibraryFile { file, origin, file_id, members } = listed;
+        self.withdrawals.remove(&file.hash);
+        let create_record = || Record::new(file.clone(), !self.is_backlog_closed);
+        let record = self.records.entry(file.hash).or_insert_with(create_record);
+        if record.rank.is_none() {
+            record.members = matches!(origin, FileOrigin::Collection { .. }).then_some(members);
+            (record.file, record.origin, record.rank) = (file, Some(origin), Some(rank));
+            (record.file_id, record.successor, record.deleted_unix_s) = (file_id, None, None);
+            (record.is_deleted, record.is_withheld, record.is_disk_absent) = (false, false, false);
+            // Until a scan has ended, the index may still list content that was replaced.
+            record.is_hidden &= is_indexing;
+        }
+    }
+
+    fn apply_removal(&mut self, Removal { path, hashes, has_files }: Removal) {
+        let hashes = BTreeSet::from_iter(hashes);
+        let named_hashes = self.select_hashes(|record| {
+            let directory = record.origin.as_ref().and_then(FileOrigin::get_directory);
+            let is_removed_collection = directory.is_some_and(|directory| match has_files {
+                true => directory.starts_with(&path),
+                false => directory == path,
+            });
+            record.rank.is_none() && (is_removed_collection || hashes.contains(&record.file.hash))
+        });
+        self.withdraw_files(&named_hashes);
+        if has_files {
+            // The library no longer had these, so the custodian may have their only copies.
+            let missing_hashes =
+                self.select_hashes(|record| record.rank.is_none() && record.is_file_in(&path));
+            self.exclude_files(&missing_hashes);
+        }
+    }
+
+    fn apply_absences(&mut self, storage: &impl PublisherStorage, unix_s: u64) {
+        let records = self.records.values().filter(|record| record.rank.is_none());
+        let files = Vec::from_iter(records.map(|record| AbsentFile {
+            hash: record.file.hash,
+            path: record.origin.as_ref().and_then(FileOrigin::get_path).map(Into::into),
+            file_id: record.file_id,
+        }));
+        let [mut withdrawn, mut excluded, mut replaced] = [(); 3].map(|()| BTreeSet::new());
+        for (AbsentFile { hash, .. }, absence) in files.iter().zip(storage.explain_absences(&files))
+        {
+            let Some(record) = self.records.get_mut(hash) else { continue };
+            record.is_disk_absent = absence == Absence::DiskAbsent;
+            let is_name_reused = record.is_deleted
+                && record.deleted_unix_s.is_none_or(|time| time + REPLACEMENT_WINDOW_S <= unix_s);
+            match absence {
+                // An old disk or a backup may have a withdrawal that the user has undone since.
+                Absence::Withdrawn if record.origin.is_some() => _ = withdrawn.insert(*hash),
+                Absence::Withdrawn | Absence::Excluded if !record.is_hidden => {
+                    _ = excluded.insert(*hash)
+                }
+                Absence::Edited => _ = replaced.insert(*hash),
+                Absence::Overwritten if !is_name_reused => _ = replaced.insert(*hash),
+                Absence::Deleted if !record.is_deleted => {
+                    (record.is_deleted, record.deleted_unix_s) = (true, Some(unix_s));
+                    // Without a serial, its commit is unconfirmed, and must not be released.
+                    record.is_withheld |= record.serial.is_none();
+                    self.needs_save |= record.may_be_stored || record.serial.is_some();
+                }
+                _ => {}
+            }
+        }
+        // The ledger may have no record of the member that has made an edition outdated.
+        withdrawn.extend(self.select_hashes(|record| {
+            record.rank.is_none() && record.iter_members().any(|hash| storage.is_withdrawn(hash))
+        }));
+        self.withdraw_files(&withdrawn);
+        self.exclude_files(&excluded);
+        self.hide_files(&replaced);
+    }
+
+    /// Hides the files with `hashes`, and the editions that may name one of them.
+    fn exclude_files(&mut self, hashes: &BTreeSet<ContentHash>) {
+        self.hide_files(hashes);
+        self.hide_files(
+            &self.select_hashes(|record| record.rank.is_none() && record.may_name_any(hashes)),
+        );
+    }
+
+    /// Withdraws the files with `hashes`, and the editions that name one of them, unless the library
+    /// lists those. A file that has a new version at the same path leaves the editions alone.
+    fn withdraw_files(&mut self, hashes: &BTreeSet<ContentHash>) {
+        if hashes.is_empty() {
+            return;
+        }
+        let listed_origins = BTreeSet::from_iter(
+            self.records.values().filter_map(|record| record.rank.and(record.origin.as_ref())),
+        );
+        let recordings = self.select_hashes(|record| {
+            hashes.contains(&record.file.hash)
+                && record.is_recording()
+                && record.origin.as_ref().is_none_or(|origin| !listed_origins.contains(origin))
+        });
+        hashes.iter().for_each(|hash| self.withdraw_record(hash));
+        for hash in self.select_hashes(|record| record.may_name_any(&recordings)) {
+            let Some(record) = self.records.get_mut(&hash) else { continue };
+            match (record.rank, &record.members) {
+                (Some(_), _) => record.names_withdrawn_file = true,
+                (None, Some(_)) => self.withdraw_record(&hash),
+                (None, None) => record.is_hidden = true,
+            }
+        }
+    }
+}
+
+impl Record {
+    /// Returns whether this is a collection that names one of `hashes`, or whose members are unknown.
+    fn may_name_any(&self, hashes: &BTreeSet<ContentHash>) -> bool {
+        match self.members {
+            Some(_) => self.iter_members().any(|hash| hashes.contains(hash)),
+            None => !hashes.is_empty() && self.is_collection(),
+        }
+    }
+
+    /// Returns whether the backlog waits for this file, whose disk was unplugged before its transfer.
+    pub(super) fn is_awaited(&self) -> bool {
+        self.is_backlog && self.is_disk_absent && self.get_state(0) == FileState::Queued
+    }
+}

@@ -1,0 +1,170 @@
+//! Ends the deposits of former custodians.
+//!
+//! The publisher lists such a deposit before it ends it, and leaves the files that it does not know:
+//! its own disk may be old. It repeats that on every connection, since the custodian's may be.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::{CustodianLink, Publisher};
+use crate::deposit::message::{Refusal, Request, Response};
+use crate::deposit::{Ledger, MAX_FILE_COUNT, PublisherStorage, StoredFile};
+use crate::{ContentHash, LinkId, Time};
+
+/// An earlier custodian, and what the user has told it to delete.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerCustodian {
+    #[serde(flatten)]
+    pub(super) custodian: CustodianLink,
+    /// The highest serial of the files to delete. `None` if the user has given up an unknown list.
+    pub(super) last_serial: Option<u64>,
+    /// The withdrawals that it had not confirmed.
+    #[serde(default)]
+    pub(super) withdrawals: BTreeSet<ContentHash>,
+    /// Whether it has confirmed the deletion.
+    #[serde(default)]
+    pub(super) is_ended: bool,
+}
+
+/// What a former custodian has done with its deposit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FormerState {
+    /// It has not confirmed the deletion.
+    Pending,
+    /// It keeps files that this node does not know.
+    HasUnknownFiles,
+    /// It has confirmed the deletion.
+    Ended,
+}
+
+/// The next request on a connection to a former custodian.
+#[derive(Default)]
+pub(super) enum Step {
+    #[default]
+    Hello,
+    List(Vec<StoredFile>),
+    /// Deletes the known files of a deposit that has others.
+    Withdraw(Vec<ContentHash>),
+    End {
+        last_serial: u64,
+    },
+    /// Waits for a notice or for the next connection.
+    Failed,
+    Done,
+}
+
+impl FormerCustodian {
+    pub(super) fn new(custodian: CustodianLink, ledger: &Ledger) -> Self {
+        Self {
+            custodian,
+            last_serial: ledger.get_last_known_serial(),
+            withdrawals: ledger.withdrawals.clone(),
+            is_ended: false,
+        }
+    }
+
+    fn may_delete(&self, storage: &impl PublisherStorage, stored: &StoredFile) -> bool {
+        self.last_serial.is_none_or(|serial| stored.serial <= serial)
+            || self.withdrawals.contains(&stored.file.hash)
+            || (!self.is_ended && storage.has_file(&stored.file.hash))
+    }
+}
+
+impl Publisher {
+    /// Returns the state of the deposit at `link`, if that friend is a former custodian.
+    pub fn get_former_state(&self, link: LinkId) -> Option<FormerState> {
+        let is_ended = self.find_former(link)?.is_ended;
+        Some(match self.connections.get(&link).map(|connection| &connection.former_step) {
+            Some(Step::Withdraw(hashes)) if hashes.is_empty() => FormerState::HasUnknownFiles,
+            _ if is_ended => FormerState::Ended,
+            _ => FormerState::Pending,
+        })
+    }
+
+    pub(super) fn find_former(&self, link: LinkId) -> Option<&FormerCustodian> {
+        let mut formers = self.choice.former_custodians.iter();
+        formers.find(|former| former.custodian.link() == link && !self.is_custodian(link))
+    }
+
+    pub(super) fn poll_former_request(&self) -> Option<(LinkId, Request)> {
+        self.connections.iter().find_map(|(&link, connection)| {
+            let key = self.find_former(link)?.custodian.key;
+            let request = match &connection.former_step {
+                _ if connection.unanswered_count > 0 => return None,
+                Step::Hello => Request::Hello { key, schedule: self.choice.schedule },
+                Step::List(files) => {
+                    Request::List { after: files.last().map(|stored| stored.file.hash) }
+                }
+                Step::Withdraw(hashes) if !hashes.is_empty() => {
+                    Request::Withdraw(hashes.iter().copied().take(u8::MAX.into()).collect())
+                }
+                Step::End { .. } => Request::End { key },
+                Step::Withdraw(_) | Step::Failed | Step::Done => return None,
+            };
+            Some((link, request))
+        })
+    }
+
+    pub(super) fn handle_former_response(
+        &mut self,
+        storage: &mut impl PublisherStorage,
+        link: LinkId,
+        response: Result<Response, Refusal>,
+    ) {
+        let Some(connection) = self.connections.get_mut(&link) else { return };
+        let step = std::mem::take(&mut connection.former_step);
+        let Some(former) = self.find_former(link) else { return };
+        let step = match (step, response) {
+            // The end also takes back the request that the key has made.
+            (Step::Hello | Step::List(_), Err(Refusal::NotAccepted)) => {
+                Step::End { last_serial: 0 }
+            }
+            (Step::Hello, _) => Step::List(Vec::new()),
+            (Step::List(files), Ok(Response::Page(page))) if page.is_empty() => {
+                let serials = files.iter().map(|stored| stored.serial);
+                let last_serial =
+                    serials.filter(|&serial| serial != StoredFile::WITHHELD_SERIAL).max();
+                let known = files.iter().filter(|stored| former.may_delete(storage, stored));
+                let hashes = Vec::from_iter(known.map(|stored| stored.file.hash));
+                match hashes.len() == files.len() {
+                    true => Step::End { last_serial: last_serial.unwrap_or(0) },
+                    false => Step::Withdraw(hashes),
+                }
+            }
+            (Step::List(mut files), Ok(Response::Page(page))) if files.len() < MAX_FILE_COUNT => {
+                files.extend(page);
+                Step::List(files)
+            }
+            (Step::Withdraw(hashes), Ok(_)) => {
+                Step::Withdraw(hashes.into_iter().skip(u8::MAX.into()).collect())
+            }
+            (Step::End { last_serial }, Ok(_)) => {
+                self.record_end(storage, former.custodian, last_serial);
+                Step::Done
+            }
+            _ => Step::Failed,
+        };
+        self.connections.entry(link).and_modify(|connection| connection.former_step = step);
+    }
+
+    fn record_end(
+        &mut self,
+        storage: &mut impl PublisherStorage,
+        custodian: CustodianLink,
+        last_serial: u64,
+    ) {
+        let mut formers = self.choice.former_custodians.iter_mut();
+        let Some(former) = formers.find(|former| former.custodian == custodian && !former.is_ended)
+        else {
+            return;
+        };
+        former.last_serial = former.last_serial.max(Some(last_serial));
+        (former.withdrawals, former.is_ended) = (BTreeSet::new(), true);
+        // After a failure, the first connection after the next start confirms the end again.
+        storage.save_choice(&self.choice).ok();
+        if self.ledger.id == Some(custodian.key.to_id()) {
+            (self.ledger, self.save_at) = (Ledger::new(None), Some(Time::ZERO));
+        }
+    }
+}
