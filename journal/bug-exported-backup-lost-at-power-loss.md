@@ -16,7 +16,8 @@ a wipe, or a redirect that erases the key.
 ## Fix
 
 It calls `vesna_store::create_file`, as `publisher revoke --output` now does too. That also gives it the downloads' way of renaming on file
-systems without hard links, such as a stick with exFAT.
+systems without hard links, such as a stick with exFAT, on which a later
+independent test saw every export fail.
 
 ## Cost
 

@@ -2,7 +2,7 @@
 
 ## Found by
 
-An independent test of the operator's tools.
+An independent test of the operator's tools. Another found the case of the passphrase.
 
 ## Symptom
 

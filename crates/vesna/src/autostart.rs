@@ -14,7 +14,10 @@ static PROGRAM_PATH: LazyLock<Option<PathBuf>> = LazyLock::new(find_program_path
 const DISABLING_LINES: [&str; 2] = ["Hidden=true", "X-GNOME-Autostart-enabled=false"];
 
 pub(crate) fn is_enabled(data_directory: &Path) -> Result<bool> {
-    let entry = build_entry(data_directory)?;
+    is_entry_enabled(&build_entry(data_directory)?)
+}
+
+fn is_entry_enabled(entry: &AutoLaunch) -> Result<bool> {
     let path = format!(".config/autostart/{}.desktop", entry.get_app_name());
     let text = dirs::home_dir().and_then(|home| fs::read_to_string(home.join(path)).ok());
     let is_disabled = text.unwrap_or_default().lines().any(|line| DISABLING_LINES.contains(&line));
@@ -25,12 +28,16 @@ pub(crate) fn add_entry(data_directory: &Path) -> Result<()> {
     build_entry(data_directory)?.enable().context("cannot write the login entry")
 }
 
-/// Removes the entry, also one that the system's own settings have turned off.
+/// Removes the entry, also one that the system's own settings have turned off. `data_directory`
+/// must still exist.
 pub(crate) fn remove_entry(data_directory: &Path) -> Result<()> {
     if dirs::home_dir().is_none() {
         return Ok(());
     }
-    let entry = build_entry(data_directory)?;
+    list_stored_entries(data_directory)?.iter().try_for_each(disable_entry)
+}
+
+fn disable_entry(entry: &AutoLaunch) -> Result<()> {
     // `auto_launch` writes the entry's name to this key too, and never removes it. It may be absent.
     #[cfg(windows)]
     let _ = (windows_registry::CURRENT_USER.options().write())
@@ -42,17 +49,40 @@ pub(crate) fn remove_entry(data_directory: &Path) -> Result<()> {
 /// Points an enabled entry to this program, since an upgrade may have another path. Every start
 /// calls it, and no failure here prevents one.
 pub(crate) fn refresh_entry(data_directory: &Path) {
-    if is_enabled(data_directory).unwrap_or(false) {
-        let _ = add_entry(data_directory);
+    let Ok(entries) = list_stored_entries(data_directory) else { return };
+    if entries.iter().any(|entry| is_entry_enabled(entry).unwrap_or(false))
+        && add_entry(data_directory).is_ok()
+    {
+        let _ = entries[1..].iter().try_for_each(disable_entry);
     }
 }
 
-/// Each data directory has an entry of its own.
+/// Each data directory has one entry, however its path is spelled.
 fn build_entry(data_directory: &Path) -> Result<AutoLaunch> {
+    let canonical_path = data_directory.canonicalize();
+    build_named_entry(data_directory, canonical_path.as_deref().unwrap_or(data_directory))
+}
+
+/// Returns the entry, and then those that release 0.2.0 named after a path as it was typed.
+fn list_stored_entries(data_directory: &Path) -> Result<Vec<AutoLaunch>> {
+    let mut entries = vec![build_entry(data_directory)?];
+    let normal_path: PathBuf = data_directory.components().collect();
+    for path in [data_directory, &normal_path, &normal_path.join("")] {
+        let entry = build_named_entry(data_directory, path)?;
+        if entry.get_app_name() != entries[0].get_app_name() {
+            entries.push(entry);
+        }
+    }
+    Ok(entries)
+}
+
+/// Returns the entry that starts `data_directory`, and is named after `name_path`.
+fn build_named_entry(data_directory: &Path, name_path: &Path) -> Result<AutoLaunch> {
+    let name_hash = blake3::hash(name_path.to_string_lossy().as_bytes());
     let directory = data_directory.to_string_lossy();
     let program_path = PROGRAM_PATH.as_ref().context("cannot find this program's path")?;
     Ok(AutoLaunchBuilder::new()
-        .set_app_name(&format!("vesna-{:.8}", blake3::hash(directory.as_bytes()).to_hex()))
+        .set_app_name(&format!("vesna-{:.8}", name_hash.to_hex()))
         .set_app_path(&program_path.to_string_lossy())
         .set_args(&["--data-dir", &directory, "start", "--at-login"])
         .set_linux_launch_mode(LinuxLaunchMode::XdgAutostart)

@@ -141,15 +141,17 @@ pub(crate) fn convert_limit(limit_kbit: u64) -> Option<u64> {
 
 /// Stores the values in which `new` differs from `old`. An absent file is created in full.
 pub(crate) fn save_changes(data_directory: &Path, old: &Config, new: &Config) -> Result<()> {
-    save_changed_text(data_directory, read_text(data_directory)?.as_deref(), old, new)
+    save_changed_text(data_directory, read_text(data_directory)?.as_deref(), old, new, &[])
 }
 
-/// Like [`save_changes`], but starts from `text` instead of the stored file.
+/// Like [`save_changes`], but starts from `text`, and also stores the settings `forced_names`. The
+/// user may have edited those in the file since `old` was loaded.
 pub(crate) fn save_changed_text(
     data_directory: &Path,
     text: Option<&str>,
     old: &Config,
     new: &Config,
+    forced_names: &[String],
 ) -> Result<()> {
     let path = get_path(data_directory);
     let base = text.unwrap_or(TEMPLATE);
@@ -165,7 +167,8 @@ pub(crate) fn save_changed_text(
     };
     let (old_values, new_values) = (serialize(old)?, serialize(new)?);
     for (key, item) in new_values.iter() {
-        if text.is_none() || old_values[key].to_string() != item.to_string() {
+        let is_forced = forced_names.iter().any(|name| name == key);
+        if text.is_none() || is_forced || old_values[key].to_string() != item.to_string() {
             replace_value(&mut document[key], item.clone());
         }
     }
@@ -173,7 +176,7 @@ pub(crate) fn save_changed_text(
     parse(&text)?;
     write_text(data_directory, &text)
         .with_context(|| format!("cannot write {}", path.display()))?;
-    update_proxy_marker(data_directory, new);
+    update_proxy_marker(data_directory, &load_text(data_directory, &text)?);
     Ok(())
 }
 

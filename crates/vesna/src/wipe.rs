@@ -15,7 +15,8 @@ use crate::{autostart, config, login_file, process};
 
 /// Deletes all that a stopped node has stored, and `data_directory` unless it has other files.
 pub(crate) fn delete_directory(data_directory: &Path) -> Result<()> {
-    let store_result = vesna_node::wipe(data_directory).map_err(Into::into);
+    let store_result = vesna_node::wipe(data_directory)
+        .context("the wipe is incomplete, and the keys may be intact");
     let [config_copy, marker_copy] = [config::FILE_NAME, config::PROXY_MARKER_NAME]
         .map(|name| format!("{name}{}", vesna_store::REPLACEMENT_SUFFIX));
     let names = [
@@ -32,9 +33,10 @@ pub(crate) fn delete_directory(data_directory: &Path) -> Result<()> {
         .chain(ENDPOINT_FILE_NAMES)
         .map(|name| delete_file(&data_directory.join(name)));
     let result = results.fold(store_result, Result::and);
+    let entry_result = autostart::remove_entry(data_directory);
     remove_empty_directories(data_directory);
     login_file::delete_visible_file(data_directory);
-    result.and(autostart::remove_entry(data_directory))
+    result.and(entry_result)
 }
 
 /// Removes `data_directory`, unless it has downloads or other files of the user's.

@@ -1,8 +1,9 @@
 # shellcheck shell=bash
 # Settings, new nodes and exported files after a power loss that follows their confirmation.
+# shellcheck disable=SC2154 # tests/disk/run sets the variables.
 
 tests+=(settings_survive_a_power_loss new_node_survives_a_power_loss
-    exported_files_survive_a_power_loss)
+    exported_files_survive_a_power_loss wipe_ends_a_node_on_a_read_only_disk)
 
 test_settings_survive_a_power_loss() {
     mount_image settings 32M
@@ -50,4 +51,16 @@ test_exported_files_survive_a_power_loss() {
     discard_unflushed_writes stick
     [[ -s stick/key ]] || fail "the publishing key is lost"
     kill_node exporter
+}
+
+test_wipe_ends_a_node_on_a_read_only_disk() {
+    mount_image aborted 32M
+    run_quietly aborted init --listen 127.0.0.1:0
+    start_node aborted
+    kill -STOP "${pids[aborted]}"
+    mount -o remount,abort aborted
+    ! run_quietly aborted wipe --yes || fail "the wipe reports success"
+    grep -qF "the keys may be intact" output || fail "the wipe does not name the risk: $(cat output)"
+    flock --nonblock 0 <aborted/data/run.lock || fail "the node still runs"
+    kill_node aborted
 }

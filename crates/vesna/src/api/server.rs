@@ -123,7 +123,10 @@ impl Drop for Server {
 pub(crate) fn lock_data_directory(data_directory: &Path) -> Result<Option<File>> {
     let path = data_directory.join(LOCK_FILE_NAME);
     let describe_failure = || format!("cannot lock {}", path.display());
-    let file = File::create(&path).with_context(describe_failure)?;
+    // A lock needs no write access, and a wipe must be able to end a node on a read-only disk.
+    let file = File::create(&path)
+        .or_else(|error| File::open(&path).or(Err(error)))
+        .with_context(describe_failure)?;
     match file.try_lock() {
         Ok(()) => Ok(Some(file)),
         Err(TryLockError::WouldBlock) => Ok(None),

@@ -7,7 +7,7 @@ use vesna_node::Config;
 
 use super::error::ApiError;
 use super::routes::{App, AppRouter, Input, JsonResult, resolve_path};
-use crate::config::{convert_error, convert_limit, save_changes};
+use crate::config::{convert_error, convert_limit, read_text, save_changed_text};
 
 pub(super) fn build_router() -> AppRouter {
     Router::new().route("/api/settings", get(get_settings).patch(patch_settings))
@@ -21,12 +21,16 @@ async fn get_settings(app: App) -> JsonResult<Config> {
 async fn patch_settings(app: App, Input(changes): Input<Map<String, Value>>) -> JsonResult<Config> {
     let data_directory = app.data_directory.lock().await;
     let old = app.node.get_config().await?;
+    let names = Vec::from_iter(changes.keys().cloned());
     let new = merge_changes(&old, changes)?;
     app.node.check_config(new.clone()).await?;
+    let text = read_text(&data_directory).map_err(convert_error)?;
     // Applying a value can delete copies or dial without a proxy, which no failed save could undo.
-    save_changes(&data_directory, &old, &new).map_err(convert_error)?;
+    save_changed_text(&data_directory, text.as_deref(), &old, &new, &names)
+        .map_err(convert_error)?;
     if let Err(error) = app.node.set_config(new.clone()).await {
-        save_changes(&data_directory, &new, &old).map_err(convert_error)?;
+        save_changed_text(&data_directory, text.as_deref(), &old, &old, &[])
+            .map_err(convert_error)?;
         return Err(error.into());
     }
     Ok(Json(new))

@@ -48,5 +48,10 @@ async fn rotate_key(app: App) -> JsonResult<()> {
 }
 
 async fn shut_down(app: App) -> JsonResult<()> {
-    Ok(Json(app.node.shut_down().await?))
+    // A wipe has begun in a directory that is not initialized, and must not wait.
+    if !vesna_store::is_initialized(&app.data_directory.lock().await) {
+        return Ok(Json(app.node.shut_down().await?));
+    }
+    app.node.drain();
+    Ok(Json(app.node.wait_until_stopped().await?))
 }

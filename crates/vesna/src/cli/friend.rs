@@ -173,33 +173,34 @@ fn accept_invite(
 }
 
 fn verify_friend(client: &Client, mut request: VerifyRequest, format: Format) -> Result<()> {
-    if request.safety_number.is_empty() && can_prompt() {
-        let name = &request.name;
+    if can_prompt() {
         let FriendList { friends } = client.get("friends")?;
-        let friend = friends
-            .into_iter()
-            .find(|friend| friend.name.to_lowercase() == name.trim().to_lowercase());
-        // Without a number, the node's refusal names the cause.
-        if let Some(number) = friend.and_then(|friend| friend.safety_number) {
-            print_notice(format_args!("Safety number: {number}"));
-            let question = format!("Has {name} read you the same number, by phone or in person?");
-            ensure!(
-                confirm_action(&question)?,
-                "{name} stays unverified; if the numbers differ, remove this friend"
-            );
-            request.safety_number = number;
+        let name = request.name.trim().to_lowercase();
+        // For an unknown friend, or one without a number, the node's refusal names the cause.
+        if let Some(Friend { name, safety_number: Some(number), is_entry, .. }) =
+            friends.into_iter().find(|friend| friend.name.to_lowercase() == name)
+        {
+            if request.safety_number.is_empty() {
+                print_notice(format_args!("Safety number: {number}"));
+                let question =
+                    format!("Has {name} read you the same number, by phone or in person?");
+                ensure!(
+                    confirm_action(&question)?,
+                    "{name} stays unverified; if the numbers differ, remove this friend"
+                );
+                request.safety_number = number;
+            }
+            // Verifying makes a fallback entry a full one, so the answer must come first.
+            if request.is_entry.is_none() && format == Format::Text {
+                print_notice(ENTRY_NOTICE);
+                let hint = if is_entry { "Y/n" } else { "y/N" };
+                request.is_entry = prompt_answer(&format!(
+                    "May {name} know what you listen to and share, and be an entry? [{hint}] "
+                ))?;
+            }
         }
     }
-    let mut friend: Friend = client.post("friends/verify", &request)?;
-    if request.is_entry.is_none() && format == Format::Text && can_prompt() {
-        print_notice(ENTRY_NOTICE);
-        let hint = if friend.is_entry { "Y/n" } else { "y/N" };
-        let name = &friend.name;
-        let prompt =
-            format!("May {name} know what you listen to and share, and be an entry? [{hint}] ");
-        request.is_entry = prompt_answer(&prompt)?;
-        friend = client.post("friends/verify", &request)?;
-    }
+    let friend: Friend = client.post("friends/verify", &request)?;
     let role = if friend.is_entry { "an entry" } else { "not an entry" };
     format.print_outcome(&friend, format_args!("{} is verified. They are {role}.", friend.name))?;
     report_missing_entry(client)

@@ -15,7 +15,7 @@ use vesna_node::{ContentHash, Download, Link, LinkError, SearchResult, Selection
 use self::watcher::Watcher;
 use super::download::{describe_name, describe_offer_time, list_edition_notices};
 use super::make_absolute;
-use super::output::{Format, format_count, prompt_line};
+use super::output::{Format, format_count, prompt_text};
 use super::search::collect_results;
 use crate::api::Client;
 use crate::api::types::{DownloadBatch, DownloadItem};
@@ -127,7 +127,7 @@ fn convert_result(SearchResult { file, .. }: SearchResult) -> DownloadItem {
 fn collect_items(mut arguments: Vec<String>) -> Result<Vec<DownloadItem>> {
     if arguments.is_empty() {
         arguments.push(match io::stdin().is_terminal() {
-            true => prompt_line("Hash or link: ")?,
+            true => prompt_text("Hash or link: ")?,
             false => STDIN_ARGUMENT.to_owned(),
         });
     }

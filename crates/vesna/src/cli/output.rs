@@ -85,29 +85,68 @@ pub(crate) fn prompt_line(question: &str) -> io::Result<String> {
     Ok(answer.trim().to_owned())
 }
 
-/// Asks a question on stderr, and returns the lines that are typed before an empty one.
+/// Asks a question on stderr, and returns the line that is typed, or all lines that are pasted.
 ///
-/// Pasted lines that are left unread would reach the shell, and its history.
+/// Pasted lines that are left unread would reach the shell, which runs and records them.
+pub(crate) fn prompt_text(question: &str) -> io::Result<String> {
+    let text = [prompt_line(question)?, read_pending_input()?].join("\n");
+    Ok(text.trim().to_owned())
+}
+
+/// Like [`prompt_text`], but goes on until the last line is an empty one.
 pub(crate) fn prompt_paragraph(question: &str) -> io::Result<String> {
-    let mut lines = vec![prompt_line(question)?];
-    while lines.last().is_some_and(|line| !line.is_empty()) {
-        lines.push(prompt_line("")?);
+    let mut text = prompt_line(question)? + "\n" + &read_pending_input()?;
+    while !(text.ends_with('\n') && text.lines().next_back().unwrap_or_default().trim().is_empty())
+    {
+        text += &(prompt_line("")? + "\n" + &read_pending_input()?);
     }
-    Ok(lines.join("\n"))
+    Ok(text)
+}
+
+/// Returns what the terminal delivers until it pauses for 0.1 s, also an unfinished line.
+fn read_pending_input() -> io::Result<String> {
+    #[cfg(unix)]
+    if io::stdin().is_terminal() {
+        use rustix::termios::{
+            LocalModes, OptionalActions, SpecialCodeIndex, tcgetattr, tcsetattr,
+        };
+
+        let original = tcgetattr(io::stdin())?;
+        let mut unbuffered = original.clone();
+        unbuffered.local_modes.remove(LocalModes::ICANON);
+        unbuffered.special_codes[SpecialCodeIndex::VMIN] = 0;
+        unbuffered.special_codes[SpecialCodeIndex::VTIME] = 1;
+        tcsetattr(io::stdin(), OptionalActions::Now, &unbuffered)?;
+        let text = io::read_to_string(io::stdin());
+        tcsetattr(io::stdin(), OptionalActions::Now, &original)?;
+        // A pending Ctrl-D is read as itself, or on Linux as a zero byte.
+        return Ok(text?.replace(['\0', '\u{4}'], ""));
+    }
+    Ok(String::new())
 }
 
 /// Asks a question whose default answer is no.
 pub(crate) fn confirm_action(question: &str) -> io::Result<bool> {
-    Ok(prompt_answer(&format!("{question} [y/N] "))? == Some(true))
+    Ok(parse_answer(&prompt_line(&format!("{question} [y/N] "))?) == Some(true))
 }
 
-/// Asks for a yes or a no. Any other answer is `None`.
+/// Asks until the answer is a yes, a no, or empty, which is `None`.
 pub(crate) fn prompt_answer(prompt: &str) -> io::Result<Option<bool>> {
-    Ok(match prompt_line(prompt)?.to_lowercase().as_str() {
+    loop {
+        let line = prompt_line(prompt)?;
+        match parse_answer(&line) {
+            None if !line.is_empty() => print_notice("Answer y or n."),
+            answer => return Ok(answer),
+        }
+    }
+}
+
+fn parse_answer(line: &str) -> Option<bool> {
+    match line.to_lowercase().as_str() {
         "y" | "yes" | "д" | "да" => Some(true),
         "n" | "no" | "н" | "нет" => Some(false),
         _ => None,
-    })
+    }
 }
 
 /// Formats a number of bytes for people.

@@ -16,7 +16,7 @@ use vesna_node::{
     Suggestion, Tags,
 };
 
-use super::output::{Format, can_prompt, format_count, format_size, print_notice, prompt_line};
+use super::output::{Format, can_prompt, format_count, format_size, print_notice, prompt_text};
 use crate::api::Client;
 use crate::api::types::{MAX_SEARCH_TIMEOUT_S, SearchRequest};
 
@@ -65,7 +65,11 @@ pub(super) fn run_search(
     format: Format,
 ) -> Result<()> {
     let SearchArguments { words, timeout_s, more } = arguments;
-    let query = if words.is_empty() { prompt_line("Search for: ")? } else { words.join(" ") };
+    let query = if words.is_empty() {
+        prompt_text("Search for: ")?.replace('\n', " ")
+    } else {
+        words.join(" ")
+    };
     let request = SearchRequest { query, timeout_s, progress: true, more };
     let is_pipe = format == Format::Text && !io::stdout().is_terminal();
     let (mut results, mut printed) = (HashMap::new(), HashSet::new());

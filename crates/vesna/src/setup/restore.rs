@@ -87,7 +87,7 @@ impl RestorePlan {
     pub(crate) fn apply(self, data_directory: &Path, passphrase: &str) -> Result<usize> {
         let directory = create_directory(data_directory, Some(passphrase))?;
         let Self { backup, base_text, base, new } = self;
-        config::save_changed_text(data_directory, base_text.as_deref(), &base, &new)?;
+        config::save_changed_text(data_directory, base_text.as_deref(), &base, &new, &[])?;
         Ok(backup.restore(&directory)?)
     }
 }

@@ -32,6 +32,8 @@ mod settings;
 #[cfg(unix)]
 mod sharing;
 mod signed_directory;
+#[cfg(target_os = "linux")]
+mod terminal;
 mod upgrade;
 mod upgrade_12702c6;
 mod upgrade_fb2d487;

@@ -2,6 +2,9 @@
 
 use std::fs;
 use std::net::UdpSocket;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use ureq::http::Method;
@@ -9,7 +12,7 @@ use vesna::api::Client;
 
 use crate::backup::{export_to_new_home, import_and_run};
 use crate::downloads::connect_client;
-use crate::harness::{TestNode, start_line, wait_until};
+use crate::harness::{TestNode, WAIT_TIMEOUT, start_line, wait_until};
 
 const PASSPHRASE: [&str; 2] = ["--passphrase-file", "passphrase.txt"];
 
@@ -165,4 +168,61 @@ fn setting_that_cannot_be_saved_is_never_applied() {
     fs::write(&path, text).unwrap();
     node.stop_process();
     assert!(fs::read(&key_path).ok() == Some(key), "the mirror was destroyed");
+}
+
+#[test]
+fn confirmed_setting_replaces_an_edit_of_the_file() {
+    let mut node = TestNode::start();
+    let text = String::from_utf8(node.read_file("data/config.toml")).unwrap();
+    let edited = text
+        .replace("mirror_quota_gb = 0", "mirror_quota_gb = 50")
+        .replace("monthly_quota_gb = 0", "monthly_quota_gb = 7");
+    node.write_file("data/config.toml", edited.as_bytes());
+    node.expect_success(&["mirror", "quota", "0"]);
+    node.stop_process();
+    node.run(&[]);
+    let settings: Value = connect_client(&node).get("settings").unwrap();
+    assert_eq!(settings["mirror_quota_gb"], 0);
+    assert_eq!(settings["monthly_quota_gb"], 7, "an edit of another setting is lost");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn wipe_removes_the_login_entry_however_the_directory_is_spelled() {
+    for spelling in ["data/", "link", "data/../data"] {
+        let node = TestNode::start();
+        std::os::unix::fs::symlink("data", node.resolve_path("link")).unwrap();
+        let request = json!({ "is_enabled": true });
+        connect_client(&node).call::<Value>(Method::PUT, "autostart", &request).unwrap();
+        let count_entries =
+            || fs::read_dir(node.resolve_path(".config/autostart")).unwrap().count();
+        assert_eq!(count_entries(), 1);
+        node.expect_success(&["wipe", "--yes", "--data-dir", spelling]);
+        assert_eq!(count_entries(), 0, "{spelling}");
+    }
+}
+
+#[test]
+fn stop_lets_the_hits_of_running_searches_pass() {
+    let [searcher, mut relay, _other] = start_line();
+    let is_done = AtomicBool::new(false);
+    let stop_duration = thread::scope(|scope| {
+        scope.spawn(|| {
+            let client = connect_client(&searcher);
+            let deadline = Instant::now() + WAIT_TIMEOUT;
+            while !is_done.load(Ordering::Relaxed) && Instant::now() < deadline {
+                let request = json!({ "query": format!("word{}", rand::random::<u32>()) });
+                let stream = client.open_stream::<Value>(Method::POST, "search", &request).unwrap();
+                // Five times the rate at which a relay drains.
+                thread::sleep(Duration::from_millis(20));
+                drop(stream);
+            }
+        });
+        thread::sleep(Duration::from_secs(6));
+        let start_time = Instant::now();
+        relay.stop_process();
+        is_done.store(true, Ordering::Relaxed);
+        start_time.elapsed()
+    });
+    assert!(stop_duration >= Duration::from_secs(2), "the relay did not drain: {stop_duration:?}");
 }

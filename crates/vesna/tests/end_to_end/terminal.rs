@@ -1,0 +1,53 @@
+//! What is typed or pasted at the prompts, on a pseudoterminal.
+
+use std::io::Write;
+use std::process::{Command, Stdio};
+
+use crate::harness::{TestNode, get_binary_path, start_line, wait_until};
+
+/// Runs `vesna ARGUMENTS` with `input` as pasted text. Returns what the shell would then read.
+fn run_in_terminal(node: &TestNode, arguments: &str, input: &str) -> String {
+    let script = format!(
+        r#""$VESNA" --data-dir data {arguments}; stty -icanon min 0 time 2; cat >unread-input"#
+    );
+    // `script` of util-linux runs the command on a pseudoterminal.
+    let mut process = Command::new("script")
+        .args(["--quiet", "--command", &script, "/dev/null"])
+        .env("VESNA", get_binary_path())
+        .env("SHELL", "/bin/sh")
+        .current_dir(node.resolve_path(""))
+        .stdin(Stdio::piped())
+        .stdout(Stdio::null())
+        .spawn()
+        .unwrap();
+    let mut keyboard = process.stdin.take().unwrap();
+    keyboard.write_all(input.as_bytes()).unwrap();
+    wait_until(|| process.try_wait().unwrap().is_some());
+    String::from_utf8(node.read_file("unread-input")).unwrap()
+}
+
+#[test]
+fn pasted_message_is_read_whole_and_never_reaches_the_shell() {
+    let [node, holder] = start_line();
+    let [first, second] =
+        ["first", "second"].map(|name| holder.share_file(&format!("{name}.mp3"), name.as_bytes()));
+    let message = format!("Listen:\nvesna:{first}\n\nvesna:{second}");
+    assert_eq!(run_in_terminal(&node, "get --wait", &message), "");
+    assert_eq!(node.query_json(&["download", "list"]).len(), 2);
+
+    assert_eq!(run_in_terminal(&node, "search --timeout 1", "secret\nwords\n"), "");
+
+    let inviter = TestNode::start();
+    let code = inviter.expect_success(&["friend", "invite", "Anna"]);
+    let message = format!("Here is the code:\n\n{code}\nSee you\n\n");
+    assert_eq!(run_in_terminal(&node, "friend accept Vera", &message), "");
+    assert_eq!(node.query_json(&["friend", "list"]).len(), 2);
+}
+
+#[test]
+fn unknown_answer_makes_nobody_an_entry() {
+    let [node, _friend] = start_line();
+    run_in_terminal(&node, "friend verify next", "y\nNo.\nт\nn\n");
+    let friend = &node.query_json(&["friend", "list"])[0];
+    assert_eq!((&friend["is_verified"], &friend["is_entry"]), (&true.into(), &false.into()));
+}
