@@ -73,12 +73,16 @@ pub struct Target {
     pub hash: ContentHash,
     /// A file or a directory. `None` is the download directory.
     pub output_path: Option<PathBuf>,
+    /// Where the disk of the destination was mounted when the request was made.
+    pub mount_point: Option<PathBuf>,
     /// The directories to create in a directory, joined by `/`. Untrusted text.
     pub directory: String,
     /// The name to use in a directory, or empty if nobody has given one. Untrusted text.
     pub name: String,
     /// What is known of the content.
     pub kind: TargetKind,
+    /// Whether it is a member of a signed collection.
+    pub is_signed: bool,
     /// For a member, the file of another member of its collection that has the same content.
     pub sibling_path: Option<PathBuf>,
 }
@@ -131,6 +135,7 @@ impl TargetKind {
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct SavedFile {
     /// Where the file is.
+    #[serde(with = "crate::path_format")]
     pub path: PathBuf,
     /// Its size, in bytes.
     pub size: u64,
@@ -138,10 +143,10 @@ pub struct SavedFile {
     pub directory_count: usize,
 }
 
-/// Which files [`Action::Remove`] refuses to delete.
+/// Which files [`Action::Remove`] refuses to delete. It never deletes one that no download created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Deletion {
-    /// One that has another size and may be the user's own, and one whose disk is absent.
+    /// One that has other content and may be the user's own, and one whose disk is absent.
     Checked,
     /// None. Of a file whose disk is absent, only the records are erased.
     Forced,
@@ -185,6 +190,8 @@ pub enum Recovery {
     Complete {
         /// The copy's file name.
         name: String,
+        /// If the copy is a download in the output directory, its subdirectories, joined by `/`.
+        directory: String,
         /// The copy's size, in bytes.
         size: u64,
     },

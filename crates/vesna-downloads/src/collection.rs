@@ -3,7 +3,7 @@
 //! A directory belongs to one collection and its later editions, for as long as a file of theirs is
 //! in it. The storage saves nothing else there, so no stranger's file passes for a signed one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -67,6 +67,7 @@ pub enum CollectionOrigin {
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Collection {
+    #[serde(with = "crate::path_format")]
     pub(crate) directory: PathBuf,
     pub(crate) publisher_key: Option<String>,
     pub(crate) serial: u64,
@@ -77,6 +78,8 @@ pub(crate) struct Collection {
     pub(crate) listed_file_count: usize,
     /// Of every path and every hash that the collection lists.
     pub(crate) fingerprints: BTreeSet<Fingerprint>,
+    /// For the fingerprint of each path that a signed collection lists, that of its hash.
+    pub(crate) hashes_by_path: BTreeMap<Fingerprint, Fingerprint>,
     /// Whether the collection is being fetched again, to request more of its files.
     pub(crate) is_reloading: bool,
     /// Whether no lookup of its stable link has been completed and stored since it was opened.

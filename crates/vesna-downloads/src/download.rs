@@ -21,6 +21,7 @@ pub struct Download {
     /// The size in bytes, once known. For a collection, that of its members.
     pub size: Option<u64>,
     /// Where the file or the collection's directory is. Before that, the output path, if any.
+    #[serde(serialize_with = "crate::path_format::optional::serialize_lossily")]
     pub path: Option<PathBuf>,
     /// The stage.
     pub state: DownloadState,

@@ -9,7 +9,7 @@
 //! Anyone can make an unsigned collection, so that moves no file.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, Time};
@@ -44,6 +44,9 @@ impl Fingerprint {
 #[derive(Default)]
 struct EarlierEdition {
     fingerprints: BTreeSet<Fingerprint>,
+    /// Of the paths whose content the new edition still lists, so that other content there is no
+    /// correction.
+    vacated_paths: BTreeSet<Fingerprint>,
     /// Of the files that are members, and are neither gone nor retracted.
     kept_fingerprints: BTreeSet<Fingerprint>,
     /// The IDs of the members that the new edition has not taken over, by hash and path.
@@ -61,7 +64,8 @@ impl EarlierEdition {
         let is_declined = |fingerprint| {
             self.fingerprints.contains(fingerprint) && !self.kept_fingerprints.contains(fingerprint)
         };
-        !(is_declined(&hash) || (is_signed && is_declined(&path)))
+        !(is_declined(&hash)
+            || (is_signed && is_declined(&path) && !self.vacated_paths.contains(&path)))
     }
 
     fn take_same_member(&mut self, member: &Member) -> Option<u64> {
@@ -86,14 +90,22 @@ impl Downloads {
         listing: CollectionListing,
         directory: &Path,
     ) {
-        let mut earlier = self.find_earlier_edition(directory);
-        let Some((state, selection)) = self.requests.update(id, |request| {
+        let mut earlier = self.find_earlier_edition(directory, &listing);
+        let inherited = self.replace_earlier_editions(id, directory);
+        let Some((state, selections)) = self.requests.update(id, |request| {
             let is_reloaded = request.collection.is_some();
             let default_selection = if is_reloaded { Selection::All } else { Selection::Added };
             request.label = Label { name: listing.title.clone(), ..Label::default() };
             request.tags = None;
             request.collection = Some(build_collection(&listing, directory).into());
-            (request.state, request.selection.take().unwrap_or(default_selection))
+            if let Some(inherited) = inherited {
+                (request.mount_point, request.is_retained) = inherited;
+            }
+            let selection = request.selection.take().unwrap_or(default_selection);
+            (
+                request.state,
+                Vec::from_iter(request.other_selection.take().into_iter().chain([selection])),
+            )
         }) else {
             return;
         };
@@ -104,8 +116,10 @@ impl Downloads {
             listing.members.iter().map(|member| earlier.take_same_member(member)).collect();
         let file_count = same_ids.len();
         for (index, (member, same_id)) in listing.members.into_iter().zip(same_ids).enumerate() {
-            let is_selected = selection.contains(&member.label)
-                && (selection != Selection::Added || earlier.is_addition(&member, is_signed));
+            let is_selected = selections.iter().any(|selection| match selection {
+                Selection::Added => earlier.is_addition(&member, is_signed),
+                _ => selection.contains(&member.label),
+            });
             let Member { hash, label } = member;
             let old_id = same_id.or_else(|| {
                 is_signed.then(|| earlier.take_renamed_member(&self.requests, hash))?
@@ -122,10 +136,31 @@ impl Downloads {
             self.retract_member(now, member_id, Membership { id, index }, is_signed);
         }
         if state == DownloadState::Running {
-            for member_id in self.list_selected_members(id, &selection) {
+            let selected =
+                selections.iter().flat_map(|selection| self.list_selected_members(id, selection));
+            for member_id in BTreeSet::from_iter(selected) {
                 self.resume_request(now, member_id);
             }
         }
+    }
+
+    /// Ends the retention of the editions in `directory` other than `id`. Returns their mount point,
+    /// and whether one was retained.
+    fn replace_earlier_editions(
+        &mut self,
+        id: u64,
+        directory: &Path,
+    ) -> Option<(Option<PathBuf>, bool)> {
+        let editions = (self.iter_collections())
+            .filter(|(request, collection)| request.id != id && collection.directory == directory);
+        let mut inherited = None;
+        for earlier_id in Vec::from_iter(editions.map(|(request, _)| request.id)) {
+            self.requests.stale_collections.insert(earlier_id);
+            inherited = self.requests.update(earlier_id, |earlier| {
+                (earlier.mount_point.clone(), std::mem::take(&mut earlier.is_retained))
+            });
+        }
+        inherited
     }
 
     /// Reports each request for the collection `hash` again, as when its status has become known.
@@ -146,12 +181,21 @@ impl Downloads {
     }
 
     /// A list of format version 2 may have several editions in one `directory`.
-    fn find_earlier_edition(&self, directory: &Path) -> EarlierEdition {
+    fn find_earlier_edition(
+        &self,
+        directory: &Path,
+        listing: &CollectionListing,
+    ) -> EarlierEdition {
+        let listed_hashes: BTreeSet<_> =
+            listing.members.iter().map(|member| Fingerprint::new(&member.hash.0)).collect();
         let mut earlier = EarlierEdition::default();
         for (request, collection) in
             self.iter_collections().filter(|(_, collection)| collection.directory == directory)
         {
             earlier.fingerprints.extend(&collection.fingerprints);
+            let vacated =
+                (collection.hashes_by_path.iter()).filter(|(_, hash)| listed_hashes.contains(hash));
+            earlier.vacated_paths.extend(vacated.map(|(&path, _)| path));
             for member in self.requests.iter_members(request.id) {
                 let is_altered = member.is_retracted && member.state == DownloadState::Missing;
                 if is_altered || member.removal.is_some() {
@@ -208,14 +252,16 @@ impl Downloads {
 
 fn build_collection(listing: &CollectionListing, directory: &Path) -> Collection {
     let fingerprints = (listing.members.iter())
-        .flat_map(|member| Fingerprint::from_file(&member.hash, &member.label.to_path()));
+        .map(|member| Fingerprint::from_file(&member.hash, &member.label.to_path()));
+    let signed_fingerprints = fingerprints.clone().filter(|_| listing.publisher_key.is_some());
     Collection {
         directory: directory.to_owned(),
         publisher_key: listing.publisher_key.clone(),
         serial: listing.serial,
         origin: listing.origin,
         listed_file_count: listing.members.len(),
-        fingerprints: fingerprints.collect(),
+        fingerprints: fingerprints.flatten().collect(),
+        hashes_by_path: signed_fingerprints.map(|[hash, path]| (path, hash)).collect(),
         ..Collection::default()
     }
 }

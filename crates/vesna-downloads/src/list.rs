@@ -18,9 +18,9 @@ pub struct StoredRequests {
 }
 
 impl StoredRequests {
-    /// Returns the files that the requests have saved.
-    pub fn iter_saved_files(&self) -> impl Iterator<Item = &SavedFile> {
-        self.requests.iter().filter_map(|request| request.file.as_ref())
+    /// Returns the files that the requests have saved, each with its hash.
+    pub fn iter_saved_files(&self) -> impl Iterator<Item = (&SavedFile, ContentHash)> {
+        self.requests.iter().filter_map(|request| Some((request.file.as_ref()?, request.hash)))
     }
 }
 
@@ -49,7 +49,7 @@ impl RequestList {
     pub(crate) fn to_stored(&self) -> StoredRequests {
         let is_gone =
             |request: &Request| request.state.is_finished() && request.presence == Presence::Gone;
-        let requests = self.iter().filter(|request| !is_gone(request));
+        let requests = self.iter().filter(|request| request.is_retained || !is_gone(request));
         StoredRequests { last_id: self.last_id, requests: requests.cloned().collect() }
     }
 

@@ -1,7 +1,7 @@
 //! The state machine, and the commands that start, pause and resume requests.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::Serialize;
@@ -41,8 +41,8 @@ pub struct Downloads {
     pub(crate) actions: VecDeque<Action>,
     /// The collections whose members wait for [`Action::StoreEdition`].
     pub(crate) unstored_ids: BTreeSet<u64>,
-    /// The members whose files the storage is moving.
-    pub(crate) moving_ids: BTreeSet<u64>,
+    /// The members whose files the storage is moving, each with the path of its source.
+    pub(crate) moving_ids: BTreeMap<u64, PathBuf>,
     /// The time of the next progress report, while a request is running.
     pub(crate) report_time: Option<Time>,
 }
@@ -50,23 +50,25 @@ pub struct Downloads {
 impl Downloads {
     /// Restores the requests, and restarts those that were running.
     pub fn new(now: Time, stored: StoredRequests) -> Self {
-        Self::restore(now, stored, |_, _| None)
+        Self::restore(now, stored, |_| Vec::new())
     }
 
-    /// Like [`Self::new`], but first applies the completions that a crash has kept from `stored`.
+    /// Like [`Self::new`], but first applies the completions and moves that a crash has kept from
+    /// `stored`.
     ///
-    /// `find_file` returns the file of a completion, even if the user has renamed or changed it.
+    /// `find_files` returns the recorded files of a hash, each with the completion that created it,
+    /// even if the user has renamed or changed it.
     pub fn restore(
         now: Time,
         stored: StoredRequests,
-        find_file: impl Fn(CompletionId, ContentHash) -> Option<SavedFile>,
+        find_files: impl Fn(ContentHash) -> Vec<(SavedFile, Option<CompletionId>)>,
     ) -> Self {
         let mut downloads = Self {
             requests: RequestList::restore(stored),
             transfers: BTreeMap::new(),
             actions: VecDeque::new(),
             unstored_ids: BTreeSet::new(),
-            moving_ids: BTreeSet::new(),
+            moving_ids: BTreeMap::new(),
             report_time: None,
         };
         let collections = downloads.iter_collections();
@@ -78,19 +80,10 @@ impl Downloads {
             downloads.requests.stale_collections.insert(id);
             downloads.add_member_fingerprints(id);
         }
-        let find_completion = |request: &Request| {
-            let id = CompletionId { request_id: request.id, index: request.completion_count };
-            Some((request.id, request.hash, find_file(id, request.hash)?))
-        };
-        let completions = Vec::from_iter(downloads.requests.iter().filter_map(find_completion));
-        for (id, _, file) in &completions {
-            downloads.complete_request(*id, file.clone(), true);
-        }
+        let recorded_files = downloads.apply_records(find_files);
         let running_ids: Vec<u64> = downloads.iter_running().map(|request| request.id).collect();
         running_ids.into_iter().for_each(|id| downloads.run_request(now, id));
-        for (_, hash, file) in completions {
-            downloads.release_path(now, &file.path, Some(hash));
-        }
+        downloads.release_recorded_paths(now, recorded_files);
         downloads.refresh_collections(now);
         downloads
     }
@@ -116,7 +109,7 @@ impl Downloads {
         requests.map(|request| self.describe_request(request)).collect()
     }
 
-    /// Returns the requests for the file `hash`, oldest first.
+    /// Returns the listed requests for the file `hash`, oldest first.
     pub fn list_by_hash(&self, hash: ContentHash) -> Vec<Download> {
         let requests = self.requests.iter_by_hash(hash);
         let files = requests.filter(|request| !request.is_hidden && request.collection.is_none());
@@ -207,13 +200,13 @@ impl Downloads {
 
     /// Resumes the requests among `ids` and their members that are not completed.
     ///
-    /// A request that waits for a holder searches at once. A completed collection requests the
+    /// A request that waits for a holder searches at once. A finished collection requests the
     /// files that it has no member for.
     pub fn resume_requests(&mut self, now: Time, ids: &[u64]) -> Result<(), RequestError> {
         let is_completed = |request: &Request| request.state == DownloadState::Completed;
         let resumed_ids = self.list_with_members(ids, |request| !is_completed(request))?;
         for &id in ids {
-            if self.requests.get(id).is_some_and(is_completed) {
+            if self.requests.get(id).is_some_and(|request| request.state.is_finished()) {
                 self.reload_collection(now, id, &Selection::All);
             }
         }
@@ -233,7 +226,7 @@ impl Downloads {
                 self.change_state(now, id, request.presence.to_state());
             }
             _ if request.is_retracted || request.removal.is_some() => {}
-            _ if self.moving_ids.contains(&id) => {}
+            _ if self.moving_ids.contains_key(&id) => {}
             _ if request.needs_move && request.presence != Presence::Altered => {}
             (DownloadState::Running, Some(StallReason::NotFound)) => {
                 self.stop_receiving(hash);
@@ -301,12 +294,14 @@ impl Downloads {
     /// Returns the ID of the request that `new` repeats, or of a new paused one.
     fn add_request(&mut self, new: NewRequest) -> u64 {
         let same_id = self.find_same_request(&new);
-        let NewRequest { hash, output_path, label, default_label, tags, selection } = new;
+        let NewRequest { hash, output_path, mount_point, label, default_label, tags, selection } =
+            new;
         let id = same_id.unwrap_or_else(|| {
             let label = label.clone().or(default_label).unwrap_or_default();
             self.requests.add(hash, output_path, label)
         });
         self.requests.update(id, |request| {
+            request.mount_point = mount_point.or(request.mount_point.take());
             if request.is_renamable() {
                 request.add_selection(selection);
                 request.set_default_tags(&tags);
@@ -372,11 +367,13 @@ impl Downloads {
                 && memberships.is_some_and(|(own, other)| own.id == other.id)
         };
         let sibling = self.requests.iter_by_hash(request.hash).find(is_sibling);
+        let parent = request.member_of.and_then(|membership| self.requests.get(membership.id));
         Target {
             id: request.id,
             completion_count: request.completion_count,
             hash: request.hash,
             output_path: request.output_path.clone(),
+            mount_point: parent.unwrap_or(request).mount_point.clone(),
             directory: request.label.directory.clone(),
             name: request.label.name.clone(),
             kind: match (self.find_collection(request), request.member_of) {
@@ -384,6 +381,7 @@ impl Downloads {
                 (Some(_), None) => TargetKind::Collection,
                 (None, _) => TargetKind::Unknown,
             },
+            is_signed: parent.is_some_and(Request::is_signed),
             sibling_path: sibling.and_then(Request::saved_path).map(Into::into),
         }
     }
@@ -420,6 +418,10 @@ impl Downloads {
 }
 
 impl Request {
+    pub(crate) fn is_signed(&self) -> bool {
+        self.collection.as_ref().is_some_and(|collection| collection.publisher_key.is_some())
+    }
+
     fn is_renamable(&self) -> bool {
         self.file.is_none() && self.collection.is_none() && self.member_of.is_none()
     }

@@ -35,9 +35,9 @@ pub(crate) enum MemberStage {
     Paused,
     Failed,
     Cancelled,
-    Completed,
     /// Its file is altered, or on an absent disk.
     Missing,
+    Completed,
     Retracted,
     Gone,
 }

@@ -3,6 +3,8 @@
 //! Each such member is marked in the stored list until its file has moved, so a crash leaves no
 //! retracted file under a signed name.
 
+use std::path::PathBuf;
+
 use vesna_proto::Time;
 
 use crate::members::MemberStage;
@@ -24,19 +26,24 @@ impl Downloads {
     ) {
         let hashes =
             Vec::from_iter(results.iter().map(|(file_move, _)| file_move.retracted_target.hash));
+        let mut paths = Vec::new();
         for (file_move, result) in results {
-            let id = file_move.retracted_target.id;
-            self.moving_ids.remove(&id);
-            self.requests.update(id, |member| {
-                // After a crash, the file may have been looked for at its old path.
-                if member.presence == Presence::Gone
-                    && member.file.as_ref() != Some(&file_move.file)
-                {
-                    member.presence = Presence::Present;
-                    member.set_state(DownloadState::Completed);
-                }
-                member.file = Some(file_move.file.clone());
-            });
+            let Target { id, hash, .. } = file_move.retracted_target;
+            let path = file_move.file.path.clone();
+            // Otherwise the user may have moved the file, and the member has the newer path.
+            if self.moving_ids.remove(&id).is_some_and(|source| source != path) {
+                self.requests.update(id, |member| {
+                    if member.presence == Presence::Gone {
+                        member.presence = Presence::Present;
+                        member.set_state(DownloadState::Completed);
+                    }
+                    member.file = Some(file_move.file.clone());
+                });
+                paths.push((path, hash));
+            } else if self.requests.get(id).is_some_and(|member| !member.has_file()) {
+                let other = self.requests.iter_by_path(&path).find(|other| other.has_file());
+                paths.extend(other.map(|other| (path.clone(), other.hash)));
+            }
             match result {
                 Ok(()) => {
                     // Another edition may have arrived in the meantime.
@@ -48,6 +55,9 @@ impl Downloads {
                 Err(failure) => self.fail_request(id, failure),
             }
         }
+        for (path, hash) in paths {
+            self.release_path(now, &path, |other| other == hash);
+        }
         // The removals that have waited need the new paths of all files.
         hashes.into_iter().for_each(|hash| self.advance_transfer(now, hash));
         self.refresh_collections(now);
@@ -56,7 +66,7 @@ impl Downloads {
     /// Moves the files of the collection `id`, unless the storage is working on one of them.
     pub(crate) fn start_moves(&mut self, id: u64) {
         let is_busy = |member: &Request| {
-            self.moving_ids.contains(&member.id) || self.is_storage_busy(member.hash)
+            self.moving_ids.contains_key(&member.id) || self.is_storage_busy(member.hash)
         };
         if self.iter_stage(id, MemberStage::Moving).any(is_busy) {
             return;
@@ -64,7 +74,9 @@ impl Downloads {
         let members = self.iter_stage(id, MemberStage::Moving);
         let moves: Vec<FileMove> = members.filter_map(|member| self.build_move(member)).collect();
         if !moves.is_empty() {
-            self.moving_ids.extend(moves.iter().map(|file_move| file_move.retracted_target.id));
+            let get_source =
+                |file_move: &FileMove| (file_move.retracted_target.id, file_move.file.path.clone());
+            self.moving_ids.extend(moves.iter().map(get_source));
             self.actions.push_back(Action::MoveFiles(moves));
         }
     }
@@ -75,6 +87,13 @@ impl Downloads {
         let ids: Vec<u64> =
             self.iter_collections().map(|(request, _)| request.id).filter(has_moves).collect();
         self.requests.stale_collections.extend(ids);
+    }
+
+    /// Returns the directory of the collection of `member`, and that of its retracted files.
+    pub(crate) fn find_directories(&self, member: &Request) -> Option<[PathBuf; 2]> {
+        let directory = self.find_collection(member)?.directory.clone();
+        let name = directory.file_name()?.to_string_lossy();
+        Some([directory.with_file_name(format!("{name}{RETRACTED_SUFFIX}")), directory])
     }
 
     fn build_move(&self, member: &Request) -> Option<FileMove> {

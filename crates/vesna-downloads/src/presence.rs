@@ -1,16 +1,16 @@
 //! Shows what the library has found out about the files of completed requests.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, Time};
 
-use crate::request::Request;
+use crate::request::{Activity, Request};
 use crate::{Change, DownloadState, Downloads, Label, Removal, SavedFile};
 
 /// What is at the path of a download.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Presence {
     /// The downloaded content.
@@ -35,6 +35,20 @@ impl Presence {
     }
 }
 
+/// A finding of the library about the file of a download.
+pub struct FileChange {
+    /// The path that the download had.
+    pub old_path: PathBuf,
+    /// Where it is now.
+    pub file: SavedFile,
+    /// What is there.
+    pub presence: Presence,
+    /// Whether the topmost directory that came with the download still exists.
+    pub has_directory: bool,
+    /// Returns whether the download is one of a given hash.
+    pub matches_hash: Box<dyn Fn(ContentHash) -> bool>,
+}
+
 impl Downloads {
     /// Returns the files of all requests, each with its hash.
     pub fn list_saved_files(&self) -> Vec<(SavedFile, ContentHash)> {
@@ -50,41 +64,67 @@ impl Downloads {
         requests.filter_map(Request::saved_path)
     }
 
-    /// Handles the finding that the download that was at `old_path` is now `file`, with `presence`.
-    pub fn handle_file_change(&mut self, old_path: &Path, file: &SavedFile, presence: Presence) {
-        // The size tells two files apart that have exchanged their names.
-        let has_changed = |request: &&Request| {
-            request.file.as_ref().is_some_and(|old| {
-                old.size == file.size && (old != file || request.presence != presence)
-            })
-        };
-        let ids: Vec<u64> = self
-            .requests
-            .iter_by_path(old_path)
-            .filter(has_changed)
-            .map(|request| request.id)
-            .collect();
-        for id in ids {
-            self.requests.update(id, |request| {
-                (request.file, request.presence) = (Some(file.clone()), presence);
+    /// Handles simultaneous `changes`.
+    pub fn handle_file_changes(&mut self, now: Time, changes: &[FileChange]) {
+        // All requests are found first, because two files may have exchanged their names.
+        let mut updates = Vec::new();
+        for change in changes {
+            let requests = self.requests.iter_by_path(&change.old_path).filter(|request| {
+                (change.matches_hash)(request.hash)
+                    && (request.file.as_ref(), request.presence)
+                        != (Some(&change.file), change.presence)
+            });
+            updates.extend(requests.map(|request| (request.id, change)));
+        }
+        for (id, FileChange { file, presence, has_directory, .. }) in updates {
+            let is_verifying = self.requests.update(id, |request| {
+                (request.file, request.presence) = (Some(file.clone()), *presence);
                 if request.state.is_finished() {
                     request.set_state(presence.to_state());
                 }
+                request.state == DownloadState::Running
             });
+            if *presence == Presence::Gone {
+                self.set_retained(id, *has_directory);
+            } else if *presence == Presence::Altered && is_verifying == Some(true) {
+                self.detach_altered_file(id);
+                self.defer_member(now, id);
+            }
             self.report_change(id, Change::State);
         }
+        for change in changes.iter().filter(|change| change.old_path != change.file.path) {
+            self.release_path(now, &change.file.path, &change.matches_hash);
+        }
+    }
+
+    /// Makes the running request `id`, if it is a member, wait for the moves of its collection.
+    fn defer_member(&mut self, now: Time, id: u64) {
+        let hash = self.requests.update(id, |request| {
+            request.verified_bytes = 0;
+            if request.member_of.is_some() {
+                request.activity = Activity::DEFERRED;
+            }
+            request.hash
+        });
+        hash.into_iter().for_each(|hash| self.advance_transfer(now, hash));
     }
 
     /// Removes the requests whose file was at `path`, and has been gone for long enough.
     pub fn handle_file_expiry(&mut self, now: Time, path: &Path) {
-        self.release_path(now, path, None);
+        self.release_path(now, path, |_| false);
     }
 
-    /// Takes `path` from all requests but those for `new_hash`, whose content is now there.
-    /// Deleting them must not delete that file.
-    pub(crate) fn release_path(&mut self, now: Time, path: &Path, new_hash: Option<ContentHash>) {
-        let replaced =
-            self.requests.iter_by_path(path).filter(|request| Some(request.hash) != new_hash);
+    /// Takes `path` from all requests but those whose hash `is_new_hash` accepts, since that
+    /// content is now there. A member that is being moved gets its path from the storage's answer.
+    pub(crate) fn release_path(
+        &mut self,
+        now: Time,
+        path: &Path,
+        is_new_hash: impl Fn(ContentHash) -> bool,
+    ) {
+        let replaced = (self.requests.iter_by_path(path)).filter(|request| {
+            !is_new_hash(request.hash) && !self.moving_ids.contains_key(&request.id)
+        });
         let mut ids: BTreeSet<u64> = replaced.map(|request| request.id).collect();
         let take_file = |request: &mut Request| {
             (request.file, request.needs_move) = (None, false);

@@ -4,6 +4,7 @@
 //! never leaves a file behind that the list no longer shows. A collection goes with its last member.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
 
 use vesna_proto::{ContentHash, Time};
 
@@ -27,8 +28,22 @@ pub enum Removal {
     DeleteIfNew,
     /// The file is deleted, with [`Deletion::Checked`].
     DeleteFile,
+    /// The user has seen the file's [`Presence`]. It is deleted with [`Deletion::Checked`] if it is
+    /// believed to have its content or to be gone, and otherwise with [`Deletion::Forced`].
+    DeleteAsShown,
     /// The file is deleted, with [`Deletion::Forced`].
     ForceDelete,
+}
+
+/// A request for a file that a deletion removes. It need not be listed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DeletedFile {
+    /// The content.
+    pub hash: ContentHash,
+    /// Where its file is, if it has one.
+    pub path: Option<PathBuf>,
+    /// What is at `path`.
+    pub presence: Presence,
 }
 
 #[derive(Clone, Copy)]
@@ -51,12 +66,16 @@ impl Downloads {
         let (collection_ids, mut file_ids): (BTreeSet<u64>, BTreeSet<u64>) =
             ids.iter().partition(|&&id| self.requests.get_members(id).is_some());
         let mut member_ids = BTreeSet::new();
-        if let Removal::DeleteFile | Removal::ForceDelete = removal {
+        if let Removal::DeleteFile | Removal::DeleteAsShown | Removal::ForceDelete = removal {
+            file_ids.iter().for_each(|&id| self.set_retained(id, true));
             file_ids = self.list_deleted_requests(ids)?.into_keys().collect();
             collection_ids.into_iter().for_each(|id| self.stop_reloading(now, id));
         } else {
             member_ids
                 .extend(collection_ids.into_iter().flat_map(|id| self.cancel_collection(now, id)));
+        }
+        for &id in ids {
+            self.requests.update(id, |request| request.is_retained = false);
         }
         self.start_removals(now, &file_ids, removal);
         self.start_removals(now, &member_ids, Removal::KeepFile);
@@ -64,18 +83,48 @@ impl Downloads {
         Ok(file_ids.union(&member_ids).copied().collect())
     }
 
-    /// Returns the hashes, by ID, of the requests for files that deleting `ids` removes: they, their
+    /// Sets [`Request::is_retained`] for the collection of `member_id`, if that is signed and listed.
+    pub(crate) fn set_retained(&mut self, member_id: u64, is_retained: bool) {
+        let member = self.requests.get(member_id).filter(|member| !member.is_hidden);
+        if let Some(membership) = member.and_then(|member| member.member_of) {
+            self.requests.update(membership.id, |request| {
+                request.is_retained = is_retained && request.is_signed()
+            });
+        }
+    }
+
+    /// Starts to delete the requests `ids`, which need not be listed, for other copies of deleted
+    /// content. A collection that loses its last file this way is not retained.
+    pub fn remove_copies(&mut self, now: Time, ids: &BTreeSet<u64>, removal: Removal) {
+        ids.iter().for_each(|&id| self.set_retained(id, false));
+        self.start_removals(now, ids, removal);
+        self.refresh_collections(now);
+    }
+
+    /// Returns the IDs of the requests, listed or not, whose file is at `path`.
+    pub fn list_ids_by_path(&self, path: &Path) -> Vec<u64> {
+        self.requests.iter_by_path(path).map(|request| request.id).collect()
+    }
+
+    /// Returns, by ID, the requests for files that deleting `ids` removes: they, their
     /// members, and all others that have one of their files.
     pub fn list_deleted_requests(
         &self,
         ids: &[u64],
-    ) -> Result<BTreeMap<u64, ContentHash>, RequestError> {
+    ) -> Result<BTreeMap<u64, DeletedFile>, RequestError> {
         let ids =
             self.list_with_members(ids, |request| self.requests.get_members(request.id).is_none())?;
         let requests = ids.iter().filter_map(|&id| self.requests.get(id));
-        let paths = requests.clone().filter_map(Request::saved_path);
-        let same_files = paths.flat_map(|path| self.requests.iter_by_path(path));
-        Ok(requests.chain(same_files).map(|request| (request.id, request.hash)).collect())
+        let files =
+            requests.clone().filter_map(|request| Some((request.saved_path()?, request.hash)));
+        let same_files = files.flat_map(|(path, hash)| {
+            self.requests.iter_by_path(path).filter(move |other| other.hash == hash)
+        });
+        let describe_file = |request: &Request| {
+            let path = request.saved_path().map(Into::into);
+            (request.id, DeletedFile { hash: request.hash, path, presence: request.presence })
+        };
+        Ok(requests.chain(same_files).map(describe_file).collect())
     }
 
     /// Stops the collection `id`, and returns its members if it is to leave the list.
@@ -149,9 +198,20 @@ impl Downloads {
         }
     }
 
-    /// Erases the collection `id`, which has no member left.
+    /// Erases the collection `id`, which has no member left, unless it is retained.
     pub(crate) fn remove_empty_collection(&mut self, now: Time, id: u64) {
         match self.requests.get(id) {
+            Some(request) if request.removal.is_some() => {}
+            Some(request) if request.is_retained && !request.is_hidden => {
+                if request.is_expanded() {
+                    self.requests.update(id, |request| {
+                        request.set_state(DownloadState::Missing);
+                        (request.presence, request.label.size) = (Presence::Gone, Some(0));
+                        request.verified_bytes = 0;
+                    });
+                    self.report_change(id, Change::State);
+                }
+            }
             // It is being fetched again, and the storage's answers must find it.
             Some(request) if self.transfers.contains_key(&request.hash) => {
                 self.start_removals(now, &[id].into(), Removal::KeepFile);
@@ -182,11 +242,12 @@ impl Downloads {
     pub(crate) fn issue_removals(&mut self, hash: ContentHash) {
         let is_pending = |request: &Request| request.removal.is_some_and(|stage| !stage.is_started);
         for id in self.requests.list_ids(hash, is_pending) {
-            let request = self.requests.get(id).filter(|_| !self.moving_ids.contains(&id));
+            let request = self.requests.get(id).filter(|_| !self.moving_ids.contains_key(&id));
             let Some(request) = request else { continue };
             let deletion = request.find_deletion();
             let file = request.file.clone().filter(|file| {
-                self.requests.iter_by_path(&file.path).all(|other| other.removal.is_some())
+                (self.requests.iter_by_path(&file.path))
+                    .all(|other| other.removal.is_some() || other.hash != hash)
             });
             self.requests.update(id, |request| {
                 request.removal.iter_mut().for_each(|stage| stage.is_started = true);
@@ -225,6 +286,10 @@ impl Request {
             Removal::KeepFile => None,
             Removal::DeleteIfNew => self.has_new_file.then_some(Deletion::Checked),
             Removal::DeleteFile => Some(Deletion::Checked),
+            Removal::DeleteAsShown => Some(match self.presence {
+                Presence::Present | Presence::Gone => Deletion::Checked,
+                Presence::Altered | Presence::DiskAbsent => Deletion::Forced,
+            }),
             Removal::ForceDelete => Some(Deletion::Forced),
         }
     }

@@ -17,6 +17,8 @@ pub struct NewRequest {
     pub hash: ContentHash,
     /// A file or a directory. `None` is the download directory.
     pub output_path: Option<PathBuf>,
+    /// Where the disk of the destination is mounted, unless that is the root.
+    pub mount_point: Option<PathBuf>,
     /// The description that the user chose. No source can change it.
     pub label: Option<Label>,
     /// The description for a request that has none, such as that of a recent search result.
@@ -33,6 +35,7 @@ impl From<ContentHash> for NewRequest {
         Self {
             hash,
             output_path: None,
+            mount_point: None,
             label: None,
             default_label: None,
             tags: Tags::default(),
@@ -66,7 +69,15 @@ impl Label {
 pub(crate) struct Request {
     pub(crate) id: u64,
     pub(crate) hash: ContentHash,
+    #[serde(default, with = "crate::path_format::optional")]
     pub(crate) output_path: Option<PathBuf>,
+    /// See [`NewRequest::mount_point`]. A member has that of its collection.
+    #[serde(
+        default,
+        with = "crate::path_format::optional",
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub(crate) mount_point: Option<PathBuf>,
     /// `label.name` is empty until somebody has given one.
     pub(crate) label: Label,
     /// The tags of a hit, which may have the words by which the user found the file.
@@ -89,6 +100,9 @@ pub(crate) struct Request {
     /// What to fetch once the content has been read as a collection.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) selection: Option<Selection>,
+    /// What another command has selected, while `selection` has paths.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) other_selection: Option<Selection>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) collection: Option<Box<Collection>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -97,6 +111,10 @@ pub(crate) struct Request {
     /// do, so that the collection keeps its directory and its next edition finds them.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub(crate) is_hidden: bool,
+    /// Whether this signed collection stays listed without a member, so that its next edition does
+    /// not fetch the files that the user has deleted one by one.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub(crate) is_retained: bool,
     /// Whether only an earlier edition lists this member.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub(crate) is_retracted: bool,
@@ -146,6 +164,7 @@ impl Request {
             id,
             hash,
             output_path,
+            mount_point: None,
             label,
             tags: None,
             state: DownloadState::Paused,
@@ -156,9 +175,11 @@ impl Request {
             has_new_file: false,
             completion_count: 0,
             selection: None,
+            other_selection: None,
             collection: None,
             member_of: None,
             is_hidden: false,
+            is_retained: false,
             is_retracted: false,
             needs_move: false,
             activity: Activity::default(),

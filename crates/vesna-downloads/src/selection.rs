@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::Time;
 
 use crate::request::Request;
-use crate::{DownloadState, Downloads, Label};
+use crate::{DownloadState, Downloads, Label, Presence};
 
 /// Which files of a collection to fetch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,7 +15,7 @@ pub enum Selection {
     /// Every file. Those that are completed are verified again.
     All,
     /// The files that the last opened edition did not list, the corrections of files that the node
-    /// has, and the unfinished ones.
+    /// has, and the unfinished and altered ones.
     Added,
     /// The files with these paths in the collection, or below them.
     #[serde(untagged)]
@@ -53,7 +53,7 @@ impl Downloads {
     /// Returns the members of the collection `id` that `selection` runs again.
     pub(crate) fn list_selected_members(&self, id: u64, selection: &Selection) -> Vec<u64> {
         let is_selected = |member: &&Request| match selection {
-            _ if member.needs_move => true,
+            _ if member.needs_move || member.presence == Presence::Altered => true,
             Selection::Added => !member.state.is_finished(),
             _ => selection.contains(&member.label),
         };
@@ -71,7 +71,11 @@ impl Downloads {
             _ => selection.find_unmatched_path(members.map(|member| &member.label)).is_some(),
         };
         if !lacks_members {
-            return self.stop_reloading(now, id);
+            // Another command may be waiting for its own selection.
+            if request.is_expanded() || request.state != DownloadState::Running {
+                self.stop_reloading(now, id);
+            }
+            return;
         }
         self.update_collection(id, |collection| collection.is_reloading = true);
         self.requests.update(id, |request| {
@@ -86,7 +90,7 @@ impl Downloads {
         self.update_collection(id, |collection| collection.is_reloading = false);
         self.requests.stale_collections.insert(id);
         let hash = self.requests.update(id, |request| {
-            request.selection = None;
+            (request.selection, request.other_selection) = (None, None);
             request.hash
         });
         hash.into_iter().for_each(|hash| self.advance_transfer(now, hash));
@@ -94,15 +98,24 @@ impl Downloads {
 }
 
 impl Request {
-    /// Selects `selection`, and also the paths for which the request is still running.
+    /// Selects `selection`, and also the files for which the request is still running.
     pub(crate) fn add_selection(&mut self, selection: Option<Selection>) {
-        match (&mut self.selection, selection) {
-            (Some(Selection::Paths(paths)), Some(Selection::Paths(mut added)))
-                if self.state == DownloadState::Running =>
-            {
-                paths.append(&mut added);
-            }
-            (old, selection) => *old = selection,
+        let is_pending = self.state == DownloadState::Running
+            && (self.collection.is_none() || self.selection.is_some());
+        if !is_pending {
+            return (self.selection, self.other_selection) = (selection, None);
         }
+        let (mut paths, mut other) = (BTreeSet::new(), self.other_selection.take());
+        for selection in [self.selection.take(), selection] {
+            match selection.unwrap_or(Selection::Added) {
+                Selection::Paths(mut added) => paths.append(&mut added),
+                _ if other == Some(Selection::All) => {}
+                selection => other = Some(selection),
+            }
+        }
+        (self.selection, self.other_selection) = match paths.is_empty() {
+            true => (other, None),
+            false => (Some(Selection::Paths(paths)), other),
+        };
     }
 }

@@ -9,6 +9,7 @@
 //! waits for a holder for as long as a request is running. Corrupt chunks do not end it, since
 //! anyone can send them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use vesna_proto::{ContentHash, DownloadStatus, FileInfo, StallReason, Time};
@@ -17,7 +18,7 @@ use crate::progress::RateMeter;
 use crate::request::{Activity, Request};
 use crate::{
     Action, Change, DownloadFailure, DownloadState, Downloads, Presence, Recovery, SaveError,
-    SavedFile,
+    SavedFile, Target,
 };
 
 /// The wait before another attempt to save a file on a full disk.
@@ -29,6 +30,8 @@ const MAX_CORRUPTION_COUNT: u32 = 3;
 pub(crate) struct Transfer {
     pub(crate) stage: Stage,
     corruption_count: u32,
+    /// The requests whose destination had no space, since the last wait for it.
+    full_ids: BTreeSet<u64>,
 }
 
 pub(crate) enum Stage {
@@ -52,8 +55,8 @@ impl Downloads {
     pub fn handle_recovered(&mut self, now: Time, hash: ContentHash, recovery: Recovery) {
         match recovery {
             _ if self.find_active_request(hash).is_none() => self.end_transfer(hash),
-            Recovery::Complete { name, size } => {
-                self.set_default_label(hash, &name, "");
+            Recovery::Complete { name, directory, size } => {
+                self.set_default_label(hash, &name, &directory);
                 self.publish_file(now, hash, size);
             }
             Recovery::Partial(Some(resume)) if resume.verified.count_absent() == 0 => {
@@ -108,14 +111,14 @@ impl Downloads {
         result: Result<(SavedFile, bool), SaveError>,
     ) {
         let Some(hash) = self.requests.get(id).map(|request| request.hash) else { return };
-        let Some(Transfer { stage: Stage::Publishing { size }, corruption_count }) =
+        let Some(Transfer { stage: Stage::Publishing { size }, corruption_count, full_ids }) =
             self.transfers.get_mut(&hash)
         else {
             return;
         };
         match result {
             Ok((file, is_new)) => {
-                self.release_path(now, &file.path, Some(hash));
+                self.release_path(now, &file.path, |other| other == hash);
                 self.complete_request(id, file, is_new);
             }
             Err(SaveError::Corrupt) if *corruption_count < MAX_CORRUPTION_COUNT => {
@@ -125,6 +128,10 @@ impl Downloads {
             Err(SaveError::Corrupt) => self.fail_request(id, DownloadFailure::UnstableDisk),
             Err(SaveError::DiskFull) => {
                 let (size, retry_time) = (*size, now + DISK_FULL_RETRY_DELAY);
+                full_ids.insert(id);
+                if self.find_next_to_publish(hash).is_some() {
+                    return self.publish_file(now, hash, size);
+                }
                 self.set_stage(now, hash, Stage::AwaitingSpace { size, retry_time });
                 return self.advance_transfer(now, hash);
             }
@@ -184,22 +191,36 @@ impl Downloads {
         }
     }
 
-    /// Asks the storage to save the complete content for the oldest active request.
+    /// Asks the storage to save the complete content for [`Self::find_next_to_publish`].
     pub(crate) fn publish_file(&mut self, now: Time, hash: ContentHash, size: u64) {
         self.set_proved_size(hash, size);
-        let ids = self.requests.list_ids(hash, Request::is_active);
-        for &id in &ids {
+        for id in self.requests.list_ids(hash, Request::is_active) {
             self.requests.update(id, |request| {
                 (request.verified_bytes, request.activity) = (size, Activity::default());
             });
         }
-        let Some(request) = ids.first().and_then(|&id| self.requests.get(id)) else {
+        let Some(request) = self.find_next_to_publish(hash).or(self.find_active_request(hash))
+        else {
             return self.end_transfer(hash);
         };
         let (target, needs_stored_list) = (self.build_target(request), request.has_unstored_label);
         self.requests.update(target.id, |request| request.has_unstored_label = false);
         self.actions.push_back(Action::Publish { target, size, needs_stored_list });
         self.set_stage(now, hash, Stage::Publishing { size });
+    }
+
+    /// Looks again at what is stored for each stalled download whose target `is_held` accepts.
+    pub fn recover_held_files(&mut self, now: Time, is_held: impl Fn(&Target) -> bool) {
+        let receiving = (self.transfers.iter())
+            .filter(|(_, transfer)| matches!(transfer.stage, Stage::Receiving { .. }));
+        let held =
+            receiving.filter_map(|(&hash, _)| self.find_active_request(hash)).filter(|request| {
+                request.activity.stall.is_some() && is_held(&self.build_target(request))
+            });
+        for hash in Vec::from_iter(held.map(|request| request.hash)) {
+            self.stop_receiving(hash);
+            self.advance_transfer(now, hash);
+        }
     }
 
     /// Stops the protocol's download, so that the next one starts with no backoff.
@@ -227,8 +248,12 @@ impl Downloads {
                 self.report_change(id, Change::Progress);
             }
         }
-        let corruption_count = self.transfers.get(&hash).map_or(0, |old| old.corruption_count);
-        self.transfers.insert(hash, Transfer { stage, corruption_count });
+        let old = self.transfers.remove(&hash).map(|old| (old.corruption_count, old.full_ids));
+        let (corruption_count, mut full_ids) = old.unwrap_or_default();
+        if let Stage::AwaitingSpace { .. } = stage {
+            full_ids.clear();
+        }
+        self.transfers.insert(hash, Transfer { stage, corruption_count, full_ids });
         self.schedule_report(now);
     }
 
@@ -255,6 +280,14 @@ impl Downloads {
                 _ => _ = self.requests.update(id, |request| request.label.size = Some(size)),
             }
         }
+    }
+
+    /// Returns the oldest active request for `hash` whose destination is not known to be full.
+    fn find_next_to_publish(&self, hash: ContentHash) -> Option<&Request> {
+        let full_ids = self.transfers.get(&hash).map(|transfer| &transfer.full_ids);
+        (self.requests.iter_by_hash(hash)).find(|request| {
+            request.is_active() && full_ids.is_none_or(|ids| !ids.contains(&request.id))
+        })
     }
 
     fn find_active_request(&self, hash: ContentHash) -> Option<&Request> {

@@ -11,7 +11,7 @@ mod removal;
 
 use std::collections::HashSet;
 use std::task::Waker;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use vesna_downloads::StoredRequests;
 use vesna_proto::{ContentHash, FileInfo, StallReason, Time};
@@ -22,10 +22,13 @@ use self::jobs::Jobs;
 use self::lookups::Lookups;
 use self::queries::Queries;
 use self::removal::PendingRemoval;
-pub use self::removal::{CopyKind, DeleteOptions, OtherCopy};
+pub use self::removal::{CopyKind, DeleteOptions, DeletionPlan, OtherCopy, PlannedFile};
 use crate::context::Context;
 use crate::editions::FetchedCollections;
 use crate::{Download, DownloadState, Error};
+
+/// The changes of the library in this time cause one pass over the running downloads.
+const LIBRARY_CHECK_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct DownloadDriver {
     machine: vesna_downloads::Downloads,
@@ -34,6 +37,8 @@ pub(crate) struct DownloadDriver {
     queries: Queries,
     jobs: Jobs,
     removals: Vec<PendingRemoval>,
+    /// When to look for the stalled downloads in the library, which has changed.
+    library_check_time: Option<Instant>,
     /// The hashes that have left the list since [`Self::take_removed_hashes`].
     removed_hashes: HashSet<ContentHash>,
 }
@@ -41,8 +46,8 @@ pub(crate) struct DownloadDriver {
 impl DownloadDriver {
     /// Restarts the requests that were running when the node stopped.
     pub(crate) fn load(context: &mut Context, stored: StoredRequests, waker: Waker) -> Self {
-        let find_file = context.protocol.storage().library().index_completions();
-        let machine = vesna_downloads::Downloads::restore(context.time, stored, find_file);
+        let find_files = context.protocol.storage().library().index_completions();
+        let machine = vesna_downloads::Downloads::restore(context.time, stored, find_files);
         context.protocol.storage_mut().discard_downloads_except(machine.iter_unfinished_hashes());
         let fetched_collections = FetchedCollections::new();
         // A crash may have come between the saves of the list and of the collections.
@@ -54,6 +59,7 @@ impl DownloadDriver {
             queries: Queries::new(context.now),
             jobs: Jobs::new(waker),
             removals: Vec::new(),
+            library_check_time: None,
             removed_hashes: HashSet::new(),
         };
         downloads.restore_lookups(context);
@@ -145,12 +151,21 @@ impl DownloadDriver {
         self.run_actions(context);
     }
 
+    pub(crate) fn handle_library_change(&mut self, now: Instant) {
+        self.library_check_time.get_or_insert(now + LIBRARY_CHECK_DELAY);
+    }
+
     /// Runs what is due, and what other threads have made possible.
     pub(crate) fn handle_timeout(&mut self, context: &mut Context) {
         while let Some(continuation) = self.jobs.poll_continuation() {
             continuation(self, context);
         }
         self.advance_lookups(context);
+        if self.library_check_time.take_if(|time| *time <= context.now).is_some() {
+            let store = context.protocol.storage();
+            self.machine
+                .recover_held_files(context.time, |target| store.can_copy_from_library(target));
+        }
         self.machine
             .handle_timeout(context.time, |hash| context.protocol.get_download_status(hash));
         self.run_actions(context);
@@ -160,6 +175,6 @@ impl DownloadDriver {
     /// Returns the next timeouts on the monotonic clock and on the protocol's.
     pub(crate) fn poll_timeouts(&self) -> (Option<Instant>, Option<Time>) {
         let times = self.machine.poll_timeout().into_iter().chain(self.poll_lookup_timeout());
-        (self.queries.poll_timeout(), times.min())
+        (self.queries.poll_timeout().into_iter().chain(self.library_check_time).min(), times.min())
     }
 }

@@ -42,7 +42,7 @@ pub use config::{Config, DEFAULT_PORT};
 pub use content_link::{ContentLink, Link, LinkError};
 pub use context::get_unix_time;
 pub use deposits::{DepositPage, DepositStatus, OwnDeposit, StoredDeposit};
-pub use downloads::{CopyKind, DeleteOptions, OtherCopy, REQUESTS};
+pub use downloads::{CopyKind, DeleteOptions, DeletionPlan, OtherCopy, PlannedFile, REQUESTS};
 pub use editions::{EditionListing, FollowStatus, ListedFile, Resolved};
 pub use error::{Cause, Error, ErrorKind};
 pub use event::{CircuitBreak, Event, ShareProgress};

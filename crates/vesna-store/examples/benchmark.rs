@@ -213,6 +213,8 @@ fn measure_large_files(root: &Path) -> Result {
         directory: String::new(),
         name: file.name,
         kind: TargetKind::Unknown,
+        mount_point: None,
+        is_signed: false,
         sibling_path: None,
     };
     let mut indexes: Vec<u32> = (0..tree::count_chunks(file.size)).collect();

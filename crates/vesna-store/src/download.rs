@@ -22,7 +22,7 @@ use vesna_downloads::{Deletion, FileMove, Recovery, SavedFile, Target};
 use vesna_proto::{ContentHash, WriteError, WriteStatus};
 
 pub use self::collection::expects_collection;
-pub use self::destination::{OutputKind, check_download_directory};
+pub use self::destination::{Output, OutputKind, check_download_directory};
 use self::directories::Directories;
 use self::operations::Operations;
 use self::partial::{OpenPartials, PartialPaths};
@@ -159,7 +159,7 @@ impl DownloadStore {
 
     pub(crate) fn create_output_check(
         &self,
-    ) -> impl Fn(Option<&Path>) -> Result<OutputKind, Error> + use<> {
+    ) -> impl Fn(Option<&Path>) -> Result<Output, Error> + use<> {
         let (operations, default_path) = (self.operations.clone(), self.download_directory.clone());
         move |path| {
             let path = path.unwrap_or(&default_path);
@@ -237,9 +237,13 @@ impl DownloadStore {
 
     pub(crate) fn move_files(&mut self, moves: Vec<FileMove>) {
         let Some(hash) = moves.first().map(|first| first.retracted_target.hash) else { return };
-        let operations = self.operations.clone();
-        self.jobs.submit(hash, move || {
-            operations.report(DownloadEvent::Moved(operations.move_files(moves)));
+        let (operations, jobs) = (self.operations.clone(), self.jobs.clone());
+        self.checks.submit((), move || {
+            // The records must be imported, and must have followed the user's own renames.
+            operations.library.check_downloads();
+            jobs.submit(hash, move || {
+                operations.report(DownloadEvent::Moved(operations.move_files(moves)));
+            });
         });
     }
 
@@ -252,7 +256,7 @@ impl DownloadStore {
     ) {
         let operations = self.operations.clone();
         self.jobs.submit(hash, move || {
-            let result = file.map_or(Ok(()), |file| operations.remove(file, deletion));
+            let result = file.map_or(Ok(()), |file| operations.remove(file, hash, deletion));
             operations.report(DownloadEvent::Removed { id, result });
         });
     }
@@ -299,6 +303,7 @@ impl DownloadStore {
 impl Drop for DownloadStore {
     fn drop(&mut self) {
         self.operations.is_stopping.store(true, Ordering::Relaxed);
+        self.checks.wait_until_idle();
         self.jobs.wait_until_idle();
     }
 }

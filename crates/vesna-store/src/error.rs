@@ -86,6 +86,8 @@ pub enum Error {
         "{path:?} was not deleted, because its disk or directory is absent; connect it, or erase only the records with --force"
     )]
     DownloadDiskAbsent { path: PathBuf },
+    #[error("the disk at {path:?} is absent; connect it, and resume the download")]
+    OutputDiskAbsent { path: PathBuf },
     #[error("the stored data does not match the hash")]
     ContentMismatch,
     #[error("cannot {action} {path:?}: {cause}")]
@@ -153,6 +155,7 @@ impl Error {
             | Self::CollectionTitleTaken { .. }
             | Self::DestinationExists { .. }
             | Self::DownloadChanged { .. }
+            | Self::OutputDiskAbsent { .. }
             | Self::DownloadDiskAbsent { .. } => ErrorKind::Conflict,
             Self::PassphraseRequired | Self::WrongPassphrase => ErrorKind::Passphrase,
             Self::Publisher(error) => error.kind(),

@@ -1,24 +1,19 @@
 //! What the background threads report to the event loop.
 
 use std::collections::VecDeque;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::task::Waker;
 
 use parking_lot::Mutex;
 
-use crate::{DownloadEvent, SavedDownload};
+use crate::{DownloadChange, DownloadEvent};
 
 /// The result of work that ran off the event loop.
 #[derive(Debug)]
 pub enum Event {
-    /// The file of a download was altered, renamed, found missing or found again.
-    DownloadChanged {
-        /// The path that the download had.
-        path: PathBuf,
-        /// What it is now, or `None` if its record has expired.
-        download: Option<SavedDownload>,
-    },
+    /// The files of downloads were altered, renamed, found missing or found again. The changes are
+    /// simultaneous, since two files may have exchanged their names.
+    DownloadsChanged(Vec<DownloadChange>),
     /// The set of shared files changed.
     LibraryChanged,
     /// An operation on a download has ended.

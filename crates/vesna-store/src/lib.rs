@@ -40,17 +40,17 @@ pub use directory::{
     is_initialized, seal_archive, unseal_archive, wipe,
 };
 pub use download::{
-    DownloadEvent, OutputKind, RecordedFile, RecordedFileList, check_download_directory,
+    DownloadEvent, Output, OutputKind, RecordedFile, RecordedFileList, check_download_directory,
     expects_collection,
 };
 pub use error::{Error, ErrorKind};
 pub use event::{Event, EventQueue, IndexProgress};
 pub use jobs::JobQueue;
 pub use library::{
-    CollectionState, ContentReader, DetachedDownloads, Disclosure, DisclosureKind, Follow, Library,
-    LocalFile, Offer, Omission, OmissionPage, OmissionReason, OwnCollection, Page, Presence,
-    Preview, PreviewFile, PreviewItem, SavedDownload, Share, ShareOptions, ShareRemoval, Totals,
-    provision_shares,
+    CollectionState, ContentReader, DetachedDownloads, Disclosure, DisclosureKind, DownloadChange,
+    ExpectedContent, Follow, Library, LocalFile, Offer, Omission, OmissionPage, OmissionReason,
+    OwnCollection, Page, Presence, Preview, PreviewFile, PreviewItem, SavedDownload, Share,
+    ShareOptions, ShareRemoval, Totals, provision_shares,
 };
 pub use panic::install_panic_hook;
 pub use store::Store;

@@ -21,8 +21,8 @@ use crate::event::EventQueue;
 use crate::library::Library;
 use crate::mirror::Mirror;
 use crate::{
-    Announcement, Catalogs, CopyStore, DataDirectory, Error, Event, JobQueue, LocalFile,
-    OutputKind, Totals,
+    Announcement, Catalogs, CopyStore, DataDirectory, Error, Event, JobQueue, LocalFile, Output,
+    Totals,
 };
 
 /// A node's library, partial downloads and mirror.
@@ -214,9 +214,7 @@ impl Store {
 
     /// Returns a blocking function that interprets an output path, or else the download directory,
     /// and refuses an unusable one.
-    pub fn create_output_check(
-        &self,
-    ) -> impl Fn(Option<&Path>) -> Result<OutputKind, Error> + use<> {
+    pub fn create_output_check(&self) -> impl Fn(Option<&Path>) -> Result<Output, Error> + use<> {
         self.downloads.create_output_check()
     }
 
@@ -241,9 +239,19 @@ impl Store {
         if allows_import && let Some(copies) = self.find_copy_store(&target.hash) {
             self.downloads.import_copy(target.hash, copies);
         }
-        // Whoever gave a depositor the link to its own file would notice the missing locator.
-        let uses_library = target.kind.allows_local_copy() && !self.has_custodian();
+        let uses_library = self.uses_library(&target);
         self.downloads.recover(target, uses_library);
+    }
+
+    /// Returns whether a file in the library can take the place of the transfer for `target`. It
+    /// does not read the disk.
+    pub fn can_copy_from_library(&self, target: &Target) -> bool {
+        self.uses_library(target) && self.library().has_file(&target.hash)
+    }
+
+    /// Whoever gave a depositor the link to its own file would notice the missing locator.
+    fn uses_library(&self, target: &Target) -> bool {
+        target.kind.allows_local_copy() && !self.has_custodian()
     }
 
     /// Saves a complete download of `size` bytes, or a copy of a file in the library, and answers

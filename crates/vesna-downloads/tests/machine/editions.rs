@@ -134,7 +134,8 @@ fn move_starts_when_the_verification_of_its_file_has_ended() {
     open_collection(&mut harness, 1002, create_correction());
     assert!(!harness.pending.iter().any(|action| matches!(action, Action::MoveFiles(_))));
 
-    let recovery = Recovery::Complete { name: "1.mp3".into(), size: EPISODE_SIZE };
+    let recovery =
+        Recovery::Complete { name: "1.mp3".into(), directory: String::new(), size: EPISODE_SIZE };
     harness.downloads.handle_recovered(harness.now, harness.get(old_id + 2).hash, recovery);
     harness.advance_clock(1);
     assert_eq!(answer_moves(&mut harness, Ok(())).len(), 1);
@@ -202,7 +203,7 @@ fn unsigned_update_moves_no_file_and_fetches_the_same_whatever_was_deleted() {
 fn altered_episode_gives_up_the_signed_name_when_it_is_fetched_again() {
     let (mut harness, id) = fetch_first_edition();
     harness.set_presence(id + 2, Presence::Altered);
-    assert_eq!(get_progress(&harness, id), (DownloadState::Completed, 2, 3));
+    assert_eq!(get_progress(&harness, id), (DownloadState::Missing, 2, 3));
     harness.downloads.resume_requests(harness.now, &[id]).unwrap();
     assert_eq!(
         answer_moves(&mut harness, Ok(())),

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use vesna_downloads::{
-    Action, Download, DownloadState, Downloads, Label, NewRequest, Presence, Recovery, SavedFile,
-    StoredRequests, Target,
+    Action, Download, DownloadState, Downloads, FileChange, Label, NewRequest, Presence, Recovery,
+    SavedFile, StoredRequests, Target,
 };
 use vesna_proto::{ContentHash, DownloadStatus, FileInfo, StallReason, Tags, Time};
 
@@ -149,9 +149,11 @@ impl Harness {
     }
 
     pub(crate) fn set_presence(&mut self, id: u64, presence: Presence) {
-        let Download { path, size, .. } = self.get(id);
+        let Download { hash, path, size, .. } = self.get(id);
         let file = SavedFile { path: path.unwrap(), size: size.unwrap(), directory_count: 0 };
-        self.downloads.handle_file_change(&file.path, &file, presence);
+        let (old_path, matches_hash) = (file.path.clone(), Box::new(move |other| other == hash));
+        let change = FileChange { old_path, file, presence, has_directory: false, matches_hash };
+        self.downloads.handle_file_changes(self.now, &[change]);
         self.advance_clock(0);
     }
 

@@ -23,6 +23,8 @@ impl DownloadDriver {
             Action::StartTransfer { hash, resume } => {
                 context.protocol.start_download(context.time, hash, resume);
                 self.copy_status(context, hash);
+                // The library may have gained the file since the recovery has looked there.
+                self.handle_library_change(context.now);
             }
             Action::StopTransfer(hash) => {
                 self.copy_status(context, hash);

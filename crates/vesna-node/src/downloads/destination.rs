@@ -1,11 +1,11 @@
 //! Refuses at once a destination that would fail only after the transfer.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
 use vesna_downloads::NewRequest;
 use vesna_proto::ContentHash;
-use vesna_store::{Library, OutputKind};
+use vesna_store::{Library, Output, OutputKind};
 
 use super::DownloadDriver;
 use super::jobs::JobKind;
@@ -24,15 +24,28 @@ impl DownloadDriver {
         requests: Vec<NewRequest>,
         responder: Responder<Vec<Download>>,
     ) {
-        let new_requests = requests.iter().filter(|request| !self.machine.is_requested(request));
-        let outputs =
-            new_requests.map(|request| (request.hash, request.output_path.clone())).collect();
+        let requests = Vec::from_iter(
+            requests.into_iter().map(|request| (self.machine.is_requested(&request), request)),
+        );
         let store = context.protocol.storage();
         let (library, check_output) = (store.library().clone(), store.create_output_check());
-        let check = move || check_outputs(outputs, &library, check_output);
-        self.jobs.submit(JobKind::Destinations, check, |downloads, context, files| {
-            let result = files.and_then(|files| downloads.add_requests(context, requests, files));
-            context.documents.reply_after_save(context.now, Document::Downloads, responder, result);
+        let check = move || check_outputs(requests, &library, check_output);
+        self.jobs.submit(JobKind::Destinations, check, |downloads, context, result| {
+            let CheckedRequests { requests, files } = match result {
+                Ok(checked) => checked,
+                Err(error) => return responder.send(Err(error)),
+            };
+            // A repeated request and a new edition depend on what has become of the saved files.
+            downloads.run_query(context, None, |downloads, context| {
+                let result = downloads.add_requests(context, requests, files);
+                context.documents.reply_after_save(
+                    context.now,
+                    Document::Downloads,
+                    responder,
+                    result,
+                );
+            });
+            downloads.run_due_queries(context);
         });
     }
 
@@ -55,29 +68,48 @@ impl DownloadDriver {
     }
 }
 
-/// Returns those of `outputs` that name a file.
+struct CheckedRequests {
+    requests: Vec<NewRequest>,
+    /// The new output paths that name a file.
+    files: Vec<(ContentHash, PathBuf)>,
+}
+
+/// Checks each of `requests` whose flag does not say that it is repeated. Records in the request
+/// what its destination is now: a directory or a file, and on which disk.
 fn check_outputs(
-    outputs: Vec<(ContentHash, Option<PathBuf>)>,
+    requests: Vec<(bool, NewRequest)>,
     library: &Library,
-    check_output: impl Fn(Option<&Path>) -> Result<OutputKind, vesna_store::Error>,
-) -> Result<Vec<(ContentHash, PathBuf)>, Error> {
-    let (mut directories, mut files) = (HashSet::new(), Vec::new());
-    for (hash, path) in outputs {
-        if directories.contains(&path) {
-            continue;
-        }
-        path.as_deref().map_or(Ok(()), |path| check_path(path, "output path"))?;
-        match (check_output(path.as_deref())?, path) {
-            (OutputKind::File, Some(path)) => {
-                if path.symlink_metadata().is_ok() && !is_held_at(library, &hash, &path) {
-                    return Err(DownloadCommandError::OutputPathExists { path }.into());
+    check_output: impl Fn(Option<&Path>) -> Result<Output, vesna_store::Error>,
+) -> Result<CheckedRequests, Error> {
+    let mut checked = CheckedRequests { requests: Vec::new(), files: Vec::new() };
+    let mut directories: HashMap<Option<PathBuf>, Output> = HashMap::new();
+    for (is_repeated, mut request) in requests {
+        if !is_repeated {
+            let path = request.output_path.clone();
+            path.as_deref().map_or(Ok(()), |path| check_path(path, "output path"))?;
+            let output = directories
+                .get(&path)
+                .cloned()
+                .map_or_else(|| check_output(path.as_deref()), Ok)?;
+            request.mount_point = output.mount_point.clone();
+            match (output.kind, path) {
+                (OutputKind::File, Some(path)) => {
+                    if path.symlink_metadata().is_ok() && !is_held_at(library, &request.hash, &path)
+                    {
+                        return Err(DownloadCommandError::OutputPathExists { path }.into());
+                    }
+                    checked.files.push((request.hash, path));
                 }
-                files.push((hash, path));
+                (_, path) => {
+                    // The trailing separator marks an output path as a directory.
+                    request.output_path = path.as_ref().map(|path| path.join(""));
+                    directories.insert(path, output);
+                }
             }
-            (_, path) => _ = directories.insert(path),
         }
+        checked.requests.push(request);
     }
-    Ok(files)
+    Ok(checked)
 }
 
 fn is_held_at(library: &Library, hash: &ContentHash, path: &Path) -> bool {

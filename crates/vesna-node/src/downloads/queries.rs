@@ -5,11 +5,12 @@
 //! left in the list are older than those that clients saw before it.
 
 use std::collections::VecDeque;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
+use vesna_downloads::{FileChange, Presence, SavedFile};
+use vesna_proto::ContentHash;
 use vesna_proto::terms::{Query as SearchQuery, Rank};
-use vesna_store::{RecordedFileList, SavedDownload};
+use vesna_store::{DownloadChange, RecordedFileList, SavedDownload};
 
 use super::DownloadDriver;
 use super::jobs::JobKind;
@@ -88,27 +89,44 @@ impl DownloadDriver {
     pub(super) fn reconcile_files(&mut self, context: &Context) {
         let store = context.protocol.storage();
         let listed_files = self.machine.list_saved_files();
-        for (file, _) in &listed_files {
-            let saved =
-                store.library().get_download(&file.path).filter(|saved| saved.file == *file);
-            let presence = saved.as_ref().map(|saved| saved.presence).unwrap_or_default();
-            self.machine.handle_file_change(&file.path, file, presence);
-        }
+        let to_change = |(file, hash): &(SavedFile, ContentHash)| {
+            let (hash, saved) = (*hash, store.library().get_download(&file.path));
+            let presence = saved.map_or(Presence::Present, |saved| {
+                if saved.content.matches_hash(hash) { saved.presence } else { Presence::Gone }
+            });
+            let matches_hash = Box::new(move |other| other == hash);
+            let (old_path, file) = (file.path.clone(), file.clone());
+            FileChange { old_path, file, presence, has_directory: false, matches_hash }
+        };
+        let changes = Vec::from_iter(listed_files.iter().map(to_change));
+        self.machine.handle_file_changes(context.time, &changes);
         self.queries.started_check_count += 1;
         store.check_downloads(listed_files);
     }
 
-    /// Handles [`vesna_store::Event::DownloadChanged`].
-    pub(crate) fn handle_file_change(
+    /// Handles [`vesna_store::Event::DownloadsChanged`].
+    pub(crate) fn handle_file_changes(
         &mut self,
         context: &mut Context,
-        path: &Path,
-        download: Option<SavedDownload>,
+        changes: Vec<DownloadChange>,
     ) {
-        match download {
-            Some(saved) => self.machine.handle_file_change(path, &saved.file, saved.presence),
-            None => self.machine.handle_file_expiry(context.time, path),
+        let mut file_changes = Vec::new();
+        for DownloadChange { path: old_path, download, has_directory } in changes {
+            match download {
+                Some(SavedDownload { file, presence, content, .. }) => {
+                    let matches_hash = Box::new(move |hash| content.matches_hash(hash));
+                    file_changes.push(FileChange {
+                        old_path,
+                        file,
+                        presence,
+                        has_directory,
+                        matches_hash,
+                    });
+                }
+                None => self.machine.handle_file_expiry(context.time, &old_path),
+            }
         }
+        self.machine.handle_file_changes(context.time, &file_changes);
         self.run_actions(context);
     }
 

@@ -3,8 +3,8 @@
 //! Other copies are removed only on request. Otherwise, deleting a duplicate or a stranger's
 //! collection would delete recordings that the user means to keep.
 
-use std::collections::{BTreeSet, HashSet};
-use std::path::PathBuf;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
 use serde::{Deserialize, Serialize};
@@ -18,15 +18,37 @@ use crate::Error;
 use crate::channel::Responder;
 use crate::context::Context;
 use crate::documents::Document;
+use crate::error::downloads::DownloadCommandError;
 
 /// The options of [`crate::Handle::delete_downloads`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct DeleteOptions {
     /// Whether to remove every [`OtherCopy`] too.
     pub all_copies: bool,
     /// Whether to delete a file that has changed, and to erase the records of one on an absent disk.
     pub force: bool,
+    /// The [`DeletionPlan::files`] that the user has confirmed. Those that it shows as altered or
+    /// absent need no `force`, and nothing is deleted if the plan has another such file by now.
+    pub files: Option<Vec<PlannedFile>>,
+}
+
+/// What deleting some downloads would do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeletionPlan {
+    /// The files that it deletes, listed or not, ordered by path.
+    pub files: Vec<PlannedFile>,
+    /// The copies that it leaves, without [`DeleteOptions::all_copies`].
+    pub copies: Vec<OtherCopy>,
+}
+
+/// One of [`DeletionPlan::files`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlannedFile {
+    /// It is not exact unless it is Unicode.
+    pub path: String,
+    /// What is at `path`.
+    pub presence: Presence,
 }
 
 /// Another place at which the node has, or is fetching, the content of a download.
@@ -52,7 +74,9 @@ pub struct OtherCopy {
 pub enum CopyKind {
     /// Another download. It is deleted.
     Download,
-    /// The user's own file in a share. It is withdrawn, and stays on disk.
+    /// Another download, whose file has other content by now. It stays.
+    AlteredDownload,
+    /// The user's own file. It is withdrawn if it is in a share, and stays on disk.
     OwnFile,
     /// The mirror's copy. It is purged.
     Mirror,
@@ -64,6 +88,15 @@ pub enum CopyKind {
 }
 
 impl OtherCopy {
+    fn from_download(hash: ContentHash, saved: SavedDownload) -> Self {
+        let kind = match saved.presence {
+            Presence::Altered => CopyKind::AlteredDownload,
+            _ if saved.is_own => CopyKind::OwnFile,
+            _ => CopyKind::Download,
+        };
+        Self::new(hash, kind, Some(saved.file.path), saved.offer != Offer::None)
+    }
+
     fn new(hash: ContentHash, kind: CopyKind, path: Option<PathBuf>, is_offered: bool) -> Self {
         let text = path.as_ref().map(|path| path.to_string_lossy().into());
         Self { hash, kind, path: text, id: None, is_offered, exact_path: path.unwrap_or_default() }
@@ -88,39 +121,55 @@ impl DownloadDriver {
         responder: Responder<()>,
     ) {
         match self.machine.remove_requests(context.time, ids, removal) {
-            Ok(ids) => {
-                let ids = ids.into_iter().collect();
-                self.removals.push(PendingRemoval { ids, result: Ok(()), responder });
-                self.reply_to_removals(context);
-                self.run_actions(context);
-            }
+            Ok(ids) => self.wait_for_removals(context, ids, responder),
             Err(error) => responder.send(Err(error.into())),
         }
+    }
+
+    fn wait_for_removals(
+        &mut self,
+        context: &mut Context,
+        ids: Vec<u64>,
+        responder: Responder<()>,
+    ) {
+        self.removals.push(PendingRemoval {
+            ids: ids.into_iter().collect(),
+            result: Ok(()),
+            responder,
+        });
+        self.reply_to_removals(context);
+        self.run_actions(context);
     }
 
     /// Deletes the files of `ids`, and replies with the copies of their content that remain.
     pub(crate) fn delete_downloads(
         &mut self,
         context: &mut Context,
-        mut ids: Vec<u64>,
+        ids: Vec<u64>,
         options: DeleteOptions,
         responder: Responder<Vec<OtherCopy>>,
     ) {
-        let removal = if options.force { Removal::ForceDelete } else { Removal::DeleteFile };
-        let mut copies = match self.list_other_copies(context, &ids) {
-            Ok(copies) if options.all_copies => copies,
-            Ok(copies) => {
-                return self.remove_downloads(context, &ids, removal, responder.map(|()| copies));
+        let mut copies = match self.plan_deletion(context, &ids) {
+            Ok(plan) if options.files.as_ref().is_some_and(|shown| !is_confirmed(&plan, shown)) => {
+                return responder.send(Err(DownloadCommandError::DeletionChanged.into()));
             }
+            Ok(plan) => plan.copies,
             Err(error) => return responder.send(Err(error)),
         };
+        let removal = match (options.force, options.files) {
+            (true, _) => Removal::ForceDelete,
+            (false, Some(_)) => Removal::DeleteAsShown,
+            (false, None) => Removal::DeleteFile,
+        };
+        if !options.all_copies {
+            return self.remove_downloads(context, &ids, removal, responder.map(|()| copies));
+        }
         let purged = purge_mirror_copies(context, &mut copies);
         let library = context.protocol.storage().library().clone();
         let withdraw_own_files = move || {
-            for copy in
-                copies.iter_mut().filter(|copy| copy.kind == CopyKind::OwnFile && copy.is_offered)
-            {
-                copy.is_offered = library.remove_share(&copy.exact_path).is_err();
+            // A file that is not offered now may be when its disk returns or its review ends.
+            for copy in copies.iter_mut().filter(|copy| copy.kind == CopyKind::OwnFile) {
+                copy.is_offered &= library.remove_share(&copy.exact_path).is_err();
             }
             let _ = purged.recv();
             copies
@@ -129,67 +178,98 @@ impl DownloadDriver {
             JobKind::Withdrawal,
             withdraw_own_files,
             move |downloads, context, copies| {
-                let (deleted, remaining): (Vec<_>, _) =
-                    copies.into_iter().partition(|copy| copy.kind == CopyKind::Download);
-                ids.extend(
-                    deleted.iter().filter_map(|copy| downloads.ensure_request(context, copy)),
-                );
-                downloads.remove_downloads(context, &ids, removal, responder.map(|()| remaining));
+                downloads.delete_with_copies(context, &ids, removal, copies, responder);
             },
         );
     }
 
-    /// Returns the ID of the request for the download `copy`, which gets one if it has left the list.
-    fn ensure_request(&mut self, context: &Context, copy: &OtherCopy) -> Option<u64> {
-        copy.id.or_else(|| {
-            let saved = context.protocol.storage().library().get_download(&copy.exact_path)?;
-            Some(self.machine.add_saved_file(copy.hash, saved.file))
-        })
+    /// Deletes `ids` with `removal`, and the downloads among `copies` if they have their content.
+    fn delete_with_copies(
+        &mut self,
+        context: &mut Context,
+        ids: &[u64],
+        removal: Removal,
+        copies: Vec<OtherCopy>,
+        responder: Responder<Vec<OtherCopy>>,
+    ) {
+        let mut removed_ids = match self.machine.remove_requests(context.time, ids, removal) {
+            Ok(ids) => ids,
+            Err(error) => return responder.send(Err(error.into())),
+        };
+        let (deleted, remaining): (Vec<_>, _) =
+            copies.into_iter().partition(|copy| copy.kind == CopyKind::Download);
+        for copy in deleted {
+            let saved = context.protocol.storage().library().get_download(&copy.exact_path);
+            let is_disk_absent =
+                saved.as_ref().is_some_and(|saved| saved.presence == Presence::DiskAbsent);
+            let copy_removal = match removal {
+                Removal::ForceDelete if is_disk_absent => Removal::DeleteAsShown,
+                _ => Removal::DeleteFile,
+            };
+            let mut copy_ids = BTreeSet::from_iter(self.machine.list_ids_by_path(&copy.exact_path));
+            copy_ids.extend(copy.id.filter(|&id| self.machine.get_download(id).is_ok()));
+            if copy_ids.is_empty() {
+                copy_ids
+                    .extend(saved.map(|saved| self.machine.add_saved_file(copy.hash, saved.file)));
+            }
+            self.machine.remove_copies(context.time, &copy_ids, copy_removal);
+            removed_ids.extend(copy_ids);
+        }
+        self.wait_for_removals(context, removed_ids, responder.map(|()| remaining));
     }
 
-    /// Returns the copies that deleting the requests `ids` and their members would leave.
-    pub(crate) fn list_other_copies(
+    /// Returns what deleting the requests `ids` and their members would do.
+    pub(crate) fn plan_deletion(
         &self,
         context: &Context,
         ids: &[u64],
-    ) -> Result<Vec<OtherCopy>, Error> {
+    ) -> Result<DeletionPlan, Error> {
         let deleted = self.machine.list_deleted_requests(ids)?;
-        let hashes: BTreeSet<ContentHash> = deleted.values().copied().collect();
         let store = context.protocol.storage();
-        let mut recorded = store.library().find_downloads(hashes.iter().copied());
-        let mut copies = Vec::new();
+        let library = store.library();
+        let (mut files, mut copies) = (BTreeMap::new(), Vec::new());
+        for file in deleted.values().filter(|file| file.presence != Presence::Gone) {
+            let Some(path) = file.path.as_deref() else { continue };
+            let saved = library.get_download(path);
+            if saved.as_ref().is_some_and(|saved| saved.is_own) {
+                continue;
+            }
+            let is_new = files.insert(path, file.presence).is_none();
+            if is_new && store.has_custodian() && saved.is_some_and(|saved| saved.is_shared) {
+                copies.push(OtherCopy::new(file.hash, CopyKind::Custodian, None, true));
+            }
+        }
+        let hashes: BTreeSet<ContentHash> = deleted.values().map(|file| file.hash).collect();
+        let mut recorded = library.find_downloads(hashes.iter().copied());
         for hash in hashes {
             let mut listed_paths = HashSet::new();
             for download in self.machine.list_by_hash(hash) {
+                if deleted.contains_key(&download.id) || download.presence == Some(Presence::Gone) {
+                    continue;
+                }
                 let path = self.machine.iter_saved_paths(download.id).next();
                 listed_paths.extend(path);
-                let saved = path.and_then(|path| store.library().get_download(path));
-                if deleted.contains_key(&download.id) {
-                    if store.has_custodian() && saved.is_some_and(|saved| saved.is_shared) {
-                        copies.push(OtherCopy::new(hash, CopyKind::Custodian, None, true));
-                    }
-                } else if download.presence != Some(Presence::Gone) {
-                    let is_offered = saved.is_some_and(|saved| saved.offer != Offer::None);
-                    let copy =
-                        OtherCopy::new(hash, CopyKind::Download, path.map(Into::into), is_offered);
-                    copies.push(OtherCopy { id: Some(download.id), ..copy });
+                let copy = match path.and_then(|path| library.get_download(path)) {
+                    Some(saved) => OtherCopy::from_download(hash, saved),
+                    None => OtherCopy::new(hash, CopyKind::Download, path.map(Into::into), false),
+                };
+                let id = Some(download.id).filter(|_| copy.kind != CopyKind::OwnFile);
+                copies.push(OtherCopy { id, ..copy });
+            }
+            for saved in recorded.remove(&hash).unwrap_or_default() {
+                let path: &Path = &saved.file.path;
+                if saved.presence != Presence::Gone
+                    && !listed_paths.contains(path)
+                    && !files.contains_key(path)
+                {
+                    copies.push(OtherCopy::from_download(hash, saved));
                 }
             }
-            for SavedDownload { file, presence, offer, .. } in
-                recorded.remove(&hash).unwrap_or_default()
-            {
-                if presence != Presence::Gone && !listed_paths.contains(&*file.path) {
-                    let is_offered = offer != Offer::None;
-                    copies.push(OtherCopy::new(
-                        hash,
-                        CopyKind::Download,
-                        Some(file.path),
-                        is_offered,
-                    ));
-                }
-            }
-            for file in store.library().list_copies(&hash) {
-                if store.library().get_download(&file.path).is_none() {
+            for file in library.list_copies(&hash) {
+                if library
+                    .get_download(&file.path)
+                    .is_none_or(|saved| !saved.content.matches_hash(hash))
+                {
                     let is_offered = file.offer != Offer::None;
                     copies.push(OtherCopy::new(
                         hash,
@@ -206,7 +286,11 @@ impl DownloadDriver {
                 copies.push(OtherCopy::new(hash, CopyKind::Deposit, None, store.has_deposits()));
             }
         }
-        Ok(copies)
+        let to_planned = |(path, presence): (&Path, _)| PlannedFile {
+            path: path.to_string_lossy().into(),
+            presence,
+        };
+        Ok(DeletionPlan { files: files.into_iter().map(to_planned).collect(), copies })
     }
 
     pub(super) fn handle_removed(
@@ -230,6 +314,15 @@ impl DownloadDriver {
             context.documents.reply_after_save(context.now, Document::Downloads, responder, result);
         }
     }
+}
+
+/// Returns whether each file of `plan` that needs a forced deletion is among those `shown`. Another
+/// one is only deleted if it has its downloaded content, and a running collection keeps adding them.
+fn is_confirmed(plan: &DeletionPlan, shown: &[PlannedFile]) -> bool {
+    let shown: HashSet<_> = shown.iter().map(|file| (&file.path, file.presence)).collect();
+    (plan.files.iter()).all(|file| {
+        file.presence == Presence::Present || shown.contains(&(&file.path, file.presence))
+    })
 }
 
 /// Takes the mirror's copies out of `copies` and purges them, unless the mirror is still loading.

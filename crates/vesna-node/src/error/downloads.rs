@@ -17,12 +17,16 @@ pub(crate) enum DownloadCommandError {
     OutputPathExists { path: PathBuf },
     #[error("this node has no complete file with that hash")]
     FileNotHeld,
+    #[error("a file has changed since the deletion was shown, so nothing was deleted")]
+    DeletionChanged,
 }
 
 impl Cause for DownloadCommandError {
     fn kind(&self) -> ErrorKind {
         match self {
-            Self::OutputPathRequested { .. } | Self::OutputPathExists { .. } => ErrorKind::Conflict,
+            Self::OutputPathRequested { .. }
+            | Self::OutputPathExists { .. }
+            | Self::DeletionChanged => ErrorKind::Conflict,
             Self::FileNotHeld => ErrorKind::NotFound,
         }
     }

@@ -117,11 +117,12 @@ impl EventLoop {
         let context = &mut self.context;
         while let Some(event) = context.protocol.storage_mut().poll_event() {
             match event {
-                StoreEvent::DownloadChanged { path, download } => {
-                    self.downloads.handle_file_change(context, &path, download);
+                StoreEvent::DownloadsChanged(changes) => {
+                    self.downloads.handle_file_changes(context, changes);
                 }
                 StoreEvent::LibraryChanged => {
                     self.deposits.handle_library_change();
+                    self.downloads.handle_library_change(context.now);
                     context.events.publish(Event::LibraryChanged);
                 }
                 StoreEvent::Download(event) => self.downloads.handle_store_event(context, event),

@@ -12,7 +12,8 @@ use crate::documents::Document;
 use crate::downloads::DownloadDriver;
 use crate::error::downloads::DownloadCommandError;
 use crate::{
-    ContentReader, DeleteOptions, Download, Error, Handle, NewRequest, OtherCopy, Removal, Reply,
+    ContentReader, DeleteOptions, DeletionPlan, Download, Error, Handle, NewRequest, OtherCopy,
+    Removal, Reply,
 };
 
 impl Handle {
@@ -73,14 +74,15 @@ impl Handle {
 
     /// Resumes the requests `ids`, and returns them. One that waits for a holder searches at once.
     pub fn resume_downloads(&self, ids: Vec<u64>) -> Reply<Vec<Download>> {
-        self.call_and_save(Command::Downloads, Document::Downloads, move |downloads, context| {
-            downloads.resume_downloads(context, &ids)
+        self.run_when_current(None, move |downloads, context, responder| {
+            let result = downloads.resume_downloads(context, &ids);
+            context.documents.reply_after_save(context.now, Document::Downloads, responder, result);
         })
     }
 
-    /// Returns the copies that [`Self::delete_downloads`] would leave, without `all_copies`.
-    pub fn list_other_copies(&self, ids: Vec<u64>) -> Reply<Vec<OtherCopy>> {
-        self.query_downloads(None, move |driver, context| driver.list_other_copies(context, &ids))
+    /// Returns the files that [`Self::delete_downloads`] would delete, and the copies that it would leave.
+    pub fn plan_deletion(&self, ids: Vec<u64>) -> Reply<DeletionPlan> {
+        self.query_downloads(None, move |driver, context| driver.plan_deletion(context, &ids))
     }
 
     /// Deletes the files of `ids` and every record of them, and returns the copies that remain.

@@ -10,6 +10,7 @@ use vesna_downloads::{Target, TargetKind};
 use vesna_proto::ContentHash;
 
 use super::content_file::ContentFile;
+use super::destination::check_mount_point;
 use super::operations::Operations;
 use super::partial::{self, PartialPaths};
 use crate::error::IoResultExt;
@@ -52,6 +53,7 @@ impl Operations {
         let collection = Collection::parse(&content)?;
         let parent = target.output_path.as_deref().unwrap_or(Path::new(""));
         self.directories.check_unreserved(parent)?;
+        check_mount_point(target.mount_point.as_deref(), parent)?;
         let directory = self.directories.reserve_vacant_directory(parent, &collection.title);
         Ok(Some((collection, content, directory)))
     }

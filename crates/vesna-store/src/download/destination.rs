@@ -10,7 +10,7 @@ use vesna_downloads::{SavedFile, Target, TargetKind};
 use super::directories::Directories;
 use super::name;
 use crate::error::{IoResultExt, is_disk_full};
-use crate::{DataDirectory, Error};
+use crate::{DataDirectory, Error, platform};
 
 /// What an output path names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,8 +29,18 @@ impl OutputKind {
     }
 }
 
+/// An output path that is accepted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Output {
+    /// What the path names.
+    pub kind: OutputKind,
+    /// Where its file system is mounted, unless that is the root.
+    pub mount_point: Option<PathBuf>,
+}
+
 /// Where one attempt saves a file.
 pub(super) struct Destination {
+    mount_point: Option<PathBuf>,
     pub(super) directory: Arc<Path>,
     /// The number of the last components of `directory` that have their names from the request.
     pub(super) directory_count: usize,
@@ -47,18 +57,27 @@ impl Destination {
     /// Resolves `target`, whose `output_path` is set.
     pub(super) fn resolve(directories: &Directories, target: &Target) -> Self {
         let path = target.output_path.as_deref().unwrap_or(Path::new(""));
+        let mount_point = target.mount_point.clone();
         if OutputKind::from_path(path) == OutputKind::File {
-            let directory = path.parent().unwrap_or(path).into();
-            return Self { directory, directory_count: 0, name: Name::Exact(path.to_owned()) };
+            let (directory, name) =
+                (path.parent().unwrap_or(path).into(), Name::Exact(path.into()));
+            return Self { mount_point, directory, directory_count: 0, name };
         }
         let components = name::sanitize_directory(&target.directory);
         let directory_count =
             components.len() + usize::from(matches!(target.kind, TargetKind::Member(_)));
         Self {
+            mount_point,
             directory: directories.choose_directory(path, components),
             directory_count,
             name: Name::Preferred(name::sanitize_name(&target.name)),
         }
+    }
+
+    /// Creates the directory, unless the disk that it was requested on is no longer mounted.
+    pub(super) fn create_directory(&self) -> Result<(), Error> {
+        check_mount_point(self.mount_point.as_deref(), &self.directory)?;
+        platform::create_durable_directory(&self.directory).add_context("create", &self.directory)
     }
 
     /// Describes the file of `size` bytes at `path`, which is one of [`Self::iter_paths`].
@@ -86,7 +105,7 @@ impl Destination {
 pub(crate) fn check_output_path(
     data_directory: &DataDirectory,
     path: &Path,
-) -> Result<OutputKind, Error> {
+) -> Result<Output, Error> {
     let kind = OutputKind::from_path(path);
     match kind {
         OutputKind::Directory => check_download_directory(data_directory, path)?,
@@ -98,7 +117,34 @@ pub(crate) fn check_output_path(
             fs::symlink_metadata(path).allow_missing().add_context("save as", path)?;
         }
     }
-    Ok(kind)
+    let existing = path.ancestors().find_map(|ancestor| ancestor.canonicalize().ok());
+    let mount_point = existing
+        .and_then(|path| path.ancestors().find(|path| is_mount_point(path)).map(Into::into));
+    Ok(Output { kind, mount_point })
+}
+
+fn is_mount_point(path: &Path) -> bool {
+    let read_device =
+        |path: &Path| Some(platform::get_device_and_inode(&fs::metadata(path).ok()?).0);
+    let devices = read_device(path).zip(path.parent().and_then(read_device));
+    devices.is_some_and(|(device, parent_device)| device != parent_device)
+}
+
+/// Fails if `directory` is at or below `mount_point`, and no disk is mounted there.
+///
+/// The disk's files may have been copied to the parent's file system for good, as on a new
+/// computer. The first directory below `mount_point` then exists.
+pub(super) fn check_mount_point(mount_point: Option<&Path>, directory: &Path) -> Result<(), Error> {
+    let Some(mount_point) = mount_point.filter(|path| !is_mount_point(path)) else { return Ok(()) };
+    let resolved = directory.ancestors().find_map(|ancestor| {
+        Some(ancestor.canonicalize().ok()?.join(directory.strip_prefix(ancestor).ok()?))
+    });
+    match resolved.as_deref().unwrap_or(directory).strip_prefix(mount_point) {
+        Ok(rest) if rest.iter().next().is_none_or(|name| !mount_point.join(name).exists()) => {
+            Err(Error::OutputDiskAbsent { path: mount_point.to_owned() })
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Refuses a `directory` in which no file can or should be saved. It need not exist yet.
@@ -113,6 +159,12 @@ pub fn check_download_directory(
         return Err(io::ErrorKind::NotADirectory.into()).add_context("save in", existing);
     }
     let absent_part = directory.strip_prefix(existing).unwrap_or(Path::new(""));
+    for name in absent_part {
+        // This reports a name that is too long.
+        fs::symlink_metadata(existing.join(name))
+            .allow_missing()
+            .add_context("save in", directory)?;
+    }
     if data_directory.is_managed_directory(&canonical_path.join(absent_part)) {
         return Err(Error::SavingAmongKeys { path: directory.to_owned() });
     }

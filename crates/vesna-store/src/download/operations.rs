@@ -2,10 +2,10 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use vesna_downloads::{Deletion, Recovery, SavedFile, Target, TargetKind};
-use vesna_proto::Resume;
+use vesna_proto::{ContentHash, Resume};
 
 use super::destination::Destination;
 use super::directories::Directories;
@@ -14,8 +14,8 @@ use super::partial::{self, PartialPaths};
 use super::publish::SaveAttempt;
 use super::saved::{RecordedFile, delete_saved_file};
 use crate::event::EventQueue;
-use crate::library::Library;
-use crate::{DataDirectory, Error};
+use crate::library::{Completion, Library};
+use crate::{DataDirectory, Error, ExpectedContent};
 
 /// What the jobs share.
 pub(super) struct Operations {
@@ -45,10 +45,25 @@ impl Operations {
             return None;
         }
         if let Some(bytes) = self.library.read_collection(&target.hash) {
-            return Some(Recovery::Complete { name: String::new(), size: bytes.len() as u64 });
+            return Some(describe_copy(Path::new(""), bytes.len() as u64));
         }
         let held = self.library.find_file(&target.hash)?;
-        Some(describe_copy(&held.path, held.file.size))
+        self.find_earlier_download(target)
+            .or_else(|| Some(describe_copy(&held.path, held.file.size)))
+    }
+
+    /// Describes an indexed download of `target` in its output directory, with its subdirectories.
+    fn find_earlier_download(&self, target: &Target) -> Option<Recovery> {
+        let output_directory = target.output_path.as_deref()?;
+        self.library.list_copies(&target.hash).into_iter().find_map(|copy| {
+            let file = self.library.get_download(&copy.path)?.file;
+            let subdirectory = file.path.parent()?.strip_prefix(output_directory).ok()?;
+            let names: Option<Vec<_>> = subdirectory.iter().map(|name| name.to_str()).collect();
+            let is_usable = subdirectory.iter().count() == file.directory_count
+                && self.directories.check_unreserved(&file.path).is_ok();
+            let (name, directory) = (file.path.file_name()?.to_str()?.into(), names?.join("/"));
+            is_usable.then_some(Recovery::Complete { name, directory, size: file.size })
+        })
     }
 
     /// Looks at the destination first: a crash may have followed the rename, and an earlier
@@ -64,6 +79,7 @@ impl Operations {
         if let Some((path, size)) = attempt.find_saved_copy() {
             return describe_copy(&path, size);
         }
+        destination.iter_existing_paths().for_each(|path| self.check_download(&path, target.hash));
         if let Some(path) = target.sibling_path.as_ref().filter(|path| attempt.has_content(path))
             && let Ok(metadata) = path.metadata()
         {
@@ -71,6 +87,19 @@ impl Operations {
         }
         let chunks = partial::recover_chunks(&self.directory, &target.hash, &self.is_stopping);
         Recovery::Partial(chunks.map(|(size, verified)| Resume { size, verified }))
+    }
+
+    /// Reports the file at `path` as altered if it is a download of `hash` that has other content.
+    fn check_download(&self, path: &Path, hash: ContentHash) {
+        let saved =
+            self.library.get_download(path).filter(|saved| saved.content.matches_hash(hash));
+        let is_cancelled = || self.is_stopping.load(Ordering::Relaxed);
+        if let Some(saved) = saved
+            && let Ok(false) =
+                ExpectedContent::from_hash(hash).matches_file(path, saved.file.size, is_cancelled)
+        {
+            self.library.report_altered_download(path);
+        }
     }
 
     /// Saves the content of `target`, and returns its file and whether that is new.
@@ -100,8 +129,12 @@ impl Operations {
         let file = destination.to_saved_file(path, size);
         // An offer of a local copy would show that the node has held the file before.
         let is_local_copy = is_new && tree_path.is_none();
-        let is_offered = target.kind.allows_offer() && !is_local_copy;
-        if let Err(error) = self.library.add_download(&file, target.hash, tree_path, is_offered) {
+        let completion = Completion {
+            tree_path,
+            allows_offer: target.kind.allows_offer() && !is_local_copy,
+            signed_directory: target.output_path.as_deref().filter(|_| target.is_signed),
+        };
+        if let Err(error) = self.library.add_download(&file, target.hash, completion) {
             tracing::warn!(cause = %error.kind(), "cannot add a download to the library");
         }
         partial.delete_files();
@@ -138,21 +171,33 @@ impl Operations {
         Err(Error::ContentMismatch)
     }
 
-    /// Deletes `file` and the library's record of it or, without a `deletion`, ends its offer.
-    pub(super) fn remove(&self, file: SavedFile, deletion: Option<Deletion>) -> Result<(), Error> {
+    /// Deletes `file`, a download of `hash`, and the library's record of it or, without a
+    /// `deletion`, ends its offer. No `deletion` deletes the user's own file or another download.
+    pub(super) fn remove(
+        &self,
+        file: SavedFile,
+        hash: ContentHash,
+        deletion: Option<Deletion>,
+    ) -> Result<(), Error> {
         let path = file.path.clone();
+        let recorded = self.library.find_recorded_file(&path);
+        let recorded = recorded.unwrap_or_else(|| RecordedFile::examine(file, hash));
         match deletion {
-            Some(Deletion::Forced) => delete_saved_file(&file)?,
-            Some(Deletion::Checked) => {
-                let recorded = self.library.find_recorded_file(&path);
-                recorded.unwrap_or_else(|| RecordedFile::examine(file)).delete()?;
+            _ if !recorded.content.is_some_and(|content| content.matches_hash(hash)) => {}
+            None => self.library.end_download_offer(&path),
+            Some(_) if recorded.is_own => self.library.release_own_file(&path),
+            Some(Deletion::Forced) => {
+                delete_saved_file(&recorded.file)?;
+                self.library.erase_download(&path)?;
             }
-            None => {
-                self.library.end_download_offer(&path);
-                return self.library.flush();
+            Some(Deletion::Checked) => {
+                let result = recorded.delete(|| self.is_stopping.load(Ordering::Relaxed));
+                if let Err(Error::DownloadChanged { .. }) = result {
+                    self.library.report_altered_download(&path);
+                }
+                result.and_then(|()| self.library.erase_download(&path))?;
             }
         }
-        self.library.erase_download(&path)?;
         self.library.flush()
     }
 
@@ -184,5 +229,6 @@ fn find_default_name(target: &Target) -> Option<String> {
 }
 
 fn describe_copy(path: &Path, size: u64) -> Recovery {
-    Recovery::Complete { name: path.file_name().unwrap_or_default().to_string_lossy().into(), size }
+    let name = path.file_name().unwrap_or_default().to_string_lossy().into();
+    Recovery::Complete { name, directory: String::new(), size }
 }

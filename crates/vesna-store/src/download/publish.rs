@@ -56,7 +56,7 @@ impl SaveAttempt<'_> {
         }
         let content =
             File::options().read(true).write(true).open(source).add_context("read", source)?;
-        self.create_directory()?;
+        self.destination.create_directory()?;
         let get_device =
             |path| fs::metadata(path).ok().map(|data| platform::get_device_and_inode(&data).0);
         if get_device(source) != get_device(&self.destination.directory) {
@@ -82,7 +82,7 @@ impl SaveAttempt<'_> {
     }
 
     pub(super) fn copy_content(&self, content: impl Read) -> Result<PathBuf, Error> {
-        self.create_directory()?;
+        self.destination.create_directory()?;
         let directory = &self.destination.directory;
         let (copy, temporary) =
             self.directory.create_temporary_file(directory).add_context("write in", directory)?;
@@ -94,14 +94,9 @@ impl SaveAttempt<'_> {
         self.rename_to_destination(&temporary.path)
     }
 
-    fn create_directory(&self) -> Result<(), Error> {
-        let directory = &self.destination.directory;
-        platform::create_durable_directory(directory).add_context("create", directory)
-    }
-
     /// Renames the completed download at `source`, which keeps its record.
     pub(super) fn move_saved_file(&self, source: &Path) -> Result<PathBuf, Error> {
-        self.create_directory()?;
+        self.destination.create_directory()?;
         self.take_free_path(|file| {
             let rename = || self.rename_file(source, &file.path);
             self.library.move_download(source, file, rename)

@@ -1,12 +1,13 @@
 //! The files of completed downloads.
 
-use std::fs;
+use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use vesna_downloads::SavedFile;
+use vesna_proto::ContentHash;
 
 use crate::error::IoResultExt;
-use crate::{Error, platform};
+use crate::{Error, ExpectedContent, platform};
 
 /// The files that downloads have saved, as a search of the disks has found them.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -26,26 +27,42 @@ pub struct RecordedFile {
     pub file: SavedFile,
     /// Whether it may still exist on a disk that is absent or unreadable.
     pub is_disk_absent: bool,
+    /// Whether it is a file of the user's, which a request has found at its destination.
+    pub is_own: bool,
+    /// What it must contain, unless that is unknown.
+    pub content: Option<ExpectedContent>,
 }
 
 impl RecordedFile {
-    /// Describes `file`, of which the library has no record.
-    pub fn examine(file: SavedFile) -> Self {
+    /// Describes `file`, a download of `hash` of which the library has no record.
+    pub fn examine(file: SavedFile, hash: ContentHash) -> Self {
         let output_directory = file.path.ancestors().nth(1 + file.directory_count);
-        Self { is_disk_absent: output_directory.is_some_and(|path| !path.exists()), file }
+        let is_disk_absent = output_directory.is_some_and(|path| !path.exists());
+        Self {
+            file,
+            is_disk_absent,
+            is_own: false,
+            content: Some(ExpectedContent::from_hash(hash)),
+        }
     }
 
     /// Durably deletes the file, and those of its own directories that become empty.
     ///
-    /// A file of another size may be the user's own, so it is an error and stays.
-    pub fn delete(&self) -> Result<(), Error> {
-        let path = self.file.path.clone();
+    /// A file with other content may be the user's own work, so it is an error and stays. The
+    /// caller must skip a file that [`Self::is_own`].
+    pub fn delete(&self, is_cancelled: impl Fn() -> bool) -> Result<(), Error> {
+        let SavedFile { path, size, .. } = self.file.clone();
+        let matches_file = |content: ExpectedContent| {
+            content.matches_file(&path, size, is_cancelled).add_context("read", &path)
+        };
         match fs::symlink_metadata(&path) {
-            Ok(metadata) if !metadata.is_file() || metadata.len() != self.file.size => {
-                Err(Error::DownloadChanged { path })
-            }
             Err(_) if self.is_disk_absent => Err(Error::DownloadDiskAbsent { path }),
-            _ => delete_saved_file(&self.file),
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => {
+                remove_empty_directories(&self.file)
+            }
+            Err(cause) => Err(cause).add_context("delete", &path),
+            Ok(_) if self.content.map_or(Ok(false), matches_file)? => delete_saved_file(&self.file),
+            Ok(_) => Err(Error::DownloadChanged { path }),
         }
     }
 }

@@ -9,15 +9,16 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use vesna_downloads::{CompletionId, SavedFile};
 use vesna_proto::ContentHash;
 
 use super::entry::{Entry, Record, Stamp};
 use super::file_table::State;
-use super::fingerprint::{Fingerprint, Subject};
+use super::fingerprint::{Fingerprint, FingerprintKey, Subject};
 use super::policy::DOWNLOAD_OFFER_DURATION_S;
-use super::restrictions::{DownloadRecord, Verdict};
-use super::{Library, LocalFile, Offer, OmissionReason, Presence};
+use super::restrictions::{DownloadRecord, Grant, Verdict};
+use super::{ExpectedContent, Library, LocalFile, Offer, OmissionReason, Presence};
 use crate::directory::generate_bytes;
 use crate::{Error, Event};
 
@@ -34,10 +35,40 @@ pub struct SavedDownload {
     pub saved_at_unix_s: u64,
     /// Whether the user has added it to the library.
     pub is_shared: bool,
+    /// Whether it is a file of the user's, which a request has found at its destination.
+    pub is_own: bool,
+    /// What it contained when it was saved.
+    pub content: ExpectedContent,
+}
+
+/// How the file of a [`DownloadRecord`] came to its path. Format version 1 has the first two variants.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Origin {
+    /// An earlier release has created or found it.
+    Imported,
+    Created(CompletionId),
+    /// The rename that creates the file is not known to be durable.
+    Intended(CompletionId),
+    /// Created, with the [`Subject::State`] in which its hash was verified.
+    Verified(CompletionId, Fingerprint),
+    /// It existed before its request. The node never deletes it.
+    Found,
+}
+
+/// What [`Library::add_download`] must know of a file besides its path and its hash.
+pub(crate) struct Completion<'a> {
+    /// The file's tree, which is moved, or `None` if the file was copied or found at its path.
+    pub(crate) tree_path: Option<&'a Path>,
+    /// Whether `share_downloads` may offer the file by hash, for 20 to 60 minutes.
+    pub(crate) allows_offer: bool,
+    /// The directory of the signed collection that lists the file. If that directory is a share,
+    /// the file joins the library.
+    pub(crate) signed_directory: Option<&'a Path>,
 }
 
 impl Library {
     /// Durably records that `file` has `hash`, and then calls `rename`, which creates the file.
+    /// The completion counts only once [`Self::add_download`] has confirmed it.
     pub(crate) fn record_download(
         &self,
         file: &SavedFile,
@@ -47,9 +78,12 @@ impl Library {
     ) -> io::Result<()> {
         let _transaction = self.begin_transaction();
         let (path, device) = resolve_free_path(&file.path)?;
-        self.insert_record(&path, file, hash, device, false);
-        self.update_record(path.as_os_str(), |record| record.completion_id = Some(completion_id));
-        self.index.flush().and_then(|()| rename()).inspect_err(|_| self.erase_record(&path))
+        self.insert_record(&path, file, hash, device, Origin::Intended(completion_id));
+        self.index.flush().and_then(|()| rename()).inspect_err(|_| self.erase_record(&path))?;
+        let key = self.index.restrictions.read().key();
+        let identity = read_identity(path.as_os_str(), key);
+        self.update_record(path.as_os_str(), |record| record.identity = identity);
+        Ok(())
     }
 
     fn insert_record(
@@ -58,16 +92,19 @@ impl Library {
         file: &SavedFile,
         hash: ContentHash,
         device: u64,
-        is_shared: bool,
+        origin: Origin,
     ) {
         // A download must not withdraw the same content from the user's own share.
-        let is_own_content = !self.list_own_paths(&hash).is_empty();
+        let own_paths = self.list_own_paths(&hash);
+        let is_shared = !matches!(origin, Origin::Intended(_)) && own_paths.contains(&path.into());
         self.index.update_restrictions(path.as_os_str(), Some(hash), |restrictions| {
             let content = restrictions.compute_fingerprint(Subject::Content(hash));
             let record = DownloadRecord::new(file, content, device, self.get_unix_time());
-            restrictions
-                .set_download(path.as_os_str(), Some(DownloadRecord { is_shared, ..record }));
-            if !is_own_content {
+            restrictions.set_download(
+                path.as_os_str(),
+                Some(DownloadRecord { is_shared, origin, ..record }),
+            );
+            if own_paths.is_empty() && origin != Origin::Found {
                 let id = restrictions.create_decision(Verdict::Downloaded);
                 restrictions.mark_content(id, hash, file.size);
             }
@@ -111,68 +148,84 @@ impl Library {
                 Some((path, _)) => PathBuf::from(&*path),
                 None => super::paths::resolve_path(&file.path),
             };
-            if self.find_record(&path).is_some() {
-                self.update_record(path.as_os_str(), |record| record.set_file(file));
-                continue;
-            }
             let content =
                 self.index.restrictions.read().compute_fingerprint(Subject::Content(*hash));
-            if !path.exists()
+            if let Some((_, record)) = self.find_record(&path) {
+                if record.content == content {
+                    self.update_record(path.as_os_str(), |record| record.set_file(file));
+                }
+            } else if !path.exists()
                 && let Some(new_path) = unlisted_paths.remove(&content)
             {
-                self.report_download(file.path.as_os_str(), &new_path);
+                self.report_downloads([(file.path.as_os_str().into(), new_path)]);
             } else {
                 let metadata = path.ancestors().find_map(|ancestor| ancestor.metadata().ok());
                 let device = metadata.map_or(0, |metadata| Stamp::new(&metadata).device);
-                let is_shared = self.list_own_paths(hash).contains(&path);
-                self.insert_record(&path, file, *hash, device, is_shared);
+                self.insert_record(&path, file, *hash, device, Origin::Imported);
             }
         }
     }
 
-    /// Indexes the download `file`, which has just been verified. If `is_offered`, it is offered by
-    /// hash for 20 to 60 minutes.
-    ///
-    /// `tree_path` is its tree, which is moved, or `None` if the file was copied or found there.
+    /// Durably confirms and indexes the download `file`, which has just been verified and flushed.
     pub(crate) fn add_download(
         &self,
         file: &SavedFile,
         hash: ContentHash,
-        tree_path: Option<&Path>,
-        is_offered: bool,
+        Completion { tree_path, allows_offer, signed_directory }: Completion<'_>,
     ) -> io::Result<()> {
         let path = file.path.canonicalize()?;
         let stamp = Stamp::read(&path).ok_or(io::ErrorKind::NotFound)?;
         let is_indexed = (self.index.get_entry(path.as_os_str()))
             .is_some_and(|entry| entry.hash() == hash && entry.is_unchanged_on_disk());
-        let restrictions = self.index.restrictions.read();
-        let content = restrictions.compute_fingerprint(Subject::Content(hash));
-        let has_record = restrictions
-            .get_download(path.as_os_str())
-            .is_some_and(|record| record.content == content);
-        let identity = restrictions.compute_fingerprint(Subject::Identity(stamp));
-        drop(restrictions);
-        if !has_record {
-            let is_shared = is_indexed && self.list_own_paths(&hash).contains(&path);
-            self.insert_record(&path, file, hash, stamp.device, is_shared);
-            self.index.flush()?;
+        let key = self.index.restrictions.read().key();
+        let [content, identity, state] =
+            [Subject::Content(hash), Subject::Identity(stamp), Subject::State(stamp)]
+                .map(|subject| key.compute_fingerprint(subject));
+        if self.find_record(&path).is_none_or(|(_, record)| record.content != content) {
+            let origin = if tree_path.is_some() { Origin::Imported } else { Origin::Found };
+            self.insert_record(&path, file, hash, stamp.device, origin);
         }
         // If the destination was the held copy itself, its offer neither shrinks nor restarts.
         let is_new = !is_indexed || tree_path.is_some();
-        let offer_end_unix_s = (is_offered && is_new).then(|| self.draw_offer_end()).transpose()?;
+        let is_offered = allows_offer && is_new && self.shares_downloads();
+        let offer_end_unix_s = is_offered.then(|| self.draw_offer_end()).transpose()?;
+        let mut is_created = false;
         self.update_record(path.as_os_str(), |record| {
+            if let Origin::Intended(id) = record.origin {
+                is_created = true;
+                record.origin = match record.identity == Some(identity) {
+                    true => Origin::Verified(id, state),
+                    false => Origin::Created(id),
+                };
+            }
             (record.presence, record.identity) = (Presence::Present, Some(identity));
-            record.offered_until_unix_s = offer_end_unix_s.or(record.offered_until_unix_s);
+            if !record.is_own() {
+                record.offered_until_unix_s = offer_end_unix_s.or(record.offered_until_unix_s);
+            }
         });
+        let is_share = |directory: PathBuf| {
+            self.get_policy().shares().iter().any(|share| share.path == directory)
+        };
+        let joins_library = is_created
+            && signed_directory.is_some_and(|path| path.canonicalize().is_ok_and(is_share));
         if is_new {
-            let entry = Entry::new(path.into_os_string().into(), hash, stamp);
+            let entry = Entry::new(path.as_os_str().into(), hash, stamp);
             self.index.commit_download(entry.clone(), tree_path)?;
             if stamp.has_stored_tree() && !self.index.get_tree_path(&hash).exists() {
                 self.suspend_entry(&entry, State::Unverified);
             }
             self.events.push(Event::LibraryChanged);
         }
-        Ok(())
+        if joins_library {
+            let _transaction = self.begin_transaction();
+            self.index.update_restrictions(path.as_os_str(), None, |restrictions| {
+                let id = restrictions.create_decision(Verdict::Grant(Grant::Download));
+                restrictions.add_mark(id, Subject::State(stamp));
+            });
+            // A scan that has not seen the file would expire the grant.
+            self.schedule.restart_scan(|_| {});
+        }
+        self.index.flush()
     }
 
     fn draw_offer_end(&self) -> io::Result<u64> {
@@ -201,21 +254,23 @@ impl Library {
         self.index.set_download(path.as_os_str(), Some(record));
         (self.index.flush().and_then(|()| rename()))
             .inspect_err(|_| self.index.set_download(path.as_os_str(), None))?;
-        self.move_download_entry(&old_path, &path);
+        self.move_download_entries(&[(old_path.clone(), path.as_os_str().into())]);
         self.index.set_download(&old_path, None);
         Ok(())
     }
 
-    /// Gives the index entry of a renamed download its new `path`.
-    pub(super) fn move_download_entry(&self, old_path: &OsStr, path: &Path) {
-        if let Some((entry, stamp)) = self.index.get_entry(old_path).zip(Stamp::read(path)) {
-            let is_same_file = stamp.identity() == entry.stamp.identity();
-            let moved =
-                is_same_file.then(|| Entry::new(path.as_os_str().into(), entry.hash(), stamp));
-            self.index.commit(
-                moved.map(Record::from_entry).into_iter().chain([Record::Remove(entry.path)]),
-            );
+    /// Moves the index entry of each renamed download from the first path of its pair to the second.
+    pub(super) fn move_download_entries(&self, moves: &[(Arc<OsStr>, Arc<OsStr>)]) {
+        let (mut removals, mut insertions) = (Vec::new(), Vec::new());
+        for (old_path, path) in moves {
+            let stamp = Stamp::read(Path::new(path));
+            let Some((entry, stamp)) = self.index.get_entry(old_path).zip(stamp) else { continue };
+            if stamp.identity() == entry.stamp.identity() {
+                insertions.push(Record::from_entry(Entry::new(path.clone(), entry.hash(), stamp)));
+                removals.push(Record::Remove(entry.path));
+            }
         }
+        self.index.commit(removals.into_iter().chain(insertions));
         self.schedule.report_change();
         self.events.push(Event::LibraryChanged);
     }
@@ -225,6 +280,15 @@ impl Library {
         if let Some((path, _)) = self.find_record(path) {
             self.update_record(&path, |record| record.offered_until_unix_s = None);
             self.events.push(Event::LibraryChanged);
+        }
+    }
+
+    /// Erases the record of the user's own file at `path`, which stays.
+    pub(crate) fn release_own_file(&self, path: &Path) {
+        let _transaction = self.begin_transaction();
+        if let Some((path, _)) = self.find_record(path) {
+            self.index.set_download(&path, None);
+            self.schedule.restart_scan(|control| control.is_purge_requested = true);
         }
     }
 
@@ -270,18 +334,27 @@ impl Library {
         records.iter().map(|(path, record)| self.describe_download(path, record)).collect()
     }
 
-    /// Returns a function from a completion and its hash to its file. Neither reads the disk.
+    /// Returns a function from a hash to the files that downloads have durably saved with it, each
+    /// with the completion that created it. Neither reads the disk.
     pub fn index_completions(
         &self,
-    ) -> impl Fn(CompletionId, ContentHash) -> Option<SavedFile> + use<> {
+    ) -> impl Fn(ContentHash) -> Vec<(SavedFile, Option<CompletionId>)> + use<> {
         let restrictions = self.index.restrictions.read();
-        let files: HashMap<_, _> = (restrictions.list_downloads().iter())
-            .filter_map(|(_, record)| {
-                Some(((record.completion_id?, record.content), record.to_saved_file()))
-            })
-            .collect();
+        let mut files: HashMap<Fingerprint, Vec<_>> = HashMap::new();
+        for (_, record) in restrictions.list_downloads() {
+            let completion_id = match record.origin {
+                Origin::Intended(_) => continue,
+                // Format version 1 has this for an intent too.
+                Origin::Created(_) if record.identity.is_none() => continue,
+                Origin::Created(id) | Origin::Verified(id, _) => Some(id),
+                Origin::Imported | Origin::Found => None,
+            };
+            files.entry(record.content).or_default().push((record.to_saved_file(), completion_id));
+        }
         let key = restrictions.key();
-        move |id, hash| files.get(&(id, key.compute_fingerprint(Subject::Content(hash)))).cloned()
+        move |hash| {
+            files.get(&key.compute_fingerprint(Subject::Content(hash))).cloned().unwrap_or_default()
+        }
     }
 
     /// Returns the recorded downloads of each of `hashes`, whatever has become of their files. It
@@ -305,6 +378,7 @@ impl Library {
     }
 
     fn describe_download(&self, path: &OsStr, record: &DownloadRecord) -> SavedDownload {
+        let key = self.index.restrictions.read().key();
         let offer =
             self.index.table.read().find_by_path(path).map(|(_, slot)| slot.current_offer());
         SavedDownload {
@@ -313,6 +387,8 @@ impl Library {
             offer: self.resolve_offer(offer.unwrap_or_default()),
             saved_at_unix_s: record.saved_at_unix_s,
             is_shared: record.is_shared,
+            is_own: record.is_own(),
+            content: record.to_expected_content(key),
         }
     }
 
@@ -333,6 +409,11 @@ fn resolve_free_path(path: &Path) -> io::Result<(PathBuf, u64)> {
     }
 }
 
+/// Returns the [`Subject::Identity`] of the regular file at `path`.
+pub(super) fn read_identity(path: &OsStr, key: FingerprintKey) -> Option<Fingerprint> {
+    Stamp::read(Path::new(path)).map(|stamp| key.compute_fingerprint(Subject::Identity(stamp)))
+}
+
 impl DownloadRecord {
     pub(super) fn new(
         file: &SavedFile,
@@ -343,7 +424,7 @@ impl DownloadRecord {
         Self {
             saved_path: file.path.as_os_str().into(),
             content,
-            completion_id: None,
+            origin: Origin::Imported,
             identity: None,
             size: file.size,
             directory_count: file.directory_count,
@@ -354,6 +435,29 @@ impl DownloadRecord {
             presence: Presence::Present,
             presence_since_unix_s: now_unix_s,
         }
+    }
+
+    /// An imported file in the library may be the user's original, so it counts as one.
+    pub(super) fn is_own(&self) -> bool {
+        self.origin == Origin::Found || (self.origin == Origin::Imported && self.is_shared)
+    }
+
+    pub(super) fn has_created_file(&self) -> bool {
+        match self.origin {
+            Origin::Intended(_) => self.identity.is_some(),
+            _ => !self.is_own(),
+        }
+    }
+
+    /// Returns whether `path` does not have the file that was last found there.
+    pub(super) fn is_displaced(&self, path: &OsStr, key: FingerprintKey) -> bool {
+        read_identity(path, key).is_none_or(|identity| Some(identity) != self.identity)
+    }
+
+    pub(super) fn to_expected_content(&self, key: FingerprintKey) -> ExpectedContent {
+        let verified_state =
+            if let Origin::Verified(_, state) = self.origin { Some(state) } else { None };
+        ExpectedContent { key, content: self.content, verified_state }
     }
 
     fn set_file(&mut self, file: &SavedFile) {

@@ -2,67 +2,108 @@
 
 use std::collections::HashMap;
 use std::ffi::OsStr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub use vesna_downloads::Presence;
 
-use super::Library;
+use super::downloads::read_identity;
 use super::entry::{Stamp, find_absent_mount_point};
 use super::file_table::State;
 use super::fingerprint::Subject;
 use super::restrictions::{DownloadRecord, RETENTION_S, Tombstones};
+use super::{Library, SavedDownload};
 use crate::Event;
 
 /// For how long the path of a deleted download stays in memory, in seconds. Its content stays
 /// restricted, and its tombstone stays.
 const GONE_RETENTION_S: u64 = 2 * 60;
 
+/// One element of [`Event::DownloadsChanged`].
+#[derive(Debug)]
+pub struct DownloadChange {
+    /// The path that the download had.
+    pub path: PathBuf,
+    /// What it is now, or `None` if its record has expired.
+    pub download: Option<SavedDownload>,
+    /// Whether the topmost directory that came with the download exists.
+    pub has_directory: bool,
+}
+
+/// The old and the new canonical path of a download.
+type Move = (Arc<OsStr>, Arc<OsStr>);
+
 impl Library {
-    /// Looks at the file of every download, and queues an [`Event::DownloadChanged`] for each
-    /// change. An edit that keeps the size is reported later, when a scan has hashed the file.
+    /// Looks at the file of every download, and queues an [`Event::DownloadsChanged`] for each
+    /// change. An edit that keeps the size and the modification time is reported later, when a
+    /// scan has hashed the file.
     pub fn check_downloads(&self) {
-        let moves = self.find_moved_downloads();
-        self.follow_downloads(&moves);
-        for (old_path, path) in &moves {
-            self.move_download_entry(old_path, Path::new(path));
-        }
         if !self.update_presences() {
             self.schedule.report_change();
         }
     }
 
-    /// Returns the old and the new path of each download that has moved within its output
-    /// directory since it was last present.
-    pub(super) fn find_moved_downloads(&self) -> Vec<(Arc<OsStr>, Arc<OsStr>)> {
+    /// Returns each download that has moved within its output directory since it was last present.
+    pub(super) fn find_moved_downloads(&self) -> Vec<Move> {
         let records = self.index.restrictions.read().list_downloads();
-        let mut tombstones = Tombstones::new(self.index.restrictions.read().key());
-        let mut old_paths: HashMap<_, _> = (records.iter())
-            .filter(|(path, record)| record.presence != Presence::Gone && !Path::new(path).exists())
-            .map(|(path, record)| (tombstones.insert(path, record), path.clone()))
+        let key = self.index.restrictions.read().key();
+        let mut tombstones = Tombstones::new(key);
+        let old_paths: HashMap<_, _> = (records.iter())
+            .filter(|(_, record)| record.presence != Presence::Gone)
+            .filter(|(path, record)| record.identity.is_some() && record.is_displaced(path, key))
+            .map(|(path, record)| (tombstones.insert(path, record), (path, record)))
             .collect();
-        // The node itself may have moved a file, and its record, since `records` was read.
-        (tombstones.find_files().into_iter())
-            .filter(|(path, _)| self.get_download(path).is_none())
-            .filter_map(|(path, (key, _))| Some((old_paths.remove(&key)?, path.as_os_str().into())))
-            .collect()
+        let moves: HashMap<_, _> = (tombstones.find_files().into_iter())
+            .filter_map(|(path, (tombstone_key, _))| {
+                let &(old_path, record) = old_paths.get(&tombstone_key)?;
+                // A remount can exchange the identities of files that have one size and one time.
+                let is_ambiguous = record.presence != Presence::Altered
+                    && (Path::new(old_path).exists() || self.find_record(&path).is_some());
+                (read_identity(path.as_os_str(), key) == record.identity
+                    && (!is_ambiguous || self.has_content(&path, record).unwrap_or(false)))
+                .then(|| (old_path.clone(), path.into_os_string().into()))
+            })
+            .collect();
+        moves.into_iter().collect()
     }
 
     /// Updates each record, and returns whether the index agrees with all of their files.
     pub(super) fn update_presences(&self) -> bool {
+        let key = self.index.restrictions.read().key();
+        let records = self.index.restrictions.read().list_downloads();
+        let searched_identities: HashMap<_, _> = (records.into_iter())
+            .map(|(path, record)| (read_identity(&path, key), path, record))
+            .filter(|(identity, _, record)| *identity != record.identity)
+            .map(|(identity, path, _)| (path, identity))
+            .collect();
+        if !searched_identities.is_empty() {
+            let moves = self.follow_downloads(&self.find_moved_downloads());
+            if !moves.is_empty() {
+                self.move_download_entries(&moves);
+            }
+        }
         let records = self.index.restrictions.read().list_downloads();
         let mut is_index_current = true;
         for (path, record) in records {
             let stamp = Stamp::read(Path::new(&path));
             is_index_current &= self.check_entry(&path, stamp);
-            if self.examine_download(&path, stamp, &record).as_ref() == Some(&record) {
+            let identity = stamp.map(|stamp| key.compute_fingerprint(Subject::Identity(stamp)));
+            // The file may have moved after the search, and only its old identity finds it.
+            if identity != record.identity && searched_identities.get(&path) != Some(&identity) {
+                is_index_current = false;
+                continue;
+            }
+            let updated = self.examine_download(&path, stamp, &record);
+            if updated.as_ref() == Some(&record) {
                 continue;
             }
             // The node itself may be saving, moving or deleting the file.
             let _transaction = self.begin_transaction();
-            let record = self.index.restrictions.read().get_download(&path).cloned();
-            let Some(record) = record else { continue };
-            let updated = self.examine_download(&path, Stamp::read(Path::new(&path)), &record);
+            if self.index.restrictions.read().get_download(&path) != Some(&record)
+                || read_identity(&path, key) != identity
+            {
+                continue;
+            }
             let presence = updated.as_ref().map(|updated| updated.presence);
             self.index.update_restrictions(&path, None, |restrictions| match updated {
                 Some(_) => restrictions.set_download(&path, updated),
@@ -72,10 +113,47 @@ impl Library {
                 self.schedule.restart_scan(|control| control.is_purge_requested = true);
             }
             if presence != Some(record.presence) {
-                self.report_download(&record.saved_path, &path);
+                self.report_downloads([(record.saved_path, path)]);
             }
         }
         is_index_current
+    }
+
+    /// Records that the file at `path` was hashed, and does not have the content of its download.
+    pub(crate) fn report_altered_download(&self, path: &Path) {
+        let _transaction = self.begin_transaction();
+        let Some((path, record)) = self.find_record(path) else { return };
+        if record.presence != Presence::Altered {
+            self.report_corruption(Path::new(&path));
+            self.update_record(&path, |record| record.presence = Presence::Altered);
+            self.report_downloads([(record.saved_path, path)]);
+        }
+    }
+
+    /// Returns whether the file at `path`, which has `stamp`, has other content than `record`.
+    fn is_altered(&self, path: &OsStr, stamp: Stamp, record: &DownloadRecord) -> bool {
+        let key = self.index.restrictions.read().key();
+        let expected = record.to_expected_content(key);
+        let indexed_hash = (self.index.table.read().find_by_path(path))
+            .filter(|(_, slot)| slot.state != State::Unverified)
+            .filter(|(_, slot)| slot.entry.stamp.version() == stamp.version())
+            .map(|(_, slot)| slot.entry.hash());
+        let identity = key.compute_fingerprint(Subject::Identity(stamp));
+        let is_same_file = record.identity.is_none_or(|recorded| recorded == identity);
+        match (indexed_hash, record.presence) {
+            _ if stamp.size != record.size => true,
+            (Some(hash), _) => !expected.matches_hash(hash),
+            (None, Presence::Present) if is_same_file => false,
+            (None, Presence::Altered) if is_same_file => true,
+            // A scan hashes a file that cannot be read now.
+            (None, _) => self.has_content(Path::new(path), record).is_ok_and(|is_match| !is_match),
+        }
+    }
+
+    /// Returns whether the file at `path` has the hash of `record`.
+    fn has_content(&self, path: &Path, record: &DownloadRecord) -> std::io::Result<bool> {
+        let expected = record.to_expected_content(self.index.restrictions.read().key());
+        expected.matches_file(path, record.size, || self.schedule.lock().is_stopping)
     }
 
     /// Returns whether the index has `path` with `stamp`, and suspends an entry that differs.
@@ -97,14 +175,8 @@ impl Library {
         stamp: Option<Stamp>,
         record: &DownloadRecord,
     ) -> Option<DownloadRecord> {
-        let content = self.index.get_entry(path).map(|entry| {
-            self.index.restrictions.read().compute_fingerprint(Subject::Content(entry.hash()))
-        });
         let presence = match stamp {
-            Some(stamp) if stamp.size != record.size => Presence::Altered,
-            Some(_) if content.is_some_and(|content| content != record.content) => {
-                Presence::Altered
-            }
+            Some(stamp) if self.is_altered(path, stamp, record) => Presence::Altered,
             Some(_) => Presence::Present,
             None if record.is_disk_absent(Path::new(path)) => Presence::DiskAbsent,
             None => Presence::Gone,
@@ -130,38 +202,57 @@ impl Library {
         })
     }
 
-    /// Moves the records of the downloads that the user has renamed, each from the first path of a
-    /// pair in `moves` to the second.
-    pub(super) fn follow_downloads(&self, moves: &[(Arc<OsStr>, Arc<OsStr>)]) {
+    /// Moves the records of the downloads that the user has renamed, and returns those of `moves`
+    /// that no other thread has made in the meantime.
+    pub(super) fn follow_downloads(&self, moves: &[Move]) -> Vec<Move> {
         if moves.is_empty() {
-            return;
+            return Vec::new();
         }
         let _transaction = self.begin_transaction();
+        let key = self.index.restrictions.read().key();
         // All are taken first, because two files may have swapped their names.
-        let take_record = |path: &OsStr| {
-            let record = self.index.restrictions.read().get_download(path).cloned()?;
-            self.index.set_download(path, None);
-            Some(record)
+        let take_record = |(old_path, path): &Move| {
+            let record = self.index.restrictions.read().get_download(old_path).cloned();
+            let record = record.filter(|record| record.is_displaced(old_path, key))?;
+            self.index.set_download(old_path, None);
+            Some((old_path.clone(), path.clone(), record))
         };
-        let records = Vec::from_iter(moves.iter().map(|(old_path, _)| take_record(old_path)));
-        for ((old_path, path), record) in moves.iter().zip(records) {
-            let Some(mut record) = record else { continue };
+        let (mut made_moves, mut changes) = (Vec::new(), Vec::new());
+        for (old_path, path, mut record) in Vec::from_iter(moves.iter().filter_map(take_record)) {
             let [old_directory, directory] =
-                [old_path, path].map(|path| record.get_output_directory(Path::new(path)));
+                [&old_path, &path].map(|path| record.get_output_directory(Path::new(path)));
             if old_directory != directory {
                 record.directory_count = 0;
             }
             let old_saved_path = std::mem::replace(&mut record.saved_path, path.clone());
-            record.presence = Presence::Present;
-            self.index.set_download(path, Some(record));
-            self.report_download(&old_saved_path, path);
+            if record.presence != Presence::Altered {
+                record.presence = Presence::Present;
+            }
+            // A crash during `move_download` leaves a record at both paths.
+            let is_duplicate =
+                (self.index.restrictions.read().get_download(&path)).is_some_and(|other| {
+                    (other.content, other.identity) == (record.content, record.identity)
+                });
+            if !is_duplicate {
+                self.index.set_download(&path, Some(record));
+            }
+            changes.push((old_saved_path, path.clone()));
+            made_moves.push((old_path, path));
         }
+        self.report_downloads(changes);
+        made_moves
     }
 
-    /// Reports the state of the download that was known as `saved_path`, and is now at `path`.
-    pub(super) fn report_download(&self, saved_path: &OsStr, path: &OsStr) {
-        let download = self.get_download(Path::new(path));
-        self.events.push(Event::DownloadChanged { path: saved_path.into(), download });
+    /// Reports each download that was known as the first path of a pair, and is now at the second.
+    pub(super) fn report_downloads(&self, paths: impl IntoIterator<Item = Move>) {
+        let to_change = |(saved_path, path): Move| {
+            let download = self.get_download(Path::new(&path));
+            let has_directory = download.as_ref().is_some_and(|SavedDownload { file, .. }| {
+                file.path.ancestors().nth(file.directory_count).is_some_and(Path::is_dir)
+            });
+            DownloadChange { path: (&*saved_path).into(), download, has_directory }
+        };
+        self.events.push(Event::DownloadsChanged(paths.into_iter().map(to_change).collect()));
     }
 }
 

@@ -1,10 +1,11 @@
 //! Finds the files of the recorded downloads on disk, for Delete and for the wipe.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
 use super::Library;
+use super::fingerprint::FingerprintKey;
 use super::restrictions::{DownloadRecord, Restrictions, decode_restrictions};
 use crate::directory::RESTRICTIONS;
 use crate::{DetachedDocument, Error, RecordedFile, RecordedFileList};
@@ -40,34 +41,46 @@ impl Library {
 
     /// Returns the download that was saved as `path`, with what the disk now says of it.
     pub(crate) fn find_recorded_file(&self, path: &Path) -> Option<RecordedFile> {
-        self.find_record(path).map(|(path, record)| record.to_recorded_file(&path))
+        let key = self.index.restrictions.read().key();
+        self.find_record(path).map(|(path, record)| record.to_recorded_file(&path, key))
     }
 }
 
 impl DownloadRecord {
-    fn to_recorded_file(&self, path: &OsStr) -> RecordedFile {
+    fn to_recorded_file(&self, path: &OsStr, key: FingerprintKey) -> RecordedFile {
         let is_disk_absent = !Path::new(path).exists() && self.is_disk_absent(Path::new(path));
-        RecordedFile { file: self.to_saved_file(), is_disk_absent }
+        let content = Some(self.to_expected_content(key));
+        RecordedFile { file: self.to_saved_file(), is_disk_absent, is_own: self.is_own(), content }
     }
 }
 
 /// Returns a function that looks for every download on disk, and needs no lock on `restrictions`.
 fn prepare_file_list(restrictions: &Restrictions) -> impl FnOnce() -> RecordedFileList + use<> {
     let (records, mut tombstones) = (restrictions.list_downloads(), restrictions.copy_tombstones());
+    let key = restrictions.key();
     move || {
-        let mut files = BTreeMap::new();
+        let (mut files, mut replaced_keys) = (BTreeMap::new(), HashMap::new());
         for (path, record) in records {
-            let recorded = record.to_recorded_file(&path);
-            if recorded.is_disk_absent || Path::new(&path).exists() {
+            let recorded = record.to_recorded_file(&path, key);
+            let is_listed = recorded.is_disk_absent || Path::new(&path).exists();
+            if record.has_created_file()
+                && (!is_listed || (!recorded.is_disk_absent && record.is_displaced(&path, key)))
+            {
+                let tombstone_key = tombstones.insert(&path, &record);
+                replaced_keys.extend(is_listed.then(|| (PathBuf::from(&*path), tombstone_key)));
+            }
+            if is_listed {
                 files.insert(PathBuf::from(&*path), recorded);
-            } else {
-                tombstones.insert(&path, &record);
             }
         }
-        for (path, (key, file)) in tombstones.find_files() {
-            tombstones.remove(key);
-            files.entry(path).or_insert(RecordedFile { file, is_disk_absent: false });
+        for (path, (tombstone_key, recorded)) in tombstones.find_files() {
+            tombstones.remove(tombstone_key);
+            // A record at `path` describes the file, unless another download has replaced that.
+            if replaced_keys.contains_key(&path) || !files.contains_key(&path) {
+                files.insert(path, recorded);
+            }
         }
+        replaced_keys.into_values().for_each(|tombstone_key| tombstones.remove(tombstone_key));
         RecordedFileList {
             files: files.into_values().collect(),
             missing_count: tombstones.len() as u64,

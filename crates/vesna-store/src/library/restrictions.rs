@@ -17,13 +17,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use serde::{Deserialize, Serialize};
-use vesna_downloads::CompletionId;
 use vesna_proto::ContentHash;
 
 pub(super) use self::expiry::RETENTION_S;
 pub(super) use self::log::{RestrictionLog, decode_restrictions};
 use self::tombstones::Tombstone;
 pub(super) use self::tombstones::Tombstones;
+use super::downloads::Origin;
 use super::entry::Entry;
 use super::fingerprint::{Fingerprint, FingerprintKey, Subject};
 use super::{OmissionReason, Presence};
@@ -89,8 +89,7 @@ pub(super) struct DownloadRecord {
     /// The path as the list of downloads has it.
     pub(super) saved_path: Arc<OsStr>,
     pub(super) content: Fingerprint,
-    /// The completion that created the file, unless the file was found at its path.
-    pub(super) completion_id: Option<CompletionId>,
+    pub(super) origin: Origin,
     /// The [`Subject::Identity`] with which the file was last found.
     pub(super) identity: Option<Fingerprint>,
     pub(super) size: u64,

@@ -209,7 +209,7 @@ fn unusable_output_path_is_rejected_early() {
         ("share/a.ogg", OutputKind::File),
     ] {
         let kind = fixture.store.create_output_check()(Some(&fixture.get_path(path)));
-        assert_eq!(kind.unwrap(), expected, "{path}");
+        assert_eq!(kind.unwrap().kind, expected, "{path}");
     }
     assert!(!fixture.get_path("new").exists());
 }

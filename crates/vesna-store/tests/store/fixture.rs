@@ -48,6 +48,8 @@ impl Recording {
             directory,
             name,
             kind: TargetKind::Unknown,
+            mount_point: None,
+            is_signed: false,
             sibling_path: None,
         }
     }

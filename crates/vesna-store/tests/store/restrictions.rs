@@ -65,8 +65,8 @@ impl Fixture {
     fn wait_for_download_change(&mut self) -> (PathBuf, Presence) {
         self.library().check_downloads();
         self.wait_for_event(|event| match event {
-            Event::DownloadChanged { download, .. } => {
-                download.map(|saved| (saved.file.path, saved.presence))
+            Event::DownloadsChanged(mut changes) => {
+                changes.pop()?.download.map(|saved| (saved.file.path, saved.presence))
             }
             _ => None,
         })

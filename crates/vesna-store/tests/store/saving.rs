@@ -37,7 +37,10 @@ fn file_at_its_destination_is_found_beside_others_of_its_name() {
     fixture.write_recording("downloads/a.ogg", 4000);
     fs::write(fixture.get_path("downloads/a (2).ogg"), &recording.content).unwrap();
     let recovery = fixture.recover_target(recording.to_target(fixture.get_path("downloads/")));
-    assert_eq!(recovery, Recovery::Complete { name: "a (2).ogg".into(), size: 5000 });
+    assert_eq!(
+        recovery,
+        Recovery::Complete { name: "a (2).ogg".into(), directory: String::new(), size: 5000 }
+    );
 }
 
 #[cfg(unix)]
@@ -61,7 +64,7 @@ fn directory_from_a_source_enters_no_link_or_data_directory() {
         let file = fixture.publish_target(target, 100).unwrap();
         assert_eq!(file.path, fixture.get_path(expected).join("01.mp3"));
 
-        vesna_store::RecordedFile::examine(file).delete().unwrap();
+        vesna_store::RecordedFile::examine(file, recording.info.hash).delete(|| false).unwrap();
         let top_directory = expected.split('/').next().unwrap();
         assert!(!fixture.get_path(top_directory).exists(), "{top_directory} is left");
     }
@@ -81,7 +84,7 @@ fn crash_after_the_rename_of_a_file_without_a_name_loses_nothing() {
     let size = recording.info.size;
     assert_eq!(
         fixture.recover_target(target.clone()),
-        Recovery::Complete { name: name.clone(), size }
+        Recovery::Complete { name: name.clone(), directory: String::new(), size }
     );
     fixture.publish_target(Target { name, ..target }, size).unwrap();
     assert_eq!(list_files(&fixture.get_path("share")).len(), 1);

@@ -8,8 +8,8 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use vesna_node::{
-    ContentLink, CopyKind, DeleteOptions, Download, Label, NewRequest, OtherCopy, Removal,
-    Selection,
+    ContentLink, CopyKind, DeleteOptions, DeletionPlan, Download, Label, NewRequest, OtherCopy,
+    Removal, Selection,
 };
 
 use super::error::ApiError;
@@ -80,7 +80,7 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/downloads/cancel", post(cancel_downloads))
         .route("/api/downloads/abort", post(abort_downloads))
         .route("/api/downloads/delete", post(delete_downloads))
-        .route("/api/downloads/copies", post(list_other_copies))
+        .route("/api/downloads/copies", post(plan_deletion))
         .layer(DefaultBodyLimit::max(MAX_BATCH_BODY_LEN));
     Router::new()
         .route("/api/downloads", get(list_downloads).post(start_download))
@@ -194,9 +194,9 @@ async fn delete_downloads(
     app: App,
     Input(body): Input<DeleteRequest>,
 ) -> JsonResult<OtherCopyList> {
+    let all_copies = body.options.all_copies;
     let mut copies = app.node.delete_downloads(body.ids, body.options).await?;
-    let is_deposited =
-        |copy: &mut OtherCopy| body.options.all_copies && copy.kind == CopyKind::Custodian;
+    let is_deposited = |copy: &mut OtherCopy| all_copies && copy.kind == CopyKind::Custodian;
     for copy in Vec::from_iter(copies.extract_if(.., is_deposited)) {
         // The file is not missing if it has left the deposit with its share.
         if let Err(error) = app.node.withdraw_missing_files(Some(copy.hash)).await
@@ -208,6 +208,6 @@ async fn delete_downloads(
     Ok(Json(OtherCopyList { copies }))
 }
 
-async fn list_other_copies(app: App, Input(body): Input<DownloadIds>) -> JsonResult<OtherCopyList> {
-    Ok(Json(OtherCopyList { copies: app.node.list_other_copies(body.ids).await? }))
+async fn plan_deletion(app: App, Input(body): Input<DownloadIds>) -> JsonResult<DeletionPlan> {
+    Ok(Json(app.node.plan_deletion(body.ids).await?))
 }

@@ -58,7 +58,8 @@ pub(super) fn run_command(client: &Client, command: DownloadCommand, format: For
         DownloadCommand::Resume(ids) => client.post("downloads/resume", &to_body(ids))?,
         DownloadCommand::Cancel(ids) => return Ok(client.post("downloads/cancel", &to_body(ids))?),
         DownloadCommand::Delete { targets: IdArguments { ids }, all_copies, force } => {
-            let request = DeleteRequest { ids, options: DeleteOptions { all_copies, force } };
+            let request =
+                DeleteRequest { ids, options: DeleteOptions { all_copies, force, files: None } };
             let OtherCopyList { copies } = client.post("downloads/delete", &request)?;
             copies.iter().map(describe_copy).for_each(print_notice);
             return Ok(());
@@ -83,6 +84,10 @@ fn describe_copy(copy: &OtherCopy) -> String {
                 "`vesna deposit withdraw {}` deletes it, unless its share has gone too",
                 copy.hash
             ),
+        ),
+        (CopyKind::AlteredDownload, Some(id)) => (
+            path,
+            format!("it has changed, so only `vesna download delete {id} --force` deletes it"),
         ),
         (_, Some(id)) => (path, format!("`vesna download delete {id}` deletes it")),
         _ if copy.is_offered => (path, "`vesna share remove PATH` stops that".to_owned()),

@@ -24,7 +24,7 @@ pub(super) struct WipeArguments {
     /// Do not ask for confirmation
     #[arg(long)]
     yes: bool,
-    /// Also delete the completed downloads; a stopped node's list of them needs its passphrase
+    /// Also delete the completed downloads, also in shares; a stopped node's list of them needs its passphrase
     #[arg(long)]
     downloads: bool,
     #[command(flatten)]
@@ -65,11 +65,11 @@ pub(super) fn wipe_node(data_directory: &Path, arguments: WipeArguments) -> Resu
     let remainder_result = print_remainder(&report);
     wipe_result.and(files.context("wiped, but no download is deleted")).and(remainder_result)?;
     let downloads = format_count(report.deleted_count, "download");
-    print_notice(format_args!("Wiped, and deleted {downloads}. Shared files are still on disk."));
+    print_notice(format_args!("Wiped, and deleted {downloads}. Your own files are still on disk."));
     Ok(())
 }
 
-/// Names what is left, and fails if that is a download which was to be deleted.
+/// Names what is left, and fails unless every download is known to be deleted.
 fn print_remainder(report: &WipeReport) -> Result<()> {
     for RemainingFile { path, reason } in &report.remaining_files {
         let cause = match reason.as_str() {
@@ -78,6 +78,9 @@ fn print_remainder(report: &WipeReport) -> Result<()> {
             reason => reason.replace('_', " "),
         };
         print_notice(format_args!("Not deleted: {path} ({cause})"));
+    }
+    for path in &report.own_files {
+        print_notice(format_args!("Kept: {path} (you had it before you requested it)"));
     }
     if report.missing_count > 0 {
         let downloads = format_count(report.missing_count, "download");
@@ -90,6 +93,8 @@ fn print_remainder(report: &WipeReport) -> Result<()> {
     }
     let count = format_count(report.remaining_files.len() as u64, "download");
     ensure!(report.remaining_files.is_empty(), "wiped, but {count} must be deleted by hand");
+    let count = format_count(report.missing_count, "download");
+    ensure!(report.missing_count == 0, "wiped, but {count} may remain in another directory");
     Ok(())
 }
 

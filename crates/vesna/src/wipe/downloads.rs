@@ -16,6 +16,8 @@ use crate::{config, setup};
 pub struct WipeReport {
     pub deleted_count: u64,
     pub remaining_files: Vec<RemainingFile>,
+    /// The user's own files, which a request has found at its destination. They are not deleted.
+    pub own_files: Vec<String>,
     /// The downloads that were not found. They may be in the trash or in another directory.
     pub missing_count: u64,
     /// The download directory, if it still has any file.
@@ -63,8 +65,9 @@ impl DownloadRecords {
                 files.iter().map(|recorded| recorded.file.path.clone()).collect();
             let requests: StoredRequests = list.decode(passphrase)?;
             let listed_files =
-                requests.iter_saved_files().filter(|file| paths.insert(file.path.clone()));
-            files.extend(listed_files.cloned().map(RecordedFile::examine));
+                requests.iter_saved_files().filter(|(file, _)| paths.insert(file.path.clone()));
+            files
+                .extend(listed_files.map(|(file, hash)| RecordedFile::examine(file.clone(), hash)));
         }
         Ok(file_list)
     }
@@ -72,9 +75,13 @@ impl DownloadRecords {
     /// Deletes the files of `list`. A failure does not spare the others.
     pub(crate) fn delete_files(&self, list: &RecordedFileList) -> WipeReport {
         let (mut deleted_count, mut remaining_files) = (0, Vec::new());
-        for recorded in &list.files {
+        let (own_files, mut files): (Vec<_>, Vec<_>) =
+            list.files.iter().partition(|recorded| recorded.is_own);
+        // A large file that must be hashed holds up no small one.
+        files.sort_by_key(|recorded| recorded.file.size);
+        for recorded in files {
             let is_present = recorded.file.path.exists();
-            match recorded.delete() {
+            match recorded.delete(|| false) {
                 Ok(()) => deleted_count += u64::from(is_present),
                 Err(error) => remaining_files.push(RemainingFile {
                     path: recorded.file.path.display().to_string(),
@@ -85,6 +92,7 @@ impl DownloadRecords {
         WipeReport {
             deleted_count,
             remaining_files,
+            own_files: own_files.iter().map(|own| own.file.path.display().to_string()).collect(),
             missing_count: list.missing_count,
             ..self.clean_up_directory()
         }

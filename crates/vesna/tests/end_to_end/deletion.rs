@@ -302,7 +302,7 @@ fn wipe_counts_the_downloads_that_it_cannot_find() {
         }
         rename_path(&node, "usb/b.mp3", "usb/renamed.mp3");
         let (status, stderr) = run_command(&node, &["wipe", "--yes", "--downloads"]);
-        assert!(status == Some(0) && stderr.contains("Not found: 1 download "), "{stderr}");
+        assert!(status == Some(1) && stderr.contains("Not found: 1 download "), "{stderr}");
     }
 }
 

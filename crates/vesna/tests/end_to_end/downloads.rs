@@ -159,7 +159,7 @@ fn new_download_completes_behind_300_that_have_no_holder() {
 }
 
 #[test]
-fn crash_after_the_final_rename_leaves_a_completed_download() {
+fn file_that_is_at_the_destination_after_a_restart_completes_the_download() {
     let mut node = TestNode::start();
     share_downloads(&node);
     let content = generate_content(3_000_000);
@@ -172,8 +172,10 @@ fn crash_after_the_final_rename_leaves_a_completed_download() {
     wait_until(|| list_downloads(&node)[0]["state"] == "completed");
     assert_eq!(list_downloads(&node)[0]["verified_bytes"], content.len());
     assert_eq!(fs::read_dir(node.resolve_path("data/downloads")).unwrap().count(), 1);
-    wait_until(|| !list_downloads(&node)[0]["offered_until_unix_s"].is_null());
-    let copy_path = node.expect_success(&["get", item["hash"].as_str().unwrap(), "-o", "b.mp3"]);
+    // No record says that the node has created the file, so it may be the user's own.
+    assert!(list_downloads(&node)[0]["offered_until_unix_s"].is_null());
+    let hash = item["hash"].as_str().unwrap();
+    let copy_path = node.expect_success(&["get", hash, "-o", "b.mp3", "--wait"]);
     assert!(node.read_file(copy_path.trim_end()) == content);
 }
 

@@ -10,6 +10,7 @@ import { createPathList } from "./path-list.js";
 /**
  * @typedef {object} WipeReport
  * @property {{ path: string, reason: string }[]} remaining_files
+ * @property {string[]} own_files
  * @property {number} missing_count
  * @property {string | null} remaining_directory
  */
@@ -46,7 +47,7 @@ export function openWipeDialog({ canDeleteDownloads }) {
  * @param {boolean} hasDeletedDownloads
  */
 function createReport(
-  { remaining_files, missing_count, remaining_directory },
+  { remaining_files, own_files, missing_count, remaining_directory },
   hasDeletedDownloads,
 ) {
   const listPaths = (/** @type {boolean} */ isDiskAbsent) =>
@@ -56,6 +57,7 @@ function createReport(
   const lists = [
     createPathList("wipe.absentFiles", listPaths(true)),
     createPathList("wipe.undeletedFiles", listPaths(false)),
+    createPathList("wipe.ownFiles", own_files),
     createPathList("wipe.remainingDirectory", remaining_directory ? [remaining_directory] : []),
   ].filter((list) => list !== undefined);
   const isIncomplete = hasDeletedDownloads && lists.length > 0;

@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 use positioned_io::WriteAt;
 
 use super::{Change, Restrictions};
-use crate::directory::{Cipher, Format, HEADER_LEN, RESTRICTIONS};
+use crate::directory::{Cipher, Format, RESTRICTIONS};
 use crate::library::log::{Extent, Log, MAX_BATCH_LEN, read_batches};
 use crate::{DataDirectory, Error};
 
@@ -40,11 +40,14 @@ pub(in crate::library) fn decode_restrictions(
     }
 }
 
+fn build_header(flushed_count: u32) -> Vec<u8> {
+    [&Format::RESTRICTIONS.build_header()[..], &flushed_count.to_le_bytes()].concat()
+}
+
 impl RestrictionLog {
     /// Continues the log after `extent`, or starts a new one.
     pub(in crate::library) fn new(directory: DataDirectory, extent: Option<Extent>) -> Self {
-        let header = [&Format::RESTRICTIONS.build_header()[..], &0_u32.to_le_bytes()].concat();
-        let log = Log::new(directory, RESTRICTIONS, header, extent);
+        let log = Log::new(directory, RESTRICTIONS, build_header(0), extent);
         Self { log, unsaved: Vec::new(), needs_flush: false }
     }
 
@@ -92,7 +95,8 @@ impl RestrictionLog {
         {
             file.sync_data()?;
             // The count may lag behind the batches, so neither a failure nor a power loss harms.
-            let _ = file.write_all_at(HEADER_LEN as u64, &extent.batch_count.to_le_bytes());
+            // The batches of version 1 are valid in the current version.
+            let _ = file.write_all_at(0, &build_header(extent.batch_count));
         }
         self.needs_flush = false;
         Ok(())

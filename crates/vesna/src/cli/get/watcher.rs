@@ -43,11 +43,11 @@ impl<'a> Watcher<'a> {
         batch: &DownloadBatch,
         waits_for_holder: bool,
     ) -> Result<Self> {
-        // Subscribing comes first, so that no change is missed.
-        let events = client.open_stream(Method::GET, "events", &())?;
         let DownloadList { downloads } = client.post("downloads/batch", batch)?;
+        // An earlier subscription would deliver states from before the request.
+        let events = client.open_stream(Method::GET, "events", &())?;
         let to_entry = |download: Download| (download.id, Watched { download, is_removed: false });
-        Ok(Self {
+        let mut watcher = Self {
             client,
             events,
             pending_ids: downloads.iter().map(|download| download.id).collect(),
@@ -56,7 +56,9 @@ impl<'a> Watcher<'a> {
             reported_stalls: Vec::new(),
             progress: ProgressDisplay::new()?,
             redraw_time: Instant::now(),
-        })
+        };
+        watcher.read_list()?;
+        Ok(watcher)
     }
 
     /// Waits until the next download has ended, and returns it with its result.
@@ -134,6 +136,11 @@ impl<'a> Watcher<'a> {
     /// The node ends the stream of a client that falls behind, as a suspended one does.
     fn subscribe_again(&mut self) -> Result<()> {
         self.events = self.client.open_stream(Method::GET, "events", &())?;
+        self.read_list()
+    }
+
+    /// Applies the changes that have preceded the subscription.
+    fn read_list(&mut self) -> Result<()> {
         let DownloadList { downloads } = self.client.get("downloads")?;
         self.downloads.values_mut().for_each(|watched| watched.is_removed = true);
         downloads.into_iter().for_each(|download| self.update_download(download, false));

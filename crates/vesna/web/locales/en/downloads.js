@@ -53,6 +53,7 @@ export const DOWNLOADS = {
   "downloads.mirrorCopy": "Your mirror",
   "downloads.depositCopy": "A friend’s deposit, which stays until you delete all of it",
   "downloads.custodianCopy": "Your custodian",
+  "downloads.alteredCopy": "{path} (it has changed, and stays in any case)",
   "downloads.unfinishedCopy": "An unfinished download",
   "downloads.allCopies": "Remove these copies too",
   "downloads.allCopiesHint": "Your own files are not deleted; they are only no longer shared.",
@@ -127,6 +128,9 @@ export const DOWNLOADS = {
   "error.saving_among_keys": "“{path}” holds Vesna’s keys. Choose another folder.",
   "error.saving_in_collection":
     "“{path}” holds a collection and no other download. Choose another folder.",
+  "error.deletion_changed":
+    "A file has just changed, so nothing was deleted. Press Cancel, and try again.",
+  "error.output_disk_absent": "The disk at “{path}” is absent. Connect it, and try again.",
   "error.download_changed": "“{path}” has changed since it was downloaded, so it was not deleted.",
   "error.download_disk_absent": "“{path}” was not deleted, because its disk or folder is absent.",
   "error.content_mismatch": "The file has changed on disk since it was verified.",

@@ -21,7 +21,7 @@ export const SESSION = {
     "“{path}” is missing. Restore it, or delete “{marker_path}” to go on without it.",
   "gate.wiped": "Vesna’s data is destroyed",
   "gate.wipedText":
-    "Your shared folders and the program itself are still on this computer. Close this tab, and clear the browser’s history.",
+    "Your own files and the program itself are still on this computer. Close this tab, and clear the browser’s history.",
   "secrets.title": "If this computer is taken or lost",
   "passphrase.add": "Set a passphrase",
   "passphrase.change": "Change the passphrase",
@@ -44,14 +44,15 @@ export const SESSION = {
   "wipe.hint": "Destroys your identity, friends and keys at once, and stops Vesna.",
   "wipe.title": "Destroy your identity and friends?",
   "wipe.text":
-    "This cannot be undone. Unfinished downloads, the mirror and the settings go too. Files in your shared folders stay.",
-  "wipe.downloads": "Also delete the recordings that I downloaded",
+    "This cannot be undone. Unfinished downloads, the mirror and the settings go too. Your own files stay.",
+  "wipe.downloads": "Also delete the recordings that I downloaded, even those in my shared folders",
   "wipe.incomplete": "Your keys are destroyed, but files remain",
   "wipe.keptDownloads": "The recordings that you downloaded were not deleted.",
   "wipe.absentFiles":
     "The disk or folder of these recordings is absent. Connect it, and delete them yourself:",
   "wipe.undeletedFiles":
     "These recordings have changed, or could not be deleted. Delete them yourself:",
+  "wipe.ownFiles": "You had these files before you requested them, so they were kept:",
   "wipe.missingFiles":
     "Downloads that you moved or deleted, and that were not found: {count}. Check the trash and your other folders.",
   "wipe.remainingDirectory": "Files remain in the download folder:",

@@ -57,6 +57,7 @@ export const DOWNLOADS = {
   "downloads.depositCopy":
     "Записи друга у вас на хранении: они останутся, пока вы не удалите их все",
   "downloads.custodianCopy": "Ваш хранитель",
+  "downloads.alteredCopy": "{path} (файл изменился и останется в любом случае)",
   "downloads.unfinishedCopy": "Незавершённая загрузка",
   "downloads.allCopies": "Убрать и эти копии",
   "downloads.allCopiesHint":
@@ -136,6 +137,9 @@ export const DOWNLOADS = {
   "error.saving_among_keys": "В «{path}» хранятся ключи Vesna. Выберите другую папку.",
   "error.saving_in_collection":
     "В «{path}» хранится подборка, и других загрузок там быть не может. Выберите другую папку.",
+  "error.deletion_changed":
+    "Один из файлов только что изменился, поэтому ничего не удалено. Нажмите «Отмена» и повторите.",
+  "error.output_disk_absent": "Диск «{path}» недоступен. Подключите его и повторите.",
   "error.download_changed": "Файл «{path}» изменился после загрузки и поэтому не удалён.",
   "error.download_disk_absent": "Файл «{path}» не удалён: его диск или папка недоступны.",
   "error.content_mismatch": "Файл изменился на диске после проверки.",

@@ -10,21 +10,22 @@ import { closePlayerOf } from "../player.js";
 import { sendCommand } from "./commands.js";
 
 /** @import { Download } from "../../lib/api.js" */
-/** @typedef {{ kind: "download" | "own_file" | "mirror" | "deposit" | "custodian", path: string | null }} OtherCopy */
+/** @typedef {{ path: string, presence: string }} PlannedFile */
+/** @typedef {{ kind: "download" | "altered_download" | "own_file" | "mirror" | "deposit" | "custodian", path: string | null }} OtherCopy */
 
 /** @param {Download[]} targets */
 export async function confirmDelete(targets) {
   const ids = new Set(targets.map(({ id }) => id));
-  /** @type {[{ copies: OtherCopy[] }, { downloads: Download[] }]} */
-  const [{ copies }, { downloads }] = await Promise.all([
+  /** @type {[{ files: PlannedFile[], copies: OtherCopy[] }, { downloads: Download[] }]} */
+  const [{ files, copies }, { downloads }] = await Promise.all([
     sendRequest("POST", "/api/downloads/copies", { ids: [...ids] }),
     sendRequest("GET", "/api/downloads"),
   ]);
-  const files = downloads.filter(
+  const rows = downloads.filter(
     ({ id, collection, member_of }) => !collection && (ids.has(id) || ids.has(member_of?.id ?? id)),
   );
   const [alteredPaths, absentPaths] = ["altered", "disk_absent"].map((expected) =>
-    files.filter(({ presence }) => presence === expected).map(({ path }) => path ?? ""),
+    files.filter(({ presence }) => presence === expected).map(({ path }) => path),
   );
   const leavesNothing = copies.length === 0 && absentPaths.length === 0;
   const allCopies = createInput({ type: "checkbox" });
@@ -47,9 +48,8 @@ export async function confirmDelete(targets) {
       submitLabel: "downloads.delete",
       variant: "danger",
       async onSubmit() {
-        closePlayerOf(files);
-        const force = alteredPaths.length + absentPaths.length > 0;
-        await sendCommand("delete", targets, { all_copies: allCopies.checked, force });
+        closePlayerOf(rows);
+        await sendCommand("delete", targets, { all_copies: allCopies.checked, files });
         dialog.close();
       },
       onCancel: () => dialog.close(),
@@ -59,6 +59,9 @@ export async function confirmDelete(targets) {
 
 /** @param {OtherCopy} copy */
 function describeCopy({ kind, path }) {
-  if (kind !== "download" && kind !== "own_file") return translate(`downloads.${kind}Copy`);
+  if (kind === "mirror" || kind === "deposit" || kind === "custodian") {
+    return translate(`downloads.${kind}Copy`);
+  }
+  if (kind === "altered_download") return translate("downloads.alteredCopy", { path: path ?? "" });
   return path ?? translate("downloads.unfinishedCopy");
 }

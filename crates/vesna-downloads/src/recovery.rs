@@ -1,0 +1,75 @@
+//! Makes a list that a crash has left outdated agree with the storage's records.
+//!
+//! The storage records each completion and each move before the list is stored, so its records decide.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use vesna_proto::{ContentHash, Time};
+
+use crate::request::Request;
+use crate::{CompletionId, Downloads, SavedFile};
+
+impl Downloads {
+    /// Gives each request the file that `find_files` has for it, and returns the recorded files.
+    pub(crate) fn apply_records(
+        &mut self,
+        find_files: impl Fn(ContentHash) -> Vec<(SavedFile, Option<CompletionId>)>,
+    ) -> BTreeSet<(PathBuf, ContentHash)> {
+        let mut recorded_files = BTreeSet::new();
+        for hash in BTreeSet::from_iter(self.requests.iter().map(|request| request.hash)) {
+            let files = find_files(hash);
+            let ids = self.requests.list_ids(hash, |_| true);
+            for &id in &ids {
+                let index = self.requests.get(id).map_or(0, |request| request.completion_count);
+                let expected_id = Some(CompletionId { request_id: id, index });
+                if let Some((file, _)) = files.iter().find(|(_, other)| *other == expected_id) {
+                    self.complete_request(id, file.clone(), true);
+                }
+            }
+            for id in ids {
+                let request = self.requests.get(id);
+                if let Some(file) =
+                    request.and_then(|request| self.find_moved_file(request, &files))
+                {
+                    self.requests.update(id, |request| request.file = Some(file));
+                }
+            }
+            recorded_files.extend(files.into_iter().map(|(file, _)| (file.path, hash)));
+        }
+        recorded_files
+    }
+
+    /// Returns the one of `files` that is the file of `request`, if the list has its old path.
+    fn find_moved_file(
+        &self,
+        request: &Request,
+        files: &[(SavedFile, Option<CompletionId>)],
+    ) -> Option<SavedFile> {
+        let path = request.saved_path()?;
+        if files.iter().any(|(file, _)| file.path == path) {
+            return None;
+        }
+        let unlisted = files.iter().filter(|(file, _)| {
+            self.requests.iter_by_path(&file.path).all(|other| other.hash != request.hash)
+        });
+        let directories = self.find_directories(request).filter(|_| request.needs_move);
+        let is_in_collection = |file: &SavedFile| {
+            directories.iter().flatten().any(|directory| file.path.starts_with(directory))
+        };
+        (unlisted.clone().find(|(_, id)| id.is_some_and(|id| id.request_id == request.id)))
+            .or_else(|| unlisted.clone().find(|(file, _)| is_in_collection(file)))
+            .map(|(file, _)| file.clone())
+    }
+
+    /// Takes each path of `recorded_files` from the requests for other content.
+    pub(crate) fn release_recorded_paths(
+        &mut self,
+        now: Time,
+        recorded_files: BTreeSet<(PathBuf, ContentHash)>,
+    ) {
+        for (path, hash) in recorded_files {
+            self.release_path(now, &path, |other| other == hash);
+        }
+    }
+}

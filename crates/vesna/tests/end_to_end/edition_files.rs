@@ -1,0 +1,177 @@
+//! After `get` has succeeded, each name in a signed directory has the content that the edition lists.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::download_identity::{read_directory, run_command, to_map};
+use crate::downloads::{connect_client, list_downloads};
+use crate::harness::{TestNode, start_line, wait_until};
+
+/// The names and the contents of files.
+type Files<'a> = &'a [(&'a str, &'a str)];
+
+const DIRECTORY: &str = "data/downloads/News";
+const FIRST_EDITION: Files = &[("01.mp3", "take 1"), ("02.mp3", "take 2"), ("03.mp3", "take 3")];
+
+/// Signs `files` as the collection `News`, and returns its hash link.
+fn publish_edition(publisher: &TestNode, files: Files) -> String {
+    for earlier in publisher.query_json(&["collection", "list"]) {
+        publisher.expect_success(&["collection", "remove", earlier["path"].as_str().unwrap()]);
+    }
+    // In a directory of its own, no file counts as changed.
+    let directory = blake3::hash(format!("{files:?}").as_bytes()).to_string();
+    for (name, content) in files {
+        publisher.write_file(&format!("{directory}/{name}"), content.as_bytes());
+    }
+    publisher.expect_success(&["share", "add", &directory, "--all-files"]);
+    let arguments = ["collection", "create", &directory, "--title", "News", "--sign"];
+    publisher.expect_success(&arguments).trim_end().to_owned()
+}
+
+fn get_stable_link(publisher: &TestNode) -> String {
+    publisher.query_json(&["collection", "list"])[0]["stable_link"].as_str().unwrap().to_owned()
+}
+
+/// Returns a listener that has fetched `files`, and their publisher.
+fn fetch_first_edition(files: Files) -> [TestNode; 2] {
+    let [listener, publisher] = start_line();
+    listener.expect_success(&["get", &publish_edition(&publisher, files)]);
+    [listener, publisher]
+}
+
+#[track_caller]
+fn assert_directory(node: &TestNode, expected: Files) {
+    assert_eq!(read_directory(node.resolve_path(DIRECTORY)), to_map(expected));
+}
+
+fn find_id(node: &TestNode, name: &str) -> String {
+    let download = list_downloads(node).into_iter().find(|download| download["name"] == name);
+    download.unwrap()["id"].to_string()
+}
+
+#[test]
+fn moves_that_a_crash_kept_from_the_list_are_not_repeated_on_other_files() {
+    let [mut listener, publisher] = fetch_first_edition(FIRST_EDITION);
+    listener.stop_process();
+    let outdated_list = listener.read_file("data/requests.vesna");
+    listener.run(&[]);
+    let second_edition: Files = &[("02.mp3", "take 1"), ("03.mp3", "take 2"), ("04.mp3", "take 3")];
+    let link = publish_edition(&publisher, second_edition);
+    listener.expect_success(&["get", &link]);
+    listener.kill();
+    listener.write_file("data/requests.vesna", &outdated_list);
+    listener.run(&[]);
+    listener.expect_success(&["get", &link]);
+    assert_directory(&listener, second_edition);
+    listener.expect_success(&["download", "delete", &find_id(&listener, "02.mp3")]);
+    assert_directory(&listener, &second_edition[1..]);
+}
+
+#[test]
+fn rename_to_the_same_sanitized_name_adds_no_number() {
+    let [listener, publisher] = &fetch_first_edition(&[("1\u{202e}.mp3", "take 1")]);
+    assert_directory(listener, &[("1.mp3", "take 1")]);
+    listener.expect_success(&["get", &publish_edition(publisher, &[("1.mp3", "take 1")])]);
+    assert_directory(listener, &[("1.mp3", "take 1")]);
+}
+
+#[test]
+fn deleting_retracted_entries_keeps_the_episodes_that_took_their_names() {
+    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
+    let second_edition: Files = &[("01.mp3", "take 2"), ("02.mp3", "take 3")];
+    let link = publish_edition(publisher, second_edition);
+    fs::remove_file(listener.resolve_path(DIRECTORY).join("01.mp3")).unwrap();
+    listener.expect_success(&["get", &link]);
+    for download in list_downloads(listener).iter().filter(|row| row["is_retracted"] == true) {
+        listener.expect_success(&["download", "delete", &download["id"].to_string(), "--force"]);
+    }
+    assert_directory(listener, second_edition);
+}
+
+#[test]
+fn damaged_episode_gives_up_the_signed_name() {
+    // The first two change the file's stamp. The last is like bit rot, which only a hash finds.
+    for (content, options) in [("cut", &[][..]), ("edit 1", &[]), ("rot: 1", &["--all"])] {
+        let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
+        let path = listener.resolve_path(DIRECTORY).join("01.mp3");
+        let modified_time = path.metadata().unwrap().modified().unwrap();
+        fs::write(&path, content).unwrap();
+        if !options.is_empty() {
+            fs::File::options()
+                .write(true)
+                .open(path)
+                .unwrap()
+                .set_modified(modified_time)
+                .unwrap();
+        }
+        listener.expect_success(&[&["get", &get_stable_link(publisher)], options].concat());
+        assert_directory(listener, FIRST_EDITION);
+        let retracted = read_directory(listener.resolve_path(format!("{DIRECTORY} (retracted)")));
+        assert_eq!(retracted, to_map(&[("01.mp3", content)]));
+    }
+}
+
+#[test]
+fn get_fails_for_a_collection_whose_directory_was_just_deleted() {
+    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
+    fs::remove_dir_all(listener.resolve_path(DIRECTORY)).unwrap();
+    let (status, stderr) = run_command(listener, &["get", &get_stable_link(publisher)]);
+    assert!(status == Some(1) && stderr.contains("deleted"), "{stderr}");
+}
+
+#[test]
+fn later_selection_adds_to_one_that_is_waiting() {
+    for members in [json!("all"), Value::Null] {
+        let [listener, mut publisher] = start_line();
+        let link = publish_edition(&publisher, FIRST_EDITION);
+        publisher.stop_process();
+        for members in [members, json!(["02.mp3"])] {
+            let item = json!({ "hash": link, "members": members });
+            connect_client(&listener).post::<Value>("downloads", &item).unwrap();
+        }
+        publisher.run(&[]);
+        wait_until(|| list_downloads(&listener)[0]["state"] == "completed");
+        assert_directory(&listener, FIRST_EDITION);
+    }
+}
+
+#[test]
+fn new_episode_under_the_former_name_of_a_deleted_one_is_fetched() {
+    let [listener, publisher] =
+        &fetch_first_edition(&[("0.mp3", "day 0"), ("latest.mp3", "day 1")]);
+    listener.expect_success(&["download", "delete", &find_id(listener, "latest.mp3")]);
+    let files = [("0.mp3", "day 0"), ("1.mp3", "day 1"), ("latest.mp3", "day 2")];
+    listener.expect_success(&["get", &publish_edition(publisher, &files)]);
+    assert_directory(listener, &[files[0], files[2]]);
+}
+
+#[test]
+fn episodes_that_were_all_deleted_do_not_return_until_the_collection_is_deleted() {
+    let [mut listener, publisher] = fetch_first_edition(FIRST_EDITION);
+    for (name, _) in FIRST_EDITION {
+        listener.expect_success(&["download", "delete", &find_id(&listener, name)]);
+    }
+    listener.kill();
+    listener.run(&[]);
+    let mut files = FIRST_EDITION.to_vec();
+    for added in [("04.mp3", "take 4"), ("05.mp3", "take 5")] {
+        files.push(added);
+        listener.expect_success(&["get", &publish_edition(&publisher, &files)]);
+        assert_directory(&listener, &[added]);
+        fs::remove_file(listener.resolve_path(DIRECTORY).join(added.0)).unwrap();
+        wait_until(|| list_downloads(&listener)[0]["presence"] == "gone");
+        listener.stop_process();
+        listener.run(&[]);
+    }
+    listener.expect_success(&["download", "delete", &find_id(&listener, "News")]);
+    assert!(list_downloads(&listener).is_empty());
+}
+
+#[test]
+fn shared_directory_of_a_signed_collection_offers_the_files_of_later_editions() {
+    let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..1]);
+    listener.expect_success(&["share", "add", DIRECTORY]);
+    listener.expect_success(&["get", &publish_edition(publisher, FIRST_EDITION)]);
+    wait_until(|| listener.expect_success(&["share", "files"]).matches(".mp3").count() == 3);
+}
