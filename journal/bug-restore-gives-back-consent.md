@@ -21,6 +21,9 @@ runs again.
 `backup import` in a script still restores the mirror, and says so: the manual has promised that, and a custodian that is restored without
 its mirror serves no deposit. Nothing is served before `friend restore`.
 
+An independent test of the connections then read that a restore also replaced a `listen` address that confined the node to a VPN. A specific
+local address now stays, with the backup's port (`operator::restore_keeps_the_address_to_which_this_computer_is_confined`).
+
 ## Cost
 
 A user who shared downloads turns that on again. A client of `POST /api/startup` must send `resume_mirror`.

@@ -67,6 +67,24 @@ test("a series is listed in order, and some or all of it is downloaded at once",
   await waitForEpisodes(EPISODE_COUNT);
 });
 
+test("a search that found no entry online is repeated until one is", async () => {
+  const page = await openPage(anna);
+  const progress = { state: "offline", is_final: true, suggestions: [], order: [] };
+  const body = `${JSON.stringify(progress)}\n`;
+  await page.route("**/api/search", (route) => route.fulfill({ body }), { times: 2 });
+  await submitSearch(page, "хроника");
+  await page.getByText(`${EPISODE_COUNT} recordings found`, { exact: true }).waitFor();
+});
+
+test("a second programme's link is not dropped silently", async () => {
+  const page = await openPage(anna);
+  const links = ["News", "Music"].map((title) => `vesna:vesna-key-${"ab".repeat(32)}/${title}`);
+  const json = { links: [], stable_links: links };
+  await page.route("**/api/links", (route) => route.fulfill({ json }));
+  await submitSearch(page, links.join(" "));
+  await page.getByText("Only the first is opened").waitFor();
+});
+
 test("while results arrive, only a selection can be downloaded", async () => {
   const page = await openPage(anna);
   await page.evaluate(() => {

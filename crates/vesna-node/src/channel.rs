@@ -123,6 +123,10 @@ impl<T> SubscriptionSender<T> {
     pub(crate) fn send(&self, item: T) -> bool {
         self.0.try_send(item).is_ok()
     }
+
+    pub(crate) fn is_disconnected(&self) -> bool {
+        self.0.is_disconnected()
+    }
 }
 
 /// The subscribers to one kind of item.

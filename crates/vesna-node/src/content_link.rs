@@ -6,6 +6,7 @@
 
 mod stable;
 
+use std::collections::HashSet;
 use std::fmt;
 use std::str::FromStr;
 
@@ -95,7 +96,8 @@ impl Link {
         if links.is_empty() {
             check_no_code(&text)?;
         }
-        let mut seen = std::collections::HashSet::new();
+        check_no_damaged_hash(&text, &links)?;
+        let mut seen = HashSet::new();
         links.retain(|link| match link {
             Self::Content(link) => seen.insert(link.hash.to_string()),
             Self::Stable(link) => seen.insert(link.to_string()),
@@ -170,7 +172,7 @@ fn find_prefixed_links(text: &str) -> Result<Vec<Link>, LinkError> {
             Some((hash, rest)) => {
                 links.push(Link::Content(ContentLink { hash, name: read_name(rest) }))
             }
-            None if count_digits(rest) >= MIN_DAMAGED_DIGIT_COUNT => {
+            None if count_digits(rest) >= MIN_DAMAGED_DIGIT_COUNT || resembles_hash(body) => {
                 return Err(LinkError::DamagedLink);
             }
             None => {}
@@ -294,6 +296,42 @@ fn check_no_code(text: &str) -> Result<(), LinkError> {
         Err(_) if count_digits(&code) == code.len() => Err(LinkError::DamagedLink),
         Err(_) => Err(LinkError::UnexpectedInvite),
     }
+}
+
+/// Refuses a `text` with a word that is nearly a hash and is no part of `links`, or with a hash
+/// behind a mistyped scheme.
+fn check_no_damaged_hash(text: &str, links: &[Link]) -> Result<(), LinkError> {
+    let found_text = Vec::from_iter(links.iter().map(|link| match link {
+        Link::Content(link) => link.to_string(),
+        Link::Stable(link) => link.to_string(),
+    }));
+    let found_text = found_text.join(" ").to_lowercase();
+    let found_words =
+        HashSet::<_>::from_iter(found_text.split(|last: char| !last.is_alphanumeric()));
+    let mut before = "";
+    for piece in text.split_inclusive(|last: char| !last.is_alphanumeric()) {
+        let word = piece.trim_end_matches(|last: char| !last.is_alphanumeric()).to_lowercase();
+        let code = word.trim_matches(|character: char| !character.is_ascii());
+        // A part of an address, a file's name or a key is another program's, or is checked elsewhere.
+        let is_attached = before.ends_with(['/', '=', '-', '+', '%']);
+        let is_bare_hash = code.parse::<ContentHash>().is_ok() && !before.ends_with(':');
+        if resembles_hash(code)
+            && !(is_attached
+                || is_bare_hash
+                || found_words.contains(code)
+                || found_text.contains(code))
+        {
+            return Err(LinkError::DamagedLink);
+        }
+        before = piece;
+    }
+    Ok(())
+}
+
+/// Returns whether `text` starts with most of a hash, apart from line breaks and two typing errors.
+fn resembles_hash(text: &str) -> bool {
+    let start = text.chars().filter(|&next| !is_line_decoration(next)).take(MIN_DAMAGED_CODE_LEN);
+    start.filter(char::is_ascii_hexdigit).count() >= MIN_DAMAGED_CODE_LEN - 2
 }
 
 /// Returns the number of hexadecimal digits that `text` starts with.
@@ -471,6 +509,26 @@ mod tests {
         for text in [&text[..40], &text[..80], &text[..81], &text[..84], &mistyped] {
             assert_eq!(text.parse::<Link>(), Err(LinkError::DamagedStableLink), "{text:?}");
         }
+    }
+
+    #[test]
+    fn damaged_link_beside_a_valid_one_is_refused() {
+        let valid = "ab".repeat(32);
+        for index in 0..DIGITS.len() {
+            let (start, end) = (&DIGITS[..index], &DIGITS[index + 1..]);
+            for damaged in [format!("{start}O{end}"), format!("{start}{end}")] {
+                for scheme in ["", "vesna:"] {
+                    let text = format!("Part 1: {scheme}{valid}\nPart 2: {scheme}{damaged}.");
+                    assert_eq!(Link::find_all(&text), Err(LinkError::DamagedLink), "{text:?}");
+                }
+            }
+            let text = format!("vesna:{valid} vesna:{start}\n{end}");
+            assert_eq!(Link::find_all(&text), Err(LinkError::DamagedLink), "{text:?}");
+        }
+        let text = format!("vesna:{valid} vesma:{DIGITS}");
+        assert_eq!(Link::find_all(&text), Err(LinkError::DamagedLink));
+        let text = format!("vesna:{valid}?name={DIGITS}0.mp3 https://example.org/{DIGITS}0");
+        assert_eq!(Link::find_all(&text).unwrap().len(), 1);
     }
 
     #[test]

@@ -118,7 +118,7 @@ impl Searches {
             return Err(QueryError::TooManySearches { max_count: MAX_SEARCH_COUNT }.into());
         }
         let (search, min_duration) = match options.is_continuation {
-            true => (self.resume_search(context, &text)?, Duration::ZERO),
+            true => (self.resume_search(context, &text, options.search_id)?, Duration::ZERO),
             false => (Search::start(context, text)?, MIN_DURATION),
         };
         let (sender, subscription) = create_subscription();
@@ -190,12 +190,23 @@ impl Searches {
         })
     }
 
-    /// Takes the latest incomplete search for `text`, and asks for its next page.
-    fn resume_search(&mut self, context: &mut Context, text: &str) -> Result<Search, QueryError> {
-        let is_requested = |search: &Search| search.text == text && search.can_continue();
-        let running_id =
-            self.running.values().map(|(search, _)| search).rfind(|search| is_requested(search));
-        let mut search = match running_id.map(|search| search.id) {
+    /// Takes the incomplete search `search_id`, or else the latest one for `text` that has no reader,
+    /// and asks for its next page.
+    fn resume_search(
+        &mut self,
+        context: &mut Context,
+        text: &str,
+        search_id: Option<u64>,
+    ) -> Result<Search, QueryError> {
+        let is_requested = |search: &Search| {
+            search.text == text
+                && search.can_continue()
+                && search_id.is_none_or(|id| id == search.id.0)
+        };
+        let running = self.running.values().rfind(|(search, subscriber)| {
+            is_requested(search) && (search_id.is_some() || subscriber.sender.is_disconnected())
+        });
+        let mut search = match running.map(|(search, _)| search.id) {
             Some(id) => self.running.remove(&id).map(|(search, _)| search),
             None => (self.suspended.iter().rposition(|(_, search)| is_requested(search)))
                 .and_then(|index| self.suspended.remove(index))
@@ -242,7 +253,14 @@ impl Searches {
                 false => Vec::new(),
             };
             let can_continue = state == SearchState::Incomplete && search.can_continue();
-            let progress = SearchProgress { state, is_final, can_continue, suggestions, order };
+            let progress = SearchProgress {
+                search_id: id.0,
+                state,
+                is_final,
+                can_continue,
+                suggestions,
+                order,
+            };
             is_connected &= subscriber.sender.send(SearchUpdate::Progress(progress));
         }
         if is_final || !is_connected {

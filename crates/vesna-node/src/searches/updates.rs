@@ -16,6 +16,9 @@ pub struct SearchOptions {
     pub timeout: Option<Duration>,
     /// Whether to ask for more results of the latest incomplete search with the same text.
     pub is_continuation: bool,
+    /// The [`SearchProgress::search_id`] to continue. Without it, no search is taken from a stream
+    /// that is still open.
+    pub search_id: Option<u64>,
     /// Whether the stream has [`SearchUpdate::Progress`] items.
     pub reports_progress: bool,
 }
@@ -53,6 +56,8 @@ pub struct SearchResult {
 /// How far a search has come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SearchProgress {
+    /// Identifies the search for a continuation.
+    pub search_id: u64,
     /// The state now. Late hits may change it until `is_final`.
     pub state: SearchState,
     /// Whether this is the last item of the stream.

@@ -31,6 +31,8 @@ pub fn add_passphrase(path: &Path, passphrase: &str) -> Result<(), Error> {
         return Err(Error::PassphraseRequired);
     }
     let source = DataDirectory::open(path, None)?;
+    // The copy has no marker for a file that is lost, so its loss would go unnoticed.
+    super::IRREPLACEABLE.iter().try_for_each(|name| super::read_file(path, name).map(drop))?;
     let result = stage_copy(&source, passphrase);
     resolve_interrupted(path).and(result)
 }

@@ -13,8 +13,11 @@ use super::wipe::overwrite_file;
 use super::{
     Cipher, Format, PASSPHRASE, build_file_path, build_marker_path, read_file, replace_file_with,
 };
-use crate::Error;
 use crate::error::IoResultExt;
+use crate::{Error, platform};
+
+/// The name of an empty file that is locked while the passphrase is changed.
+const PASSPHRASE_LOCK: &str = "passphrase.lock";
 
 const MASTER_KEY_LABEL: &str = "master key";
 const ARCHIVE_LABEL: &str = "archive";
@@ -34,6 +37,11 @@ pub fn check_passphrase(path: &Path, passphrase: Option<&str>) -> Result<(), Err
 
 /// Replaces the passphrase of the data directory at `path`, whose node may be running.
 pub fn change_passphrase(path: &Path, current: &str, new: &str) -> Result<(), Error> {
+    // Two changes at once would share a temporary file, and overwrite each other's only key.
+    let lock_path = build_file_path(path, PASSPHRASE_LOCK);
+    let lock_file = platform::build_private_options().open(&lock_path);
+    let _lock_file =
+        lock_file.and_then(|file| file.lock().map(|()| file)).add_context("lock", &lock_path)?;
     save_master_key(path, &unlock(path, Some(current))?, new)
 }
 

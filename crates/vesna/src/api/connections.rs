@@ -21,14 +21,21 @@ use tokio::sync::watch;
 use tokio::task::{self, AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
-/// A quarter of the usual limit of 1,024 descriptors.
-const MAX_CONNECTION_COUNT: usize = 256;
+/// The connections that have shown no token. A quarter of the usual limit of 1,024 descriptors.
+const MAX_ANONYMOUS_COUNT: usize = 256;
+
+/// A quarter of the limit on descriptors that the node asks for.
+const MAX_CONNECTION_COUNT: usize = 1024;
+
+/// Event streams never end, and the client of each may have an idle connection too. This many
+/// leave room for other requests.
+pub(super) const MAX_EVENT_STREAM_COUNT: usize = (MAX_CONNECTION_COUNT - MAX_ANONYMOUS_COUNT) / 2;
 
 /// How long a connection may be idle or take for a request's head. It is above the 15 s after
 /// which [`super::Client`] drops an idle connection, so the two never race.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// How long connections get to present a token once [`MAX_CONNECTION_COUNT`] is reached.
+/// How long connections get to present a token once a limit is reached.
 const EVICTION_DELAY: Duration = Duration::from_millis(200);
 
 /// The wait after `accept` has failed, usually for lack of descriptors.
@@ -57,7 +64,7 @@ impl Connections {
     /// Serves each connection to `listener` with `router`.
     pub(super) async fn accept_all(&mut self, listener: &TcpListener, router: &Router) -> ! {
         loop {
-            if self.tasks.len() >= MAX_CONNECTION_COUNT {
+            if self.is_full() {
                 if timeout(EVICTION_DELAY, self.join_next()).await.is_err() {
                     self.evict_anonymous();
                 }
@@ -79,6 +86,16 @@ impl Connections {
         while self.join_next().await.is_some() {}
     }
 
+    fn is_full(&self) -> bool {
+        self.tasks.len() >= MAX_CONNECTION_COUNT
+            || self.list_anonymous().count() >= MAX_ANONYMOUS_COUNT
+    }
+
+    fn list_anonymous(&self) -> impl Iterator<Item = &AbortHandle> {
+        let is_confirmed = |Authentication(flag): &Authentication| flag.load(Ordering::Relaxed);
+        self.states.values().filter(move |(_, state)| !is_confirmed(state)).map(|(task, _)| task)
+    }
+
     fn spawn(&mut self, stream: TcpStream, router: Router) {
         let authentication = Authentication::default();
         let closing = self.closing.subscribe();
@@ -94,11 +111,7 @@ impl Connections {
     }
 
     fn evict_anonymous(&self) {
-        for (task, Authentication(is_confirmed)) in self.states.values() {
-            if !is_confirmed.load(Ordering::Relaxed) {
-                task.abort();
-            }
-        }
+        self.list_anonymous().for_each(AbortHandle::abort);
     }
 }
 

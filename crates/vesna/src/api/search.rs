@@ -27,6 +27,8 @@ pub struct SearchRequest {
     pub progress: bool,
     #[serde(default, skip_serializing_if = "Not::not")]
     pub more: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub search_id: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,6 +80,7 @@ async fn start_search(app: App, Input(search): Input<SearchRequest>) -> Result<R
     let options = SearchOptions {
         timeout: search.timeout_s.map(Duration::from_secs_f64),
         is_continuation: search.more,
+        search_id: search.search_id,
         reports_progress: search.progress,
     };
     Ok(stream_lines(app.node.start_search(search.query, options).await?))

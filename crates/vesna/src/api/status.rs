@@ -4,9 +4,13 @@
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use futures_util::StreamExt;
 use serde::{Deserialize, Serialize};
-use vesna_node::{Status, TrafficSample};
+use tokio::sync::Semaphore;
+use vesna_node::{Cause, ErrorKind, Status, TrafficSample};
 
+use super::connections::MAX_EVENT_STREAM_COUNT;
+use super::error::ApiError;
 use super::routes::{App, AppRouter, JsonResult, stream_lines};
 
 #[derive(Serialize, Deserialize)]
@@ -19,6 +23,21 @@ pub struct StatusResponse {
 #[derive(Serialize, Deserialize)]
 pub struct TrafficList {
     pub samples: Vec<TrafficSample>,
+}
+
+#[derive(Debug, Serialize, thiserror::Error)]
+#[serde(tag = "reason", rename_all = "snake_case")]
+enum StreamError {
+    #[error(
+        "{max_count} commands or pages already wait for this node; its downloads go on, and `vesna download list` shows them"
+    )]
+    TooManyEventStreams { max_count: usize },
+}
+
+impl Cause for StreamError {
+    fn kind(&self) -> ErrorKind {
+        ErrorKind::Busy
+    }
 }
 
 pub(super) fn build_router() -> AppRouter {
@@ -39,8 +58,12 @@ async fn get_traffic(app: App) -> JsonResult<TrafficList> {
     Ok(Json(TrafficList { samples: app.node.get_traffic().await? }))
 }
 
-async fn stream_events(app: App) -> Response {
-    stream_lines(app.node.subscribe())
+async fn stream_events(app: App) -> Result<Response, ApiError> {
+    static PERMITS: Semaphore = Semaphore::const_new(MAX_EVENT_STREAM_COUNT);
+    let permit = (PERMITS.try_acquire())
+        .map_err(|_| StreamError::TooManyEventStreams { max_count: MAX_EVENT_STREAM_COUNT })?;
+    // The closure keeps the permit for as long as the stream exists.
+    Ok(stream_lines(app.node.subscribe().inspect(move |_| _ = &permit)))
 }
 
 async fn rotate_key(app: App) -> JsonResult<()> {

@@ -16,7 +16,7 @@ use self::watcher::Watcher;
 use super::download::{describe_name, describe_offer_time, list_edition_notices};
 use super::make_absolute;
 use super::output::{Format, format_count, prompt_text};
-use super::search::collect_results;
+use super::search::{collect_results, parse_result_line};
 use crate::api::Client;
 use crate::api::types::{DownloadBatch, DownloadItem};
 
@@ -49,13 +49,14 @@ pub(super) struct GetArguments {
 /// Prints one line for each item that is completed, in the order of the items.
 pub(super) fn run_get(client: &Client, arguments: GetArguments, format: Format) -> Result<()> {
     let mut output = arguments.output.as_deref().map(resolve_output_path).transpose()?;
-    let (mut items, is_complete) = if arguments.search.is_empty() {
-        (collect_items(arguments.hashes)?, true)
+    let (mut items, is_complete, unconfirmed_count) = if arguments.search.is_empty() {
+        (collect_items(arguments.hashes)?, true, 0)
     } else {
         // The number of results must not decide whether `output` is a directory.
         output = output.map(|path| path.join(""));
         let list = collect_results(client, arguments.search.join(" "))?;
-        (list.results.into_iter().map(convert_result).collect(), list.is_complete)
+        let items = list.results.into_iter().map(convert_result).collect();
+        (items, list.is_complete, list.unconfirmed_count)
     };
     ensure!(!items.is_empty(), "there is nothing to download: no hash, link or result");
     if arguments.all || !arguments.only.is_empty() {
@@ -96,6 +97,11 @@ pub(super) fn run_get(client: &Client, arguments: GetArguments, format: Format) 
         is_complete,
         "the search is incomplete, so more than these {total} may match: a holder has stopped \
          answering, or too many files match. Repeat the command, or add a word"
+    );
+    ensure!(
+        unconfirmed_count == 0,
+        "left out {} whose text was cut and may match; `vesna get HASH` fetches one",
+        format_count(unconfirmed_count, "result")
     );
     Ok(())
 }
@@ -146,18 +152,24 @@ fn parse_lines(text: &str) -> Result<Vec<DownloadItem>> {
     let text = text.trim_start_matches('\u{feff}');
     let lines = text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty());
     // A line of `search` starts with the hash. What follows is a stranger's text.
-    let read_hash = |line: &str| line.split_whitespace().next()?.parse::<ContentHash>().ok();
-    let is_result = |line: &str| {
-        line.contains("\"hash\":") || (read_hash(line).is_some() && line.contains(' '))
-    };
-    let starts_with_hash = lines.clone().next().is_none_or(|(line, _)| read_hash(line).is_some());
-    if !starts_with_hash && !lines.clone().any(|(line, _)| is_result(line)) {
-        return Ok(find_items(text)?);
+    let is_result = |line: &str| line.contains("\"hash\":") || parse_result_line(line).is_some();
+    // In a message, a bare hash beside a link would not count.
+    let is_one_item =
+        |line: &str| line.parse::<Link>().is_ok() && !line.contains(char::is_whitespace);
+    if !lines.clone().any(|(line, _)| is_result(line)) {
+        let texts = match lines.clone().all(|(line, _)| is_one_item(line)) {
+            true => Vec::from_iter(lines.map(|(line, _)| line)),
+            false => vec![text],
+        };
+        let items = texts.into_iter().map(find_items).collect::<Result<Vec<_>, _>>()?;
+        return Ok(items.into_iter().flatten().collect());
     }
     let parse_line = |line: &str| {
         let item = match line.starts_with('{') {
             true => serde_json::from_str(line)?,
-            false => create_item(read_hash(line).map_or(line.to_owned(), |hash| hash.to_string())),
+            false => {
+                create_item(parse_result_line(line).map_or(line.into(), |hash| hash.to_string()))
+            }
         };
         item.hash.parse::<Link>()?;
         anyhow::Ok(item)
@@ -201,7 +213,22 @@ mod tests {
         let items = parse_lines(&text).unwrap();
         let fields = items.iter().map(|item| (&item.hash, item.name.as_deref()));
         assert!(fields.eq([(&hash, None), (&hash, Some("a.mp3"))]));
-        assert_eq!(parse_lines(&format!("{hash}\nnonsense")).err().unwrap().to_string(), "line 2");
+        assert_eq!(parse_lines(&format!("{text}nonsense")).err().unwrap().to_string(), "line 4");
         assert_eq!(parse_lines(&format!("A notice\n{text}")).err().unwrap().to_string(), "line 1");
+    }
+
+    #[test]
+    fn every_hash_of_a_message_or_a_list_is_an_item() {
+        let [first, second, third] = ["ab", "cd", "ef"].map(|digits| digits.repeat(32));
+        for text in [
+            format!("{first} {second} {third}\n"),
+            format!("{first}  {second}  {third}\n"),
+            format!("Hello!\n{first} part 1\n{second} part 2, {third} part 3\nRegards\n"),
+            format!("vesna:{first}\r\n{second}\r\nvesna:{third}?name=c.mp3\r\n"),
+        ] {
+            let hashes =
+                Vec::from_iter(parse_lines(&text).unwrap().into_iter().map(|item| item.hash));
+            assert_eq!(hashes, [first.as_str(), &second, &third], "{text:?}");
+        }
     }
 }

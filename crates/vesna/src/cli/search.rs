@@ -54,6 +54,8 @@ pub(super) struct ResultList {
     /// What a download of all results includes, in order.
     pub(super) results: Vec<SearchResult>,
     pub(super) is_complete: bool,
+    /// The results that are left out because their text, which was cut, shows no word of the query.
+    pub(super) unconfirmed_count: u64,
 }
 
 type ResultsByHash = HashMap<ContentHash, SearchResult>;
@@ -70,7 +72,7 @@ pub(super) fn run_search(
     } else {
         words.join(" ")
     };
-    let request = SearchRequest { query, timeout_s, progress: true, more };
+    let request = SearchRequest { query, timeout_s, progress: true, more, search_id: None };
     let is_pipe = format == Format::Text && !io::stdout().is_terminal();
     let (mut results, mut printed) = (HashMap::new(), HashSet::new());
     let progress = read_updates(client, &request, &mut results, |progress, results| {
@@ -103,7 +105,7 @@ pub(super) fn run_search(
 }
 
 pub(super) fn collect_results(client: &Client, query: String) -> Result<ResultList> {
-    let mut request = SearchRequest { query, timeout_s: None, progress: true, more: false };
+    let mut request = SearchRequest { query, progress: true, ..SearchRequest::default() };
     let mut results = HashMap::new();
     let progress = loop {
         let previous_count = results.len();
@@ -112,17 +114,25 @@ pub(super) fn collect_results(client: &Client, query: String) -> Result<ResultLi
             break progress;
         }
         print_notice(format_args!("Found {} so far. Searching for more.", results.len()));
-        request.more = true;
+        (request.more, request.search_id) = (true, Some(progress.search_id));
     };
     report_outcome(&progress, &results)?;
+    // Another client may have continued the search in between, and received some results.
+    let has_all_rows = progress.order.iter().all(|row| results.contains_key(&row.hash));
     let rows = progress.order.iter().filter(|row| row.is_in_download_all);
     let included = rows.filter_map(|row| results.remove(&row.hash)).collect();
-    let collection_count = results.values().filter(|result| result.collection.is_some()).count();
+    let (collections, unconfirmed): (Vec<_>, Vec<_>) =
+        results.values().partition(|result| result.collection.is_some());
+    for result in &unconfirmed {
+        print_notice(format_args!("Leaving out {}", describe_result(result)));
+    }
+    let collection_count = collections.len();
     if collection_count > 0 {
         let count = format_count(collection_count as u64, "collection");
         print_notice(format_args!("Leaving out {count}, which `vesna search` lists."));
     }
-    Ok(ResultList { results: included, is_complete: progress.state == SearchState::Complete })
+    let is_complete = progress.state == SearchState::Complete && has_all_rows;
+    Ok(ResultList { results: included, is_complete, unconfirmed_count: unconfirmed.len() as u64 })
 }
 
 fn parse_search_timeout(text: &str) -> Result<f64, String> {
@@ -150,7 +160,7 @@ fn read_updates(
             }
         }
     }
-    bail!("the node has stopped, so the search is unfinished")
+    bail!("the search is unfinished: the node has stopped, or this command has fallen behind it")
 }
 
 fn report_outcome(progress: &SearchProgress, results: &ResultsByHash) -> Result<()> {
@@ -203,6 +213,15 @@ fn describe_result(result: &SearchResult) -> String {
     facts.retain(|fact| !fact.is_empty());
     let facts = if facts.is_empty() { String::new() } else { format!("  [{}]", facts.join(", ")) };
     format!("{}  {mark}{size:>9}  {path}{facts}", file.hash)
+}
+
+/// Returns the hash of `line` if [`describe_result`] has printed it.
+pub(super) fn parse_result_line(line: &str) -> Option<ContentHash> {
+    let (hash, rest) = line.split_once("  ")?;
+    let mut words = rest.split_whitespace();
+    let (first, second) = (words.next()?, words.next()?);
+    let is_size = first.parse::<f64>().is_ok() && second.len() <= 2 && second.ends_with('B');
+    hash.parse().ok().filter(|_| is_size || (first, second) == ("verified", "(signed"))
 }
 
 fn format_duration(duration_s: u32) -> String {

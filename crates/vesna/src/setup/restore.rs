@@ -50,6 +50,9 @@ impl RestorePlan {
         };
         if listen.is_some() {
             new.listen = local.listen;
+        } else if !local.listen.ip().is_unspecified() {
+            // That address may confine the node to a VPN.
+            new.listen.set_ip(local.listen.ip());
         }
         if !local.proxy.is_empty() {
             new.proxy = local.proxy;

@@ -5,6 +5,7 @@ mod api;
 mod backup;
 mod catalog_integrity;
 mod catalogs;
+mod clients;
 mod commands;
 mod connections;
 mod deletion;

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::UdpSocket;
+use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -225,4 +226,45 @@ fn stop_lets_the_hits_of_running_searches_pass() {
         start_time.elapsed()
     });
     assert!(stop_duration >= Duration::from_secs(2), "the relay did not drain: {stop_duration:?}");
+}
+
+#[test]
+fn new_passphrase_does_not_hide_the_loss_of_a_file() {
+    let [_friend, mut node] = start_line();
+    node.stop_process();
+    node.write_file("passphrase.txt", b"five words for a test");
+    fs::remove_file(node.resolve_path("data/friends.vesna")).unwrap();
+    node.expect_failure(
+        &["passphrase", "--new-passphrase-file", "passphrase.txt"],
+        "friends.vesna",
+    );
+}
+
+#[test]
+fn only_one_of_concurrent_changes_of_the_passphrase_is_confirmed() {
+    let node = TestNode::new();
+    node.write_file("passphrase.txt", b"five words for a test");
+    node.init(&PASSPHRASE);
+    let changes = ["a", "b", "c", "d"].map(|name| {
+        node.write_file(name, name.repeat(20).as_bytes());
+        let mut command = node.build_command(&["passphrase", "--new-passphrase-file", name]);
+        (name, command.args(PASSPHRASE).stderr(Stdio::null()).spawn().unwrap())
+    });
+    let confirmed_names = Vec::from_iter(
+        (changes.into_iter())
+            .filter_map(|(name, mut process)| process.wait().unwrap().success().then_some(name)),
+    );
+    let [name] = confirmed_names[..] else { panic!("confirmed: {confirmed_names:?}") };
+    node.expect_success(&["passphrase", "--passphrase-file", name, "--new-passphrase-file", name]);
+}
+
+#[test]
+fn restore_keeps_the_address_to_which_this_computer_is_confined() {
+    let node = TestNode::new();
+    node.expect_success(&["init", "--listen", "20471"]);
+    let copy = export_to_new_home(&node);
+    copy.write_file("data/config.toml", b"listen = '127.0.0.2:30000'");
+    copy.expect_success(&[&["backup", "import", "backup"][..], &PASSPHRASE].concat());
+    let text = String::from_utf8(copy.read_file("data/config.toml")).unwrap();
+    assert!(text.contains(r#"listen = "127.0.0.2:20471""#), "{text}");
 }

@@ -30,6 +30,8 @@ const RENDER_INTERVAL_MS = 100;
 
 export class SearchView {
   #query = "";
+  /** @type {number | undefined} */
+  #searchId;
   /** @type {State} */
   #state = "idle";
   #canContinue = false;
@@ -124,6 +126,7 @@ export class SearchView {
       if (signal.aborted) return;
       for (const link of links) this.#list.add(convertLink(link));
       if (stable_links.length > 0) void editionPanel.open(stable_links[0]);
+      if (stable_links.length > 1) setChildren(this.#alert, translate("search.severalStableLinks"));
       if (links.length + stable_links.length > 0) this.#state = "link";
       else await this.#readUpdates(isContinuation, signal);
     } catch (error) {
@@ -137,22 +140,34 @@ export class SearchView {
   /**
    * @param {boolean} more
    * @param {AbortSignal} signal
+   * @returns {Promise<void>}
    */
   async #readUpdates(more, signal) {
-    const body = { query: this.#query, timeout_s: SEARCH_TIMEOUT_S, progress: true, more };
+    const search_id = more ? this.#searchId : undefined;
+    const body = {
+      query: this.#query,
+      timeout_s: SEARCH_TIMEOUT_S,
+      progress: true,
+      more,
+      search_id,
+    };
     for await (const update of readStream("/api/search", body, signal)) {
       if (signal.aborted) return;
       if ("hash" in update) {
         this.#list.add(update);
       } else {
         this.#state = update.state;
+        this.#searchId = update.search_id;
         this.#list.setOrder(update.order);
         this.#canContinue = update.can_continue;
         setChildren(this.#suggestions, ...update.suggestions.map(this.#createSuggestion, this));
       }
       this.#renderTimer ||= setTimeout(() => this.#render(), RENDER_INTERVAL_MS);
     }
-    if (!signal.aborted && this.#isWaiting()) this.#state = "incomplete";
+    if (signal.aborted) return;
+    // No entry came online within the timeout, and the search still waits for one.
+    if (this.#state === "offline") await this.#readUpdates(false, signal);
+    else if (this.#isWaiting()) this.#state = "incomplete";
   }
 
   /** @param {Suggestion} suggestion */

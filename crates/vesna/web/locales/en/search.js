@@ -50,6 +50,10 @@ export const SEARCH = {
   "search.state.cancelled": "download cancelled",
   "search.state.failed": "the download failed",
 
+  "search.severalStableLinks":
+    "This text has links to several programmes. Only the first is opened: paste the others one at a time.",
+  "error.too_many_event_streams":
+    "Too many Vesna commands or pages are open on this computer. Close some of them.",
   "error.too_many_searches": "Too many searches are running. Try again in a few seconds.",
   "error.query_has_no_word": "There is no word in this search. Type letters or digits.",
   "error.query_too_long": "This search is too long. Leave a few words.",
