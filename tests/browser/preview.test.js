@@ -1,7 +1,7 @@
 // What the preview shows is what the node does.
 
 import assert from "node:assert/strict";
-import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import { mkdirSync, readFileSync, renameSync, writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { afterEach, beforeEach, test } from "node:test";
 import { checkLayout, clickButton, openView, useBrowser } from "./support/browser.js";
@@ -136,4 +136,40 @@ test("one memo among 30,000 files is found, played and left out, and so is a dir
     omissions.map(({ path }) => path.split("/").pop()),
     ["Voice", "memo.wav"],
   );
+});
+
+test("an unchecked file unchecks its copy, and stays unchecked under a new name", async () => {
+  writeRecording("copy.wav", createWave(30, 400));
+  await openPreview();
+  await dialog.getByLabel("Share memo.wav").uncheck();
+  assert.match(await dialog.getByText("Others will get").innerText(), /get 1 file/);
+  assert.equal(await dialog.getByLabel("Share copy.wav").isChecked(), false);
+
+  const directory = join(node.homeDirectory, "Radio");
+  renameSync(join(directory, "memo.wav"), join(directory, "diary.wav"));
+  await clickButton(dialog, "Go back");
+  await showPreview();
+  assert.equal(await dialog.getByLabel("Share diary.wav").isChecked(), false);
+  await clickButton(dialog, "Share");
+  assert.deepEqual(await listOfferedNames(), ["episode.wav"]);
+});
+
+test("a file that leaves an unchecked directory after the preview is left out", async () => {
+  writeRecording("Private/diary.wav", createWave(2, 500));
+  await openPreview();
+  await dialog.getByLabel("Share Private", { exact: true }).uncheck();
+  const directory = join(node.homeDirectory, "Radio");
+  renameSync(join(directory, "Private/diary.wav"), join(directory, "diary.wav"));
+  await clickButton(dialog, "Share");
+  assert.deepEqual(await listOfferedNames(), ["episode.wav", "memo.wav"]);
+});
+
+test("stopping a share names the collections that it suspends", async () => {
+  await openPreview();
+  await clickButton(dialog, "Share");
+  await listOfferedNames();
+  await node.runCommand("collection", "create", "~/Radio", "--title", "Evening");
+  await page.getByText("Evening").waitFor();
+  await clickButton(page, "Stop sharing");
+  assert.match(await dialog.innerText(), /“Evening” will not be offered/);
 });

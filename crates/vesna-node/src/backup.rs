@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use vesna_link::Identity;
 use vesna_proto::deposit::{Accounts, Choice};
 use vesna_store::{
-    ACCOUNTS, CUSTODIAN, DataDirectory, DetachedDocument, DocumentFormat, IDENTITY, PUBLISHERS,
+    ACCOUNTS, CUSTODIAN, DataDirectory, DetachedDocument, DocumentFormat, IDENTITY, LibraryBackup,
+    PUBLISHERS,
 };
 use zeroize::Zeroizing;
 
@@ -38,6 +39,9 @@ struct Backup {
     settings: Option<String>,
     #[serde(default)]
     usage: StoredUsage,
+    /// Without it, a restored node would offer what was withdrawn, and trust revoked keys.
+    #[serde(default)]
+    library: LibraryBackup,
 }
 
 /// A decrypted backup.
@@ -72,6 +76,7 @@ pub fn export_backup(
         mirror_catalog,
         settings,
         usage,
+        library: LibraryBackup::read(data_directory, passphrase)?,
     })
     .map_err(|error| SystemError::from_failure("encode the backup", error))?;
     Ok(vesna_store::seal_archive(&Zeroizing::new(json), backup_passphrase, data_directory)?)
@@ -102,6 +107,7 @@ impl OpenedBackup {
             mirror_catalog,
             settings: _,
             usage,
+            library,
         } = self.0;
         friends.records.retain(|record| record.link.get_invite_expiry_time().is_none());
         for record in &mut friends.records {
@@ -122,6 +128,7 @@ impl OpenedBackup {
         mirror_catalog
             .map_or(Ok(()), |document| directory.save(Document::Mirror.get_format(), &document))?;
         directory.save(Document::Usage.get_format(), &usage)?;
+        library.restore(directory)?;
         directory.save(IDENTITY, &identity)?;
         Ok(friends.records.len())
     }

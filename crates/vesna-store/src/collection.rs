@@ -39,10 +39,10 @@ use self::edition::Header;
 pub use self::edition::{Edition, EditionKind, EditionTotals};
 use self::keys::SIGNATURE_LEN;
 pub use self::keys::{PublisherKey, SigningKey};
-pub(crate) use self::publishers::Signer;
 pub use self::publishers::{
     KnownPublisher, PUBLISHERS, PublisherError, Publishers, provision_signing_key,
 };
+pub(crate) use self::publishers::{Signer, keep_signing_directory};
 pub use self::resolution::{EditionStatus, Resolution};
 pub use self::stable_link::StableLink;
 

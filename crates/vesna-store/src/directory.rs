@@ -70,7 +70,7 @@ const CREATION_MARKER: &str = "identity.pending";
 
 /// The files that cannot be computed or fetched again. Each gets an empty marker file once it
 /// exists, so that its loss is an error and not an empty list.
-const IRREPLACEABLE: [&str; 10] = [
+const IRREPLACEABLE: [&str; 12] = [
     PASSPHRASE,
     IDENTITY,
     FRIENDS,
@@ -81,6 +81,8 @@ const IRREPLACEABLE: [&str; 10] = [
     CUSTODIAN,
     ACCOUNTS,
     MIRROR_CATALOG,
+    "collections",
+    "editions",
 ];
 
 /// The default download directory of a node whose data directory the user has named.

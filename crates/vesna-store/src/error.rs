@@ -72,6 +72,11 @@ pub enum Error {
     NoCollection { path: PathBuf },
     #[error("the signed collection of {path:?} has this title, and so this link; choose another")]
     CollectionTitleTaken { path: PathBuf },
+    #[error(
+        "another title would end the stable link of {title:?}; if that is intended, remove the \
+         collection first"
+    )]
+    CollectionTitleChanged { title: String },
     #[error("{path:?} already exists and has other content")]
     DestinationExists { path: PathBuf },
     #[error("{path:?} holds the node's keys and other state; choose another directory")]
@@ -153,6 +158,7 @@ impl Error {
             | Self::Locked { .. }
             | Self::ShareIsIndexing { .. }
             | Self::CollectionTitleTaken { .. }
+            | Self::CollectionTitleChanged { .. }
             | Self::DestinationExists { .. }
             | Self::DownloadChanged { .. }
             | Self::OutputDiskAbsent { .. }

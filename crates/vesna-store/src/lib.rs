@@ -48,9 +48,9 @@ pub use event::{Event, EventQueue, IndexProgress};
 pub use jobs::JobQueue;
 pub use library::{
     CollectionState, ContentReader, DetachedDownloads, Disclosure, DisclosureKind, DownloadChange,
-    ExpectedContent, Follow, Library, LocalFile, Offer, Omission, OmissionPage, OmissionReason,
-    OwnCollection, Page, Presence, Preview, PreviewFile, PreviewItem, SavedDownload, Share,
-    ShareOptions, ShareRemoval, Totals, provision_shares,
+    ExpectedContent, Follow, Library, LibraryBackup, LocalFile, Offer, Omission, OmissionPage,
+    OmissionReason, OwnCollection, Page, Presence, Preview, PreviewFile, PreviewItem,
+    SavedDownload, Share, ShareOptions, ShareRemoval, Totals, provision_shares,
 };
 pub use panic::install_panic_hook;
 pub use store::Store;

@@ -10,6 +10,7 @@
 //! Locks are taken in this order: the collections' writer, a transaction, `open_files`, the schedule,
 //! the index's writer, the restrictions, the file table.
 
+mod backup;
 mod collections;
 mod content;
 mod deposit;
@@ -60,6 +61,7 @@ use std::time::SystemTime;
 use parking_lot::{Mutex, RwLock};
 use vesna_proto::deposit::Removal;
 
+pub use self::backup::LibraryBackup;
 use self::collections::Collections;
 pub(crate) use self::collections::is_successor;
 pub use self::collections::{CollectionState, Follow, OwnCollection};
@@ -116,6 +118,7 @@ impl Library {
         let rules = Rules::load(&directory)?;
         let has_unsaved_rules = Mutex::new(rules.withdrawals.is_some());
         let (index, policy) = Index::load(directory.clone(), rules)?;
+        index.remember_unreviewed();
         let library = Arc::new(Self {
             index,
             events,

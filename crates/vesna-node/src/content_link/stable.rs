@@ -11,7 +11,7 @@ pub(super) fn read_stable_link(text: &str, is_whole_text: bool) -> Result<Stable
         .and_then(|(key, rest)| {
             let rest = rest.trim_start_matches(is_line_decoration).strip_prefix('/')?;
             let typed_title = read_typed_title(rest).filter(|_| is_whole_text);
-            StableLink::decode(key, &typed_title.map_or_else(|| read_title(rest), str::to_owned))
+            StableLink::decode(key, &typed_title.map(str::to_owned).or_else(|| read_title(rest))?)
         })
         .ok_or(LinkError::DamagedStableLink)
 }
@@ -26,8 +26,9 @@ fn read_typed_title(text: &str) -> Option<&str> {
     (is_line && is_unencoded).then_some(title)
 }
 
-/// Returns the percent-encoded title that starts `text`, without the line breaks in it.
-fn read_title(text: &str) -> String {
+/// Returns the percent-encoded title that starts `text`, without the line breaks in it, or `None`
+/// if its end is uncertain.
+fn read_title(text: &str) -> Option<String> {
     let (mut title, mut rest, mut has_encoded_letter) = (String::new(), text, false);
     loop {
         let line = rest.trim_start_matches(is_line_decoration);
@@ -49,14 +50,34 @@ fn read_title(text: &str) -> String {
         let is_continuation =
             title.is_empty() || has_open_escape || title.ends_with("%20") || has_escape(piece);
         if !is_continuation {
-            return title;
+            return (!may_continue_title(&title, rest)).then_some(title);
         }
         title += piece;
         if piece.is_empty() || piece != word {
-            return title;
+            return Some(title);
         }
         rest = after;
     }
+}
+
+/// Returns whether `rest` starts with one line break, and then with what may be the end of the last
+/// Latin word of `title` as well as a word of the message.
+fn may_continue_title(title: &str, rest: &str) -> bool {
+    let line = rest.trim_start_matches(is_line_decoration);
+    let is_next_line = rest[..rest.len() - line.len()].matches('\n').count() == 1;
+    let (word, after) = line.split_at(line.find(char::is_whitespace).unwrap_or(line.len()));
+    let piece = trim_closing_marks(word.split(DELIMITERS).next().unwrap_or(word));
+    let is_list_marker = after.starts_with(' ')
+        && word.ends_with(['.', ')'])
+        && piece.bytes().all(|byte| byte.is_ascii_digit());
+    let ends_in_word = title.ends_with(is_encoded) && title.bytes().nth_back(2) != Some(b'%');
+    let starts_sentence = piece.starts_with(|first: char| first.is_ascii_uppercase())
+        && piece.contains(|letter: char| letter.is_ascii_lowercase());
+    is_next_line
+        && ends_in_word
+        && piece.chars().all(is_encoded)
+        && piece.contains(|character: char| character.is_ascii_alphanumeric())
+        && !(is_list_marker || starts_sentence)
 }
 
 fn is_encoded(character: char) -> bool {
@@ -65,4 +86,48 @@ fn is_encoded(character: char) -> bool {
 
 fn has_escape(text: &str) -> bool {
     text.as_bytes().windows(2).any(|pair| pair[0] == b'%' && pair[1].is_ascii_hexdigit())
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Link, StableLink};
+
+    fn create_link(title: &str) -> StableLink {
+        StableLink::new(vesna_store::SigningKey::from_seed(&[1; 32]).public_key(), title)
+    }
+
+    /// Returns whether a line break at some position makes the link of `title` another link.
+    fn is_cut_by_line_break(title: &str) -> bool {
+        let (link, text) = (Link::Stable(create_link(title)), create_link(title).to_string());
+        (text.find('/').unwrap()..text.len()).any(|index| {
+            let broken = format!("Listen: {}\r\n> {}.\nAnna", &text[..index], &text[index..]);
+            broken.parse::<Link>().is_ok_and(|parsed| parsed != link)
+        })
+    }
+
+    #[test]
+    fn line_break_gives_the_same_link_or_an_error() {
+        for title in ["Evening news", "News 24", "Radio BBC", "Эфир live", "Talk-show"] {
+            assert!(!is_cut_by_line_break(title), "a line break cuts {title:?}");
+        }
+    }
+
+    #[test]
+    fn next_line_of_a_message_does_not_damage_a_link() {
+        let link = create_link("Evening news");
+        for after in ["\nBest wishes", "\n\nthanks", "\n-- \nanna", "\n2. Another", "\nАнна"] {
+            assert_eq!(
+                format!("{link}{after}").parse(),
+                Ok(Link::Stable(link.clone())),
+                "{after:?}"
+            );
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a line break before a capital letter cuts the title")]
+    fn known_issue_line_break_inside_a_camel_case_title() {
+        let is_cut = is_cut_by_line_break("RadioFree");
+        assert!(!is_cut, "known issue: a line break before a capital letter cuts the title");
+    }
 }

@@ -56,9 +56,17 @@ impl Handle {
         self.query_library(move |library| Ok(library.publishers().remove_known(&name)?))
     }
 
-    /// Returns a file with the user's secret publishing key, encrypted under `passphrase`.
-    pub fn export_publishing_key(&self, passphrase: Zeroizing<String>) -> Reply<Vec<u8>> {
+    /// Returns the user's publishing key, and a file with its secret, encrypted under `passphrase`.
+    pub fn export_publishing_key(
+        &self,
+        passphrase: Zeroizing<String>,
+    ) -> Reply<(PublisherKey, Vec<u8>)> {
         self.query_library(move |library| Ok(library.publishers().export_key(&passphrase)?))
+    }
+
+    /// Records that the exported file of `key` is saved, so that a redirect may erase that key.
+    pub fn confirm_key_export(&self, key: PublisherKey) -> Reply<()> {
+        self.query_library(move |library| Ok(library.publishers().confirm_export(key)?))
     }
 
     /// Makes the key in the file `content` the user's own, and returns it. Another one is erased

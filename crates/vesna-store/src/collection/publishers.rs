@@ -148,6 +148,22 @@ pub fn provision_signing_key(directory: &DataDirectory, seed: [u8; 32]) -> Resul
     })
 }
 
+/// Records that `target`, an encrypted copy that is about to replace `source`, is the same
+/// directory, although its identity's file is new.
+pub(crate) fn keep_signing_directory(
+    source: &DataDirectory,
+    target: &DataDirectory,
+) -> Result<(), Error> {
+    if Publishers::load(source)?.has_key_moved() {
+        return Ok(());
+    }
+    let publishers = Publishers::load(target)?;
+    publishers.document.update(|document| {
+        document.directory_created_at = publishers.read_creation_time();
+        Ok(())
+    })
+}
+
 impl Publishers {
     pub(crate) fn load(directory: &DataDirectory) -> Result<Self, Error> {
         let document = SharedDocument::load(directory, PUBLISHERS)?;
@@ -202,14 +218,24 @@ impl Publishers {
         self.get_signing_key().ok().map(|key| key.public_key())
     }
 
-    /// Returns a file with the user's secret key alone, encrypted under `passphrase`.
-    pub fn export_key(&self, passphrase: &str) -> Result<Vec<u8>, Error> {
+    /// Returns the user's key, and a file with its secret alone, encrypted under `passphrase`.
+    pub fn export_key(&self, passphrase: &str) -> Result<(PublisherKey, Vec<u8>), Error> {
+        let document = self.document.get_snapshot();
+        let seed = document.own_seed.as_ref().ok_or(PublisherError::NoPublishingKey)?;
+        let redirects = serde_json::to_vec(&document.redirects).unwrap_or_default();
+        let plaintext = Zeroizing::new([KEY_FILE_HEADER, seed, &redirects].concat());
+        let content = crate::seal_archive(&plaintext, passphrase, &self.identity_path)?;
+        Ok((SigningKey::from_seed(seed).public_key(), content))
+    }
+
+    /// Records that the exported file of the user's `key` is saved, so that a redirect may erase it.
+    pub fn confirm_export(&self, key: PublisherKey) -> Result<(), Error> {
         self.document.update(|document| {
-            let seed = document.own_seed.as_ref().ok_or(PublisherError::NoPublishingKey)?;
-            let redirects = serde_json::to_vec(&document.redirects).unwrap_or_default();
-            let plaintext = Zeroizing::new([KEY_FILE_HEADER, seed, &redirects].concat());
+            if self.get_own_key() != Some(key) {
+                return Err(PublisherError::PublishingKeyExists.into());
+            }
             document.is_exported = true;
-            crate::seal_archive(&plaintext, passphrase, &self.identity_path)
+            Ok(())
         })
     }
 

@@ -3,11 +3,13 @@
 //! A collection belongs to a directory: the user made it there, or fetched it into it. It is offered
 //! while one of its files is. A catalog or a statement has no directory, and is always offered.
 
+mod backup;
 mod creation;
 mod deposit;
 mod fetched;
 mod following;
 mod offering;
+mod sealing;
 mod signing;
 
 use std::path::{Path, PathBuf};
@@ -19,11 +21,12 @@ use vesna_proto::deposit::Removal;
 use vesna_proto::tree;
 use vesna_proto::{ContentHash, FileInfo, Locator, ReadError, Term};
 
+pub(super) use self::backup::StatementBackup;
 pub(crate) use self::deposit::is_successor;
 pub use self::following::Follow;
 use self::following::KnownEditions;
 use self::offering::{Offering, Record, ServedFile};
-use super::{Library, Omission, OmissionReason};
+use super::{Library, Omission, OmissionReason, rules};
 use crate::directory::SharedDocument;
 use crate::{CollectionClaim, DataDirectory, DocumentFormat, Error, Event, Publishers, Resolution};
 
@@ -62,9 +65,9 @@ pub enum CollectionState {
     Offered,
     /// It is, but one of its files is absent, renamed or changed.
     Incomplete,
-    /// Not while none of its files is offered.
+    /// Not while none of its files is offered, or its directory is not shared.
     Suspended,
-    /// Not until it is made again, because it named a file that the user has withdrawn.
+    /// Not until it is made again or that file is offered again, because it named a withdrawn file.
     Outdated,
 }
 
@@ -126,7 +129,7 @@ impl Library {
             .pop()
     }
 
-    /// Erases the user's collections that left the shares, and the content of the outdated ones.
+    /// Erases the fetched collections that left the shares, and seals or unseals the user's own.
     pub(super) fn prune_collections(&self) -> Result<(), Error> {
         self.update_offerings(|offerings| {
             let policy = self.get_policy();
@@ -138,12 +141,11 @@ impl Library {
                     Record { is_fetched: true, .. } => {
                         is_shared && offering.has_indexed_member(self)
                     }
-                    Record { .. } => is_shared,
+                    Record { .. } => true,
                 }
             });
             for offering in offerings {
-                if offering.is_outdated(self) {
-                    let record = Record { content: Vec::new(), ..offering.record.clone() };
+                if let Some(record) = self.update_seal(offering)? {
                     *offering = Arc::new(record.into());
                 }
             }
@@ -202,8 +204,13 @@ impl Library {
         let mut claim = self.extract_claim(&mut file)?;
         claim.stable_link = claim.stable_link.map(|link| self.find_root_link(link));
         let (state, is_fetched) = (offering.get_state(self), offering.record.is_fetched);
-        let mut omissions = self.list_omissions(Some(&path), 0, MAX_OMISSION_COUNT).omissions;
-        omissions.retain(|omission| omission.reason < OmissionReason::Withdrawn);
+        let mut omissions = self.list_omissions(Some(&path), 0, usize::MAX).omissions;
+        omissions.retain(|Omission { reason, path }| match reason {
+            OmissionReason::Download => !is_fetched,
+            OmissionReason::SymbolicLink => !is_fetched && rules::is_recording(path),
+            _ => *reason < OmissionReason::Withdrawn,
+        });
+        omissions.truncate(MAX_OMISSION_COUNT);
         Some(OwnCollection {
             path,
             title,

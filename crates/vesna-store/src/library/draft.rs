@@ -59,7 +59,7 @@ impl Draft {
             grants.extend(ids.into_iter().map(Grant::Directory));
         }
         self.restore_inner_shares(root);
-        self.withdraw_paths(index, &options.exclude);
+        self.withdraw_paths(index, &options.exclude, shown_files);
         self.record_grants(root, &old_roots, &named_paths, shown_files);
         share
     }
@@ -71,7 +71,8 @@ impl Draft {
         let ids = self.restrictions.find_ids(Verdict::Withdrawn, subjects.clone());
         for &id in &ids {
             subjects.iter().for_each(|&subject| self.restrictions.remove_mark(id, subject));
-            self.restrictions.remove_mark(id, Subject::Name(path));
+            (read_file_id_hint(path).into_iter().chain([Subject::Name(path)]))
+                .for_each(|subject| self.restrictions.remove_mark(id, subject));
             self.restrictions
                 .remove_mark(id, Subject::PrivateParent(path.parent().unwrap_or(path)));
             if path.is_dir() {
@@ -90,7 +91,8 @@ impl Draft {
     ) -> ShareRule {
         let (policy, is_file) = (self.build_policy(), root.is_file());
         let current = policy.find_share(root).map(|index| policy.shares()[index].clone());
-        let former = self.take_former_share(root);
+        let is_share = current.as_ref().is_some_and(|share| share.path == root);
+        let former = self.find_former_share(root).filter(|_| !is_share).map(|(_, share)| share);
         let has_options =
             options.all_files.is_some() || options.directory_names.is_some() || former.is_some();
         if let Some(outer) = current.as_ref().filter(|_| !has_options)
@@ -122,6 +124,8 @@ impl Draft {
         share
     }
 
+    /// The record stays until that share is removed again. The restrictions are stored before the
+    /// shares, so a command that fails in between would otherwise lose it.
     fn find_former_share(&self, path: &Path) -> Option<(DecisionId, ShareRule)> {
         let mut decisions = self.restrictions.find_decisions(Subject::Share(path)).into_iter();
         decisions.find_map(|(id, verdict)| match verdict {
@@ -131,12 +135,6 @@ impl Draft {
             )),
             _ => None,
         })
-    }
-
-    fn take_former_share(&mut self, path: &Path) -> Option<ShareRule> {
-        let (id, share) = self.find_former_share(path)?;
-        self.restrictions.remove_mark(id, Subject::Share(path));
-        Some(share)
     }
 
     /// Restores the removed shares below `root` that hid their directory names.
@@ -152,10 +150,11 @@ impl Draft {
         };
         for entry in WalkDir::new(root).min_depth(1).into_iter().filter_entry(is_entered).flatten()
         {
-            if self.find_former_share(entry.path()).is_some_and(|(_, share)| !share.directory_names)
+            if let Some((_, share)) = self.find_former_share(entry.path())
+                && !share.directory_names
+                && policy.get_rule(entry.path().as_os_str()).is_none()
             {
-                let share = self.take_former_share(entry.path());
-                self.rules.shares.extend(share);
+                self.rules.shares.push(share);
             }
         }
     }
@@ -194,8 +193,13 @@ impl Draft {
     }
 
     /// Stops offering everything at and below `paths`. A scan marks the content of the files that
-    /// are not in `index`.
-    pub(super) fn withdraw_paths(&mut self, index: &Index, paths: &[PathBuf]) {
+    /// are not in `index`. That includes the `shown_files` that have left `paths` since.
+    pub(super) fn withdraw_paths(
+        &mut self,
+        index: &Index,
+        paths: &[PathBuf],
+        shown_files: Option<&PreviewedFiles>,
+    ) {
         if paths.is_empty() {
             return;
         }
@@ -207,8 +211,19 @@ impl Draft {
                     .update_download(&path, |record| record.offered_until_unix_s = None);
             }
         }
+        let list_ids = |path: &Path| -> Vec<DecisionId> {
+            path.ancestors().filter_map(|ancestor| *ids.get(ancestor)?).collect()
+        };
+        let mut ids_by_file_id = HashMap::new();
+        for (path, stamp) in shown_files.map(PreviewedFiles::list_files).unwrap_or_default() {
+            for id in list_ids(&path) {
+                self.restrictions.mark_withdrawn_file(id, stamp);
+                ids_by_file_id.extend(stamp.file_id().map(|file_id| (file_id, id)));
+            }
+        }
         index.visit_slots(&[], |slot, _| {
-            for id in slot.entry.path().ancestors().filter_map(|ancestor| *ids.get(ancestor)?) {
+            let moved_id = slot.entry.stamp.file_id().and_then(|id| ids_by_file_id.get(&id));
+            for id in list_ids(slot.entry.path()).into_iter().chain(moved_id.copied()) {
                 self.restrictions.withdraw_content(id, slot.entry.hash(), slot.entry.stamp);
             }
         });
@@ -222,6 +237,11 @@ impl Draft {
         for share in rules.shares.extract_if(.., |share| share.path.starts_with(path)) {
             let ShareRule { all_files, directory_names, is_file, .. } = share;
             is_shared_file |= is_file && share.path == path;
+            for (id, verdict) in restrictions.find_decisions(Subject::Share(&share.path)) {
+                if matches!(verdict, Verdict::FormerShare { .. }) {
+                    restrictions.remove_mark(id, Subject::Share(&share.path));
+                }
+            }
             if !is_file && (all_files || !directory_names) {
                 let verdict = Verdict::FormerShare { all_files, directory_names };
                 let id = restrictions.create_decision(verdict);
@@ -235,8 +255,8 @@ impl Draft {
         let id =
             (restrictions.find_ids(Verdict::Withdrawn, [Subject::from_path(path)]).pop_first())
                 .unwrap_or_else(|| restrictions.create_decision(Verdict::Withdrawn));
-        // The marks on the shares keep the decision for as long as one of them exists.
         (Subject::iter_identifiers(path, read_file_id(path)))
+            .chain(read_file_id_hint(path))
             .chain(outer_shares.map(|share| Subject::Share(&share.path)))
             .for_each(|subject| restrictions.add_mark(id, subject));
         Some(id)
@@ -245,4 +265,8 @@ impl Draft {
 
 pub(super) fn read_file_id(path: &Path) -> Option<u64> {
     Stamp::new(&path.symlink_metadata().ok()?).file_id()
+}
+
+fn read_file_id_hint(path: &Path) -> Option<Subject<'static>> {
+    Stamp::new(&path.symlink_metadata().ok()?).file_id_hint().map(Subject::FileIdHint)
 }

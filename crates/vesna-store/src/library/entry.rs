@@ -112,6 +112,7 @@ pub(super) struct Stamp {
     pub(super) size: u64,
     modified_ns: u64,
     /// The inode number mixed with the creation time. It survives a rename, but not every remount.
+    /// On Unix, its low 32 bits are 0 unless the creation time is exact.
     file_id: u64,
     /// Tells an unmounted disk from a deleted file. It may change with every boot.
     pub(super) device: u64,
@@ -125,7 +126,7 @@ pub(super) type FileState = ((u64, u64, u64), u64);
 impl Stamp {
     pub(super) fn new(metadata: &Metadata) -> Self {
         let (device, inode) = platform::get_device_and_inode(metadata);
-        let file_id = inode.rotate_left(32) ^ metadata.created().map_or(0, convert_to_nanos);
+        let file_id = compute_file_id(inode, metadata.created().map_or(0, convert_to_nanos));
         let modified_ns = metadata.modified().map_or(0, convert_to_nanos);
         let changed_ns = cfg_select! {
             unix => (metadata.ctime() as u64).wrapping_mul(1_000_000_000).wrapping_add(metadata.ctime_nsec() as u64),
@@ -164,9 +165,15 @@ impl Stamp {
         (self.identity(), self.changed_ns)
     }
 
-    /// Returns the part that survives a rename and an edit, if the file system has one.
+    /// Returns the part that survives a rename and an edit, if no other file ever has it.
     pub(super) fn file_id(&self) -> Option<u64> {
-        Some(self.file_id).filter(|&id| id != 0)
+        Some(self.file_id).filter(|&id| cfg!(unix) && id as u32 != 0)
+    }
+
+    /// Returns what takes the place of [`Self::file_id`] where another file may have it too: after
+    /// a remount or a deletion, or on Windows if both were created at the same time.
+    pub(super) fn file_id_hint(&self) -> Option<u64> {
+        Some(self.file_id).filter(|&id| id != 0 && self.file_id().is_none())
     }
 
     /// Returns the part that a file or a directory keeps until it is replaced or remounted.
@@ -181,6 +188,17 @@ impl Stamp {
 
     pub(super) fn has_stored_tree(&self) -> bool {
         self.size > MAX_SIZE_WITHOUT_TREE
+    }
+}
+
+/// FAT, exFAT and some FUSE file systems number their inodes anew at each mount. They have no
+/// creation time, or one in steps of 10 ms or more, which files that were copied together share.
+fn compute_file_id(inode: u64, created_ns: u64) -> u64 {
+    const COARSE_TIME_STEP_NS: u64 = 10_000_000;
+    if cfg!(unix) && created_ns.is_multiple_of(COARSE_TIME_STEP_NS) {
+        (inode ^ (inode >> 32) ^ created_ns ^ (created_ns >> 32)) << 32
+    } else {
+        inode.rotate_left(32) ^ created_ns
     }
 }
 

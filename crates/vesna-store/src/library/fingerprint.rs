@@ -9,6 +9,7 @@ use vesna_proto::ContentHash;
 use super::entry::Stamp;
 
 const FILE_ID_TAG: u8 = b'i';
+const FILE_ID_HINT_TAG: u8 = b'h';
 const MEMBER_TAG: u8 = b'm';
 const PATH_TAG: u8 = b'p';
 const STATE_TAG: u8 = b's';
@@ -19,7 +20,7 @@ pub(super) enum Subject<'a> {
     Content(ContentHash),
     /// The content that a damaged file had before.
     OriginalContent(ContentHash),
-    /// A content that appeared in a directory which may be private.
+    /// A content that was withheld for a review, or appeared in a directory which may be private.
     UnreviewedContent(ContentHash),
     /// The size of a content, which selects the unread files that may have that content.
     Size(u64),
@@ -43,6 +44,11 @@ pub(super) enum Subject<'a> {
     Share(&'a Path),
     /// See [`Stamp::file_id`].
     FileId(u64),
+    /// See [`Stamp::file_id_hint`].
+    FileIdHint(u64),
+    /// The [`Stamp::file_id`] of a file that was withdrawn, by itself or with its directory. It
+    /// restricts each later content of that file, wherever that is found.
+    WithdrawnFileId(u64),
     /// See [`Stamp::identity`].
     Identity(Stamp),
     /// See [`Stamp::state`].
@@ -52,6 +58,11 @@ pub(super) enum Subject<'a> {
 impl<'a> Subject<'a> {
     pub(super) fn from_path(path: &'a (impl AsRef<OsStr> + ?Sized)) -> Self {
         Self::Path(path.as_ref().as_encoded_bytes())
+    }
+
+    /// Returns the subject by which a later content of the withdrawn file with `stamp` is recognized.
+    pub(super) fn from_withdrawn_file(stamp: Stamp) -> Option<Self> {
+        stamp.file_id().map(Self::WithdrawnFileId).or(stamp.file_id_hint().map(Self::FileIdHint))
     }
 
     /// Returns the subjects that identify a file or a directory whatever its content.
@@ -65,11 +76,11 @@ impl<'a> Subject<'a> {
 
 /// A tag for the kind of a [`Subject`], and 120 bits of its keyed hash.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(super) struct Fingerprint([u8; 16]);
+pub(super) struct Fingerprint(pub(super) [u8; 16]);
 
 impl Fingerprint {
     pub(super) fn is_file_id(self) -> bool {
-        self.0[0] == FILE_ID_TAG
+        matches!(self.0[0], FILE_ID_TAG | FILE_ID_HINT_TAG)
     }
 
     pub(super) fn is_member(self) -> bool {
@@ -116,6 +127,8 @@ impl FingerprintKey {
             Subject::PrivateParent(path) => compute(b'v', path.as_os_str().as_encoded_bytes()),
             Subject::Share(path) => compute(b'r', path.as_os_str().as_encoded_bytes()),
             Subject::FileId(file_id) => compute(FILE_ID_TAG, &file_id.to_le_bytes()),
+            Subject::FileIdHint(hint) => compute(FILE_ID_HINT_TAG, &hint.to_le_bytes()),
+            Subject::WithdrawnFileId(file_id) => compute(b'w', &file_id.to_le_bytes()),
             Subject::Identity(stamp) => compute(
                 b'd',
                 <[u64; 3]>::from(stamp.identity()).map(u64::to_le_bytes).as_flattened(),

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use vesna_proto::{ContentHash, Term};
 
+use super::OmissionReason;
 use super::entry::{Entry, Record};
 use super::file_table::{FileTable, Slot, State};
 use super::fingerprint::FingerprintKey;
@@ -74,6 +75,17 @@ impl Index {
         let writer = Mutex::new(Writer { log, restriction_log, removed_hashes: Vec::new() });
         let (restrictions, table) = (RwLock::new(restrictions), RwLock::new(table));
         Ok((Self { directory, restrictions, table, writer }, policy))
+    }
+
+    /// Records which entries are withheld for a review. Release fb2d487 stored that only here.
+    pub(super) fn remember_unreviewed(&self) {
+        for entry in self.iter_entries().filter(|entry| entry.needs_review) {
+            if self.restrictions.read().find_reason(&entry) == Some(OmissionReason::Unreviewed) {
+                self.update_restrictions(&entry.path, None, |restrictions| {
+                    restrictions.remember_unreviewed(&entry)
+                });
+            }
+        }
     }
 
     /// Decides anew how each entry is offered.
@@ -153,6 +165,7 @@ impl Index {
             let mut restrictions = self.restrictions.write();
             needs_flush |= restrictions.restrict_edit(entry, previous.as_ref());
             restrictions.apply_grants(entry);
+            restrictions.remember_unreviewed(entry);
             let changes = restrictions.take_changes();
             if changes.iter().any(Change::may_affect_offers) {
                 self.table.write().decide_offers(&entry.path, Some(entry.hash()), &restrictions);

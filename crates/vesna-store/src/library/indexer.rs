@@ -1,5 +1,7 @@
 //! The thread that keeps the index equal to the disk.
 
+use std::collections::HashSet;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,7 +10,7 @@ use super::job::Job;
 use super::policy::Policy;
 use super::report::Reporter;
 use super::scan::Scan;
-use super::schedule::{ShareState, Task};
+use super::schedule::Task;
 use super::watcher::Watcher;
 use super::writers::Writers;
 use super::{Library, OmissionReason};
@@ -98,7 +100,7 @@ impl Indexer<'_> {
         let mut scan = Scan::run(self.library, policy)?;
         self.watcher.set_mount_points(std::mem::take(&mut scan.mount_points));
         self.library.update_restrictions(policy, &mut scan)?;
-        self.postpone_unfinished_files(policy, &mut scan)?;
+        self.postpone_unfinished_files(&mut scan)?;
         let walk_duration = started_at.elapsed();
 
         let Scan { jobs, reports, needs_retry, .. } = scan;
@@ -125,14 +127,14 @@ impl Indexer<'_> {
         Some(())
     }
 
-    fn postpone_unfinished_files(&mut self, policy: &Policy, scan: &mut Scan<'_>) -> Option<()> {
-        let is_requested: Vec<bool> = self.library.schedule.update_shares(|control| {
-            let is_requested = |share: &ShareState| {
-                policy.iter_shares(&share.root).any(|index| control.shares[index].is_pending)
-            };
-            control.shares.iter().map(is_requested).collect()
+    fn postpone_unfinished_files(&mut self, scan: &mut Scan<'_>) -> Option<()> {
+        let requested_paths: HashSet<PathBuf> = self.library.schedule.update_shares(|control| {
+            control.shares.iter().flat_map(|share| share.requested_paths.clone()).collect()
         })?;
-        let is_requested = |job: &Job| job.share_index.is_none_or(|index| is_requested[index]);
+        let is_requested = |job: &Job| {
+            job.share_index.is_none()
+                || job.path().ancestors().any(|path| requested_paths.contains(path))
+        };
         for job in self.writers.take_unfinished(&mut scan.jobs, is_requested, Instant::now()) {
             scan.needs_retry = true;
             if let Some(index) = job.share_index {

@@ -1,6 +1,8 @@
 //! Shows what a share would offer, before anything is offered.
 
-use std::collections::{HashMap, HashSet};
+mod copies;
+
+use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::ops::ControlFlow;
@@ -11,6 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use vesna_proto::{ContentHash, FileInfo, Tags};
 
+use self::copies::Copies;
 use super::entry::{Entry, FileState, Stamp};
 use super::fingerprint::Subject;
 use super::open::open_regular_file;
@@ -35,11 +38,15 @@ pub struct Preview {
 
 /// The files that a preview has shown, in the states in which it read them.
 #[derive(Default)]
-pub(super) struct PreviewedFiles(Mutex<HashSet<FileState>>);
+pub(super) struct PreviewedFiles(Mutex<HashMap<FileState, (PathBuf, Stamp)>>);
 
 impl PreviewedFiles {
     pub(super) fn contains(&self, stamp: Stamp) -> bool {
-        self.0.lock().contains(&stamp.state())
+        self.0.lock().contains_key(&stamp.state())
+    }
+
+    pub(super) fn list_files(&self) -> Vec<(PathBuf, Stamp)> {
+        self.0.lock().values().cloned().collect()
     }
 }
 
@@ -90,6 +97,12 @@ pub struct PreviewFile {
     pub tags: Tags,
     /// What a downloader finds besides.
     pub disclosures: Vec<Disclosure>,
+    /// Stays the same in a later preview if the file is renamed.
+    #[serde(default)]
+    pub file_id: Option<String>,
+    /// A number that the files of this preview share if they seem to have the same content.
+    #[serde(default)]
+    pub copy_group: Option<usize>,
 }
 
 impl Library {
@@ -130,6 +143,16 @@ impl Preview {
         visit(PreviewItem::Start { path, is_directory, all_files, directory_names })?;
         let (mut restrictions, mut withheld_files) = (self.restrictions.clone(), Vec::new());
         let directories = self.find_private_directories();
+        let copies = Copies::find(&self.policy, &self.root);
+        copies.withdraw_contents(&mut restrictions);
+        let mut visit = |mut item: PreviewItem| {
+            if let PreviewItem::File(file) | PreviewItem::Omission { file: Some(file), .. } =
+                &mut item
+            {
+                file.copy_group = copies.get_group(&file.path);
+            }
+            visit(item)
+        };
         for item in walk_tree(&self.policy, &self.root) {
             visit(match item {
                 Item::File(path, stamp) => {
@@ -187,18 +210,24 @@ impl Preview {
         let entry = match previous.filter(|previous| previous.stamp.state() == stamp.state()) {
             Some(entry) => entry.clone(),
             None => {
-                let may_be_private = directories.find_withdrawal(path).is_some();
+                let may_be_private = directories.find_withdrawal(path).is_some()
+                    || (previous.is_none_or(|old| old.stamp.version() != stamp.version())
+                        && directories.find_by_hint(path, stamp).is_some());
                 if may_be_private {
                     restrictions.remove_implied_grant(stamp);
                 }
                 let needs_review =
                     may_be_private || file.disclosures.iter().any(Disclosure::needs_review);
                 // Only these files are hashed, because nothing depends on the content of the others.
+                let mut subjects = Subject::from_withdrawn_file(stamp)
+                    .into_iter()
+                    .chain([Subject::Size(stamp.size)]);
                 let needs_hash = previous.is_some()
                     || (needs_review && !restrictions.has_grant(stamp))
-                    || restrictions
-                        .is_marked(restrictions.compute_fingerprint(Subject::Size(stamp.size)));
+                    || subjects.any(|subject| !restrictions.find_decisions(subject).is_empty());
                 let hash = if needs_hash { hash_file(path)? } else { ContentHash([0; 32]) };
+                let needs_review = needs_review
+                    || !restrictions.find_decisions(Subject::UnreviewedContent(hash)).is_empty();
                 Entry { needs_review, ..Entry::new(path.as_os_str().into(), hash, stamp) }
             }
         };
@@ -216,8 +245,10 @@ impl Preview {
             ..Entry::new(path.as_os_str().into(), ContentHash([0; 32]), stamp)
         };
         let FileInfo { name, directory, size, tags, .. } = entry.to_file_info();
-        self.shown_files.0.lock().insert(stamp.state());
-        Some(PreviewFile { path: path.to_owned(), name, directory, size, tags, disclosures })
+        self.shown_files.0.lock().insert(stamp.state(), (path.to_owned(), stamp));
+        let file_id = stamp.file_id().or(stamp.file_id_hint()).map(|id| format!("{id:x}"));
+        let (path, copy_group) = (path.to_owned(), None);
+        Some(PreviewFile { path, name, directory, size, tags, disclosures, file_id, copy_group })
     }
 }
 

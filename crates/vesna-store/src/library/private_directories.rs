@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use positioned_io::ReadAt;
 
-use super::entry::Entry;
+use super::entry::{Entry, Stamp};
 use super::fingerprint::Subject;
 use super::open::open_regular_file;
 use super::policy::Policy;
@@ -75,9 +75,36 @@ impl<'a> PrivateDirectories<'a> {
             .find_map(|directory| self.candidates.get(directory).copied())
     }
 
+    /// Returns the restriction of the file that the new one at `path` with `stamp` may be an edit
+    /// of, or whose directory it may be in, on a file system without exact identifiers.
+    pub(super) fn find_by_hint(&self, path: &Path, stamp: Stamp) -> Option<DecisionId> {
+        let find_restriction = |stamp: Stamp| {
+            self.restrictions.find_restrictions(Subject::FileIdHint(stamp.file_id_hint()?)).pop()
+        };
+        stamp.file_id_hint()?;
+        find_restriction(stamp).or_else(|| {
+            self.policy.has_withdrawals().then_some(())?;
+            let mut namesakes =
+                self.restrictions.find_ids(Verdict::Withdrawn, [Subject::Name(path)]).into_iter();
+            let has_parent = |id: &DecisionId| {
+                read_parent_id(path).is_some_and(|parent| self.restrictions.has_mark(*id, parent))
+            };
+            namesakes.find(has_parent).or_else(|| {
+                let mut directories = self.policy.iter_inner_directories(path);
+                directories.find_map(|path| find_restriction(Stamp::new(&path.metadata().ok()?)))
+            })
+        })
+    }
+
     fn find_decision(&self, subject: Subject<'_>) -> Option<DecisionId> {
         self.restrictions.find_ids(Verdict::Withdrawn, [subject]).pop_first()
     }
+}
+
+/// Returns the [`Subject::ParentId`] of `path`, which may be only a hint.
+pub(super) fn read_parent_id(path: &Path) -> Option<Subject<'static>> {
+    let stamp = Stamp::new(&path.parent()?.symlink_metadata().ok()?);
+    stamp.file_id().or(stamp.file_id_hint()).map(Subject::ParentId)
 }
 
 /// Returns the bytes of a [`Subject::Sample`] of the file at `path`, which has `size`.

@@ -7,6 +7,7 @@
 //! Every method changes memory only, and lists its [`Change`]s for the log.
 
 mod admission;
+mod backup;
 mod expiry;
 mod log;
 mod tombstones;
@@ -19,6 +20,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
 
+pub(super) use self::backup::RestrictionBackup;
 pub(super) use self::expiry::RETENTION_S;
 pub(super) use self::log::{RestrictionLog, decode_restrictions};
 use self::tombstones::Tombstone;
@@ -50,7 +52,7 @@ pub(super) struct Restrictions {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Decision {
     verdict: Verdict,
-    /// When a scan first found nothing that the decision marks.
+    /// When a scan first found nothing that the decision marks, if it expires.
     unused_since_unix_s: Option<u64>,
 }
 
@@ -70,11 +72,14 @@ pub(super) enum Verdict {
         all_files: bool,
         directory_names: bool,
     },
+    /// A share has withheld this content for a review. Sharing a directory does not accept it.
+    Unreviewed,
 }
 
-/// What the user has allowed for a file. Each variant also accepts its metadata.
+/// What the user has allowed for a file.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) enum Grant {
+    /// The file is in a new share.
     Metadata,
     Change,
     Download,

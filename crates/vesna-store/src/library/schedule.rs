@@ -1,7 +1,7 @@
 //! When the indexer thread works, and the state that it shares with the other threads.
 
 use std::collections::HashMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -123,6 +123,8 @@ pub(super) struct ShareState {
     pub(super) root: PathBuf,
     /// Whether the share has not been scanned since it was added or loaded.
     pub(super) is_pending: bool,
+    /// The paths that the user waits for. The new files at and below them have no quiet period.
+    pub(super) requested_paths: Vec<PathBuf>,
     /// Present while files are being hashed. It includes the shares inside this one.
     pub(super) progress: Option<IndexProgress>,
     /// As of the last scan, without those of the shares inside this one.
@@ -137,6 +139,12 @@ pub(super) struct ShareState {
 pub(super) type Observer = dyn FnMut(IndexProgress, bool) -> bool + Send;
 
 impl ShareState {
+    /// Makes the share pending, because a command has named `path` in it.
+    pub(super) fn request_scan(&mut self, path: &Path) {
+        self.is_pending = true;
+        self.requested_paths.push(path.to_owned());
+    }
+
     pub(super) fn add_observer(&mut self, mut observer: Box<Observer>) {
         match self.is_pending {
             true => self.observers.push(observer),
@@ -156,6 +164,7 @@ impl ShareState {
     pub(super) fn finish_scan(&mut self) {
         let progress = self.progress.take().unwrap_or_default();
         if std::mem::take(&mut self.is_pending) {
+            self.requested_paths.clear();
             self.final_progress = progress;
             self.observers.drain(..).for_each(|mut observer| _ = observer(progress, true));
         }
@@ -171,8 +180,11 @@ impl Control {
         let mut states: HashMap<PathBuf, ShareState> =
             self.shares.drain(..).map(|state| (state.root.clone(), state)).collect();
         for root in policy.shares().iter().map(|share| &share.path) {
-            let create_state =
-                || ShareState { root: root.clone(), is_pending: true, ..ShareState::default() };
+            let create_state = || {
+                let mut state = ShareState { root: root.clone(), ..ShareState::default() };
+                state.request_scan(root);
+                state
+            };
             self.shares.push(states.remove(root).unwrap_or_else(create_state));
         }
         self.policy = policy;

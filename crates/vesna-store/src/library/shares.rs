@@ -9,7 +9,7 @@ use vesna_proto::ContentHash;
 
 use super::draft::Draft;
 use super::fingerprint::Subject;
-use super::paths::resolve_path;
+use super::paths::{resolve_path, respell_below, restore_case};
 use super::policy::{Policy, ShareRule};
 use super::preview::PreviewedFiles;
 use super::restrictions::{Grant, Verdict};
@@ -59,10 +59,10 @@ impl Library {
     pub fn add_share(&self, path: &Path, options: ShareOptions) -> Result<PathBuf, Error> {
         let mut transaction = self.begin_transaction();
         let shown_files = options.previewed.then(|| self.previewed_files.lock().clone());
-        let (draft, _, share) = self.draft_share(path, options, shown_files.as_deref())?;
+        let (draft, root, share) = self.draft_share(path, options, shown_files.as_deref())?;
         transaction.commit_draft(draft)?;
         *self.previewed_files.lock() = Arc::default();
-        self.request_scan(&share.path);
+        self.request_scan(&share.path, &root);
         Ok(share.path)
     }
 
@@ -75,9 +75,9 @@ impl Library {
     ) -> Result<(Draft, PathBuf, ShareRule), Error> {
         let root =
             rules::check_share(&if path.exists() { path.to_owned() } else { resolve_path(path) })?;
+        let root = self.respell_path(&root).unwrap_or_else(|| restore_case(&root));
         let resolve_inner_path = |path: &Path| {
-            Some(resolve_path(path))
-                .filter(|resolved| resolved.exists() && resolved.starts_with(&root))
+            respell_below(&root, &resolve_path(path)).filter(|resolved| resolved.exists())
         };
         for path in &mut options.exclude {
             *path = (resolve_inner_path(path).filter(|resolved| *resolved != root))
@@ -117,14 +117,15 @@ impl Library {
             .ok_or_else(|| Error::NotWithheld { path: path.to_owned() })?;
         let share_path = policy.shares()[share_index].path.clone();
         transaction.commit_draft(draft)?;
-        self.request_scan(&share_path);
+        self.request_scan(&share_path, &target);
         Ok(share_path)
     }
 
-    pub(super) fn request_scan(&self, share_path: &Path) {
+    /// Scans the share at `share_path`, in which the user waits for `path`.
+    fn request_scan(&self, share_path: &Path, path: &Path) {
         self.schedule.restart_scan(|control| {
             if let Some(share) = control.shares.iter_mut().find(|share| share.root == share_path) {
-                share.is_pending = true;
+                share.request_scan(path);
             }
         });
     }
@@ -176,7 +177,7 @@ impl Library {
 
         let (mut draft, deposit_removal) =
             (self.create_draft(), self.describe_share_removal(&target));
-        draft.withdraw_paths(&self.index, std::slice::from_ref(&target));
+        draft.withdraw_paths(&self.index, std::slice::from_ref(&target), None);
         transaction.apply_draft(draft);
         self.schedule.restart_scan(|control| control.is_purge_requested = true);
         self.record_removal(deposit_removal);
@@ -201,8 +202,20 @@ impl Library {
         let literal: PathBuf = path.components().collect();
         match self.get_policy().get_rule(literal.as_os_str()) {
             Some(_) => literal,
-            None => resolve_path(path),
+            None => {
+                let resolved = resolve_path(path);
+                self.respell_path(&resolved).unwrap_or(resolved)
+            }
         }
+    }
+
+    /// Returns the canonical `path` as the walk of the innermost share that has it spells it.
+    fn respell_path(&self, path: &Path) -> Option<PathBuf> {
+        let policy = self.get_policy();
+        let spellings = (policy.shares().iter()).filter_map(|share| {
+            Some((share.path.iter().count(), respell_below(&share.path, path)?))
+        });
+        spellings.max().map(|(_, path)| path)
     }
 
     pub(super) fn get_policy(&self) -> Arc<Policy> {

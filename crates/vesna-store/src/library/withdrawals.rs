@@ -13,7 +13,7 @@ use super::file_table::Slot;
 use super::fingerprint::{Fingerprint, Subject};
 use super::job::{Job, Work};
 use super::policy::{Policy, Rule};
-use super::private_directories::{PrivateDirectories, read_sample};
+use super::private_directories::{PrivateDirectories, read_parent_id, read_sample};
 use super::restrictions::{Restrictions, Verdict};
 use super::scan::Scan;
 use super::{Library, OmissionReason, rules};
@@ -21,10 +21,10 @@ use super::{Library, OmissionReason, rules};
 /// A withdrawn file or directory, as a walk has found it.
 pub(super) struct Withdrawal {
     path: PathBuf,
-    file_id: Option<u64>,
+    stamp: Stamp,
     share_index: usize,
     /// The files at and below `path` of which the share would take a copy.
-    files: Vec<(PathBuf, Stamp)>,
+    pub(super) files: Vec<(PathBuf, Stamp)>,
 }
 
 impl Withdrawal {
@@ -42,17 +42,19 @@ impl Withdrawal {
             .filter_map(|entry| Some((Stamp::read(entry.path())?, entry.into_path())))
             .filter(|(stamp, _)| (1..=vesna_proto::MAX_FILE_SIZE).contains(&stamp.size))
             .map(|(stamp, path)| (path, stamp));
-        Self { path: path.into(), file_id: stamp.file_id(), share_index, files: files.collect() }
+        Self { path: path.into(), stamp, share_index, files: files.collect() }
     }
 
     /// Marks the current path and identifier, and adds a job for each file that is not hashed yet.
     fn update_marks(&self, policy: &Policy, restrictions: &mut Restrictions, jobs: &mut Vec<Job>) {
-        let identifiers = || Subject::iter_identifiers(&self.path, self.file_id);
+        let identifiers = || Subject::iter_identifiers(&self.path, self.stamp.file_id());
         for id in restrictions.find_ids(Verdict::Withdrawn, identifiers()) {
             (identifiers().chain([Subject::Name(&self.path)]).chain(read_parent_id(&self.path)))
+                .chain(self.stamp.file_id_hint().map(Subject::FileIdHint))
                 .for_each(|subject| restrictions.add_mark(id, subject));
             restrictions.add_mark(id, Subject::Share(&policy.shares()[self.share_index].path));
             for &(ref path, stamp) in &self.files {
+                restrictions.mark_withdrawn_file(id, stamp);
                 let is_hashed = restrictions.has_mark(id, Subject::State(stamp));
                 let member = Subject::Member { directory: &self.path, path, size: stamp.size };
                 if *path != self.path
@@ -124,16 +126,17 @@ impl Library {
 
     /// Makes the files of `jobs` that are in [`PrivateDirectories`] wait for a review.
     fn require_reviews(&self, policy: &Policy, jobs: &mut [Job], restrictions: &mut Restrictions) {
-        if jobs.is_empty() || !policy.has_withdrawals() {
-            return;
-        }
         let mut directories = PrivateDirectories::new(policy, restrictions);
-        self.index.iter_entries().for_each(|entry| directories.add_entry(&entry));
-        for job in jobs.iter().filter(|job| !matches!(job.work, Work::Withdraw(_))) {
-            directories.add_file(job.path(), job.stamp.size);
+        if !jobs.is_empty() && policy.has_withdrawals() {
+            self.index.iter_entries().for_each(|entry| directories.add_entry(&entry));
+            for job in jobs.iter().filter(|job| !matches!(job.work, Work::Withdraw(_))) {
+                directories.add_file(job.path(), job.stamp.size);
+            }
         }
         for job in jobs.iter_mut() {
-            job.related_withdrawal = directories.find_withdrawal(job.path());
+            let find_by_hint =
+                || job.is_new_content.then(|| directories.find_by_hint(job.path(), job.stamp))?;
+            job.related_withdrawal = directories.find_withdrawal(job.path()).or_else(find_by_hint);
         }
         for job in jobs.iter().filter(|job| job.related_withdrawal.is_some()) {
             restrictions.remove_implied_grant(job.stamp);
@@ -154,7 +157,8 @@ impl Library {
             if restrictions.is_marked(restrictions.compute_fingerprint(Subject::Name(job.path())))
                 && !restrictions.has_grant(job.stamp)
             {
-                candidates.extend(read_parent_id(job.path()).map(|id| (job.path().into(), id)));
+                let parent_id = job.path().parent().and_then(read_file_id).map(Subject::ParentId);
+                candidates.extend(parent_id.map(|id| (job.path().into(), id)));
             }
         }
         let directories = self.list_copied_directories(policy).into_iter();
@@ -198,11 +202,14 @@ impl Library {
         let shares = policy.shares().iter().map(|share| Subject::Share(&share.path));
         let withdrawals = scan.withdrawals.iter().flat_map(|withdrawal| {
             let states = withdrawal.files.iter().map(|&(_, stamp)| Subject::State(stamp));
-            Subject::iter_identifiers(&withdrawal.path, withdrawal.file_id).chain(states)
+            let stamps = withdrawal.files.iter().map(|&(_, stamp)| stamp).chain([withdrawal.stamp]);
+            (Subject::iter_identifiers(&withdrawal.path, withdrawal.stamp.file_id()).chain(states))
+                .chain(stamps.filter_map(|stamp| stamp.file_id_hint().map(Subject::FileIdHint)))
         });
         let unread_files = scan.jobs.iter().flat_map(|&Job { stamp, .. }| {
             let subjects = [Subject::State(stamp), Subject::Size(stamp.size)];
-            subjects.into_iter().chain(stamp.file_id().map(Subject::FileId))
+            (subjects.into_iter().chain(stamp.file_id().map(Subject::FileId)))
+                .chain(stamp.file_id_hint().map(Subject::FileIdHint))
         });
         let contents = self.index.iter_entries().map(|entry| Subject::Content(entry.hash()));
         (shares.chain(withdrawals).chain(unread_files).chain(contents))
@@ -211,8 +218,4 @@ impl Library {
             .filter(|&fingerprint| restrictions.is_marked(fingerprint))
             .collect()
     }
-}
-
-fn read_parent_id(path: &Path) -> Option<Subject<'static>> {
-    read_file_id(path.parent()?).map(Subject::ParentId)
 }

@@ -145,7 +145,7 @@ fn one_link_has_one_directory_and_a_redirected_or_revoked_key_signs_nothing() {
 }
 
 #[test]
-fn collection_returns_with_its_disk_and_leaves_with_its_share() {
+fn collection_returns_with_its_disk_and_leaves_no_name_when_it_is_removed() {
     let fixture = share_series();
     let own = create_collection(&fixture, false).unwrap();
     let mut fixture =
@@ -157,6 +157,8 @@ fn collection_returns_with_its_disk_and_leaves_with_its_share() {
     assert!(fetch_collection(&mut fixture, &own).is_ok());
 
     fixture.library().remove_share(&fixture.get_path("share")).unwrap();
+    assert_eq!(fetch_collection(&mut fixture, &own), Err(ReadError::Unavailable));
+    fixture.library().remove_collection(&own.path).unwrap();
     fixture.restart(|root| {
         for path in list_files(&root.join("data")) {
             assert!(
@@ -197,4 +199,14 @@ fn publisher_has_one_name_and_one_key() {
     );
     publishers.remove_known("Архив").unwrap();
     assert_eq!((publishers.find_name(&key), publishers.get_own_key()), (None, None));
+}
+
+#[test]
+fn collection_spares_only_the_files_in_its_directory_the_quiet_period() {
+    let fixture = share_series();
+    let started_at = std::time::Instant::now();
+    let copy = fixture.write_recording("share/half copied.ogg", 20);
+    create_collection(&fixture, false).unwrap();
+    let is_offered = fixture.library().has_file(&copy.info.hash);
+    assert!(!is_offered || started_at.elapsed() >= Duration::from_secs(10));
 }

@@ -107,24 +107,20 @@ fn naming_a_directory_does_not_offer_what_has_left_it() {
 }
 
 #[test]
-fn choices_outlast_their_share_by_90_days() {
-    let clocks: [(fn() -> SystemTime, bool); 2] =
-        [(|| SystemTime::now() + 89 * DAY, true), (|| SystemTime::now() + 91 * DAY, false)];
-    for (clock, is_remembered) in clocks {
-        let mut fixture = Fixture::with_exclusion("share/d/memo.ogg");
-        let options = ShareOptions { directory_names: Some(false), ..ShareOptions::default() };
-        fixture.index_share_with("share", options);
-        fixture.remove_share("share");
-        fixture.write_recording("other/a.wav", 10);
-        fixture.index_share("other");
-        let stored = fs::read(fixture.get_path(RESTRICTIONS)).unwrap();
-        assert!(!stored.windows(4).any(|window| window == b"memo" || window == b"shar"));
-        fixture.library().set_clock(clock);
-        fixture.index_share("other");
+fn choices_outlast_their_share_for_good() {
+    let mut fixture = Fixture::with_exclusion("share/d/memo.ogg");
+    let options = ShareOptions { directory_names: Some(false), ..ShareOptions::default() };
+    fixture.index_share_with("share", options);
+    fixture.remove_share("share");
+    fixture.write_recording("other/a.wav", 10);
+    fixture.index_share("other");
+    let stored = fs::read(fixture.get_path(RESTRICTIONS)).unwrap();
+    assert!(!stored.windows(4).any(|window| window == b"memo" || window == b"shar"));
+    fixture.library().set_clock(|| SystemTime::now() + 10_000 * DAY);
+    fixture.index_share("other");
 
-        assert_eq!(fixture.share_and_list("share") == ["public.ogg"], is_remembered);
-        assert_eq!(fixture.library().list_shares()[1].directory_names, !is_remembered);
-    }
+    assert_eq!(fixture.share_and_list("share"), ["public.ogg"]);
+    assert!(!fixture.library().list_shares()[1].directory_names);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use zeroize::Zeroizing;
 
 use super::routes::{App, AppRouter, Input, JsonResult, resolve_path};
 use super::secrets::run_to_completion;
-use super::types::{Backup, NameRequest, PassphraseRequest, PathRequest};
+use super::types::{NameRequest, PassphraseRequest, PathRequest};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -68,6 +68,13 @@ pub struct RedirectRequest {
 }
 
 #[derive(Serialize, Deserialize)]
+pub struct KeyExport {
+    pub key: PublisherKey,
+    #[serde(with = "hex")]
+    pub content: Vec<u8>,
+}
+
+#[derive(Serialize, Deserialize)]
 pub struct KeyResponse {
     pub key: PublisherKey,
 }
@@ -88,6 +95,7 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/publishers/add", post(add_publisher))
         .route("/api/publishers/remove", post(remove_publisher))
         .route("/api/publishers/export", post(export_key))
+        .route("/api/publishers/confirm-export", post(confirm_export))
         .route("/api/publishers/import", post(import_key))
         .route("/api/publishers/redirect", post(redirect_key))
         .route("/api/publishers/revocation", get(sign_revocation))
@@ -137,13 +145,18 @@ async fn remove_publisher(app: App, Input(request): Input<NameRequest>) -> JsonR
 }
 
 /// `request.new` is the passphrase of the key file.
-async fn export_key(app: App, Input(request): Input<PassphraseRequest>) -> JsonResult<Backup> {
+async fn export_key(app: App, Input(request): Input<PassphraseRequest>) -> JsonResult<KeyExport> {
     run_to_completion(move || {
         let current = request.current.as_deref().map(String::as_str);
         vesna_store::check_passphrase(&app.data_directory.blocking_lock(), current)?;
-        Ok(Backup { content: app.node.export_publishing_key(request.new).wait()? })
+        let (key, content) = app.node.export_publishing_key(request.new).wait()?;
+        Ok(KeyExport { key, content })
     })
     .await
+}
+
+async fn confirm_export(app: App, Input(request): Input<KeyResponse>) -> JsonResult<()> {
+    Ok(Json(app.node.confirm_key_export(request.key).await?))
 }
 
 async fn import_key(app: App, Input(request): Input<KeyImport>) -> JsonResult<KeyResponse> {

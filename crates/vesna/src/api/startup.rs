@@ -20,8 +20,8 @@ use crate::setup::{self, StartupError};
 use crate::wipe::{self, DownloadRecords, WipeReport};
 use crate::{autostart, config};
 
-/// Holds, in hexadecimal, a backup with the most friends that a node can have.
-const MAX_REQUEST_LEN: usize = 1024 * 1024;
+/// Holds, in hexadecimal, the largest backup that `vesna backup import` reads.
+const MAX_REQUEST_LEN: usize = 257 * 1024 * 1024;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

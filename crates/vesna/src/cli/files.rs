@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use super::make_absolute;
 use crate::paths::stage_file;
 
-/// Far above the size of a backup with the most friends that a node can have.
-const MAX_FILE_LEN: u64 = 16 * 1024 * 1024;
+/// Above the size of a backup with the most friends, and with half a million withdrawn files.
+const MAX_FILE_LEN: u64 = 128 * 1024 * 1024;
 
 /// A file that appears under its name only when it is complete, and replaces no other.
 pub(super) struct NewFile(PathBuf);

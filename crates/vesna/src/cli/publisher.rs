@@ -13,7 +13,7 @@ use super::output::{Format, can_prompt, confirm_action, print_notice};
 use super::passphrase::{PassphraseSource, require_existing, require_new};
 use crate::api::Client;
 use crate::api::types::{
-    Backup, KeyImport, KeyResponse, NameRequest, PassphraseRequest, PublisherList,
+    KeyExport, KeyImport, KeyResponse, NameRequest, PassphraseRequest, PublisherList,
     PublisherRequest, RedirectRequest,
 };
 
@@ -113,9 +113,10 @@ pub(super) fn run_command(
             let current = passphrase.obtain_current(data_directory)?;
             let prompt = "Passphrase for the key file: ";
             let new = require_new(key_passphrase_path.as_deref(), KEY_PASSPHRASE_OPTION, prompt)?;
-            let Backup { content } =
+            let KeyExport { key, content } =
                 client.post("publishers/export", &PassphraseRequest { current, new })?;
             file.save(&content)?;
+            client.post::<()>("publishers/confirm-export", &KeyResponse { key })?;
             print_notice(format_args!(
                 "Saved {}. Keep it away from this computer: it proves what you have published.",
                 path.display()

@@ -6,6 +6,7 @@ mod backup;
 mod catalog_integrity;
 mod catalogs;
 mod clients;
+mod collection_lifecycle;
 mod commands;
 mod connections;
 mod deletion;
@@ -40,3 +41,5 @@ mod terminal;
 mod upgrade;
 mod upgrade_12702c6;
 mod upgrade_fb2d487;
+#[cfg(unix)]
+mod withdrawals;

@@ -9,10 +9,11 @@ use crate::deposits::{start_deposit, wait_for_deposit};
 use crate::downloads::{connect_client, list_downloads};
 use crate::harness::{TestNode, WAIT_TIMEOUT, generate_content, start_line, wait_until};
 
-const TAGGED_MP3: &[u8] = include_bytes!("../../../vesna-store/tests/samples/disclosures/full.mp3");
+pub(crate) const TAGGED_MP3: &[u8] =
+    include_bytes!("../../../vesna-store/tests/samples/disclosures/full.mp3");
 
 /// Returns the directories and the names under which `node` offers files.
-fn list_public_names(node: &TestNode) -> Vec<String> {
+pub(crate) fn list_public_names(node: &TestNode) -> Vec<String> {
     let files = node.query_json(&["share", "files"]);
     (files.iter().filter(|file| file["offer"]["kind"] == "by_name"))
         .map(|file| ["directory", "name"].map(|field| file[field].as_str().unwrap()).join("/"))
@@ -45,7 +46,6 @@ fn memo_stays_left_out_in_a_copy_of_its_directory() {
 }
 
 #[test]
-#[ignore = "takes two minutes; the store's tests do the same with a virtual clock"]
 fn memo_stays_left_out_after_two_minutes_in_the_trash() {
     let node = TestNode::start();
     node.write_file("radio/other.mp3", b"other");
@@ -107,9 +107,9 @@ fn check_collection_in_a_share(interrupt: impl FnOnce(&mut TestNode)) {
 
     node.expect_success(&["share", "add", "radio"]);
     assert_eq!(list_public_names(&node), ["1991/episode.mp3"]);
-    let collection =
-        node.query_json(&["collection", "create", "radio", "--title", "Own", "--sign"]);
-    assert_eq!(collection[0]["file_count"], 1);
+    let create = ["collection", "create", "radio", "--title", "Own", "--sign"];
+    assert_eq!(node.build_command(&create).output().unwrap().status.code(), Some(1));
+    assert_eq!(node.query_json(&["collection", "list"])[0]["file_count"], 1);
     node.expect_success(&["share", "add", "radio/Series"]);
     assert_eq!(list_public_names(&node).len(), 41);
 }

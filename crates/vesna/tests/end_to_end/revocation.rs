@@ -4,6 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 
+use crate::backup::{export_to_new_home, import_and_run};
 use crate::editions::{export_key, get_stable_link, import_key, publish_episode, show_files};
 use crate::harness::{TestNode, start_line, wait_until};
 
@@ -131,4 +132,22 @@ fn unseen_episode_is_new_again_when_the_next_key_lists_it() {
     colleague.expect_success(&["publisher", "redirect"]);
     publish_episode(colleague, "2.mp3");
     assert_eq!(refresh_new_files(), ["2.mp3"]);
+}
+
+#[test]
+fn restored_node_knows_the_revocations_that_it_has_learned_and_offers_those_that_it_has_published()
+{
+    let [seized, listener, colleague] = start_line();
+    let link = get_stable_link(&publish_episode(&seized, "1.mp3"));
+    listener.expect_success(&["publisher", "add", "Архив", &link]);
+    publish_revocation(&seized, &colleague);
+    listener.expect_failure(&["get", &link], "is revoked");
+
+    let [mut restored_listener, mut restored_colleague] =
+        [listener, colleague].map(|node| export_to_new_home(&node));
+    for node in [&mut restored_listener, &mut restored_colleague] {
+        import_and_run(node);
+        node.expect_failure(&["get", &link], "is revoked");
+    }
+    assert!(restored_colleague.search_first_line(&["revocation"]).contains("vesna-revocation"));
 }

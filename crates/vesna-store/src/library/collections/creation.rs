@@ -18,6 +18,7 @@ const INDEXING_POLL_INTERVAL: Duration = Duration::from_millis(10);
 impl Library {
     /// Scans the directory `path`, and then makes and offers the collection of its offered files,
     /// durably. It replaces any earlier one of that directory, and is signed if that was.
+    /// A signed one keeps its title, since another would end its stable link.
     ///
     /// The default `title` is that of [`Self::get_default_title`].
     pub fn create_collection(
@@ -36,6 +37,12 @@ impl Library {
                 offerings.extract_if(.., |offering| offering.path() == Some(&root)).last();
             let was_signed = (previous.iter())
                 .any(|previous| previous.announcement.is_some() && !previous.record.is_fetched);
+            if let Some(old) = previous.as_ref().and_then(|previous| previous.get_own())
+                && Some(old.key) == self.publishers().get_own_key()
+                && old.to_stable_link() != StableLink::new(old.key, &title)
+            {
+                return Err(Error::CollectionTitleChanged { title: old.title.clone() });
+            }
             let created = if is_signed || was_signed {
                 self.release_title(offerings, &title)?;
                 self.restore_redirects(offerings);
@@ -116,13 +123,13 @@ impl Library {
         wait_until_indexed()?;
         self.schedule.restart_scan(|control| {
             let shares = control.shares.iter_mut().filter(|share| root.starts_with(&share.root));
-            shares.for_each(|share| share.is_pending = true);
+            shares.for_each(|share| share.request_scan(root));
         });
         wait_until_indexed()
     }
 
     /// Returns the offered files below `root`, with the numbers in their names in order.
-    fn list_members(&self, root: &Path) -> Result<Vec<CollectionMember>, Error> {
+    pub(super) fn list_members(&self, root: &Path) -> Result<Vec<CollectionMember>, Error> {
         let (mut members, mut names_private_directory) = (Vec::new(), false);
         self.index.visit_slots(&[], |slot, _| {
             if slot.current_offer() == Offer::ByName

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use vesna_proto::ContentHash;
 
-use super::offering::Record;
+use super::offering::{Offering, Record};
 use crate::collection::describe_unsigned;
 use crate::library::Library;
 use crate::{Announcement, Collection, Error};
@@ -39,10 +39,21 @@ impl Library {
                 {
                     old.record.clone()
                 }
-                _ => {
+                old => {
+                    // The redirects to the key are found only through the first key's link.
+                    let has_same_key = |old: &Arc<Offering>| {
+                        let listed = old.collection.as_ref();
+                        listed.is_some_and(|old| old.publisher_key == collection.publisher_key)
+                    };
+                    let statements =
+                        old.filter(has_same_key).map(|old| old.record.statements.clone());
                     let file = signed.unwrap_or(unsigned);
                     let record = Record::new(Some(&root), &collection.title, file, content);
-                    Record { is_fetched: true, ..record }
+                    Record {
+                        is_fetched: true,
+                        statements: statements.unwrap_or_default(),
+                        ..record
+                    }
                 }
             };
             record.is_in_downloads = record.is_fetched;

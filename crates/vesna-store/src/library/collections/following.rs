@@ -48,8 +48,8 @@ pub struct Follow {
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct KnownEditions {
-    announcements: Vec<Announcement>,
-    follows: Vec<Arc<Follow>>,
+    pub(super) announcements: Vec<Announcement>,
+    pub(super) follows: Vec<Arc<Follow>>,
 }
 
 impl Library {

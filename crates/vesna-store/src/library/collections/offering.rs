@@ -21,9 +21,12 @@ pub(super) struct Record {
     pub(super) path: Option<PathBuf>,
     pub(super) title: String,
     pub(super) file: FileInfo,
-    /// Empty once the collection is outdated.
+    /// Empty while the collection is outdated.
     #[serde(with = "hex")]
     pub(super) content: Vec<u8>,
+    /// The content of an outdated collection: see [`super::sealing`].
+    #[serde(default, with = "hex")]
+    pub(super) sealed_content: Vec<u8>,
     #[serde(default)]
     pub(super) is_fetched: bool,
     /// Whether the list of downloads has the collection, so that the user may still share it.
@@ -61,6 +64,7 @@ impl Record {
             title: title.to_owned(),
             file,
             content: content.to_vec(),
+            sealed_content: Vec::new(),
             is_fetched: false,
             is_in_downloads: false,
             statements: Vec::new(),
@@ -90,6 +94,10 @@ impl Offering {
             self.cached_state.lock().filter(|&(_, cached_revision)| cached_revision == revision);
         let state = match cached {
             Some((state, _)) => state,
+            // Sharing one file of a fetched collection does not publish its title and its list.
+            None if library.index.table.read().policy().find_share(root).is_none() => {
+                CollectionState::Suspended
+            }
             None if self.is_outdated(library) => CollectionState::Outdated,
             None => self.compute_state(root, &library.index.table.read()),
         };
@@ -97,12 +105,15 @@ impl Offering {
         state
     }
 
-    /// Returns whether this is the user's own collection, and has named a withdrawn file. The list
-    /// of a fetched collection is public already, and says nothing about this user.
+    /// Returns whether this is the user's own collection, and names a file or a directory that is
+    /// no longer shared. The list of a fetched one is public already, and says nothing about this user.
     pub(super) fn is_outdated(&self, library: &Library) -> bool {
         self.path().filter(|_| !self.record.is_fetched).is_some_and(|root| {
             let is_shared = |member: &CollectionMember| {
-                library.is_still_shared(&root.join(&member.path), &member.hash)
+                let path = root.join(&member.path);
+                library.is_still_shared(&path, &member.hash)
+                    && member.path.matches('/').count()
+                        <= library.get_policy().get_directory_depth(&path).into()
             };
             self.members().is_empty() || !self.members().iter().all(is_shared)
         })
@@ -115,15 +126,11 @@ impl Offering {
         slots.any(|slot| self.path().is_some_and(|root| slot.entry.path().starts_with(root)))
     }
 
-    fn members(&self) -> &[CollectionMember] {
+    pub(super) fn members(&self) -> &[CollectionMember] {
         self.collection.as_ref().map_or(&[], |collection| &collection.members)
     }
 
     fn compute_state(&self, root: &Path, table: &FileTable) -> CollectionState {
-        // Sharing one file of a fetched collection does not publish its title and its list.
-        if table.policy().find_share(root).is_none() {
-            return CollectionState::Suspended;
-        }
         let iter_offered_paths = |member: &CollectionMember| {
             let slots = table.find_by_locator(member.hash.to_locator());
             (slots.filter(|slot| slot.current_offer() == Offer::ByName))

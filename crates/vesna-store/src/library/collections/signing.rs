@@ -153,7 +153,7 @@ impl Library {
 
 impl Offering {
     /// Returns the announcement, unless this is a fetched collection.
-    fn get_own(&self) -> Option<&Announcement> {
+    pub(super) fn get_own(&self) -> Option<&Announcement> {
         self.announcement.as_ref().filter(|_| !self.record.is_fetched)
     }
 

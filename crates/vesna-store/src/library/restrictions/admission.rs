@@ -19,7 +19,10 @@ impl Grant {
             Verdict::Withdrawn => self == Self::File || self == Self::Directory(id),
             Verdict::Downloaded => self.shares_download(),
             Verdict::Changed => self == Self::Change,
-            Verdict::Accepted | Verdict::Grant(_) | Verdict::FormerShare { .. } => false,
+            Verdict::Accepted
+            | Verdict::Grant(_)
+            | Verdict::FormerShare { .. }
+            | Verdict::Unreviewed => false,
         }
     }
 
@@ -39,6 +42,28 @@ impl Restrictions {
         self.take_grants(stamp);
         self.mark_content(id, hash, stamp.size);
         self.add_mark(id, Subject::State(stamp));
+        self.mark_withdrawn_file(id, stamp);
+    }
+
+    /// Lets the decision `id` follow the file with `stamp` through edits and moves.
+    pub(in crate::library) fn mark_withdrawn_file(&mut self, id: DecisionId, stamp: Stamp) {
+        Subject::from_withdrawn_file(stamp).into_iter().for_each(|file| self.add_mark(id, file));
+    }
+
+    /// Records that `entry` is withheld for a review, if it is.
+    pub(in crate::library) fn remember_unreviewed(&mut self, entry: &Entry) {
+        let content = Subject::UnreviewedContent(entry.hash());
+        if entry.needs_review
+            && entry.has_current_tags()
+            && self.find_reason(entry) == Some(OmissionReason::Unreviewed)
+            && self.find_ids(Verdict::Unreviewed, [content]).is_empty()
+        {
+            let id = (self.decisions.iter())
+                .find_map(|(&id, decision)| (decision.verdict == Verdict::Unreviewed).then_some(id))
+                .unwrap_or_else(|| self.create_decision(Verdict::Unreviewed));
+            self.add_mark(id, content);
+            self.add_mark(id, Subject::Size(entry.stamp.size));
+        }
     }
 
     /// Restricts the content of `entry` if it is an edit of restricted content, or seems damaged.
@@ -51,7 +76,8 @@ impl Restrictions {
         let (hash, size) = (entry.hash(), entry.stamp.size);
         let previous = previous.filter(|previous| previous.hash() != hash);
         let subjects = (previous.map(|previous| Subject::Content(previous.hash())).into_iter())
-            .chain(entry.stamp.file_id().map(Subject::FileId));
+            .chain(entry.stamp.file_id().map(Subject::FileId))
+            .chain(entry.stamp.file_id().map(Subject::WithdrawnFileId));
         let mut ids = Vec::from_iter(subjects.flat_map(|subject| self.find_restrictions(subject)));
         // An ordinary edit gives a file a new modification time.
         if let Some(previous) = previous
@@ -74,23 +100,53 @@ impl Restrictions {
 
     /// Applies, once, what the user has allowed for the file of `entry` in its current state.
     pub(in crate::library) fn apply_grants(&mut self, entry: &Entry) {
-        let content = Subject::Content(entry.hash());
-        for grant in self.take_grants(entry.stamp) {
-            for (id, verdict) in self.find_decisions(content) {
+        let (hash, stamp) = (entry.hash(), entry.stamp);
+        let subjects = ([Subject::Content(hash)].into_iter())
+            .chain(stamp.file_id().map(Subject::FileId))
+            .chain(Subject::from_withdrawn_file(stamp));
+        for grant in self.take_grants(stamp) {
+            if entry.needs_review && self.is_accepted_by(grant, entry) {
+                self.accept_content(hash);
+            }
+            let decisions = subjects.clone().flat_map(|subject| self.find_decisions(subject));
+            for (id, verdict) in Vec::from_iter(decisions) {
                 if grant.overrides_decision(id, verdict) {
-                    self.remove_mark(id, content);
-                    if let Some(file_id) = entry.stamp.file_id() {
-                        self.remove_mark(id, Subject::FileId(file_id));
+                    subjects.clone().for_each(|subject| self.remove_mark(id, subject));
+                    // A copy that keeps its mark must not withdraw the content again.
+                    if verdict == Verdict::Withdrawn {
+                        self.add_mark(id, Subject::OriginalContent(hash));
                     }
                 }
             }
             if grant.shares_download() {
                 self.update_download(&entry.path, |record| record.is_shared = true);
             }
-            if entry.needs_review {
-                let id = self.get_or_create_acceptance();
-                self.add_mark(id, content);
+        }
+    }
+
+    /// Returns whether `grant` accepts the metadata of `entry`. One for a whole directory does not
+    /// if the content was withheld before.
+    fn is_accepted_by(&self, grant: Grant, entry: &Entry) -> bool {
+        let unreviewed = Subject::UnreviewedContent(entry.hash());
+        match grant {
+            Grant::File | Grant::Change => true,
+            Grant::Download => {
+                self.get_download(&entry.path).is_some()
+                    || !self
+                        .find_ids(Verdict::Downloaded, [Subject::Content(entry.hash())])
+                        .is_empty()
             }
+            Grant::Metadata | Grant::Directory(_) => {
+                self.find_ids(Verdict::Unreviewed, [unreviewed]).is_empty()
+            }
+        }
+    }
+
+    fn accept_content(&mut self, hash: ContentHash) {
+        let id = self.get_or_create_acceptance();
+        self.add_mark(id, Subject::Content(hash));
+        for id in self.find_ids(Verdict::Unreviewed, [Subject::UnreviewedContent(hash)]) {
+            self.remove_mark(id, Subject::UnreviewedContent(hash));
         }
     }
 

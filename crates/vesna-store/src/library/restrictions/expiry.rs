@@ -1,4 +1,6 @@
 //! Erases the decisions that no longer protect anything, since each is evidence on a seized disk.
+//!
+//! What the user has left out does not expire: its disk may return after any time.
 
 use std::collections::HashSet;
 use std::path::Path;
@@ -6,8 +8,17 @@ use std::path::Path;
 use super::{Change, Decision, Restrictions, Verdict};
 use crate::library::fingerprint::{Fingerprint, Subject};
 
-/// For how long a decision outlasts its share and all of its files, in seconds.
+/// For how long a decision that expires outlasts all of its files, in seconds.
 pub(in crate::library) const RETENTION_S: u64 = 90 * 24 * 3600;
+
+/// The [`Decision::unused_since_unix_s`] of a deleted download, which ends even a withdrawal.
+const ERASED_UNIX_S: u64 = 0;
+
+impl Verdict {
+    fn is_permanent(self) -> bool {
+        matches!(self, Self::Withdrawn | Self::FormerShare { .. } | Self::Unreviewed)
+    }
+}
 
 impl Restrictions {
     /// Expires what a scan has not `seen`. `is_complete` says whether every shared file is indexed.
@@ -21,7 +32,9 @@ impl Restrictions {
         let used_marks = self.marks.iter().filter(|(fingerprint, _)| seen.contains(fingerprint));
         let used_ids: HashSet<_> = used_marks.map(|&(_, id)| id).collect();
         for (id, decision) in self.decisions.clone() {
-            let unused_since_unix_s = (!used_ids.contains(&id))
+            let may_expire = !decision.verdict.is_permanent()
+                || decision.unused_since_unix_s == Some(ERASED_UNIX_S);
+            let unused_since_unix_s = (may_expire && !used_ids.contains(&id))
                 .then(|| decision.unused_since_unix_s.unwrap_or(now_unix_s));
             self.set_decision(id, Decision { unused_since_unix_s, ..decision });
         }
@@ -60,7 +73,7 @@ impl Restrictions {
             decisions.push((id, Verdict::Withdrawn));
         }
         for (id, verdict) in decisions {
-            self.set_decision(id, Decision { verdict, unused_since_unix_s: Some(0) });
+            self.set_decision(id, Decision { verdict, unused_since_unix_s: Some(ERASED_UNIX_S) });
         }
     }
 }

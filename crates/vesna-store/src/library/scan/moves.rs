@@ -36,16 +36,21 @@ impl Scan<'_> {
             let table = self.index.table.read();
             let in_place = table.find_by_path(&job.path).map(|(_, slot)| slot);
             let get_moved = |id: Option<&_>| table.get(*id?);
+            let find_by_identity = || get_moved(by_identity.get(&digest_identity(&job.stamp)));
+            // Without an exact identifier, the name is the better evidence.
+            let has_file_id = job.stamp.file_id().is_some();
             let known = (in_place
                 .filter(|slot| slot.entry.stamp.identity() == job.stamp.identity()))
-            .or_else(|| get_moved(by_identity.get(&digest_identity(&job.stamp))))
+            .or_else(|| find_by_identity().filter(|_| has_file_id))
             .or(in_place.filter(|slot| slot.entry.stamp.version() == job.stamp.version()))
-            .or_else(|| get_moved(by_version.get(&digest_version(&job.stamp, &job.path))));
+            .or_else(|| get_moved(by_version.get(&digest_version(&job.stamp, &job.path))))
+            .or_else(find_by_identity);
             let Some(slot) = known else { return true };
             job.work = choose_work(job, slot);
             let (old, is_download) = (slot.entry.clone(), slot.is_download);
             // Renaming a directory touches none of the files in it.
             let is_done = old.stamp.state() == job.stamp.state()
+                && (has_file_id || old.path().file_name() == job.path().file_name())
                 && slot.state != State::Unverified
                 && slot.reason.is_none()
                 && slot.is_described();
@@ -86,14 +91,17 @@ impl Scan<'_> {
     /// Marks each restricted file that has both a new name and new content, as after a tag editor.
     fn restrict_renamed_edits(&self) {
         let new_jobs = self.jobs.iter().filter(|job| job.is_new_content);
-        let file_ids: HashSet<u64> = new_jobs.filter_map(|job| job.stamp.file_id()).collect();
+        let get_id = |stamp: Stamp| stamp.file_id().or(stamp.file_id_hint());
+        let file_ids: HashSet<u64> = new_jobs.filter_map(|job| get_id(job.stamp)).collect();
         for (_, entry) in self.iter_unseen() {
-            let Some(file_id) = entry.stamp.file_id().filter(|id| file_ids.contains(id)) else {
+            let Some(file_id) = get_id(entry.stamp).filter(|id| file_ids.contains(id)) else {
                 continue;
             };
+            let subject =
+                entry.stamp.file_id().map_or(Subject::FileIdHint(file_id), Subject::FileId);
             self.index.update_restrictions(&entry.path, None, |restrictions| {
                 for id in restrictions.find_restrictions(Subject::Content(entry.hash())) {
-                    restrictions.add_mark(id, Subject::FileId(file_id));
+                    restrictions.add_mark(id, subject);
                 }
             });
         }

@@ -9,7 +9,8 @@ pub(super) enum Privacy {
     Public,
     /// The manual allows either result.
     Unspecified,
-    /// It has a location, and is offered once the user names it or a new share of it.
+    /// It has a location, and is offered once the user names it, or a new share of it unless a
+    /// share has withheld it before.
     Unreviewed,
     /// It is offered only once the user names a file with it.
     Withdrawn,
@@ -24,6 +25,8 @@ pub(super) struct ModelFile {
     pub(super) download: Option<String>,
     /// The hash of the download that this file is, or is a copy of.
     pub(super) origin: Option<String>,
+    /// Whether the user has withdrawn this very file, so that the node follows its edits anywhere.
+    pub(super) is_withdrawn: bool,
 }
 
 #[derive(Default)]
@@ -37,6 +40,8 @@ pub(super) struct Model {
     pub(super) uncertain_paths: BTreeSet<PathBuf>,
     /// The directories in which a scan may have found a withdrawn file.
     withdrawal_parents: BTreeSet<PathBuf>,
+    /// The hashes that a scan has withheld for a review.
+    pub(super) withheld_hashes: BTreeSet<String>,
     /// The files that were offered after the last scan.
     pub(super) offered_paths: BTreeSet<PathBuf>,
 }
@@ -67,6 +72,7 @@ impl Model {
         for path in self.list_files(path) {
             if self.is_in_share(&path) {
                 self.set_privacy(&path, Privacy::Withdrawn);
+                self.files.entry(path).or_default().is_withdrawn = true;
             }
         }
         self.withdrawn_paths.insert(path.into());
@@ -91,6 +97,9 @@ impl Model {
                 || is_below(&path, &self.uncertain_paths)
             {
                 self.withdrawal_parents.extend(path.parent().map(Path::to_owned));
+            }
+            if self.get_privacy(&path) == Privacy::Unreviewed && self.is_in_share(&path) {
+                self.withheld_hashes.insert(self.files[&path].hash.clone());
             }
         }
         for path in self.list_files(Path::new("")) {

@@ -189,6 +189,7 @@ impl Sequence {
         self.history.push(format!("edit {path:?}"));
         let content = [self.node.read_file(convert_path(&path)), self.generate_content()].concat();
         let is_followed = self.model.is_in_share(&path)
+            || self.model.files[&path].is_withdrawn
             || (self.model.files[&path].download.is_some() && !is_below(&path, &self.model.shares));
         let privacy = match self.model.get_privacy(&path) {
             Privacy::Withdrawn | Privacy::Downloaded if !is_followed => Privacy::Unspecified,
@@ -196,7 +197,11 @@ impl Sequence {
         };
         self.write_file(&path, &content, privacy);
         if privacy != Privacy::Public {
-            self.model.uncertain_paths.insert(path);
+            self.model.uncertain_paths.insert(path.clone());
+        }
+        // Both changes come within one scan.
+        if self.model.files[&path].is_withdrawn && self.rng.random() {
+            self.rename_source(path)?;
         }
         Some(())
     }
@@ -219,7 +224,10 @@ impl Sequence {
     }
 
     fn rename_path(&mut self) -> Option<()> {
-        let source = self.choose_path(|_, _| true)?;
+        self.choose_path(|_, _| true).and_then(|source| self.rename_source(source))
+    }
+
+    fn rename_source(&mut self, source: PathBuf) -> Option<()> {
         let mut destination = self.choose_destination(source.extension().is_some());
         let find_disk =
             |path: &Path| REMOVABLE_DISKS.iter().position(|disk| path.starts_with(disk));
@@ -266,7 +274,9 @@ impl Sequence {
         self.expect_success(&Vec::from_iter(["share", "add", root].into_iter().chain(options)));
         if self.model.shares.insert(root.into()) {
             for path in self.model.list_files(Path::new(root)) {
-                if self.model.get_privacy(&path) == Privacy::Unreviewed {
+                if self.model.get_privacy(&path) == Privacy::Unreviewed
+                    && !self.model.withheld_hashes.contains(&self.model.files[&path].hash)
+                {
                     self.model.set_privacy(&path, Privacy::Unspecified);
                 }
             }
@@ -296,6 +306,7 @@ impl Sequence {
         self.expect_success(&["share", "add", convert_path(&path)]);
         assert!(self.list_offered_paths().contains(&path), "a named file is withheld: {path:?}");
         self.model.withdrawn_paths.remove(&path);
+        self.model.files.get_mut(&path)?.is_withdrawn = false;
         self.model.uncertain_paths.remove(&path);
         self.model.set_privacy(&path, Privacy::Unspecified);
         Some(())
@@ -329,7 +340,12 @@ impl Sequence {
         assert!(self.node.read_file(convert_path(&path)) == content);
         self.model.files.insert(
             path.clone(),
-            ModelFile { download: Some(hash.clone()), origin: Some(hash.clone()), hash },
+            ModelFile {
+                download: Some(hash.clone()),
+                origin: Some(hash.clone()),
+                hash,
+                is_withdrawn: false,
+            },
         );
         self.model.set_privacy(&path, Privacy::Downloaded);
         Some(())

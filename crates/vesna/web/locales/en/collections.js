@@ -17,9 +17,9 @@ export const COLLECTIONS = {
     "“{path}” is not in the collection. The shared folder’s list of left-out files says why.",
   "collections.fetched": "downloaded",
   "collections.incomplete": "It still lists a file that is gone, renamed or changed. Update it.",
-  "collections.suspended": "Not offered while its files are unavailable.",
+  "collections.suspended": "Not offered while its files are unavailable or not shared.",
   "collections.outdated":
-    "Not offered, because it named a file that you have withdrawn. Update it.",
+    "Not offered, because it named a file that you have withdrawn. Update it, or share that file again.",
   "collections.update": "Update the collection",
   "collections.remove": "Remove the collection",
   "collections.removeTitle": "Remove the collection “{title}”?",
@@ -81,6 +81,8 @@ export const COLLECTIONS = {
   "error.unknown_publisher": "There is no publisher “{name}”.",
   "error.collection_title_taken":
     "The signed collection of “{path}” has this title. Choose another.",
+  "error.collection_title_changed":
+    "Another title would end the permanent link of “{title}”. If you want that, remove the collection first.",
   "error.mistyped_publisher_key": "The key is incomplete or mistyped. Copy it again.",
   "error.no_publishing_key": "You have no publishing key yet. Signing a collection creates one.",
   "error.publishing_key_exists": "This computer already has another publishing key.",

@@ -23,6 +23,8 @@ export const SHARES = {
   "shares.removeTitle": "Stop sharing?",
   "shares.removeText":
     "The files stay on your disk. Others will no longer find them here, but the copies that they have made remain.",
+  "shares.removeCollection":
+    "The collection “{title}” will not be offered until you share this again, or update it.",
   "shares.next": "Show what will be shared",
   "shares.options": "What others get",
   "shares.allFiles": "Also share files that are not recordings",
@@ -80,7 +82,7 @@ export const SHARES = {
 
   "omission.changed": "Changed or damaged",
   "omission.unreviewed":
-    "New, in a folder whose other files you left out, or with a location, comment, name, picture or unchecked metadata that you have not accepted",
+    "New or edited. It may belong with files that you left out, or has a location, comment, name, picture or unchecked metadata in a version that you have not accepted",
   "omission.withdrawn_copy": "A copy of a file that you left out",
   "omission.disk_absent": "On a disk that is not connected",
   "omission.data_disk_full": "No space on Vesna’s disk to index it",

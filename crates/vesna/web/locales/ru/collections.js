@@ -18,8 +18,9 @@ export const COLLECTIONS = {
   "collections.fetched": "скачана",
   "collections.incomplete":
     "В ней указан файл, который удалён, переименован или изменён. Обновите её.",
-  "collections.suspended": "Не раздаётся, пока её файлы недоступны.",
-  "collections.outdated": "Не раздаётся: в ней был указан файл, который вы закрыли. Обновите её.",
+  "collections.suspended": "Не раздаётся, пока её файлы недоступны или закрыты.",
+  "collections.outdated":
+    "Не раздаётся: в ней был указан файл, который вы закрыли. Обновите её или снова откройте доступ к файлу.",
   "collections.update": "Обновить подборку",
   "collections.remove": "Удалить подборку",
   "collections.removeTitle": "Удалить подборку «{title}»?",
@@ -85,6 +86,8 @@ export const COLLECTIONS = {
   "error.unknown_publisher": "Издателя «{name}» нет.",
   "error.collection_title_taken":
     "Так уже называется подписанная подборка папки «{path}». Выберите другое название.",
+  "error.collection_title_changed":
+    "С другим названием постоянная ссылка на «{title}» перестанет работать. Если так и задумано, сначала уберите подборку.",
   "error.mistyped_publisher_key": "Ключ неполный или с опечаткой. Скопируйте его ещё раз.",
   "error.no_publishing_key":
     "У вас ещё нет ключа издателя. Он появится, когда вы подпишете подборку.",

@@ -100,8 +100,10 @@ export class PreviewList {
       list.setItems(
         pager.selectPage(items).map((item) => ({
           ...item,
+          reason: this.#selection.isExcludedCopy(item) ? "withdrawn_copy" : item.reason,
           isChecked: this.#selection.isChecked(item),
-          isDisabled: this.#selection.hasExcludedAncestor(item.path),
+          isDisabled:
+            this.#selection.hasExcludedAncestor(item.path) || this.#selection.isExcludedCopy(item),
         })),
       );
     return { list, pager, showItems };

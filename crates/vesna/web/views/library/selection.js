@@ -14,7 +14,7 @@ const WARNING_KINDS = ["location", "comment", "owner", "picture", "unchecked"];
  * @property {string} text
  */
 
-/** @typedef {Omit<FileInfo, "hash"> & { directory: string, disclosures: Disclosure[] }} PreviewFile */
+/** @typedef {Omit<FileInfo, "hash"> & { directory: string, disclosures: Disclosure[], file_id: string | null, copy_group: number | null }} PreviewFile */
 
 /**
  * A file, or a path that the node would leave out for `reason`.
@@ -30,6 +30,12 @@ const WARNING_KINDS = ["location", "comment", "owner", "picture", "unchecked"];
  */
 const excludedPaths = new Set();
 
+/**
+ * The identifiers of the files at and below `excludedPaths`, which keep a renamed file unchecked.
+ * @type {Set<string>}
+ */
+const excludedFileIds = new Set();
+
 export class Selection {
   root = "";
   /** Those that need the user's attention first. @type {Item[]} */
@@ -39,8 +45,16 @@ export class Selection {
   /** The checked paths that the node would leave out by itself. @type {Set<string>} */
   includedPaths = new Set();
 
+  /** The copy groups that have an unchecked file. The node offers none of such a group. @type {Set<number>} */
+  #excludedGroups = new Set();
+
   /** @param {Item[]} items */
   setItems(items) {
+    for (const { path, file } of items) {
+      if (file?.file_id && excludedFileIds.has(file.file_id) && !this.#isExcluded(path)) {
+        excludedPaths.add(path);
+      }
+    }
     this.items = items.sort(
       (left, right) => rankItem(left) - rankItem(right) || compareNames(left.path, right.path),
     );
@@ -55,6 +69,7 @@ export class Selection {
     this.directories = [...directories.values()].sort(
       (left, right) => left.depth - right.depth || compareNames(left.path, right.path),
     );
+    this.#recordExclusions();
   }
 
   /** @param {string} path */
@@ -63,10 +78,32 @@ export class Selection {
   }
 
   /** @param {Item} item */
-  isChecked({ path, reason }) {
+  isChecked(item) {
+    const { path, reason } = item;
     if (path === this.root) return !reason;
     const isOffered = !reason || this.includedPaths.has(path);
-    return isOffered && !excludedPaths.has(path) && !this.hasExcludedAncestor(path);
+    return isOffered && !this.#isExcluded(path) && !this.isExcludedCopy(item);
+  }
+
+  /**
+   * Returns whether `item` is left out only because it has the content of an unchecked file.
+   * @param {Item} item
+   */
+  isExcludedCopy({ path, file }) {
+    const isNamed = this.includedPaths.has(path) || this.#isExcluded(path);
+    return !isNamed && this.#excludedGroups.has(file?.copy_group ?? -1);
+  }
+
+  /** @param {string} path */
+  #isExcluded(path) {
+    return excludedPaths.has(path) || this.hasExcludedAncestor(path);
+  }
+
+  #recordExclusions() {
+    const excluded = this.items.filter(({ path }) => this.#isExcluded(path));
+    this.#excludedGroups = new Set(excluded.flatMap(({ file }) => file?.copy_group ?? []));
+    for (const { file } of this.items) excludedFileIds.delete(file?.file_id ?? "");
+    for (const { file } of excluded) if (file?.file_id) excludedFileIds.add(file.file_id);
   }
 
   /** @param {string} path */
@@ -83,22 +120,26 @@ export class Selection {
     if (isChecked) {
       excludedPaths.delete(path);
       if (reason) this.includedPaths.add(path);
+      this.#recordExclusions();
       return Boolean(reason);
     }
     if (this.includedPaths.delete(path)) return true;
     excludedPaths.add(path);
+    this.#recordExclusions();
     return false;
   }
 
   listExcludedPaths() {
     return [...this.directories, ...this.items]
+      .filter((item) => excludedPaths.has(item.path) || this.isExcludedCopy(item))
       .map(({ path }) => path)
-      .filter((path) => excludedPaths.has(path) && path !== this.root);
+      .filter((path) => path !== this.root);
   }
 
   /** Call this when the node has stored the exclusions. */
   clearExcludedPaths() {
     for (const path of [this.root, ...this.listExcludedPaths()]) excludedPaths.delete(path);
+    this.#recordExclusions();
   }
 
   /**

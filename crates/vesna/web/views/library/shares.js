@@ -18,7 +18,7 @@ import {
 import { openCollectionDialog } from "./collections.js";
 import { openOmissionsDialog } from "./omissions.js";
 import { openPreviewDialog } from "./preview.js";
-import { refreshLibrary } from "./state.js";
+import { library, refreshLibrary } from "./state.js";
 
 /** @import { Row } from "../../lib/dom.js" */
 /** @import { Share } from "./state.js" */
@@ -90,6 +90,22 @@ export function confirmWithdrawal(paths) {
       ? createField("shares.removeChoice", select)
       : createElement("p", { className: "row-title" }, sanitizeText(paths[0]));
 
+  const collectionNotices = createElement("div", { className: "stack" });
+  function showCollectionNotices() {
+    const affected = (library.value?.collections ?? []).filter(
+      ({ path, state, is_fetched }) =>
+        (state === "offered" || state === "incomplete") &&
+        (isWithin(path, select.value) || (!is_fetched && isWithin(select.value, path))),
+    );
+    const texts = affected.map(({ title }) =>
+      translate("shares.removeCollection", { title: sanitizeText(title) }),
+    );
+    setChildren(collectionNotices, ...texts.map((text) => createNotice(text)));
+    collectionNotices.hidden = texts.length === 0;
+  }
+  select.addEventListener("change", showCollectionNotices);
+  showCollectionNotices();
+
   async function withdrawPath() {
     /** @type {{ copy_count: number, copies: { path: string }[], withdrawn_copy_count: number, is_saved: boolean }} */
     const {
@@ -129,6 +145,7 @@ export function confirmWithdrawal(paths) {
       fields: [
         choice,
         createElement("p", {}, translate("shares.removeText")),
+        collectionNotices,
         status.value?.deposit_state && createNotice(translate("deposit.withdrawalNotice")),
       ],
       submitLabel: "shares.remove",
@@ -137,6 +154,14 @@ export function confirmWithdrawal(paths) {
       onCancel: () => dialog.close(),
     }),
   );
+}
+
+/**
+ * @param {string} path
+ * @param {string} directory
+ */
+function isWithin(path, directory) {
+  return path.startsWith(directory) && /^([/\\]|$)/.test(path.slice(directory.length));
 }
 
 /** Tells the user, once, that an upgrade has narrowed what is offered. */

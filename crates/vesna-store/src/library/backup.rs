@@ -1,0 +1,49 @@
+//! The part of a backup that keeps a restored node from offering or trusting more than before.
+
+use std::path::Path;
+
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+
+use super::collections::StatementBackup;
+use super::migration::is_old_index;
+use super::restrictions::{RestrictionBackup, RestrictionLog, Restrictions, decode_restrictions};
+use crate::directory::RESTRICTIONS;
+use crate::error::IoResultExt;
+use crate::{DataDirectory, DetachedDocument, Error};
+
+/// What the user has left out, and the redirects and revocations that the node knows or offers.
+#[derive(Default, Serialize, Deserialize)]
+pub struct LibraryBackup {
+    restrictions: Option<RestrictionBackup>,
+    statements: StatementBackup,
+}
+
+impl LibraryBackup {
+    /// Reads it from `data_directory`, whose node may be running.
+    pub fn read(data_directory: &Path, passphrase: Option<&str>) -> Result<Self, Error> {
+        let decode = |document: DetachedDocument| {
+            document.decode_with(passphrase, |content, cipher, path| {
+                match is_old_index(content, &path) {
+                    true => Ok(None),
+                    false => Ok(Some(decode_restrictions(content, cipher, &path)?.0.to_backup())),
+                }
+            })
+        };
+        let document = DetachedDocument::read(data_directory, RESTRICTIONS)?;
+        Ok(Self {
+            restrictions: document.map(decode).transpose()?.flatten(),
+            statements: StatementBackup::read(data_directory, passphrase)?,
+        })
+    }
+
+    /// Stores it durably in `directory`, which has no library yet.
+    pub fn restore(&self, directory: &DataDirectory) -> Result<(), Error> {
+        if let Some(backup) = &self.restrictions {
+            let restrictions = RwLock::new(Restrictions::from_backup(backup));
+            (RestrictionLog::new(directory.clone(), None).flush_changes(&restrictions, &[]))
+                .add_context("write in", directory.path())?;
+        }
+        self.statements.restore(directory)
+    }
+}

@@ -1,0 +1,50 @@
+//! The redirects and revocations that a backup holds.
+
+use std::path::Path;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::following::{self, KnownEditions};
+use super::offering::Record;
+use crate::{Announcement, DataDirectory, DetachedDocument, DocumentFormat, Edition, Error};
+
+#[derive(Default, Serialize, Deserialize)]
+pub(in crate::library) struct StatementBackup {
+    /// Those that the node has learned of.
+    known: Vec<Announcement>,
+    /// Those that the user has published, and that perhaps no other node offers.
+    offered: Vec<Announcement>,
+}
+
+impl StatementBackup {
+    pub(in crate::library) fn read(path: &Path, passphrase: Option<&str>) -> Result<Self, Error> {
+        let editions: KnownEditions = read_document(path, following::FORMAT, passphrase)?;
+        let records: Vec<Record> = read_document(path, super::FORMAT, passphrase)?;
+        let is_statement = |found: &Announcement| found.kind.is_statement();
+        let fetched = records.iter().flat_map(|record| record.statements.clone());
+        let own = records.iter().filter_map(|record| Announcement::from_file(&record.file));
+        Ok(Self {
+            known: editions.announcements.into_iter().filter(is_statement).chain(fetched).collect(),
+            offered: own.filter(is_statement).collect(),
+        })
+    }
+
+    pub(in crate::library) fn restore(&self, directory: &DataDirectory) -> Result<(), Error> {
+        let editions = KnownEditions { announcements: self.known.clone(), follows: Vec::new() };
+        directory.save(following::FORMAT, &editions)?;
+        let offered =
+            self.offered.iter().filter_map(|own| Edition::from_statement(own.clone()).ok());
+        let records = Vec::from_iter(offered.map(|edition| Record::from_standalone(&edition)));
+        directory.save(super::FORMAT, &records)
+    }
+}
+
+fn read_document<T: Default + DeserializeOwned>(
+    path: &Path,
+    format: DocumentFormat,
+    passphrase: Option<&str>,
+) -> Result<T, Error> {
+    let document = DetachedDocument::read(path, format)?;
+    document.map_or_else(|| Ok(T::default()), |document| document.decode(passphrase))
+}

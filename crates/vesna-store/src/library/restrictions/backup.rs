@@ -1,0 +1,48 @@
+//! The decisions that withhold files, in the form in which a backup holds them.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Decision, Restrictions, Verdict};
+use crate::library::fingerprint::{Fingerprint, FingerprintKey};
+
+/// It has no name or path, and nothing that offers a file.
+#[derive(Serialize, Deserialize)]
+pub(in crate::library) struct RestrictionBackup {
+    key: FingerprintKey,
+    decisions: Vec<StoredDecision>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredDecision {
+    verdict: Verdict,
+    /// The concatenated fingerprints.
+    #[serde(with = "hex")]
+    marks: Vec<u8>,
+}
+
+impl Restrictions {
+    pub(in crate::library) fn to_backup(&self) -> RestrictionBackup {
+        let mut decisions = std::collections::BTreeMap::new();
+        for &(fingerprint, id) in &self.marks {
+            if let Some(&Decision { verdict, .. }) = self.decisions.get(&id)
+                && !matches!(verdict, Verdict::Accepted | Verdict::Grant(_))
+                && !(fingerprint.is_state() || fingerprint.is_file_id())
+            {
+                let empty = StoredDecision { verdict, marks: Vec::new() };
+                decisions.entry(id).or_insert(empty).marks.extend(fingerprint.0);
+            }
+        }
+        RestrictionBackup { key: self.key, decisions: decisions.into_values().collect() }
+    }
+
+    pub(in crate::library) fn from_backup(backup: &RestrictionBackup) -> Self {
+        let mut restrictions = Self::new(backup.key);
+        for StoredDecision { verdict, marks } in &backup.decisions {
+            let id = restrictions.create_decision(*verdict);
+            restrictions
+                .marks
+                .extend(marks.as_chunks().0.iter().map(|&mark| (Fingerprint(mark), id)));
+        }
+        restrictions
+    }
+}

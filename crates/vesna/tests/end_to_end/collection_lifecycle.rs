@@ -1,0 +1,96 @@
+//! A collection, its link and its key outlast every command that does not name them.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::editions::{KEY_OPTIONS, get_stable_link, publish_episode};
+use crate::harness::{TestNode, start_line, wait_until};
+
+fn list_states(node: &TestNode) -> Vec<Value> {
+    node.query_json(&["collection", "list"]).iter().map(|row| row["state"].clone()).collect()
+}
+
+/// Returns whether the stored collections have `name` in their hexadecimal contents.
+fn has_stored_name(node: &TestNode, name: &str) -> bool {
+    String::from_utf8_lossy(&node.read_file("data/collections.vesna")).contains(&hex::encode(name))
+}
+
+#[test]
+fn collection_returns_when_a_withdrawal_is_undone() {
+    let mut node = TestNode::start();
+    publish_episode(&node, "samizdat.mp3");
+    let edition = publish_episode(&node, "2.mp3");
+    for (path, state) in
+        [("radio", "suspended"), ("radio/Эфир", "suspended"), ("radio/Эфир/2.mp3", "outdated")]
+    {
+        node.expect_success(&["share", "remove", path]);
+        wait_until(|| !has_stored_name(&node, "samizdat"));
+        node.stop_process();
+        node.run(&[]);
+        assert_eq!(list_states(&node), [state], "{path}");
+        node.expect_success(&["share", "add", path]);
+        assert_eq!(node.query_json(&["collection", "list"]), std::slice::from_ref(&edition));
+    }
+}
+
+#[test]
+fn collection_is_not_offered_once_its_directory_names_are_hidden() {
+    let node = TestNode::start();
+    publish_episode(&node, "Anna/1.mp3");
+    node.expect_success(&["share", "add", "radio", "--no-directory-names"]);
+    assert_eq!(list_states(&node), ["outdated"]);
+}
+
+#[test]
+fn signed_collection_gets_another_title_only_after_its_removal() {
+    let node = TestNode::start();
+    let link = get_stable_link(&publish_episode(&node, "1.mp3"));
+    let create = ["collection", "create", "radio/Эфир", "--title", "эфир"];
+    node.expect_failure(&create, "would end the stable link");
+    assert_eq!(get_stable_link(&node.query_json(&["collection", "list"])[0]), link);
+    node.expect_success(&["collection", "remove", "radio/Эфир"]);
+    node.expect_success(&create);
+}
+
+#[test]
+fn nightly_command_fails_if_the_episode_is_a_download() {
+    let [publisher, reporter] = &start_line();
+    let hash = reporter.share_file("report.mp3", b"report");
+    publish_episode(publisher, "1.mp3");
+    let saved_path = publisher.expect_success(&["get", &hash]);
+    fs::copy(saved_path.trim(), publisher.resolve_path("radio/Эфир/2.mp3")).unwrap();
+    let create = ["collection", "create", "radio/Эфир"];
+    let output = publisher.build_command(&create).output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("2.mp3\" is not in the collection"));
+    publisher.expect_success(&["share", "add", "radio/Эфир/2.mp3"]);
+    assert_eq!(publisher.query_json(&create)[0]["file_count"], 2);
+}
+
+#[test]
+fn passphrase_does_not_make_the_next_serial_show_the_time() {
+    const DAY_MS: u64 = 86_400_000;
+    let mut node = TestNode::start();
+    publish_episode(&node, "1.mp3");
+    node.stop_process();
+    node.write_file("secret", b"five random words for the node");
+    node.expect_success(&["passphrase", "--new-passphrase-file", "secret"]);
+    node.run(&["--passphrase-file", "secret"]);
+    let serial = publish_episode(&node, "2.mp3")["serial"].as_u64().unwrap();
+    assert!(serial % DAY_MS <= 1, "the serial shows the time: {serial}");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn redirect_erases_no_key_whose_export_has_failed() {
+    let node = TestNode::start();
+    publish_episode(&node, "1.mp3");
+    node.write_file("passphrase", b"five random words");
+    let mut export = std::process::Command::new("sh");
+    export.args(["-c", r#"trap '' XFSZ; ulimit -f 0; exec "$0" --data-dir data "$@""#]);
+    export.arg(crate::harness::get_binary_path()).args(["publisher", "export", "key"]);
+    let output = export.args(KEY_OPTIONS).current_dir(node.resolve_path("")).output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("cannot write"), "{output:?}");
+    node.expect_failure(&["publisher", "redirect"], "publisher export");
+}

@@ -1,0 +1,86 @@
+# shellcheck shell=bash
+# Shares on exFAT, which ignores letter case, and numbers its inodes anew at each mount.
+# Needs mkfs.exfat and mount.exfat-fuse.
+
+tests+=(exclusion_in_another_letter_case_applies remount_withdraws_no_other_file
+    remount_swaps_no_names edited_and_moved_file_is_withheld_without_exact_identifiers)
+
+# Usage: start_on_exfat NAME. Starts the node NAME, and mounts a new disk at NAME-disk.
+start_on_exfat() {
+    truncate --size 16M "$1.image"
+    mkfs.exfat "$1.image" >/dev/null
+    mkdir "$1-disk" && mount -t exfat-fuse -o loop "$1.image" "$1-disk" 2>/dev/null
+    run_quietly "$1" init --listen 127.0.0.1:0
+    start_node "$1"
+}
+
+# Usage: remount_exfat NAME FILE. The first file that is looked up gets the first inode.
+remount_exfat() {
+    kill_node "$1"
+    umount "$1-disk"
+    mount -t exfat-fuse -o loop "$1.image" "$1-disk" 2>/dev/null
+    stat "$1-disk/$2" >/dev/null
+    start_node "$1"
+    run_quietly "$1" share add "$1-disk"
+}
+
+stop_on_exfat() {
+    kill_node "$1"
+    umount "$1-disk"
+}
+
+list_offered() { run_command "$1" share files --json | grep -oP "\"$2\":\"\K[^\"]+" | xargs; }
+
+expect_offered_names() {
+    local names
+    names=$(list_offered "$1" name || true)
+    [[ $names == "$2" ]] || fail "expected the names '$2', got '$names'"
+}
+
+test_exclusion_in_another_letter_case_applies() {
+    start_on_exfat spelled
+    mkdir -p spelled-disk/Radio/Private
+    for name in news.mp3 Private/one.mp3 Two.mp3; do echo "$name" >"spelled-disk/Radio/$name"; done
+    run_quietly spelled share add spelled-disk/Radio --exclude spelled-disk/Radio/private
+    run_quietly spelled share remove spelled-disk/Radio/two.mp3
+    expect_offered_names spelled news.mp3
+    echo new >spelled-disk/Radio/Private/three.mp3
+    run_quietly spelled share add spelled-disk/RADIO --exclude spelled-disk/radio/NEWS.mp3
+    expect_offered_names spelled ""
+    stop_on_exfat spelled
+}
+
+test_remount_withdraws_no_other_file() {
+    start_on_exfat renumbered
+    for name in 1 2 3 private; do echo "episode $name" >"renumbered-disk/$name.mp3"; done
+    run_quietly renumbered share add renumbered-disk --exclude renumbered-disk/private.mp3
+    remount_exfat renumbered private.mp3
+    expect_offered_names renumbered "1.mp3 2.mp3 3.mp3"
+    stop_on_exfat renumbered
+}
+
+test_remount_swaps_no_names() {
+    start_on_exfat swapped
+    for name in 1 2 3; do echo "hour $name" >"swapped-disk/$name.wav"; done
+    touch --date 2026-01-01 swapped-disk/*.wav
+    run_quietly swapped share add swapped-disk
+    local hashes
+    hashes=$(list_offered swapped hash)
+    remount_exfat swapped 3.wav
+    [[ $(list_offered swapped hash) == "$hashes" ]] || fail "the names have other contents"
+    stop_on_exfat swapped
+}
+
+test_edited_and_moved_file_is_withheld_without_exact_identifiers() {
+    start_on_exfat retagged
+    mkdir retagged-disk/private
+    for name in song private/witness; do echo "$name" >"retagged-disk/$name.mp3"; done
+    run_quietly retagged share add retagged-disk --exclude retagged-disk/private
+    kill_node retagged
+    echo TAG >>retagged-disk/private/witness.mp3
+    mv retagged-disk/private/witness.mp3 retagged-disk/edited.mp3
+    start_node retagged
+    run_quietly retagged share add retagged-disk
+    expect_offered_names retagged song.mp3
+    stop_on_exfat retagged
+}
