@@ -31,6 +31,26 @@ async function listEntries() {
   return entries.map(({ name, is_verified }) => [name, is_verified]);
 }
 
+test("the safety dialog calls only the active entry the carrier", async () => {
+  const page = await openPage(node);
+  await page.route("**/api/friends", async (route) => {
+    const { friends } = await node.sendRequest("GET", "friends");
+    const markBoris = (friend) => ({ ...friend, is_active_entry: friend.name === "Boris" });
+    await route.fulfill({ json: { friends: friends.map(markBoris) } });
+  });
+  await page.reload();
+  await openView(page, "friends");
+  for (const [name, expected] of [
+    ["Boris", /is your entry, and carries everything/],
+    ["Vera", /They are not in use now/],
+  ]) {
+    await clickButton(findRow(page, name), "Compare the safety number");
+    assert.match(await page.getByRole("dialog").textContent(), expected);
+    await clickButton(page, "Later");
+  }
+  await page.close();
+});
+
 test("every view warns of an unverified entry until its number is confirmed", async () => {
   const page = await openPage(node);
   await page.getByText("with your entry: Boris, Vera.").waitFor();

@@ -22,6 +22,7 @@ export function openSafetyDialog(friend) {
 export function showSafetyNumber(dialog, friend) {
   const name = sanitizeText(friend.name);
   const confirm = () => verifyFriend(friend).then(() => showEntryQuestion(dialog, friend));
+  const entryNotice = friend.is_active_entry ? "safety.entry" : "safety.idleEntry";
   dialog.show(
     createElement(
       "h3",
@@ -29,7 +30,7 @@ export function showSafetyNumber(dialog, friend) {
       translate(friend.online ? "safety.online" : "safety.offline", { name }),
     ),
     friend.is_duplicated && createNotice(translate("safety.duplicated")),
-    friend.is_entry && !friend.is_verified && createNotice(translate("safety.entry", { name })),
+    friend.is_entry && !friend.is_verified && createNotice(translate(entryNotice, { name })),
     ...createSafetyFields(friend),
     createBox(
       "cluster actions",

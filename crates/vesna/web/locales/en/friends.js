@@ -17,12 +17,13 @@ export const FRIENDS = {
   "friend.inviter_unreachable":
     "No answer yet. Your friend’s Vesna may be off, they may have revoked the invite, or somebody else may have used it: ask them. Otherwise the routers may block the connection. Then both of you: remove this invite, copy the public IP address from your router’s status page into “My address for invites” in Settings, invite the other, and enter the other’s code under the same name. If that fails too, one of you lets Vesna open a port in Settings, clears that address, and makes a new invite.",
   "friend.host_not_found":
-    "Your friend’s host name cannot be found. Ask them to check it, and check your internet connection.",
+    "Your friend’s host name cannot be found. Ask them to check it, and check your internet connection. An onion name needs Tor as your proxy.",
   "friend.no_response":
     "Offline. Their computer or Vesna is probably off, or they have removed you. If not, both routers block the connection: one of you should let Vesna open a port in Settings.",
   "friend.network_unreachable":
     "No friend answers. They may all be offline, or this computer may have no internet connection. If your network blocks Vesna, ask a friend to let Vesna open a port, or enter a proxy in Settings.",
-  "friend.stopped": "Offline: they have shut Vesna down, or they have removed you.",
+  "friend.stopped":
+    "Offline: they have shut Vesna down, their monthly traffic limit is used up, or they have removed you.",
   "friend.one_way":
     "Their data reaches you, but yours does not reach them. Check the firewall on both computers.",
   "friend.wrong_identity":
@@ -99,6 +100,8 @@ export const FRIENDS = {
   "safety.later": "Later",
   "safety.entry":
     "{name} is your entry, and carries everything you search for and download. Make sure now that it is really them.",
+  "safety.idleEntry":
+    "{name} is one of your entries. They are not in use now, but may come to carry everything you search for and download. Make sure now that it is really them.",
   "safety.duplicated":
     "This identity has run on two computers at once, and a copy has the same safety number. Ask your friend in person. If it was not their doing, remove them.",
   "error.invite_open":
