@@ -7,7 +7,7 @@ import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 
-from network import PORT, Network, wait_until
+from network import PORT, Host, Network, wait_until
 
 CURL_TIMEOUT_STATUS = 28
 
@@ -366,6 +366,130 @@ def test_backup_that_is_restored_with_a_wrong_clock_connects(network):
     restored.start(clock_offset_days=-400)
     restored.run_vesna("friend", "restore", vera.friend_name)
     wait_until(lambda: restored.get_friend(vera)["online"], "Vera answers the restored node")
+
+
+def test_expired_invite_stays_void_whatever_the_clock_says(network: Network) -> None:
+    anna, stranger = network.add_public_host("anna"), network.add_public_host("stranger")
+    anna.start_counter(f"udp dport {PORT}")
+    # The clock passes the expiry and returns; it is reset; it was ahead when the invite was made.
+    for offsets_days in ((0, 30, 0), (0, -3650), (30, 0)):
+        anna.start(clock_offset_days=offsets_days[0])
+        code = anna.create_invite(stranger)
+        for offset_days in offsets_days[1:]:
+            anna.stop()
+            anna.start(clock_offset_days=offset_days)
+        assert anna.get_friend(stranger)["problem"] == "invite_expired", offsets_days
+        stranger.start()
+        expected_count = anna.read_counter() + 10
+        stranger.accept_invite(anna, code)
+        wait_until(lambda count=expected_count: anna.read_counter() >= count, "the code is tried")
+        assert anna.get_friend(stranger)["safety_number"] is None
+        stranger.run_vesna("friend", "remove", anna.friend_name)
+        anna.stop()
+        stranger.stop()
+
+
+def count_name_queries(network: Network, name: str, listen_ip: str, is_routed: bool) -> int:
+    """Returns the DNS queries that a node on `listen_ip` sends for a friend's host `name`."""
+    anna, vera = network.add_public_host("anna"), network.add_public_host("vera")
+    anna.configure(
+        "tuntap add vpn0 mode tun", "link set vpn0 up", "address add 10.8.0.2/24 dev vpn0"
+    )
+    if is_routed:
+        anna.configure(f"route add default via {vera.public_ip}")
+    anna.set_name_server(vera.public_ip)
+    vera.start_counter("udp dport 53")
+    vera.start(advertised_addresses=[name])
+    code = vera.create_invite(anna)
+    vera.stop()
+    anna.start(listen=f"{listen_ip}:{PORT}")
+    anna.accept_invite(vera, code)
+    wait_until(lambda: anna.get_friend(vera)["problem"] == "host_not_found", "the name is reported")
+    return vera.read_counter()
+
+
+def test_dns_is_asked_for_an_ordinary_name(network: Network) -> None:
+    assert count_name_queries(network, "vera.example", "0.0.0.0", True) > 0
+
+
+def test_dns_is_not_asked_for_an_onion_name(network: Network) -> None:
+    assert count_name_queries(network, f"{'a' * 56}.ONION.", "0.0.0.0", True) == 0
+
+
+def test_dns_is_not_asked_from_a_loopback_address(network: Network) -> None:
+    assert count_name_queries(network, "vera.example", "127.0.0.1", True) == 0
+
+
+def test_dns_is_not_asked_while_a_vpn_has_no_default_route(network: Network) -> None:
+    assert count_name_queries(network, "vera.example", "10.8.0.2", False) == 0
+
+
+def wait_for_address(host: Host, ip: str) -> None:
+    wait_until(lambda: f"{ip}:{PORT}" in host.get_status()["addresses"], f"{ip} is an own address")
+
+
+def test_friend_is_not_told_the_interface_that_a_dropped_vpn_uncovers(network: Network) -> None:
+    anna, vera = network.add_public_host("anna"), network.add_public_host("vera")
+    hidden_ip, marker_ip = "192.0.2.77", "192.0.2.78"
+    # `wan` is the VPN. No packet passes `eth0`, as under a kill switch.
+    anna.configure(
+        "tuntap add eth0 mode tun",
+        "link set eth0 up",
+        f"address add {hidden_ip}/24 dev eth0",
+        "route add default dev wan",
+    )
+    anna.start()
+    vera.start()
+    make_friends(vera, anna)
+    anna.configure("route replace default dev eth0")
+    wait_for_address(anna, hidden_ip)
+    # The marker reaches Vera in the same signal as the interface's addresses would.
+    anna.stop()
+    anna.start(advertised_addresses=[marker_ip])
+    wait_until(lambda: vera.has_stored_text(marker_ip), "Vera has stored Anna's addresses")
+    assert not vera.has_stored_text(hidden_ip)
+
+    anna.configure("route del default")
+    [invite] = anna.query_json("friend", "invite", "boris")
+    assert f"{hidden_ip}:{PORT}" not in invite["addresses"]
+
+
+def test_friend_is_told_the_interface_that_carries_its_link(network: Network) -> None:
+    anna, vera = network.add_home_host("anna"), network.add_public_host("vera")
+    anna.start()
+    vera.start()
+    make_friends(vera, anna)
+    wait_until(lambda: vera.has_stored_text("192.168.1.2"), "Vera has stored Anna's interface")
+
+
+def test_dial_to_a_second_address_is_answered_from_that_address(network: Network) -> None:
+    anna, vera = network.add_home_host("anna"), network.add_public_host("vera")
+    vera.configure("address add 203.0.113.99/24 dev wan")
+    rule = f"ip daddr {vera.public_ip} drop; ip daddr 203.0.113.99 meta l4proto tcp drop"
+    chain = f"chain input {{ type filter hook input priority filter; {rule}; }}"
+    vera.run("nft", f"table inet firewall {{ {chain}; }}")
+    anna.start()
+    vera.start()
+    make_friends(vera, anna)
+    fetch_file(vera, anna)
+
+
+def test_proxy_redials_while_another_address_does_not_answer(network: Network) -> None:
+    anna, vera = network.add_home_host("anna"), network.add_public_host("vera")
+    proxy = network.add_public_host("proxy")
+    proxy.configure("tuntap add void0 mode tun", "link set void0 up", "route add default dev void0")
+    proxy.spawn("microsocks", "-p", "1080", stderr=subprocess.DEVNULL)
+    wait_until(lambda: ":1080" in proxy.run("ss", "-tln"), "the proxy listens")
+    vera.start(advertised_addresses=["198.51.100.9"])
+    code = vera.create_invite(anna)
+    vera.stop()
+    vera.start_counter(f"tcp dport {PORT} tcp flags syn")
+    anna.start(proxy=f"{proxy.public_ip}:1080")
+    anna.accept_invite(vera, code)
+    # This takes 17 s. One dial for each timeout of the proxy would take 6 minutes.
+    wait_until(lambda: vera.read_counter() >= 7, "the proxy has dialed Vera repeatedly")
+    vera.start()
+    wait_for_link(anna, vera)
 
 
 def run_case(index, name):

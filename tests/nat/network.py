@@ -195,6 +195,15 @@ class Host(Namespace):
             "".join(f"{ip} {name}\n" for name, ip in ips_by_name.items())
         )
 
+    def set_name_server(self, ip: str) -> None:
+        """Writes the file that `ip netns exec` mounts as /etc/resolv.conf."""
+        text = f"nameserver {ip}\noptions timeout:1 attempts:1\n"
+        Path("/etc/netns", self.name, "resolv.conf").write_text(text)
+
+    def has_stored_text(self, text: str) -> bool:
+        """Returns whether the list of friends, which has no passphrase, contains `text`."""
+        return text.encode() in (self.directory / "friends.vesna").read_bytes()
+
     def start(self, clock_offset_days=0, **settings):
         settings = {"listen": f"[::]:{PORT}"} | settings
         lines = [f"{name} = {json.dumps(value)}\n" for name, value in settings.items()]

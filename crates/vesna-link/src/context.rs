@@ -9,7 +9,6 @@ use rand::rngs::StdRng;
 
 use crate::congestion::uplink::Uplink;
 use crate::event::{Event, Stats};
-use crate::friend::record::SERIAL_EPOCH_LEN;
 use crate::transport::quic::packet_pool::PacketPool;
 use crate::transport::quic::session::Session;
 use crate::transport::quic::tls::TlsIdentity;
@@ -47,12 +46,8 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    /// Returns a serial number above `last`. Within its epoch it follows the wall clock, in
-    /// microseconds, so that it also grows across a restart that lost `last`. The two friends'
-    /// clocks are never compared.
-    pub(crate) fn get_next_serial(&self, now: Instant, last: u64) -> u64 {
-        let unix_time = self.clock.1 + now.saturating_duration_since(self.clock.0);
-        last.saturating_add(1)
-            .max(last - last % SERIAL_EPOCH_LEN + unix_time.as_micros() as u64 % SERIAL_EPOCH_LEN)
+    /// Returns the wall clock at `now`, in Unix microseconds. It never goes back in one process.
+    pub(crate) fn get_unix_micros(&self, now: Instant) -> u64 {
+        (self.clock.1 + now.saturating_duration_since(self.clock.0)).as_micros() as u64
     }
 }

@@ -45,10 +45,13 @@ pub enum Event {
         /// The new record.
         friend: Box<Friend>,
         /// Whether its keys changed. If so, it must be on disk before the link sends again, for
-        /// which there is [`Links::set_paused`](crate::Links::set_paused). Otherwise a second later
-        /// will do.
+        /// which there is [`Links::set_paused`](crate::Links::set_paused). Otherwise the link need
+        /// not wait for it.
         is_urgent: bool,
     },
+    /// A dial has used a serial number. The record replaces the caller's, and needs no write of its
+    /// own.
+    FriendDialed(Box<Friend>),
     /// A friend is about to be dialed by name. Resolve it off the loop and pass the result to
     /// [`Links::add_candidates`](crate::Links::add_candidates).
     ResolveHost {
@@ -70,7 +73,9 @@ impl Event {
             | Self::LinkRate { link, .. }
             | Self::ReceiveRate { link, .. }
             | Self::ResolveHost { link, .. } => Some(*link),
-            Self::FriendChanged { friend, .. } => Some(friend.get_link()),
+            Self::FriendChanged { friend, .. } | Self::FriendDialed(friend) => {
+                Some(friend.get_link())
+            }
             Self::UplinkRate(_) => None,
         }
     }

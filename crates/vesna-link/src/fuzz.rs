@@ -45,7 +45,7 @@ fn envelopes_of_any_content_are_handled() {
         let (bytes, time) = (generate_bytes(&mut rng), now + Duration::from_millis(round as u64));
         match Envelope::decode(&bytes) {
             Ok(Envelope::Handshake(packet)) => drop(sealer.reassemble(packet.fragment)),
-            Ok(Envelope::Probe { probe, .. }) => probes.handle_probe(time, probe),
+            Ok(Envelope::Probe { probe, .. }) => _ = probes.handle_probe(time, probe, [0; 8]),
             Err(_) => {}
         }
         probes.poll_report(time, &delays);

@@ -54,6 +54,25 @@ fn record_of_release_0_1_is_stored_unchanged() {
     assert_eq!(serde_json::to_value(friend).unwrap(), stored);
 }
 
+/// Release fb2d487 wrote this record after the friend had restored a backup.
+#[test]
+fn record_of_release_fb2d487_keeps_the_epoch_before_a_restore_open() {
+    let text = include_str!("../../../tests/fixtures/fb2d487-friend.json");
+    let stored: serde_json::Value = serde_json::from_str(text).unwrap();
+    let [previous, highest] =
+        ["previous_epoch_serial", "received_serial"].map(|key| stored[key].as_u64().unwrap());
+    let mut friend: Friend = serde_json::from_str(text).unwrap();
+    assert_eq!(serde_json::to_value(&friend).unwrap(), stored);
+    let now_us = previous + 86_400_000_000;
+    friend.resume_serials(now_us);
+    let friend: Friend = serde_json::from_value(serde_json::to_value(friend).unwrap()).unwrap();
+    let serials = [previous, now_us, highest, highest + 1];
+    assert_eq!(
+        serials.map(|serial| friend.is_new_serial(serial, now_us)),
+        [false, true, false, true]
+    );
+}
+
 #[test]
 fn invite_has_a_fixed_code_and_secret() {
     let addresses = ["192.0.2.7:4710", "a.example:1"].map(|text| text.parse().unwrap()).to_vec();
@@ -76,6 +95,7 @@ fn signals_have_fixed_bytes() {
         received_serial: 5,
         instance: 6,
         is_udp_throttled: false,
+        can_reassemble: false,
         secret,
     });
     let report = ProbeReport { probe_index: 1, packet_count: 2, last_stamp: 3, gap_nanos: 4 };
@@ -120,7 +140,7 @@ fn sealed_datagram_opens_to_a_fixed_envelope() {
         ["02 00 0000000000000009 05 01 0001 cc 00", "02 00 0000000000000009 05 00 0002 aabb"];
     let datagrams = halves.map(|text| match Envelope::decode(&decode_hex(text)) {
         Ok(Envelope::Handshake(packet)) if sealer.is_addressee(&packet) => {
-            sealer.reassemble(packet.fragment)
+            sealer.reassemble(packet.fragment).map(|(datagram, _)| datagram)
         }
         _ => panic!("{text} is not a fragment of the dialer"),
     });

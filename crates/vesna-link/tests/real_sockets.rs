@@ -113,7 +113,12 @@ fn random_bytes_and_plain_quic_get_no_reply() {
             let mut contents: Vec<u8> = (0..len).map(|_| rng.random()).collect();
             contents[..prefix.len()].copy_from_slice(prefix);
             stranger
-                .send(&SendBatch { destination, contents: &contents, segment_len: len })
+                .send(&SendBatch {
+                    destination,
+                    local_ip: None,
+                    contents: &contents,
+                    segment_len: len,
+                })
                 .unwrap();
         }
     }
@@ -183,6 +188,14 @@ fn with_a_proxy_the_tcp_port_is_closed_except_for_an_onion_service() {
 }
 
 #[test]
+fn tcp_port_is_closed_until_a_mode_opens_it() {
+    let mut socket = bind_socket("127.0.0.3:0");
+    assert!(std::net::TcpStream::connect(socket.get_local_address()).is_err());
+    socket.set_tcp_mode(TcpMode::Direct);
+    std::net::TcpStream::connect(socket.get_local_address()).unwrap();
+}
+
+#[test]
 fn a_waker_interrupts_a_wait() {
     let mut socket = UdpSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
     for wake_on_arrival in [false, true] {
@@ -199,7 +212,9 @@ fn a_waiting_datagram_ends_only_a_wait_for_arrivals() {
     let mut socket = UdpSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
     let destination = socket.get_local_address();
     for _ in 0..2 {
-        socket.send(&SendBatch { destination, contents: b"a", segment_len: 1 }).unwrap();
+        socket
+            .send(&SendBatch { destination, local_ip: None, contents: b"a", segment_len: 1 })
+            .unwrap();
         let deadline = Instant::now() + Duration::from_millis(20);
         socket.wait(Some(deadline), false).unwrap();
         assert!(Instant::now() >= deadline);

@@ -12,7 +12,7 @@ mod presence;
 mod trust;
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use vesna_link::{Fingerprint, Identity};
 use vesna_proto::LinkId;
@@ -23,7 +23,7 @@ pub use self::invites::{FriendName, Invite};
 use self::presence::UsualQueryRate;
 use self::trust::InstanceHistory;
 use crate::Error;
-use crate::context::{Context, get_unix_time};
+use crate::context::Context;
 use crate::documents::Document;
 use crate::error::friends::FriendError;
 
@@ -69,6 +69,7 @@ pub(crate) struct FriendState {
 pub(crate) struct LinkUpdate {
     previous_link: vesna_link::Friend,
     previous_trust: Trust,
+    updated_trust: Trust,
 }
 
 impl FriendState {
@@ -103,8 +104,9 @@ impl FriendState {
         self.record.link.get_fingerprint().filter(|_| self.is_established())
     }
 
+    /// Returns whether the invite has expired before anybody redeemed it.
     fn is_expired(&self) -> bool {
-        self.record.link.get_invite_expiry_time().is_some_and(|time| time <= get_unix_time())
+        !self.record.link.has_secret()
     }
 
     fn has_name(&self, name: &str) -> bool {
@@ -169,6 +171,10 @@ impl Friends {
             || self.states.iter().any(|state| state.save_failed_at.is_some() && !state.is_linked)
     }
 
+    pub(crate) fn clear_lookup_failures(&mut self) {
+        self.states.iter_mut().for_each(|state| state.is_host_unresolved = false);
+    }
+
     pub(crate) fn find_friend_mut(&mut self, link: LinkId) -> Option<&mut FriendState> {
         self.states.iter_mut().find(|state| state.get_link() == link)
     }
@@ -177,8 +183,9 @@ impl Friends {
     /// entries among them. The record of an expired invite stays, to tell the user why.
     pub(crate) fn sync_links(&mut self, context: &mut Context) {
         self.sample_presence(context);
-        if self.drop_redundant_records(context) {
-            context.save_later(Document::Friends);
+        context.links.set_wall_clock(context.now, SystemTime::now());
+        if self.expire_invites(context) | self.drop_redundant_records(context) {
+            Self::save_now(context);
         }
         for index in 0..self.states.len() {
             let state = &mut self.states[index];
@@ -196,6 +203,11 @@ impl Friends {
             }
         }
         self.apply_entries(context);
+    }
+
+    /// Starts a write of the list that nothing waits for.
+    pub(crate) fn save_now(context: &mut Context) {
+        context.documents.run_after_save(context.now, Document::Friends, drop);
     }
 
     pub(crate) fn set_over_quota(&mut self, context: &mut Context, is_over_quota: bool) {
@@ -239,15 +251,17 @@ impl Friends {
 
     /// Takes over a record that the link layer has changed. If its keys have changed, the caller
     /// saves the list and then calls [`Self::finish_update`].
-    pub(crate) fn update_link(&mut self, link: vesna_link::Friend) -> Option<LinkUpdate> {
+    pub(crate) fn update_link(&mut self, mut link: vesna_link::Friend) -> Option<LinkUpdate> {
         let previous_trust = self.trust.clone();
         let state = self.find_friend_mut(link.get_link())?;
         let was_established = state.is_established();
+        // The event may be older than the last change of these.
+        link.addresses.clone_from(&state.record.link.addresses);
         let previous_link = std::mem::replace(&mut state.record.link, link);
         if !was_established && let Some(fingerprint) = state.get_proved_fingerprint() {
             self.trust.add_friend(fingerprint);
         }
-        Some(LinkUpdate { previous_link, previous_trust })
+        Some(LinkUpdate { previous_link, previous_trust, updated_trust: self.trust.clone() })
     }
 
     /// Unless the new keys are saved, closes the link before it can confirm them to the friend.
@@ -261,7 +275,11 @@ impl Friends {
         let name = state.record.name.clone();
         if !is_saved {
             (state.record.link, state.save_failed_at) = (update.previous_link, Some(context.now));
-            self.trust = update.previous_trust;
+            // A later change of the entries or the verified friends must stand.
+            if self.trust == update.updated_trust {
+                self.trust = update.previous_trust;
+            }
+            self.drop_unproved_trust();
         }
         self.sync_links(context);
         self.publish_friend(context, &name);
@@ -286,6 +304,10 @@ impl Friends {
             state.set_linked(context, false);
             self.actions.push_back(FriendAction::CancelBeacon(state.get_link()));
         }
+        self.drop_unproved_trust();
+    }
+
+    fn drop_unproved_trust(&mut self) {
         let Self { states, trust, .. } = self;
         trust.retain(|&fingerprint| {
             states.iter().any(|state| state.get_proved_fingerprint() == Some(fingerprint))

@@ -10,16 +10,14 @@ const UNROUTED_IPS: [IpAddr; 2] = [
     IpAddr::V6(Ipv6Addr::new(0x3fff, 0, 0, 0, 0, 0, 0, 1)),
 ];
 
-/// Returns the addresses at which a socket bound to `listen` can be reached, public ones first.
+/// Returns the addresses at which a socket bound to the unspecified address `listen` can be reached,
+/// public ones first.
 ///
 /// If there is a default route, only its interface counts. Behind a VPN, the other interfaces have
 /// the addresses that the VPN hides.
 pub(crate) fn list_interface_addresses(listen: SocketAddr) -> Vec<SocketAddr> {
-    if !listen.ip().is_unspecified() {
-        return vec![listen];
-    }
     let interfaces = if_addrs::get_if_addrs().unwrap_or_default();
-    let default_ip = UNROUTED_IPS.into_iter().find_map(|ip| find_source_ip(ip).ok());
+    let default_ip = find_default_ip();
     let default_interface = interfaces.iter().find(|interface| Some(interface.ip()) == default_ip);
     let mut ips: Vec<IpAddr> = (interfaces.iter())
         .filter(|interface| default_interface.is_none_or(|default| default.name == interface.name))
@@ -43,8 +41,14 @@ pub(crate) fn list_interface_addresses(listen: SocketAddr) -> Vec<SocketAddr> {
 pub(crate) fn bypasses_listen_address(listen: SocketAddr) -> bool {
     let any_address = SocketAddr::new(Ipv6Addr::UNSPECIFIED.into(), listen.port());
     !listen.ip().is_unspecified()
-        && !listen.ip().is_loopback()
-        && !list_interface_addresses(any_address).contains(&listen)
+        && (listen.ip().is_loopback()
+            || find_default_ip().is_none()
+            || !list_interface_addresses(any_address).contains(&listen))
+}
+
+/// Returns the source address of the default route, if there is one.
+pub(crate) fn find_default_ip() -> Option<IpAddr> {
+    UNROUTED_IPS.into_iter().find_map(|ip| find_source_ip(ip).ok())
 }
 
 /// Looks `destination` up in the routing table, and returns the source address. Nothing is sent.

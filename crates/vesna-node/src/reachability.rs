@@ -1,7 +1,9 @@
 //! How friends find this node, and how it finds them: own addresses, host names and beacons.
 
+mod lookup;
+
 use std::collections::{BTreeSet, HashSet};
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::task::Waker;
 use std::thread;
@@ -15,7 +17,7 @@ use crate::beacons::{BeaconSchedule, QueryTotals, Trigger};
 use crate::context::Context;
 use crate::error::system::SystemError;
 use crate::friends::Friends;
-use crate::interfaces::{bypasses_listen_address, list_interface_addresses};
+use crate::interfaces::{find_default_ip, list_interface_addresses};
 use crate::port_mapping::PortMapper;
 use crate::{Config, Error, PortMapping};
 
@@ -24,6 +26,10 @@ pub(crate) struct Reachability {
     listen: SocketAddr,
     advertised_addresses: Vec<Address>,
     has_proxy: bool,
+    /// Whether the results of earlier look-ups are void.
+    is_proxy_changed: bool,
+    /// A default route that has gone may be a VPN's, and then no interface is published.
+    has_seen_default_route: bool,
     beacons: BeaconSchedule,
     port_mapping: PortMapping,
     port_mapper: Option<PortMapper>,
@@ -49,6 +55,8 @@ impl Reachability {
             listen,
             advertised_addresses: Vec::new(),
             has_proxy: false,
+            is_proxy_changed: false,
+            has_seen_default_route: false,
             beacons: BeaconSchedule::new(),
             port_mapping: PortMapping::Disabled,
             port_mapper: None,
@@ -95,11 +103,10 @@ impl Reachability {
         let texts = config.advertised_addresses.iter();
         let addresses = texts.map(|text| parse_advertised_address(text, self.listen.port()));
         self.advertised_addresses = addresses.collect::<Result<_, _>>()?;
+        self.is_proxy_changed |= self.has_proxy != proxy.is_some();
         self.has_proxy = proxy.is_some();
         context.links.set_proxy(context.now, proxy);
-        let is_onion =
-            |address: &_| matches!(address, Address::Host(host, _) if host.ends_with(".onion"));
-        context.links.set_onion_service(self.advertised_addresses.iter().any(is_onion));
+        context.links.set_onion_service(self.advertised_addresses.iter().any(Address::is_onion));
         Ok(())
     }
 
@@ -122,10 +129,16 @@ impl Reachability {
                 Address::Host(..) => None,
             })
             .collect();
-        if !self.has_proxy {
-            addresses.extend(list_interface_addresses(self.listen));
+        let has_default_route = find_default_ip().is_some();
+        self.has_seen_default_route |= has_default_route;
+        let mut interface_addresses = Vec::new();
+        if !self.has_proxy && !self.listen.ip().is_unspecified() {
+            addresses.push(self.listen);
+        } else if !self.has_proxy && has_default_route == self.has_seen_default_route {
+            interface_addresses = list_interface_addresses(self.listen);
         }
         context.links.set_local_addresses(addresses);
+        context.links.set_interface_addresses(interface_addresses);
         context.links.set_mapped_address(match self.port_mapping {
             PortMapping::Mapped { address } => Some(address),
             _ => None,
@@ -160,21 +173,21 @@ impl Reachability {
 
     /// Resolves `host` on a thread of its own. [`Self::handle_reports`] dials the results.
     pub(crate) fn resolve_host(&mut self, link: LinkId, host: String, port: u16) {
-        if !self.lookups.insert((link, host.clone())) {
+        if self.has_proxy || !self.lookups.insert((link, host.clone())) {
             return;
         }
         let (reports, listen) = (self.reports.clone(), self.listen);
         thread::spawn(move || {
-            let addresses = match bypasses_listen_address(listen) {
-                true => Vec::new(),
-                false => (host.as_str(), port).to_socket_addrs().into_iter().flatten().collect(),
-            };
+            let addresses = lookup::resolve_host(&host, port, listen);
             reports.push(Report::Lookup { link, host, addresses });
         });
     }
 
     /// Applies the results of look-ups and of port mapping.
     pub(crate) fn handle_reports(&mut self, context: &mut Context, friends: &mut Friends) {
+        if std::mem::take(&mut self.is_proxy_changed) {
+            friends.clear_lookup_failures();
+        }
         while let Some(report) = self.reports.pop() {
             match report {
                 Report::PortMapping(_) if self.port_mapper.is_none() => {}
@@ -184,7 +197,7 @@ impl Reachability {
                 }
                 Report::Lookup { link, host, addresses } => {
                     self.lookups.remove(&(link, host));
-                    if let Some(state) = friends.find_friend_mut(link) {
+                    if let Some(state) = friends.find_friend_mut(link).filter(|_| !self.has_proxy) {
                         state.is_host_unresolved = addresses.is_empty();
                         context.links.add_candidates(context.now, link, &addresses);
                     }

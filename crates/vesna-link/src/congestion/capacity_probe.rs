@@ -4,6 +4,7 @@
 //! reports the spacing. The first probe on a link is short, and each next one is sized from the
 //! last result, until one lasts long enough for jitter not to matter.
 
+use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use super::delay::{DelayMeter, Stamp};
@@ -135,20 +136,25 @@ fn count_packets(rate: f64, packet_len: usize) -> u16 {
 pub(crate) struct ProbeReceiver {
     current: Option<Probe>,
     arrival_times: Vec<Instant>,
+    /// Tells the packets of `current` from their replays.
+    nonces: HashSet<[u8; 8]>,
     is_reported: bool,
 }
 
 impl ProbeReceiver {
-    pub(crate) fn handle_probe(&mut self, time: Instant, probe: Probe) {
+    /// Returns whether the packet, whose nonce starts with `nonce`, is neither late nor a replay.
+    pub(crate) fn handle_probe(&mut self, time: Instant, probe: Probe, nonce: [u8; 8]) -> bool {
         let age = self.current.map_or(1, |old| probe.probe_index.wrapping_sub(old.probe_index));
         if age as i16 > 0 {
             *self = Self { current: Some(probe), ..Self::default() };
         } else if age != 0 {
-            return;
+            return false;
         }
-        if !self.is_reported && self.arrival_times.len() < MAX_PACKET_COUNT.into() {
+        let is_fresh = self.nonces.len() < MAX_PACKET_COUNT.into() && self.nonces.insert(nonce);
+        if is_fresh && !self.is_reported {
             self.arrival_times.push(time);
         }
+        is_fresh
     }
 
     pub(crate) fn get_report_time(&self) -> Option<Instant> {

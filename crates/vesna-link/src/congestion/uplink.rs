@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use vesna_proto::LinkId;
 
 use super::capacity_probe::{ProbeResult, REMEASURE_GROWTH};
+use super::handshakes::HandshakeBudget;
 use super::pacer::{Lead, Pacer};
 use super::path::Path;
 use super::rate::{ControllerScope, Load, Overflows, RateController, Sample};
@@ -50,6 +51,7 @@ const MAX_BACKLOG: f64 = 0.04;
 pub(crate) struct Uplink {
     pub(super) controller: RateController,
     pub(crate) pacer: Pacer,
+    pub(crate) handshakes: HandshakeBudget,
     pub(super) limit: f64,
     /// The mean seconds by which the process wakes late.
     lateness: f64,
@@ -74,6 +76,7 @@ impl Uplink {
         Self {
             controller: RateController::new(now, INITIAL_RATE),
             pacer: Pacer::new(now, INITIAL_RATE),
+            handshakes: HandshakeBudget::new(now),
             limit: f64::INFINITY,
             lateness: 0.0,
             buffer_len: 0.0,
@@ -90,6 +93,7 @@ impl Uplink {
 
     pub(crate) fn set_limit(&mut self, limit: f64) {
         self.limit = limit.max(MIN_LIMIT);
+        self.handshakes.set_limit(self.limit);
     }
 
     /// Starts from `rate`, until the first measurement.
@@ -127,6 +131,25 @@ impl Uplink {
     pub(crate) fn charge(&mut self, ip_len: usize) {
         self.pacer.charge(ip_len);
         self.controller.usage.sent += ip_len as f64;
+    }
+
+    /// Like [`Self::charge`], but under a limit the pacer is charged gradually.
+    pub(crate) fn charge_handshake(&mut self, ip_len: usize, is_dialer: bool) {
+        if !self.handshakes.is_limited() {
+            return self.charge(ip_len);
+        }
+        self.handshakes.charge(ip_len, is_dialer);
+        self.controller.usage.sent += ip_len as f64;
+    }
+
+    /// Charges the pacer with the handshakes' share of the time up to `now`.
+    pub(crate) fn pay_handshakes(&mut self, now: Instant) {
+        self.pacer.charge(self.handshakes.advance(now).round() as usize);
+    }
+
+    /// Returns whether the limit leaves room to retransmit a dial that has had no reply.
+    pub(crate) fn may_repeat_dials(&self) -> bool {
+        self.limit >= MIN_PROBE_LIMIT
     }
 
     pub(crate) fn record_sample(&mut self, link: LinkId, sample: Sample) {

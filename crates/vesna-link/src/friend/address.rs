@@ -32,6 +32,11 @@ pub enum Address {
 pub struct ParseAddressError;
 
 impl Address {
+    /// Returns whether only Tor can reach this address. DNS must never see its name.
+    pub fn is_onion(&self) -> bool {
+        matches!(self, Self::Host(host, _) if host.trim_end_matches('.').ends_with(".onion"))
+    }
+
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let ip = match reader.read_u8()? {
             IPV4_TAG => IpAddr::from(reader.read_array::<4>()?),

@@ -6,3 +6,4 @@ pub(crate) mod identity;
 pub(crate) mod invite;
 pub(crate) mod own_addresses;
 pub(crate) mod record;
+pub(crate) mod serials;

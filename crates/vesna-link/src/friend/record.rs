@@ -3,7 +3,8 @@
 //! An invite code travels through a messenger, so its secret only opens the first connection. Over
 //! that connection the inviter sends the permanent secret and binds the record to the acceptor's
 //! key. Each end erases the code's secret once it knows that the other has the permanent one, so
-//! a crash at any step leaves the two able to connect.
+//! a crash at any step leaves the two able to connect. The invite's expiry erases only the code's
+//! secret, since the acceptor may already have the permanent one.
 
 use std::fmt;
 use std::net::SocketAddr;
@@ -15,9 +16,7 @@ use vesna_proto::LinkId;
 use super::address::Address;
 use super::identity::{Fingerprint, Identity, InviteKey, Secret, draw_bytes};
 use super::invite::{Invite, InviteError};
-
-/// The serial numbers between two restores of a backup: 285 years of microseconds.
-pub(crate) const SERIAL_EPOCH_LEN: u64 = 1 << 53;
+use super::serials::{SERIAL_EPOCH_LEN, SerialHistory, resume_serial};
 
 /// Everything that must be stored to connect to one friend.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,12 +44,16 @@ pub struct Friend {
     pub(crate) sent_serial: u64,
     /// The friend's dials up to this serial number are replays.
     pub(crate) received_serial: u64,
-    /// `received_serial` of the epoch before the friend's last restore. A node that still runs in
-    /// that epoch must connect, or nobody would notice that the identity runs in two places.
+    #[serde(default, skip_serializing_if = "SerialHistory::is_empty")]
+    dial_history: SerialHistory,
+    /// What earlier releases stored instead of `dial_history`: the highest number of the epoch before
+    /// the friend's last restore. [`Self::resume_serials`] migrates it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) previous_epoch_serial: Option<u64>,
+    previous_epoch_serial: Option<u64>,
     /// The friend's beacons up to this serial number are replays.
-    pub(crate) received_beacon_serial: u64,
+    received_beacon_serial: u64,
+    #[serde(default, skip_serializing_if = "SerialHistory::is_empty")]
+    beacon_history: SerialHistory,
 }
 
 impl Friend {
@@ -132,8 +135,10 @@ impl Friend {
             invite_expiry_time: None,
             sent_serial: 0,
             received_serial: 0,
+            dial_history: SerialHistory::default(),
             previous_epoch_serial: None,
             received_beacon_serial: 0,
+            beacon_history: SerialHistory::default(),
         }
     }
 
@@ -144,19 +149,55 @@ impl Friend {
             self.sent_serial.checked_add(SERIAL_EPOCH_LEN).unwrap_or(self.sent_serial);
     }
 
+    /// Prepares a stored record for use at the wall clock `now_us`.
+    pub(crate) fn resume_serials(&mut self, now_us: u64) {
+        self.sent_serial = resume_serial(self.sent_serial, now_us);
+        if let Some(serial) = self.previous_epoch_serial.take() {
+            self.dial_history.open_epoch(serial);
+        }
+    }
+
     /// Returns whether the friend's dial with `serial` is no replay.
-    pub(crate) fn is_new_serial(&self, serial: u64) -> bool {
-        let is_later = |previous| serial > previous && is_same_epoch(serial, previous);
-        serial > self.received_serial || self.previous_epoch_serial.is_some_and(is_later)
+    pub(crate) fn is_new_serial(&self, serial: u64, now_us: u64) -> bool {
+        self.dial_history.is_new_serial(self.received_serial, serial, now_us)
     }
 
     /// Makes the friend's dials up to `serial` replays.
-    pub(crate) fn record_serial(&mut self, serial: u64) {
-        if !is_same_epoch(serial, self.received_serial) {
-            let lower = Some(serial.min(self.received_serial));
-            self.previous_epoch_serial = self.previous_epoch_serial.max(lower);
-        }
-        self.received_serial = self.received_serial.max(serial);
+    pub(crate) fn record_serial(&mut self, serial: u64, now_us: u64) {
+        self.dial_history.record_serial(&mut self.received_serial, serial, now_us);
+    }
+
+    /// Makes the friend's beacons up to `serial` replays. Returns whether `serial` was none before.
+    pub(crate) fn record_beacon_serial(&mut self, serial: u64, now_us: u64) -> bool {
+        let (history, highest) = (&mut self.beacon_history, &mut self.received_beacon_serial);
+        let is_new = history.is_new_serial(*highest, serial, now_us);
+        history.record_serial(highest, serial, now_us);
+        is_new
+    }
+
+    /// Ends the invite at the first connection.
+    pub(crate) fn complete_invite(&mut self) {
+        (self.invite_secret, self.invite_key, self.invite_expiry_time) = (None, None, None);
+        // Anyone who saw the code could have raised these, and its packets are void now.
+        (self.received_serial, self.dial_history) = Default::default();
+        (self.received_beacon_serial, self.beacon_history) = Default::default();
+    }
+
+    /// Makes the invite's code void for good. An acceptor that has proved its key by then, and
+    /// received the permanent secret, can still connect.
+    pub fn expire_invite(&mut self) {
+        (self.invite_secret, self.invite_key) = (None, None);
+        self.secret.take_if(|_| self.fingerprint.is_none());
+    }
+
+    /// Returns whether the invite's code can open a connection.
+    pub fn is_invite_open(&self) -> bool {
+        self.invite_secret.is_some()
+    }
+
+    /// Returns whether the record has any secret with which to connect.
+    pub fn has_secret(&self) -> bool {
+        self.secret.is_some() || self.is_invite_open()
     }
 
     /// Returns the link number.
@@ -171,14 +212,10 @@ impl Friend {
 
     /// Returns when the invite expires, in Unix seconds, or `None` once the two have connected.
     ///
-    /// The caller removes the friend at that time.
+    /// The caller calls [`Self::expire_invite`] at that time.
     pub fn get_invite_expiry_time(&self) -> Option<u64> {
         self.invite_expiry_time
     }
-}
-
-fn is_same_epoch(serial: u64, other: u64) -> bool {
-    serial / SERIAL_EPOCH_LEN == other / SERIAL_EPOCH_LEN
 }
 
 impl fmt::Debug for Friend {

@@ -1,7 +1,7 @@
 //! The network interface that [`Links`](crate::Links) drives.
 
 use std::io::{self, Read, Write};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::task::Waker;
 use std::time::Instant;
 
@@ -76,6 +76,8 @@ impl<T: Read + Write + Send> ByteStream for T {}
 pub struct SendBatch<'a> {
     /// Where the datagrams go.
     pub destination: SocketAddr,
+    /// The address that they leave from. By default, the system chooses.
+    pub local_ip: Option<IpAddr>,
     /// At most 64 datagrams and 65,000 bytes.
     pub contents: &'a [u8],
     /// The length of each datagram; the last one may be shorter. Never zero.
@@ -87,6 +89,8 @@ pub struct SendBatch<'a> {
 pub struct ReceivedBatch<'a> {
     /// Where the datagrams came from. An IPv4 address is never in its IPv6-mapped form.
     pub source: SocketAddr,
+    /// The address of this machine that they were sent to, if it is known. It is not mapped either.
+    pub local_ip: Option<IpAddr>,
     /// The datagrams, which the handler may overwrite.
     pub contents: &'a mut [u8],
     /// The length of each datagram; the last one may be shorter. Never zero.

@@ -28,6 +28,8 @@ const MAX_UNSENT_LEN: u32 = 8 << 10;
 pub struct UdpTcpSocket {
     udp: UdpSocket,
     listener: Option<(TcpListener, Arc<Readiness>)>,
+    /// The bound TCP socket, which accepts nothing until the first mode is set.
+    reserved_port: Option<io::Result<socket2::Socket>>,
     mode: TcpMode,
 }
 
@@ -38,23 +40,23 @@ struct PolledStream {
 
 impl UdpTcpSocket {
     /// Binds both sockets to `address`. If another program has the TCP port, the node still dials
-    /// over TCP, and logs a warning.
+    /// over TCP, and logs a warning. The TCP port is closed until [`Socket::set_tcp_mode`] opens it.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let mut remaining_count = if address.port() == 0 { MAX_PORT_RETRY_COUNT } else { 0 };
         let (udp, listener) = loop {
             let udp = UdpSocket::bind(address)?;
-            match bind_listener(udp.get_local_address()) {
+            match bind_tcp_socket(udp.get_local_address()) {
                 Err(_) if remaining_count > 0 => remaining_count -= 1,
                 listener => break (udp, listener),
             }
         };
-        let mut socket = Self { udp, listener: None, mode: TcpMode::Direct };
-        socket.start_listening(listener);
-        Ok(socket)
+        Ok(Self { udp, listener: None, reserved_port: Some(listener), mode: TcpMode::Direct })
     }
 
-    fn start_listening(&mut self, listener: io::Result<TcpListener>) {
-        let listener = listener.and_then(|mut listener| {
+    fn start_listening(&mut self, socket: io::Result<socket2::Socket>) {
+        let listener = socket.and_then(|socket| {
+            socket.listen(LISTEN_BACKLOG)?;
+            let mut listener = TcpListener::from_std(socket.into());
             let readiness = self.udp.poller.register(&mut listener, Interest::READABLE)?;
             Ok((listener, readiness))
         });
@@ -116,9 +118,11 @@ impl Socket for UdpTcpSocket {
     }
 
     fn set_tcp_mode(&mut self, mode: TcpMode) {
+        let reserved_port = self.reserved_port.take();
         if std::mem::replace(&mut self.mode, mode) == mode {
-            return;
+            return reserved_port.into_iter().for_each(|socket| self.start_listening(socket));
         }
+        drop(reserved_port);
         self.listener = None;
         let mut address = self.get_local_address();
         match mode {
@@ -126,7 +130,7 @@ impl Socket for UdpTcpSocket {
             TcpMode::Proxied => return,
             TcpMode::OnionService => address.set_ip(Ipv4Addr::LOCALHOST.into()),
         }
-        self.start_listening(bind_listener(address));
+        self.start_listening(bind_tcp_socket(address));
     }
 
     fn defer_tcp_reads(&mut self, deadline: Instant) {
@@ -161,11 +165,10 @@ impl Write for PolledStream {
     }
 }
 
-fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+fn bind_tcp_socket(address: SocketAddr) -> io::Result<socket2::Socket> {
     let socket = create_socket(address, Type::STREAM)?;
     // On Unix, this allows a restart while old connections linger. On Windows, it shares the port.
     socket.set_reuse_address(cfg!(unix))?;
     socket.bind(&address.into())?;
-    socket.listen(LISTEN_BACKLOG)?;
-    Ok(TcpListener::from_std(socket.into()))
+    Ok(socket)
 }

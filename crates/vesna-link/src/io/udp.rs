@@ -66,15 +66,18 @@ impl UdpSocket {
 
 impl Socket for UdpSocket {
     fn send(&mut self, batch: &SendBatch<'_>) -> io::Result<()> {
+        let map_ip = |ip| match ip {
+            IpAddr::V4(ip) if self.local_address.is_ipv6() => ip.to_ipv6_mapped().into(),
+            ip => ip,
+        };
         let mut destination = batch.destination;
-        if let (IpAddr::V4(ip), true) = (destination.ip(), self.local_address.is_ipv6()) {
-            destination.set_ip(ip.to_ipv6_mapped().into());
-        }
+        destination.set_ip(map_ip(destination.ip()));
+        let src_ip =
+            batch.local_ip.filter(|_| self.local_address.ip().is_unspecified()).map(map_ip);
         let max_len = batch.segment_len * self.state.max_gso_segments();
         batch.contents.chunks(max_len).try_for_each(|contents| {
             let segment_size = Some(batch.segment_len);
-            let transmit =
-                Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
+            let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip };
             self.state.try_send((&self.socket).into(), &transmit)
         })
     }
@@ -102,6 +105,7 @@ impl Socket for UdpSocket {
             source.set_ip(source.ip().to_canonical());
             handle(ReceivedBatch {
                 source,
+                local_ip: meta.dst_ip.map(|ip| ip.to_canonical()),
                 contents: &mut buffer[..meta.len],
                 segment_len: meta.stride.max(1),
                 arrival_time: now - age,

@@ -7,7 +7,7 @@ mod tests;
 mod transmit;
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant, SystemTime};
 
 use rand::rngs::StdRng;
@@ -18,12 +18,13 @@ use crate::congestion::uplink::Uplink;
 use crate::context::Context;
 use crate::event::{Event, LinkStatus, OfflineReason, RateLimits, Stats};
 use crate::friend::identity::Identity;
-use crate::friend::own_addresses::{Observation, select_addresses};
+use crate::friend::own_addresses::{Observation, is_private, select_addresses};
 use crate::friend::record::Friend;
 use crate::io::read_schedule::ReadSchedule;
 use crate::io::socket::Socket;
 use crate::peer::Peer;
 use crate::timing::{BULK_LINGER, BULK_TICK};
+use crate::transport::connection::Connection;
 use crate::transport::quic::tls::TlsIdentity;
 use crate::transport::tcp::listener::Listener;
 
@@ -43,6 +44,7 @@ pub struct Links {
     listener: Listener,
     has_onion_service: bool,
     local_addresses: Vec<SocketAddr>,
+    interface_addresses: Vec<SocketAddr>,
     mapped_address: Option<SocketAddr>,
     trusted_links: Vec<LinkId>,
     paused_links: Vec<LinkId>,
@@ -89,6 +91,7 @@ impl Links {
             listener: Listener::default(),
             has_onion_service: false,
             local_addresses: Vec::new(),
+            interface_addresses: Vec::new(),
             mapped_address: None,
             trusted_links: Vec::new(),
             paused_links: Vec::new(),
@@ -103,13 +106,16 @@ impl Links {
 
     /// Adds a friend or an open invite and dials at once. For a known link, only
     /// [`Friend::addresses`] is taken over.
-    pub fn add_friend(&mut self, now: Instant, friend: Friend) {
+    pub fn add_friend(&mut self, now: Instant, mut friend: Friend) {
         match find_peer(&mut self.peers, friend.get_link()) {
             Some(peer) => {
                 peer.friend.addresses = friend.addresses;
                 peer.dial_now(now);
             }
-            None => self.peers.push(Peer::new(now, friend)),
+            None => {
+                friend.resume_serials(self.context.get_unix_micros(now));
+                self.peers.push(Peer::new(now, friend));
+            }
         }
         self.context.is_iteration_due = true;
     }
@@ -153,6 +159,13 @@ impl Links {
         self.flush_closed_sessions(now, socket);
     }
 
+    /// Follows a wall clock that has run ahead of `now`, as after a suspension.
+    pub fn set_wall_clock(&mut self, now: Instant, wall_time: SystemTime) {
+        let unix_time = wall_time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let expected = Duration::from_micros(self.context.get_unix_micros(now));
+        self.context.clock = (now, unix_time.max(expected));
+    }
+
     /// Applies the owner's limits. An upload limit below 32 kbit/s counts as that, and so does a
     /// download limit below 8 kbit/s for each connected friend.
     pub fn set_rate_limits(&mut self, limits: RateLimits) {
@@ -167,11 +180,22 @@ impl Links {
         self.context.uplink.set_initial_rate(bits_per_s as f64 / 8.0);
     }
 
-    /// Sets the addresses of this node's interfaces, and those that its owner has set, which
-    /// friends are told.
+    /// Sets the addresses of this node that its owner has chosen, which friends are told.
     pub fn set_local_addresses(&mut self, addresses: Vec<SocketAddr>) {
         self.context.is_topology_changed |= addresses != self.local_addresses;
         self.local_addresses = addresses;
+    }
+
+    /// Sets the addresses of the default route's interface. Friends are told them only while a link
+    /// runs over that interface: when a VPN drops, the default route moves to the one that it hides,
+    /// although a kill switch lets no packet pass there.
+    pub fn set_interface_addresses(&mut self, addresses: Vec<SocketAddr>) {
+        self.context.is_topology_changed |= addresses != self.interface_addresses;
+        self.interface_addresses = addresses;
+        for connection in self.peers.iter_mut().filter_map(|peer| peer.connection.as_mut()) {
+            let local_ip = &mut connection.session.local_ip;
+            local_ip.take_if(|ip| !may_answer_from(*ip, &self.interface_addresses));
+        }
     }
 
     /// Sets the SOCKS5 proxy through which all friends are dialed, and reconnects if it has
@@ -214,19 +238,7 @@ impl Links {
 
     /// Returns this node's addresses: those that friends observe, then the local ones.
     pub fn get_own_addresses(&self) -> Vec<SocketAddr> {
-        if self.context.proxy.is_some() {
-            return select_addresses(&[], None, &self.local_addresses);
-        }
-        let connections = self.peers.iter().filter_map(|peer| peer.connection.as_ref());
-        let observations: Vec<_> = connections
-            .filter_map(|connection| {
-                let observed =
-                    connection.observed_address.filter(|address| !address.ip().is_unspecified())?;
-                let is_trusted = self.trusted_links.contains(&connection.link);
-                Some(Observation { observer: connection.get_address()?, observed, is_trusted })
-            })
-            .collect();
-        select_addresses(&observations, self.mapped_address, &self.local_addresses)
+        self.select_own_addresses(&self.list_observations(), None, true)
     }
 
     /// Adds addresses at which to dial `link`, without storing them, and dials new ones at once.
@@ -238,7 +250,15 @@ impl Links {
 
     /// Seals this node's addresses for one friend. An open invite has a beacon only as an answer.
     pub fn seal_beacon(&mut self, now: Instant, link: LinkId) -> Option<Beacon> {
-        let addresses = self.get_own_addresses();
+        // A kill switch lets a friend on the local network connect.
+        let mut connections = self.peers.iter().filter_map(|peer| peer.connection.as_deref());
+        let is_interface_private = self.interface_addresses.iter().all(is_private);
+        let has_interface = connections.any(|connection| {
+            self.is_on_interface(connection)
+                && (is_interface_private
+                    || connection.get_address().is_some_and(|one| !is_private(&one)))
+        });
+        let addresses = self.select_own_addresses(&self.list_observations(), None, has_interface);
         find_peer(&mut self.peers, link)?.seal_beacon(now, &addresses, &mut self.context)
     }
 
@@ -307,6 +327,39 @@ impl Links {
         }
     }
 
+    /// `recipient_view` is as for [`select_addresses`].
+    fn select_own_addresses(
+        &self,
+        observations: &[Observation],
+        recipient_view: Option<IpAddr>,
+        has_interface: bool,
+    ) -> Vec<SocketAddr> {
+        if self.context.proxy.is_some() {
+            return select_addresses(&[], None, None, &self.local_addresses);
+        }
+        let interface = self.interface_addresses.iter().filter(|_| has_interface);
+        let local: Vec<_> = self.local_addresses.iter().chain(interface).copied().collect();
+        select_addresses(observations, recipient_view, self.mapped_address, &local)
+    }
+
+    /// Returns whether the friend's packets arrive at an address of [`Self::set_interface_addresses`].
+    fn is_on_interface(&self, connection: &Connection) -> bool {
+        let ip = connection.arrival_ip.or(connection.observed_address.map(|address| address.ip()));
+        self.interface_addresses.iter().any(|address| Some(address.ip()) == ip)
+    }
+
+    fn list_observations(&self) -> Vec<Observation> {
+        let connections = self.peers.iter().filter_map(|peer| peer.connection.as_ref());
+        connections
+            .filter_map(|connection| {
+                let observed =
+                    connection.observed_address.filter(|address| !address.ip().is_unspecified())?;
+                let is_trusted = self.trusted_links.contains(&connection.link);
+                Some(Observation { observer: connection.get_address()?, observed, is_trusted })
+            })
+            .collect()
+    }
+
     fn find_next_event(&self) -> Option<usize> {
         let is_paused = |link| self.paused_links.contains(&link);
         self.context.events.iter().position(|event| !event.get_link().is_some_and(is_paused))
@@ -335,6 +388,15 @@ impl Links {
         };
         iter_unpaused(&mut self.peers, &self.paused_links).flat_map(get_timeouts).flatten().min()
     }
+}
+
+/// Returns whether a dial to `ip` is answered from `ip`, and not from the address that the system
+/// chooses. That is needed only among several addresses, and must not reveal one that a VPN hides.
+fn may_answer_from(ip: IpAddr, interface_addresses: &[SocketAddr]) -> bool {
+    let ips = interface_addresses.iter().map(SocketAddr::ip);
+    ip.is_loopback()
+        || (ips.clone().any(|other| other == ip)
+            && ips.clone().any(|other| other != ip && other.is_ipv4() == ip.is_ipv4()))
 }
 
 fn iter_unpaused<'a>(

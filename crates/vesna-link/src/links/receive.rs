@@ -1,16 +1,18 @@
 //! The first half of an iteration: reading the socket, and the periodic work.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::Ipv4Addr;
 use std::time::Instant;
 
-use super::{Links, iter_unpaused};
+use super::{Links, iter_unpaused, may_answer_from};
 use crate::congestion::rate::EPOCH;
 use crate::event::{Event, Transport};
 use crate::io::socket::{ReceivedBatch, Socket, TcpMode};
 use crate::links::download_limit::{DIVISION_INTERVAL, divide_limit};
-use crate::peer::Peer;
-use crate::transport::carrier::count_udp_bytes;
+use crate::peer::{Arrival, Peer};
+use crate::transport::carrier::get_udp_header_len;
+use crate::transport::quic::session::Reception;
 use crate::transport::signal::Signal;
 
 /// An iteration stops reading after this many bytes or calls, so that a flood of datagrams cannot
@@ -25,6 +27,7 @@ impl Links {
     /// Reads the socket and runs the timers. Follow it with [`Links::poll_event`].
     pub fn receive(&mut self, now: Instant, socket: &mut impl Socket) -> io::Result<()> {
         self.context.packet_pool.rewind();
+        self.context.uplink.pay_handshakes(now);
         let (mut batch_count, mut len) = (0, 0);
         for _ in 0..MAX_ITERATION_READ_COUNT {
             self.context.is_iteration_due = socket.receive(&mut |batch| {
@@ -41,6 +44,7 @@ impl Links {
         for peer in iter_unpaused(&mut self.peers, &self.paused_links) {
             peer.advance(now, socket, &mut self.context);
         }
+        self.start_due_dials(now, socket);
         let is_topology_changed = std::mem::take(&mut self.context.is_topology_changed);
         if is_topology_changed {
             self.advertise_addresses();
@@ -57,6 +61,31 @@ impl Links {
         }
         self.report_rates();
         Ok(())
+    }
+
+    /// Under an upload limit, one UDP dial starts at a time, and the friend that has waited longest
+    /// is next.
+    fn start_due_dials(&mut self, now: Instant, socket: &mut impl Socket) {
+        let context = &mut self.context;
+        let is_limited = context.uplink.handshakes.is_limited();
+        let mut next = None;
+        for peer in iter_unpaused(&mut self.peers, &self.paused_links) {
+            let udp_time = peer.get_dial_time(Transport::Udp, context).filter(|&time| time <= now);
+            if !is_limited {
+                peer.start_due_dial(now, Transport::Udp, socket, context);
+            }
+            peer.start_due_dial(now, Transport::Tcp, socket, context);
+            if let Some(time) = udp_time.filter(|_| is_limited)
+                && next.as_ref().is_none_or(|(earliest, _)| time < *earliest)
+            {
+                next = Some((time, peer));
+            }
+        }
+        if let Some((_, peer)) =
+            next.filter(|_| context.uplink.handshakes.get_dial_time().is_none())
+        {
+            peer.start_due_dial(now, Transport::Udp, socket, context);
+        }
     }
 
     fn advance_tcp(&mut self, now: Instant, socket: &mut impl Socket) {
@@ -79,7 +108,7 @@ impl Links {
     }
 
     fn handle_batch(&mut self, batch: ReceivedBatch<'_>) {
-        let ReceivedBatch { source, contents, segment_len, arrival_time: time } = batch;
+        let ReceivedBatch { source, local_ip, contents, segment_len, arrival_time: time } = batch;
         let Self { peers, context, .. } = self;
         if context.proxy.is_some() {
             // An answer would bypass the proxy.
@@ -90,25 +119,38 @@ impl Links {
                 .as_ref()
                 .is_some_and(|connection| connection.get_address() == Some(source))
         });
+        let answer_ip = local_ip.filter(|&ip| may_answer_from(ip, &self.interface_addresses));
+        let arrival = Arrival { time, source, local_ip, answer_ip };
         for datagram in contents.chunks_mut(segment_len) {
-            expected_index = expected_index
-                .into_iter()
-                .chain(0..peers.len())
-                .find(|&index| peers[index].handle_datagram(time, source, datagram, context));
-            if let Some(index) = expected_index {
-                let ip_len = count_udp_bytes(source, datagram.len(), segment_len) as u64;
+            let result = expected_index.into_iter().chain(0..peers.len()).find_map(|index| {
+                Some((index, peers[index].handle_datagram(arrival, datagram, context)?))
+            });
+            expected_index = result.map(|(index, _)| index);
+            if let Some((index, Reception::Fresh { len, datagram_count })) = result {
+                let ip_len = (len + datagram_count * get_udp_header_len(source)) as u64;
                 peers[index].received_bytes += ip_len;
                 context.stats.received_bytes += ip_len;
                 if let Some(connection) = &mut peers[index].connection {
-                    connection.receive_rate.record_packet(time, datagram.len());
+                    connection.receive_rate.record_packet(time, len);
                 }
             }
         }
     }
 
     fn advertise_addresses(&mut self) {
-        let own = self.get_own_addresses();
-        for connection in self.peers.iter_mut().filter_map(|peer| peer.connection.as_mut()) {
+        let observations = self.list_observations();
+        // Most friends observe the same address.
+        let mut selections = HashMap::new();
+        for index in 0..self.peers.len() {
+            let Some(connection) = &self.peers[index].connection else { continue };
+            let view = connection
+                .observed_address
+                .map_or(Ipv4Addr::UNSPECIFIED.into(), |address| address.ip());
+            let has_interface = self.is_on_interface(connection);
+            let own = (selections.entry((view, has_interface))).or_insert_with(|| {
+                self.select_own_addresses(&observations, Some(view), has_interface)
+            });
+            let Some(connection) = &mut self.peers[index].connection else { continue };
             let observed = connection.get_address().unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into());
             let signal = Signal::Addresses { observed, own: own.clone() };
             if connection.advertisement.as_ref() != Some(&signal) {

@@ -122,7 +122,10 @@ fn a_dial_of_wire_version_1_is_reported() {
     let mut contents = Vec::new();
     keys.seal(&[1], 100, &mut other.links.context.rng, &mut contents);
     let destination = node.socket.get_local_address();
-    other.socket.send(&SendBatch { destination, contents: &contents, segment_len: 100 }).unwrap();
+    other
+        .socket
+        .send(&SendBatch { destination, local_ip: None, contents: &contents, segment_len: 100 })
+        .unwrap();
     wait_for_reasons(now, &mut [node], &[Some(OfflineReason::FriendOutdated)]);
 }
 
@@ -146,6 +149,7 @@ fn the_highest_common_version_is_selected() {
             received_serial: 0,
             instance: 0,
             is_udp_throttled: false,
+            can_reassemble: false,
             secret: None,
         };
         assert_eq!(hello.select_version(&(2..=3)), Ok(expected));

@@ -6,10 +6,10 @@
 //!
 //! Each `Hello` has its sender's range of wire versions, and the highest common one is used.
 //!
-//! A dial is answered only if its serial number is above all earlier ones from that friend, and
-//! only at the address that delivered it first. A replay therefore meets silence.
+//! A dial is answered only if its [serial number](crate::friend::serials) is new, and only at the
+//! address that delivered it first. A replay therefore meets silence.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Instant;
 
 use rand::RngExt;
@@ -30,7 +30,7 @@ use crate::transport::quic::framing::SIGNAL_STREAM;
 use crate::transport::quic::session::{Dial, Session};
 use crate::transport::signal::{Hello, Signal};
 use crate::transport::tcp::group::StreamGroup;
-use crate::transport::tcp::stream::Route;
+use crate::transport::tcp::stream::{Route, STALL_TIMEOUT};
 use crate::transport::tcp::tls::OuterTls;
 
 /// The most addresses kept from beacons, name lookups and the friend's dials.
@@ -60,7 +60,10 @@ impl Peer {
     }
 
     pub(crate) fn get_dial_timeout(&mut self, context: &Context) -> Option<Instant> {
-        let dial_times = Transport::ALL.map(|transport| self.get_dial_time(transport, context));
+        let [udp_time, tcp_time] =
+            Transport::ALL.map(|transport| self.get_dial_time(transport, context));
+        let dial_times =
+            [udp_time.and(udp_time.max(context.uplink.handshakes.get_dial_time())), tcp_time];
         let handshake_times = self.handshakes.iter_mut().map(Handshake::get_timeout);
         handshake_times.chain(dial_times.into_iter().flatten()).min()
     }
@@ -71,9 +74,10 @@ impl Peer {
         socket: &mut dyn Socket,
         context: &mut Context,
     ) {
-        for Handshake { session, .. } in &mut self.handshakes {
+        for Handshake { session, is_dialer, .. } in &mut self.handshakes {
+            let class = Class::Handshake { is_dialer: *is_dialer };
             session.write_stream(SIGNAL_STREAM, usize::MAX);
-            session.send_packets(now, usize::MAX, Class::Priority, socket, context);
+            session.send_packets(now, usize::MAX, class, socket, context);
         }
     }
 
@@ -100,33 +104,31 @@ impl Peer {
         is_changed
     }
 
-    pub(super) fn start_due_dials(
+    pub(crate) fn start_due_dial(
         &mut self,
         now: Instant,
+        transport: Transport,
         socket: &mut dyn Socket,
         context: &mut Context,
     ) {
-        for transport in Transport::ALL {
-            if self.get_dial_time(transport, context).is_none_or(|time| now < time) {
-                continue;
-            }
-            if transport == Transport::Tcp
-                && context.handshake_stream_count >= MAX_DIAL_STREAM_COUNT
-            {
-                // A random delay gives every friend the same chance.
-                self.schedule.postpone_tcp(now + DIAL_TIMEOUT.mul_f64(context.rng.random()));
-                continue;
-            }
-            self.schedule.record_dial(now, transport, context.is_metered);
-            self.start_dial(now, transport, socket, context);
+        if self.get_dial_time(transport, context).is_none_or(|time| now < time) {
+            return;
         }
+        if transport == Transport::Tcp && context.handshake_stream_count >= MAX_DIAL_STREAM_COUNT {
+            // A random delay gives every friend the same chance.
+            return self.schedule.postpone_tcp(now + DIAL_TIMEOUT.mul_f64(context.rng.random()));
+        }
+        self.schedule.record_dial(now, transport, context.is_metered);
+        self.start_dial(now, transport, socket, context);
     }
 
     /// Returns whether the friend's dial with `serial` is no replay, and may be answered.
-    pub(super) fn is_new_dial(&self, serial: u64) -> bool {
+    pub(super) fn is_new_dial(&self, now: Instant, serial: u64, context: &Context) -> bool {
         let has_chosen =
             self.friend.is_inviter && self.handshakes.iter().any(|handshake| handshake.is_verified);
-        self.friend.is_new_serial(serial) && !has_chosen
+        self.friend.is_new_serial(serial, context.get_unix_micros(now))
+            && !has_chosen
+            && context.uplink.handshakes.may_answer()
     }
 
     /// Answers the dial with `serial`, for which [`Self::is_new_dial`] holds.
@@ -135,10 +137,10 @@ impl Peer {
         time: Instant,
         secret: &Secret,
         serial: u64,
-        carrier: Carrier,
+        (carrier, local_ip): (Carrier, Option<IpAddr>),
         context: &mut Context,
     ) {
-        self.friend.record_serial(serial);
+        self.friend.record_serial(serial, context.get_unix_micros(time));
         self.report_change(false, context);
         if let Some(source) = carrier.get_udp_address() {
             if self.has_handshake(Transport::Udp, false) {
@@ -146,7 +148,7 @@ impl Peer {
             }
             self.store_candidates([source].into_iter());
         }
-        self.start_handshake(time, (secret, serial, false), carrier, context);
+        self.start_handshake(time, (secret, serial, false), carrier, context).local_ip = local_ip;
     }
 
     pub(super) fn advance_handshakes(&mut self, now: Instant, context: &mut Context) {
@@ -154,7 +156,7 @@ impl Peer {
             let was_verified = handshake.is_verified;
             match self.advance_handshake(now, &mut handshake, context) {
                 Ok(Some((hello, version))) => {
-                    return self.connect(now, *handshake.session, hello, version, context);
+                    return self.connect(now, handshake, hello, version, context);
                 }
                 Ok(None) if self.friend.is_inviter && handshake.is_verified && !was_verified => {
                     self.send_hello(now, &mut handshake.session, context);
@@ -171,10 +173,15 @@ impl Peer {
         }
     }
 
-    fn get_dial_time(&self, transport: Transport, context: &Context) -> Option<Instant> {
+    /// Returns when `transport` is due, whether or not the upload limit has room for it then.
+    pub(crate) fn get_dial_time(&self, transport: Transport, context: &Context) -> Option<Instant> {
+        let is_blocking = |handshake: &Handshake| {
+            let is_same = handshake.is_dialer && handshake.get_transport() == transport;
+            handshake.is_verified
+                || (is_same && (transport == Transport::Udp || handshake.has_reply))
+        };
         let is_allowed = (transport == Transport::Tcp || context.proxy.is_none())
-            && !self.has_handshake(transport, true)
-            && !self.handshakes.iter().any(|handshake| handshake.is_verified);
+            && !self.handshakes.iter().any(is_blocking);
         self.schedule.get_dial_time(transport).filter(|_| is_allowed)
     }
 
@@ -192,13 +199,18 @@ impl Peer {
         socket: &mut dyn Socket,
         context: &mut Context,
     ) -> Option<()> {
+        let routes = match transport {
+            Transport::Udp => Vec::new(),
+            Transport::Tcp => {
+                Some(self.list_due_routes(now, context)).filter(|all| !all.is_empty())?
+            }
+        };
         let secret = self.keys.select_dial_secret(transport)?;
         let serial = self.take_serial(now, context);
         let carrier = match transport {
             Transport::Udp => self.create_udp_carrier(context)?,
             Transport::Tcp => {
-                let (routes, tls) =
-                    (self.list_routes(context), OuterTls::new(&secret, self.friend.is_inviter));
+                let tls = OuterTls::new(&secret, self.friend.is_inviter);
                 let group =
                     StreamGroup::connect(now, routes, (tls, serial), socket, &mut context.rng)?;
                 context.handshake_stream_count += group.count_streams();
@@ -206,6 +218,7 @@ impl Peer {
             }
         };
         self.start_handshake(now, (&secret, serial, true), carrier, context);
+        context.events.push_back(Event::FriendDialed(Box::new(self.friend.clone())));
         Some(())
     }
 
@@ -218,6 +231,19 @@ impl Peer {
         }
         let addresses = self.list_candidates();
         (!addresses.is_empty()).then_some(Carrier::Udp(addresses))
+    }
+
+    /// Leaves out the routes on which an earlier dial is waiting. A proxy may wait for a minute, and is
+    /// asked again meanwhile if there are descriptors to spare.
+    fn list_due_routes(&self, now: Instant, context: &Context) -> Vec<Route> {
+        let is_crowded = context.handshake_stream_count >= MAX_DIAL_STREAM_COUNT / 2;
+        let mut routes = self.list_routes(context);
+        routes.retain(|route| {
+            (self.handshakes.iter())
+                .filter_map(|handshake| handshake.get_wait_duration(now, route))
+                .all(|duration| duration >= STALL_TIMEOUT && !is_crowded)
+        });
+        routes
     }
 
     fn list_routes(&self, context: &Context) -> Vec<Route> {
@@ -236,20 +262,22 @@ impl Peer {
         }
     }
 
-    /// Replaces the handshake that has the same transport and direction.
+    /// Replaces the handshake that has the same transport and direction, unless that is a TCP dial.
     fn start_handshake(
         &mut self,
         now: Instant,
         (secret, serial, is_dialer): (&Secret, u64, bool),
         carrier: Carrier,
         context: &mut Context,
-    ) {
+    ) -> &mut Session {
         let Friend { fingerprint, is_inviter, .. } = self.friend;
         let dial = Dial { secret, fingerprint, serial, is_inviter, is_dialer };
         let kind = (carrier.get_transport(), is_dialer);
-        self.handshakes.retain(|other| (other.get_transport(), other.is_dialer) != kind);
+        self.handshakes.retain(|other| {
+            kind == (Transport::Tcp, true) || (other.get_transport(), other.is_dialer) != kind
+        });
         let is_eager = self.schedule.is_eager(now);
-        self.handshakes.push(Handshake::new(now, dial, carrier, is_eager, context));
+        &mut self.handshakes.push_mut(Handshake::new(now, dial, carrier, is_eager, context)).session
     }
 
     /// Returns the friend's `Hello` and the wire version, once that has arrived.
@@ -266,7 +294,8 @@ impl Peer {
             };
             if self.friend.fingerprint.is_none() {
                 self.friend.fingerprint = Some(actual);
-                self.report_new_keys(context);
+                self.keys.update(&self.friend);
+                self.report_change(true, context);
             } else if self.friend.fingerprint != Some(actual) {
                 // The handshake started while the invite was open, and another has won.
                 return Err(OfflineReason::WrongIdentity);
@@ -294,6 +323,7 @@ impl Peer {
             received_serial: friend.received_serial,
             instance: context.instance,
             is_udp_throttled: self.schedule.is_udp_throttled,
+            can_reassemble: true,
             secret: friend
                 .secret
                 .clone()
@@ -304,7 +334,7 @@ impl Peer {
     fn connect(
         &mut self,
         now: Instant,
-        mut session: Session,
+        Handshake { mut session, is_dialer, .. }: Handshake,
         hello: Hello,
         version: u8,
         context: &mut Context,
@@ -317,37 +347,32 @@ impl Peer {
         self.disconnect(now, OfflineReason::NoReply, context);
         let friend = &mut self.friend;
         friend.secret = friend.secret.take().or(hello.secret);
-        if friend.secret.is_some() && friend.invite_secret.take().is_some() {
-            // Anyone who saw the code could have raised these, and its packets are void now.
-            (friend.received_serial, friend.received_beacon_serial) = (hello.sent_serial, 0);
-            friend.previous_epoch_serial = None;
-            (friend.invite_key, friend.invite_expiry_time) = (None, None);
-            self.report_new_keys(context);
-        } else {
-            friend.record_serial(hello.sent_serial);
+        let is_first = friend.secret.is_some() && friend.invite_expiry_time.is_some();
+        if is_first {
+            friend.complete_invite();
+            self.keys.update(friend);
+        } else if !is_dialer {
+            // The friend may be taking our dials for replays.
             friend.sent_serial = friend.sent_serial.max(hello.received_serial);
         }
+        friend.record_serial(hello.sent_serial, context.get_unix_micros(now));
+        friend.record_beacon_serial(hello.sent_serial, context.get_unix_micros(now));
         if !self.friend.is_inviter {
             self.send_hello(now, &mut session, context);
         }
-        self.friend.received_beacon_serial =
-            self.friend.received_beacon_serial.max(hello.sent_serial);
         let transport = session.carrier.get_transport();
         self.schedule.is_udp_throttled |= hello.is_udp_throttled;
         self.schedule.record_up(now, transport);
-        self.connection = Some(Box::new(Connection::new(now, self.link, session)));
+        self.connection =
+            Some(Box::new(Connection::new(now, self.link, *session, hello.can_reassemble)));
         self.instance = hello.instance;
         self.candidates.clear();
         (self.download_share, self.reported_rate) = (DownloadShare::default(), 0);
-        self.learn_addresses(None, context);
-        self.report_change(false, context);
+        self.store_addresses(None);
+        context.is_topology_changed = true;
+        self.report_change(is_first, context);
         tracing::debug!(?transport, version, "link up");
         context.events.push_back(Event::Up(self.link));
-    }
-
-    fn report_new_keys(&mut self, context: &mut Context) {
-        self.keys.update(&self.friend);
-        self.report_change(true, context);
     }
 
     fn list_candidates(&self) -> Vec<SocketAddr> {

@@ -8,8 +8,8 @@ use crate::context::Context;
 use crate::event::{OfflineReason, Transport};
 use crate::transport::carrier::Carrier;
 use crate::transport::quic::envelope::{Envelope, HandshakePacket};
-use crate::transport::quic::session::{Dial, Session};
-use crate::transport::tcp::stream::{PROXY_TIMEOUT, STALL_TIMEOUT};
+use crate::transport::quic::session::{Dial, Reception, Session};
+use crate::transport::tcp::stream::{PROXY_TIMEOUT, Route, STALL_TIMEOUT};
 
 /// A handshake that has had a reply ends after this long without progress.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(4);
@@ -22,6 +22,7 @@ pub(super) struct Handshake {
     pub(super) is_verified: bool,
     /// Whether QUIC's timers run.
     is_retransmitting: bool,
+    start_time: Instant,
     expiry_time: Instant,
 }
 
@@ -45,7 +46,8 @@ impl Handshake {
             is_dialer: dial.is_dialer,
             has_reply: !dial.is_dialer,
             is_verified: false,
-            is_retransmitting: is_eager && is_udp,
+            is_retransmitting: is_eager && is_udp && context.uplink.may_repeat_dials(),
+            start_time: now,
             expiry_time: now + timeout,
         }
     }
@@ -60,58 +62,75 @@ impl Handshake {
         quic_time.into_iter().chain(tcp_time).fold(self.expiry_time, Instant::min)
     }
 
-    /// Returns whether `datagram` is a masked packet of this handshake.
+    /// Returns for how long this TCP dial has been waiting on `route`, if it still is.
+    pub(super) fn get_wait_duration(&self, now: Instant, route: &Route) -> Option<Duration> {
+        let Carrier::Tcp(group) = &self.session.carrier else { return None };
+        group.has_route(route).then(|| now - self.start_time)
+    }
+
+    /// Returns `None` unless `datagram` is a masked packet of this handshake.
     pub(super) fn handle_masked(
         &mut self,
         time: Instant,
         datagram: &mut [u8],
         context: &mut Context,
-    ) -> bool {
-        let Some(trailer) = self.session.handle_masked(time, datagram, context) else {
-            return false;
-        };
+    ) -> Option<Reception> {
+        let trailer = self.session.handle_masked(time, datagram, context)?;
         if let Some(trailer) = trailer {
             self.session.delays.record_arrival(time, trailer);
         }
-        true
+        Some(Reception::for_datagram(datagram, trailer.is_some()))
     }
 
+    /// Returns `None` unless `packet` belongs to this handshake.
     pub(super) fn handle_udp_packet(
         &mut self,
         time: Instant,
         source: SocketAddr,
         packet: HandshakePacket<'_>,
-    ) {
-        if self.handle_packet(time, packet) {
+        context: &mut Context,
+    ) -> Option<Reception> {
+        let had_reply = self.has_reply;
+        let reception = self.handle_packet(time, packet, context)?;
+        if self.has_reply && !had_reply {
             self.session.carrier = Carrier::Udp(vec![source]);
         }
+        Some(reception)
     }
 
-    /// Returns whether `packet` completed the first reply to our dial.
-    pub(super) fn handle_packet(&mut self, time: Instant, packet: HandshakePacket<'_>) -> bool {
-        if !self.session.sealer.is_addressee(&packet)
-            || !self.session.handle_fragment(time, packet.fragment)
-        {
-            return false;
+    fn handle_packet(
+        &mut self,
+        time: Instant,
+        packet: HandshakePacket<'_>,
+        context: &mut Context,
+    ) -> Option<Reception> {
+        if !self.session.sealer.is_addressee(&packet) {
+            return None;
         }
-        (self.expiry_time, self.is_retransmitting) = (time + PROGRESS_TIMEOUT, true);
-        !std::mem::replace(&mut self.has_reply, true)
+        let (reception, _) = self.session.handle_fragment(time, packet.fragment, context);
+        if let Reception::Fresh { .. } = reception {
+            (self.expiry_time, self.is_retransmitting) = (time + PROGRESS_TIMEOUT, true);
+            self.has_reply = true;
+        }
+        Some(reception)
     }
 
     /// Reads the handshake's TCP connections, if it has any.
     pub(super) fn receive_tcp(&mut self, now: Instant, context: &mut Context) {
         let inputs = self.session.receive_tcp(now, context);
         for (index, datagrams) in inputs.into_iter().enumerate() {
-            let (mut is_first_reply, mut buffer) = (false, Vec::new());
+            let (had_reply, mut buffer) = (self.has_reply, Vec::new());
             for mut datagram in datagrams {
-                if !self.handle_masked(now, &mut datagram, context)
+                if self.handle_masked(now, &mut datagram, context).is_none()
                     && let Some(Envelope::Handshake(packet)) =
                         self.session.open_envelope(&datagram, &mut buffer)
                 {
-                    is_first_reply |= self.handle_packet(now, packet);
+                    self.handle_packet(now, packet, context);
                 }
             }
-            if let (true, Carrier::Tcp(group)) = (is_first_reply, &mut self.session.carrier) {
+            if let (true, Carrier::Tcp(group)) =
+                (self.has_reply && !had_reply, &mut self.session.carrier)
+            {
                 return group.select_stream(index);
             }
         }

@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::event::{Event, LinkStatus, OfflineReason};
 use crate::friend::own_addresses::is_dialable;
 use crate::friend::record::Friend;
+use crate::friend::serials::get_next_serial;
 use crate::io::socket::Socket;
 use crate::links::download_limit::DownloadShare;
 use crate::transport::connection::Connection;
@@ -23,6 +24,7 @@ use crate::transport::signal::Signal;
 
 use handshake::Handshake;
 use keys::{Keyring, OpenedBeacon};
+pub(crate) use receive::Arrival;
 use schedule::DialSchedule;
 
 /// Longer than the longest pause between a friend's dials.
@@ -33,7 +35,7 @@ pub(crate) struct Peer {
     pub(crate) friend: Friend,
     keys: Keyring,
     schedule: DialSchedule,
-    /// At most one for each transport and direction.
+    /// At most one for each transport and direction, except for TCP dials that have had no reply.
     handshakes: Vec<Handshake>,
     /// Addresses that are not stored, newest first.
     candidates: Vec<SocketAddr>,
@@ -102,7 +104,6 @@ impl Peer {
             }
             self.disconnect(now, reason, context);
         }
-        self.start_due_dials(now, socket, context);
     }
 
     /// Drops the connection and the handshakes without sending anything, and dials again.
@@ -152,10 +153,9 @@ impl Peer {
             return false;
         };
         if let Some(serial) = serial {
-            if serial <= self.friend.received_beacon_serial {
+            if !self.friend.record_beacon_serial(serial, context.get_unix_micros(now)) {
                 return false;
             }
-            self.friend.received_beacon_serial = serial;
             self.report_change(false, context);
         }
         self.store_candidates(addresses.into_iter().filter(is_dialable));
@@ -196,20 +196,26 @@ impl Peer {
         Ok(())
     }
 
-    /// Stores the connection's address, followed by those that the friend has advertised.
     fn learn_addresses(&mut self, advertised: Option<Vec<SocketAddr>>, context: &mut Context) {
-        let Some(connection) = &self.connection else { return };
+        context.is_topology_changed = true;
+        if self.store_addresses(advertised) {
+            self.report_change(false, context);
+        }
+    }
+
+    /// Stores the connection's address, followed by those that the friend has advertised. Returns
+    /// whether that changed the record.
+    fn store_addresses(&mut self, advertised: Option<Vec<SocketAddr>>) -> bool {
+        let Some(connection) = &self.connection else { return false };
         let old = &self.friend.learned_addresses;
         let current = connection.get_address().filter(is_dialable).or(old.first().copied());
         let others = advertised.unwrap_or_else(|| old.iter().skip(1).copied().collect());
         let others =
             others.into_iter().filter(|address| Some(*address) != current && is_dialable(address));
         let addresses: Vec<_> = current.into_iter().chain(others).collect();
-        context.is_topology_changed = true;
-        if addresses != *old {
-            self.friend.learned_addresses = addresses;
-            self.report_change(false, context);
-        }
+        let is_changed = addresses != *old;
+        self.friend.learned_addresses = addresses;
+        is_changed
     }
 
     /// An unanswered dial says less than any other evidence, so it replaces only old evidence.
@@ -226,7 +232,8 @@ impl Peer {
     }
 
     fn take_serial(&mut self, now: Instant, context: &Context) -> u64 {
-        self.friend.sent_serial = context.get_next_serial(now, self.friend.sent_serial);
+        self.friend.sent_serial =
+            get_next_serial(self.friend.sent_serial, context.get_unix_micros(now));
         self.friend.sent_serial
     }
 

@@ -1,53 +1,60 @@
 //! Assigning a friend's datagrams to its connection and its handshakes.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Instant;
 
 use vesna_proto::wire::DecodeError;
 
 use super::Peer;
+use crate::congestion::delay::Trailer;
 use crate::context::Context;
 use crate::event::{OfflineReason, Transport};
 use crate::friend::identity::Secret;
 use crate::transport::carrier::Carrier;
 use crate::transport::quic::envelope::{ENVELOPE_VERSION, Envelope};
+use crate::transport::quic::session::Reception;
 use crate::transport::tcp::group::StreamGroup;
 use crate::transport::tcp::listener::UnclaimedStream;
 use crate::transport::tcp::tls::OuterTls;
 use crate::transport::tcp::token::Token;
 
+/// When and how a UDP datagram arrived.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    pub(crate) time: Instant,
+    pub(crate) source: SocketAddr,
+    /// The address of this machine that it was sent to, if that is known.
+    pub(crate) local_ip: Option<IpAddr>,
+    /// `local_ip`, if an answer must leave from there and the system may choose another address.
+    pub(crate) answer_ip: Option<IpAddr>,
+}
+
 impl Peer {
-    /// Returns whether the UDP `datagram` is from this friend.
+    /// Returns `None` unless the UDP `datagram` is from this friend.
     pub(crate) fn handle_datagram(
         &mut self,
-        time: Instant,
-        source: SocketAddr,
+        arrival: Arrival,
         datagram: &mut [u8],
         context: &mut Context,
-    ) -> bool {
+    ) -> Option<Reception> {
+        let time = arrival.time;
         if let Some(connection) = &mut self.connection
             && connection.get_transport() == Transport::Udp
             && let Some(trailer) = connection.session.handle_masked(time, datagram, context)
         {
-            if let Some(trailer) = trailer {
-                connection.handle_trailer(time, trailer, context);
-                if connection.follow_source(time, source, trailer.send_stamp) {
-                    self.learn_addresses(None, context);
-                }
-            }
-            return true;
+            self.handle_trailer(arrival, trailer, context);
+            return Some(Reception::for_datagram(datagram, trailer.is_some()));
         }
-        let mut handshakes = self.handshakes.iter_mut();
-        if handshakes.any(|handshake| {
-            handshake.get_transport() == Transport::Udp
-                && handshake.handle_masked(time, datagram, context)
-        }) {
-            return true;
+        let reception = (self.handshakes.iter_mut())
+            .filter(|handshake| handshake.get_transport() == Transport::Udp)
+            .find_map(|handshake| handshake.handle_masked(time, datagram, context));
+        if reception.is_some() {
+            return reception;
         }
         let mut buffer = std::mem::take(&mut context.buffers[0]);
-        let is_sealed = self.handle_sealed(time, source, datagram, &mut buffer, context);
+        let reception = self.handle_sealed(arrival, datagram, &mut buffer, context);
         context.buffers[0] = buffer;
-        is_sealed
+        reception
     }
 
     /// Takes `stream` if it has a new token of this friend: that of a dial, or of a further
@@ -69,57 +76,75 @@ impl Peer {
         };
         let opened = self.keys.iter_accepted_secrets().find_map(open_token);
         match opened {
-            Some((Token { serial, stream_number: 0 }, tls, secret)) if self.is_new_dial(serial) => {
+            Some((Token { serial, stream_number: 0 }, tls, secret))
+                if self.is_new_dial(now, serial, context) =>
+            {
                 let group = StreamGroup::accept(now, stream, (tls, serial))?;
-                self.accept_dial(now, &secret, serial, Carrier::Tcp(group), context);
+                self.accept_dial(now, &secret, serial, (Carrier::Tcp(group), None), context);
                 None
             }
             _ => Some(stream),
         }
     }
 
-    /// Returns whether this friend sealed `datagram`.
+    fn handle_trailer(
+        &mut self,
+        arrival: Arrival,
+        trailer: Option<Trailer>,
+        context: &mut Context,
+    ) {
+        let Arrival { time, source, local_ip, answer_ip } = arrival;
+        if let (Some(connection), Some(trailer)) = (&mut self.connection, trailer) {
+            connection.handle_trailer(time, trailer, context);
+            // A change alone is sent with the next advertisement, since it may come with each packet.
+            context.is_topology_changed |= connection.arrival_ip.is_none() && local_ip.is_some();
+            connection.arrival_ip = local_ip;
+            if connection.follow_source(time, (source, answer_ip), trailer.send_stamp) {
+                self.learn_addresses(None, context);
+            }
+        }
+    }
+
+    /// Returns `None` unless this friend sealed `datagram`.
     fn handle_sealed(
         &mut self,
-        time: Instant,
-        source: SocketAddr,
+        arrival: Arrival,
         datagram: &[u8],
         buffer: &mut Vec<u8>,
         context: &mut Context,
-    ) -> bool {
+    ) -> Option<Reception> {
+        let Arrival { time, source, answer_ip, .. } = arrival;
         // A first connection keeps the invite's keys after the record has dropped them.
         if let Some(connection) = &mut self.connection
             && connection.get_transport() == Transport::Udp
-            && connection.handle_sealed(time, datagram, buffer)
+            && let Some((reception, trailer)) =
+                connection.handle_sealed(time, datagram, buffer, context)
         {
-            return true;
+            self.handle_trailer(arrival, trailer, context);
+            return Some(reception);
         }
-        let Some((secret, is_dial_allowed)) = self.keys.open_datagram(datagram, buffer) else {
-            return false;
-        };
+        let (secret, is_dial_allowed) = self.keys.open_datagram(datagram, buffer)?;
+        let mut reception = None;
         match Envelope::decode(buffer) {
             Ok(Envelope::Handshake(packet)) => {
-                if is_dial_allowed && packet.is_from_dialer && self.is_new_dial(packet.serial) {
-                    self.accept_dial(
-                        time,
-                        &secret,
-                        packet.serial,
-                        Carrier::Udp(vec![source]),
-                        context,
-                    );
-                }
-                let handshakes = self.handshakes.iter_mut();
-                for handshake in
-                    handshakes.filter(|handshake| handshake.get_transport() == Transport::Udp)
+                if is_dial_allowed
+                    && packet.is_from_dialer
+                    && self.is_new_dial(time, packet.serial, context)
                 {
-                    handshake.handle_udp_packet(time, source, packet);
+                    let carrier = (Carrier::Udp(vec![source]), answer_ip);
+                    self.accept_dial(time, &secret, packet.serial, carrier, context);
                 }
+                reception = (self.handshakes.iter_mut())
+                    .filter(|handshake| handshake.get_transport() == Transport::Udp)
+                    .find_map(|handshake| {
+                        handshake.handle_udp_packet(time, source, packet, context)
+                    });
             }
             Err(DecodeError::UnsupportedVersion(..ENVELOPE_VERSION)) => {
                 self.set_offline_reason(time, OfflineReason::FriendOutdated)
             }
             Ok(Envelope::Probe { .. }) | Err(_) => {}
         }
-        true
+        Some(reception.unwrap_or(Reception::Ignored))
     }
 }

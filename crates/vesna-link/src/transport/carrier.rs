@@ -1,7 +1,9 @@
 //! The transport boundary: what carries a session's datagrams.
 
-use std::net::SocketAddr;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
 
+use super::quic::envelope::MAX_SEALED_LEN;
 use super::tcp::group::StreamGroup;
 use super::tcp::stream::Route;
 use crate::context::Context;
@@ -20,6 +22,10 @@ pub(crate) enum Carrier {
 pub(crate) enum Class {
     Priority,
     Bulk,
+    /// As `Priority`, on a session that is not up yet.
+    Handshake {
+        is_dialer: bool,
+    },
 }
 
 impl Carrier {
@@ -85,26 +91,32 @@ impl Carrier {
     }
 
     /// Sends the datagrams of `segment_len` bytes in `contents`, charges the uplink, and returns
-    /// the IP bytes.
+    /// the IP bytes. `local_ip` is their source on UDP, and is dropped if it cannot be used.
     pub(crate) fn send(
         &mut self,
+        local_ip: &mut Option<IpAddr>,
         contents: &[u8],
         segment_len: usize,
         class: Class,
         socket: &mut dyn Socket,
         context: &mut Context,
     ) -> usize {
-        let mut ip_len = 0;
+        let (mut ip_len, mut unsent_len) = (0, 0);
         match self {
             _ if contents.is_empty() => {}
             Self::Udp(addresses) => {
                 for &destination in addresses.iter() {
-                    if let Err(error) =
-                        socket.send(&SendBatch { destination, contents, segment_len })
-                    {
-                        tracing::trace!(kind = %error.kind(), "failed to send a batch");
+                    let batch =
+                        SendBatch { destination, local_ip: *local_ip, contents, segment_len };
+                    match socket.send(&batch) {
+                        // A full socket buffer is loss on the line, which the pacers must see.
+                        Err(error) if error.kind() != io::ErrorKind::WouldBlock => {
+                            tracing::trace!(kind = %error.kind(), "failed to send a batch");
+                            unsent_len += count_udp_bytes(destination, contents.len(), segment_len);
+                            local_ip.take_if(|_| contents.len() <= MAX_SEALED_LEN);
+                        }
+                        _ => ip_len += count_udp_bytes(destination, contents.len(), segment_len),
                     }
-                    ip_len += count_udp_bytes(destination, contents.len(), segment_len);
                 }
             }
             Self::Tcp(group) => {
@@ -113,13 +125,23 @@ impl Carrier {
                 }
             }
         }
-        context.uplink.charge(ip_len);
         context.stats.sent_bytes += ip_len as u64;
-        ip_len
+        if let Class::Handshake { is_dialer } = class {
+            context.uplink.charge_handshake(ip_len, is_dialer);
+            return ip_len;
+        }
+        // A connection is paced even while its sends fail, or it would retransmit without pause.
+        context.uplink.charge(ip_len + unsent_len);
+        ip_len + unsent_len
     }
 }
 
 /// Returns the length of a batch with its IP and UDP headers.
-pub(crate) fn count_udp_bytes(address: SocketAddr, len: usize, segment_len: usize) -> usize {
-    len + len.div_ceil(segment_len) * if address.is_ipv4() { 28 } else { 48 }
+fn count_udp_bytes(address: SocketAddr, len: usize, segment_len: usize) -> usize {
+    len + len.div_ceil(segment_len) * get_udp_header_len(address)
+}
+
+/// Returns the length of the IP and UDP headers.
+pub(crate) fn get_udp_header_len(address: SocketAddr) -> usize {
+    if address.is_ipv4() { 28 } else { 48 }
 }

@@ -272,6 +272,31 @@ fn a_path_with_a_small_mtu_carries_bulk() {
 }
 
 #[test]
+fn a_path_below_the_minimum_mtu_of_quic_carries_every_lane() {
+    let lengths = [1200, 1100, 900];
+    for (max_datagram_len, lane) in
+        lengths.into_iter().flat_map(|len| Lane::ALL.map(|lane| (len, lane)))
+    {
+        // One message that is just too long for the path, and a transfer.
+        for (message_len, message_count) in [(max_datagram_len - 30, 1), (17_000, 60)] {
+            let mut network = Network::new(12, &[CLEAN_LINE; 2]);
+            let ends = network.add_friendship(0, 1);
+            network.run_for(if message_count == 1 { 5.0 } else { 0.0 });
+            network.max_datagram_len = max_datagram_len;
+            let expected = vec![(lane, vec![7; message_len]); message_count];
+            network.get_friend(ends[0]).outbox = expected.clone().into();
+            network.run_for(40.0);
+            let inbox = &network.get_friend(ends[1]).inbox;
+            let count = inbox.len();
+            assert!(
+                *inbox == expected,
+                "{max_datagram_len} bytes, {lane:?}: {count} of {message_count}"
+            );
+        }
+    }
+}
+
+#[test]
 fn a_restored_record_is_answered_whatever_the_clocks_have_said() {
     for (earlier_hours, restored_hours) in [(0, -24 * 365), (24 * 365, 0)] {
         let (mut network, ends) = connect_pair(15, CLEAN_LINE);

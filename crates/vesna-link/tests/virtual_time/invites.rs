@@ -87,6 +87,28 @@ fn a_crash_at_any_step_of_pairing_is_survived() {
 }
 
 #[test]
+fn expiry_at_any_step_of_pairing_voids_the_code_and_keeps_a_confirmed_friendship() {
+    let mut unconfirmed_count = 0;
+    for step in 0..20 {
+        let (mut network, inviter, invite) = start_network(2);
+        let ends = [inviter, accept_invite(&mut network, 1, &invite)];
+        network.run_for(0.01 * f64::from(step));
+        let [is_inviter_up, is_acceptor_up] = ends.map(|end| network.get_friend(end).is_up);
+        unconfirmed_count += usize::from(is_acceptor_up && !is_inviter_up);
+        for end in ends {
+            network.get_friend(end).record.expire_invite();
+            network.restart(end.node, 0);
+        }
+        network.run_for(10.0);
+        assert_eq!(network.get_friend(inviter).is_up, is_acceptor_up, "step {step}");
+        let latecomer = accept_invite(&mut network, 2, &invite);
+        network.run_for(10.0);
+        assert_eq!(network.nodes[2].links.get_status(latecomer.link).unwrap().received_bytes, 0);
+    }
+    assert!(unconfirmed_count > 0);
+}
+
+#[test]
 fn an_unreachable_inviter_dials_the_acceptor() {
     let (mut network, inviter, invite) = start_network(3);
     network.nodes[0].nat_mappings = Some(Vec::new());

@@ -1,12 +1,15 @@
 //! Tests of [`vesna_link::Links`] on emulated lines, in virtual time.
 #![allow(clippy::unwrap_used)]
 
+mod addresses;
 mod connections;
 mod invites;
+mod limits;
 mod metered;
 mod nat;
 mod network;
 mod rates;
+mod serials;
 mod silence;
 mod tcp;
 

@@ -23,7 +23,7 @@ fn capture_session(seed: u64, seconds: f64) -> (Network, [End; 2], Vec<Datagram>
 
 /// Sends `packets` from a stranger's address, and asserts that nothing goes to that address.
 #[track_caller]
-fn assert_no_reply(network: &mut Network, packets: &[Datagram]) {
+pub(crate) fn assert_no_reply(network: &mut Network, packets: &[Datagram]) {
     let source = SocketAddr::from(STRANGER);
     packets.iter().for_each(|packet| network.inject(Datagram { source, ..packet.clone() }));
     network.run_for(10.0);
@@ -104,6 +104,46 @@ fn replays_get_no_reply_and_change_nothing() {
     assert_no_reply(&mut network, &packets);
     assert_connected(&mut network, ends);
     assert_eq!(ends.map(|end| network.get_friend(end).up_count), [1, 1]);
+}
+
+#[test]
+fn replays_are_not_counted_as_traffic() {
+    // At the three times, the link has a handshake, a running probe and an idle connection.
+    for (seconds, is_restarted) in [(0.05, false), (0.2, false), (3.0, false), (3.0, true)] {
+        let (mut network, _, mut packets) = capture_session(2, seconds);
+        packets.retain(|packet| packet.source == network.nodes[0].socket.address);
+        network.nodes[0].is_running = false;
+        if is_restarted {
+            network.restart(1, 0);
+        }
+        let mut count_bytes = |round_count| {
+            for packet in packets.iter().cycle().take(round_count * packets.len()) {
+                network.inject(packet.clone());
+            }
+            network.run_for(0.2);
+            network.nodes[1].links.get_stats().received_bytes
+        };
+        // The first round delivers the packets that were under way.
+        assert_eq!(count_bytes(1), count_bytes(3), "after {seconds} s");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a recorded dial that never arrived gets a reply")]
+fn known_issue_recorded_dial_that_never_arrived_gets_one_reply() {
+    let mut network = Network::new(7, &[CLEAN_LINE; 2]);
+    network.add_friendship(0, 1);
+    (network.cuts, network.capture) = (vec![(0, 1), (1, 0)], Some(Vec::new()));
+    network.run_for(10.0);
+    let source = SocketAddr::from(STRANGER);
+    for packet in network.capture.replace(Vec::new()).unwrap() {
+        network.inject(Datagram { source, ..packet });
+    }
+    network.run_for(1.0);
+    assert!(
+        network.capture.unwrap().iter().all(|packet| packet.destination != source),
+        "known issue: a recorded dial that never arrived gets a reply"
+    );
 }
 
 #[test]

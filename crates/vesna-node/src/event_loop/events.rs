@@ -3,7 +3,7 @@
 use super::EventLoop;
 use crate::context::get_unix_time;
 use crate::documents::Document;
-use crate::friends::FriendAction;
+use crate::friends::{FriendAction, Friends};
 use crate::{CircuitBreak, Event};
 
 impl EventLoop {
@@ -66,9 +66,11 @@ impl EventLoop {
                         },
                     );
                 } else {
-                    context.save_later(Document::Friends);
+                    // Until it is stored, a restart would answer the friend's last dial again.
+                    Friends::save_now(context);
                 }
             }
+            LinkEvent::FriendDialed(friend) => drop(friends.update_link(*friend)),
             LinkEvent::ResolveHost { link, host, port } => {
                 reachability.resolve_host(link, host, port);
             }

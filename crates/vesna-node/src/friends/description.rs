@@ -118,7 +118,7 @@ pub enum ConnectionProblem {
     InviterUnreachable,
     #[error(
         "the friend's host name does not resolve; check the name and your DNS settings, and that \
-         `listen` is an address of the default route"
+         `listen` is an address of the default route; an onion name needs Tor as `proxy`"
     )]
     HostNotFound,
     #[error(
@@ -131,7 +131,10 @@ pub enum ConnectionProblem {
          network blocks UDP, a friend must open a port, and if it blocks their addresses, set `proxy`"
     )]
     NetworkUnreachable,
-    #[error("the friend closed the connection: their node was stopped, or they removed you")]
+    #[error(
+        "the friend closed the connection: their node was stopped, their monthly quota is used \
+ up, or they removed you"
+    )]
     Stopped,
     #[error(
         "the friend's packets arrive, but ours do not reach them; check the firewall at both ends"
@@ -297,7 +300,9 @@ impl Friends {
                 ConnectionProblem::Connecting
             }
             Some(OfflineReason::OneWay) => ConnectionProblem::OneWay,
-            _ if !state.is_established() => ConnectionProblem::InviterUnreachable,
+            _ if !state.is_established() && !state.record.is_inviter => {
+                ConnectionProblem::InviterUnreachable
+            }
             _ if self.count_friends() > 1 && self.count_online_friends() == 0 => {
                 ConnectionProblem::NetworkUnreachable
             }

@@ -34,16 +34,26 @@ pub(crate) struct FriendRecord {
     /// The share of this node's running time in which the link was up.
     #[serde(default)]
     pub(super) online_share: RunningMean,
+    /// The latest wall clock at which this node's invite was open, in Unix seconds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) invite_checked_at_unix_s: Option<u64>,
 }
 
 impl FriendRecord {
     pub(crate) fn new(name: String, is_inviter: bool, link: vesna_link::Friend) -> Self {
-        Self { name, is_inviter, link, is_held: false, online_share: RunningMean::default() }
+        Self {
+            name,
+            is_inviter,
+            link,
+            is_held: false,
+            online_share: RunningMean::default(),
+            invite_checked_at_unix_s: None,
+        }
     }
 }
 
 /// What is stored about identities. It outlives the choice between the two links of mutual invites.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Trust {
     pub(crate) entries: Vec<Fingerprint>,
     /// How many of the next new friends become entries. It only falls, and is 0 once the user has

@@ -13,6 +13,9 @@ use crate::error::friends::FriendError;
 /// Short, because a code stays in a messenger, where whoever reads it first can redeem it.
 const INVITE_LIFETIME_S: u64 = 24 * 60 * 60;
 
+/// A clock that has gone back by more than this no longer tells the age of an invite.
+const MAX_CLOCK_STEP_S: u64 = 10 * 60;
+
 const MAX_NAME_CHAR_COUNT: usize = 64;
 
 /// Every link costs search traffic, and a trial decryption for each packet from a stranger.
@@ -91,9 +94,61 @@ impl Friends {
         Ok(friend)
     }
 
+    /// Erases the secrets of the invites that have expired, so that no clock can open them again.
+    /// Returns whether there were any. [`Self::sync_links`] links those that can still connect.
+    pub(super) fn expire_invites(&mut self, context: &mut Context) -> bool {
+        let (unix_s, mut is_changed) = (get_unix_time(), false);
+        for state in &mut self.states {
+            let record = &mut state.record;
+            let checked_at = record.invite_checked_at_unix_s.take();
+            let expiry_time = record.link.get_invite_expiry_time();
+            let Some(expiry_time) = expiry_time.filter(|_| record.link.is_invite_open()) else {
+                continue;
+            };
+            // The expiry time of an accepted code is from the inviter's clock.
+            let checked_at = (record.is_inviter)
+                .then(|| checked_at.unwrap_or(expiry_time.saturating_sub(INVITE_LIFETIME_S)));
+            if unix_s < expiry_time && checked_at <= Some(unix_s + MAX_CLOCK_STEP_S) {
+                record.invite_checked_at_unix_s = checked_at.map(|time| time.max(unix_s));
+            } else {
+                record.link.expire_invite();
+                state.set_linked(context, false);
+                self.actions.push_back(FriendAction::CancelBeacon(state.get_link()));
+                is_changed = true;
+            }
+        }
+        is_changed
+    }
+
+    /// Gives each of this node's invites the addresses of the code that its acceptor sent in return,
+    /// since only that has host names. Returns whether any was new.
+    fn merge_addresses(&mut self, context: &mut Context) -> bool {
+        let mut is_changed = false;
+        for index in 0..self.states.len() {
+            let own = &self.states[index].record;
+            let fingerprint = own.link.get_fingerprint().filter(|_| own.is_inviter);
+            let is_accepted = |state: &&FriendState| {
+                !state.record.is_inviter && state.record.link.get_fingerprint() == fingerprint
+            };
+            let accepted = fingerprint.and_then(|_| self.states.iter().find(is_accepted));
+            let addresses = accepted.map(|state| state.record.link.addresses.clone());
+            if let Some(addresses) = addresses.filter(|addresses| *addresses != own.link.addresses)
+            {
+                let state = &mut self.states[index];
+                state.record.link.addresses = addresses;
+                if state.is_linked {
+                    context.links.add_friend(context.now, state.record.link.clone());
+                }
+                is_changed = true;
+            }
+        }
+        is_changed
+    }
+
     /// Removes the second record of each name whose mutual invites are settled, and returns whether
-    /// there was one.
+    /// the list has changed.
     pub(super) fn drop_redundant_records(&mut self, context: &mut Context) -> bool {
+        let is_merged = self.merge_addresses(context);
         let own_invites = self.states.iter().filter(|state| state.record.is_inviter);
         let find_redundant = |own: &FriendState| {
             let is_accepted = |state: &&FriendState| {
@@ -115,7 +170,7 @@ impl Friends {
         if !links.is_empty() {
             self.remove_records(context, |state| links.contains(&state.get_link()));
         }
-        !links.is_empty()
+        is_merged || !links.is_empty()
     }
 
     /// Adds the record of an invite and dials it. It replaces an expired invite of that name, and an
@@ -133,6 +188,7 @@ impl Friends {
         {
             return Err(FriendError::InvalidFriendName { max_length: MAX_NAME_CHAR_COUNT }.into());
         }
+        self.sync_links(context);
         let mut replaced_links = Vec::new();
         let namesakes: Vec<_> = self.states.iter().filter(|state| state.has_name(&name)).collect();
         let is_known_inviter = !is_inviter
@@ -141,7 +197,8 @@ impl Friends {
                 .any(|state| state.record.link.get_fingerprint() == link.get_fingerprint());
         for state in namesakes {
             let is_same_direction = state.record.is_inviter == is_inviter;
-            if state.is_established() {
+            let is_redeemed = !state.is_expired() && !state.record.link.is_invite_open();
+            if state.is_established() || (is_redeemed && is_same_direction) {
                 return Err(FriendError::FriendNameTaken { name }.into());
             } else if state.is_expired() || (is_same_direction && is_known_inviter) {
                 replaced_links.push(state.get_link());

@@ -12,7 +12,6 @@ use super::format::insert_once;
 use super::{Friend, FriendState, Friends};
 use crate::Error;
 use crate::context::Context;
-use crate::documents::Document;
 use crate::error::friends::FriendError;
 
 /// The processes of one friend that are remembered. Two copies alternate, so a few suffice.
@@ -115,7 +114,7 @@ impl Friends {
             self.trust.verified.retain(|verified| *verified != fingerprint);
             self.trust.chosen.retain(|chosen| *chosen != fingerprint);
             self.apply_entries(context);
-            context.save_later(Document::Friends);
+            Self::save_now(context);
         }
     }
 

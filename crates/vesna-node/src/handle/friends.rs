@@ -24,7 +24,7 @@ impl Handle {
 
     /// Ends a friendship, or revokes an invite. No other friend becomes an entry in its place.
     pub fn remove_friend(&self, name: String) -> Reply<()> {
-        self.change_friends(move |friends, context| friends.remove_friend(context, &name))
+        self.revoke_trust(move |friends, context| friends.remove_friend(context, &name))
     }
 
     /// Marks a friend as verified, if `safety_number` has the digits of its safety number.
@@ -57,7 +57,23 @@ impl Handle {
 
     /// Makes an entry an ordinary friend.
     pub fn remove_entry(&self, name: String) -> Reply<Friend> {
-        self.change_friends(move |friends, context| friends.remove_entry(context, &name))
+        self.revoke_trust(move |friends, context| friends.remove_entry(context, &name))
+    }
+
+    /// Like [`Self::change_friends`], but a refusal waits for the save too. An earlier removal whose
+    /// save failed is in effect, and "no such friend" would confirm it.
+    fn revoke_trust<T: Send>(
+        &self,
+        method: impl FnOnce(&mut Friends, &mut Context) -> Result<T, Error> + Send + 'static,
+    ) -> Reply<T> {
+        self.request(|responder| {
+            Command::Friends(Box::new(move |friends, context| {
+                let result = method(friends, context);
+                let reply =
+                    |write_result: Result<(), Error>| responder.send(write_result.and(result));
+                context.documents.run_after_save(context.now, Document::Friends, reply);
+            }))
+        })
     }
 
     fn change_friends<T: Send>(

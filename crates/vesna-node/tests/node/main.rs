@@ -6,5 +6,6 @@ mod entries;
 mod friends;
 mod harness;
 mod hits;
+mod invites;
 mod lifecycle;
 mod quota;

@@ -20,6 +20,8 @@ mod edition_integrity;
 mod editions;
 mod entries;
 mod fetch;
+#[cfg(target_os = "linux")]
+mod friendships;
 mod harness;
 mod mirror;
 #[cfg(target_os = "linux")]

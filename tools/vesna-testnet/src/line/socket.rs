@@ -218,6 +218,7 @@ impl<S: Socket> Socket for EmulatedSocket<S> {
             let (source, arrival_time) = (packet.source, packet.due);
             handle(ReceivedBatch {
                 source,
+                local_ip: None,
                 contents: &mut packet.contents,
                 segment_len,
                 arrival_time,
@@ -296,7 +297,8 @@ mod tests {
     fn send_packets(pair: &mut [EmulatedSocket<UdpSocket>; 2], numbers: std::ops::Range<u8>) {
         let contents: Vec<u8> = numbers.flat_map(|number| [number; PACKET_LEN]).collect();
         let destination = pair[1].get_local_address();
-        let batch = SendBatch { destination, contents: &contents, segment_len: PACKET_LEN };
+        let batch =
+            SendBatch { destination, local_ip: None, contents: &contents, segment_len: PACKET_LEN };
         pair[0].send(&batch).unwrap();
     }
 

@@ -1,15 +1,17 @@
 //! A session that is up: its liveness, its acknowledgments and its rate.
 
+mod black_hole;
 mod liveness;
 mod peak_rate;
 mod send;
 mod throttling;
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use vesna_proto::{Lane, LinkId};
 
+use black_hole::BlackHoleDetector;
 use liveness::Liveness;
 use peak_rate::PeakRate;
 pub(crate) use send::MAX_SEND_QUOTA;
@@ -20,7 +22,7 @@ use super::quic::endpoint::AckCounters;
 use super::quic::envelope::Envelope;
 use super::quic::framing::get_stream_index;
 use super::quic::migration::Migration;
-use super::quic::session::Session;
+use super::quic::session::{Reception, Session};
 use super::signal::Signal;
 use crate::congestion::capacity_probe::{ProbeReceiver, ProbeReport};
 use crate::congestion::delay::{Stamp, Trailer};
@@ -56,6 +58,8 @@ pub(crate) struct Connection {
     has_input: bool,
     liveness: Liveness,
     throttling: ThrottleDetector,
+    /// Absent on TCP, and if the friend cannot reassemble split datagrams.
+    black_hole: Option<BlackHoleDetector>,
     /// When the link came up, or bulk last moved on it in either direction.
     last_bulk_time: Instant,
     repeated_probe_count: u8,
@@ -67,15 +71,20 @@ pub(crate) struct Connection {
     pub(crate) receive_rate: PeakRate,
     /// Our address as the friend sees it.
     pub(crate) observed_address: Option<SocketAddr>,
+    /// The address of this machine at which the last UDP packet arrived.
+    pub(crate) arrival_ip: Option<IpAddr>,
     /// The last [`Signal::Addresses`] sent.
     pub(crate) advertisement: Option<Signal>,
 }
 
 impl Connection {
-    pub(crate) fn new(now: Instant, link: LinkId, session: Session) -> Self {
+    pub(crate) fn new(now: Instant, link: LinkId, session: Session, can_split: bool) -> Self {
+        let counters = session.quic.get_ack_counters();
+        let can_split = can_split && session.carrier.get_transport() == Transport::Udp;
         Self {
             link,
-            counters: session.quic.get_ack_counters(),
+            counters,
+            black_hole: can_split.then(|| BlackHoleDetector::new(now, counters)),
             session,
             path: Path::new(now, link),
             migration: Migration::default(),
@@ -95,6 +104,7 @@ impl Connection {
             probe_receiver: ProbeReceiver::default(),
             receive_rate: PeakRate::default(),
             observed_address: None,
+            arrival_ip: None,
             advertisement: None,
         }
     }
@@ -128,13 +138,14 @@ impl Connection {
     pub(crate) fn follow_source(
         &mut self,
         time: Instant,
-        source: SocketAddr,
+        (source, local_ip): (SocketAddr, Option<IpAddr>),
         stamp: Stamp,
     ) -> bool {
         if Some(source) == self.get_address() {
             self.migration.record_current(time, stamp);
         } else if self.migration.record_other(time, source, stamp) {
             self.session.carrier = Carrier::Udp(vec![source]);
+            self.session.local_ip = self.session.local_ip.and(local_ip);
             self.session.delays.reset_base();
             self.send_ping(time);
             return true;
@@ -154,7 +165,7 @@ impl Connection {
             match self.session.handle_masked(now, &mut datagram, context) {
                 Some(Some(trailer)) => self.handle_trailer(now, trailer, context),
                 Some(None) => {}
-                None => _ = self.handle_sealed(now, &datagram, &mut context.buffers[0]),
+                None => _ = self.handle_sealed(now, &datagram, &mut Vec::new(), context),
             }
         }
         if let Carrier::Tcp(group) = &mut self.session.carrier {
@@ -166,24 +177,28 @@ impl Connection {
         }
     }
 
-    /// Returns whether `datagram` is a sealed one of this connection. `buffer` is scratch space.
+    /// Returns `None` unless `datagram` is a sealed one of this connection. `buffer` is scratch space.
+    /// The trailer is that of a masked datagram that came in halves, and is left to the caller.
     pub(crate) fn handle_sealed(
         &mut self,
         time: Instant,
         datagram: &[u8],
         buffer: &mut Vec<u8>,
-    ) -> bool {
-        let Some(envelope) = self.session.open_envelope(datagram, buffer) else { return false };
-        match envelope {
+        context: &mut Context,
+    ) -> Option<(Reception, Option<Trailer>)> {
+        match self.session.open_envelope(datagram, buffer)? {
             Envelope::Handshake(packet) if self.session.sealer.is_addressee(&packet) => {
-                self.has_input |= self.session.handle_fragment(time, packet.fragment);
+                let result = self.session.handle_fragment(time, packet.fragment, context);
+                self.has_input |= matches!(result.0, Reception::Fresh { .. });
+                Some(result)
             }
             Envelope::Probe { serial, probe } if self.session.sealer.get_serial() == serial => {
-                self.probe_receiver.handle_probe(time, probe);
+                let is_fresh =
+                    self.probe_receiver.handle_probe(time, probe, *datagram.first_chunk()?);
+                Some((Reception::for_datagram(datagram, is_fresh), None))
             }
-            _ => return false,
+            _ => None,
         }
-        true
     }
 
     /// Delivers what has arrived and runs the timers. Leaves signals in the session.
@@ -207,6 +222,14 @@ impl Connection {
             return Err(OfflineReason::NoReply);
         }
         self.throttling.advance(now, &self.counters, self.path.get_line_rate(&context.uplink));
+        if let Some(detector) = &mut self.black_hole {
+            let is_splitting = detector.advance(now, self.counters);
+            if is_splitting && !self.session.is_splitting {
+                // The losses have said nothing of the line's rate.
+                self.path.restart_probes();
+            }
+            self.session.is_splitting = is_splitting;
+        }
         if self.liveness.is_ping_due(now) {
             self.send_ping(now);
         }

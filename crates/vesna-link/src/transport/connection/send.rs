@@ -160,7 +160,9 @@ impl Connection {
         if sent_len > 0 {
             self.last_send_time = now;
             match class {
-                Class::Priority => (self.last_priority_time, self.is_sample_needed) = (now, false),
+                Class::Priority | Class::Handshake { .. } => {
+                    (self.last_priority_time, self.is_sample_needed) = (now, false)
+                }
                 Class::Bulk => self.is_sample_needed = true,
             }
         }
@@ -181,7 +183,7 @@ impl Connection {
         socket: &mut dyn Socket,
         context: &mut Context,
     ) {
-        let len = draw_probe_len(&mut context.rng);
+        let len = draw_probe_len(self.session.is_splitting, &mut context.rng);
         let ip_len = self.session.carrier.count_ip_bytes(len);
         let stamp = self.session.delays.get_stamp(socket.get_time());
         let probe = self.path.start_probe(now, stamp, ip_len, &mut context.uplink);

@@ -23,16 +23,21 @@ const MIN_SHARED_RATE: f64 = 24e3;
 const THROTTLED_SCORE: u8 = 20;
 const SEVERE_SCORE: u8 = 5;
 
+/// For this long after a link has delivered [`MAX_THROTTLED_RATE`], heavy loss and a rate below
+/// [`MIN_SHARED_RATE`] count as any other low rate. Both follow each overflow of a shared downlink.
+const RECOVERY_PERIOD: Duration = Duration::from_secs(30);
+
 pub(super) struct ThrottleDetector {
     start_time: Instant,
     /// The acknowledged and the lost bytes at `start_time`.
     start_bytes: [u64; 2],
     score: u8,
+    recovery_end_time: Instant,
 }
 
 impl ThrottleDetector {
     pub(super) fn new(now: Instant) -> Self {
-        Self { start_time: now, start_bytes: [0; 2], score: 0 }
+        Self { start_time: now, start_bytes: [0; 2], score: 0, recovery_end_time: now }
     }
 
     /// `line_rate` is the estimate for this link alone, without any owner's limit.
@@ -44,11 +49,15 @@ impl ThrottleDetector {
         let lost_bytes = counters.lost_bytes - self.start_bytes[1];
         let is_lossy = lost_bytes >= MIN_LOST_BYTES.max(acked_bytes / LOSS_DIVISOR);
         let delivered_rate = acked_bytes as f64 / (now - self.start_time).as_secs_f64();
+        let is_severe = is_lossy || line_rate < MIN_SHARED_RATE;
         let score = match line_rate {
-            _ if delivered_rate >= MAX_THROTTLED_RATE => 0,
-            _ if is_lossy => self.score + SEVERE_SCORE,
-            ..MIN_SHARED_RATE => self.score + SEVERE_SCORE,
-            MIN_SHARED_RATE..MAX_THROTTLED_RATE => self.score + 1,
+            _ if delivered_rate >= MAX_THROTTLED_RATE => {
+                self.recovery_end_time = now + RECOVERY_PERIOD;
+                0
+            }
+            _ if is_severe && now >= self.recovery_end_time => self.score + SEVERE_SCORE,
+            _ if is_severe => self.score + 1,
+            ..MAX_THROTTLED_RATE => self.score + 1,
             _ => self.score.saturating_sub(1),
         };
         self.score = score.min(THROTTLED_SCORE);

@@ -18,6 +18,7 @@ use quinn_proto::{
 use rand::Rng;
 use rustls::pki_types::CertificateDer;
 
+use super::envelope::MAX_UNSPLIT_LEN;
 use super::framing::MAX_STREAM_COUNT;
 use super::lengths::{TCP_MTUS, draw_mtus};
 use super::tls::TlsIdentity;
@@ -58,7 +59,7 @@ fn build_transport_config(transport: Transport, rng: &mut impl Rng) -> Transport
         .initial_mtu(base_mtu)
         .min_mtu(base_mtu)
         .mtu_discovery_config((target_mtu > base_mtu).then_some(discovery))
-        .congestion_controller_factory(Arc::new(AckCounters::default()));
+        .congestion_controller_factory(Arc::new(AckCounters { base_mtu, ..Default::default() }));
     if transport == Transport::Tcp {
         config.packet_threshold(TCP_LOSS_THRESHOLDS.0).time_threshold(TCP_LOSS_THRESHOLDS.1);
     }
@@ -158,15 +159,27 @@ fn count_received_frames(connection: &Connection) -> u64 {
 pub(crate) struct AckCounters {
     pub(crate) acked_bytes: u64,
     pub(crate) lost_bytes: u64,
+    /// The acknowledged packets of at least `base_mtu` bytes.
+    pub(crate) full_ack_count: u64,
+    base_mtu: u16,
+    /// When more than [`MAX_UNSPLIT_LEN`] bytes first left at once after the last acknowledgment.
+    pub(crate) unacked_long_time: Option<Instant>,
     /// As of the last acknowledgment.
     pub(crate) in_flight_bytes: u64,
     pub(crate) last_ack_time: Option<Instant>,
 }
 
 impl Controller for AckCounters {
+    fn on_sent(&mut self, now: Instant, bytes: u64, _last_packet_number: u64) {
+        if bytes > MAX_UNSPLIT_LEN as u64 {
+            self.unacked_long_time.get_or_insert(now);
+        }
+    }
+
     fn on_ack(&mut self, now: Instant, _sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
         self.acked_bytes += bytes;
-        self.last_ack_time = Some(now);
+        self.full_ack_count += u64::from(bytes >= self.base_mtu.into());
+        (self.last_ack_time, self.unacked_long_time) = (Some(now), None);
     }
 
     fn on_end_acks(&mut self, _now: Instant, in_flight: u64, _: bool, _: Option<u64>) {

@@ -1,7 +1,8 @@
 //! The plaintext of a sealed datagram: version (1 byte), kind (1), dial serial (8), then a body.
 //!
 //! QUIC's handshake datagrams have well-known lengths. Each is therefore cut in two at a random
-//! offset, and each fragment is padded to a random length.
+//! offset, and each fragment is padded to a random length. The same fragments carry a long masked
+//! datagram over a path that drops it.
 
 use rand::{Rng, RngExt};
 use vesna_proto::wire::{DecodeError, Reader};
@@ -18,6 +19,13 @@ pub(crate) const MAX_SEALED_LEN: usize = 1232;
 
 const FRAGMENT_OVERHEAD: usize = SEAL_OVERHEAD + 14;
 const MAX_FRAGMENT_LEN: usize = MAX_SEALED_LEN - FRAGMENT_OVERHEAD;
+
+/// On a path with a small MTU, a masked datagram above this length is split. Neither sealed half of
+/// the longest one is longer.
+pub(crate) const MAX_UNSPLIT_LEN: usize = 832;
+
+/// Bounds the offset of a split from the middle, and the padding of each half.
+const MAX_SPLIT_JITTER_LEN: usize = 32;
 
 const FROM_DIALER: u8 = 0;
 const FROM_LISTENER: u8 = 1;
@@ -42,6 +50,7 @@ pub(crate) struct Fragment<'a> {
     datagram_index: u8,
     is_tail: bool,
     contents: &'a [u8],
+    sealed_len: usize,
 }
 
 impl<'a> Envelope<'a> {
@@ -56,8 +65,9 @@ impl<'a> Envelope<'a> {
             FROM_DIALER | FROM_LISTENER => {
                 let (datagram_index, is_tail) = (reader.read_u8()?, reader.read_u8()? != 0);
                 let len = reader.read_u16()?.into();
-                let fragment =
-                    Fragment { datagram_index, is_tail, contents: reader.read_slice(len)? };
+                let (contents, sealed_len) =
+                    (reader.read_slice(len)?, plaintext.len() + SEAL_OVERHEAD);
+                let fragment = Fragment { datagram_index, is_tail, contents, sealed_len };
                 let is_from_dialer = kind == FROM_DIALER;
                 Ok(Self::Handshake(HandshakePacket { serial, is_from_dialer, fragment }))
             }
@@ -77,7 +87,14 @@ pub(crate) struct Sealer {
     is_dialer: bool,
     next_datagram_index: u8,
     /// Fragments that wait for their other half, by `datagram_index` modulo the length.
-    halves: [Option<(u8, bool, Vec<u8>)>; 4],
+    halves: [Option<Half>; 4],
+}
+
+struct Half {
+    datagram_index: u8,
+    is_tail: bool,
+    contents: Vec<u8>,
+    sealed_len: usize,
 }
 
 impl Sealer {
@@ -96,12 +113,27 @@ impl Sealer {
 
     /// Returns the two sealed datagrams that carry the QUIC `datagram`.
     pub(crate) fn seal_handshake(&mut self, datagram: &[u8], rng: &mut impl Rng) -> [Vec<u8>; 2] {
-        let index = self.next_datagram_index;
-        self.next_datagram_index = index.wrapping_add(1);
         // Only TCP has datagrams whose halves exceed `MAX_FRAGMENT_LEN`.
         let max_head_len = datagram.len().min(MAX_FRAGMENT_LEN).max(datagram.len().div_ceil(2));
-        let (head, tail) =
-            datagram.split_at(rng.random_range(datagram.len() - max_head_len..=max_head_len));
+        let offset = rng.random_range(datagram.len() - max_head_len..=max_head_len);
+        self.seal_halves(datagram.split_at(offset), |len| MAX_SEALED_LEN.clamp(len, len + 400), rng)
+    }
+
+    /// Returns the two sealed datagrams that carry a masked `datagram` above [`MAX_UNSPLIT_LEN`].
+    pub(crate) fn seal_masked(&mut self, datagram: &[u8], rng: &mut impl Rng) -> [Vec<u8>; 2] {
+        let offset = datagram.len() / 2 + rng.random_range(0..MAX_SPLIT_JITTER_LEN);
+        self.seal_halves(datagram.split_at(offset), |len| len + MAX_SPLIT_JITTER_LEN, rng)
+    }
+
+    /// `get_max_len` maps the length of a sealed half to the most that padding may make of it.
+    fn seal_halves(
+        &mut self,
+        (head, tail): (&[u8], &[u8]),
+        get_max_len: fn(usize) -> usize,
+        rng: &mut impl Rng,
+    ) -> [Vec<u8>; 2] {
+        let index = self.next_datagram_index;
+        self.next_datagram_index = index.wrapping_add(1);
         [(head, 0), (tail, 1)].map(|(contents, is_tail)| {
             let mut plaintext =
                 self.encode_header(if self.is_dialer { FROM_DIALER } else { FROM_LISTENER });
@@ -109,7 +141,7 @@ impl Sealer {
             plaintext.extend((contents.len() as u16).to_be_bytes());
             plaintext.extend(contents);
             let min_len = contents.len() + FRAGMENT_OVERHEAD;
-            let len = rng.random_range(min_len..=MAX_SEALED_LEN.clamp(min_len, min_len + 400));
+            let len = rng.random_range(min_len..=get_max_len(min_len));
             let mut sealed = Vec::with_capacity(len);
             self.keys.seal(&plaintext, len, rng, &mut sealed);
             sealed
@@ -129,18 +161,19 @@ impl Sealer {
         self.keys.seal(&plaintext, len, rng, output);
     }
 
-    /// Returns the QUIC datagram that `fragment` completes.
-    pub(crate) fn reassemble(&mut self, fragment: Fragment<'_>) -> Option<Vec<u8>> {
-        let Fragment { datagram_index, is_tail, contents } = fragment;
+    /// Returns the datagram that `fragment` completes, and the length of both sealed halves.
+    pub(crate) fn reassemble(&mut self, fragment: Fragment<'_>) -> Option<(Vec<u8>, usize)> {
+        let Fragment { datagram_index, is_tail, contents, sealed_len } = fragment;
         let slot = &mut self.halves[usize::from(datagram_index) % 4];
-        match slot.take_if(|half| half.0 == datagram_index && half.1 != is_tail) {
-            Some((_, _, head)) if is_tail => Some([&head, contents].concat()),
-            Some((_, _, tail)) => Some([contents, &tail].concat()),
-            None => {
-                *slot = Some((datagram_index, is_tail, contents.to_vec()));
-                None
-            }
-        }
+        let Some(other) =
+            slot.take_if(|half| half.datagram_index == datagram_index && half.is_tail != is_tail)
+        else {
+            *slot = Some(Half { datagram_index, is_tail, contents: contents.to_vec(), sealed_len });
+            return None;
+        };
+        let halves =
+            if is_tail { [&other.contents, contents] } else { [contents, &other.contents] };
+        Some((halves.concat(), sealed_len + other.sealed_len))
     }
 
     fn encode_header(&self, kind: u8) -> Vec<u8> {

@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 
 use rand::{Rng, RngExt};
 
-use super::envelope::MAX_SEALED_LEN;
+use super::envelope::{MAX_SEALED_LEN, MAX_UNSPLIT_LEN};
 use super::mask::MASK_OVERHEAD;
 use crate::event::Transport;
 use crate::friend::identity::Secret;
@@ -28,6 +28,7 @@ const TARGET_MTUS: RangeInclusive<u16> = 1350..=(1452 - MASK_OVERHEAD) as u16;
 pub(crate) const TCP_MTUS: RangeInclusive<u16> = 7600..=9600;
 
 const PROBE_LENS: RangeInclusive<usize> = 1000..=MAX_SEALED_LEN;
+const SHORT_PROBE_LENS: RangeInclusive<usize> = 600..=MAX_UNSPLIT_LEN;
 
 /// The length of the shortest masked datagram, to which a friendship adds up to 31 bytes.
 const MIN_SHORT_LEN: usize = 32;
@@ -43,8 +44,8 @@ pub(crate) fn draw_mtus(transport: Transport, rng: &mut impl Rng) -> [u16; 2] {
     }
 }
 
-pub(crate) fn draw_probe_len(rng: &mut impl Rng) -> usize {
-    rng.random_range(PROBE_LENS)
+pub(crate) fn draw_probe_len(is_splitting: bool, rng: &mut impl Rng) -> usize {
+    rng.random_range(if is_splitting { SHORT_PROBE_LENS } else { PROBE_LENS })
 }
 
 /// The padding of one direction of a friendship. It is the same on every connection, so that the

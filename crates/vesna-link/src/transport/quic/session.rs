@@ -1,6 +1,7 @@
 //! One dial and the QUIC connection that grows out of it, with its keys and its carrier.
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use quinn_proto::{Connection, ConnectionError, TransportErrorCode};
 use rustls::AlertDescription;
 
 use super::endpoint::Quic;
-use super::envelope::{Envelope, Fragment, Sealer};
+use super::envelope::{Envelope, Fragment, MAX_UNSPLIT_LEN, Sealer};
 use super::framing::{Malformed, SIGNAL_STREAM, Streams};
 use super::lengths::Padding;
 use super::mask::{MASK_OVERHEAD, MaskKeys, SealKeys};
@@ -41,6 +42,10 @@ pub(crate) struct Session {
     mask: MaskKeys,
     padding: Padding,
     pub(crate) carrier: Carrier,
+    /// The address at which the friend has dialed this node over UDP, if it must be answered from there.
+    pub(crate) local_ip: Option<IpAddr>,
+    /// Whether long masked datagrams are sent in halves.
+    pub(crate) is_splitting: bool,
     pub(crate) streams: Streams,
     pub(crate) delays: DelayMeter,
     /// Signals that have arrived and have not been handled.
@@ -48,6 +53,25 @@ pub(crate) struct Session {
     /// IP bytes.
     pub(crate) sent_bytes: u64,
     pub(crate) received_tcp_bytes: u64,
+}
+
+/// What became of a datagram that has a friend's keys.
+#[derive(Clone, Copy)]
+pub(crate) enum Reception {
+    /// It is a replay, is late, or waits for its other half. It does not count as traffic.
+    Ignored,
+    /// It was used, and with its other half, if any, makes this many bytes and datagrams.
+    Fresh { len: usize, datagram_count: usize },
+}
+
+impl Reception {
+    pub(crate) fn for_datagram(datagram: &[u8], is_fresh: bool) -> Self {
+        if is_fresh {
+            Self::Fresh { len: datagram.len(), datagram_count: 1 }
+        } else {
+            Self::Ignored
+        }
+    }
 }
 
 /// What identifies a session.
@@ -83,6 +107,8 @@ impl Session {
             mask: MaskKeys::new(secret, is_inviter, session),
             padding: Padding::new(secret, is_inviter),
             carrier,
+            local_ip: None,
+            is_splitting: false,
             streams: Streams::default(),
             delays: DelayMeter::new(now),
             signals: VecDeque::new(),
@@ -113,10 +139,25 @@ impl Session {
         Envelope::decode(self.sealer.keys.open(datagram, buffer)?).ok()
     }
 
-    /// Returns whether `fragment` completed an authentic datagram.
-    pub(crate) fn handle_fragment(&mut self, time: Instant, fragment: Fragment<'_>) -> bool {
-        let datagram = self.sealer.reassemble(fragment);
-        datagram.is_some_and(|datagram| self.quic.handle_datagram(time, datagram[..].into()))
+    /// The result is fresh if `fragment` completed an authentic datagram that is no replay. A masked
+    /// one has a trailer.
+    pub(crate) fn handle_fragment(
+        &mut self,
+        time: Instant,
+        fragment: Fragment<'_>,
+        context: &mut Context,
+    ) -> (Reception, Option<Trailer>) {
+        let Some((mut datagram, len)) = self.sealer.reassemble(fragment) else {
+            return (Reception::Ignored, None);
+        };
+        let (is_fresh, trailer) = match self.handle_masked(time, &mut datagram, context) {
+            Some(trailer) => (trailer.is_some(), trailer),
+            None => (self.quic.handle_datagram(time, datagram[..].into()), None),
+        };
+        (
+            if is_fresh { Reception::Fresh { len, datagram_count: 2 } } else { Reception::Ignored },
+            trailer,
+        )
     }
 
     /// Returns `None` unless `datagram` is a masked packet of this session. Otherwise returns its
@@ -239,7 +280,11 @@ impl Session {
                 }
             }
             let segment_len = transmit.segment_size.map_or(datagrams.len().max(1), |_| max_len);
-            self.send_datagrams(&datagrams, segment_len, class, socket, context);
+            if self.is_splitting {
+                self.send_halves(&datagrams, segment_len, class, socket, context);
+            } else {
+                self.send_datagrams(&datagrams, segment_len, class, socket, context);
+            }
         }
         context.buffers = [packets, datagrams];
         max_count > 0
@@ -253,7 +298,29 @@ impl Session {
         socket: &mut dyn Socket,
         context: &mut Context,
     ) {
-        self.sent_bytes += self.carrier.send(contents, segment_len, class, socket, context) as u64;
+        self.sent_bytes +=
+            self.carrier.send(&mut self.local_ip, contents, segment_len, class, socket, context)
+                as u64;
+    }
+
+    /// Like [`Self::send_datagrams`] for masked datagrams, but splits the long ones.
+    fn send_halves(
+        &mut self,
+        contents: &[u8],
+        segment_len: usize,
+        class: Class,
+        socket: &mut dyn Socket,
+        context: &mut Context,
+    ) {
+        for datagram in contents.chunks(segment_len) {
+            if datagram.len() <= MAX_UNSPLIT_LEN {
+                self.send_datagrams(datagram, datagram.len(), class, socket, context);
+                continue;
+            }
+            for half in self.sealer.seal_masked(datagram, &mut context.rng) {
+                self.send_datagrams(&half, half.len(), class, socket, context);
+            }
+        }
     }
 }
 

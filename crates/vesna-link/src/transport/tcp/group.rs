@@ -182,7 +182,7 @@ impl StreamGroup {
         let count = self.streams.len();
         let indices = match class {
             _ if !self.has_reply => 0..count,
-            Class::Priority => 0..1,
+            Class::Priority | Class::Handshake { .. } => 0..1,
             Class::Bulk => {
                 self.last_bulk_index = self.select_bulk_stream();
                 self.last_bulk_index..self.last_bulk_index + 1
@@ -199,6 +199,11 @@ impl StreamGroup {
 
     pub(crate) fn get_timeout(&self) -> Option<Instant> {
         self.streams.iter().filter_map(TlsStream::get_timeout).min()
+    }
+
+    /// Returns whether a connection on `route` is open, or still connecting.
+    pub(crate) fn has_route(&self, route: &Route) -> bool {
+        self.streams.iter().any(|stream| stream.route == *route && !stream.is_closed())
     }
 
     pub(crate) fn count_streams(&self) -> usize {

@@ -47,6 +47,8 @@ pub struct Network {
     pub nodes: Vec<Node>,
     /// Directed pairs of nodes between which everything is dropped.
     pub cuts: Vec<(usize, usize)>,
+    /// A node, a friend, and the only address at which that friend sees and reaches the node.
+    pub aliases: Vec<(usize, usize, SocketAddr)>,
     /// Directed pairs of nodes, and the percentage that is lost between them.
     pub lossy_paths: Vec<(usize, usize, f64)>,
     /// The rate in bytes per second, if any, above which a censor drops node 0's datagrams to node 1.
@@ -80,6 +82,7 @@ impl Network {
             nodes: lines.iter().enumerate().map(create_node).collect(),
             rng,
             cuts: Vec::new(),
+            aliases: Vec::new(),
             lossy_paths: Vec::new(),
             policed_rate: None,
             policer_time: now,
@@ -208,7 +211,7 @@ impl Network {
         self.flush_socket(index);
     }
 
-    fn route(&mut self, sender: usize, datagram: Datagram) -> Option<()> {
+    fn route(&mut self, sender: usize, mut datagram: Datagram) -> Option<()> {
         let (node, len) = (&mut self.nodes[sender], datagram.contents.len());
         let line = node.line;
         if let Some(mappings) =
@@ -223,7 +226,15 @@ impl Network {
         }
         let jitter_ms = node.wander.0 + line.jitter_ms * self.rng.random::<f64>();
         let departure_time = line::add_jitter(&mut node.up_queue, jitter_ms, self.is_reordering);
-        let receiver = self.find_node(datagram.destination)?;
+        let alias =
+            self.aliases.iter().find(|one| (one.1, one.2) == (sender, datagram.destination));
+        let receiver = alias.map(|alias| alias.0).or(self.find_node(datagram.destination))?;
+        if alias.is_none() && self.aliases.iter().any(|one| (one.0, one.1) == (receiver, sender)) {
+            return None;
+        }
+        if let Some(alias) = self.aliases.iter().find(|one| (one.0, one.1) == (sender, receiver)) {
+            datagram.source = alias.2;
+        }
         let path = self.lossy_paths.iter().find(|path| (path.0, path.1) == (sender, receiver));
         if self.rng.random_bool(path.map_or(line.loss_percent, |path| path.2) / 100.0)
             || self.cuts.contains(&(sender, receiver))

@@ -215,7 +215,7 @@ impl Node {
                     }
                 }
             }
-            Event::FriendChanged { friend, .. } => {
+            Event::FriendChanged { friend, .. } | Event::FriendDialed(friend) => {
                 let link = friend.get_link();
                 self.friends.get_mut(&link).unwrap().record = *friend;
             }
@@ -260,7 +260,13 @@ impl Socket for VirtualSocket {
         for (arrival_time, Datagram { source, mut contents, .. }) in self.arrived.drain(..) {
             let segment_len = contents.len().max(1);
             let arrival_time = if self.has_arrival_times { arrival_time } else { self.now };
-            handle(ReceivedBatch { source, contents: &mut contents, segment_len, arrival_time });
+            handle(ReceivedBatch {
+                source,
+                local_ip: None,
+                contents: &mut contents,
+                segment_len,
+                arrival_time,
+            });
         }
         Ok(false)
     }

@@ -1,0 +1,76 @@
+//! Recognizes a path that drops long datagrams although they are as short as QUIC can make them.
+//!
+//! Pings and most handshakes pass such a path, so the link comes up, and carries no message. An outage
+//! looks much the same, so datagrams are split only for a period, which grows while the loss returns.
+
+use std::time::{Duration, Instant};
+
+use crate::transport::quic::endpoint::AckCounters;
+
+/// A black hole is suspected when nothing is acknowledged for this long after a long packet.
+const STALL_DURATION: Duration = Duration::from_secs(2);
+
+const WINDOW: Duration = Duration::from_secs(1);
+
+/// It is also suspected after this many windows that have lost at least this many bytes, and this
+/// many times the delivered ones.
+const MIN_WINDOW_COUNT: u8 = 3;
+const MIN_LOST_BYTES: u64 = 1500;
+const LOSS_FACTOR: u64 = 3;
+
+/// The first and the longest period of splitting, and its growth.
+const SPLIT_DURATIONS: [Duration; 2] = [Duration::from_secs(4), Duration::from_hours(1)];
+const SPLIT_DURATION_FACTOR: u32 = 8;
+
+pub(super) struct BlackHoleDetector {
+    start_time: Instant,
+    start_counters: AckCounters,
+    window_count: u8,
+    split_end_time: Instant,
+    next_split_duration: Duration,
+}
+
+impl BlackHoleDetector {
+    pub(super) fn new(now: Instant, counters: AckCounters) -> Self {
+        Self {
+            start_time: now,
+            start_counters: counters,
+            window_count: 0,
+            split_end_time: now,
+            next_split_duration: SPLIT_DURATIONS[0],
+        }
+    }
+
+    /// Returns whether long datagrams are to be split at `now`.
+    pub(super) fn advance(&mut self, now: Instant, counters: AckCounters) -> bool {
+        if now >= self.start_time + WINDOW {
+            let start = std::mem::replace(&mut self.start_counters, counters);
+            let start_time = std::mem::replace(&mut self.start_time, now);
+            // Until then, acknowledgments may be those of split packets.
+            if start_time >= self.split_end_time + WINDOW {
+                self.record_window(&start, &counters);
+            }
+        }
+        let is_stalled =
+            counters.unacked_long_time.is_some_and(|time| now >= time + STALL_DURATION);
+        if now >= self.split_end_time && (is_stalled || self.window_count >= MIN_WINDOW_COUNT) {
+            tracing::debug!(duration = ?self.next_split_duration, "splitting long datagrams");
+            (self.split_end_time, self.window_count) = (now + self.next_split_duration, 0);
+            self.next_split_duration =
+                (self.next_split_duration * SPLIT_DURATION_FACTOR).min(SPLIT_DURATIONS[1]);
+        }
+        now < self.split_end_time
+    }
+
+    fn record_window(&mut self, start: &AckCounters, end: &AckCounters) {
+        let acked_bytes = end.acked_bytes - start.acked_bytes;
+        let lost_bytes = end.lost_bytes - start.lost_bytes;
+        if end.full_ack_count > start.full_ack_count {
+            (self.window_count, self.next_split_duration) = (0, SPLIT_DURATIONS[0]);
+        } else if lost_bytes >= MIN_LOST_BYTES.max(LOSS_FACTOR * acked_bytes) {
+            self.window_count += 1;
+        } else if lost_bytes < acked_bytes {
+            self.window_count = self.window_count.saturating_sub(1);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! Friends that report a false address of ours, to learn who dials it.
+
+use std::net::SocketAddr;
+
+use crate::CLEAN_LINE;
+use crate::nat::carry_beacon;
+use crate::network::{End, Network};
+
+const FALSE_ADDRESS: ([u8; 4], u16) = ([198, 51, 100, 66], 666);
+
+/// Returns node 0 with its friends. The first `liar_count` observe it at [`FALSE_ADDRESS`], and the
+/// first one is its entry. The last friend is the one to be exposed.
+fn create_star(liar_count: usize, friend_count: usize) -> (Network, [End; 2]) {
+    let mut network = Network::new(1, &vec![CLEAN_LINE; friend_count + 1]);
+    network.aliases = (1..=liar_count).map(|liar| (0, liar, FALSE_ADDRESS.into())).collect();
+    let ends: Vec<_> = (1..=friend_count).map(|friend| network.add_friendship(0, friend)).collect();
+    network.nodes[0].links.set_trusted_links(&[ends[0][0].link]);
+    network.run_for(4.0);
+    assert!(ends.iter().all(|ends| network.get_friend(ends[0]).is_up));
+    (network, ends[friend_count - 1])
+}
+
+/// Breaks the link `ends`, and returns whether the friend then dials [`FALSE_ADDRESS`].
+fn detect_false_dial(network: &mut Network, ends: [End; 2], has_beacon: bool) -> bool {
+    let friend = ends[1].node;
+    (network.cuts, network.capture) = (vec![(0, friend), (friend, 0)], Some(Vec::new()));
+    network.run_for(20.0);
+    if has_beacon {
+        carry_beacon(network, ends[0], ends[1]);
+        network.run_for(5.0);
+    }
+    let expected = (network.nodes[friend].socket.address, SocketAddr::from(FALSE_ADDRESS));
+    network.capture.iter().flatten().any(|packet| (packet.source, packet.destination) == expected)
+}
+
+#[test]
+fn a_connected_friend_is_told_no_address_that_only_others_observe() {
+    for liar_count in 1..=4 {
+        let (mut network, ends) = create_star(liar_count, liar_count + 1);
+        assert!(!detect_false_dial(&mut network, ends, false), "{liar_count} liars");
+    }
+}
+
+#[test]
+fn a_beacon_has_no_address_that_half_of_the_connected_friends_contradict() {
+    for liar_count in 1..=3 {
+        let (mut network, ends) = create_star(liar_count, 2 * liar_count + 1);
+        assert!(!detect_false_dial(&mut network, ends, true), "{liar_count} liars");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a beacon has the address that the only entry reports")]
+fn known_issue_entry_that_is_the_only_friend_online_chooses_the_address_in_a_beacon() {
+    let (mut network, ends) = create_star(1, 2);
+    assert!(
+        !detect_false_dial(&mut network, ends, true),
+        "known issue: a beacon has the address that the only entry reports"
+    );
+}

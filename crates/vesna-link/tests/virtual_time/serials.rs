@@ -1,0 +1,164 @@
+//! Serial numbers under wrong clocks, copies of an identity and restored backups.
+
+use std::collections::HashSet;
+
+use vesna_link::Friend;
+
+use crate::network::{Datagram, End, Network};
+use crate::silence::assert_no_reply;
+use crate::{CLEAN_LINE, assert_connected, connect_pair};
+
+const YEAR_HOURS: i64 = 24 * 365;
+
+/// Restarts node 1 at a port that node 0 does not know, so that only its own dials can connect.
+fn restart_at_new_port(network: &mut Network, offset_hours: i64) {
+    let address = &mut network.nodes[1].socket.address;
+    address.set_port(address.port() + 1);
+    network.restart(1, offset_hours);
+}
+
+fn restore_backup(network: &mut Network, end: End, backup: &Friend, offset_hours: i64) {
+    let mut record = backup.clone();
+    record.skip_used_serials();
+    network.get_friend(end).record = record;
+    restart_at_new_port(network, offset_hours);
+}
+
+/// Returns two connected friends, and a stopped node 2 with the identity and the record of node 1.
+fn create_copy() -> (Network, [End; 2], End) {
+    let mut network = Network::new(1, &[CLEAN_LINE; 3]);
+    let ends = network.add_friendship(0, 1);
+    network.run_for(4.0);
+    let identity = serde_json::to_value(&network.nodes[1].identity).unwrap();
+    network.nodes[2].identity = serde_json::from_value(identity).unwrap();
+    let record = network.get_friend(ends[1]).record.clone();
+    let copy = network.add_friend(2, record);
+    network.nodes[2].is_running = false;
+    (network, ends, copy)
+}
+
+/// Returns whether `end` sees one process of its friend again after another, within 60 s.
+fn detect_returning_instance(network: &mut Network, end: End) -> bool {
+    let mut instances = Vec::new();
+    for _ in 0..6000 {
+        instances.extend(network.nodes[end.node].links.get_status(end.link).unwrap().instance);
+        network.run_for(0.01);
+    }
+    instances.dedup();
+    instances.iter().collect::<HashSet<_>>().len() < instances.len()
+}
+
+#[test]
+fn a_copy_with_any_fast_clock_does_not_lock_the_original_out() {
+    for offset_hours in [0, 3, 20 * YEAR_HOURS] {
+        let (mut network, ends, _) = create_copy();
+        network.restart(2, offset_hours);
+        assert!(detect_returning_instance(&mut network, ends[0]), "{offset_hours} hours");
+    }
+}
+
+#[test]
+fn an_original_that_starts_after_the_copy_connects() {
+    for original_hours in [0, -9] {
+        let (mut network, ends, _) = create_copy();
+        network.nodes[1].is_running = false;
+        for offset_hours in [YEAR_HOURS, 2 * YEAR_HOURS, 3 * YEAR_HOURS] {
+            network.restart(2, offset_hours);
+            network.run_for(600.0);
+        }
+        network.restart(0, 0);
+        network.run_for(600.0);
+        restart_at_new_port(&mut network, original_hours);
+        assert!(detect_returning_instance(&mut network, ends[0]), "{original_hours} hours");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a copy that runs alone is not noticed")]
+fn known_issue_copy_that_runs_while_the_original_is_off_is_not_noticed() {
+    let (mut network, ends, _) = create_copy();
+    network.nodes[1].is_running = false;
+    network.restart(2, 0);
+    assert!(
+        detect_returning_instance(&mut network, ends[0]),
+        "known issue: a copy that runs alone is not noticed"
+    );
+}
+
+#[test]
+fn a_copy_with_a_fast_clock_does_not_void_the_beacons_of_the_original() {
+    let (mut network, ends, _) = create_copy();
+    network.nodes[1].is_running = false;
+    network.restart(2, YEAR_HOURS);
+    network.run_for(5.0);
+    network.nodes[2].is_running = false;
+    network.run_for(30.0);
+    crate::nat::carry_beacon(&mut network, ends[1], ends[0]);
+}
+
+#[test]
+fn a_node_whose_dials_got_no_reply_connects_after_its_clock_went_back() {
+    for (loss_s, offset_hours) in [(10.0, 3), (10.0, YEAR_HOURS), (5.0 * 3600.0, 3)] {
+        let (mut network, ends) = connect_pair(2, CLEAN_LINE);
+        network.restart(1, offset_hours);
+        network.run_for(4.0);
+        network.cuts = vec![(0, 1)];
+        network.run_for(loss_s);
+        network.cuts.clear();
+        restart_at_new_port(&mut network, 0);
+        network.run_for(5.0);
+        assert_connected(&mut network, ends);
+    }
+}
+
+#[test]
+fn a_backup_that_is_restored_again_with_an_earlier_clock_connects() {
+    let (mut network, ends) = connect_pair(3, CLEAN_LINE);
+    let backup = network.get_friend(ends[1]).record.clone();
+    for offset_hours in [YEAR_HOURS, 0, -YEAR_HOURS] {
+        restore_backup(&mut network, ends[1], &backup, offset_hours);
+        network.run_for(5.0);
+        assert_connected(&mut network, ends);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the second restore repeats serial numbers of the first")]
+fn known_issue_second_restore_with_a_clock_inside_the_first_run_is_not_answered() {
+    let (mut network, ends) = connect_pair(4, CLEAN_LINE);
+    let backup = network.get_friend(ends[1]).record.clone();
+    restore_backup(&mut network, ends[1], &backup, 0);
+    network.run_for(2.0 * 3600.0);
+    network.restart(1, 0);
+    network.run_for(5.0);
+    assert_connected(&mut network, ends);
+    restore_backup(&mut network, ends[1], &backup, -1);
+    network.run_for(60.0);
+    assert!(
+        network.get_friend(ends[1]).is_up,
+        "known issue: the second restore repeats serial numbers of the first"
+    );
+}
+
+#[test]
+fn recorded_dials_stay_void_when_the_clock_of_their_sender_jumps() {
+    let mut network = Network::new(5, &[CLEAN_LINE; 2]);
+    network.capture = Some(Vec::new());
+    let ends = network.add_friendship(0, 1);
+    for offset_hours in [1, 0, 2, -1, 0] {
+        network.run_for(4.0);
+        // These dials never arrive.
+        network.cuts = vec![(0, 1), (1, 0)];
+        network.run_for(10.0);
+        network.cuts.clear();
+        network.restart(1, offset_hours);
+    }
+    network.run_for(120.0);
+    assert_connected(&mut network, ends);
+    let mut packets: Vec<Datagram> = network.capture.replace(Vec::new()).unwrap();
+    packets.retain(|packet| packet.source == network.nodes[1].socket.address);
+    for _ in 0..3 {
+        assert_no_reply(&mut network, &packets);
+        network.run_for(3600.0);
+    }
+}

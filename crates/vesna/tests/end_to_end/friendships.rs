@@ -1,0 +1,63 @@
+//! Changes of the friend list under kills and a failing disk.
+
+use serde_json::Value;
+
+use crate::backup::{export_to_new_home, import_and_run};
+use crate::harness::{TestNode, start_line, wait_until};
+
+/// Returns the stored part of each friend's description.
+fn list_friends(node: &TestNode) -> Vec<[Value; 4]> {
+    let keys = ["name", "is_verified", "is_entry", "is_fallback_entry"];
+    let friends = node.query_json(&["friend", "list"]);
+    friends.iter().map(|friend| keys.map(|key| friend[key].clone())).collect()
+}
+
+#[test]
+fn command_fails_on_a_failing_disk_and_otherwise_survives_a_kill() {
+    let [_previous, mut node, _next] = start_line();
+    let code = TestNode::start().expect_success(&["friend", "invite", "Anna"]);
+    let safety_number = node.query_json(&["friend", "list"])[0]["safety_number"].clone();
+    let commands: [&[&str]; 7] = [
+        &["friend", "invite", "Vera"],
+        &["friend", "accept", "Dina", code.trim()],
+        &["friend", "verify", "next", safety_number.as_str().unwrap()],
+        &["entry", "add", "previous"],
+        &["entry", "remove", "next"],
+        &["friend", "remove", "Vera"],
+        &["friend", "remove", "previous"],
+    ];
+    for arguments in commands {
+        let previous = list_friends(&node);
+        node.stop_process();
+        node.run_with_faulty_disk();
+        node.set_writes_failing(true);
+        // A removal that is repeated must not be confirmed by a "not found" either.
+        for _ in 0..if arguments[1] == "remove" { 2 } else { 1 } {
+            node.expect_failure(arguments, "keeps trying to save it");
+        }
+        node.kill();
+        node.run(&[]);
+        assert_eq!(list_friends(&node), previous, "{arguments:?}");
+
+        node.expect_success(arguments);
+        let expected = list_friends(&node);
+        node.kill();
+        node.run(&[]);
+        assert_ne!(expected, previous, "{arguments:?}");
+        assert_eq!(list_friends(&node), expected, "{arguments:?}");
+    }
+}
+
+#[test]
+fn inviter_has_stored_the_address_of_a_friend_that_it_reports_online() {
+    let (mut inviter, acceptor) = (TestNode::start(), TestNode::start());
+    let code = inviter.expect_success(&["friend", "invite", "Boris"]);
+    acceptor.expect_success(&["friend", "accept", "Anna", code.trim()]);
+    inviter.wait_for_friends();
+    inviter.kill();
+    // The copy has another port, so only its own dial can connect.
+    let mut copy = export_to_new_home(&inviter);
+    import_and_run(&mut copy);
+    copy.expect_success(&["friend", "restore", "Boris"]);
+    wait_until(|| copy.query_json(&["friend", "list"])[0]["online"] == true);
+}

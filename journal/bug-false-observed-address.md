@@ -1,0 +1,24 @@
+# Two friends could learn the addresses of the others
+
+## Found
+
+A review of the links, as the known bug K42. Friends that report a false address of a node see its other friends dial it.
+
+## Cause
+
+Any two equal reports were passed on to everybody, whatever the other friends observed.
+
+## Fix
+
+A connected friend is told only an observed IP address that it observes itself, so no number of liars reaches it. Beacons and invites need
+more than half of the connected friends. Observed IPv6 addresses are not used.
+
+An entry that is the only friend online, or a majority, still chooses the address in a beacon. Requiring more would strand a node with one
+reachable friend after a change of address, and a test of the address by the node itself can be forwarded by the liar.
+
+Cost: a node behind an IPv6 NAT publishes no outside IPv6 address, nor does one whose friends each see another IP address.
+
+## Test
+
+In `vesna-link/tests/virtual_time`, `addresses.rs`. Before, the friend dialed the false address with two liars.
+`known_issue_entry_that_is_the_only_friend_online_chooses_the_address_in_a_beacon` shows the rest.
