@@ -118,8 +118,7 @@ impl OpenedBackup {
         if !friends.records.is_empty() {
             friends.trust.entry_vacancy_count = 0;
         }
-        // A former custodian of that time may be the current one, and have the only copies.
-        let custodian = custodian.map(|choice| Choice { former_custodians: Vec::new(), ..choice });
+        let custodian = custodian.map(Choice::into_restored);
 
         directory.save(format::FORMAT, &friends)?;
         publishers.map_or(Ok(()), |document| directory.save(PUBLISHERS, &document))?;

@@ -3,6 +3,7 @@
 mod commands;
 mod status;
 
+use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::task::Waker;
 use std::thread::{self, JoinHandle};
@@ -15,6 +16,7 @@ use vesna_store::DepositStore;
 
 pub use self::status::{DepositPage, DepositStatus, OwnDeposit, StoredDeposit};
 use crate::Error;
+use crate::channel::Responder;
 use crate::context::{Context, get_unix_time};
 use crate::error::system::SystemError;
 
@@ -60,13 +62,20 @@ pub(crate) struct DepositWorker {
     store: DepositStore,
     started_at: Instant,
     is_stopping: bool,
+    /// The commands that wait for chunks from the custodian, the oldest first.
+    recovery_responders: VecDeque<Responder<Vec<u8>>>,
 }
 
 impl DepositThread {
     pub(crate) fn start(store: DepositStore, seed: [u8; 32], waker: Waker) -> Result<Self, Error> {
         let deposits = store.load_deposits(seed)?;
-        let worker =
-            DepositWorker { deposits, store, started_at: Instant::now(), is_stopping: false };
+        let worker = DepositWorker {
+            deposits,
+            store,
+            started_at: Instant::now(),
+            is_stopping: false,
+            recovery_responders: VecDeque::new(),
+        };
         let ((jobs, job_receiver), (output_sender, outputs)) =
             (flume::unbounded(), flume::unbounded());
         let summary = Arc::new(Mutex::new(worker.summarize_state()));
@@ -147,6 +156,7 @@ impl DepositWorker {
             let now = self.get_time();
             self.deposits.set_wall_clock(now, get_unix_time());
             self.deposits.handle_timeout(now, &mut self.store);
+            self.reply_to_recoveries();
             while let Some(output) = self.deposits.poll_output(now, &mut self.store) {
                 let _ = outputs.send(output);
             }

@@ -28,7 +28,7 @@ use crate::{CopyDescription, CopyStore, DataDirectory, Error, library, platform}
 const LEDGER: &str = "ledger";
 
 /// The documents with a publisher's [`Choice`]. Without it, the node would serve its library.
-pub(crate) const CHOICE_DOCUMENTS: [&str; 2] = [CUSTODIAN, "custodian-copy"];
+const CHOICE_DOCUMENTS: [&str; 2] = [CUSTODIAN, "custodian-copy"];
 
 /// The documents with the key of everything in [`DEPOSIT_DIRECTORY`], which may be the only copies.
 const KEY_DOCUMENTS: [&str; 2] = ["deposit-key", "deposit-key-copy"];
@@ -50,7 +50,7 @@ impl DepositStore {
     /// Loads the state of both sides. `seed` must be secret and random.
     pub fn load_deposits(&self, seed: [u8; 32]) -> Result<Deposits, Error> {
         let accounts = self.directory.load(ACCOUNTS)?.unwrap_or_default();
-        let choice = self.directory.load_redundant(CHOICE_DOCUMENTS)?.unwrap_or_default();
+        let choice = load_choice(&self.directory)?;
         let ledger = self.directory.load_replaceable(LEDGER)?.unwrap_or_default();
         Ok(Deposits::new(Custodian::new(accounts), Publisher::new(choice, ledger, seed)))
     }
@@ -139,6 +139,17 @@ impl CustodianStorage for DepositStore {
         store.write_chunk(hash, size, index, encoded_chunk)
     }
 
+    fn read_file_chunk(
+        &mut self,
+        id: DepositId,
+        hash: &ContentHash,
+        index: u32,
+    ) -> io::Result<Vec<u8>> {
+        let mut encoded_chunk = Vec::new();
+        self.find_store(id)?.open_copy(hash)?.read_chunk(index, &mut encoded_chunk)?;
+        Ok(encoded_chunk)
+    }
+
     fn commit_files(
         &mut self,
         id: DepositId,
@@ -215,6 +226,10 @@ impl PublisherStorage for DepositStore {
         self.sources.library.explain_absences(files)
     }
 
+    fn get_directory_depth(&self, path: &Path) -> Option<usize> {
+        self.sources.library.find_directory_depth(path)
+    }
+
     fn is_successor(
         &self,
         new: (&FileInfo, Option<&FileOrigin>),
@@ -234,6 +249,18 @@ impl PublisherStorage for DepositStore {
         }
         Some(encoded_chunk)
     }
+}
+
+/// Returns the publisher's choice. The ledger restores it if both of its documents are gone.
+pub(crate) fn load_choice(directory: &DataDirectory) -> Result<Choice, Error> {
+    if let Some(choice) = directory.load_redundant(CHOICE_DOCUMENTS)? {
+        return Ok(choice);
+    }
+    let ledger: Option<Ledger> = directory.load_replaceable(LEDGER)?;
+    let Some(choice) = ledger.as_ref().and_then(Ledger::get_choice) else {
+        return Ok(Choice::default());
+    };
+    directory.save_redundant(CHOICE_DOCUMENTS, choice).map(|()| choice.clone())
 }
 
 /// Fails unless the disk of `store` can spare `needed_bytes`.

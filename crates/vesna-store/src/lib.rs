@@ -23,7 +23,7 @@ mod platform;
 mod store;
 mod tree_file;
 
-pub use atomic_file::{REPLACEMENT_SUFFIX, create_file, replace_file};
+pub use atomic_file::{REPLACEMENT_SUFFIX, create_file, create_file_with, replace_file};
 pub use catalogs::{CatalogChange, CatalogError, CatalogUpdate, Catalogs, OwnCatalog};
 pub use collection::{
     Announcement, COLLECTION_MAGIC, COLLECTION_SUFFIX, Collection, CollectionClaim,

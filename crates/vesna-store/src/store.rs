@@ -15,7 +15,7 @@ use vesna_proto::{
 };
 
 use crate::chunk_io::ChunkReader;
-use crate::deposit::{CHOICE_DOCUMENTS, DepositStore, OpenDeposits, Sources};
+use crate::deposit::{DepositStore, OpenDeposits, Sources, load_choice};
 use crate::download::DownloadStore;
 use crate::event::EventQueue;
 use crate::library::Library;
@@ -51,7 +51,7 @@ impl Store {
         share_downloads: bool,
         wake: impl Fn() + Send + Sync + 'static,
     ) -> Result<Self, Error> {
-        let choice = directory.load_redundant(CHOICE_DOCUMENTS)?.unwrap_or_default();
+        let choice = load_choice(&directory)?;
         let events = Arc::new(EventQueue::new(wake));
         let (library, indexer) = Library::open(directory.clone(), share_downloads, events.clone())?;
         let catalogs = Arc::new(Catalogs::open(directory.clone(), library.clone())?);

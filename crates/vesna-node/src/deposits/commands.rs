@@ -4,10 +4,11 @@ use std::io;
 use std::path::Path;
 
 use vesna_proto::ContentHash;
-use vesna_proto::deposit::{ChoiceError, CustodianLink, Schedule};
+use vesna_proto::deposit::{ChoiceError, CustodianLink, RecoveryError, Schedule};
 
 use super::{DepositFriend, DepositWorker};
 use crate::Error;
+use crate::channel::Responder;
 use crate::error::deposits::DepositError;
 use crate::error::friends::FriendError;
 
@@ -67,6 +68,32 @@ impl DepositWorker {
         match (self.deposits.publisher.withdraw_missing_files(&mut self.store, hash), hash) {
             (Ok(0), Some(hash)) => Err(DepositError::FileNotMissing { hash }.into()),
             (result, _) => result.map(drop).or(Err(DepositError::WithdrawalNotSaved.into())),
+        }
+    }
+
+    /// Replies with the content of chunk `index` of the deposited file `hash`.
+    pub(crate) fn recover_chunk(
+        &mut self,
+        hash: ContentHash,
+        index: u32,
+        responder: Responder<Vec<u8>>,
+    ) {
+        self.deposits.publisher.recover_chunk(hash, index);
+        self.recovery_responders.push_back(responder);
+    }
+
+    pub(super) fn reply_to_recoveries(&mut self) {
+        while let Some(result) = self.deposits.publisher.poll_recovered_chunk()
+            && let Some(responder) = self.recovery_responders.pop_front()
+        {
+            responder.send(result.map_err(|error| {
+                Error::from(match error {
+                    RecoveryError::NotStored => DepositError::FileNotDeposited,
+                    RecoveryError::Unavailable => DepositError::CustodianUnavailable,
+                    RecoveryError::Unsupported => DepositError::CustodianOutdated,
+                    RecoveryError::Damaged => DepositError::DepositedCopyDamaged,
+                })
+            }));
         }
     }
 

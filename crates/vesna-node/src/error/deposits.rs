@@ -40,6 +40,12 @@ pub(crate) enum DepositError {
          a restart undoes it, unless the custodian or the disk confirms it first"
     )]
     WithdrawalNotSaved,
+    #[error("the custodian does not have this file; `vesna deposit files` lists the deposit")]
+    FileNotDeposited,
+    #[error("the custodian keeps the file, and must upgrade Vesna before you can recover it")]
+    CustodianOutdated,
+    #[error("the custodian cannot read its copy of this file")]
+    DepositedCopyDamaged,
     #[error("{name:?} has not asked for a deposit since this node started")]
     DepositNotRequested { name: String },
     #[error(
@@ -61,13 +67,15 @@ impl Cause for DepositError {
     fn kind(&self) -> ErrorKind {
         match self {
             Self::InvalidSchedule | Self::InvalidDepositQuota { .. } => ErrorKind::InvalidInput,
-            Self::WithdrawalNotSaved => ErrorKind::Io,
+            Self::WithdrawalNotSaved | Self::DepositedCopyDamaged => ErrorKind::Io,
             Self::NoCustodian
+            | Self::FileNotDeposited
             | Self::FileNotMissing { .. }
             | Self::DepositNotRequested { .. }
             | Self::UnknownDeposit { .. } => ErrorKind::NotFound,
             Self::CustodianNotEntry { .. }
             | Self::CustodianUnavailable
+            | Self::CustodianOutdated
             | Self::DepositHasMissingFiles { .. }
             | Self::DepositListLost
             | Self::DepositNeedsMirror

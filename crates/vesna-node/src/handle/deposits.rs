@@ -47,6 +47,15 @@ impl Handle {
         self.change_deposits(move |worker, _| worker.withdraw_missing_files(hash))
     }
 
+    /// Returns the verified content of chunk `index` of the deposited file `hash`, from the custodian.
+    pub fn recover_deposited_chunk(&self, hash: ContentHash, index: u32) -> Reply<Vec<u8>> {
+        self.request(|responder| {
+            Command::Deposits(Box::new(move |worker, _| {
+                worker.recover_chunk(hash, index, responder)
+            }))
+        })
+    }
+
     /// Accepts the deposit that the friend `name` asks for, or changes its quota.
     pub fn accept_deposit(&self, name: String, quota_bytes: u64) -> Reply<DepositStatus> {
         self.change_deposits(move |worker, friends| {

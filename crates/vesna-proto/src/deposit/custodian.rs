@@ -251,6 +251,13 @@ impl Custodian {
             Request::Release { serial } => {
                 self.find_deposit(link)?.1.release_files(storage, serial, usize::MAX)?;
             }
+            Request::Read { hash, index } => {
+                return self
+                    .find_deposit(link)?
+                    .1
+                    .read_chunk(storage, &hash, index)
+                    .map(Response::Chunk);
+            }
             Request::End { key } => {
                 self.presented_ids.remove(&link);
                 self.delete_deposit(storage, key.to_id())?;
@@ -259,7 +266,13 @@ impl Custodian {
         }
         let (Account { quota_bytes, .. }, inventory) = self.find_deposit(link)?;
         let Inventory { used_bytes, released_serial, digest, .. } = *inventory;
-        Ok(Response::Report(Report { quota_bytes, used_bytes, released_serial, digest }))
+        Ok(Response::Report(Report {
+            quota_bytes,
+            used_bytes,
+            released_serial,
+            digest,
+            can_read: true,
+        }))
     }
 
     fn find_deposit(&mut self, link: LinkId) -> Result<(Account, &mut Inventory), Refusal> {

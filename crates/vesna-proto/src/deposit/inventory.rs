@@ -117,6 +117,21 @@ impl Inventory {
         Ok(())
     }
 
+    /// Returns the encoded chunk `index` of the complete file `hash`.
+    pub(super) fn read_chunk(
+        &self,
+        storage: &mut impl CustodianStorage,
+        hash: &ContentHash,
+        index: u32,
+    ) -> Result<Vec<u8>, Refusal> {
+        match self.files.get(hash) {
+            Some(stored) if index < tree::count_chunks(stored.file.size) => {
+                Ok(storage.read_file_chunk(self.id, hash, index)?)
+            }
+            _ => Err(Refusal::InvalidRequest),
+        }
+    }
+
     /// Completes the incomplete file, whose last chunk has proved its size, or renames a stored one.
     pub(super) fn commit_file(
         &mut self,

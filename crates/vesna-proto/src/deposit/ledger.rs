@@ -1,8 +1,8 @@
 //! What a publisher remembers about the files of its deposit.
 //!
 //! Absence proves nothing: a file that has vanished from the library stays with the custodian, and
-//! one that the ledger has never seen is adopted. Serials tell the latter from a withdrawn file that
-//! an old disk has brought back, so no record of a withdrawal outlives its confirmation.
+//! one that the ledger has never seen is adopted. A confirmed withdrawal leaves only a tombstone,
+//! which recognizes the file if an old disk brings it back, and does not identify its content.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
@@ -10,7 +10,8 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::message::Digest;
-use super::{DepositId, FileOrigin, Member, PublisherStorage, StoredFile};
+use super::{Choice, DepositId, FileOrigin, Member, PublisherStorage, StoredFile};
+use crate::tree::Tree;
 use crate::{ContentHash, FileInfo};
 
 mod editions;
@@ -49,6 +50,12 @@ pub struct Ledger {
     records: BTreeMap<ContentHash, Record>,
     /// The files that the custodian is still to delete.
     pub(super) withdrawals: BTreeSet<ContentHash>,
+    /// The serial of each withdrawn file, and one byte of its hash.
+    #[serde(default)]
+    tombstones: BTreeMap<u64, u8>,
+    /// The user's choice without the former custodians, for a node that has lost both its copies.
+    #[serde(default)]
+    choice: Option<Choice>,
     /// The file of which the custodian has a part.
     pub(super) started_hash: Option<ContentHash>,
     /// The highest serial that was ever stored.
@@ -73,6 +80,9 @@ pub struct Ledger {
     /// Replaces `last_serial` for the first list after a change of custodian, which has other serials.
     #[serde(default)]
     inherited_serial: Option<u64>,
+    /// `due_serial` at that change.
+    #[serde(default)]
+    inherited_due_serial: u64,
     /// Whether the user has given up the files of a lost list, and the list has not arrived since.
     #[serde(default)]
     is_list_abandoned: bool,
@@ -104,29 +114,39 @@ struct Record {
     /// Whether the custodian may have it even without a `serial`, whose confirmation can be lost.
     may_be_stored: bool,
     /// Whether it is withheld even if it was released.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     is_hidden: bool,
     /// The serial under which a hidden file was released, and is offered again if it returns.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     former_serial: Option<u64>,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     is_deleted: bool,
     /// When `is_deleted` was set, unless that was before the start.
     #[serde(skip)]
     deleted_unix_s: Option<u64>,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     is_disk_absent: bool,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     file_id: Option<u64>,
     /// What an edition names. Unknown for an adopted one.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     members: Option<Vec<Member>>,
     /// The edition that replaces this one. The ledger has a record of it.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     successor: Option<ContentHash>,
     /// Whether a member was withdrawn while the library listed this edition.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     names_withdrawn_file: bool,
+    /// The content of a collection or a statement, which the library erases once it has a successor.
+    #[serde(default, skip_serializing_if = "is_default", with = "hex")]
+    content: Vec<u8>,
+    /// Whether it waits under a serial that another deposit has released.
+    #[serde(default, skip_serializing_if = "is_default")]
+    needs_new_serial: bool,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 impl Record {
@@ -150,6 +170,8 @@ impl Record {
             members: None,
             successor: None,
             names_withdrawn_file: false,
+            content: Vec::new(),
+            needs_new_serial: false,
         }
     }
 
@@ -164,8 +186,19 @@ impl Record {
         path.is_some_and(|path| path.starts_with(directory))
     }
 
+    /// Returns whether the library has the content, or the ledger that of an edition which a
+    /// custodian has stored before and which is still needed.
+    fn can_be_sent(&self) -> bool {
+        self.rank.is_some()
+            || (self.is_superseded
+                && self.get_release_serial().is_some()
+                && !self.content.is_empty())
+    }
+
     fn must_be_withheld(&self) -> bool {
-        self.is_withheld || self.is_hidden
+        self.is_withheld
+            || self.is_hidden
+            || (self.rank.is_none() && self.serial == Some(StoredFile::WITHHELD_SERIAL))
     }
 
     fn is_missing(&self) -> bool {
@@ -202,7 +235,18 @@ impl Ledger {
         self.record_released(0);
         self.record_deletion();
         (self.id, self.inherited_serial, self.was_accepted) = (Some(id), Some(last_serial), false);
+        self.inherited_due_serial = self.due_serial;
         self.last_serial = self.last_serial.max(last_serial);
+    }
+
+    /// Returns the choice as of the last save, if that has a custodian.
+    pub fn get_choice(&self) -> Option<&Choice> {
+        self.choice.as_ref()
+    }
+
+    pub(super) fn record_choice(&mut self, choice: &Choice) {
+        let choice = Choice { former_custodians: Vec::new(), ..choice.clone() };
+        self.choice = choice.custodian.is_some().then_some(choice);
     }
 
     /// Returns the highest serial that was ever stored, unless the user has given up the list.
@@ -221,7 +265,8 @@ impl Ledger {
     /// Returns each file, its state, and whether it is missing from the library.
     pub(super) fn iter_files(&self) -> impl Iterator<Item = (&FileInfo, FileState, bool)> {
         let is_shown = |record: &&Record| {
-            record.is_listed() && (record.digest.is_some() || !record.is_superseded)
+            record.is_listed()
+                && (record.digest.is_some() || record.can_be_sent() || !record.is_superseded)
         };
         self.records.values().filter(is_shown).map(|record| {
             (&record.file, record.get_state(self.released_serial), record.is_missing())
@@ -244,7 +289,8 @@ impl Ledger {
         directory: Option<&Path>,
     ) -> usize {
         let is_only_copy = |record: &&Record| {
-            record.digest.is_some()
+            // A custodian that has not listed a file may have it on a disk that is absent.
+            record.serial.is_some()
                 && directory.is_none_or(|directory| record.is_file_in(directory))
                 && match record.rank {
                     Some(_) => !storage.has_file(&record.file.hash),
@@ -305,16 +351,38 @@ impl Ledger {
             self.cancel_backlog();
         }
         let last_known_serial = self.inherited_serial.unwrap_or(self.last_serial);
+        let is_foreign = |stored: &StoredFile| {
+            stored.serial > last_known_serial && stored.serial != StoredFile::WITHHELD_SERIAL
+        };
+        let has_foreign_serials = self.inherited_serial.is_some() && files.iter().any(is_foreign);
+        let released_hashes = self.select_hashes(|record| {
+            record.serial.is_some_and(|serial| serial <= self.inherited_due_serial)
+        });
         for stored in files {
             let hash = stored.file.hash;
-            if !self.records.contains_key(&hash) {
-                if stored.serial <= last_known_serial || self.withdrawals.contains(&hash) {
-                    self.withdrawals.insert(hash);
-                } else {
-                    self.records.insert(hash, Record::new(stored.file.clone(), false));
-                }
+            if self.withdrawals.contains(&hash)
+                || (!self.records.contains_key(&hash)
+                    && self.tombstones.get(&stored.serial) == Some(&hash.0[0]))
+            {
+                self.withdrawals.insert(hash);
+            } else {
+                // A serial of this ledger without a record may be that of a withdrawn file.
+                let record = self.records.entry(hash).or_insert_with(|| Record {
+                    is_hidden: stored.serial <= last_known_serial,
+                    ..Record::new(stored.file.clone(), false)
+                });
+                record.needs_new_serial |= has_foreign_serials
+                    && self.released_serial < stored.serial
+                    && stored.serial <= self.due_serial
+                    && !released_hashes.contains(&hash);
             }
             self.record_stored(&stored);
+        }
+        // The other deposit's releases must not include the files that wait in this one.
+        for (hash, record) in self.records.iter_mut().filter(|_| has_foreign_serials) {
+            if record.digest.is_none() && record.rank.is_some() && !released_hashes.contains(hash) {
+                record.serial = None;
+            }
         }
     }
 
@@ -324,6 +392,7 @@ impl Ledger {
             self.last_serial = self.last_serial.max(stored.serial);
         }
         if let Some(record) = self.records.get_mut(&stored.file.hash) {
+            record.needs_new_serial &= stored.serial <= self.due_serial;
             record.former_serial = (record.get_release_serial().or(record.former_serial))
                 .filter(|&serial| serial <= self.peak_released_serial)
                 .filter(|_| stored.serial == StoredFile::WITHHELD_SERIAL);
@@ -343,10 +412,8 @@ impl Ledger {
     /// one that was started, those that were stored before, the backlog, and the others.
     pub(super) fn build_queue(&self, size_limit: u64) -> VecDeque<ContentHash> {
         let is_queued = |record: &&Record| match record.digest {
-            Some(digest) if record.rank.is_some() || record.must_be_withheld() => {
-                digest != self.to_stored(record).compute_digest()
-            }
-            _ => record.rank.is_some() && record.file.size < size_limit,
+            Some(digest) => digest != self.to_stored(record).compute_digest(),
+            None => record.can_be_sent() && record.file.size < size_limit,
         };
         let mut records: Vec<_> = self.records.values().filter(is_queued).collect();
         records.sort_by_key(|record| {
@@ -367,6 +434,19 @@ impl Ledger {
     /// Returns what the custodian is to store for `hash`, and whether it has the content.
     pub(super) fn find_file(&self, hash: &ContentHash) -> Option<(StoredFile, bool)> {
         self.records.get(hash).map(|record| (self.to_stored(record), record.digest.is_some()))
+    }
+
+    /// Returns the size of `hash`, if the custodian has it.
+    pub(super) fn find_stored_size(&self, hash: &ContentHash) -> Option<u64> {
+        self.records.get(hash).and_then(|record| record.digest.and(Some(record.file.size)))
+    }
+
+    /// Returns the encoded chunk `index` of `hash`, if the ledger has that content.
+    pub(super) fn read_chunk(&self, hash: &ContentHash, index: u32) -> Option<Vec<u8>> {
+        let content = &self.records.get(hash).filter(|record| !record.content.is_empty())?.content;
+        let mut encoded_chunk = Vec::new();
+        Tree::build(content).append_chunk(content, index, &mut encoded_chunk);
+        Some(encoded_chunk)
     }
 
     /// Makes the stored files due, and the queued ones a backlog that no later file joins.
@@ -417,6 +497,7 @@ impl Ledger {
         let next_serial = self.last_serial.max(self.due_serial).saturating_add(1);
         let serial = match record.must_be_withheld() {
             true => StoredFile::WITHHELD_SERIAL,
+            false if record.needs_new_serial => next_serial,
             false => record.get_release_serial().or(record.former_serial).unwrap_or(next_serial),
         };
         StoredFile { file: record.file.clone(), serial }

@@ -11,12 +11,14 @@
 //!  7 release   serial (8)                                                     -> report
 //!  8 end       key (32)                                                       -> done
 //!  9 padding   zeros                                                       -> padding reply
+//! 10 read      hash (32) | index (4)                                          -> content
 //! 16 done
 //! 17 refused   reason (1)
-//! 18 report    quota (8) | used (8) | released serial (8) | digest (16)
+//! 18 report    quota (8) | used (8) | released serial (8) | digest (16) | 1, if it answers read
 //! 19 page      count (1) | files
 //! 20 ready     index of the first absent chunk (4)
 //! 21 padding reply
+//! 22 content   length (2) | encoded chunk | zeros
 //!
 //! file: serial (8) | hash (32) | size (8) | duration (4) | six texts, each after its length (2)
 //! ```
@@ -80,6 +82,11 @@ pub(super) enum Request {
     End {
         key: DepositKey,
     },
+    /// Asks for a chunk of a stored file, offered or not.
+    Read {
+        hash: ContentHash,
+        index: u32,
+    },
 }
 
 /// From a custodian.
@@ -92,6 +99,8 @@ pub(super) enum Response {
     Ready {
         next_index: u32,
     },
+    /// An encoded chunk.
+    Chunk(Vec<u8>),
 }
 
 /// The state of a deposit.
@@ -101,6 +110,8 @@ pub(super) struct Report {
     pub(super) used_bytes: u64,
     pub(super) released_serial: u64,
     pub(super) digest: Digest,
+    /// Whether the custodian answers [`Request::Read`].
+    pub(super) can_read: bool,
 }
 
 /// Why a custodian did not do what it was asked.
@@ -138,7 +149,9 @@ impl Message {
     /// Only chunks and padding may arrive in any order.
     pub(super) fn get_lane(&self) -> Lane {
         match self {
-            Self::Request(Request::Chunk { .. }) | Self::Padding => Lane::Bulk,
+            Self::Request(Request::Chunk { .. })
+            | Self::Response(Ok(Response::Chunk(_)))
+            | Self::Padding => Lane::Bulk,
             _ => Lane::Control,
         }
     }
@@ -222,6 +235,10 @@ impl Request {
                 output.extend(key.0);
                 8
             }
+            Self::Read { hash, index } => {
+                output.extend(hash.0.into_iter().chain(index.to_be_bytes()));
+                10
+            }
         }
     }
 
@@ -243,6 +260,7 @@ impl Request {
             6 => Self::Withdraw(reader.read_list(read_hash)?),
             7 => Self::Release { serial: reader.read_u64()? },
             8 => Self::End { key: DepositKey(reader.read_array()?) },
+            10 => Self::Read { hash: read_hash(reader)?, index: reader.read_u32()? },
             _ => return Ok(None),
         }))
     }
@@ -258,6 +276,7 @@ impl Response {
                 let values = [quota_bytes, used_bytes, released_serial];
                 output.extend(values.into_iter().flat_map(u64::to_be_bytes));
                 output.extend(report.digest.to_be_bytes());
+                output.push(report.can_read.into());
                 18
             }
             Self::Page(files) => {
@@ -268,6 +287,10 @@ impl Response {
             Self::Ready { next_index } => {
                 output.extend(next_index.to_be_bytes());
                 20
+            }
+            Self::Chunk(encoded_chunk) => {
+                write_bytes(encoded_chunk, output);
+                22
             }
         }
     }
@@ -280,9 +303,11 @@ impl Response {
                 used_bytes: reader.read_u64()?,
                 released_serial: reader.read_u64()?,
                 digest: Digest::from_be_bytes(reader.read_array()?),
+                can_read: reader.read_u8() == Ok(1),
             }),
             19 => Self::Page(reader.read_list(StoredFile::decode)?),
             20 => Self::Ready { next_index: reader.read_u32()? },
+            22 => Self::Chunk(read_bytes(reader)?.into()),
             _ => return Ok(None),
         }))
     }

@@ -20,7 +20,7 @@ use self::message::Message;
 pub use self::message::Refusal;
 pub use self::publisher::{
     Choice, ChoiceError, CustodianLink, DepositProgress, FileTotals, FormerCustodian, FormerState,
-    Publisher, SessionState,
+    Publisher, RecoveryError, SessionState,
 };
 pub use self::schedule::Schedule;
 use self::storage::FileKind;

@@ -21,11 +21,14 @@ use crate::{CHUNK_LEN, ContentHash, LinkId, Time};
 mod former;
 mod padding;
 mod progress;
+mod recovery;
 
 use self::former::Step;
 pub use self::former::{FormerCustodian, FormerState};
 use self::padding::Countdown;
 pub use self::progress::{DepositProgress, FileTotals, SessionState};
+use self::recovery::Recovery;
+pub use self::recovery::RecoveryError;
 
 /// The share of the spare uplink that chunks take. A full line would show in every friend's round
 /// trips, and a share of the whole line in the rate of the downloads that the node relays.
@@ -112,6 +115,7 @@ pub struct Publisher {
     /// Whether the library was read after the last commit.
     has_new_origins: bool,
     unix_s: u64,
+    recovery: Recovery,
 }
 
 #[derive(Default)]
@@ -154,6 +158,7 @@ impl Publisher {
             save_at: None,
             has_new_origins: true,
             unix_s: 0,
+            recovery: Recovery::default(),
         }
     }
 
@@ -237,6 +242,7 @@ impl Publisher {
         self.commit_change(storage, Ledger::cancel_backlog)?;
         storage.save_choice(&Choice { schedule, ..self.choice.clone() })?;
         (self.choice.schedule, self.session.has_presented_key) = (schedule, false);
+        self.ledger.needs_save = true;
         Ok(())
     }
 
@@ -355,6 +361,7 @@ impl Publisher {
         match &connection.request {
             None => {}
             Some(_) if !is_custodian => self.handle_former_response(storage, link, response),
+            Some(Request::Read { .. }) => self.handle_read_response(response),
             Some(request) => {
                 if let Ok(Response::Report(report)) = response {
                     // The release of an edition withdraws its predecessor.
@@ -430,7 +437,7 @@ impl Publisher {
     fn poll_session(&mut self, now: Time, storage: &mut impl PublisherStorage) -> Option<Request> {
         if self.can_send_chunk()
             && self.budget.refill(now) >= 0.0
-            && let Some(chunk) = self.session.poll_chunk(storage)
+            && let Some(chunk) = self.session.poll_chunk(&self.ledger, storage)
         {
             self.budget.take(CHUNK_LEN as f64);
             self.restart_padding(now);
@@ -450,6 +457,7 @@ impl Publisher {
         }
         let (is_settled, is_entry) = (!self.is_library_changed, self.is_custodian_entry());
         let request = (self.session.poll_withdrawal(&self.ledger))
+            .or_else(|| self.build_read_request()?.ok())
             .or_else(|| self.session.poll_request(&mut self.ledger, is_settled, is_entry))?;
         let needs_save = match request {
             // Without its origin, a file could be neither withdrawn nor withheld after a crash.
@@ -461,8 +469,9 @@ impl Publisher {
             Request::Release { .. } => true,
             _ => false,
         };
-        if needs_save && storage.save_ledger(&self.ledger).is_ok() {
-            self.save_at = None;
+        if needs_save {
+            // The custodian's list and the next timeout make up for a failure.
+            self.save_now(storage).ok();
         }
         Some(request)
     }
@@ -475,6 +484,7 @@ impl Publisher {
     fn can_send_chunk(&self) -> bool {
         self.find_connection().is_some_and(Connection::has_chunk_capacity)
             && self.is_custodian_entry()
+            && !self.recovery.has_requests()
             && self.session.has_chunk(&self.ledger)
     }
 
@@ -490,6 +500,7 @@ impl Publisher {
 
     /// Saves the ledger. After an error, the next timeout tries again.
     fn save_now(&mut self, storage: &mut impl PublisherStorage) -> io::Result<()> {
+        self.ledger.record_choice(&self.choice);
         let result = storage.save_ledger(&self.ledger);
         (self.save_at, self.ledger.needs_save) = (result.is_err().then_some(Time::ZERO), false);
         result

@@ -71,11 +71,17 @@ impl Session {
         !is_interrupted && self.transfer.as_ref().is_some_and(|transfer| !transfer.is_complete())
     }
 
-    pub(super) fn poll_chunk(&mut self, storage: &mut impl PublisherStorage) -> Option<Request> {
+    pub(super) fn poll_chunk(
+        &mut self,
+        ledger: &Ledger,
+        storage: &mut impl PublisherStorage,
+    ) -> Option<Request> {
         let transfer = self.transfer.as_mut()?;
         let index = transfer.next_index;
         transfer.next_index += 1;
-        let encoded_chunk = storage.read_library_chunk(&transfer.hash, index);
+        let encoded_chunk = storage
+            .read_library_chunk(&transfer.hash, index)
+            .or_else(|| ledger.read_chunk(&transfer.hash, index));
         if encoded_chunk.is_none() {
             self.needs_reading = true;
             self.finish_file();

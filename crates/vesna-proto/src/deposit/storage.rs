@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -72,6 +73,14 @@ pub trait CustodianStorage {
         encoded_chunk: &[u8],
     ) -> io::Result<()>;
 
+    /// Returns the encoded chunk `index` of a complete file, offered or not.
+    fn read_file_chunk(
+        &mut self,
+        id: DepositId,
+        hash: &ContentHash,
+        index: u32,
+    ) -> io::Result<Vec<u8>>;
+
     /// Completes `files` or replaces their descriptions, and returns when that would survive a
     /// power loss.
     fn commit_files(
@@ -140,12 +149,14 @@ pub struct LibraryFile {
     pub file_id: Option<u64>,
     /// The files of a collection, or the shards of a catalog.
     pub members: Vec<Member>,
+    /// The content of a collection or a statement.
+    pub content: Option<Arc<[u8]>>,
 }
 
 impl LibraryFile {
-    /// Returns a file without an identifier and without members.
+    /// Returns a file without an identifier, members or content.
     pub fn new(file: FileInfo, origin: FileOrigin) -> Self {
-        Self { file, origin, file_id: None, members: Vec::new() }
+        Self { file, origin, file_id: None, members: Vec::new(), content: None }
     }
 }
 
@@ -196,6 +207,8 @@ pub enum Absence {
     DiskAbsent,
     /// Its path is gone from a disk that is still there, or has an empty file.
     Deleted,
+    /// Its whole share is gone from a disk that is still there. It may return, as a disk does.
+    ShareDeleted,
     /// Its path has other content.
     Overwritten,
     /// The file itself has other content, under any name.
@@ -229,6 +242,9 @@ pub trait PublisherStorage {
 
     /// Returns what is known about each of `files`, in their order.
     fn explain_absences(&self, files: &[AbsentFile]) -> Vec<Absence>;
+
+    /// Returns how many of the directories above `path` may be named, if a share covers it.
+    fn get_directory_depth(&self, path: &Path) -> Option<usize>;
 
     /// Returns whether the edition or statement `new`, which the library lists, replaces `old`.
     /// Each is a description, and an origin if that is known.

@@ -64,6 +64,12 @@ impl Library {
         !restrictions.find_ids(Verdict::Withdrawn, [Subject::Content(*hash)]).is_empty()
     }
 
+    /// Returns how many of the directories above `path` are named, if a share covers it.
+    pub(crate) fn find_directory_depth(&self, path: &Path) -> Option<usize> {
+        let policy = self.get_policy();
+        policy.find_share(path).map(|_| policy.get_directory_depth(path).into())
+    }
+
     /// Returns what the rules, the index and the disk say about each of `files`.
     pub(crate) fn explain_absences(&self, files: &[AbsentFile]) -> Vec<Absence> {
         let (policy, is_indexing) = (self.get_policy(), self.is_indexing());
@@ -82,7 +88,7 @@ impl Library {
             }
             let current_hash = file_id.and_then(|file_id| contents[&file_id]);
             match path.as_ref().map(|path| self.examine_path(&policy, path, hash)) {
-                Some(Absence::Deleted | Absence::Overwritten)
+                Some(Absence::Deleted | Absence::ShareDeleted | Absence::Overwritten)
                     if current_hash.is_some_and(|current_hash| current_hash != *hash) =>
                 {
                     Absence::Edited
@@ -105,20 +111,20 @@ impl Library {
         let indexed = (self.index.table.read().find_by_path(path.as_os_str())).map(|(_, slot)| {
             (has_content(slot) && slot.entry.hash() != *hash, slot.entry.stamp.device)
         });
-        let has_parent = || share.is_file && path.parent().is_some_and(rules::is_canonical);
-        match indexed {
-            Some((true, _)) => Absence::Overwritten,
-            _ if !share.is_present() && !has_parent() => Absence::DiskAbsent,
-            _ => match fs::symlink_metadata(path) {
-                Ok(metadata) if metadata.len() == 0 => Absence::Deleted,
-                Err(error) if error.kind() == ErrorKind::NotFound => {
-                    match indexed.and_then(|(_, device)| find_absent_mount_point(path, device)) {
-                        Some(_) => Absence::DiskAbsent,
-                        None => Absence::Deleted,
-                    }
+        let is_share_present =
+            share.is_present() || (share.is_file && path.parent().is_some_and(rules::is_canonical));
+        match (indexed, fs::symlink_metadata(path)) {
+            (Some((true, _)), _) => Absence::Overwritten,
+            (_, Ok(metadata)) if metadata.len() == 0 => Absence::Deleted,
+            (_, Err(error)) if error.kind() == ErrorKind::NotFound => {
+                match indexed.map(|(_, device)| find_absent_mount_point(path, device).is_some()) {
+                    Some(true) => Absence::DiskAbsent,
+                    _ if is_share_present => Absence::Deleted,
+                    Some(false) => Absence::ShareDeleted,
+                    None => Absence::DiskAbsent,
                 }
-                _ => Absence::Unknown,
-            },
+            }
+            _ => Absence::Unknown,
         }
     }
 }

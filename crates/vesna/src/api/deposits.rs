@@ -18,6 +18,12 @@ pub struct DepositAcceptance {
     pub quota_bytes: u64,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct RecoveredChunk {
+    #[serde(with = "hex")]
+    pub content: Vec<u8>,
+}
+
 #[derive(Deserialize)]
 struct PageQuery {
     offset: Option<usize>,
@@ -31,6 +37,7 @@ pub(super) fn build_router() -> AppRouter {
         .route("/api/deposits", get(get_status))
         .route("/api/deposits/own", put(request_deposit).delete(stop_deposit))
         .route("/api/deposits/own/files", get(list_files))
+        .route("/api/deposits/own/files/{hash}/chunks/{index}", get(recover_chunk))
         .route("/api/deposits/own/missing", delete(withdraw_missing_files))
         .route("/api/deposits/own/missing/{hash}", delete(withdraw_missing_files))
         .route("/api/deposits/own/padding", delete(stop_padding))
@@ -55,6 +62,13 @@ async fn stop_deposit(app: App) -> StatusResult {
 async fn list_files(app: App, Query(query): Query<PageQuery>) -> JsonResult<DepositPage> {
     let (offset, limit) = (query.offset.unwrap_or(0), query.limit.unwrap_or(usize::MAX));
     Ok(Json(app.node.list_deposited_files(offset, limit).await?))
+}
+
+async fn recover_chunk(
+    app: App,
+    Path((hash, index)): Path<(ContentHash, u32)>,
+) -> JsonResult<RecoveredChunk> {
+    Ok(Json(RecoveredChunk { content: app.node.recover_deposited_chunk(hash, index).await? }))
 }
 
 async fn withdraw_missing_files(app: App, hash: Option<Path<ContentHash>>) -> StatusResult {

@@ -2,20 +2,24 @@
 
 mod description;
 
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, value_parser};
 use ureq::http::Method;
 use vesna_node::{ContentHash, DepositPage, DepositState, DepositStatus, ReleaseSchedule};
 
 pub(super) use self::description::describe_state;
 use self::description::{describe_file, describe_status};
+use super::make_absolute;
 use super::mirror::parse_quota;
 use super::output::{Format, confirm_action, is_interactive, print_json, print_line, print_notice};
 use crate::api::Client;
-use crate::api::types::{DepositAcceptance, NameRequest, StatusResponse};
+use crate::api::types::{DepositAcceptance, NameRequest, RecoveredChunk, StatusResponse};
 
 /// How long `request` waits for the custodian's node to answer.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -59,6 +63,13 @@ pub(super) enum DepositCommand {
         /// All missing files
         #[arg(long)]
         missing: bool,
+    },
+    /// Save the custodian's copy of a file, also of one that it withholds
+    Recover {
+        /// The file, as `deposit files` lists it
+        hash: ContentHash,
+        /// The file to create
+        path: PathBuf,
     },
     /// Have your deposit deleted, and serve your library yourself again
     Stop(Confirmation),
@@ -126,6 +137,7 @@ pub(super) fn run_command(client: &Client, command: DepositCommand, format: Form
             let suffix = hash.map(|hash| format!("/{hash}")).unwrap_or_default();
             client.call(Method::DELETE, &format!("deposits/own/missing{suffix}"), &())?
         }
+        DepositCommand::Recover { hash, path } => return recover_file(client, hash, &path, format),
         DepositCommand::Stop(confirmation) => {
             confirmation.require_confirmation(SERVING_NOTICE)?;
             client.call(Method::DELETE, "deposits/own", &())?
@@ -179,6 +191,31 @@ fn request_deposit(client: &Client, name: String) -> Result<DepositStatus> {
         status = client.get("deposits")?;
     }
     Ok(status)
+}
+
+/// Creates the file `path` with the custodian's copy of `hash`, and prints its absolute path.
+fn recover_file(client: &Client, hash: ContentHash, path: &Path, format: Format) -> Result<()> {
+    let path = make_absolute(path)?;
+    ensure!(path.symlink_metadata().is_err(), "{} exists; choose another name", path.display());
+    let page: DepositPage = client.get("deposits/own/files")?;
+    let file = (page.files.into_iter().find(|listed| listed.file.hash == hash))
+        .with_context(|| format!("your deposit has no file {hash}; see `vesna deposit files`"))?;
+    let write_content = |output: &mut File| {
+        let (mut index, mut size) = (0, 0);
+        while size < file.file.size {
+            let route = format!("deposits/own/files/{hash}/chunks/{index}");
+            let RecoveredChunk { content } = client.get(&route).map_err(io::Error::other)?;
+            output.write_all(&content)?;
+            (index, size) = (index + 1, size + content.len() as u64);
+        }
+        Ok(())
+    };
+    vesna_store::create_file_with(&path, write_content)
+        .with_context(|| format!("cannot recover the file as {}", path.display()))?;
+    format.print_result(
+        &serde_json::json!({ "path": path.to_string_lossy() }),
+        path.display().to_string(),
+    )
 }
 
 /// Parses a time of day such as `18:30`, `18.30` or `18`, and returns the minute of the day.

@@ -145,7 +145,8 @@ fn removal_of_a_share_whose_disk_is_gone_deletes_no_only_copy() {
     let [publisher, custodian] = &start_line();
     deposit_episodes(publisher, custodian);
     fs::rename(publisher.resolve_path("radio"), publisher.resolve_path("moved")).unwrap();
-    wait_for_deposit(publisher, "complete", [0, 1, 1, 2]);
+    // The disk is still there, so the waiting file is withheld.
+    wait_for_deposit(publisher, "complete", [0, 0, 1, 2]);
     publisher.expect_failure(&["share", "remove", "radio"], "withdraw --missing");
     publisher.expect_success(&["share", "add", "moved", "--all-files"]);
     let output = publisher.build_command(&["share", "remove", "radio"]).output().unwrap();

@@ -12,6 +12,7 @@ mod connections;
 mod deletion;
 mod demo;
 mod deposit_faults;
+mod deposit_withdrawals;
 mod deposits;
 mod download_identity;
 mod downloads;

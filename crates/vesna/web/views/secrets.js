@@ -2,6 +2,7 @@
 
 import { ApiError, lockPages, sendRequest } from "../lib/api.js";
 import { createBox, createElement, setChildren, setText } from "../lib/dom.js";
+import { decodeHex, saveFile } from "../lib/files.js";
 import { translate } from "../lib/i18n.js";
 import {
   Dialog,
@@ -73,10 +74,7 @@ export class SecretsCard {
     const text = createElement("p", {}, translate("backup.text"));
     this.#askPassphrases("backup.make", text, "backup.passphrase", async (body) => {
       const { content } = await sendRequest("POST", "/api/backup", body);
-      const bytes = Uint8Array.from(content.match(/../g), (digits) => parseInt(`${digits}`, 16));
-      const href = URL.createObjectURL(new Blob([bytes], { type: "application/octet-stream" }));
-      createElement("a", { href, download: BACKUP_FILE_NAME }).click();
-      URL.revokeObjectURL(href);
+      saveFile(BACKUP_FILE_NAME, [decodeHex(content)]);
     });
   }
 

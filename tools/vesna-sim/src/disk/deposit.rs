@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::path::Path;
 
 use vesna_proto::deposit::{
     Absence, AbsentFile, Accounts, Choice, Custodian, CustodianStorage, DepositId, Deposits,
@@ -92,6 +93,15 @@ impl CustodianStorage for Disk {
         Ok(())
     }
 
+    fn read_file_chunk(
+        &mut self,
+        _id: DepositId,
+        hash: &ContentHash,
+        index: u32,
+    ) -> io::Result<Vec<u8>> {
+        self.read_library_chunk(hash, index).ok_or(io::ErrorKind::NotFound.into())
+    }
+
     fn commit_files(
         &mut self,
         id: DepositId,
@@ -173,6 +183,10 @@ impl PublisherStorage for Disk {
 
     fn explain_absences(&self, files: &[AbsentFile]) -> Vec<Absence> {
         vec![Absence::Unknown; files.len()]
+    }
+
+    fn get_directory_depth(&self, _path: &Path) -> Option<usize> {
+        None
     }
 
     fn is_successor(

@@ -54,6 +54,8 @@ impl Ledger {
     pub(super) fn withdraw_record(&mut self, hash: &ContentHash) {
         let Some(removed) = self.records.remove(hash) else { return };
         self.withdrawals.insert(*hash);
+        let serial = removed.get_release_serial().or(removed.former_serial);
+        self.tombstones.extend(serial.map(|serial| (serial, hash.0[0])));
         self.needs_save = true;
         if removed.is_edition() {
             let predecessors = self.records.values_mut().filter(|old| old.successor == Some(*hash));
@@ -99,10 +101,16 @@ impl Ledger {
             }
     }
 
-    /// Returns whether the edition `record` is released, and so are its shards.
+    /// Returns whether the edition `record` is released, and so are its shards and the statements
+    /// that may lead to it.
     fn is_usable(&self, record: &Record) -> bool {
         self.is_released(&record.file.hash)
             && (!record.is_catalog() || record.iter_members().all(|hash| self.is_released(hash)))
+            && self.records.values().all(|other| {
+                other.rank.is_none()
+                    || other.get_kind() != FileKind::Statement
+                    || self.is_released(&other.file.hash)
+            })
     }
 
     /// Returns whether `new` adds files to `old`, and takes back nothing that is still secret. Then

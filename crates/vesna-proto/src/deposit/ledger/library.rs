@@ -82,11 +82,14 @@ impl Ledger {
     }
 
     fn record_listed(&mut self, listed: LibraryFile, rank: usize, is_indexing: bool) {
-        let LibraryFile { file, origin, file_id, members } = listed;
+        let LibraryFile { file, origin, file_id, members, content } = listed;
         self.withdrawals.remove(&file.hash);
         let create_record = || Record::new(file.clone(), !self.is_backlog_closed);
         let record = self.records.entry(file.hash).or_insert_with(create_record);
         if record.rank.is_none() {
+            if record.content.is_empty() {
+                record.content = content.as_deref().unwrap_or_default().to_vec();
+            }
             record.members = matches!(origin, FileOrigin::Collection { .. }).then_some(members);
             (record.file, record.origin, record.rank) = (file, Some(origin), Some(rank));
             (record.file_id, record.successor, record.deleted_unix_s) = (file_id, None, None);
@@ -123,10 +126,14 @@ impl Ledger {
             file_id: record.file_id,
         }));
         let [mut withdrawn, mut excluded, mut replaced] = [(); 3].map(|()| BTreeSet::new());
-        for (AbsentFile { hash, .. }, absence) in files.iter().zip(storage.explain_absences(&files))
+        for (AbsentFile { hash, path, .. }, absence) in
+            files.iter().zip(storage.explain_absences(&files))
         {
             let Some(record) = self.records.get_mut(hash) else { continue };
-            record.is_disk_absent = absence == Absence::DiskAbsent;
+            if let Some(depth) = path.as_ref().and_then(|path| storage.get_directory_depth(path)) {
+                self.needs_save |= record.limit_directory_depth(depth);
+            }
+            record.is_disk_absent = matches!(absence, Absence::DiskAbsent | Absence::ShareDeleted);
             let is_name_reused = record.is_deleted
                 && record.deleted_unix_s.is_none_or(|time| time + REPLACEMENT_WINDOW_S <= unix_s);
             match absence {
@@ -137,7 +144,7 @@ impl Ledger {
                 }
                 Absence::Edited => _ = replaced.insert(*hash),
                 Absence::Overwritten if !is_name_reused => _ = replaced.insert(*hash),
-                Absence::Deleted if !record.is_deleted => {
+                Absence::Deleted | Absence::ShareDeleted if !record.is_deleted => {
                     (record.is_deleted, record.deleted_unix_s) = (true, Some(unix_s));
                     // Without a serial, its commit is unconfirmed, and must not be released.
                     record.is_withheld |= record.serial.is_none();
@@ -190,6 +197,13 @@ impl Ledger {
 }
 
 impl Record {
+    /// Keeps only the last `depth` names of the directory, and returns whether that is a change.
+    fn limit_directory_depth(&mut self, depth: usize) -> bool {
+        let names = Vec::from_iter(self.file.directory.split('/'));
+        let directory = names[names.len().saturating_sub(depth)..].join("/");
+        std::mem::replace(&mut self.file.directory, directory) != self.file.directory
+    }
+
     /// Returns whether this is a collection that names one of `hashes`, or whose members are unknown.
     fn may_name_any(&self, hashes: &BTreeSet<ContentHash>) -> bool {
         match self.members {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{CustodianLink, Publisher};
+use super::{Choice, CustodianLink, Publisher};
 use crate::deposit::message::{Refusal, Request, Response};
 use crate::deposit::{Ledger, MAX_FILE_COUNT, PublisherStorage, StoredFile};
 use crate::{ContentHash, LinkId, Time};
@@ -68,6 +68,15 @@ impl FormerCustodian {
         self.last_serial.is_none_or(|serial| stored.serial <= serial)
             || self.withdrawals.contains(&stored.file.hash)
             || (!self.is_ended && storage.has_file(&stored.file.hash))
+    }
+}
+
+impl Choice {
+    /// Returns this choice for a node that is restored from it. A former custodian may be the current
+    /// one by now, so it deletes only what was withdrawn or is in the library, and shows if more is left.
+    pub fn into_restored(mut self) -> Self {
+        self.former_custodians.iter_mut().for_each(|former| former.last_serial = Some(0));
+        self
     }
 }
 

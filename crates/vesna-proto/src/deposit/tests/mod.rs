@@ -1,5 +1,6 @@
 mod custodian;
 mod faults;
+mod ledger;
 mod padding;
 mod releases;
 mod testbed;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::path::Path;
 use std::time::Duration;
 
 use crate::deposit::message::Message;
@@ -87,6 +88,17 @@ impl CustodianStorage for Disk {
         self.check_space().map(|()| assert!(self.partials.get_mut(&id).unwrap().2.insert(index)))
     }
 
+    /// The content is what [`Testbed::add_file`] has made of the name.
+    fn read_file_chunk(
+        &mut self,
+        id: DepositId,
+        hash: &ContentHash,
+        index: u32,
+    ) -> io::Result<Vec<u8>> {
+        let FileInfo { name, size, .. } = &self.copies[&(id, *hash)].0.file;
+        Ok(encode_chunk(&Vec::from_iter(name.bytes().cycle().take(*size as usize)), index))
+    }
+
     fn commit_files(
         &mut self,
         id: DepositId,
@@ -125,7 +137,9 @@ impl PublisherStorage for Disk {
     }
 
     fn save_ledger(&mut self, ledger: &Ledger) -> io::Result<()> {
-        self.check_space().map(|()| self.ledger = ledger.clone())
+        self.check_space()?;
+        self.ledger = serde_json::from_slice(&serde_json::to_vec(ledger)?)?;
+        Ok(())
     }
 
     fn is_indexing(&self) -> bool {
@@ -142,6 +156,7 @@ impl PublisherStorage for Disk {
                     .get(&ContentHash::from_content(content))
                     .cloned()
                     .unwrap_or_default(),
+                content: Some(content[..].into()),
                 ..LibraryFile::new(
                     describe_file(name, content),
                     FileOrigin::Collection { name: name.clone(), directory: Some(String::new()) },
@@ -172,6 +187,10 @@ impl PublisherStorage for Disk {
             }
         };
         files.iter().map(explain_absence).collect()
+    }
+
+    fn get_directory_depth(&self, _path: &Path) -> Option<usize> {
+        None
     }
 
     fn is_successor(

@@ -30,6 +30,8 @@ impl Library {
                         directory: offering.path().map(|path| path.to_string_lossy().into()),
                     };
                 }
+                // Without its shards, the content of a superseded catalog would be of no use.
+                listed.content = shards.is_empty().then(|| served.content.clone());
                 editions.push((listed, shards));
             }
         }

@@ -60,6 +60,9 @@ export const DEPOSITS = {
   "deposit.file.withheld": "kept, and sent to nobody",
   "deposit.file.released": "released",
   "deposit.file.missing": "gone from your library",
+  "deposit.file.recover": "Save a copy",
+  "deposit.file.withdraw": "Withdraw",
+  "deposit.file.withdrawText": "The custodian deletes this file. That may be its only copy.",
 
   "deposit.release": "Release now",
   "deposit.releaseText":
@@ -105,6 +108,10 @@ export const DEPOSITS = {
   "error.file_not_missing": "This is not a deposited file that is gone from your library.",
   "error.withdrawal_not_saved":
     "The withdrawal cannot be saved, because your disk is full or fails. A restart may undo it.",
+  "error.file_not_deposited": "Your custodian does not have this file.",
+  "error.custodian_outdated":
+    "Your custodian keeps this file, and must upgrade Vesna before you can get it back.",
+  "error.deposited_copy_damaged": "Your custodian cannot read its copy of this file.",
   "error.deposit_not_requested": "{name} has not asked for this since Vesna started.",
   "error.deposit_needs_mirror":
     "Set up a mirror in Settings first. A friend’s recordings are a part of it.",

@@ -61,6 +61,9 @@ export const DEPOSITS = {
   "deposit.file.withheld": "хранится, но не раздаётся",
   "deposit.file.released": "выпущен",
   "deposit.file.missing": "пропал из фонотеки",
+  "deposit.file.recover": "Сохранить копию",
+  "deposit.file.withdraw": "Отозвать",
+  "deposit.file.withdrawText": "Хранитель удалит этот файл. Других копий может не быть.",
 
   "deposit.release": "Выпустить сейчас",
   "deposit.releaseText":
@@ -106,6 +109,10 @@ export const DEPOSITS = {
   "error.file_not_missing": "Этого файла нет среди пропавших из фонотеки.",
   "error.withdrawal_not_saved":
     "Отзыв не сохранён: диск заполнен или работает с ошибками. Перезапуск может его отменить.",
+  "error.file_not_deposited": "У хранителя нет этого файла.",
+  "error.custodian_outdated":
+    "Файл хранится, но вернуть его можно будет, только когда хранитель обновит Vesna.",
+  "error.deposited_copy_damaged": "Хранитель не может прочитать свою копию этого файла.",
   "error.deposit_not_requested":
     "С момента запуска Vesna такой просьбы от этого друга ({name}) не было.",
   "error.deposit_needs_mirror":

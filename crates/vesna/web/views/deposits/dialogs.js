@@ -2,11 +2,14 @@
 
 import { sendRequest } from "../../lib/api.js";
 import { createElement, setChildren } from "../../lib/dom.js";
+import { decodeHex, saveFile } from "../../lib/files.js";
 import { formatSize, sanitizeText } from "../../lib/format.js";
 import { translate } from "../../lib/i18n.js";
 import { PAGE_SIZE, Pager } from "../../lib/pager.js";
 import {
   Dialog,
+  confirmAction,
+  createButton,
   createField,
   createForm,
   createInput,
@@ -89,15 +92,18 @@ export async function openFilesDialog() {
   async function loadPage() {
     const path = `/api/deposits/own/files?offset=${pager.offset}&limit=${PAGE_SIZE}`;
     const { total_count, files } = await sendRequest("GET", path);
-    setChildren(list, ...files.map(createFileRow));
+    setChildren(list, ...files.map((file) => createFileRow(file, loadPage)));
     pager.setTotal(total_count);
   }
   await loadPage();
   new Dialog(translate("deposit.files")).show(list, pager.element);
 }
 
-/** @param {DepositedFile} file */
-function createFileRow(file) {
+/**
+ * @param {DepositedFile} file
+ * @param {() => Promise<void>} reload
+ */
+function createFileRow(file, reload) {
   const facts = [formatSize(file.size), translate(`deposit.file.${file.state}`)];
   if (file.is_missing) facts.push(translate("deposit.file.missing"));
   const lines = [
@@ -108,5 +114,33 @@ function createFileRow(file) {
     ),
     createElement("p", { className: "muted" }, facts.join(" · ")),
   ];
-  return createRowElement(undefined, lines, [createCopyLinkButton(() => file)]);
+  const confirmWithdrawal = () =>
+    confirmAction({
+      title: sanitizeText(file.name),
+      text: "deposit.file.withdrawText",
+      submitLabel: "deposit.file.withdraw",
+      onConfirm: () => changeDeposits("DELETE", `own/missing/${file.hash}`).then(reload),
+    });
+  return createRowElement(undefined, lines, [
+    createCopyLinkButton(() => file),
+    file.is_missing &&
+      file.state !== "queued" &&
+      createButton("deposit.file.recover", () => recoverFile(file)),
+    file.is_missing && createButton("deposit.file.withdraw", confirmWithdrawal),
+  ]);
+}
+
+/**
+ * Saves the custodian's copy of a file through the browser.
+ * @param {DepositedFile} file
+ */
+async function recoverFile({ hash, name, size }) {
+  const chunks = [];
+  for (let received = 0; received < size; ) {
+    const path = `/api/deposits/own/files/${hash}/chunks/${chunks.length}`;
+    const chunk = decodeHex((await sendRequest("GET", path)).content);
+    chunks.push(chunk);
+    received += chunk.length;
+  }
+  saveFile(name, chunks);
 }

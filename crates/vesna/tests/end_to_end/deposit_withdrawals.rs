@@ -1,0 +1,343 @@
+//! A custodian deletes what its publisher's commands name, and at most hides anything else.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::backup::{export_to_new_home, import_and_run};
+use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
+use crate::harness::{TestNode, generate_content, start_line, wait_until};
+
+const CREATE_EDITION: [&str; 6] = ["collection", "create", "radio", "--sign", "--title", "Серия"];
+
+fn count_stored_files(custodian: &TestNode) -> u64 {
+    get_status(custodian)["stored"][0]["file_count"].as_u64().unwrap_or(0)
+}
+
+/// Waits until the custodian has confirmed every change that the library has seen.
+fn wait_until_complete(publisher: &TestNode) {
+    publisher.wait_for_indexing();
+    wait_until(|| {
+        let own = &get_status(publisher)["own"];
+        own["state"] == "complete" && own["withdrawal_count"] == 0
+    });
+}
+
+/// Returns what `collection show` prints for `link`, which is nothing if no edition is offered.
+fn show_collection(stranger: &TestNode, link: &str) -> String {
+    let output = stranger.build_command(&["collection", "show", link]).output().unwrap();
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Releases two episodes and their signed collection, and returns its stable link.
+fn deposit_series(publisher: &TestNode, custodian: &TestNode) -> String {
+    publisher.share_file("Эфир 1.mp3", b"first");
+    publisher.share_file("Эфир личный.mp3", b"memo");
+    let link = publisher.query_json(&CREATE_EDITION)[0]["stable_link"].as_str().unwrap().to_owned();
+    start_deposit(publisher, custodian);
+    wait_for_deposit(publisher, "complete", [0, 0, 3, 0]);
+    link
+}
+
+fn restore_backup(publisher: &mut TestNode) {
+    // A stop saves the custodian's address.
+    publisher.stop_process();
+    let mut restored = export_to_new_home(publisher);
+    import_and_run(&mut restored);
+    restored.expect_success(&["friend", "restore", "next"]);
+    *publisher = restored;
+}
+
+#[test]
+fn lost_documents_of_the_library_delete_nothing() {
+    for name in ["shares", "restrictions", "collections"] {
+        let [mut publisher, custodian] = start_line();
+        deposit_series(&publisher, &custodian);
+        publisher.stop_process();
+        fs::remove_file(publisher.resolve_path(format!("data/{name}.vesna"))).unwrap();
+        let _ = fs::remove_file(publisher.resolve_path(format!("data/{name}.required.vesna")));
+        publisher.run(&[]);
+        wait_until_complete(&publisher);
+        assert_eq!(get_status(&publisher)["own"]["released"]["file_count"], 3, "{name}");
+    }
+}
+
+#[test]
+fn offered_catalog_keeps_its_shards_until_its_successor_is_released() {
+    let [mut maintainer, custodian] = start_line();
+    maintainer.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
+    let add_file = |maintainer: &TestNode, name: &str| {
+        maintainer.expect_success(&[
+            "catalog",
+            "add",
+            &maintainer.share_file(name, name.as_bytes()),
+        ]);
+    };
+    add_file(&maintainer, "Эфир 1.mp3");
+    start_deposit(&maintainer, &custodian);
+    wait_for_deposit(&maintainer, "complete", [0, 0, 3, 0]);
+
+    // Shards that cannot be loaded are as absent as those that are not loaded yet.
+    let [path, moved_path] = ["data/catalogs", "moved"].map(|path| maintainer.resolve_path(path));
+    maintainer.stop_process();
+    fs::rename(&path, &moved_path).unwrap();
+    maintainer.run(&[]);
+    wait_until_complete(&maintainer);
+    assert_eq!(count_stored_files(&custodian), 3);
+    maintainer.stop_process();
+    let _ = fs::remove_dir(&path);
+    fs::rename(&moved_path, &path).unwrap();
+    maintainer.run(&[]);
+
+    add_file(&maintainer, "Эфир 2.mp3");
+    wait_for_deposit(&maintainer, "complete", [0, 3, 3, 0]);
+    maintainer.expect_success(&["deposit", "release"]);
+    wait_for_deposit(&maintainer, "complete", [0, 0, 4, 0]);
+    assert_eq!(count_stored_files(&custodian), 4);
+}
+
+#[test]
+fn each_kind_of_edit_hides_the_old_version_which_can_be_recovered_or_withdrawn() {
+    let [mut publisher, custodian, stranger] = start_line();
+    let mut paths = ["Эфир cut.mp3", "Эфир comment.mp3", "Эфир renamed.mp3"]
+        .map(|name| publisher.resolve_path("radio").join(name))
+        .to_vec();
+    #[cfg(target_os = "linux")]
+    paths.push(publisher.resolve_path("radio").join(
+        <std::ffi::OsStr as std::os::unix::ffi::OsStrExt>::from_bytes(
+            b"\xdd\xf4\xe8\xf0 \xe2\xe5\xf7\xe5\xf0\xed\xe8\xe9.mp3",
+        ),
+    ));
+    let get_content = |index: usize| generate_content(40_000 + index);
+    fs::create_dir(publisher.resolve_path("radio")).unwrap();
+    (paths.iter().enumerate())
+        .for_each(|(index, path)| fs::write(path, get_content(index)).unwrap());
+    publisher.expect_success(&["share", "add", "radio"]);
+    start_deposit(&publisher, &custodian);
+    let count = paths.len() as u64;
+    wait_for_deposit(&publisher, "complete", [0, 0, count, 0]);
+
+    publisher.stop_process();
+    for (index, path) in paths.iter().enumerate() {
+        fs::write(path, generate_content(1000 + index)).unwrap();
+    }
+    let tag = b"ID3\x03\0\0\0\0\0\x15COMM\0\0\0\x0b\0\0\0eng\0Edited";
+    fs::write(&paths[1], [&tag[..], &[0xff, 0xfb, 0x90, 0], &[0; 413]].concat()).unwrap();
+    fs::rename(&paths[2], publisher.resolve_path("radio/other.mp3")).unwrap();
+    publisher.run(&[]);
+    wait_until_complete(&publisher);
+    assert_eq!(search_names(&stranger), [""; 0]);
+    assert_eq!(get_status(&publisher)["own"]["withheld"]["file_count"], count);
+
+    let hashes = [0, 1].map(|index| blake3::hash(&get_content(index)).to_string());
+    publisher.expect_success(&["deposit", "recover", &hashes[0], "old.mp3"]);
+    assert!(publisher.read_file("old.mp3") == get_content(0));
+    publisher.expect_failure(&["deposit", "recover", &hashes[1], "old.mp3"], "exists");
+    assert_eq!(search_names(&stranger), [""; 0]);
+    let stored_count = count_stored_files(&custodian);
+    publisher.expect_success(&["deposit", "withdraw", &hashes[1]]);
+    wait_until_complete(&publisher);
+    assert_eq!(count_stored_files(&custodian), stored_count - 1);
+
+    // The old version returns under another name, and needs no new release.
+    publisher.share_file("Эфир old.mp3", &get_content(0));
+    wait_until(|| search_names(&stranger) == ["Эфир old.mp3"]);
+}
+
+#[test]
+fn removal_of_a_share_deletes_what_it_has_and_hides_its_missing_files() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    deposit_series(&publisher, &custodian);
+    fs::remove_file(publisher.resolve_path("radio/Эфир личный.mp3")).unwrap();
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 1]);
+    custodian.kill();
+    publisher.expect_success(&["share", "remove", "radio"]);
+    publisher.kill();
+    publisher.run(&[]);
+    custodian.run(&[]);
+    wait_until_complete(&publisher);
+    stranger.wait_for_friends();
+    assert_eq!((count_stored_files(&custodian), search_names(&stranger)), (1, vec![]));
+}
+
+#[test]
+fn removal_of_a_collection_deletes_its_offered_and_its_waiting_edition() {
+    let [publisher, custodian] = &start_line();
+    deposit_series(publisher, custodian);
+    publisher.share_file("Эфир 2.mp3", b"second");
+    publisher.expect_success(&CREATE_EDITION);
+    wait_for_deposit(publisher, "complete", [0, 2, 3, 0]);
+    publisher.expect_success(&["collection", "remove", "radio"]);
+    wait_for_deposit(publisher, "complete", [0, 1, 2, 0]);
+    assert_eq!(count_stored_files(custodian), 3);
+}
+
+#[test]
+fn offered_edition_outlasts_a_moved_directory_and_not_a_moved_and_withdrawn_file() {
+    let [publisher, custodian, stranger] = &start_line();
+    let link = deposit_series(publisher, custodian);
+    fs::rename(publisher.resolve_path("radio"), publisher.resolve_path("moved")).unwrap();
+    fs::create_dir(publisher.resolve_path("older")).unwrap();
+    let [path, older_path] = ["moved/Эфир личный.mp3", "older/Эфир личный.mp3"];
+    fs::rename(publisher.resolve_path(path), publisher.resolve_path(older_path)).unwrap();
+    publisher.expect_success(&["share", "add", "moved", "--all-files"]);
+    publisher.expect_success(&["share", "add", "older", "--all-files"]);
+    publisher.expect_success(&["collection", "create", "moved", "--sign", "--title", "Серия"]);
+    wait_until_complete(publisher);
+    assert!(show_collection(stranger, &link).contains("личный"));
+    publisher.expect_success(&["share", "remove", older_path]);
+    wait_until_complete(publisher);
+    assert_eq!(count_stored_files(custodian), 2);
+}
+
+#[test]
+fn restored_publisher_takes_back_an_excluded_file_and_the_edition_that_names_it() {
+    let [mut publisher, custodian, stranger] = start_line();
+    let link = deposit_series(&publisher, &custodian);
+    restore_backup(&mut publisher);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 3]);
+    publisher.write_file("radio/Эфир 1.mp3", b"first");
+    publisher.write_file("radio/Эфир личный.mp3", b"memo");
+    publisher.expect_success(&["share", "add", "radio", "--exclude", "radio/Эфир личный.mp3"]);
+    wait_until(|| get_status(&publisher)["own"]["released"]["file_count"] == 1);
+    assert_eq!(search_names(&stranger), ["Эфир 1.mp3"]);
+    assert_eq!(show_collection(&stranger, &link), "");
+
+    // The next edition retires the adopted one.
+    publisher.expect_success(&CREATE_EDITION);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 1]);
+}
+
+#[test]
+fn pending_withdrawal_survives_a_lost_ledger_and_a_backup_after_a_stop() {
+    for has_backup in [false, true] {
+        let [mut publisher, mut custodian, stranger] = start_line();
+        deposit_series(&publisher, &custodian);
+        custodian.kill();
+        publisher.expect_success(&["share", "remove", "radio/Эфир личный.mp3"]);
+        if has_backup {
+            publisher.expect_success(&["deposit", "stop"]);
+            restore_backup(&mut publisher);
+        } else {
+            publisher.kill();
+            publisher.write_file("data/ledger.vesna", b"damaged");
+            publisher.run(&[]);
+        }
+        custodian.run(&[]);
+        stranger.wait_for_friends();
+        wait_until(|| search_names(&stranger) == ["Эфир 1.mp3"]);
+        if has_backup {
+            let get_names =
+                || get_status(&publisher)["former_custodians_with_unknown_files"].take();
+            wait_until(|| get_names() == json!(["next"]));
+        }
+    }
+}
+
+#[test]
+fn missing_file_loses_the_directory_names_that_its_share_hides() {
+    let [publisher, custodian, stranger] = &start_line();
+    publisher.share_file("Петров/Эфир 1.mp3", b"first");
+    publisher.share_file("Эфир 2.mp3", b"second");
+    start_deposit(publisher, custodian);
+    wait_for_deposit(publisher, "complete", [0, 0, 2, 0]);
+    fs::remove_file(publisher.resolve_path("radio/Петров/Эфир 1.mp3")).unwrap();
+    wait_for_deposit(publisher, "complete", [0, 0, 2, 1]);
+    assert_eq!(stranger.query_json(&["search", "Петров"]).len(), 1);
+    publisher.expect_success(&["share", "add", "radio", "--no-directory-names"]);
+    let search = || stranger.build_command(&["search", "Петров"]).output().unwrap().stdout;
+    wait_until(|| search().is_empty());
+    assert_eq!(search_names(stranger), ["Эфир 1.mp3", "Эфир 2.mp3"]);
+}
+
+#[test]
+fn deletion_of_a_shared_download_leaves_its_deposited_copy() {
+    let [publisher, custodian] = &start_line();
+    deposit_series(publisher, custodian);
+    fs::remove_file(publisher.resolve_path("radio/Эфир 1.mp3")).unwrap();
+    wait_for_deposit(publisher, "complete", [0, 0, 3, 1]);
+    publisher.expect_success(&["get", &blake3::hash(b"first").to_string(), "--output", "1.mp3"]);
+    publisher.expect_success(&["share", "add", "1.mp3"]);
+    wait_for_deposit(publisher, "complete", [0, 0, 3, 0]);
+    let id = publisher.query_json(&["download", "list"])[0]["id"].to_string();
+    publisher.expect_success(&["download", "delete", &id]);
+    wait_for_deposit(publisher, "complete", [0, 0, 3, 1]);
+}
+
+#[test]
+fn stop_right_after_a_deletion_deletes_no_only_copy() {
+    let [publisher, custodian] = &start_line();
+    deposit_series(publisher, custodian);
+    fs::remove_file(publisher.resolve_path("radio/Эфир 1.mp3")).unwrap();
+    let output = publisher.build_command(&["deposit", "stop"]).output().unwrap();
+    assert!(String::from_utf8(output.stderr).unwrap().contains("missing from your library"));
+    assert_eq!((output.status.success(), count_stored_files(custodian)), (false, 3));
+}
+
+#[test]
+fn waiting_file_is_withheld_if_its_whole_share_is_deleted() {
+    let [publisher, custodian] = &start_line();
+    start_deposit(publisher, custodian);
+    publisher.expect_success(&["deposit", "schedule"]);
+    publisher.share_file("Эфир 1.mp3", b"first");
+    publisher.write_file("single.mp3", b"second");
+    publisher.expect_success(&["share", "add", "single.mp3"]);
+    wait_for_deposit(publisher, "complete", [0, 2, 0, 0]);
+    fs::remove_file(publisher.resolve_path("single.mp3")).unwrap();
+    fs::remove_dir_all(publisher.resolve_path("radio")).unwrap();
+    wait_for_deposit(publisher, "complete", [0, 0, 0, 2]);
+}
+
+#[test]
+fn publisher_that_loses_both_custodian_files_serves_nothing() {
+    let [mut publisher, custodian] = start_line();
+    deposit_series(&publisher, &custodian);
+    publisher.kill();
+    for name in ["custodian", "custodian.required", "custodian-copy"] {
+        fs::remove_file(publisher.resolve_path(format!("data/{name}.vesna"))).unwrap();
+    }
+    publisher.run(&[]);
+    assert_eq!(get_status(&publisher)["own"]["custodian"], "next");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a disk from before the request")]
+fn known_issue_disk_from_before_the_request_serves_the_library() {
+    let [mut publisher, custodian, stranger] = start_line();
+    publisher.share_file("Эфир 1.mp3", b"first");
+    publisher.expect_success(&["deposit", "request", "next"]);
+    publisher.kill();
+    for name in ["custodian", "custodian.required", "custodian-copy", "ledger"] {
+        fs::remove_file(publisher.resolve_path(format!("data/{name}.vesna"))).unwrap();
+    }
+    publisher.run(&[]);
+    publisher.wait_for_indexing();
+    custodian.wait_for_friends();
+    wait_until(|| !get_status(&publisher)["own"].is_null() || !search_names(&stranger).is_empty());
+    assert!(
+        !get_status(&publisher)["own"].is_null(),
+        "known issue: a disk from before the request"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the offered catalog")]
+fn known_issue_new_custodian_lacks_a_catalog_whose_successor_waits() {
+    let [successor, maintainer, custodian] = &start_line();
+    maintainer.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.1"]);
+    start_deposit(maintainer, custodian);
+    wait_for_deposit(maintainer, "complete", [0, 0, 1, 0]);
+    maintainer.expect_success(&["catalog", "add", &maintainer.share_file("Эфир 1.mp3", b"first")]);
+    maintainer.expect_success(&["deposit", "release"]);
+    wait_for_deposit(maintainer, "complete", [0, 0, 3, 0]);
+    maintainer.expect_success(&["catalog", "add", &maintainer.share_file("Эфир 2.mp3", b"second")]);
+    wait_for_deposit(maintainer, "complete", [0, 3, 3, 0]);
+    successor.expect_success(&["mirror", "quota", "1"]);
+    maintainer.expect_success(&["deposit", "request", "previous"]);
+    wait_until(|| get_status(successor)["requests"] == json!(["next"]));
+    successor.expect_success(&["deposit", "accept", "next", "--quota-gb", "1"]);
+    wait_until_complete(maintainer);
+    let released_count = get_status(maintainer)["own"]["released"]["file_count"].take();
+    assert_eq!(released_count, 3, "known issue: the offered catalog");
+}
