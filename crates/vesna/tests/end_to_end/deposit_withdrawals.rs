@@ -266,6 +266,18 @@ fn deletion_of_a_shared_download_leaves_its_deposited_copy() {
 }
 
 #[test]
+fn name_of_a_missing_file_can_be_reused_after_a_restart() {
+    let [mut publisher, custodian] = start_line();
+    deposit_series(&publisher, &custodian);
+    fs::remove_file(publisher.resolve_path("radio/Эфир 1.mp3")).unwrap();
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 1]);
+    publisher.stop_process();
+    publisher.write_file("radio/Эфир 1.mp3", b"another");
+    publisher.run(&[]);
+    wait_for_deposit(&publisher, "complete", [0, 1, 3, 1]);
+}
+
+#[test]
 fn stop_right_after_a_deletion_deletes_no_only_copy() {
     let [publisher, custodian] = &start_line();
     deposit_series(publisher, custodian);

@@ -65,15 +65,12 @@ fn replaced_version_is_hidden_and_kept_and_offered_again_when_it_returns() {
 }
 
 #[test]
-fn path_of_a_deleted_file_is_reused_after_an_hour_or_a_restart() {
-    for (delay_s, has_restart, expected) in [(60, false, ""), (3600, false, "a"), (60, true, "a")] {
+fn path_of_a_deleted_file_is_reused_after_an_hour() {
+    for (delay_s, expected) in [(60, ""), (3600, "a")] {
         let mut testbed = deposit_backlog();
         testbed.change_library().deleted_names.insert("a".into());
         testbed.run_steps(100);
         testbed.unix_s += delay_s;
-        if has_restart {
-            testbed.restart_publisher();
-        }
         testbed.change_library().deleted_names.clear();
         testbed.add_file("a", 2);
         testbed.run_until_idle();

@@ -137,9 +137,7 @@ impl PublisherStorage for Disk {
     }
 
     fn save_ledger(&mut self, ledger: &Ledger) -> io::Result<()> {
-        self.check_space()?;
-        self.ledger = serde_json::from_slice(&serde_json::to_vec(ledger)?)?;
-        Ok(())
+        self.check_space().map(|()| self.ledger = ledger.clone())
     }
 
     fn is_indexing(&self) -> bool {
