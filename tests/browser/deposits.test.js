@@ -1,6 +1,7 @@
 // A publisher asks in English, and its custodian agrees in Russian.
 
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
 import { after, before, test } from "node:test";
 import { ENGLISH } from "../../crates/vesna/web/locales/en.js";
 import { RUSSIAN } from "../../crates/vesna/web/locales/ru.js";
@@ -42,6 +43,7 @@ test("sharing proposes a custodian, who agrees to the risk and sees no name", as
   await page.getByText(ENGLISH["deposit.servedByCustodian"]).waitFor();
   await confirmDialog(page, ENGLISH["shares.submit"]);
   await page.getByText(`Boris. ${ENGLISH["deposit.state.not_accepted"]}`).waitFor();
+  await page.getByText("Not with the custodian yet: 1").waitFor();
 
   await custodianPage.getByRole("link", { name: RUSSIAN["deposit.details"] }).click();
   await clickButton(custodianPage, RUSSIAN["custody.accept"]);
@@ -77,6 +79,20 @@ test("a later recording waits, and releasing it now needs confirmation", async (
   await dialog.getByText("you are online now").waitFor();
   await confirmDialog(page, ENGLISH["deposit.release"]);
   await page.getByText("Released: 2").waitFor();
+});
+
+test("the old version of an edited recording is shown, saved and withdrawn", async () => {
+  await publisher.shareFiles({ "Эфир 2.wav": createWave(3) });
+  await page.getByText("kept by the custodian and sent to nobody: 1").waitFor();
+  await clickButton(page, ENGLISH["deposit.files"]);
+  const download = page.waitForEvent("download");
+  await confirmDialog(page, ENGLISH["deposit.file.recover"]);
+  assert.deepEqual(await readFile(await (await download).path()), Buffer.from(createWave(2)));
+  await confirmDialog(page, ENGLISH["deposit.file.withdraw"]);
+  const confirmation = page.getByRole("dialog").filter({ hasText: "may be its only copy" });
+  await clickButton(confirmation, ENGLISH["deposit.file.withdraw"]);
+  await page.getByText(ENGLISH["deposit.file.missing"]).first().waitFor({ state: "hidden" });
+  await confirmDialog(page, ENGLISH["common.close"]);
 });
 
 test("a deleted deposit is reported, and only the user makes the node serve", async () => {

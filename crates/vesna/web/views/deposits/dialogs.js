@@ -91,6 +91,7 @@ export async function openFilesDialog() {
   const pager = new Pager(loadPage);
   async function loadPage() {
     const path = `/api/deposits/own/files?offset=${pager.offset}&limit=${PAGE_SIZE}`;
+    /** @type {{ total_count: number, files: DepositedFile[] }} */
     const { total_count, files } = await sendRequest("GET", path);
     setChildren(list, ...files.map((file) => createFileRow(file, loadPage)));
     pager.setTotal(total_count);
@@ -136,7 +137,7 @@ function createFileRow(file, reload) {
  */
 async function recoverFile({ hash, name, size }) {
   const chunks = [];
-  for (let received = 0; received < size; ) {
+  for (let received = 0; received < size;) {
     const path = `/api/deposits/own/files/${hash}/chunks/${chunks.length}`;
     const chunk = decodeHex((await sendRequest("GET", path)).content);
     chunks.push(chunk);
