@@ -77,6 +77,7 @@ impl Ledger {
         for hash in hashes {
             if let Some(record) = self.records.get_mut(hash) {
                 self.needs_save |= !std::mem::replace(&mut record.is_hidden, true);
+                record.is_backlog = false;
             }
         }
     }
@@ -133,12 +134,18 @@ impl Ledger {
             if let Some(depth) = path.as_ref().and_then(|path| storage.get_directory_depth(path)) {
                 self.needs_save |= record.limit_directory_depth(depth);
             }
-            record.is_disk_absent = matches!(absence, Absence::DiskAbsent | Absence::ShareDeleted);
+            if absence != Absence::Withdrawn {
+                record.is_disk_absent =
+                    matches!(absence, Absence::DiskAbsent | Absence::ShareDeleted);
+            }
             let is_name_reused = record.is_deleted
                 && record.deleted_unix_s.is_none_or(|time| time + REPLACEMENT_WINDOW_S <= unix_s);
             match absence {
-                // An old disk or a backup may have a withdrawal that the user has undone since.
-                Absence::Withdrawn if record.origin.is_some() => _ = withdrawn.insert(*hash),
+                // An old disk or a backup may have a withdrawal that the user has undone since, and
+                // the disk of a withdrawn directory may be lost.
+                Absence::Withdrawn if record.origin.is_some() && !record.is_disk_absent => {
+                    _ = withdrawn.insert(*hash)
+                }
                 Absence::Withdrawn | Absence::Excluded if !record.is_hidden => {
                     _ = excluded.insert(*hash)
                 }

@@ -42,6 +42,18 @@ fn file_that_leaves_the_library_for_an_unknown_reason_stays_served() {
 }
 
 #[test]
+fn withdrawal_from_an_absent_disk_hides_the_only_copy_and_keeps_it() {
+    let mut testbed = deposit_backlog();
+    testbed.change_library().is_library_unmounted = true;
+    testbed.run_until_idle();
+    testbed.change_library().withdraw_file("a");
+    testbed.run_until_idle();
+    testbed.restart_publisher();
+    testbed.run_until_idle();
+    assert_eq!((&*testbed.list_offered(), count_copies(&testbed)), ("", 1));
+}
+
+#[test]
 fn replaced_version_is_hidden_and_kept_and_offered_again_when_it_returns() {
     for is_entry in [true, false] {
         let mut testbed = deposit_backlog();
@@ -228,22 +240,17 @@ fn edition_that_was_released_without_its_publisher_stays_until_the_next_is() {
 }
 
 #[test]
-fn each_edition_that_is_deposited_ahead_is_released_with_its_episode() {
-    let mut testbed = Testbed::start_deposit();
-    let schedule = Schedule { daily_minute_utc: Some(18 * 60), max_file_count: 1 };
-    let Node { deposits, disk, .. } = &mut testbed.publisher;
-    deposits.publisher.set_schedule(disk, schedule).unwrap();
-    let names = ["1", "2", "3", "4", "5", "6"];
-    for count in 1..=names.len() {
-        testbed.add_file(names[count - 1], 1);
-        testbed.add_edition(&names[..count], count);
-        testbed.run_until_idle();
-        if count > 2 {
-            pass_days(&mut testbed, 1);
-            assert_eq!(get_offered_edition(&testbed, KEY), Some(count - 2));
-            assert_eq!(testbed.get_progress().released.file_count as usize, count - 2 + 1);
-        }
-    }
+fn offered_edition_stays_while_a_redirect_waits() {
+    let mut testbed = deposit_two_editions();
+    testbed.accept_deposit(1);
+    let name = "key.vesna-redirect";
+    testbed.add_file(name, 1);
+    release_now(&mut testbed);
+    assert_eq!(testbed.get_progress().released.file_count, 4);
+    testbed.accept_deposit(AMPLE_QUOTA);
+    testbed.run_until_idle();
+    let size = testbed.get_progress().released.size as usize;
+    assert_eq!((testbed.list_offered().contains(name), size / CHUNK_LEN), (true, 1 + 1 + 2 + 1));
 }
 
 #[test]

@@ -147,7 +147,7 @@ impl PublisherStorage for Disk {
     fn list_library(&self) -> Vec<LibraryFile> {
         let files = self.library.iter().filter(|_| !self.is_library_unmounted);
         let files = files.filter(|(name, _)| !self.deleted_names.contains(*name));
-        let files = files.map(|(name, content)| match name.ends_with(".vesna-collection") {
+        let files = files.map(|(name, content)| match name.contains(".vesna-") {
             true => LibraryFile {
                 members: self
                     .members
