@@ -11,22 +11,15 @@ use serde::{Deserialize, Serialize};
 
 use super::inventory::Inventory;
 use super::message::{Message, Refusal, Report, Request, Response};
-use super::{CustodianStorage, DepositId, Schedule};
+use super::{Account, Accounts, CustodianStorage, DepositId};
 use crate::{LinkId, Time};
 
 /// How often the wall clock is compared with the release times, and the files are counted.
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
-/// The deposits that the user has accepted.
-pub type Accounts = BTreeMap<DepositId, Account>;
-
-/// What a custodian stores about a deposit, beside its files.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Account {
-    quota_bytes: u64,
-    schedule: Schedule,
-    next_release_unix_s: u64,
-}
+/// The time for which a custodian that comes online delays an overdue batch, so that a publisher
+/// that is online can withdraw from it. It is constant, and so does not show whether one is.
+const WITHDRAWAL_WINDOW: Duration = Duration::from_secs(30);
 
 /// What a custodian's user sees of a deposit. It names no file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +37,10 @@ pub struct DepositSummary {
 /// The deposits that a node stores for its friends.
 pub struct Custodian {
     accounts: Accounts,
+    /// Whether `accounts` has a change that the disk lacks.
+    has_unsaved_accounts: bool,
+    /// The deposits that the user has deleted since the start, whose requests are not shown again.
+    deleted_ids: BTreeSet<DepositId>,
     /// The deposits that could be opened.
     inventories: BTreeMap<DepositId, Inventory>,
     mirror_quota_bytes: u64,
@@ -53,6 +50,10 @@ pub struct Custodian {
     presented_ids: BTreeMap<LinkId, DepositId>,
     outbox: VecDeque<(LinkId, Message)>,
     check_at: Time,
+    /// Whether the first link has come up since the last check.
+    has_come_online: bool,
+    /// The end of the [`WITHDRAWAL_WINDOW`].
+    release_at: Time,
 }
 
 impl Custodian {
@@ -60,6 +61,8 @@ impl Custodian {
     pub fn new(accounts: Accounts) -> Self {
         Self {
             accounts,
+            has_unsaved_accounts: false,
+            deleted_ids: BTreeSet::new(),
             inventories: BTreeMap::new(),
             mirror_quota_bytes: 0,
             is_metered: false,
@@ -67,6 +70,8 @@ impl Custodian {
             presented_ids: BTreeMap::new(),
             outbox: VecDeque::new(),
             check_at: Time::ZERO,
+            has_come_online: false,
+            release_at: Time::ZERO,
         }
     }
 
@@ -87,9 +92,12 @@ impl Custodian {
         self.presented_ids.get(&link).copied()
     }
 
-    /// Returns the friends that have named a deposit which is not accepted.
+    /// Returns the friends that have named a deposit which is neither accepted nor deleted.
     pub fn iter_requesting_links(&self) -> impl Iterator<Item = LinkId> {
-        let requests = self.presented_ids.iter().filter(|(_, id)| !self.accounts.contains_key(id));
+        let requests = self
+            .presented_ids
+            .iter()
+            .filter(|(_, id)| !self.accounts.contains_key(id) && !self.deleted_ids.contains(id));
         requests.map(|(&link, _)| link)
     }
 
@@ -114,12 +122,9 @@ impl Custodian {
         id: DepositId,
         quota_bytes: u64,
     ) -> io::Result<()> {
-        let new_account =
-            Account { quota_bytes, schedule: Schedule::WEEKLY, next_release_unix_s: u64::MAX };
-        let mut accounts = self.accounts.clone();
-        accounts.entry(id).or_insert(new_account).quota_bytes = quota_bytes;
-        storage.save_accounts(&accounts)?;
-        self.accounts = accounts;
+        let mut account = self.accounts.get(&id).copied().unwrap_or(Account::new(quota_bytes));
+        account.quota_bytes = quota_bytes;
+        self.save_account(storage, id, account)?;
         self.check_at = Time::ZERO;
         self.notify_publisher(id);
         Ok(())
@@ -138,6 +143,7 @@ impl Custodian {
             storage.delete_deposit(id)?;
             storage.save_accounts(&accounts)?;
             self.accounts = accounts;
+            self.deleted_ids.insert(id);
             self.notify_publisher(id);
         }
         Ok(())
@@ -151,6 +157,9 @@ impl Custodian {
     }
 
     pub(super) fn handle_link_up(&mut self, link: LinkId) {
+        if self.online_links.is_empty() {
+            (self.has_come_online, self.check_at) = (true, Time::ZERO);
+        }
         self.online_links.insert(link);
         if self.mirror_quota_bytes > 0 {
             self.outbox.push_back((link, self.create_notice()));
@@ -191,12 +200,20 @@ impl Custodian {
             return;
         }
         self.check_at = now + CHECK_INTERVAL;
-        for id in Vec::from_iter(self.accounts.keys().copied()) {
-            // After a failure of the disk, the next check tries again.
-            self.reopen_if_changed(storage, id)
-                .and_then(|()| self.release_if_due(unix_s, storage, id))
-                .ok();
+        let is_online = !self.online_links.is_empty();
+        if is_online && std::mem::take(&mut self.has_come_online) {
+            let is_overdue = self.accounts.values().any(|account| account.is_release_due(unix_s));
+            self.release_at = if is_overdue { now + WITHDRAWAL_WINDOW } else { now };
         }
+        for id in Vec::from_iter(self.accounts.keys().copied()) {
+            storage.verify_files(id);
+            // After a failure of the disk, the next check tries again.
+            self.reopen_if_changed(storage, id).ok();
+            if (is_online && now >= self.release_at) || !self.accounts[&id].is_release_due(unix_s) {
+                self.release_if_due(unix_s, storage, id).ok();
+            }
+        }
+        self.flush_accounts(storage);
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Time> {
@@ -216,10 +233,10 @@ impl Custodian {
                 if let Some(account) = self.accounts.get_mut(&key.to_id())
                     && account.schedule != schedule
                 {
-                    account.schedule = schedule;
-                    account.next_release_unix_s = schedule.get_next_time(unix_s);
+                    account.set_schedule(schedule, unix_s);
                     // Each connection repeats the schedule, and a full disk must not stop withdrawals.
-                    storage.save_accounts(&self.accounts).ok();
+                    self.has_unsaved_accounts = true;
+                    self.flush_accounts(storage);
                 }
                 if self.mirror_quota_bytes == 0 {
                     return Err(Refusal::NoMirror);
@@ -249,7 +266,7 @@ impl Custodian {
                 self.find_deposit(link)?.1.delete_files(storage, &hashes)?;
             }
             Request::Release { serial } => {
-                self.find_deposit(link)?.1.release_files(storage, serial, usize::MAX)?;
+                self.find_deposit(link)?.1.release_files(storage, serial)?;
             }
             Request::Read { hash, index } => {
                 return self
@@ -261,6 +278,7 @@ impl Custodian {
             Request::End { key } => {
                 self.presented_ids.remove(&link);
                 self.delete_deposit(storage, key.to_id())?;
+                self.deleted_ids.remove(&key.to_id());
                 return Ok(Response::Done);
             }
         }
@@ -299,27 +317,58 @@ impl Custodian {
     }
 
     /// Releases one batch, however many times were missed, so that a wrong clock releases little.
+    ///
+    /// One write stores the batch and the next time before any file is offered, so neither a crash
+    /// nor a full disk can cause a second batch.
     fn release_if_due(
         &mut self,
         unix_s: u64,
         storage: &mut impl CustodianStorage,
         id: DepositId,
     ) -> io::Result<()> {
-        let Some((account, inventory)) =
-            self.accounts.get_mut(&id).zip(self.inventories.get_mut(&id))
+        let Some((&(mut account), inventory)) =
+            self.accounts.get(&id).zip(self.inventories.get(&id))
         else {
             return Ok(());
         };
-        let next_unix_s = account.schedule.get_next_time(unix_s);
-        if account.next_release_unix_s == next_unix_s {
-            return Ok(());
+        if account.is_release_due(unix_s) {
+            let last_serial = inventory.find_batch_end(account.schedule.max_file_count.into());
+            account.due_serial = account.due_serial.max(last_serial);
         }
-        if account.next_release_unix_s <= unix_s {
-            inventory.release_files(storage, u64::MAX, account.schedule.max_file_count.into())?;
+        account.record_clock(unix_s);
+        self.save_account(storage, id, account)?;
+        if let Some((serial, inventory)) = account.due_serial.zip(self.inventories.get_mut(&id)) {
+            inventory.release_files(storage, serial)?;
+            // A file of the batch that was lost is offered when its publisher has sent it again.
+            inventory.released_serial = inventory.released_serial.max(serial);
+            self.notify_publisher(id);
+            account.due_serial = None;
+            self.accounts.insert(id, account);
+            self.has_unsaved_accounts = true;
         }
-        account.next_release_unix_s = next_unix_s;
-        self.notify_publisher(id);
-        storage.save_accounts(&self.accounts)
+        Ok(())
+    }
+
+    /// Replaces the account `id` on the disk and then in memory, unless it is unchanged.
+    fn save_account(
+        &mut self,
+        storage: &mut impl CustodianStorage,
+        id: DepositId,
+        account: Account,
+    ) -> io::Result<()> {
+        if self.accounts.get(&id) != Some(&account) {
+            let mut accounts = self.accounts.clone();
+            accounts.insert(id, account);
+            storage.save_accounts(&accounts)?;
+            (self.accounts, self.has_unsaved_accounts) = (accounts, false);
+        }
+        Ok(())
+    }
+
+    /// Saves the changes that took effect without a write. After a failure, the next check does.
+    fn flush_accounts(&mut self, storage: &mut impl CustodianStorage) {
+        self.has_unsaved_accounts =
+            self.has_unsaved_accounts && storage.save_accounts(&self.accounts).is_err();
     }
 
     fn notify_friends(&mut self) {

@@ -7,7 +7,7 @@ use std::ops::Bound;
 use super::message::{Digest, Refusal};
 use super::{CustodianStorage, DepositId, MAX_FILE_COUNT, StoredFile};
 use crate::mirror::CopyState;
-use crate::{ChunkSet, ContentHash, tree};
+use crate::{ChunkSet, ContentHash, FileInfo, tree};
 
 /// A page ends with the file that takes it beyond this many bytes.
 const PAGE_LEN: usize = 8 * 1024;
@@ -164,23 +164,38 @@ impl Inventory {
         Ok(())
     }
 
-    /// Offers up to `max_count` further files, in their order, and none beyond `max_serial`.
+    /// Returns the last serial of the next batch, which ends before its `max_count + 1`th recording.
+    /// The editions and shards that were sent after a recording are so released with it.
+    pub(super) fn find_batch_end(&self, max_count: usize) -> Option<u64> {
+        let mut recording_count = 0;
+        let files = self.list_waiting(u64::MAX).into_iter().take_while(|stored| {
+            recording_count += usize::from(is_recording(&stored.file));
+            recording_count <= max_count
+        });
+        files.last().map(|stored| stored.serial)
+    }
+
+    /// Offers the files up to `max_serial`, in their order.
     pub(super) fn release_files(
         &mut self,
         storage: &mut impl CustodianStorage,
         max_serial: u64,
-        max_count: usize,
     ) -> io::Result<()> {
-        let max_serial = max_serial.min(StoredFile::WITHHELD_SERIAL - 1);
-        let is_due = |stored: &&StoredFile| {
-            self.released_serial < stored.serial && stored.serial <= max_serial
-        };
-        let mut files: Vec<_> = self.files.values().filter(is_due).cloned().collect();
-        files.sort_by_key(|stored| stored.serial);
-        files.truncate(max_count);
+        let files = Vec::from_iter(self.list_waiting(max_serial).into_iter().cloned());
         storage.commit_files(self.id, &files, true)?;
         self.released_serial = files.last().map_or(self.released_serial, |stored| stored.serial);
         Ok(())
+    }
+
+    /// Returns the files up to `max_serial` that are neither released nor withheld, in their order.
+    fn list_waiting(&self, max_serial: u64) -> Vec<&StoredFile> {
+        let max_serial = max_serial.min(StoredFile::WITHHELD_SERIAL - 1);
+        let is_waiting = |stored: &&StoredFile| {
+            self.released_serial < stored.serial && stored.serial <= max_serial
+        };
+        let mut files: Vec<_> = self.files.values().filter(is_waiting).collect();
+        files.sort_by_key(|stored| stored.serial);
+        files
     }
 
     fn insert(&mut self, stored: StoredFile) {
@@ -196,4 +211,10 @@ impl Inventory {
             self.digest ^= stored.compute_digest();
         }
     }
+}
+
+/// Returns whether `file` is neither a shard, which has no name, nor an edition or a statement.
+fn is_recording(file: &FileInfo) -> bool {
+    let extension = file.name.rsplit_once('.').map_or("", |(_, extension)| extension);
+    !file.name.is_empty() && !extension.starts_with("vesna-")
 }

@@ -10,10 +10,11 @@
 use std::collections::BTreeMap;
 use std::io;
 
+pub use self::account::{Account, Accounts};
 use self::channel::InputKind;
 pub(crate) use self::channel::Queues;
 pub use self::channel::{Input, Output};
-pub use self::custodian::{Account, Accounts, Custodian, DepositSummary};
+pub use self::custodian::{Custodian, DepositSummary};
 pub use self::key::{DepositId, DepositKey};
 pub use self::ledger::{DepositedFile, FileState, Ledger};
 use self::message::Message;
@@ -31,6 +32,7 @@ pub use self::storage::{
 use crate::time::WallClock;
 use crate::{LinkId, Time};
 
+mod account;
 mod channel;
 mod custodian;
 mod inventory;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-const DAY_S: u64 = 24 * 3600;
+pub(super) const DAY_S: u64 = 24 * 3600;
 
 /// The first Monday after the Unix epoch. All weekly releases share their time, so it marks nobody.
 const WEEKLY_OFFSET_S: u64 = 4 * DAY_S;
@@ -12,7 +12,7 @@ const WEEKLY_OFFSET_S: u64 = 4 * DAY_S;
 pub struct Schedule {
     /// The minute of each day, in UTC. Without one, files are released on Mondays at 00:00 UTC.
     pub daily_minute_utc: Option<u16>,
-    /// The most files of one release.
+    /// The most recordings of one release. Editions, statements and shards do not count.
     pub max_file_count: u16,
 }
 
@@ -27,11 +27,15 @@ impl Schedule {
 
     /// Returns the first release time after `unix_s`.
     pub fn get_next_time(self, unix_s: u64) -> u64 {
-        let (period_s, offset_s) = match self.daily_minute_utc {
-            Some(minute) => (DAY_S, u64::from(minute) * 60 % DAY_S),
-            None => (7 * DAY_S, WEEKLY_OFFSET_S),
-        };
+        let period_s = self.get_period_s();
+        let offset_s =
+            self.daily_minute_utc.map_or(WEEKLY_OFFSET_S, |minute| u64::from(minute) * 60 % DAY_S);
         unix_s + period_s - (unix_s + period_s - offset_s) % period_s
+    }
+
+    /// Returns the time between two releases, in seconds.
+    pub(super) fn get_period_s(self) -> u64 {
+        if self.daily_minute_utc.is_some() { DAY_S } else { 7 * DAY_S }
     }
 }
 

@@ -60,6 +60,9 @@ pub trait CustodianStorage {
     /// Counts the complete files of an open deposit. One that is found damaged is no longer counted.
     fn count_files(&self, id: DepositId) -> usize;
 
+    /// Checks a bounded part of the files of an open deposit for damage.
+    fn verify_files(&mut self, _id: DepositId) {}
+
     /// Creates or resumes the one incomplete file of a deposit, and returns its stored chunks.
     fn start_file(&mut self, id: DepositId, hash: &ContentHash, size: u64) -> io::Result<ChunkSet>;
 

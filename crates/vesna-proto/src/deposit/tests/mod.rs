@@ -3,4 +3,5 @@ mod faults;
 mod ledger;
 mod padding;
 mod releases;
+mod schedule;
 mod testbed;

@@ -1,8 +1,8 @@
 //! What is offered when, while nothing fails.
 
 use super::testbed::*;
-use crate::CHUNK_LEN;
 use crate::deposit::{ChoiceError, FormerState, Refusal, Schedule, SessionState};
+use crate::{CHUNK_LEN, LinkId};
 
 /// Returns a testbed whose backlog, the file `a`, is released.
 pub(super) fn deposit_backlog() -> Testbed {
@@ -59,6 +59,7 @@ fn later_files_are_released_on_mondays_in_constant_batches_without_their_publish
         testbed.unix_s = START_UNIX_S + day * DAY_S;
         testbed.restart_custodian();
         testbed.disconnect();
+        testbed.custodian.queues.handle_link_up(LinkId::from_bytes([4; 6]));
         testbed.run_until_idle();
         assert!(testbed.list_offered().ends_with(expected_last), "day {day}");
     }

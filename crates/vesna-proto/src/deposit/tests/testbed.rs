@@ -26,6 +26,8 @@ const STEP: Duration = Duration::from_millis(10);
 #[derive(Clone, Default)]
 pub(super) struct Disk {
     pub(super) is_full: bool,
+    /// Whether only the write of the accounts fails, as it does when the process is killed there.
+    pub(super) rejects_accounts: bool,
     pub(super) is_library_unmounted: bool,
     pub(super) library: BTreeMap<String, Vec<u8>>,
     /// The files of `library` that are gone from the disk without a withdrawal.
@@ -54,6 +56,9 @@ impl Disk {
 
 impl CustodianStorage for Disk {
     fn save_accounts(&mut self, accounts: &Accounts) -> io::Result<()> {
+        if self.rejects_accounts {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         self.check_space().map(|()| self.accounts = accounts.clone())
     }
 

@@ -1,0 +1,74 @@
+//! A custodian's record of one deposit, and when its wall clock makes a release due.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::schedule::DAY_S;
+use super::{DepositId, Schedule};
+
+/// A clock that is behind by up to this releases nothing until it has caught up. One that is
+/// further behind may be the correct one, and releases at its own times.
+const MAX_CLOCK_LAG_S: u64 = 30 * DAY_S;
+
+/// The deposits that the user has accepted.
+pub type Accounts = BTreeMap<DepositId, Account>;
+
+/// What a custodian stores about a deposit, beside its files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    pub(super) quota_bytes: u64,
+    pub(super) schedule: Schedule,
+    /// The first release time after the last reading of the clock, or `u64::MAX` before the first.
+    next_release_unix_s: u64,
+    /// The greatest earlier value of `next_release_unix_s`. The releases before it are done.
+    #[serde(default)]
+    max_release_unix_s: u64,
+    /// The last serial of a batch that is decided, and whose files may not all be offered yet.
+    #[serde(default)]
+    pub(super) due_serial: Option<u64>,
+}
+
+impl Account {
+    pub(super) fn new(quota_bytes: u64) -> Self {
+        Self {
+            quota_bytes,
+            schedule: Schedule::WEEKLY,
+            next_release_unix_s: u64::MAX,
+            max_release_unix_s: 0,
+            due_serial: None,
+        }
+    }
+
+    /// Replaces the schedule, whose first release is after `unix_s` and after every earlier reading.
+    pub(super) fn set_schedule(&mut self, schedule: Schedule, unix_s: u64) {
+        let reached_unix_s =
+            self.get_max_release_time().saturating_sub(self.schedule.get_period_s());
+        self.max_release_unix_s = schedule.get_next_time(reached_unix_s.max(unix_s));
+        (self.schedule, self.next_release_unix_s) = (schedule, schedule.get_next_time(unix_s));
+    }
+
+    /// Returns whether the clock, which now reads `unix_s`, has passed a release time that is not
+    /// done. The correction of a clock that was behind passes only times that are.
+    pub(super) fn is_release_due(&self, unix_s: u64) -> bool {
+        let max_unix_s = self.get_max_release_time();
+        self.next_release_unix_s <= unix_s
+            && (max_unix_s <= unix_s || unix_s + MAX_CLOCK_LAG_S < max_unix_s)
+    }
+
+    /// Records that the clock reads `unix_s`, and that no release is due any more.
+    pub(super) fn record_clock(&mut self, unix_s: u64) {
+        let next_unix_s = self.schedule.get_next_time(unix_s);
+        if next_unix_s != self.next_release_unix_s {
+            self.max_release_unix_s = self.get_max_release_time();
+            self.next_release_unix_s = next_unix_s;
+        }
+    }
+
+    fn get_max_release_time(&self) -> u64 {
+        match self.next_release_unix_s {
+            u64::MAX => self.max_release_unix_s,
+            next_unix_s => self.max_release_unix_s.max(next_unix_s),
+        }
+    }
+}

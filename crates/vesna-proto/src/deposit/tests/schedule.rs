@@ -1,0 +1,142 @@
+//! Scheduled releases despite a custodian's wrong clock, failing disk and absence.
+
+use super::testbed::*;
+use crate::deposit::Schedule;
+
+const HOUR_S: u64 = 3600;
+
+/// Returns a testbed in which the files `names` wait, in this order, for one release a day at 12:00.
+fn deposit_embargoed(names: &[&str]) -> Testbed {
+    let mut testbed = Testbed::start_deposit();
+    set_daily_hour(&mut testbed, 12);
+    for name in names {
+        testbed.add_file(name, 1);
+        testbed.run_until_idle();
+    }
+    assert_eq!(testbed.get_progress().waiting.file_count as usize, names.len());
+    testbed
+}
+
+fn set_daily_hour(testbed: &mut Testbed, hour: u16) {
+    let Node { deposits, disk, .. } = &mut testbed.publisher;
+    let schedule = Schedule { daily_minute_utc: Some(hour * 60), max_file_count: 1 };
+    deposits.publisher.set_schedule(disk, schedule).unwrap();
+}
+
+/// Runs with the custodian's clock at `offset_s` after the start, and returns the offered names.
+fn run_at(testbed: &mut Testbed, offset_s: i64) -> String {
+    testbed.unix_s = START_UNIX_S.checked_add_signed(offset_s).unwrap();
+    testbed.run_until_idle();
+    testbed.list_offered()
+}
+
+#[test]
+fn correction_of_a_clock_that_was_behind_releases_nothing() {
+    let hour_s = HOUR_S as i64;
+    for lag_s in [2 * hour_s, 48 * hour_s, 20 * 24 * hour_s, START_UNIX_S as i64] {
+        let mut testbed = deposit_embargoed(&["a", "b", "c"]);
+        // The second correct time is that of a custodian that has missed several releases.
+        for (offset_s, expected) in [(0, ""), (5 * 24 * hour_s + 13 * hour_s, "a")] {
+            assert_eq!(run_at(&mut testbed, offset_s), expected);
+            for _ in 0..2 {
+                testbed.restart_custodian();
+                assert_eq!(run_at(&mut testbed, offset_s - lag_s), expected, "lag {lag_s}");
+                assert_eq!(run_at(&mut testbed, offset_s), expected, "lag {lag_s}");
+            }
+        }
+        assert_eq!(run_at(&mut testbed, 6 * 24 * hour_s + 12 * hour_s), "a b");
+    }
+}
+
+#[test]
+fn clock_that_is_behind_repeats_no_release_time() {
+    let mut testbed = deposit_embargoed(&["a", "b", "c"]);
+    let noon_s = 12 * HOUR_S as i64;
+    for offset_s in [noon_s, noon_s - 5, noon_s + 5, -5 * noon_s, -3 * noon_s, -noon_s] {
+        assert_eq!(run_at(&mut testbed, offset_s), "a", "offset {offset_s}");
+    }
+    set_daily_hour(&mut testbed, 18);
+    assert_eq!([run_at(&mut testbed, -5 * noon_s), run_at(&mut testbed, noon_s)], ["a", "a"]);
+    assert_eq!(run_at(&mut testbed, 18 * HOUR_S as i64), "a b");
+}
+
+#[test]
+fn unsaved_release_time_causes_no_second_batch() {
+    let mut testbed = deposit_embargoed(&["a", "b", "c"]);
+    testbed.custodian.disk.rejects_accounts = true;
+    for _ in 0..2 {
+        assert!(run_at(&mut testbed, 13 * HOUR_S as i64).len() <= 1);
+        testbed.restart_custodian();
+    }
+    testbed.custodian.disk.rejects_accounts = false;
+    assert_eq!(run_at(&mut testbed, 14 * HOUR_S as i64), "a");
+}
+
+#[test]
+fn unsaved_schedule_is_saved_when_the_disk_has_space() {
+    let mut testbed = deposit_embargoed(&["a"]);
+    testbed.custodian.disk.rejects_accounts = true;
+    set_daily_hour(&mut testbed, 18);
+    testbed.run_until_idle();
+    testbed.custodian.disk.rejects_accounts = false;
+    testbed.run_until_idle();
+    testbed.unix_s += 13 * HOUR_S;
+    testbed.restart_custodian();
+    testbed.disconnect();
+    testbed.custodian.queues.handle_link_up(crate::LinkId::from_bytes([4; 6]));
+    assert_eq!(run_at(&mut testbed, 13 * HOUR_S as i64), "");
+}
+
+#[test]
+fn returning_custodian_learns_of_a_withdrawal_before_its_overdue_release() {
+    for is_restarted in [true, false] {
+        let mut testbed = deposit_embargoed(&["a", "b"]);
+        testbed.disconnect();
+        testbed.change_library().library.remove("a");
+        testbed.run_steps(1);
+        testbed.unix_s += 13 * HOUR_S;
+        if is_restarted {
+            testbed.restart_custodian();
+            testbed.disconnect();
+        }
+        testbed.run_until_idle();
+        testbed.connect();
+        for _ in 0..450 {
+            assert!(!testbed.list_offered().contains('a'), "is_restarted: {is_restarted}");
+            testbed.run_steps(10);
+        }
+        assert_eq!(testbed.list_offered(), "b");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a withdrawal cannot reach")]
+fn known_issue_file_is_released_if_its_withdrawal_never_reaches_the_custodian() {
+    let mut testbed = deposit_embargoed(&["a"]);
+    testbed.disconnect();
+    testbed.change_library().library.remove("a");
+    testbed.custodian.queues.handle_link_up(crate::LinkId::from_bytes([4; 6]));
+    let offered = run_at(&mut testbed, 13 * HOUR_S as i64);
+    assert_eq!(offered, "", "known issue: a withdrawal cannot reach a custodian without a link");
+}
+
+#[test]
+fn editions_and_statements_are_released_with_the_recording_before_them() {
+    let names = ["1.mp3", "1.vesna-collection", "1.vesna-revocation", "2.mp3", "2.vesna-catalog"];
+    let mut testbed = deposit_embargoed(&names);
+    assert_eq!(run_at(&mut testbed, 12 * HOUR_S as i64), names[..3].join(" "));
+    assert_eq!(run_at(&mut testbed, 36 * HOUR_S as i64), names.join(" "));
+}
+
+#[test]
+fn deleted_deposit_is_no_request_and_can_be_accepted_again() {
+    let mut testbed = deposit_embargoed(&["a"]);
+    let Node { deposits, disk, .. } = &mut testbed.custodian;
+    deposits.custodian.delete_deposit(disk, KEY.to_id()).unwrap();
+    testbed.run_until_idle();
+    assert_eq!(testbed.custodian.deposits.custodian.iter_requesting_links().count(), 0);
+    assert_eq!(testbed.custodian.deposits.custodian.get_presented_id(LINK), Some(KEY.to_id()));
+    testbed.accept_deposit(AMPLE_QUOTA);
+    testbed.run_until_idle();
+    assert_eq!(testbed.custodian.disk.copies.len(), 1);
+}
