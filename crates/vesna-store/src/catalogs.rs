@@ -8,8 +8,10 @@ mod session;
 
 use std::collections::HashSet;
 use std::io;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -42,7 +44,7 @@ pub struct OwnCatalog {
     pub planned_bytes: u64,
 }
 
-/// Why a catalog cannot be changed.
+/// Why a catalog cannot be changed or mirrored.
 #[derive(Debug, Serialize, thiserror::Error)]
 #[serde(tag = "reason", rename_all = "snake_case")]
 #[expect(missing_docs, reason = "the messages describe the variants")]
@@ -64,11 +66,15 @@ pub enum CatalogError {
     #[error("the file {hash} has no name, or an impossible size")]
     CatalogInvalidFile { hash: ContentHash },
     #[error(
-        "the catalog would list {total_size} bytes, and its planned size is {planned_bytes}; check the claimed sizes, or raise it with `vesna catalog create TITLE --planned-gb GB`"
+        "the catalog would take {total_size} bytes on a mirror, and its planned size is {planned_bytes}; check the claimed sizes, or raise it with `vesna catalog create TITLE --planned-gb GB`"
     )]
     CatalogOverPlannedSize { total_size: u64, planned_bytes: u64 },
     #[error("the catalog does not list the file {hash}")]
     CatalogLacksFile { hash: ContentHash },
+    #[error(
+        "{path:?} is missing or damaged; restore it, or delete the copies with `vesna mirror quota 0`"
+    )]
+    MirrorKeyLost { path: PathBuf },
 }
 
 impl CatalogError {
@@ -79,6 +85,7 @@ impl CatalogError {
             | Self::CatalogLacksFile { .. } => ErrorKind::NotFound,
             Self::CatalogTitleTaken { .. }
             | Self::CatalogIncomplete
+            | Self::MirrorKeyLost { .. }
             | Self::CatalogOverPlannedSize { .. } => ErrorKind::Conflict,
             _ => ErrorKind::InvalidInput,
         }
@@ -94,6 +101,8 @@ pub struct Catalogs {
     /// Held for each change. It caches the catalog that was last changed.
     session: Mutex<Option<EditingSession>>,
     is_stopping: AtomicBool,
+    /// The title of the catalog that was last changed, and the time of that.
+    last_change: Mutex<Option<(String, Instant)>>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -109,6 +118,10 @@ struct Document {
 /// The most files in [`Document::removed`].
 const MAX_REMOVED_COUNT: usize = 10_000;
 
+/// The time after a change in which the next needs no search for a newer edition. Another node
+/// needs longer to find the change, and to sign its successor.
+const CONFIRMATION_DURATION: Duration = Duration::from_secs(5);
+
 impl Catalogs {
     pub(crate) fn open(directory: DataDirectory, library: Arc<Library>) -> Result<Self, Error> {
         Ok(Self {
@@ -118,6 +131,7 @@ impl Catalogs {
             shards: OnceLock::new(),
             session: Mutex::new(None),
             is_stopping: AtomicBool::new(false),
+            last_change: Mutex::default(),
         })
     }
 
@@ -154,7 +168,16 @@ impl Catalogs {
         let catalog = decode_catalog(edition.body())?;
         let mut session = EditingSession::resume(cached_session.take(), &catalog, shards)?;
         let (added_count, removed) = session.apply_change(shards, change)?;
-        self.store_shards(shards, &session.editor.finish())?;
+        let new_shards = session.editor.finish();
+        // Sizes are claims, and a mirror of the planned size must be able to store every file.
+        let (total_size, planned_bytes) =
+            (session.editor.catalog().compute_required_bytes(), catalog.planned_bytes);
+        if session.editor.totals().total_size > edition.announcement.totals.total_size
+            && total_size > planned_bytes
+        {
+            return Err(CatalogError::CatalogOverPlannedSize { total_size, planned_bytes }.into());
+        }
+        self.store_shards(shards, &new_shards)?;
         self.document.update(|document| {
             document.removed.retain(|file| !session.editor.is_listed(&file.hash));
             document.removed.extend(removed.iter().cloned());
@@ -166,6 +189,7 @@ impl Catalogs {
             false => self.publish_session(&edition.announcement.title, &session)?,
         };
         *cached_session = Some(session);
+        self.record_change(&catalog.title);
         Ok(CatalogUpdate { catalog, added_count, removed_count: removed.len() })
     }
 
@@ -184,11 +208,14 @@ impl Catalogs {
         removed.or_else(|| self.library.find_by_locator(&hash.to_locator())).filter(Shard::can_list)
     }
 
-    /// Returns the link of `title` under the user's key, if another node may have a newer edition:
-    /// this one has none, or its key has moved.
+    /// Returns the link of `title` under the user's key, unless this node has just changed that
+    /// catalog. Otherwise a newer edition may exist: no node can tell that its disk is an old image.
     pub fn find_unconfirmed_link(&self, title: &str) -> Option<StableLink> {
         let link = StableLink::new(self.library.publishers().get_own_key()?, title);
-        (self.has_key_moved() || self.library.find_own_edition(title).is_none()).then_some(link)
+        let is_confirmed = self.last_change.lock().as_ref().is_some_and(|(changed_title, time)| {
+            changed_title == title && time.elapsed() < CONFIRMATION_DURATION
+        });
+        (self.has_key_moved() || !is_confirmed).then_some(link)
     }
 
     /// Returns whether the user's key was imported, restored or copied since it last signed here.
@@ -319,7 +346,12 @@ impl Catalogs {
                 let _ = shards.delete_copy(&file.hash);
             }
         }
+        self.record_change(title);
         self.describe_catalog(&edition)
+    }
+
+    fn record_change(&self, title: &str) {
+        *self.last_change.lock() = Some((title.to_owned(), Instant::now()));
     }
 
     fn list_editions(&self) -> Vec<Edition> {

@@ -9,12 +9,14 @@
 
 mod copy_file;
 mod index;
+mod verification;
 
+use std::collections::HashMap;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -28,6 +30,7 @@ use zeroize::Zeroizing;
 pub(crate) use self::copy_file::CopyFile;
 use self::copy_file::{CopyDirectory, CopyId};
 use self::index::{Index, PartialCopy};
+use self::verification::Verification;
 use crate::directory::{Cipher, list_content_files};
 use crate::error::{IoResultExt, is_damage};
 use crate::lru::Lru;
@@ -45,12 +48,15 @@ pub struct CopyDescription {
     /// A value that only the owner of the store interprets.
     #[serde(default)]
     pub owner_data: u64,
+    /// Among the deposits that offer one content, the description with the lowest rank is used.
+    #[serde(default)]
+    pub rank: u32,
 }
 
 impl CopyDescription {
-    /// Returns the description of `file` in `state`, with an `owner_data` of 0.
+    /// Returns the description of `file` in `state`, with an `owner_data` and a `rank` of 0.
     pub fn new(file: FileInfo, state: CopyState) -> Self {
-        Self { file, state, owner_data: 0 }
+        Self { file, state, owner_data: 0, rank: 0 }
     }
 
     fn new_partial(hash: ContentHash, size: u64) -> Self {
@@ -72,6 +78,12 @@ pub struct CopyStore {
     directory: Arc<CopyDirectory>,
     index: Mutex<Index>,
     open_files: Mutex<Lru<Arc<CopyFile>>>,
+    /// The files that have left `index`, and whose unlink has not succeeded.
+    pending_deletions: Mutex<HashMap<CopyId, ContentHash>>,
+    /// The files that an I/O error has kept out of `index`. Each may hold any content.
+    unreadable_ids: Mutex<Vec<CopyId>>,
+    damaged_count: AtomicU64,
+    verification: Mutex<Verification>,
 }
 
 impl CopyStore {
@@ -82,45 +94,71 @@ impl CopyStore {
             directory: Arc::new(CopyDirectory { path, cipher }),
             index: Mutex::default(),
             open_files: Mutex::new(Lru::new()),
+            pending_deletions: Mutex::default(),
+            unreadable_ids: Mutex::default(),
+            damaged_count: AtomicU64::new(0),
+            verification: Mutex::default(),
         }
     }
 
     /// Creates the directory, or reads its copies until `is_stopping`. Call it before any write.
     ///
-    /// It deletes the copies that are damaged or under another key, and skips those that cannot be
-    /// read for now or that a newer version wrote.
+    /// It deletes the copies that are damaged. It skips those that cannot be read for now, that are
+    /// under another key, or that a newer version wrote.
     pub fn load(&self, is_stopping: &AtomicBool) -> io::Result<()> {
         platform::create_durable_directory(self.path())?;
-        let mut partials = Vec::new();
-        let paths = list_content_files(self.path());
-        for path in paths.take_while(|_| !is_stopping.load(Ordering::Relaxed)) {
-            let Some(id) = CopyId::from_path(&path) else { continue };
+        // The files that fail are in `unreadable_ids`.
+        let _ = self.load_files(list_copy_ids(self.path())?, is_stopping);
+        Ok(())
+    }
+
+    /// Returns whether the directory at `path` has the file of any copy.
+    pub(crate) fn has_copy_files(path: &Path) -> io::Result<bool> {
+        Ok(!list_copy_ids(path)?.is_empty())
+    }
+
+    /// Adds the files `ids` to the index or to `unreadable_ids`, and returns the last I/O error.
+    fn load_files(&self, ids: Vec<CopyId>, is_stopping: &AtomicBool) -> io::Result<()> {
+        let (mut partials, mut result) = (Vec::new(), Ok(()));
+        for id in ids.into_iter().take_while(|_| !is_stopping.load(Ordering::Relaxed)) {
             let is_kept = match CopyFile::load_description(&self.directory, id) {
-                Ok(CopyDescription { file, state: CopyState::Partial, .. }) => {
+                Ok(None) => true,
+                Ok(Some(CopyDescription { file, state: CopyState::Partial, .. })) => {
                     partials.push((id, file));
                     true
                 }
-                Ok(description) if self.get_description(&description.file.hash).is_some() => false,
-                Ok(description) => {
+                Ok(Some(CopyDescription { file, .. }))
+                    if self.get_description(&file.hash).is_some() =>
+                {
+                    self.pending_deletions.lock().insert(id, file.hash);
+                    true
+                }
+                Ok(Some(description)) => {
                     self.insert_complete(id, description);
                     true
                 }
-                Err(error) => !is_damage(&error),
+                Err(error) if is_damage(&error) => false,
+                Err(error) => {
+                    self.unreadable_ids.lock().push(id);
+                    result = Err(error);
+                    true
+                }
             };
             if !is_kept {
-                let _ = fs::remove_file(path);
+                let _ = fs::remove_file(self.directory.get_path(id));
             }
         }
         // These are read in full, so the complete copies do not wait for them.
         for (id, FileInfo { hash, size, .. }) in partials {
             if self.get_description(&hash).is_some() {
-                let _ = fs::remove_file(self.directory.get_path(id));
+                self.pending_deletions.lock().insert(id, hash);
             } else if let Ok(file) = CopyFile::open(&self.directory, id, size) {
                 let resume = Resume { size, verified: file.find_chunks(is_stopping) };
                 self.index.lock().insert_partial(hash, PartialCopy { id: Some(id), resume });
             }
         }
-        Ok(())
+        let _ = self.unlink_pending(|_, _| true);
+        result
     }
 
     /// Returns the path of the directory.
@@ -215,30 +253,69 @@ impl CopyStore {
 
     /// Completes partial copies that have all of their chunks, and replaces the descriptions of
     /// complete ones. Returns when that would survive a power loss.
+    ///
+    /// A copy whose file is gone or truncated is deleted, and fails the call after the others.
+    /// A copy that is to be hidden is no longer offered even if its write fails.
     pub fn commit_copies(&self, descriptions: &[CopyDescription]) -> io::Result<()> {
+        let mut result = Ok(());
         for description @ CopyDescription { file, state, .. } in descriptions {
             debug_assert_ne!(*state, CopyState::Partial);
             let id = self.index.lock().find_fully_written(&file.hash, file.size);
             let id = id.ok_or(io::ErrorKind::InvalidInput)?;
-            self.open_file(&file.hash, id, file.size)?.replace_description(description)?;
-            self.insert_complete(id, description.clone());
+            if !state.is_offered() {
+                self.index.lock().hide(&file.hash);
+            }
+            // A cached handle would still accept writes to a file that has been unlinked.
+            match self.open_whole_file(id, file.size) {
+                Err(error) if is_damage(&error) => {
+                    self.delete_damaged_copy(&file.hash);
+                    result = Err(error);
+                }
+                copy => {
+                    copy?.replace_description(description)?;
+                    self.insert_complete(id, description.clone());
+                }
+            }
         }
+        platform::sync_directory(self.path()).and(result)
+    }
+
+    /// Deletes the complete or partial copy of `hash`, if there is one. After an error it is no
+    /// longer offered, and every call for `hash` fails until its file is unlinked.
+    pub fn delete_copy(&self, hash: &ContentHash) -> io::Result<()> {
+        self.remove_from_index(hash);
+        self.unlink_pending(|_, other_hash| other_hash == hash)
+    }
+
+    /// Deletes the copies of `hashes`, and returns when no later [`Self::load`] could find one.
+    /// After an error, none of them is offered.
+    pub fn delete_copies(&self, hashes: &[ContentHash]) -> io::Result<()> {
+        let unreadable_ids = std::mem::take(&mut *self.unreadable_ids.lock());
+        let load_result = self.load_files(unreadable_ids, &AtomicBool::new(false));
+        hashes.iter().for_each(|hash| _ = self.remove_from_index(hash));
+        self.flush_deletions().and(load_result)
+    }
+
+    /// Repeats the unlinks that have failed, and returns when all would survive a power loss.
+    pub fn flush_deletions(&self) -> io::Result<()> {
+        self.unlink_pending(|_, _| true)?;
         platform::sync_directory(self.path())
     }
 
-    /// Deletes the complete or partial copy of `hash`, if there is one.
-    pub fn delete_copy(&self, hash: &ContentHash) -> io::Result<()> {
-        let Some(id) = self.index.lock().remove(hash) else { return Ok(()) };
-        // An open file keeps its space.
-        self.open_files.lock().remove(hash);
-        fs::remove_file(self.directory.get_path(id)).allow_missing().map(drop)
+    /// Deletes every copy in the directory at `path` durably, and the directory unless it has
+    /// other files.
+    pub fn delete_directory(path: &Path) -> io::Result<()> {
+        if fs::read_dir(path).allow_missing()?.is_some() {
+            list_content_files(path).try_for_each(fs::remove_file)?;
+            platform::sync_directory(path)?;
+            let _ = fs::remove_dir(path);
+        }
+        Ok(())
     }
 
-    /// Deletes every copy in the directory at `path`, and the directory unless it has other files.
-    pub fn delete_directory(path: &Path) -> io::Result<()> {
-        list_content_files(path).try_for_each(fs::remove_file)?;
-        let _ = fs::remove_dir(path);
-        Ok(())
+    /// Returns the number of copies that were found damaged, and deleted, since [`Self::load`].
+    pub fn get_damaged_count(&self) -> u64 {
+        self.damaged_count.load(Ordering::Relaxed)
     }
 
     /// Returns up to `limit` offered copies that have all of `terms`. `seed` selects among more.
@@ -306,9 +383,41 @@ impl CopyStore {
             if !is_damage(&error) {
                 return ReadError::Unavailable;
             }
-            let _ = self.delete_copy(hash);
+            self.delete_damaged_copy(hash);
             ReadError::Corrupt
         })
+    }
+
+    fn delete_damaged_copy(&self, hash: &ContentHash) {
+        let id = self.remove_from_index(hash);
+        self.damaged_count.fetch_add(1, Ordering::Relaxed);
+        // A failed unlink stays in `pending_deletions`.
+        let _ = self.unlink_pending(|other_id, _| Some(other_id) == id);
+    }
+
+    /// Stops offering the copy of `hash`, and moves its file to `pending_deletions`.
+    fn remove_from_index(&self, hash: &ContentHash) -> Option<CopyId> {
+        let id = self.index.lock().remove(hash)?;
+        // An open file keeps its space.
+        self.open_files.lock().remove(hash);
+        self.pending_deletions.lock().insert(id, *hash);
+        Some(id)
+    }
+
+    fn unlink_pending(&self, is_selected: impl Fn(CopyId, &ContentHash) -> bool) -> io::Result<()> {
+        let mut selected = self.pending_deletions.lock().clone();
+        selected.retain(|&id, hash| is_selected(id, hash));
+        selected.into_keys().try_for_each(|id| {
+            fs::remove_file(self.directory.get_path(id)).allow_missing()?;
+            self.pending_deletions.lock().remove(&id);
+            Ok(())
+        })
+    }
+
+    /// Opens the file `id` by its path, and fails if it is gone or truncated.
+    fn open_whole_file(&self, id: CopyId, size: u64) -> io::Result<CopyFile> {
+        let file = CopyFile::open(&self.directory, id, size)?;
+        file.check_len().map(|()| file)
     }
 
     fn open_file(&self, hash: &ContentHash, id: CopyId, size: u64) -> io::Result<Arc<CopyFile>> {
@@ -336,4 +445,11 @@ impl CopyStore {
         let terms = extract_file_terms(&description.file);
         self.index.lock().insert_complete(id, description, terms);
     }
+}
+
+/// Returns the names of the copies in the directory at `path`, or none if it does not exist.
+fn list_copy_ids(path: &Path) -> io::Result<Vec<CopyId>> {
+    // `list_content_files` takes an unreadable directory for an empty one.
+    fs::read_dir(path).allow_missing()?;
+    Ok(list_content_files(path).filter_map(|path| CopyId::from_path(&path)).collect())
 }

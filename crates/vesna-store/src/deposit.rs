@@ -27,6 +27,9 @@ use crate::{CopyDescription, CopyStore, DataDirectory, Error, library, platform}
 /// The name of the document with a publisher's [`Ledger`].
 const LEDGER: &str = "ledger";
 
+/// A document that is never read. Deleting it frees the space to save the accounts on a full disk.
+const ACCOUNTS_RESERVE: &str = "accounts-reserve";
+
 /// The documents with a publisher's [`Choice`]. Without it, the node would serve its library.
 const CHOICE_DOCUMENTS: [&str; 2] = [CUSTODIAN, "custodian-copy"];
 
@@ -68,7 +71,7 @@ impl DepositStore {
         self.sources.deposits.0.read().get(&id).cloned().ok_or(io::ErrorKind::NotFound.into())
     }
 
-    /// Returns the stored key, or a new one. The publishers replace the copies under a lost key.
+    /// Returns the stored key, or a new one. The copies under a lost key stay, and are sent again.
     fn load_key(&self) -> io::Result<Zeroizing<[u8; 32]>> {
         match self.directory.load_redundant(KEY_DOCUMENTS) {
             Ok(Some(key)) => Ok(Zeroizing::new(key)),
@@ -88,7 +91,13 @@ impl DepositStore {
 
 impl CustodianStorage for DepositStore {
     fn save_accounts(&mut self, accounts: &Accounts) -> io::Result<()> {
-        self.save_document(ACCOUNTS, accounts)
+        self.save_document(ACCOUNTS, accounts).or_else(|_| {
+            self.directory.destroy_document(ACCOUNTS_RESERVE).map_err(convert_error)?;
+            self.save_document(ACCOUNTS, accounts)
+        })?;
+        // Without the reserve, a release on a full disk only waits for space.
+        let _ = self.save_document(ACCOUNTS_RESERVE, accounts);
+        Ok(())
     }
 
     fn open_deposit(&mut self, id: DepositId) -> io::Result<Vec<(StoredFile, bool)>> {
@@ -100,7 +109,7 @@ impl CustodianStorage for DepositStore {
         })?;
         let copies =
             store.list_copies().into_iter().filter(|copy| copy.state != CopyState::Partial);
-        let files = copies.map(|CopyDescription { file, state, owner_data }| {
+        let files = copies.map(|CopyDescription { file, state, owner_data, .. }| {
             (StoredFile { file, serial: owner_data }, state == CopyState::Offered)
         });
         Ok(files.collect())
@@ -110,14 +119,19 @@ impl CustodianStorage for DepositStore {
         self.find_store(id).map_or(0, |store| store.get_usage().copy_count as usize)
     }
 
+    fn verify_files(&mut self, id: DepositId) {
+        if let Ok(store) = self.find_store(id) {
+            store.verify_next_copies();
+        }
+    }
+
     fn start_file(&mut self, id: DepositId, hash: &ContentHash, size: u64) -> io::Result<ChunkSet> {
         let store = self.find_store(id)?;
         platform::create_durable_directory(store.path())?;
         let stored_bytes = u64::from(store.count_partial_chunks(hash)) * CHUNK_LEN as u64;
-        check_free_space(
-            &store,
-            CopyState::Offered.compute_footprint(size).saturating_sub(stored_bytes),
-        )?;
+        let needed_bytes = CopyState::Offered.compute_footprint(size).saturating_sub(stored_bytes);
+        check_free_space(&store, needed_bytes)
+            .inspect_err(|_| self.sources.mirror.request_space(RESERVED_SPACE + needed_bytes))?;
         for other_hash in
             store.list_partial_hashes().iter().filter(|other_hash| *other_hash != hash)
         {
@@ -161,14 +175,13 @@ impl CustodianStorage for DepositStore {
             file: stored.file.clone(),
             state,
             owner_data: stored.serial,
+            rank: self.sources.deposits.compute_rank(id, &stored.file.hash),
         });
         self.find_store(id)?.commit_copies(&Vec::from_iter(descriptions))
     }
 
     fn delete_files(&mut self, id: DepositId, hashes: &[ContentHash]) -> io::Result<()> {
-        let store = self.find_store(id)?;
-        hashes.iter().try_for_each(|hash| store.delete_copy(hash))?;
-        platform::sync_directory(store.path())
+        self.find_store(id)?.delete_copies(hashes)
     }
 
     fn delete_deposit(&mut self, id: DepositId) -> io::Result<()> {

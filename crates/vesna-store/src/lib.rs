@@ -52,5 +52,6 @@ pub use library::{
     OmissionReason, OwnCollection, Page, Presence, Preview, PreviewFile, PreviewItem,
     SavedDownload, Share, ShareOptions, ShareRemoval, Totals, provision_shares,
 };
+pub use mirror::{MIRROR_PURGES, MIRROR_STATE};
 pub use panic::install_panic_hook;
 pub use store::Store;

@@ -5,9 +5,11 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::Poll;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use vesna_proto::mirror::{
@@ -20,10 +22,21 @@ use crate::chunk_io::{ChunkSink, ChunkWriter};
 use crate::deposit::OpenDeposits;
 use crate::directory::{MIRROR_DIRECTORY, MIRROR_KEY, generate_bytes};
 use crate::error::IoResultExt;
-use crate::{Catalogs, CopyDescription, CopyStore, DataDirectory, Edition, Error, platform};
+use crate::{
+    CatalogError, Catalogs, CopyDescription, CopyStore, DataDirectory, Edition, Error, platform,
+};
 
 /// The name of the document with the [`MirrorState`].
-const MIRROR_STATE: &str = "mirror-state";
+pub const MIRROR_STATE: &str = "mirror-state";
+
+/// The name of the document with the purges. It outlasts the state, the key and the copies.
+pub const MIRROR_PURGES: &str = "mirror-purges";
+
+/// The documents with the key of the copies, some of which may be the only ones.
+const KEY_DOCUMENTS: [&str; 2] = [MIRROR_KEY, "mirror-key-copy"];
+
+/// The time for which space stays free for a refused deposit, whose publisher retries sooner.
+const SPACE_REQUEST_DURATION: Duration = Duration::from_mins(5);
 
 /// The space, in bytes, that a mirror leaves free for its user. It deletes copies to restore it.
 const RESERVED_SPACE: u64 = 1 << 30;
@@ -35,6 +48,8 @@ pub(crate) struct Mirror {
     pub(crate) reserved_bytes: u64,
     /// Whether the node has a custodian, and so must not be the first to offer its own catalog.
     pub(crate) has_custodian: bool,
+    /// The `owner_data` of the copies that are completed from now on.
+    generation: u64,
     own_catalogs: Arc<Catalogs>,
     deposits: Arc<OpenDeposits>,
     shared: Arc<SharedMirror>,
@@ -48,6 +63,8 @@ pub(crate) struct SharedMirror {
     job_count: AtomicUsize,
     is_stopping: AtomicBool,
     cache: Mutex<Cache>,
+    /// When a deposit was last refused for lack of space, and the free bytes that it needs.
+    space_request: Mutex<Option<(Instant, u64)>>,
 }
 
 /// What the jobs have read from the disk.
@@ -58,6 +75,10 @@ struct Cache {
     /// The space that the copies have or can have on the disk. `None` until they are loaded.
     disk_bytes: Option<u64>,
     state: Option<MirrorState>,
+    /// The newest state, while its write has not succeeded.
+    unsaved_state: Option<MirrorState>,
+    /// The content of [`MIRROR_PURGES`].
+    saved_purges: Option<MirrorState>,
     load_failure: Option<String>,
     /// The contents that were asked for. `None` is a failure.
     contents: HashMap<ContentHash, Poll<Option<Vec<u8>>>>,
@@ -74,6 +95,7 @@ impl Mirror {
             job_count: AtomicUsize::new(0),
             is_stopping: AtomicBool::new(false),
             cache: Mutex::default(),
+            space_request: Mutex::default(),
         });
         let (mut writer, catalogs) = (ChunkWriter::new(shared.clone()), own_catalogs.clone());
         // This precedes the loading of the copies, so the first copy of an own shard finds it.
@@ -82,6 +104,7 @@ impl Mirror {
             quota_bytes: 0,
             reserved_bytes: 0,
             has_custodian: false,
+            generation: 0,
             own_catalogs,
             deposits,
             shared,
@@ -107,13 +130,18 @@ impl Mirror {
         self.check_disk();
     }
 
-    /// Measures the free space again, and loads the copies unless that has succeeded.
+    /// Measures the free space again, and loads the copies unless that has succeeded. Then it
+    /// verifies some copies, and repeats a write of the state that has failed.
     pub(crate) fn check_disk(&mut self) {
         if self.quota_bytes > 0 {
             self.submit_job(|shared| {
                 let result = shared.load_copies();
                 shared.cache.lock().load_failure = result.as_ref().err().map(Error::to_string);
-                result
+                result?;
+                shared.get_copies().inspect(|copies| copies.verify_next_copies());
+                // `save_state` has logged the failure.
+                let _ = shared.write_state();
+                Ok(())
             });
         }
     }
@@ -126,6 +154,18 @@ impl Mirror {
     /// Calls `notify` on another thread when all earlier changes have taken effect.
     pub(crate) fn notify_after_changes(&mut self, notify: impl FnOnce() + Send + 'static) {
         self.writer.submit(|_| notify());
+    }
+
+    /// Calls `notify` on another thread when the state and all earlier deletions would survive a
+    /// power loss, or with the error that prevents that. It repeats those that have failed.
+    pub(crate) fn flush_changes(
+        &mut self,
+        notify: impl FnOnce(Result<(), Error>) + Send + 'static,
+    ) {
+        let is_off = self.quota_bytes == 0;
+        self.writer.submit(move |shared| {
+            notify(if is_off { shared.destroy_copies() } else { shared.flush_changes() });
+        });
     }
 
     fn submit_job(
@@ -179,35 +219,89 @@ impl SharedMirror {
         self.cache.lock().copies.clone()
     }
 
+    /// Lets the copies give way until the disk has `free_bytes`, unless all of them are too few.
+    pub(crate) fn request_space(&self, free_bytes: u64) {
+        let mut copies = self.get_copies().map(|copies| copies.list_copies()).unwrap_or_default();
+        // A legacy copy gives way only to a lower quota.
+        copies.retain(|copy| matches!(copy.state, CopyState::Offered | CopyState::Hidden));
+        let evictable_bytes: u64 = copies.iter().map(|copy| copy.file.size).sum();
+        if self.measure_free_space().saturating_add(evictable_bytes) >= free_bytes {
+            *self.space_request.lock() = Some((Instant::now(), free_bytes));
+        }
+    }
+
     fn load_copies(&self) -> Result<(), Error> {
         let path = self.directory.path().join(MIRROR_DIRECTORY);
         if self.cache.lock().disk_bytes.is_none() {
-            let copies = Arc::new(CopyStore::new(path.clone(), &*self.load_key()?));
+            let copies = Arc::new(CopyStore::new(path.clone(), &*self.load_key(&path)?));
+            let saved_purges: Option<MirrorState> =
+                self.directory.load_replaceable(MIRROR_PURGES)?;
             let state = self.directory.load_replaceable(MIRROR_STATE)?;
-            *self.cache.lock() = Cache { copies: Some(copies.clone()), state, ..Cache::default() };
+            let state =
+                state.into_iter().chain(saved_purges.clone()).reduce(MirrorState::merge_purges);
+            *self.cache.lock() =
+                Cache { copies: Some(copies.clone()), state, saved_purges, ..Cache::default() };
             copies.load(&self.is_stopping).add_context("read", &path)?;
         }
         let written_bytes = self.get_copies().map_or(0, |copies| copies.sum_written_bytes());
         let disk_bytes = self.measure_free_space().saturating_add(written_bytes);
-        self.cache.lock().disk_bytes = Some(disk_bytes.saturating_sub(RESERVED_SPACE));
+        let request =
+            self.space_request.lock().filter(|(time, _)| time.elapsed() < SPACE_REQUEST_DURATION);
+        let reserved_bytes = RESERVED_SPACE.max(request.map_or(0, |(_, free_bytes)| free_bytes));
+        self.cache.lock().disk_bytes = Some(disk_bytes.saturating_sub(reserved_bytes));
         Ok(())
     }
 
-    /// Returns the stored key, or a new one. The network replaces the copies under a lost key.
-    fn load_key(&self) -> Result<Zeroizing<[u8; 32]>, Error> {
-        if let Some(key) = self.directory.load_replaceable(MIRROR_KEY)? {
-            return Ok(Zeroizing::new(key));
+    /// Returns the stored key, or a new one if the directory at `path` has no copy under a lost one.
+    fn load_key(&self, path: &Path) -> Result<Zeroizing<[u8; 32]>, Error> {
+        match self.directory.load_redundant(KEY_DOCUMENTS) {
+            Ok(Some(key)) => return Ok(Zeroizing::new(key)),
+            Ok(None) | Err(Error::Damaged { .. }) => {}
+            Err(error) => return Err(error),
+        }
+        if CopyStore::has_copy_files(path).add_context("read", path)? {
+            return Err(CatalogError::MirrorKeyLost {
+                path: self.directory.get_file_path(MIRROR_KEY),
+            }
+            .into());
         }
         let key = Zeroizing::new(generate_bytes().add_context("encrypt", self.directory.path())?);
-        self.directory.save(MIRROR_KEY, &*key).map(|()| key)
+        self.directory.save_redundant(KEY_DOCUMENTS, &*key).map(|()| key)
+    }
+
+    /// Writes `unsaved_state`, if there is one, and first its purges if they have changed.
+    fn write_state(&self) -> Result<(), Error> {
+        let Some(state) = self.cache.lock().unsaved_state.clone() else { return Ok(()) };
+        let purges = state.extract_purges();
+        if purges.is_some() && purges != self.cache.lock().saved_purges {
+            self.directory.save(MIRROR_PURGES, &purges)?;
+            self.cache.lock().saved_purges = purges;
+        }
+        self.directory.save(MIRROR_STATE, &state)?;
+        self.cache.lock().unsaved_state = None;
+        Ok(())
+    }
+
+    fn flush_changes(&self) -> Result<(), Error> {
+        let Some(copies) = self.get_copies() else { return Ok(()) };
+        // The deletions go first, since they free a full disk.
+        copies.flush_deletions().add_context("delete in", copies.path())?;
+        self.write_state()
     }
 
     fn destroy_copies(&self) -> Result<(), Error> {
         *self.cache.lock() = Cache::default();
-        self.directory.destroy_document(MIRROR_KEY)?;
-        self.directory.destroy_document(MIRROR_STATE)?;
+        KEY_DOCUMENTS.iter().try_for_each(|name| self.directory.destroy_document(name))?;
         let path = self.directory.path().join(MIRROR_DIRECTORY);
-        CopyStore::delete_directory(&path).add_context("delete", &path)
+        CopyStore::delete_directory(&path).add_context("delete", &path)?;
+        // Release fb2d487 kept the purges in the state alone.
+        let state: Option<MirrorState> = self.directory.load_replaceable(MIRROR_STATE)?;
+        if let Some(purges) = state.as_ref().and_then(MirrorState::extract_purges)
+            && !self.directory.get_file_path(MIRROR_PURGES).exists()
+        {
+            self.directory.save(MIRROR_PURGES, &purges)?;
+        }
+        self.directory.destroy_document(MIRROR_STATE)
     }
 
     fn measure_free_space(&self) -> u64 {
@@ -252,18 +346,33 @@ impl MirrorStorage for Mirror {
         self.shared.job_count.load(Ordering::Acquire) > 0
     }
 
+    fn get_damaged_count(&self) -> u64 {
+        self.shared.get_copies().map_or(0, |copies| copies.get_damaged_count())
+    }
+
+    fn set_generation(&mut self, generation: u64) {
+        self.generation = generation;
+    }
+
     fn load_state(&self) -> Option<MirrorState> {
         self.shared.cache.lock().state.clone()
     }
 
     fn save_state(&mut self, state: &MirrorState) {
         let state = state.clone();
-        self.submit_job(move |shared| shared.directory.save(MIRROR_STATE, &state));
+        self.submit_job(move |shared| {
+            shared.cache.lock().unsaved_state = Some(state);
+            shared.write_state()
+        });
     }
 
     fn list_copies(&self) -> Vec<StoredCopy> {
         (self.shared.get_copies().into_iter().flat_map(|copies| copies.list_copies()))
-            .map(|CopyDescription { file, state, .. }| StoredCopy { file, state })
+            .map(|CopyDescription { file, state, owner_data, .. }| StoredCopy {
+                file,
+                state,
+                generation: owner_data,
+            })
             .collect()
     }
 
@@ -310,8 +419,15 @@ impl MirrorStorage for Mirror {
 
     fn commit_copy(&mut self, file: FileInfo, is_offered: bool) {
         let state = if is_offered { CopyState::Offered } else { CopyState::Hidden };
+        let generation = self.generation;
         self.update_copies(move |copies| {
-            copies.commit_copies(&[CopyDescription::new(file, state)])
+            let complete =
+                copies.get_description(&file.hash).filter(|copy| copy.state != CopyState::Partial);
+            let owner_data = complete.map_or(generation, |copy| copy.owner_data);
+            copies.commit_copies(&[CopyDescription {
+                owner_data,
+                ..CopyDescription::new(file, state)
+            }])
         });
     }
 

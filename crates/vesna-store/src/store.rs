@@ -202,6 +202,12 @@ impl Store {
         self.mirror.notify_after_changes(notify);
     }
 
+    /// Calls `notify` on another thread when the mirror's purges and deletions would survive a
+    /// power loss, or with the error that prevents that.
+    pub fn flush_mirror(&mut self, notify: impl FnOnce(Result<(), Error>) + Send + 'static) {
+        self.mirror.flush_changes(notify);
+    }
+
     /// Returns the catalogs that the user maintains, whose commands are meant for another thread.
     pub fn catalogs(&self) -> &Arc<Catalogs> {
         &self.sources.catalogs

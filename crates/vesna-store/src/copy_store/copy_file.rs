@@ -18,18 +18,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use positioned_io::{ReadAt, WriteAt};
+use vesna_proto::mirror::CopyState;
 use vesna_proto::{CHUNK_LEN, ChunkSet, tree};
 
 use super::CopyDescription;
 use crate::directory::{Cipher, Format, HEADER_LEN, generate_bytes};
-use crate::error::is_damage;
 use crate::{Error, platform};
 
 const CHUNKS_OFFSET: usize = 4096;
 const SEALED_DESCRIPTION_LEN: usize = CHUNKS_OFFSET - HEADER_LEN;
 
 /// The random name of a copy's file.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct CopyId(u64);
 
 impl CopyId {
@@ -86,36 +86,50 @@ impl CopyFile {
     }
 
     /// Returns the description of a copy that an earlier run wrote, and migrates one of version 1.
+    /// Returns `None` for a copy under another key or of a newer version.
     pub(super) fn load_description(
         directory: &Arc<CopyDirectory>,
         id: CopyId,
-    ) -> io::Result<CopyDescription> {
+    ) -> io::Result<Option<CopyDescription>> {
         let (mut copy, mut header) = (Self::open(directory, id, 0)?, [0; HEADER_LEN]);
         copy.file.read_exact_at(0, &mut header)?;
         let version = match Format::COPY.split_header(&header, &directory.path) {
             Ok((version, _)) => version,
-            Err(Error::UnsupportedVersion { .. }) => return Err(io::ErrorKind::Unsupported.into()),
+            Err(Error::UnsupportedVersion { .. }) => return Ok(None),
             Err(_) => return Err(io::ErrorKind::InvalidData.into()),
         };
-        let description = match copy.read_description(HEADER_LEN as u64) {
-            Err(error) if is_damage(&error) => {
-                let len = copy.file.metadata()?.len();
-                copy.read_description(len.saturating_sub(SEALED_DESCRIPTION_LEN as u64))?
-            }
-            result => result?,
-        };
+        let mut description = copy.read_description(HEADER_LEN as u64)?;
+        if description.is_none() {
+            let len = copy.file.metadata()?.len();
+            description =
+                copy.read_description(len.saturating_sub(SEALED_DESCRIPTION_LEN as u64))?;
+        }
+        let Some(description) = description else { return Ok(None) };
         copy.size = description.file.size;
+        if description.state != CopyState::Partial {
+            copy.check_len()?;
+        }
         if version == 1 {
             // The copy is readable without it, as on a full disk, and the next start tries again.
             let _ = copy.migrate_from_version_1();
         }
-        Ok(description)
+        Ok(Some(description))
+    }
+
+    /// Fails with `UnexpectedEof` if the file ends before its last chunk does.
+    pub(super) fn check_len(&self) -> io::Result<()> {
+        let is_whole = self.file.metadata()?.len() >= self.get_chunks_end();
+        is_whole.then_some(()).ok_or(io::ErrorKind::UnexpectedEof.into())
+    }
+
+    fn get_chunks_end(&self) -> u64 {
+        let last_index = tree::count_chunks(self.size) - 1;
+        self.get_offset(last_index) + self.get_sealed_len(last_index) as u64
     }
 
     fn migrate_from_version_1(&self) -> io::Result<()> {
-        let last_index = tree::count_chunks(self.size) - 1;
-        let end = self.get_offset(last_index) + self.get_sealed_len(last_index) as u64;
-        self.write_bytes(end, &self.generate_padding(last_index)?)?;
+        let padding = self.generate_padding(tree::count_chunks(self.size) - 1)?;
+        self.write_bytes(self.get_chunks_end(), &padding)?;
         self.write_bytes(0, &Format::COPY.build_header())
     }
 
@@ -183,11 +197,12 @@ impl CopyFile {
         self.directory.cipher.seal(&self.id.build_label("description"), &json)
     }
 
-    fn read_description(&self, offset: u64) -> io::Result<CopyDescription> {
+    /// Returns `None` if the description at `offset` does not open under the store's key.
+    fn read_description(&self, offset: u64) -> io::Result<Option<CopyDescription>> {
         let mut sealed = [0; SEALED_DESCRIPTION_LEN];
         self.file.read_exact_at(offset, &mut sealed)?;
         let json = self.directory.cipher.open(&self.id.build_label("description"), &sealed);
-        Ok(serde_json::from_slice(&json.ok_or(io::ErrorKind::InvalidData)?)?)
+        Ok(json.map(|json| serde_json::from_slice(&json)).transpose()?)
     }
 
     fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -75,6 +75,16 @@ impl Index {
         Some(id)
     }
 
+    /// Stops offering the copy of `hash`, if its state is [`CopyState::Offered`].
+    pub(super) fn hide(&mut self, hash: &ContentHash) {
+        if let Some(&file_id) = self.by_locator.get(&hash.to_locator())
+            && let Some(CompleteCopy { description, .. }) = &mut self.copies[file_id as usize]
+            && description.state == CopyState::Offered
+        {
+            description.state = CopyState::Hidden;
+        }
+    }
+
     fn compact(&mut self) {
         let mut next_ids = 0..;
         let new_ids: Vec<_> =
@@ -86,6 +96,10 @@ impl Index {
 
     pub(super) fn get_complete(&self, locator: &Locator) -> Option<&CompleteCopy> {
         self.copies[*self.by_locator.get(locator)? as usize].as_ref()
+    }
+
+    pub(super) fn list_complete_hashes(&self) -> Vec<ContentHash> {
+        self.copies.iter().flatten().map(|copy| copy.description.file.hash).collect()
     }
 
     pub(super) fn list_partial_hashes(&self) -> Vec<ContentHash> {

@@ -1,6 +1,6 @@
 //! What the endpoint serves: the library, the user's catalogs, the released deposits and the mirror.
 //!
-//! The endpoint reaches the first two through this type alone, and not at all while the node has a
+//! The endpoint reaches them through this type alone, and only the deposits while the node has a
 //! custodian.
 
 use std::collections::BTreeMap;
@@ -9,10 +9,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::RwLock;
 use vesna_proto::deposit::{Choice, DepositId};
+use vesna_proto::terms::extract_file_terms;
 use vesna_proto::{ContentHash, FileInfo, Locator, Matches, ReadError, Term};
 
 use crate::mirror::SharedMirror;
-use crate::{Catalogs, CopyStore, Library};
+use crate::{Announcement, Catalogs, CopyStore, Library};
 
 /// The copies of each deposit. The lock is never held across disk I/O.
 #[derive(Default)]
@@ -24,12 +25,41 @@ impl OpenDeposits {
         let locator = hash.to_locator();
         self.0.read().values().find(|store| store.find_by_locator(&locator).is_some()).cloned()
     }
+
+    /// Returns the rank under which the deposit `id` offers `hash`: the one that it has, or else
+    /// one after those of the deposits that offer it now. So a later deposit renames nothing.
+    pub(super) fn compute_rank(&self, id: DepositId, hash: &ContentHash) -> u32 {
+        let stores = self.0.read();
+        let find_rank = |store: &Arc<CopyStore>| {
+            let copy = store.get_description(hash).filter(|copy| copy.state.is_offered());
+            copy.map(|copy| copy.rank)
+        };
+        stores.get(&id).and_then(find_rank).unwrap_or_else(|| {
+            stores.values().filter_map(find_rank).max().map_or(0, |rank| rank.saturating_add(1))
+        })
+    }
+
+    /// Replaces a deposit's description of `file` by that of the deposit that released it first,
+    /// among those that `is_match`. A signed description stays.
+    fn apply_precedence(&self, file: &mut FileInfo, is_match: impl Fn(&FileInfo) -> bool) {
+        let stores = self.0.read();
+        let copies = stores.values().filter_map(|store| store.get_description(&file.hash));
+        let copies = Vec::from_iter(copies.filter(|copy| copy.state.is_offered()));
+        if copies.len() > 1
+            && copies.iter().any(|copy| copy.file == *file)
+            && Announcement::from_file(file).is_none()
+            && let Some(first) =
+                copies.into_iter().filter(|copy| is_match(&copy.file)).min_by_key(|copy| copy.rank)
+        {
+            *file = first.file;
+        }
+    }
 }
 
 pub(crate) struct Sources {
     pub(super) library: Arc<Library>,
     pub(crate) catalogs: Arc<Catalogs>,
-    mirror: Arc<SharedMirror>,
+    pub(super) mirror: Arc<SharedMirror>,
     pub(super) has_custodian: AtomicBool,
     pub(crate) deposits: Arc<OpenDeposits>,
     has_mirror: AtomicBool,
@@ -69,7 +99,7 @@ impl Sources {
     pub(crate) fn has_files(&self) -> bool {
         self.get_served_library().is_some_and(Library::has_files)
             || self.has_deposits()
-            || self.mirror.get_copies().is_some_and(|copies| copies.get_usage().copy_count > 0)
+            || self.get_served_copies().is_some_and(|copies| copies.get_usage().copy_count > 0)
     }
 
     /// Returns the matches of each source.
@@ -82,7 +112,16 @@ impl Sources {
         let shared =
             self.get_served_library().map(|library| library.find_by_terms(terms, limit, seed));
         let stores = self.list_served_stores().into_iter();
-        shared.into_iter().chain(stores.map(move |store| store.find_by_terms(terms, limit, seed)))
+        shared.into_iter().chain(stores.map(move |store| {
+            let mut matches = store.find_by_terms(terms, limit, seed);
+            for file in &mut matches.files {
+                self.deposits.apply_precedence(file, |other| {
+                    let other_terms = extract_file_terms(other);
+                    terms.iter().all(|term| other_terms.contains(term))
+                });
+            }
+            matches
+        }))
     }
 
     /// Returns the number of distinct files in all sources that have `terms`, up to `max_count`.
@@ -99,7 +138,10 @@ impl Sources {
     pub(crate) fn find_by_locator(&self, locator: &Locator) -> Option<FileInfo> {
         let shared = self.get_served_library().and_then(|library| library.find_by_locator(locator));
         shared.or_else(|| {
-            self.list_served_stores().iter().find_map(|store| store.find_by_locator(locator))
+            let stores = self.list_served_stores();
+            let mut file = stores.iter().find_map(|store| store.find_by_locator(locator))?;
+            self.deposits.apply_precedence(&mut file, |_| true);
+            Some(file)
         })
     }
 
@@ -124,12 +166,18 @@ impl Sources {
         (!self.has_custodian.load(Ordering::SeqCst)).then_some(&self.library)
     }
 
+    /// A node with a custodian offers no copy of a catalog's file. Offering all but those of its
+    /// library would show a friend which they are, since any member can read the catalog.
+    fn get_served_copies(&self) -> Option<Arc<CopyStore>> {
+        self.get_served_library().and_then(|_| self.mirror.get_copies())
+    }
+
     fn list_served_stores(&self) -> Vec<Arc<CopyStore>> {
         let mut stores =
             Vec::from_iter(self.get_served_library().and(self.catalogs.shards().cloned()));
         if self.has_mirror.load(Ordering::SeqCst) {
             stores.extend(self.deposits.0.read().values().cloned());
-            stores.extend(self.mirror.get_copies());
+            stores.extend(self.get_served_copies());
         }
         stores
     }

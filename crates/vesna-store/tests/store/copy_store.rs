@@ -8,15 +8,15 @@ use vesna_store::{CopyDescription, CopyStore};
 
 use crate::fixture::{LARGE_SIZE, Recording, damage_file, list_files};
 
-const KEY: [u8; 32] = [7; 32];
+pub(crate) const KEY: [u8; 32] = [7; 32];
 
-fn load_store(path: &Path, key: &[u8; 32]) -> CopyStore {
+pub(crate) fn load_store(path: &Path, key: &[u8; 32]) -> CopyStore {
     let store = CopyStore::new(path.to_owned(), key);
     store.load(&AtomicBool::new(false)).unwrap();
     store
 }
 
-fn add_copy(store: &CopyStore, name: &str, size: usize) -> Recording {
+pub(crate) fn add_copy(store: &CopyStore, name: &str, size: usize) -> Recording {
     let recording = Recording::new(name, size);
     store.write_content(&recording.content).unwrap();
     commit_copy(store, &recording.info, CopyState::Offered);
@@ -27,7 +27,7 @@ fn commit_copy(store: &CopyStore, file: &FileInfo, state: CopyState) {
     store.commit_copies(&[CopyDescription::new(file.clone(), state)]).unwrap();
 }
 
-fn search_names(store: &CopyStore, text: &str) -> Vec<String> {
+pub(crate) fn search_names(store: &CopyStore, text: &str) -> Vec<String> {
     let files = store.find_by_terms(&terms::extract_terms(text), 100, 0).files;
     let mut names: Vec<_> = files.into_iter().map(|file| file.name).collect();
     names.sort();

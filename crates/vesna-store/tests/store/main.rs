@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used, reason = "the fixture is test code too")]
 
 mod collections;
+mod copy_faults;
 mod copy_store;
 mod directory;
 mod downloads;

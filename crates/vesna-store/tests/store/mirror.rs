@@ -125,14 +125,26 @@ fn chunks_that_have_not_arrived_add_nothing_to_the_capacity_of_the_disk() {
 }
 
 #[test]
-fn copies_under_a_lost_key_are_deleted() {
+fn copies_outlast_a_lost_key_and_return_with_it() {
     let mut fixture = Fixture::new().start_mirror();
     fixture.add_copy("copy.mp3", 100);
     let mut fixture = fixture
         .restart(|root| fs::write(root.join("data/mirror-key.vesna"), "damaged").unwrap())
         .start_mirror();
-    assert_eq!(fixture.store.mirror().get_space().unwrap().used_bytes, 0);
-    assert!(list_copy_files(&fixture.get_path("")).is_empty());
+    assert_eq!(fixture.search("mp3"), ["copy.mp3"]);
+
+    let key_path = fixture.get_path("data/mirror-key.vesna");
+    let mut fixture = fixture
+        .restart(|root| {
+            fs::rename(&key_path, root.join("key")).unwrap();
+            fs::remove_file(root.join("data/mirror-key-copy.vesna")).unwrap();
+        })
+        .start_mirror();
+    assert!(fixture.store.get_mirror_load_failure().unwrap().contains("restore it"));
+    fs::rename(fixture.get_path("key"), key_path).unwrap();
+    fixture.store.check_mirror_disk();
+    fixture.wait_for_mirror();
+    assert_eq!(fixture.search("mp3"), ["copy.mp3"]);
 }
 
 #[test]

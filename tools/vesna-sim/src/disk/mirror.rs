@@ -56,6 +56,14 @@ impl MirrorStorage for Disk {
         false
     }
 
+    fn get_damaged_count(&self) -> u64 {
+        self.mirror.get_damaged_count()
+    }
+
+    fn set_generation(&mut self, generation: u64) {
+        self.mirror.set_generation(generation);
+    }
+
     fn load_state(&self) -> Option<MirrorState> {
         self.mirror.load_state()
     }

@@ -8,7 +8,7 @@ use std::task::{Poll, ready};
 
 use super::catalog::{Fingerprint, ShardEntry};
 use super::placement::Placement;
-use super::queue::CopyClass;
+use super::queue::{CopyClass, RESERVE_DIVISOR};
 use super::{
     Catalog, CopyState, MirrorState, MirrorStorage, Publication, Shard, Space, StoredCopy,
 };
@@ -114,8 +114,12 @@ impl ListingReader {
             let quota_bytes = storage.get_space().unwrap_or_default().quota_bytes;
             listing.placement =
                 Placement::new(catalog, &state.secret, quota_bytes, &state.repair.shards);
+            let legacy_copies = copies.values().filter(|copy| copy.state == CopyState::Legacy);
+            let limit_bytes = (quota_bytes - quota_bytes / RESERVE_DIVISOR)
+                .saturating_sub(legacy_copies.map(StoredCopy::compute_footprint).sum());
+            listing.placement.retain_shards(catalog, state.shards.keys().copied(), limit_bytes);
             ready!(self.poll_shards(storage, copies, &listing.placement, state));
-            self.add_shards(&mut listing, state);
+            self.add_shards(&mut listing, copies, state);
         }
         for edition in publication.edition.iter().chain(&state.edition) {
             listing.add_metadata(edition, CopyClass::Catalog);
@@ -186,11 +190,19 @@ impl ListingReader {
     }
 
     /// Adds the newest version that has arrived of each selected shard, and records it in `state`.
-    fn add_shards(&self, listing: &mut Listing, state: &mut MirrorState) {
+    fn add_shards(&self, listing: &mut Listing, copies: &Copies, state: &mut MirrorState) {
         let get_shard = |entry: &ShardEntry| self.shards.get(&entry.hash)?.as_ref();
         let previous = std::mem::take(&mut state.shards);
         listing.is_complete = true;
+        let first_retained_rank = listing.placement.shards.len() - listing.placement.retained_count;
         for (rank, (index, newest)) in listing.placement.shards.clone().into_iter().enumerate() {
+            // After a change of catalogs, the same index has other files.
+            if let Some(shard) = get_shard(&newest).filter(|_| rank >= first_retained_rank)
+                && !shard.files.iter().any(|file| copies.contains_key(&file.hash))
+            {
+                listing.withdrawals.extend(&shard.withdrawals);
+                continue;
+            }
             listing.add_metadata(&newest.to_file_info(), CopyClass::Shard);
             let arrived = get_shard(&newest).map(|_| newest);
             listing.has_pending_shard |= arrived.is_none();

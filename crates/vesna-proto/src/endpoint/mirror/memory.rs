@@ -63,6 +63,9 @@ pub struct MemoryMirror {
     copies: BTreeMap<ContentHash, StoredCopy>,
     partials: BTreeMap<ContentHash, ChunkSet>,
     used_bytes: u64,
+    generation: u64,
+    /// The result of [`MirrorStorage::get_damaged_count`].
+    pub(super) damaged_count: u64,
     state: Option<MirrorState>,
 }
 
@@ -86,9 +89,11 @@ impl MemoryMirror {
     }
 
     pub(super) fn insert_copy(&mut self, file: FileInfo, state: CopyState) {
+        let complete = self.copies.get(&file.hash).filter(|copy| copy.state != CopyState::Partial);
+        let generation = complete.map_or(self.generation, |copy| copy.generation);
         self.delete_copy(&file.hash);
         self.used_bytes += state.compute_footprint(file.size);
-        self.copies.insert(file.hash, StoredCopy { file, state });
+        self.copies.insert(file.hash, StoredCopy { file, state, generation });
     }
 }
 
@@ -101,6 +106,14 @@ impl MirrorStorage for MemoryMirror {
 
     fn is_busy(&self) -> bool {
         false
+    }
+
+    fn get_damaged_count(&self) -> u64 {
+        self.damaged_count
+    }
+
+    fn set_generation(&mut self, generation: u64) {
+        self.generation = generation;
     }
 
     fn load_state(&self) -> Option<MirrorState> {

@@ -3,6 +3,9 @@
 //! Each shard index has a weight between 0 and 1 that only this mirror knows. The mirror takes the
 //! shards whose weight is below its share of the catalog. So nobody can predict or steer where a
 //! file goes, and a change of the quota or of the catalog moves few shards.
+//!
+//! A shard that the weights no longer select is retained for as long as the quota has space for it,
+//! since this mirror may have the only copies of its files.
 
 use std::collections::BTreeSet;
 
@@ -28,6 +31,8 @@ const MAX_LISTING_SIZE: u64 = 32 << 20;
 pub(super) struct Placement {
     /// The shards, those that are the last to go first.
     pub(super) shards: Vec<(ShardIndex, ShardEntry)>,
+    /// The number of shards at the end of `shards` that are only retained.
+    pub(super) retained_count: usize,
     pub(super) offers_catalog: bool,
     selected_bytes: u64,
     listing_size: u64,
@@ -90,6 +95,24 @@ impl Placement {
         placement
     }
 
+    /// Adds the ordinary shards `held` that are not selected, while all fit into `limit_bytes`.
+    pub(super) fn retain_shards(
+        &mut self,
+        catalog: &Catalog,
+        held: impl Iterator<Item = ShardIndex>,
+        limit_bytes: u64,
+    ) {
+        let selected: BTreeSet<_> = self.shards.iter().map(|&(index, _)| index).collect();
+        let selected_bytes = self.selected_bytes;
+        for index in held.filter(|index| !selected.contains(index)) {
+            if let Some(entry) = catalog.get_entry(index).filter(|entry| !entry.is_priority) {
+                self.select_shard(index, entry, limit_bytes);
+            }
+        }
+        self.retained_count = self.shards.len() - selected.len();
+        self.ordinary_bytes += self.selected_bytes - selected_bytes;
+    }
+
     /// Returns whether repair may add the shard of `entry` after others of `added_bytes`.
     pub(super) fn can_repair(&self, added_bytes: u64, entry: ShardEntry) -> bool {
         let used_bytes = self.ordinary_bytes + added_bytes;
@@ -100,7 +123,7 @@ impl Placement {
 
     /// Returns the space that priority files leave free: half of what ordinary shards may yet take.
     pub(super) fn compute_reserved_bytes(&self) -> u64 {
-        (self.max_ordinary_bytes - self.ordinary_bytes) / 2
+        self.max_ordinary_bytes.saturating_sub(self.ordinary_bytes) / 2
     }
 
     fn select_shard(&mut self, index: ShardIndex, entry: ShardEntry, limit_bytes: u64) {

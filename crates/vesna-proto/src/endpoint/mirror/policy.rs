@@ -61,6 +61,21 @@ pub struct MirrorState {
 }
 
 impl MirrorState {
+    /// Returns the part that outlasts the mirror's copies: its purges, if there are any.
+    pub fn extract_purges(&self) -> Option<Self> {
+        let purged = Some(self.purged.clone()).filter(|purged| !purged.is_empty())?;
+        Some(Self { secret: self.secret, purged, ..Self::default() })
+    }
+
+    /// Returns this state with the `purges` that [`Self::extract_purges`] has returned.
+    pub fn merge_purges(mut self, purges: Self) -> Self {
+        if self.secret != purges.secret {
+            return purges;
+        }
+        self.purged.extend(purges.purged);
+        self
+    }
+
     fn is_purged(&self, hash: &ContentHash) -> bool {
         self.purged.contains(&self.compute_purge_key(hash))
     }
@@ -127,6 +142,10 @@ pub struct Policy {
     queue: CopyQueue,
     /// The space at the last review, with the greatest capacity since.
     space: Space,
+    /// The storage's count of damaged copies at the last review.
+    damaged_count: u64,
+    /// The edition under which the storage's generation began.
+    generation_edition: Option<ContentHash>,
     saved_uptime: Duration,
     checked_at: Time,
     check_at: Time,
@@ -145,6 +164,8 @@ impl Policy {
             listing: Listing::default(),
             queue: CopyQueue::default(),
             space: Space::default(),
+            damaged_count: 0,
+            generation_edition: None,
             saved_uptime: Duration::ZERO,
             checked_at: now,
             check_at: now,
@@ -221,6 +242,7 @@ impl Policy {
         let has_shrunk = space.capacity_bytes < self.space.capacity_bytes.min(space.used_bytes);
         let has_changed = std::mem::take(&mut self.queue.has_new_listing)
             || has_shrunk
+            || environment.storage.get_damaged_count() != self.damaged_count
             || space.quota_bytes != self.space.quota_bytes;
         self.review_at.take_if(|review_at| has_changed || *review_at <= now);
         if self.review_at.is_none() {
@@ -256,7 +278,10 @@ impl Policy {
         files.retain(|copy| Some(copy.file.hash) != self.state.announced_edition);
         let unlisted = || files.iter().filter(|copy| !self.listing.contains(copy));
         let (missing_count, unavailable_count) = self.queue.count_missing();
-        let is_current = self.review_at.is_some() && !self.queue.has_new_listing;
+        let is_current = self.review_at.is_some()
+            && !self.queue.has_new_listing
+            && storage.get_damaged_count() == self.damaged_count
+            && storage.get_space().is_some_and(|space| space.quota_bytes == self.space.quota_bytes);
         MirrorProgress {
             copy_count: files.len(),
             unlisted_count: unlisted().count(),
@@ -277,9 +302,15 @@ impl Policy {
     fn poll_review(&mut self, environment: &mut Environment<'_>, space: Space) -> Poll<()> {
         let Self { state, publication, reader, listing, queue, .. } = self;
         let storage = &mut *environment.storage;
+        self.damaged_count = storage.get_damaged_count();
         let mut copies: Copies =
             storage.list_copies().into_iter().map(|copy| (copy.file.hash, copy)).collect();
         *listing = ready!(reader.poll_listing(storage, &copies, publication, state));
+        let edition = state.edition.as_ref().map(|edition| edition.hash);
+        if std::mem::replace(&mut self.generation_edition, edition) != edition {
+            let last_generation = copies.values().map(|copy| copy.generation).max();
+            storage.set_generation(last_generation.unwrap_or(0) + 1);
+        }
 
         let listed = (listing.files.values().map(|listed| (&listed.file, listed.kind)))
             .chain(listing.metadata.values().map(|(file, kind)| (file, *kind)));
@@ -359,13 +390,12 @@ fn announce_edition(
     let replaced = (previous.filter(|&hash| Some(hash) != state.announced_edition))
         .and_then(|hash| Some(FileInfo::new_unnamed(hash, copies.get(&hash)?.file.size)));
     for file in replaced.into_iter().chain(announced) {
-        let expected = StoredCopy { file, state: CopyState::Offered };
-        let copy = copies.get_mut(&expected.file.hash);
-        if let Some(copy) =
-            copy.filter(|copy| copy.state != CopyState::Partial && **copy != expected)
+        if let Some(copy) = copies.get_mut(&file.hash)
+            && copy.state != CopyState::Partial
+            && (&copy.file, copy.state) != (&file, CopyState::Offered)
         {
-            storage.commit_copy(expected.file.clone(), true);
-            *copy = expected;
+            storage.commit_copy(file.clone(), true);
+            (copy.file, copy.state) = (file, CopyState::Offered);
         }
     }
     copies.retain(|hash, copy| {

@@ -26,21 +26,55 @@ const BUDGET_DIVISOR: u64 = 20;
 pub(super) struct RemovalState {
     /// The uptime at which each copy's grace period began.
     expiring: BTreeMap<ContentHash, Duration>,
-    /// The uptime and the footprint of each recent rename.
-    renames: Vec<(Duration, u64)>,
+    renames: Vec<Rename>,
 }
 
-struct Budget {
-    used_bytes: u64,
-    limit_bytes: u64,
+/// A rename within the last [`GRACE_PERIOD`]: its uptime, and the copy's footprint and generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Rename(Duration, u64, #[serde(default)] u64);
+
+/// What may still be hidden or renamed.
+///
+/// The limit holds for the copies up to each generation, and not only for all of them. So the files
+/// that a seized key adds do not let it hide more of the earlier ones.
+struct Budget(BTreeMap<u64, GenerationBudget>);
+
+/// The bytes of the copies up to one generation.
+#[derive(Clone, Copy, Default)]
+struct GenerationBudget {
+    stored_bytes: u64,
+    charged_bytes: u64,
 }
 
 impl Budget {
+    fn new(copies: &Copies, renames: &[Rename]) -> Self {
+        let mut generations = BTreeMap::<u64, GenerationBudget>::new();
+        for copy in copies.values().filter(|copy| copy.is_signed_file()) {
+            generations.entry(copy.generation).or_default().stored_bytes +=
+                copy.compute_footprint();
+        }
+        for &Rename(_, footprint, generation) in renames {
+            generations.entry(generation).or_default().charged_bytes += footprint;
+        }
+        let mut sum = GenerationBudget::default();
+        for budget in generations.values_mut() {
+            sum.stored_bytes += budget.stored_bytes;
+            sum.charged_bytes += budget.charged_bytes;
+            *budget = sum;
+        }
+        Self(generations)
+    }
+
     fn try_charge(&mut self, copy: &StoredCopy) -> bool {
-        let used_bytes = self.used_bytes + copy.compute_footprint();
-        let is_allowed = self.used_bytes == 0 || used_bytes <= self.limit_bytes;
+        let footprint = copy.compute_footprint();
+        let is_allowed = self.0.range(copy.generation..).rev().all(|(_, budget)| {
+            budget.charged_bytes == 0
+                || budget.charged_bytes + footprint <= budget.stored_bytes / BUDGET_DIVISOR
+        });
         if is_allowed {
-            self.used_bytes = used_bytes;
+            for (_, budget) in self.0.range_mut(copy.generation..) {
+                budget.charged_bytes += footprint;
+            }
         }
         is_allowed
     }
@@ -55,12 +89,8 @@ impl RemovalState {
         copies: &Copies,
         listing: &Listing,
     ) {
-        self.renames.retain(|&(renamed_at, _)| uptime < renamed_at + GRACE_PERIOD);
-        let files = || copies.values().filter(|copy| copy.is_signed_file());
-        let mut budget = Budget {
-            used_bytes: self.renames.iter().map(|&(_, footprint)| footprint).sum(),
-            limit_bytes: files().map(StoredCopy::compute_footprint).sum::<u64>() / BUDGET_DIVISOR,
-        };
+        self.renames.retain(|&Rename(renamed_at, ..)| uptime < renamed_at + GRACE_PERIOD);
+        let mut budget = Budget::new(copies, &self.renames);
         if listing.is_complete {
             self.expire_unlisted(storage, uptime, copies, listing, &mut budget);
         }
@@ -74,7 +104,8 @@ impl RemovalState {
                 // A shard that is still missing may have a withdrawal, which goes first.
                 is_renamed =
                     listing.is_complete && !listing.has_pending_shard && budget.try_charge(copy);
-                self.renames.extend(is_renamed.then(|| (uptime, copy.compute_footprint())));
+                let rename = Rename(uptime, copy.compute_footprint(), copy.generation);
+                self.renames.extend(is_renamed.then_some(rename));
             }
             if is_renamed || copy.state != CopyState::Offered {
                 self.expiring.remove(hash);

@@ -17,6 +17,12 @@ pub trait MirrorStorage {
     /// Returns whether a commit, a deletion or a read has yet to take effect.
     fn is_busy(&self) -> bool;
 
+    /// Returns the number of copies that the storage has found damaged, and deleted by itself.
+    fn get_damaged_count(&self) -> u64;
+
+    /// Sets the [generation](StoredCopy::generation) of the copies that are completed from now on.
+    fn set_generation(&mut self, generation: u64);
+
     /// Returns the state that was last saved, if there is one.
     fn load_state(&self) -> Option<MirrorState>;
 
@@ -81,6 +87,8 @@ pub struct StoredCopy {
     pub file: FileInfo,
     /// Whether the copy is complete, and whether it is offered.
     pub state: CopyState,
+    /// Greater for a copy that was completed under a later edition. It never changes afterward.
+    pub generation: u64,
 }
 
 impl StoredCopy {
