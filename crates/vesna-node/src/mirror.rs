@@ -36,6 +36,8 @@ pub struct MirrorStatus {
     pub is_loading: bool,
     /// Why they cannot be loaded, in English.
     pub load_failure: Option<String>,
+    /// Whether the catalog's copies are not offered, because the node has a custodian.
+    pub has_custodian: bool,
     /// The catalog that the user has chosen.
     pub catalog: Option<FollowedCatalog>,
     /// The numbers of copies.
@@ -63,6 +65,9 @@ pub struct FollowedCatalog {
 pub(crate) struct Subscription {
     resolution: Resolution,
     updated_at_unix_s: u64,
+    /// Whether the user chose it while the mirror was off, and has set no quota since.
+    #[serde(default)]
+    is_awaiting_quota: bool,
 }
 
 pub(crate) struct Mirror {
@@ -104,12 +109,19 @@ impl Mirror {
         self.subscription.clone()
     }
 
-    /// Sets the quota. Turning the mirror off erases the choice of a catalog too.
+    /// Sets the quota. Turning the mirror off, also between two runs, erases the choice of a catalog too.
     pub(crate) fn set_quota(&mut self, context: &mut Context, quota_bytes: u64) {
-        if quota_bytes == 0 && context.protocol.storage().mirror_quota() > 0 {
-            self.subscription = None;
-            self.apply_subscription(context);
-            context.save_later(Document::Mirror);
+        match &mut self.subscription {
+            Some(Subscription { is_awaiting_quota: false, .. }) if quota_bytes == 0 => {
+                self.subscription = None;
+                self.apply_subscription(context);
+                context.save_later(Document::Mirror);
+            }
+            Some(subscription) if subscription.is_awaiting_quota && quota_bytes > 0 => {
+                subscription.is_awaiting_quota = false;
+                context.save_later(Document::Mirror);
+            }
+            _ => {}
         }
         context.protocol.storage_mut().set_mirror_quota(quota_bytes);
     }
@@ -121,8 +133,11 @@ impl Mirror {
             resolution.merge(found.iter_announcements());
         }
         if self.find_resolution(&resolution.link) != Some(&resolution) {
-            self.subscription =
-                Some(Subscription { resolution, updated_at_unix_s: get_unix_time() });
+            self.subscription = Some(Subscription {
+                resolution,
+                updated_at_unix_s: get_unix_time(),
+                is_awaiting_quota: context.protocol.storage().mirror_quota() == 0,
+            });
             self.changed_at = context.time;
             self.apply_subscription(context);
             context.save_later(Document::Mirror);
@@ -161,7 +176,7 @@ impl Mirror {
         let (store, policy) = (context.protocol.storage(), context.protocol.mirror_policy());
         let space = store.mirror_storage().get_space().unwrap_or_default();
         let describe_catalog =
-            |Subscription { resolution, updated_at_unix_s }: &Subscription| FollowedCatalog {
+            |Subscription { resolution, updated_at_unix_s, .. }: &Subscription| FollowedCatalog {
                 link: resolution.link.clone(),
                 title: resolution.link.title.clone(),
                 file_count: find_catalog(resolution).map(|edition| edition.totals.file_count),
@@ -174,6 +189,7 @@ impl Mirror {
             used_bytes: space.used_bytes,
             is_loading: store.mirror_quota() > 0 && policy.is_none(),
             load_failure: store.get_mirror_load_failure(),
+            has_custodian: store.has_custodian(),
             catalog: self.subscription.as_ref().map(describe_catalog),
             progress: policy
                 .map(|policy| policy.get_progress(store.mirror_storage()))

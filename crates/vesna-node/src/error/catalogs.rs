@@ -16,6 +16,10 @@ pub(crate) enum CatalogCommandError {
         "your key has signed a newer edition of this catalog than this node has; run `vesna catalog restore {link}`"
     )]
     CatalogExistsElsewhere { link: StableLink },
+    #[error(
+        "no entry is online, so a newer edition of the catalog cannot be ruled out; repeat the command when one is"
+    )]
+    CatalogOffline,
     #[error("no reachable node offers {hash}, so its name and size are unknown")]
     CatalogFileNotFound { hash: ContentHash },
     #[error(
@@ -28,7 +32,7 @@ impl Cause for CatalogCommandError {
     fn kind(&self) -> ErrorKind {
         match self {
             Self::NotACatalog => ErrorKind::InvalidInput,
-            Self::MirrorNotReady => ErrorKind::Busy,
+            Self::MirrorNotReady | Self::CatalogOffline => ErrorKind::Busy,
             Self::CatalogExistsElsewhere { .. } | Self::CatalogFileAmbiguous { .. } => {
                 ErrorKind::Conflict
             }

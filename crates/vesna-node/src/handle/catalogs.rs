@@ -10,7 +10,6 @@ use vesna_store::{
 };
 
 use crate::command::Command;
-use crate::editions::EditionError;
 use crate::error::catalogs::CatalogCommandError;
 use crate::mirror::find_catalog;
 use crate::{
@@ -72,6 +71,7 @@ impl Handle {
     /// user's next edition of that title. With `drops_missing`, it loses the shards that nobody has.
     pub fn restore_catalog(&self, link: Link, drops_missing: bool) -> Reply<OwnCatalog> {
         self.run_procedure(move |handle| {
+            let is_resolved = matches!(link, Link::Stable(_));
             let hash = match link {
                 Link::Content(link) => link.hash,
                 Link::Stable(link) => handle.resolve_link(link).wait()?.require_edition()?.hash,
@@ -79,7 +79,13 @@ impl Handle {
             let content = handle.fetch_catalog_part(hash).wait()?;
             let (title, body) =
                 Edition::split_catalog(&content).ok_or(CatalogCommandError::NotACatalog)?;
-            Ok(handle.get_catalogs()?.restore_catalog(&title, body, drops_missing, |hashes| {
+            let catalogs = handle.get_catalogs()?;
+            // The next serial is above that of the newest edition which the node knows.
+            if let Some(own_link) = catalogs.find_unconfirmed_link(&title).filter(|_| !is_resolved)
+            {
+                handle.resolve_link(own_link).wait()?;
+            }
+            Ok(catalogs.restore_catalog(&title, body, drops_missing, |hashes| {
                 let replies = hashes
                     .iter()
                     .take(MAX_PARALLEL_COUNT)
@@ -98,13 +104,19 @@ impl Handle {
     /// elsewhere. The next one would win, and mirrors would drop what it lacks.
     fn check_own_edition(&self, catalogs: &Catalogs, title: &str) -> Result<(), Error> {
         let Some(link) = catalogs.find_unconfirmed_link(title) else { return Ok(()) };
+        let has_friends = self.get_status().wait()?.friend_count > 0;
+        if !has_friends && !catalogs.has_key_moved() {
+            return Ok(());
+        }
         let resolved = self.resolve_link(link.clone()).wait()?;
         let own = catalogs.find_edition(Some(title)).ok().map(|edition| edition.announcement);
-        if find_catalog(&resolved.resolution).is_some_and(|newest| Some(newest) != own.as_ref()) {
+        // Signing refuses a key that redirects to another, with the reason.
+        let newest = find_catalog(&resolved.resolution).filter(|newest| newest.key == link.key);
+        if newest.is_some_and(|newest| Some(newest) != own.as_ref()) {
             return Err(CatalogCommandError::CatalogExistsElsewhere { link }.into());
         }
-        if catalogs.has_key_moved() && !resolved.is_online {
-            return Err(EditionError::EditionOffline.into());
+        if !resolved.is_online {
+            return Err(CatalogCommandError::CatalogOffline.into());
         }
         Ok(())
     }

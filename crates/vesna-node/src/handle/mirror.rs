@@ -7,7 +7,7 @@ use crate::command::Command;
 use crate::documents::Document;
 use crate::error::catalogs::CatalogCommandError;
 use crate::mirror::{Mirror, find_catalog};
-use crate::{Handle, MirrorStatus, Reply, StableLink};
+use crate::{Error, Handle, MirrorStatus, Reply, StableLink};
 
 impl Handle {
     /// Returns the state of the mirror.
@@ -43,7 +43,16 @@ impl Handle {
         })
     }
 
-    /// Replies with the count that `purge` returns, once the copies are gone.
+    /// Replies when a mirror that was turned off has destroyed its copies and forgotten its
+    /// catalog, or with the error that prevents that.
+    pub fn flush_mirror(&self) -> Reply<()> {
+        self.run_procedure(|handle| {
+            handle.run_purge(|_, _| Some(0)).wait()?;
+            handle.call_and_save(Command::Mirror, Document::Mirror, |_, _| Ok(())).wait()
+        })
+    }
+
+    /// Replies with the count that `purge` returns, once the purge would survive a power loss.
     fn run_purge(
         &self,
         purge: impl FnOnce(&Mirror, &mut Protocol<Store>) -> Option<usize> + Send + 'static,
@@ -53,10 +62,9 @@ impl Handle {
                 let is_off = context.protocol.storage().mirror_quota() == 0;
                 let count = if is_off { Some(0) } else { purge(mirror, &mut context.protocol) };
                 let result = count.ok_or(CatalogCommandError::MirrorNotReady.into());
-                context
-                    .protocol
-                    .storage_mut()
-                    .notify_after_mirror_changes(|| responder.send(result));
+                context.protocol.storage_mut().flush_mirror(|flush_result| {
+                    responder.send(flush_result.map_err(Error::from).and(result));
+                });
             }))
         })
     }

@@ -119,6 +119,9 @@ fn describe_status(status: &MirrorStatus) -> String {
         text += &format!(" Only {} of that is available.", format_size(status.capacity_bytes));
     }
     text += &describe_catalog(status.catalog.as_ref());
+    if status.has_custodian && status.catalog.is_some() {
+        text += " While you have a custodian, it offers none of the catalog's files.";
+    }
     if progress.has_unreadable_edition {
         text += " Its newest edition is damaged, or needs a newer version of Vesna.";
     }

@@ -27,6 +27,7 @@ import {
  * @property {number} unlisted_count
  * @property {boolean} is_loading
  * @property {boolean} is_idle
+ * @property {boolean} has_custodian
  * @property {boolean} has_unreadable_edition
  * @property {string | null} load_failure
  * @property {FollowedCatalog | null} catalog
@@ -52,9 +53,10 @@ const INTERVAL_MS = 60_000;
 export const mirror = new Resource(
   /** @returns {Promise<MirrorStatus>} */
   () => sendRequest("GET", "/api/mirror"),
-  ({ is_loading, is_idle, catalog }) => {
+  ({ is_loading, is_idle, catalog, used_bytes, capacity_bytes }) => {
     if (is_loading) return LOADING_INTERVAL_MS;
-    return catalog && !is_idle ? COPYING_INTERVAL_MS : INTERVAL_MS;
+    const isChanging = (catalog && !is_idle) || used_bytes > capacity_bytes;
+    return isChanging ? COPYING_INTERVAL_MS : INTERVAL_MS;
   },
 );
 
@@ -113,6 +115,7 @@ export function openMirrorDialog() {
       submitLabel: "mirror.agree",
       async onSubmit() {
         const gigabytes = parseQuota(quota.value);
+        if (followedLink && !link.value.trim()) throw new ApiError("catalog_link_required");
         if (link.value.trim() && link.value !== followedLink)
           await sendRequest("POST", "/api/mirror/follow", { link: link.value });
         await setQuota(gigabytes, shareDownloads.checked || undefined);
@@ -184,6 +187,7 @@ function describeStatus(status) {
     capacity_bytes < quota_bytes &&
       translate("mirror.diskLimit", { capacity: formatSize(capacity_bytes) }),
     describeCatalog(status.catalog),
+    status.has_custodian && status.catalog && translate("mirror.hasCustodian"),
     status.has_unreadable_edition && translate("mirror.unreadable"),
     missing_count > 0 && translate("mirror.missing", { count: missing_count }),
     hasUnlistedCopies(status) && translate("mirror.unlisted", { count: unlisted_count }),

@@ -6,7 +6,7 @@ export const MIRROR = {
     "You choose a catalog, and its maintainer chooses the recordings. They may be illegal where you live. They are encrypted, but without a passphrase whoever takes this computer also has the key. The command “vesna wipe” destroys them.",
   "mirror.quota": "Disk space, GB",
   "mirror.quotaHint":
-    "100 GB is a good size. Copies are made outside peak hours, and give way when your disk fills up.",
+    "100 GB is a good size. Copies are made outside peak hours, and give way when your disk fills up. Lowering the space deletes the copies that no longer fit.",
   "mirror.shareDownloads": "Also pass on my own downloads",
   "mirror.agree": "I agree",
   "mirror.setUp": "Set up a mirror",
@@ -30,8 +30,9 @@ export const MIRROR = {
   "mirror.revoked":
     "The key of the catalog “{title}” is revoked. The copies stay; ask the archive for a new link.",
   "mirror.unreadable": "The newest edition is damaged, or needs a newer version of Vesna.",
+  "mirror.hasCustodian": "While you have a custodian, it offers none of the catalog’s files.",
   "mirror.missing": "Still to copy: {count}.",
-  "mirror.unlisted": "Copies that the catalog does not list: {count}.",
+  "mirror.unlisted": "Copies that the catalog does not list for this mirror: {count}.",
   "mirror.loadFailure": "The mirror cannot read its copies. Check the disk.",
   "mirror.purge": "Delete unlisted copies",
   "mirror.purgeTitle": "Delete the copies that the catalog does not list?",
@@ -42,6 +43,11 @@ export const MIRROR = {
   "error.invalid_quota": "The space must be a number of gigabytes above 0, such as 100 or 0.5.",
   "error.not_a_catalog":
     "This is not the link of a catalog. Ask the archive for the link that mirrors follow.",
+  "error.catalog_link_required":
+    "Enter the link of a catalog. To follow none, turn the mirror off, which deletes its copies.",
+  "error.mirror_key_lost": "The key of the mirror’s copies is missing or damaged.",
+  "error.catalog_offline":
+    "No entry friend is online, so a newer edition of the catalog cannot be ruled out.",
   "error.mirror_not_ready": "The mirror is still starting or reading its catalog. Try again later.",
   "error.catalog_exists_elsewhere":
     "Your key has signed a newer edition of this catalog than this node has. Restore that one.",
