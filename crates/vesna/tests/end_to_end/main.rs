@@ -25,6 +25,7 @@ mod fetch;
 mod friendships;
 mod harness;
 mod mirror;
+mod mirror_faults;
 #[cfg(target_os = "linux")]
 mod model;
 mod operator;

@@ -1,0 +1,197 @@
+//! Mirrors, catalogs and custodians whose settings, disks or maintainers go wrong.
+
+use std::fs;
+use std::path::PathBuf;
+
+use serde_json::{Value, json};
+
+use crate::catalogs::{create_catalog, remove_node, start_mirror, wait_for_mirror};
+use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
+use crate::editions::{export_key, import_key};
+use crate::harness::{TestNode, generate_content, start_line, wait_until};
+use crate::mirror::get_mirror_status;
+
+/// Lets `mirror` copy one file of `maintainer` for each of `names`. Returns the catalog's link.
+fn mirror_files(maintainer: &TestNode, mirror: &TestNode, names: &[&str]) -> String {
+    let hashes =
+        Vec::from_iter(names.iter().map(|name| maintainer.share_file(name, name.as_bytes())));
+    let link = create_catalog(maintainer);
+    let hashes = Vec::from_iter(hashes.iter().map(String::as_str));
+    maintainer.expect_success(&[&["catalog", "add"], &hashes[..]].concat());
+    start_mirror(mirror, &link);
+    wait_for_mirror(mirror, "copy_count", names.len());
+    link
+}
+
+fn find_largest_file(directory: PathBuf) -> PathBuf {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.max_by_key(|path| path.metadata().unwrap().len()).unwrap()
+}
+
+/// Replaces the line of `mirror_quota_gb` in the configuration of a stopped node by `line`.
+fn replace_quota_line(node: &TestNode, line: &str) {
+    let text = String::from_utf8(node.read_file("data/config.toml")).unwrap();
+    let lines = text.lines().filter(|other| !other.starts_with("mirror_quota_gb"));
+    node.write_file("data/config.toml", Vec::from_iter(lines.chain([line])).join("\n").as_bytes());
+}
+
+#[test]
+fn quota_of_zero_at_a_start_forgets_the_catalog_but_no_purge() {
+    let [maintainer, mut mirror] = start_line();
+    let link = mirror_files(&maintainer, &mirror, &["Эфир 1.mp3", "Эфир 2.mp3"]);
+    mirror.expect_success(&["mirror", "purge", &blake3::hash("Эфир 1.mp3".as_bytes()).to_hex()]);
+    mirror.stop_process();
+    replace_quota_line(&mirror, "mirror_quota_gb = 0");
+    mirror.run(&[]);
+    assert_eq!(get_mirror_status(&mirror)["catalog"], Value::Null);
+
+    // A link that is chosen before the quota lasts until there is one.
+    mirror.expect_success(&["mirror", "follow", &link]);
+    mirror.kill();
+    mirror.run(&[]);
+    mirror.expect_success(&["mirror", "quota", "0.1"]);
+    wait_for_settled_mirror(&mirror);
+    assert_eq!(get_mirror_status(&mirror)["copy_count"], 1);
+}
+
+fn wait_for_settled_mirror(mirror: &TestNode) {
+    wait_until(|| {
+        let status = get_mirror_status(mirror);
+        status["is_idle"] == true && status["missing_count"] == 0
+    });
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn purge_fails_until_it_is_saved() {
+    let [maintainer, mut mirror] = start_line();
+    mirror.stop_process();
+    mirror.run_with_faulty_disk();
+    mirror_files(&maintainer, &mirror, &["1.mp3"]);
+    let arguments = ["mirror", "purge", &blake3::hash(b"1.mp3").to_string()];
+    mirror.set_writes_failing(true);
+    (0..2).for_each(|_| mirror.expect_failure(&arguments, "cannot write"));
+    mirror.set_writes_failing(false);
+    mirror.expect_success(&arguments);
+    mirror.kill();
+    mirror.run(&[]);
+    wait_for_settled_mirror(&mirror);
+    assert_eq!(get_mirror_status(&mirror)["copy_count"], 0);
+}
+
+#[test]
+fn mirror_and_custodian_replace_a_truncated_copy_without_a_fetch() {
+    let [publisher, custodian] = &start_line();
+    start_deposit(publisher, custodian);
+    let hash = publisher.share_file("Эфир.mp3", &generate_content(400_000));
+    wait_for_deposit(publisher, "complete", [0, 0, 1, 0]);
+    let link = create_catalog(custodian);
+    let line = json!({ "hash": hash, "name": "Эфир.mp3", "size": 400_000 }).to_string();
+    custodian.write_file("files.jsonl", line.as_bytes());
+    custodian.expect_success(&["catalog", "add", "--files", "files.jsonl"]);
+    custodian.expect_success(&["mirror", "follow", &link]);
+    wait_for_mirror(custodian, "copy_count", 1);
+
+    let deposit_path = find_largest_file(custodian.resolve_path("data/deposits"));
+    for directory in [deposit_path, custodian.resolve_path("data/mirror")] {
+        let path = find_largest_file(directory.clone());
+        let len = path.metadata().unwrap().len();
+        fs::File::options().write(true).open(path).unwrap().set_len(65_536).unwrap();
+        wait_until(|| {
+            let mut entries = fs::read_dir(&directory).unwrap().flatten();
+            entries.any(|entry| entry.metadata().is_ok_and(|metadata| metadata.len() == len))
+        });
+        wait_for_deposit(publisher, "complete", [0, 0, 1, 0]);
+    }
+}
+
+#[test]
+fn mirror_of_a_depositor_offers_neither_her_recording_nor_a_gap_that_names_it() {
+    let [mut maintainer, publisher, custodian] = start_line();
+    publisher.share_file("Эфир 1.mp3", "Эфир 1.mp3".as_bytes());
+    mirror_files(&maintainer, &publisher, &["Эфир 1.mp3", "Эфир 2.mp3"]);
+    remove_node(&mut maintainer, &publisher);
+    publisher.expect_success(&["deposit", "request", "next"]);
+    assert_eq!(search_names(&custodian), [""; 0]);
+    assert!(publisher.expect_success(&["mirror", "status"]).contains("offers none"));
+    publisher.expect_success(&["deposit", "stop", "--yes"]);
+    assert_eq!(search_names(&custodian), ["Эфир 1.mp3", "Эфир 2.mp3"]);
+}
+
+#[test]
+fn later_depositor_does_not_rename_a_file_at_a_common_custodian() {
+    let [previous, custodian, next] = &start_line();
+    custodian.expect_success(&["mirror", "quota", "1"]);
+    let depositors = [(previous, "previous", "next"), (next, "next", "previous")];
+    for (depositor, name, custodian_name) in depositors {
+        depositor.expect_success(&["deposit", "request", custodian_name]);
+        wait_until(|| get_status(custodian)["requests"] == json!([name]));
+        custodian.expect_success(&["deposit", "accept", name, "--quota-gb", "0.1"]);
+    }
+    // Each is first once, so the order of the deposits' IDs does not matter.
+    for (number, order) in [(1, [previous, next]), (2, [next, previous])] {
+        for (depositor, label) in order.into_iter().zip(["true", "forged"]) {
+            depositor.share_file(&format!("Эфир {number} {label}.mp3"), &[number]);
+            wait_until(|| {
+                depositor.build_command(&["deposit", "release"]).output().unwrap();
+                get_status(depositor)["own"]["released"]["file_count"] == number
+            });
+        }
+    }
+    assert_eq!(search_names(previous), ["Эфир 1 true.mp3", "Эфир 2 true.mp3"]);
+}
+
+#[test]
+fn maintainer_with_an_outdated_catalog_signs_nothing_until_it_has_restored_the_newest() {
+    let [mut outdated, mut current] = start_line();
+    let link = create_catalog(&outdated);
+    import_key(&current, &export_key(&outdated));
+    current.expect_success(&["catalog", "restore", &link]);
+    current.expect_success(&["catalog", "add", &current.share_file("1.mp3", b"first")]);
+
+    // Nothing on its disk differs from an image of that time.
+    let arguments = ["catalog", "add", &outdated.share_file("2.mp3", b"second")];
+    current.stop_process();
+    outdated.stop_process();
+    outdated.run(&[]);
+    outdated.expect_failure(&arguments, "is online");
+    current.run(&[]);
+    outdated.wait_for_friends();
+    outdated.expect_failure(&arguments, "catalog restore");
+    outdated.expect_success(&["catalog", "restore", &link]);
+    assert_eq!(outdated.query_json(&arguments)[0]["file_count"], 2);
+    current.expect_failure(&["catalog", "create", "Архив", "--planned-gb", "1"], "catalog restore");
+}
+
+#[test]
+fn mirror_of_the_planned_size_stores_the_fullest_catalog_that_is_accepted() {
+    let [maintainer, mirror] = &start_line();
+    let link = maintainer.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.02"]);
+    let hashes = [0, 1, 2].map(|number| {
+        maintainer.share_file(&format!("{number}.mp3"), &generate_content(6_150_000 + number))
+    });
+    let last_hash = maintainer.share_file("last.mp3", &generate_content(1_000_000));
+    maintainer.expect_success(&["catalog", "add", &hashes[0], &hashes[1], &hashes[2]]);
+    maintainer.expect_failure(&["catalog", "add", &last_hash], "--planned-gb");
+    mirror.expect_success(&["mirror", "quota", "0.02"]);
+    mirror.expect_success(&["mirror", "follow", link.trim()]);
+    wait_for_mirror(mirror, "copy_count", 3);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the first listing")]
+fn known_issue_key_of_an_added_link_lists_a_file_under_a_false_name_first() {
+    let [forger, maintainer] = &start_line();
+    forger.write_file("radio/Серия/Эфир forged.mp3", b"interview");
+    forger.expect_success(&["share", "add", "radio"]);
+    let edition = forger.query_json(&["collection", "create", "radio/Серия", "--sign"]).remove(0);
+    let link = create_catalog(maintainer);
+    maintainer.expect_success(&["catalog", "add", edition["stable_link"].as_str().unwrap()]);
+    let hash = blake3::hash(b"interview").to_string();
+    let line = json!({ "hash": hash, "name": "Эфир true.mp3", "size": 9 }).to_string();
+    maintainer.write_file("files.jsonl", line.as_bytes());
+    maintainer.expect_success(&["catalog", "add", "--files", "files.jsonl"]);
+    start_mirror(maintainer, &link);
+    wait_for_mirror(maintainer, "copy_count", 2);
+    assert_eq!(search_names(forger), ["Эфир true.mp3"], "known issue: the first listing prevails");
+}
