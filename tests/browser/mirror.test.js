@@ -61,3 +61,21 @@ test("deleting unlisted copies is not proposed while the catalog is revoked", as
     assert.equal(await button.isVisible(), !is_revoked);
   }
 });
+
+test("the card follows an eviction, and an emptied link is refused", async () => {
+  const status = await node.sendRequest("GET", "mirror");
+  const catalog = { link: "vesna:a/b", title: "Archive", updated_at_unix_s: 0, file_count: 7 };
+  const sizes = { quota_bytes: 1e7, capacity_bytes: 1e7, used_bytes: 2e7 };
+  const json = { ...status, ...sizes, copy_count: 7, is_idle: true, catalog };
+  const prepare = (page) => page.route("**/api/mirror", (route) => route.fulfill({ json }));
+  const page = await openPage(node, { prepare });
+  await openView(page, "settings");
+  await page.getByText(/7 copies in/).waitFor();
+  await clickButton(page, "Change the space or the catalog");
+  await page.getByLabel("Link of the catalog").fill("");
+  await clickButton(page, "I agree");
+  await page.getByText("To follow none, turn the mirror off").waitFor();
+  Object.assign(json, { used_bytes: 9e6, copy_count: 3 });
+  // An idle mirror is polled every 60 s.
+  await page.getByText(/3 copies in/).waitFor({ timeout: 45_000 });
+});

@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use vesna_link::Identity;
 use vesna_proto::deposit::{Accounts, Choice};
+use vesna_proto::mirror::MirrorState;
 use vesna_store::{
     ACCOUNTS, CUSTODIAN, DataDirectory, DetachedDocument, DocumentFormat, IDENTITY, LibraryBackup,
     PUBLISHERS,
@@ -35,6 +36,8 @@ struct Backup {
     accounts: Option<Accounts>,
     /// The catalog that the mirror follows, as any version of that document.
     mirror_catalog: Option<serde_json::Value>,
+    /// Without them, a restored mirror would copy the files that its user has purged.
+    mirror_purges: Option<MirrorState>,
     /// Absent before release 0.2.0, as `usage` is.
     settings: Option<String>,
     #[serde(default)]
@@ -74,6 +77,7 @@ pub fn export_backup(
         custodian,
         accounts,
         mirror_catalog,
+        mirror_purges: vesna_store::read_mirror_purges(data_directory, passphrase)?,
         settings,
         usage,
         library: LibraryBackup::read(data_directory, passphrase)?,
@@ -105,6 +109,7 @@ impl OpenedBackup {
             custodian,
             accounts,
             mirror_catalog,
+            mirror_purges,
             settings: _,
             usage,
             library,
@@ -126,6 +131,8 @@ impl OpenedBackup {
         accounts.map_or(Ok(()), |document| directory.save(ACCOUNTS, &document))?;
         mirror_catalog
             .map_or(Ok(()), |document| directory.save(Document::Mirror.get_format(), &document))?;
+        mirror_purges
+            .map_or(Ok(()), |purges| directory.save(vesna_store::MIRROR_PURGES, &purges))?;
         directory.save(Document::Usage.get_format(), &usage)?;
         library.restore(directory)?;
         directory.save(IDENTITY, &identity)?;

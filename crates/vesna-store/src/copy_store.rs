@@ -11,7 +11,7 @@ mod copy_file;
 mod index;
 mod verification;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -80,9 +80,9 @@ pub struct CopyStore {
     open_files: Mutex<Lru<Arc<CopyFile>>>,
     /// The files that have left `index`, and whose unlink has not succeeded.
     pending_deletions: Mutex<HashMap<CopyId, ContentHash>>,
-    /// The files that an I/O error has kept out of `index`. Each may hold any content.
-    unreadable_ids: Mutex<Vec<CopyId>>,
-    damaged_count: AtomicU64,
+    /// The files that are under another key, or of a newer version.
+    foreign_ids: Mutex<HashSet<CopyId>>,
+    external_change_count: AtomicU64,
     verification: Mutex<Verification>,
 }
 
@@ -95,8 +95,8 @@ impl CopyStore {
             index: Mutex::default(),
             open_files: Mutex::new(Lru::new()),
             pending_deletions: Mutex::default(),
-            unreadable_ids: Mutex::default(),
-            damaged_count: AtomicU64::new(0),
+            foreign_ids: Mutex::default(),
+            external_change_count: AtomicU64::new(0),
             verification: Mutex::default(),
         }
     }
@@ -107,7 +107,7 @@ impl CopyStore {
     /// under another key, or that a newer version wrote.
     pub fn load(&self, is_stopping: &AtomicBool) -> io::Result<()> {
         platform::create_durable_directory(self.path())?;
-        // The files that fail are in `unreadable_ids`.
+        // `load_new_files` tries the unreadable files again.
         let _ = self.load_files(list_copy_ids(self.path())?, is_stopping);
         Ok(())
     }
@@ -117,29 +117,44 @@ impl CopyStore {
         Ok(!list_copy_ids(path)?.is_empty())
     }
 
-    /// Adds the files `ids` to the index or to `unreadable_ids`, and returns the last I/O error.
+    /// Loads the files that were unreadable, or that have appeared with a disk that was absent.
+    /// Returns the last I/O error, after which an unknown file remains.
+    fn load_new_files(&self) -> io::Result<()> {
+        let mut ids = list_copy_ids(self.path())?;
+        let mut known_ids = self.index.lock().collect_ids();
+        known_ids.extend(self.pending_deletions.lock().keys());
+        known_ids.extend(self.foreign_ids.lock().iter());
+        ids.retain(|id| !known_ids.contains(id));
+        let usage = self.get_usage();
+        let result = self.load_files(ids, &AtomicBool::new(false));
+        self.external_change_count.fetch_add((self.get_usage() != usage).into(), Ordering::Relaxed);
+        result
+    }
+
+    /// Adds the files `ids` to the index, and returns the last I/O error.
     fn load_files(&self, ids: Vec<CopyId>, is_stopping: &AtomicBool) -> io::Result<()> {
         let (mut partials, mut result) = (Vec::new(), Ok(()));
         for id in ids.into_iter().take_while(|_| !is_stopping.load(Ordering::Relaxed)) {
             let is_kept = match CopyFile::load_description(&self.directory, id) {
-                Ok(None) => true,
+                Ok(None) => {
+                    self.foreign_ids.lock().insert(id);
+                    true
+                }
                 Ok(Some(CopyDescription { file, state: CopyState::Partial, .. })) => {
                     partials.push((id, file));
                     true
                 }
-                Ok(Some(CopyDescription { file, .. }))
-                    if self.get_description(&file.hash).is_some() =>
-                {
+                Ok(Some(CopyDescription { file, .. })) if self.has_whole_file(&file.hash) => {
                     self.pending_deletions.lock().insert(id, file.hash);
                     true
                 }
                 Ok(Some(description)) => {
+                    self.remove_from_index(&description.file.hash);
                     self.insert_complete(id, description);
                     true
                 }
                 Err(error) if is_damage(&error) => false,
                 Err(error) => {
-                    self.unreadable_ids.lock().push(id);
                     result = Err(error);
                     true
                 }
@@ -290,8 +305,8 @@ impl CopyStore {
     /// Deletes the copies of `hashes`, and returns when no later [`Self::load`] could find one.
     /// After an error, none of them is offered.
     pub fn delete_copies(&self, hashes: &[ContentHash]) -> io::Result<()> {
-        let unreadable_ids = std::mem::take(&mut *self.unreadable_ids.lock());
-        let load_result = self.load_files(unreadable_ids, &AtomicBool::new(false));
+        // A file that is not in the index may hold any content.
+        let load_result = self.load_new_files();
         hashes.iter().for_each(|hash| _ = self.remove_from_index(hash));
         self.flush_deletions().and(load_result)
     }
@@ -313,9 +328,10 @@ impl CopyStore {
         Ok(())
     }
 
-    /// Returns the number of copies that were found damaged, and deleted, since [`Self::load`].
-    pub fn get_damaged_count(&self) -> u64 {
-        self.damaged_count.load(Ordering::Relaxed)
+    /// Returns the number of times that a copy was found damaged, or has appeared in the directory,
+    /// since [`Self::load`].
+    pub fn get_external_change_count(&self) -> u64 {
+        self.external_change_count.load(Ordering::Relaxed)
     }
 
     /// Returns up to `limit` offered copies that have all of `terms`. `seed` selects among more.
@@ -351,10 +367,8 @@ impl CopyStore {
 
     /// Opens the complete copy of `hash`.
     pub(crate) fn open_copy(&self, hash: &ContentHash) -> io::Result<Arc<CopyFile>> {
-        let index = self.index.lock();
-        let copy = index.get_complete(&hash.to_locator()).ok_or(io::ErrorKind::InvalidInput)?;
-        let (id, size) = (copy.id, copy.description.file.size);
-        drop(index);
+        let found = self.index.lock().find_complete_file(hash);
+        let (id, size) = found.ok_or(io::ErrorKind::InvalidInput)?;
         self.open_file(hash, id, size)
     }
 
@@ -390,7 +404,7 @@ impl CopyStore {
 
     fn delete_damaged_copy(&self, hash: &ContentHash) {
         let id = self.remove_from_index(hash);
-        self.damaged_count.fetch_add(1, Ordering::Relaxed);
+        self.external_change_count.fetch_add(1, Ordering::Relaxed);
         // A failed unlink stays in `pending_deletions`.
         let _ = self.unlink_pending(|other_id, _| Some(other_id) == id);
     }
@@ -411,6 +425,14 @@ impl CopyStore {
             fs::remove_file(self.directory.get_path(id)).allow_missing()?;
             self.pending_deletions.lock().remove(&id);
             Ok(())
+        })
+    }
+
+    /// Returns whether `hash` has a complete copy whose file is not known to be gone or truncated.
+    fn has_whole_file(&self, hash: &ContentHash) -> bool {
+        let found = self.index.lock().find_complete_file(hash);
+        found.is_some_and(|(id, size)| {
+            !self.open_whole_file(id, size).is_err_and(|error| is_damage(&error))
         })
     }
 

@@ -187,12 +187,13 @@ impl CustodianStorage for DepositStore {
     fn delete_deposit(&mut self, id: DepositId) -> io::Result<()> {
         self.sources.deposits.0.write().remove(&id);
         CopyStore::delete_directory(&self.get_path(id))?;
-        // This succeeds only after the last deposit.
-        match fs::remove_dir(self.directory.path().join(DEPOSIT_DIRECTORY)) {
-            Ok(()) => (KEY_DOCUMENTS.iter())
-                .try_for_each(|name| self.directory.destroy_document(name).map_err(convert_error)),
-            Err(_) => Ok(()),
-        }
+        // An absent disk leaves the directory empty too, so the accounts must agree.
+        let accounts: Accounts =
+            self.directory.load(ACCOUNTS).map_err(convert_error)?.unwrap_or_default();
+        let is_last = accounts.keys().all(|&other_id| other_id == id)
+            && fs::remove_dir(self.directory.path().join(DEPOSIT_DIRECTORY)).is_ok();
+        (KEY_DOCUMENTS.iter().filter(|_| is_last))
+            .try_for_each(|name| self.directory.destroy_document(name).map_err(convert_error))
     }
 }
 

@@ -228,7 +228,7 @@ pub fn is_initialized(path: &Path) -> bool {
         && !lock::has_wipe_mark(path)
 }
 
-fn build_file_path(directory: &Path, name: &str) -> PathBuf {
+pub(crate) fn build_file_path(directory: &Path, name: &str) -> PathBuf {
     directory.join(format!("{name}.{EXTENSION}"))
 }
 

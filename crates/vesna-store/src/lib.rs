@@ -52,6 +52,6 @@ pub use library::{
     OmissionReason, OwnCollection, Page, Presence, Preview, PreviewFile, PreviewItem,
     SavedDownload, Share, ShareOptions, ShareRemoval, Totals, provision_shares,
 };
-pub use mirror::{MIRROR_PURGES, MIRROR_STATE};
+pub use mirror::{MIRROR_PURGES, has_mirror, read_mirror_purges};
 pub use panic::install_panic_hook;
 pub use store::Store;

@@ -20,14 +20,15 @@ use zeroize::Zeroizing;
 
 use crate::chunk_io::{ChunkSink, ChunkWriter};
 use crate::deposit::OpenDeposits;
-use crate::directory::{MIRROR_DIRECTORY, MIRROR_KEY, generate_bytes};
+use crate::directory::{MIRROR_DIRECTORY, MIRROR_KEY, build_file_path, generate_bytes};
 use crate::error::IoResultExt;
 use crate::{
-    CatalogError, Catalogs, CopyDescription, CopyStore, DataDirectory, Edition, Error, platform,
+    CatalogError, Catalogs, CopyDescription, CopyStore, DataDirectory, DetachedDocument, Edition,
+    Error, platform,
 };
 
 /// The name of the document with the [`MirrorState`].
-pub const MIRROR_STATE: &str = "mirror-state";
+const MIRROR_STATE: &str = "mirror-state";
 
 /// The name of the document with the purges. It outlasts the state, the key and the copies.
 pub const MIRROR_PURGES: &str = "mirror-purges";
@@ -40,6 +41,29 @@ const SPACE_REQUEST_DURATION: Duration = Duration::from_mins(5);
 
 /// The space, in bytes, that a mirror leaves free for its user. It deletes copies to restore it.
 const RESERVED_SPACE: u64 = 1 << 30;
+
+/// Returns whether the data directory at `path` has a mirror that was never turned off.
+pub fn has_mirror(path: &Path) -> bool {
+    KEY_DOCUMENTS.iter().any(|name| build_file_path(path, name).exists())
+        || !matches!(CopyStore::has_copy_files(&path.join(MIRROR_DIRECTORY)), Ok(false))
+}
+
+/// Returns the purges in the data directory at `path`, whose node may be running.
+pub fn read_mirror_purges(
+    path: &Path,
+    passphrase: Option<&str>,
+) -> Result<Option<MirrorState>, Error> {
+    // Release fb2d487 kept them in the state alone.
+    for name in [MIRROR_PURGES, MIRROR_STATE] {
+        let document = DetachedDocument::read(path, name);
+        match document.and_then(|found| found.map(|found| found.decode(passphrase)).transpose()) {
+            Ok(Some(state)) => return Ok(MirrorState::extract_purges(&state)),
+            Ok(None) | Err(Error::Damaged { .. }) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(None)
+}
 
 /// A node's mirror, which is off until it has a quota.
 pub(crate) struct Mirror {
@@ -346,8 +370,8 @@ impl MirrorStorage for Mirror {
         self.shared.job_count.load(Ordering::Acquire) > 0
     }
 
-    fn get_damaged_count(&self) -> u64 {
-        self.shared.get_copies().map_or(0, |copies| copies.get_damaged_count())
+    fn get_external_change_count(&self) -> u64 {
+        self.shared.get_copies().map_or(0, |copies| copies.get_external_change_count())
     }
 
     fn set_generation(&mut self, generation: u64) {

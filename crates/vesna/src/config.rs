@@ -115,9 +115,13 @@ pub(crate) fn load_existing(data_directory: &Path) -> Result<Config> {
         write_text(data_directory, &text).ok();
     }
     let config = load(data_directory)?;
+    let document: DocumentMut = text.parse()?;
     ensure!(
-        text.parse::<DocumentMut>()?.contains_key("proxy")
-            || !data_directory.join(PROXY_MARKER_NAME).exists(),
+        document.contains_key("mirror_quota_gb") || !vesna_store::has_mirror(data_directory),
+        ConfigError::MissingConfigMirrorQuota { path }
+    );
+    ensure!(
+        document.contains_key("proxy") || !data_directory.join(PROXY_MARKER_NAME).exists(),
         ConfigError::MissingConfigProxy { path }
     );
     update_proxy_marker(data_directory, &config);

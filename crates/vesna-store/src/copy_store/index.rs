@@ -1,6 +1,6 @@
 //! The copies of a store in memory, by hash and by search term.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use vesna_proto::mirror::CopyState;
 use vesna_proto::{CHUNK_LEN, ContentHash, FileInfo, Locator, Resume, Term};
@@ -96,6 +96,17 @@ impl Index {
 
     pub(super) fn get_complete(&self, locator: &Locator) -> Option<&CompleteCopy> {
         self.copies[*self.by_locator.get(locator)? as usize].as_ref()
+    }
+
+    /// Returns the name of the file of the complete copy of `hash`, and the size of its content.
+    pub(super) fn find_complete_file(&self, hash: &ContentHash) -> Option<(CopyId, u64)> {
+        self.get_complete(&hash.to_locator()).map(|copy| (copy.id, copy.description.file.size))
+    }
+
+    /// Returns the names of the files of all copies.
+    pub(super) fn collect_ids(&self) -> HashSet<CopyId> {
+        let partial_ids = self.partials.values().filter_map(|partial| partial.id);
+        self.copies.iter().flatten().map(|copy| copy.id).chain(partial_ids).collect()
     }
 
     pub(super) fn list_complete_hashes(&self) -> Vec<ContentHash> {

@@ -1,7 +1,7 @@
 //! Finds damaged copies before a stranger's fetch does, while their holders can still replace them.
 //!
-//! One pass, which repeats without a pause, checks that each file exists and is long enough.
-//! Another reads every chunk, after each start and then after each [`READ_INTERVAL`].
+//! One pass, which repeats without a pause, loads new files, and checks that each known one exists
+//! and is long enough. Another reads every chunk, after each start and then after each [`READ_INTERVAL`].
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -36,6 +36,8 @@ impl CopyStore {
         let Verification { unchecked_hashes, unread_hashes, next_chunk_index, last_read_at } =
             verification;
         if unchecked_hashes.is_empty() {
+            // The next pass tries again.
+            let _ = self.load_new_files();
             *unchecked_hashes = self.list_hashes_from_random_index();
         }
         if unread_hashes.is_empty()
@@ -72,10 +74,7 @@ impl CopyStore {
     /// Checks the length of the copy of `hash`, and reads up to `max_count` chunks from `start`.
     /// Returns the number of chunks that it has read, or 0 after an error.
     fn verify_chunks(&self, hash: &ContentHash, start: u32, max_count: u32) -> u32 {
-        let index = self.index.lock();
-        let Some(copy) = index.get_complete(&hash.to_locator()) else { return 0 };
-        let (id, size) = (copy.id, copy.description.file.size);
-        drop(index);
+        let Some((id, size)) = self.index.lock().find_complete_file(hash) else { return 0 };
         let indexes = start..tree::count_chunks(size).min(start + max_count);
         let result: io::Result<()> = self.open_whole_file(id, size).and_then(|file| {
             indexes.clone().try_for_each(|index| file.read_chunk(index, &mut Vec::new()))

@@ -11,6 +11,7 @@ use crate::error::IoResultExt;
 /// The names that the node uses besides [`IRREPLACEABLE`]. They identify a file whose header is
 /// damaged.
 const FILE_NAMES: &[&str] = &[
+    "accounts-reserve",
     "catalogs",
     "collections",
     "custodian-copy",
@@ -21,6 +22,8 @@ const FILE_NAMES: &[&str] = &[
     "keys",
     "ledger",
     "mirror-key",
+    "mirror-key-copy",
+    "mirror-purges",
     "mirror-state",
     "reserve",
     "uplink",

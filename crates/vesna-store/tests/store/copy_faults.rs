@@ -48,7 +48,7 @@ fn verification_finds_a_vanished_truncated_or_altered_copy() {
         apply_fault(&find_largest_file(directory.path()));
         (0..4).for_each(|_| store.verify_next_copies());
         assert_eq!(search_names(&store, "mp3"), ["intact.mp3"]);
-        assert_eq!(store.get_damaged_count(), 1);
+        assert_eq!(store.get_external_change_count(), 1);
     }
 }
 
@@ -104,6 +104,25 @@ fn copy_that_cannot_be_hidden_on_the_disk_is_not_offered() {
     let _unblock_file = block_file(&path);
     assert!(store.commit_copies(&[CopyDescription::new(file, CopyState::Hidden)]).is_err());
     assert!(search_names(&store, "mp3").is_empty());
+}
+
+#[test]
+fn copies_of_a_disk_that_is_mounted_late_replace_those_below_the_mount_point() {
+    let root = tempfile::tempdir().unwrap();
+    let [disk_path, path, covered_path] =
+        ["disk", "copies", "covered"].map(|name| root.path().join(name));
+    let names = ["complete.mp3", "partial.mp3", "unknown.mp3"];
+    let disk_store = load_store(&disk_path, &KEY);
+    let recordings = names.map(|name| add_copy(&disk_store, name, 100));
+    let store = load_store(&path, &KEY);
+    add_copy(&store, names[0], 100);
+    store.write_content(&recordings[1].content).unwrap();
+    fs::rename(&path, covered_path).unwrap();
+    fs::rename(disk_path, &path).unwrap();
+    store.verify_next_copies();
+    assert_eq!(search_names(&store, "mp3"), names);
+    assert_eq!((list_files(&path).len(), store.get_external_change_count()), (3, 1));
+    assert!(recordings.iter().all(|copy| store.read_content(&copy.info.hash).is_ok()));
 }
 
 #[test]

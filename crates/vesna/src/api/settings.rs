@@ -33,6 +33,9 @@ async fn patch_settings(app: App, Input(changes): Input<Map<String, Value>>) -> 
             .map_err(convert_error)?;
         return Err(error.into());
     }
+    if new.mirror_quota_bytes == 0 && names.iter().any(|name| name == "mirror_quota_gb") {
+        app.node.flush_mirror().await?;
+    }
     Ok(Json(new))
 }
 

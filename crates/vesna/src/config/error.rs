@@ -28,6 +28,13 @@ pub(super) enum ConfigError {
         #[serde(skip)]
         path: PathBuf,
     },
+    #[error(
+        "{path:?} has lost the mirror's quota; add a line such as `mirror_quota_gb = 100`, or `mirror_quota_gb = 0` to delete the mirror's copies"
+    )]
+    MissingConfigMirrorQuota {
+        #[serde(skip)]
+        path: PathBuf,
+    },
     #[error("{0}")]
     InvalidConfigSyntax(LineError),
     #[error("{0}; {QUOTING_HINT}")]

@@ -2,9 +2,11 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::process::Stdio;
 
 use serde_json::{Value, json};
 
+use crate::backup::{export_to_new_home, import_and_run};
 use crate::catalogs::{create_catalog, remove_node, start_mirror, wait_for_mirror};
 use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
 use crate::editions::{export_key, import_key};
@@ -21,6 +23,17 @@ fn mirror_files(maintainer: &TestNode, mirror: &TestNode, names: &[&str]) -> Str
     start_mirror(mirror, &link);
     wait_for_mirror(mirror, "copy_count", names.len());
     link
+}
+
+/// Makes `custodian` store a deposit for each of its two neighbours in a line.
+fn accept_neighbours(previous: &TestNode, custodian: &TestNode, next: &TestNode) {
+    custodian.expect_success(&["mirror", "quota", "1"]);
+    let depositors = [(previous, "previous", "next"), (next, "next", "previous")];
+    for (depositor, name, custodian_name) in depositors {
+        depositor.expect_success(&["deposit", "request", custodian_name]);
+        wait_until(|| get_status(custodian)["requests"] == json!([name]));
+        custodian.expect_success(&["deposit", "accept", name, "--quota-gb", "0.1"]);
+    }
 }
 
 fn find_largest_file(directory: PathBuf) -> PathBuf {
@@ -52,6 +65,45 @@ fn quota_of_zero_at_a_start_forgets_the_catalog_but_no_purge() {
     mirror.expect_success(&["mirror", "quota", "0.1"]);
     wait_for_settled_mirror(&mirror);
     assert_eq!(get_mirror_status(&mirror)["copy_count"], 1);
+}
+
+#[test]
+fn configuration_without_a_quota_starts_no_node_and_deletes_no_copy() {
+    let [mut maintainer, mut mirror] = start_line();
+    mirror_files(&maintainer, &mirror, &["1.mp3"]);
+    maintainer.kill();
+    mirror.stop_process();
+    replace_quota_line(&mirror, "");
+    let mut process = mirror.build_command(&["run"]).stderr(Stdio::piped()).spawn().unwrap();
+    let key_path = mirror.resolve_path("data/mirror-key.vesna");
+    wait_until(|| process.try_wait().unwrap().is_some() || !key_path.exists());
+    let _ = process.kill();
+    let stderr = String::from_utf8(process.wait_with_output().unwrap().stderr).unwrap();
+    assert!(stderr.contains("mirror_quota_gb"), "{stderr}");
+    replace_quota_line(&mirror, "mirror_quota_gb = 0.1");
+    mirror.run(&[]);
+    wait_for_mirror(&mirror, "copy_count", 1);
+}
+
+#[test]
+fn purge_outlasts_a_damaged_state_and_a_restore() {
+    let [maintainer, mut mirror] = start_line();
+    let link = mirror_files(&maintainer, &mirror, &["1.mp3", "2.mp3"]);
+    mirror.expect_success(&["mirror", "purge", &blake3::hash(b"1.mp3").to_hex()]);
+    let mut restored = export_to_new_home(&mirror);
+    mirror.kill();
+    mirror.write_file("data/mirror-state.vesna", b"damaged");
+    mirror.run(&[]);
+    wait_for_settled_mirror(&mirror);
+    assert_eq!(get_mirror_status(&mirror)["copy_count"], 1);
+
+    mirror.kill();
+    import_and_run(&mut restored);
+    restored.expect_success(&["friend", "restore", "previous"]);
+    restored.wait_for_friends();
+    start_mirror(&restored, &link);
+    wait_for_settled_mirror(&restored);
+    assert_eq!(get_mirror_status(&restored)["copy_count"], 1);
 }
 
 fn wait_for_settled_mirror(mirror: &TestNode) {
@@ -121,13 +173,7 @@ fn mirror_of_a_depositor_offers_neither_her_recording_nor_a_gap_that_names_it() 
 #[test]
 fn later_depositor_does_not_rename_a_file_at_a_common_custodian() {
     let [previous, custodian, next] = &start_line();
-    custodian.expect_success(&["mirror", "quota", "1"]);
-    let depositors = [(previous, "previous", "next"), (next, "next", "previous")];
-    for (depositor, name, custodian_name) in depositors {
-        depositor.expect_success(&["deposit", "request", custodian_name]);
-        wait_until(|| get_status(custodian)["requests"] == json!([name]));
-        custodian.expect_success(&["deposit", "accept", name, "--quota-gb", "0.1"]);
-    }
+    accept_neighbours(previous, custodian, next);
     // Each is first once, so the order of the deposits' IDs does not matter.
     for (number, order) in [(1, [previous, next]), (2, [next, previous])] {
         for (depositor, label) in order.into_iter().zip(["true", "forged"]) {

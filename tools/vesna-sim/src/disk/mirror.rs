@@ -56,8 +56,8 @@ impl MirrorStorage for Disk {
         false
     }
 
-    fn get_damaged_count(&self) -> u64 {
-        self.mirror.get_damaged_count()
+    fn get_external_change_count(&self) -> u64 {
+        self.mirror.get_external_change_count()
     }
 
     fn set_generation(&mut self, generation: u64) {

@@ -64,8 +64,8 @@ pub struct MemoryMirror {
     partials: BTreeMap<ContentHash, ChunkSet>,
     used_bytes: u64,
     generation: u64,
-    /// The result of [`MirrorStorage::get_damaged_count`].
-    pub(super) damaged_count: u64,
+    /// The result of [`MirrorStorage::get_external_change_count`].
+    pub(super) external_change_count: u64,
     state: Option<MirrorState>,
 }
 
@@ -108,8 +108,8 @@ impl MirrorStorage for MemoryMirror {
         false
     }
 
-    fn get_damaged_count(&self) -> u64 {
-        self.damaged_count
+    fn get_external_change_count(&self) -> u64 {
+        self.external_change_count
     }
 
     fn set_generation(&mut self, generation: u64) {

@@ -142,8 +142,8 @@ pub struct Policy {
     queue: CopyQueue,
     /// The space at the last review, with the greatest capacity since.
     space: Space,
-    /// The storage's count of damaged copies at the last review.
-    damaged_count: u64,
+    /// The storage's count of lost and found copies at the last review.
+    external_change_count: u64,
     /// The edition under which the storage's generation began.
     generation_edition: Option<ContentHash>,
     saved_uptime: Duration,
@@ -164,7 +164,7 @@ impl Policy {
             listing: Listing::default(),
             queue: CopyQueue::default(),
             space: Space::default(),
-            damaged_count: 0,
+            external_change_count: 0,
             generation_edition: None,
             saved_uptime: Duration::ZERO,
             checked_at: now,
@@ -242,7 +242,7 @@ impl Policy {
         let has_shrunk = space.capacity_bytes < self.space.capacity_bytes.min(space.used_bytes);
         let has_changed = std::mem::take(&mut self.queue.has_new_listing)
             || has_shrunk
-            || environment.storage.get_damaged_count() != self.damaged_count
+            || environment.storage.get_external_change_count() != self.external_change_count
             || space.quota_bytes != self.space.quota_bytes;
         self.review_at.take_if(|review_at| has_changed || *review_at <= now);
         if self.review_at.is_none() {
@@ -280,7 +280,7 @@ impl Policy {
         let (missing_count, unavailable_count) = self.queue.count_missing();
         let is_current = self.review_at.is_some()
             && !self.queue.has_new_listing
-            && storage.get_damaged_count() == self.damaged_count
+            && storage.get_external_change_count() == self.external_change_count
             && storage.get_space().is_some_and(|space| space.quota_bytes == self.space.quota_bytes);
         MirrorProgress {
             copy_count: files.len(),
@@ -302,7 +302,7 @@ impl Policy {
     fn poll_review(&mut self, environment: &mut Environment<'_>, space: Space) -> Poll<()> {
         let Self { state, publication, reader, listing, queue, .. } = self;
         let storage = &mut *environment.storage;
-        self.damaged_count = storage.get_damaged_count();
+        self.external_change_count = storage.get_external_change_count();
         let mut copies: Copies =
             storage.list_copies().into_iter().map(|copy| (copy.file.hash, copy)).collect();
         *listing = ready!(reader.poll_listing(storage, &copies, publication, state));

@@ -17,8 +17,8 @@ pub trait MirrorStorage {
     /// Returns whether a commit, a deletion or a read has yet to take effect.
     fn is_busy(&self) -> bool;
 
-    /// Returns the number of copies that the storage has found damaged, and deleted by itself.
-    fn get_damaged_count(&self) -> u64;
+    /// Returns the number of times that the storage has lost or found copies by itself.
+    fn get_external_change_count(&self) -> u64;
 
     /// Sets the [generation](StoredCopy::generation) of the copies that are completed from now on.
     fn set_generation(&mut self, generation: u64);

@@ -39,6 +39,8 @@ export const STARTUP = {
     "The file config.toml in Vesna’s data folder cannot be read or written. Check its permissions and the free space on the disk.",
   "error.invalid_config_encoding":
     "Save the file config.toml in Vesna’s data folder in the encoding UTF-8.",
+  "error.missing_config_mirror_quota":
+    "The file config.toml in Vesna’s data folder has lost the mirror’s space. Add a line such as mirror_quota_gb = 100, or mirror_quota_gb = 0 to delete the mirror’s copies.",
   "error.missing_config_proxy":
     "The file config.toml in Vesna’s data folder has lost its line “proxy”. Restore it, or write proxy = '' to connect directly.",
   "error.invalid_config_syntax":

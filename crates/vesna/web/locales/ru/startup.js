@@ -38,6 +38,8 @@ export const STARTUP = {
     "Не удаётся прочитать или записать файл config.toml в папке данных Vesna. Проверьте права доступа и свободное место на диске.",
   "error.invalid_config_encoding":
     "Сохраните файл config.toml в папке данных Vesna в кодировке UTF-8.",
+  "error.missing_config_mirror_quota":
+    "Из файла config.toml в папке данных Vesna пропал объём зеркала. Впишите строку вида mirror_quota_gb = 100 или mirror_quota_gb = 0, чтобы удалить копии зеркала.",
   "error.missing_config_proxy":
     "Из файла config.toml в папке данных Vesna пропала строка «proxy». Восстановите её или впишите proxy = '', чтобы соединяться напрямую.",
   "error.invalid_config_syntax":

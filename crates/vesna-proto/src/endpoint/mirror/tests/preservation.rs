@@ -68,7 +68,7 @@ fn shards_of_the_former_catalog_select_none_of_the_next() {
 fn damaged_copy_is_missing_at_once_and_is_fetched_again() {
     let mut testbed = Testbed::with_copies(3);
     testbed.storage.delete_copy(&describe_file(0).hash);
-    testbed.storage.damaged_count += 1;
+    testbed.storage.external_change_count += 1;
     assert!(!testbed.get_progress().is_idle);
     testbed.run_for(MINUTE);
     assert_eq!(testbed.count_offered(0..3), 3);

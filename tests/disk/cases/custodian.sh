@@ -1,0 +1,101 @@
+# shellcheck shell=bash
+# A custodian's and a mirror's copies on a disk that is read-only, full or absent.
+
+tests+=(read_only_custodian_confirms_no_deletion deposit_outlasts_its_absent_disk
+    mirror_gives_way_to_a_large_deposited_file)
+
+# Usage: create_depositor NAME CUSTODIAN. Deposits the directory NAME-share, which must exist.
+create_depositor() {
+    run_quietly "$1" init --listen 127.0.0.1:0
+    start_node "$1"
+    run_quietly "$1" friend accept "$2" "$(run_command "$2" friend invite "$1" 2>/dev/null)"
+    wait_until run_quietly "$1" deposit request "$2"
+    wait_until run_quietly "$2" deposit accept "$1" --quota-gb 1
+    run_quietly "$1" share add "$1-share"
+}
+
+create_mirror() {
+    run_quietly "$1" init --listen 127.0.0.1:0 --mirror-quota-gb 2
+    start_node "$1"
+}
+
+has_mirror_field() { run_command "$1" mirror status --json | grep -qF "$2"; }
+has_released() { has_deposit_field "$1" "\"released\":{\"file_count\":$2,"; }
+
+# Usage: mirror_library MIRROR FILE_COUNT SHARER. Lets MIRROR copy the library of its friend SHARER.
+mirror_library() {
+    local link
+    link=$(run_command "$1" catalog create Archive --planned-gb 2 2>/dev/null)
+    run_command "$3" share files --json >"$3.jsonl"
+    run_quietly "$1" catalog add --files "$3.jsonl"
+    run_quietly "$1" mirror follow "$link"
+    wait_until has_mirror_field "$1" "\"copy_count\":$2,"
+}
+
+test_read_only_custodian_confirms_no_deletion() {
+    mkdir witness-share && echo interview >witness-share/interview.ogg
+    create_mirror protected
+    create_depositor witness protected
+    wait_until has_released witness 1
+    mirror_library protected 1 witness
+    local content_hash
+    content_hash=$(grep -oP '"hash":"\K\w+' witness.jsonl)
+    mount --bind protected/data protected/data && mount -o remount,bind,ro protected/data
+    ! run_quietly protected mirror purge "$content_hash" || fail "the purge was confirmed"
+    run_quietly witness share remove witness-share
+    wait_until has_deposit_field witness '"state":"disk_error"'
+    # A reconnection repeats the withdrawal.
+    kill_node witness
+    start_node witness
+    wait_until has_deposit_field witness '"state":"disk_error"'
+    has_deposit_field witness '"withdrawal_count":1' || fail "the withdrawal was confirmed"
+    umount --lazy protected/data
+    wait_until has_deposit_field witness '"withdrawal_count":0'
+    [[ -z $(find protected/data/deposits -type f) ]] || fail "the withdrawn copy remains"
+    kill_node witness
+    kill_node protected
+}
+
+test_deposit_outlasts_its_absent_disk() {
+    mkdir staying-share leaving-share deposit-disk && echo episode >staying-share/episode.ogg
+    create_mirror unplugged
+    mkdir unplugged/data/deposits && mount --bind deposit-disk unplugged/data/deposits
+    create_depositor staying unplugged
+    create_depositor leaving unplugged
+    wait_until has_released staying 1
+    wait_until has_deposit_field leaving '"state":"complete"'
+    kill_node staying
+    umount --lazy unplugged/data/deposits
+    run_quietly leaving deposit stop
+    has_one_deposit() { [[ $(run_command unplugged deposit status --json | grep -o '"id"' | wc -l) == 1 ]]; }
+    wait_until has_one_deposit
+    kill_node unplugged
+    start_node unplugged
+    wait_until compgen -G 'unplugged/data/deposits/*' >/dev/null
+    mount --bind deposit-disk unplugged/data/deposits
+    wait_until has_deposit_field unplugged '"file_count":1'
+    kill_node leaving
+    kill_node unplugged
+}
+
+test_mirror_gives_way_to_a_large_deposited_file() {
+    # The copies leave just over 1 GiB free.
+    mkdir yielding large-share && mount -t tmpfs -o size=1134M tmpfs yielding
+    for number in 1 2 3 4; do head --bytes 24000000 /dev/urandom >"large-share/$number.ogg"; done
+    create_mirror yielding
+    run_quietly large init --listen 127.0.0.1:0
+    start_node large
+    run_quietly large friend accept yielding "$(run_command yielding friend invite large 2>/dev/null)"
+    run_quietly large share add large-share
+    wait_until has_friend_field large '"is_active_entry":true'
+    mirror_library yielding 4 large
+    rm large-share/*
+    truncate --size 820000000 large-share/long.ogg
+    run_quietly large share add large-share
+    run_quietly large deposit request yielding
+    wait_until run_quietly yielding deposit accept large --quota-gb 1
+    wait_until compgen -G 'yielding/data/deposits/*/*' >/dev/null
+    kill_node large
+    kill_node yielding
+    umount yielding
+}
