@@ -92,7 +92,7 @@ fn returning_custodian_learns_of_a_withdrawal_before_its_overdue_release() {
     for is_restarted in [true, false] {
         let mut testbed = deposit_embargoed(&["a", "b"]);
         testbed.disconnect();
-        testbed.change_library().library.remove("a");
+        testbed.change_library().withdraw_file("a");
         testbed.run_steps(1);
         testbed.unix_s += 13 * HOUR_S;
         if is_restarted {
@@ -114,7 +114,7 @@ fn returning_custodian_learns_of_a_withdrawal_before_its_overdue_release() {
 fn known_issue_file_is_released_if_its_withdrawal_never_reaches_the_custodian() {
     let mut testbed = deposit_embargoed(&["a"]);
     testbed.disconnect();
-    testbed.change_library().library.remove("a");
+    testbed.change_library().withdraw_file("a");
     testbed.custodian.queues.handle_link_up(crate::LinkId::from_bytes([4; 6]));
     let offered = run_at(&mut testbed, 13 * HOUR_S as i64);
     assert_eq!(offered, "", "known issue: a withdrawal cannot reach a custodian without a link");
