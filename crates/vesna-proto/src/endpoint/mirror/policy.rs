@@ -144,6 +144,9 @@ pub struct Policy {
     space: Space,
     /// The storage's count of lost and found copies at the last review.
     external_change_count: u64,
+    /// The edition that was announced before the last review. It keeps its name until the storage
+    /// has written the change.
+    replaced_edition: Option<ContentHash>,
     /// The edition under which the storage's generation began.
     generation_edition: Option<ContentHash>,
     saved_uptime: Duration,
@@ -165,6 +168,7 @@ impl Policy {
             queue: CopyQueue::default(),
             space: Space::default(),
             external_change_count: 0,
+            replaced_edition: None,
             generation_edition: None,
             saved_uptime: Duration::ZERO,
             checked_at: now,
@@ -275,7 +279,8 @@ impl Policy {
     /// Counts the copies in `storage` and the missing ones.
     pub fn get_progress(&self, storage: &dyn MirrorStorage) -> MirrorProgress {
         let mut files = list_files(storage);
-        files.retain(|copy| Some(copy.file.hash) != self.state.announced_edition);
+        let editions = [self.state.announced_edition, self.replaced_edition];
+        files.retain(|copy| !editions.contains(&Some(copy.file.hash)));
         let unlisted = || files.iter().filter(|copy| !self.listing.contains(copy));
         let (missing_count, unavailable_count) = self.queue.count_missing();
         let is_current = self.review_at.is_some()
@@ -326,6 +331,7 @@ impl Policy {
         delete_copies(storage, &mut copies, deleted);
         let evicted = select_evicted(&copies, listing, space, &mut state.arrivals);
         delete_copies(storage, &mut copies, evicted);
+        self.replaced_edition = state.announced_edition;
         announce_edition(storage, &mut copies, listing, state);
         match publication.is_revoked {
             true => state.removal.restore_hidden(storage, &copies),

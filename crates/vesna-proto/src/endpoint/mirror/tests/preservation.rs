@@ -65,6 +65,19 @@ fn shards_of_the_former_catalog_select_none_of_the_next() {
 }
 
 #[test]
+fn replaced_edition_is_no_copy_while_its_rename_is_being_written() {
+    let mut testbed = Testbed::with_copies(3);
+    let first_edition = testbed.catalog.publication.edition.clone().unwrap();
+    change_planned_count(&mut testbed, 5);
+    while testbed.storage.find_offered(&first_edition.hash) == Some(&first_edition) {
+        testbed.now = testbed.now + MINUTE;
+        testbed.run_step();
+    }
+    testbed.storage.commit_copy(first_edition, true);
+    assert_eq!(testbed.get_progress().copy_count, 3);
+}
+
+#[test]
 fn damaged_copy_is_missing_at_once_and_is_fetched_again() {
     let mut testbed = Testbed::with_copies(3);
     testbed.storage.delete_copy(&describe_file(0).hash);
