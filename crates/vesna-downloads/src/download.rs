@@ -27,7 +27,7 @@ pub struct Download {
     pub state: DownloadState,
     /// What is at `path`, once the download has been completed.
     pub presence: Option<Presence>,
-    /// The bytes that are verified and stored.
+    /// The bytes that are verified, and that survive a power loss.
     pub verified_bytes: u64,
     /// The recent rate, in bytes per second.
     pub bytes_per_s: u64,

@@ -32,7 +32,7 @@ pub use collection::{CollectionListing, CollectionOrigin, Member};
 pub use download::{
     CollectionSummary, Download, DownloadFailure, DownloadState, FailureCause, Membership,
 };
-pub use list::StoredRequests;
+pub use list::{Environment, StoredRequests};
 pub use machine::{Downloads, MAX_UNFINISHED_COUNT, RequestError};
 pub use presence::{FileChange, Presence};
 pub use removal::{DeletedFile, Removal};

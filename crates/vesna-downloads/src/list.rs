@@ -15,9 +15,42 @@ use crate::{Label, Presence, SavedFile};
 pub struct StoredRequests {
     last_id: u64,
     requests: Vec<Request>,
+    /// What the caller stores with the requests.
+    #[serde(default)]
+    pub environment: Environment,
+}
+
+/// The facts about the data directory on which the stored requests depend.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Environment {
+    /// The canonical path of the data directory, which may contain downloads.
+    #[serde(with = "crate::path_format::optional")]
+    pub data_directory: Option<PathBuf>,
+    /// Whether an earlier list was lost, and partial downloads of its requests remain.
+    pub has_lost_requests: bool,
 }
 
 impl StoredRequests {
+    /// Returns whether no request has ever been added to this list.
+    pub fn is_unused(&self) -> bool {
+        self.last_id == 0
+    }
+
+    /// Replaces each path for which `find_new_path` returns another.
+    pub fn replace_paths(&mut self, find_new_path: impl Fn(&Path) -> Option<PathBuf>) {
+        for Request { output_path, file, collection, .. } in &mut self.requests {
+            let paths = (output_path.iter_mut())
+                .chain(file.iter_mut().map(|file| &mut file.path))
+                .chain(collection.iter_mut().map(|collection| &mut collection.directory));
+            for path in paths {
+                if let Some(new_path) = find_new_path(path) {
+                    *path = new_path;
+                }
+            }
+        }
+    }
+
     /// Returns the files that the requests have saved, each with its hash.
     pub fn iter_saved_files(&self) -> impl Iterator<Item = (&SavedFile, ContentHash)> {
         self.requests.iter().filter_map(|request| Some((request.file.as_ref()?, request.hash)))
@@ -50,7 +83,8 @@ impl RequestList {
         let is_gone =
             |request: &Request| request.state.is_finished() && request.presence == Presence::Gone;
         let requests = self.iter().filter(|request| request.is_retained || !is_gone(request));
-        StoredRequests { last_id: self.last_id, requests: requests.cloned().collect() }
+        let requests = requests.cloned().collect();
+        StoredRequests { last_id: self.last_id, requests, ..StoredRequests::default() }
     }
 
     /// Adds a paused request, and returns its ID.

@@ -45,7 +45,7 @@ pub(crate) enum MemberStage {
 impl MemberStage {
     fn from_member(member: &Request) -> Self {
         let has_all_bytes = member.count_remaining_bytes() == Some(0);
-        let Activity { stall, is_blocked, is_deferred, .. } = member.activity;
+        let Activity { stall, is_blocked, is_deferred, is_saving, .. } = member.activity;
         match member.state {
             _ if member.removal.is_some() => Self::Removing,
             DownloadState::Failed if member.needs_move => Self::MoveFailed,
@@ -55,7 +55,7 @@ impl MemberStage {
             DownloadState::Running => match stall {
                 _ if is_deferred && has_all_bytes => Self::AwaitingVerification,
                 _ if is_deferred => Self::Deferred,
-                None if has_all_bytes => Self::Saving,
+                None if has_all_bytes || is_saving => Self::Saving,
                 None => Self::Receiving,
                 Some(StallReason::NotFound) => Self::NotFound,
                 Some(_) if is_blocked => Self::Blocked,

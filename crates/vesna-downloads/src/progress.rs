@@ -106,7 +106,7 @@ impl Downloads {
                 let bytes_per_s = meter.record_status(now, &status);
                 let is_blocked = matches!(stall, Some(StallReason::Broken(_)))
                     && now - meter.progress_time >= BLOCK_TIMEOUT;
-                Activity { bytes_per_s, circuit_count, stall, is_blocked, is_deferred: false }
+                Activity { bytes_per_s, circuit_count, stall, is_blocked, ..Activity::default() }
             }
             _ => Activity::default(),
         };

@@ -140,6 +140,8 @@ pub(crate) struct Activity {
     pub(crate) is_blocked: bool,
     /// Whether this member waits for earlier members, and has no transfer.
     pub(crate) is_deferred: bool,
+    /// Whether all chunks have arrived, and are being verified, flushed and saved.
+    pub(crate) is_saving: bool,
 }
 
 impl Activity {
@@ -149,6 +151,7 @@ impl Activity {
         stall: Some(StallReason::Queued),
         is_blocked: false,
         is_deferred: true,
+        is_saving: false,
     };
 }
 

@@ -60,8 +60,8 @@ impl Downloads {
         self.requests.iter_members(id).filter(is_selected).map(|member| member.id).collect()
     }
 
-    /// Fetches the collection `id` again if `selection` has files that are not among its members.
-    /// The list of its files is not stored, since it would name those that the user has deleted.
+    /// Reads the collection `id` again if `selection` has files that are not among its members.
+    /// The requests do not list those, since they would name the ones that the user has deleted.
     pub(crate) fn reload_collection(&mut self, now: Time, id: u64, selection: &Selection) {
         let Some(request) = self.requests.get(id) else { return };
         let Some(collection) = &request.collection else { return };

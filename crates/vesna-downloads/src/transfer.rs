@@ -194,9 +194,15 @@ impl Downloads {
     /// Asks the storage to save the complete content for [`Self::find_next_to_publish`].
     pub(crate) fn publish_file(&mut self, now: Time, hash: ContentHash, size: u64) {
         self.set_proved_size(hash, size);
+        // The last chunks of a transfer are not flushed before the storage answers.
+        let stage = self.transfers.get(&hash).map(|transfer| &transfer.stage);
+        let is_flushed = !matches!(stage, Some(Stage::Receiving { .. }));
         for id in self.requests.list_ids(hash, Request::is_active) {
             self.requests.update(id, |request| {
-                (request.verified_bytes, request.activity) = (size, Activity::default());
+                request.activity = Activity { is_saving: true, ..Activity::default() };
+                if is_flushed {
+                    request.verified_bytes = size;
+                }
             });
         }
         let Some(request) = self.find_next_to_publish(hash).or(self.find_active_request(hash))
@@ -241,10 +247,12 @@ impl Downloads {
     }
 
     fn set_stage(&mut self, now: Time, hash: ContentHash, stage: Stage) {
-        if let Stage::AwaitingSpace { .. } = stage {
+        if let Stage::AwaitingSpace { size, .. } = stage {
             let activity = Activity { stall: Some(StallReason::DiskFull), ..Activity::default() };
             for id in self.requests.list_ids(hash, Request::is_active) {
-                self.requests.update(id, |request| request.activity = activity);
+                self.requests.update(id, |request| {
+                    (request.activity, request.verified_bytes) = (activity, size)
+                });
                 self.report_change(id, Change::Progress);
             }
         }

@@ -10,12 +10,13 @@ mod queries;
 mod removal;
 
 use std::collections::HashSet;
+use std::path::Path;
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
-use vesna_downloads::StoredRequests;
-use vesna_proto::{ContentHash, FileInfo, StallReason, Time};
-use vesna_store::Offer;
+use vesna_downloads::{Environment, StoredRequests};
+use vesna_proto::{ContentHash, DownloadStatus, FileInfo, StallReason, Time};
+use vesna_store::{Offer, Relocation};
 
 pub use self::format::REQUESTS;
 use self::jobs::Jobs;
@@ -24,6 +25,7 @@ use self::queries::Queries;
 use self::removal::PendingRemoval;
 pub use self::removal::{CopyKind, DeleteOptions, DeletionPlan, OtherCopy, PlannedFile};
 use crate::context::Context;
+use crate::documents::Document;
 use crate::editions::FetchedCollections;
 use crate::{Download, DownloadState, Error};
 
@@ -32,6 +34,7 @@ const LIBRARY_CHECK_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct DownloadDriver {
     machine: vesna_downloads::Downloads,
+    environment: Environment,
     fetched_collections: FetchedCollections,
     lookups: Lookups,
     queries: Queries,
@@ -45,15 +48,43 @@ pub(crate) struct DownloadDriver {
 
 impl DownloadDriver {
     /// Restarts the requests that were running when the node stopped.
-    pub(crate) fn load(context: &mut Context, stored: StoredRequests, waker: Waker) -> Self {
+    pub(crate) fn load(
+        context: &mut Context,
+        mut stored: StoredRequests,
+        data_directory: &Path,
+        waker: Waker,
+    ) -> Self {
+        let stored_environment = stored.environment.clone();
+        let mut environment = Environment {
+            data_directory: Some(data_directory.to_owned()),
+            has_lost_requests: stored.environment.has_lost_requests || stored.is_unused(),
+        };
+        let old_directory = stored_environment.data_directory.as_deref();
+        if let Some(relocation) = Relocation::new(old_directory, data_directory) {
+            stored.replace_paths(|path| relocation.find_new_path(path));
+            if context.protocol.storage().library().relocate_downloads(&relocation).is_err() {
+                // The next start repeats the relocation.
+                environment.data_directory = old_directory.map(Into::into);
+            }
+        }
+        let is_unused = stored.is_unused();
         let find_files = context.protocol.storage().library().index_completions();
         let machine = vesna_downloads::Downloads::restore(context.time, stored, find_files);
-        context.protocol.storage_mut().discard_downloads_except(machine.iter_unfinished_hashes());
+        let store = context.protocol.storage_mut();
+        environment.has_lost_requests &=
+            store.has_downloads_except(machine.iter_unfinished_hashes());
+        if !environment.has_lost_requests {
+            store.discard_downloads_except(machine.iter_unfinished_hashes());
+        }
+        if environment != stored_environment && !is_unused {
+            context.documents.save_later(context.now, Document::Downloads);
+        }
         let fetched_collections = FetchedCollections::new();
         // A crash may have come between the saves of the list and of the collections.
         fetched_collections.retain_directories(context, machine.list_collection_directories());
         let mut downloads = Self {
             machine,
+            environment,
             fetched_collections,
             lookups: Lookups::new(),
             queries: Queries::new(context.now),
@@ -68,7 +99,9 @@ impl DownloadDriver {
     }
 
     pub(crate) fn to_stored(&self) -> StoredRequests {
-        self.machine.to_stored()
+        let mut stored = self.machine.to_stored();
+        stored.environment = self.environment.clone();
+        stored
     }
 
     pub(crate) fn count_running(&self) -> usize {
@@ -139,7 +172,7 @@ impl DownloadDriver {
     }
 
     pub(crate) fn handle_started(&mut self, context: &mut Context, file: &FileInfo) {
-        let status = context.protocol.get_download_status(&file.hash);
+        let status = get_durable_status(context, &file.hash);
         self.machine.handle_started(context.time, file, status);
         self.fetched_collections.handle_started(file);
         self.check_collection_size(context, file);
@@ -166,8 +199,7 @@ impl DownloadDriver {
             self.machine
                 .recover_held_files(context.time, |target| store.can_copy_from_library(target));
         }
-        self.machine
-            .handle_timeout(context.time, |hash| context.protocol.get_download_status(hash));
+        self.machine.handle_timeout(context.time, |hash| get_durable_status(context, hash));
         self.run_actions(context);
         self.run_due_queries(context);
     }
@@ -177,4 +209,14 @@ impl DownloadDriver {
         let times = self.machine.poll_timeout().into_iter().chain(self.poll_lookup_timeout());
         (self.queries.poll_timeout().into_iter().chain(self.library_check_time).min(), times.min())
     }
+}
+
+/// Returns the status of the protocol's download of `hash`, with only the flushed bytes as verified.
+fn get_durable_status(context: &Context, hash: &ContentHash) -> Option<DownloadStatus> {
+    let status = context.protocol.get_download_status(hash)?;
+    let unflushed_bytes = context.protocol.storage().count_unflushed_bytes(hash);
+    Some(DownloadStatus {
+        verified_bytes: status.verified_bytes.saturating_sub(unflushed_bytes),
+        ..status
+    })
 }

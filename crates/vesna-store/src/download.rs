@@ -4,11 +4,13 @@ mod collection;
 pub(crate) mod content_file;
 mod destination;
 mod directories;
+mod flusher;
 mod moves;
 mod name;
 mod operations;
 mod partial;
 mod publish;
+mod relocation;
 mod saved;
 mod space;
 
@@ -16,7 +18,6 @@ use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
 
 use vesna_downloads::{Deletion, FileMove, Recovery, SavedFile, Target};
 use vesna_proto::{ContentHash, WriteError, WriteStatus};
@@ -24,18 +25,16 @@ use vesna_proto::{ContentHash, WriteError, WriteStatus};
 pub use self::collection::expects_collection;
 pub use self::destination::{Output, OutputKind, check_download_directory};
 use self::directories::Directories;
+use self::flusher::Flusher;
 use self::operations::Operations;
 use self::partial::{OpenPartials, PartialPaths};
+pub use self::relocation::Relocation;
 pub use self::saved::{RecordedFile, RecordedFileList};
 use crate::chunk_io::ChunkWriter;
 use crate::directory::{PARTIAL_DIRECTORY, list_content_files};
 use crate::event::EventQueue;
 use crate::library::Library;
 use crate::{Collection, CopyStore, DataDirectory, Error, Event, JobQueue};
-
-/// Bounds what a power loss costs a running download. One flush of each file in this time is
-/// negligible even on a hard disk.
-const FLUSH_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Enough that flushing a large file does not hold up the small ones.
 const MAX_THREAD_COUNT: usize = 4;
@@ -50,9 +49,7 @@ pub(crate) struct DownloadStore {
     /// The checks of the completed files.
     checks: JobQueue,
     jobs: Arc<JobQueue<ContentHash>>,
-    /// The downloads that were written since `flushed_at`.
-    unflushed: HashSet<ContentHash>,
-    flushed_at: Instant,
+    flusher: Flusher,
 }
 
 /// The answer to an operation on a download.
@@ -104,6 +101,7 @@ impl DownloadStore {
         events: Arc<EventQueue>,
     ) -> Self {
         let writer = ChunkWriter::new(OpenPartials::new(directory.clone()));
+        let flusher = Flusher::new(directory.clone());
         let operations = Arc::new(Operations {
             directories: Directories::new(directory.clone()),
             directory,
@@ -118,8 +116,7 @@ impl DownloadStore {
             probes: JobQueue::new("probe", 1),
             checks: JobQueue::new("check", 1),
             jobs: JobQueue::new("download", MAX_THREAD_COUNT).into(),
-            unflushed: HashSet::new(),
-            flushed_at: Instant::now(),
+            flusher,
         }
     }
 
@@ -131,25 +128,18 @@ impl DownloadStore {
         encoded_chunk: &[u8],
     ) -> Result<(), WriteError> {
         self.writer.write_chunk(hash, size, index, encoded_chunk)?;
-        self.unflushed.insert(*hash);
-        if self.flushed_at.elapsed() >= FLUSH_INTERVAL {
-            self.flush_partials();
-        }
+        self.flusher.add_chunk(*hash);
         Ok(())
     }
 
     pub(crate) fn poll_writes(&mut self, hash: &ContentHash) -> WriteStatus {
-        self.writer.poll_writes(hash)
+        let status = self.writer.poll_writes(hash);
+        self.flusher.record_status(*hash, &status);
+        status
     }
 
-    /// Starts to flush the written downloads, but for those whose last flush is still running.
-    fn flush_partials(&mut self) {
-        self.flushed_at = Instant::now();
-        for hash in self.unflushed.extract_if(|hash| !self.jobs.has_job(hash)) {
-            let paths = PartialPaths::new(&self.operations.directory, &hash);
-            // After a failure the chunks are verified again, and are then fetched again.
-            self.jobs.submit(hash, move || _ = paths.flush_files());
-        }
+    pub(crate) fn count_unflushed_bytes(&self, hash: &ContentHash) -> u64 {
+        self.flusher.count_unflushed_bytes(hash)
     }
 
     pub(crate) fn set_download_directory(&mut self, directory: &Path) {
@@ -210,7 +200,8 @@ impl DownloadStore {
 
     pub(crate) fn publish(&mut self, mut target: Target, size: u64) {
         target.output_path.get_or_insert_with(|| self.download_directory.clone());
-        self.submit_job(target.hash, move |operations| {
+        let hash = target.hash;
+        self.submit_job(hash, move |operations| {
             let id = target.id;
             let result = match operations.open_collection(&target, size) {
                 Ok(Some((collection, content, vacant_directory))) => {
@@ -223,8 +214,13 @@ impl DownloadStore {
                 }
                 result => result.and_then(|_| operations.publish(&target, size)),
             };
+            if result.is_err() {
+                // The request reports all of its bytes as verified while it waits.
+                let _ = PartialPaths::new(&operations.directory, &hash).flush_files();
+            }
             operations.report(DownloadEvent::Published { id, result });
         });
+        self.writer.submit(move |partials| partials.reserve_copy_space(hash, size));
     }
 
     pub(crate) fn reserve_directory(&self, path: PathBuf) {
@@ -267,17 +263,17 @@ impl DownloadStore {
         });
     }
 
-    pub(crate) fn discard_except(&mut self, hashes: impl IntoIterator<Item = ContentHash>) {
+    pub(crate) fn list_partials_except(
+        &self,
+        hashes: impl IntoIterator<Item = ContentHash>,
+    ) -> Vec<PathBuf> {
         let directory = &self.operations.directory;
         let kept_paths: HashSet<PathBuf> = hashes
             .into_iter()
             .map(|hash| directory.get_content_path(PARTIAL_DIRECTORY, &hash))
             .collect();
-        for path in list_content_files(&directory.path().join(PARTIAL_DIRECTORY)) {
-            if !kept_paths.contains(&path.with_extension("")) {
-                let _ = std::fs::remove_file(path);
-            }
-        }
+        let paths = list_content_files(&directory.path().join(PARTIAL_DIRECTORY));
+        paths.filter(|path| !kept_paths.contains(&path.with_extension(""))).collect()
     }
 
     /// Runs `job` when the queued chunks of `hash` are written, and its files are closed.
@@ -292,6 +288,7 @@ impl DownloadStore {
     /// Returns a channel that disconnects when the queued chunks of `hash` are written.
     fn close_partial(&mut self, hash: ContentHash) -> mpsc::Receiver<()> {
         let (sender, receiver) = mpsc::channel();
+        self.flusher.remove_download(&hash);
         self.writer.submit(move |partials| {
             partials.close_partial(&hash);
             drop(sender);

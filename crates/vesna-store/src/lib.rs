@@ -40,8 +40,8 @@ pub use directory::{
     is_initialized, seal_archive, unseal_archive, wipe,
 };
 pub use download::{
-    DownloadEvent, Output, OutputKind, RecordedFile, RecordedFileList, check_download_directory,
-    expects_collection,
+    DownloadEvent, Output, OutputKind, RecordedFile, RecordedFileList, Relocation,
+    check_download_directory, expects_collection,
 };
 pub use error::{Error, ErrorKind};
 pub use event::{Event, EventQueue, IndexProgress};

@@ -68,11 +68,15 @@ pub(crate) fn rename_without_replacing(source: &Path, destination: &Path) -> io:
 
 /// Renames `source` unless `destination` exists. Only another process can come between the two.
 fn rename_if_absent(source: &Path, destination: &Path) -> io::Result<()> {
+    run_if_absent(destination, || fs::rename(source, destination))
+}
+
+fn run_if_absent(destination: &Path, rename: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
     static LOCK: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
     let _guard = LOCK.lock();
     match fs::symlink_metadata(destination) {
         Ok(_) => Err(io::ErrorKind::AlreadyExists.into()),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => fs::rename(source, destination),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => rename(),
         Err(error) => Err(error),
     }
 }
@@ -120,6 +124,22 @@ pub(crate) fn has_hidden_attribute(entry: &walkdir::DirEntry) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    #[should_panic(
+        expected = "known issue: a file created between the check and the rename is lost"
+    )]
+    fn known_issue_plain_rename_replaces_a_file_that_appears_after_the_check() {
+        let directory = tempfile::tempdir().unwrap();
+        let [source, destination] = ["a", "b"].map(|name| directory.path().join(name));
+        fs::write(&source, "download").unwrap();
+        let _ = run_if_absent(&destination, || {
+            fs::write(&destination, "another program's")?;
+            fs::rename(&source, &destination)
+        });
+        let is_kept = fs::read_to_string(destination).unwrap() == "another program's";
+        assert!(is_kept, "known issue: a file created between the check and the rename is lost");
+    }
 
     #[test]
     fn neither_way_of_renaming_replaces_a_file() {

@@ -293,6 +293,11 @@ impl Store {
         self.downloads.remove(id, hash, file, deletion);
     }
 
+    /// Returns how many of the bytes that the download of `hash` has written a power loss may undo.
+    pub fn count_unflushed_bytes(&self, hash: &ContentHash) -> u64 {
+        self.downloads.count_unflushed_bytes(hash)
+    }
+
     /// Deletes the partial download of `hash`, if there is one.
     pub fn discard_download(&mut self, hash: ContentHash) {
         self.downloads.discard(hash);
@@ -301,7 +306,14 @@ impl Store {
     /// Deletes every partial download but those of `hashes`. Call it before any download starts,
     /// to finish what a crash has interrupted.
     pub fn discard_downloads_except(&mut self, hashes: impl IntoIterator<Item = ContentHash>) {
-        self.downloads.discard_except(hashes);
+        for path in self.downloads.list_partials_except(hashes) {
+            let _ = std::fs::remove_file(path);
+        }
+    }
+
+    /// Returns whether there is a partial download of another hash than `hashes`.
+    pub fn has_downloads_except(&self, hashes: impl IntoIterator<Item = ContentHash>) -> bool {
+        !self.downloads.list_partials_except(hashes).is_empty()
     }
 }
 

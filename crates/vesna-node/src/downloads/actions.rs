@@ -4,7 +4,7 @@ use vesna_downloads::{Action, Change, DownloadFailure, FailureCause, SaveError};
 use vesna_proto::ContentHash;
 use vesna_store::DownloadEvent;
 
-use super::DownloadDriver;
+use super::{DownloadDriver, get_durable_status};
 use crate::context::Context;
 use crate::documents::Document;
 use crate::{Download, Error, Event};
@@ -68,7 +68,7 @@ impl DownloadDriver {
     }
 
     fn copy_status(&mut self, context: &Context, hash: ContentHash) {
-        if let Some(status) = context.protocol.get_download_status(&hash) {
+        if let Some(status) = get_durable_status(context, &hash) {
             self.machine.handle_status(context.time, hash, status);
         }
     }

@@ -77,7 +77,8 @@ impl EventLoop {
         let resolver = Resolver::default();
         let mut context = Context { now, time, rng, protocol, resolver, links, documents, events };
         let mirror = Mirror::new(&mut context, subscription);
-        let downloads = DownloadDriver::load(&mut context, requests, waker.clone());
+        let downloads =
+            DownloadDriver::load(&mut context, requests, directory.path(), waker.clone());
 
         let mut node = Self {
             context,

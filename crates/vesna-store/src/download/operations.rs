@@ -41,6 +41,12 @@ impl Operations {
 
     /// Returns a complete copy in the library, which publishing verifies.
     fn find_held_copy(&self, target: &Target, uses_library: bool) -> Option<Recovery> {
+        // Its publisher may have replaced the edition, and then no longer offers it.
+        if target.kind == TargetKind::Collection
+            && let Some(bytes) = self.library.read_fetched_collection(&target.hash)
+        {
+            return Some(describe_copy(Path::new(""), bytes.len() as u64));
+        }
         if !uses_library {
             return None;
         }

@@ -73,6 +73,13 @@ impl OpenPartials {
         self.partials.remove(hash);
         self.allocator.remove_download(hash);
     }
+
+    /// Keeps `size` bytes for the complete download of `hash`, if saving it needs a decrypted copy.
+    pub(super) fn reserve_copy_space(&mut self, hash: ContentHash, size: u64) {
+        if content_file::is_encrypted(&PartialPaths::new(&self.directory, &hash).content) {
+            self.allocator.reserve_copy(Instant::now(), hash, size);
+        }
+    }
 }
 
 impl ChunkSink for OpenPartials {
@@ -87,6 +94,7 @@ impl ChunkSink for OpenPartials {
         let partial = self.partials.get_or_open(hash, open_partial)?;
         let file = partial.content.file();
         let remaining_bytes = size.saturating_sub(platform::get_allocated_len(&file.metadata()?));
+        let remaining_bytes = remaining_bytes + if partial.is_encrypted { size } else { 0 };
         let directory = self.directory.path().join(PARTIAL_DIRECTORY);
         let free_bytes = platform::get_free_space(&directory).unwrap_or(u64::MAX);
         if !self.allocator.request_chunk(Instant::now(), *hash, remaining_bytes, free_bytes) {
@@ -102,6 +110,8 @@ pub(super) struct Partial {
     tree: TreeFile,
     /// The nodes written since the files were opened. Of a proof's nodes, two are new on average.
     written_nodes: ChunkSet,
+    /// Whether saving the content needs space for a decrypted copy.
+    is_encrypted: bool,
 }
 
 impl Partial {
@@ -121,7 +131,12 @@ impl Partial {
             _ => TreeFile::create(&paths.tree, size, directory.cipher())?,
         };
         let content = ContentFile::open_for_writing(&paths.content, size, directory.cipher())?;
-        Ok(Self { content, tree, written_nodes: ChunkSet::new(tree::count_nodes(size)) })
+        Ok(Self {
+            content,
+            tree,
+            written_nodes: ChunkSet::new(tree::count_nodes(size)),
+            is_encrypted: content_file::is_encrypted(&paths.content),
+        })
     }
 
     /// Stores the verified `encoded_chunk`.
@@ -186,6 +201,8 @@ pub(super) fn recover_chunks(
     {
         chunks.insert(chunk_count - 1);
     }
+    // After a kill, the chunks may be in the system's cache only. A read-only disk has none there.
+    let _ = paths.flush_files();
     (!chunks.is_empty()).then_some((tree.content_size(), chunks))
 }
 

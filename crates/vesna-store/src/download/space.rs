@@ -15,9 +15,12 @@ const MIN_FREE_BYTES: u64 = 512 * 1024;
 /// A download that has received no chunk for this long keeps no space from the others.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// The rate of a slow disk, which bounds how long a copy keeps its space.
+const MIN_COPY_BYTES_PER_S: u64 = 10_000_000;
+
 #[derive(Default)]
 pub(super) struct SpaceAllocator {
-    /// For each download, the bytes that it has yet to write, and when its last chunk arrived.
+    /// For each download, the bytes that it has yet to write, and when that demand expires.
     demands: HashMap<ContentHash, (u64, Instant)>,
 }
 
@@ -32,11 +35,17 @@ impl SpaceAllocator {
     ) -> bool {
         // The margin covers its tree, and the chunk of another download that is being written.
         let demand = remaining_bytes + remaining_bytes / 128 + 2 * CHUNK_LEN as u64;
-        self.demands.retain(|_, (_, chunk_time)| now - *chunk_time < IDLE_TIMEOUT);
-        self.demands.insert(hash, (demand, now));
+        self.demands.retain(|_, (_, deadline)| now < *deadline);
+        self.demands.insert(hash, (demand, now + IDLE_TIMEOUT));
         let demands = self.demands.iter().map(|(&hash, &(demand, _))| (demand, hash));
         let prior_demands = demands.filter(|&other| other < (demand, hash));
         free_bytes >= MIN_FREE_BYTES + prior_demands.map(|(demand, _)| demand).sum::<u64>()
+    }
+
+    /// Keeps `size` bytes from the other downloads while the complete download of `hash` is copied.
+    pub(super) fn reserve_copy(&mut self, now: Instant, hash: ContentHash, size: u64) {
+        let copy_duration = Duration::from_secs(size / MIN_COPY_BYTES_PER_S);
+        self.demands.insert(hash, (size, now + IDLE_TIMEOUT + copy_duration));
     }
 
     pub(super) fn remove_download(&mut self, hash: &ContentHash) {

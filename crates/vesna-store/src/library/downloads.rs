@@ -20,7 +20,7 @@ use super::policy::DOWNLOAD_OFFER_DURATION_S;
 use super::restrictions::{DownloadRecord, Grant, Verdict};
 use super::{ExpectedContent, Library, LocalFile, Offer, OmissionReason, Presence};
 use crate::directory::generate_bytes;
-use crate::{Error, Event};
+use crate::{Error, Event, Relocation};
 
 /// A file that a download has saved, whether or not the list of downloads still has it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -257,6 +257,22 @@ impl Library {
         self.move_download_entries(&[(old_path.clone(), path.as_os_str().into())]);
         self.index.set_download(&old_path, None);
         Ok(())
+    }
+
+    /// Durably moves the records of the downloads that have moved with the data directory.
+    pub fn relocate_downloads(&self, relocation: &Relocation) -> Result<(), Error> {
+        let mut transaction = self.begin_transaction();
+        let (records, mut moves) = (self.index.restrictions.read().list_downloads(), Vec::new());
+        for (old_path, record) in records {
+            let Some(path) = relocation.find_new_path(Path::new(&old_path)) else { continue };
+            let path: Arc<OsStr> = path.into_os_string().into();
+            self.index.set_download(&old_path, None);
+            self.index
+                .set_download(&path, Some(DownloadRecord { saved_path: path.clone(), ..record }));
+            moves.push((old_path, path));
+        }
+        self.move_download_entries(&moves);
+        transaction.save_choices()
     }
 
     /// Moves the index entry of each renamed download from the first path of its pair to the second.

@@ -56,12 +56,8 @@ impl Library {
         let moves: HashMap<_, _> = (tombstones.find_files().into_iter())
             .filter_map(|(path, (tombstone_key, _))| {
                 let &(old_path, record) = old_paths.get(&tombstone_key)?;
-                // A remount can exchange the identities of files that have one size and one time.
-                let is_ambiguous = record.presence != Presence::Altered
-                    && (Path::new(old_path).exists() || self.find_record(&path).is_some());
-                (read_identity(path.as_os_str(), key) == record.identity
-                    && (!is_ambiguous || self.has_content(&path, record).unwrap_or(false)))
-                .then(|| (old_path.clone(), path.into_os_string().into()))
+                (read_identity(path.as_os_str(), key) == record.identity)
+                    .then(|| (old_path.clone(), path.into_os_string().into()))
             })
             .collect();
         moves.into_iter().collect()
@@ -205,6 +201,8 @@ impl Library {
     /// Moves the records of the downloads that the user has renamed, and returns those of `moves`
     /// that no other thread has made in the meantime.
     pub(super) fn follow_downloads(&self, moves: &[Move]) -> Vec<Move> {
+        let moves =
+            Vec::from_iter(moves.iter().filter(|file_move| self.is_move_plausible(file_move)));
         if moves.is_empty() {
             return Vec::new();
         }
@@ -218,7 +216,9 @@ impl Library {
             Some((old_path.clone(), path.clone(), record))
         };
         let (mut made_moves, mut changes) = (Vec::new(), Vec::new());
-        for (old_path, path, mut record) in Vec::from_iter(moves.iter().filter_map(take_record)) {
+        for (old_path, path, mut record) in
+            Vec::from_iter(moves.into_iter().filter_map(take_record))
+        {
             let [old_directory, directory] =
                 [&old_path, &path].map(|path| record.get_output_directory(Path::new(path)));
             if old_directory != directory {
@@ -241,6 +241,15 @@ impl Library {
         }
         self.report_downloads(changes);
         made_moves
+    }
+
+    /// Returns whether a download has made a move that its identity suggests. A remount can exchange
+    /// the identities of files with one size and one time, so a hash decides if either path is in use.
+    fn is_move_plausible(&self, (old_path, path): &Move) -> bool {
+        let Some((_, record)) = self.find_record(Path::new(old_path)) else { return false };
+        let is_ambiguous = record.presence != Presence::Altered
+            && (Path::new(old_path).exists() || self.find_record(Path::new(path)).is_some());
+        !is_ambiguous || self.has_content(Path::new(path), &record).unwrap_or(false)
     }
 
     /// Reports each download that was known as the first path of a pair, and is now at the second.

@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use vesna_node::StoredRequests;
-use vesna_store::{DetachedDocument, DetachedDownloads, Error, RecordedFile, RecordedFileList};
+use vesna_store::{
+    DetachedDocument, DetachedDownloads, Error, RecordedFile, RecordedFileList, Relocation,
+};
 
 use crate::{config, setup};
 
@@ -46,7 +48,7 @@ impl DownloadRecords {
         let list = DetachedDocument::read(data_directory, vesna_node::REQUESTS).ok();
         Self {
             documents: records.zip(list),
-            data_directory: data_directory.to_owned(),
+            data_directory: data_directory.canonicalize().unwrap_or(data_directory.to_owned()),
             download_directory: config::load(data_directory)
                 .ok()
                 .map(|config| config.download_directory),
@@ -61,9 +63,18 @@ impl DownloadRecords {
         let mut file_list = records.decode(passphrase)?;
         if let Some(list) = list {
             let files = &mut file_list.files;
+            let mut requests: StoredRequests = list.decode(passphrase)?;
+            let old_directory = requests.environment.data_directory.as_deref();
+            if let Some(relocation) = Relocation::new(old_directory, &self.data_directory) {
+                requests.replace_paths(|path| relocation.find_new_path(path));
+                for recorded in files.iter_mut() {
+                    if let Some(path) = relocation.find_new_path(&recorded.file.path) {
+                        (recorded.is_disk_absent, recorded.file.path) = (!path.exists(), path);
+                    }
+                }
+            }
             let mut paths: HashSet<PathBuf> =
                 files.iter().map(|recorded| recorded.file.path.clone()).collect();
-            let requests: StoredRequests = list.decode(passphrase)?;
             let listed_files =
                 requests.iter_saved_files().filter(|(file, _)| paths.insert(file.path.clone()));
             files

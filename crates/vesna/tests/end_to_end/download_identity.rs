@@ -281,3 +281,18 @@ fn waiting_download_completes_from_a_file_that_is_added_to_the_library() {
     wait_until(|| list_downloads(&node)[0]["state"] == "completed");
     assert_eq!(node.read_file("data/downloads/a.mp3"), b"episode");
 }
+
+#[test]
+fn partial_downloads_outlast_the_loss_of_their_list() {
+    let mut node = TestNode::new();
+    node.init(&[]);
+    let path = format!("data/partial/{}.part", "ab".repeat(32));
+    node.write_file(&path, b"chunks");
+    for number in 0..2 {
+        node.run(&[]);
+        let item = json!({ "hash": format!("{number:064}") });
+        connect_client(&node).post::<Value>("downloads", &item).unwrap();
+        node.stop_process();
+        assert!(node.resolve_path(&path).exists());
+    }
+}

@@ -1,6 +1,7 @@
 //! After `get` has succeeded, each name in a signed directory has the content that the edition lists.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
@@ -174,4 +175,63 @@ fn shared_directory_of_a_signed_collection_offers_the_files_of_later_editions() 
     listener.expect_success(&["share", "add", DIRECTORY]);
     listener.expect_success(&["get", &publish_edition(publisher, FIRST_EDITION)]);
     wait_until(|| listener.expect_success(&["share", "files"]).matches(".mp3").count() == 3);
+}
+
+#[test]
+fn rest_of_a_replaced_edition_is_fetched() {
+    let [listener, publisher] = &start_line();
+    listener.expect_success(&[
+        "get",
+        &publish_edition(publisher, &FIRST_EDITION[..2]),
+        "--only",
+        "01.mp3",
+    ]);
+    publish_edition(publisher, FIRST_EDITION);
+    listener.expect_success(&["download", "resume", "1"]);
+    wait_until(|| list_downloads(listener)[0]["collection"]["completed_file_count"] == 2);
+    assert_directory(listener, &FIRST_EDITION[..2]);
+}
+
+#[test]
+fn downloads_move_with_the_data_directory() {
+    for is_started in [true, false] {
+        let [mut listener, publisher] = fetch_first_edition(&FIRST_EDITION[..2]);
+        listener.stop_process();
+        let mut moved = TestNode::new();
+        fs::rename(listener.resolve_path("data"), moved.resolve_path("data")).unwrap();
+        if is_started {
+            moved.run(&[]);
+            assert!(list_downloads(&moved).iter().all(|download| download["state"] == "completed"));
+            moved.expect_success(&["get", &publish_edition(&publisher, FIRST_EDITION), "--wait"]);
+            assert_directory(&moved, FIRST_EDITION);
+        }
+        moved.expect_success(&["wipe", "--yes", "--downloads"]);
+        assert!(!moved.resolve_path("data").exists() && !listener.resolve_path("data").exists());
+    }
+}
+
+#[test]
+fn kills_between_a_record_and_its_rename_lose_no_file() {
+    let [mut listener, publisher] = start_line();
+    let names = Vec::from_iter((0..300).map(|number| format!("{number:03}.mp3")));
+    let files = Vec::from_iter(names.iter().map(|name| (name.as_str(), name.as_str())));
+    let item = json!({ "hash": publish_edition(&publisher, &files) });
+    connect_client(&listener).post::<Value>("downloads", &item).unwrap();
+    let [directory, log_path] =
+        [DIRECTORY, "data/restrictions.vesna"].map(|path| listener.resolve_path(path));
+    let count_files = || read_directory(&directory).len();
+    wait_until(|| count_files() > 0);
+    for _ in (0..15).take_while(|_| count_files() < files.len()) {
+        // The node appends a record to the log just before each rename.
+        let read_len = || log_path.metadata().unwrap().len();
+        let (old_len, deadline) = (read_len(), Instant::now() + Duration::from_secs(5));
+        while read_len() == old_len && Instant::now() < deadline {
+            std::thread::yield_now();
+        }
+        listener.kill();
+        listener.run(&[]);
+    }
+    listener.wait_for_friends();
+    wait_until(|| list_downloads(&listener)[0]["state"] == "completed");
+    assert_directory(&listener, &files);
 }

@@ -24,6 +24,9 @@ import { isPlayable, playFile } from "./player.js";
 /** @import { MessageKey } from "../lib/i18n.js" */
 /** @import { IconName } from "../lib/icons.js" */
 
+/** How long a download waits for the list of the shown edition, before a newer one is looked up. */
+const LIST_TIMEOUT_MS = 3000;
+
 /**
  * @typedef {object} ListedFile
  * @property {string} path
@@ -193,14 +196,34 @@ class EditionPanel {
   }
 
   /**
-   * Downloads files of the edition that is shown, even if a newer one has appeared since.
+   * Downloads files of the edition that is shown, or of its successor if nobody provides it.
    * @param {"all" | string[]} members
    */
   async #downloadMembers(members) {
     if (!this.#listing) return;
-    const { hash, title } = this.#listing;
-    await sendRequest("POST", "/api/downloads", { hash, name: title + COLLECTION_SUFFIX, members });
-    downloads.refresh();
+    const shown = this.#listing;
+    const { signal } = this.#controller;
+    const startDownload = async (/** @type {Listing} */ { hash, title }) => {
+      const item = { hash, name: title + COLLECTION_SUFFIX, members };
+      const download = await sendRequest("POST", "/api/downloads", item);
+      downloads.refresh();
+      return download;
+    };
+    const { id } = await startDownload(shown);
+    if (shown.edition_status !== "current" || !shown.stable_link) return;
+    const replaceEdition = async () => {
+      const isWaiting = async () => !(await sendRequest("GET", `/api/downloads/${id}`)).collection;
+      await new Promise((resolve) => setTimeout(resolve, LIST_TIMEOUT_MS));
+      if (!(await isWaiting())) return;
+      const link = shown.stable_link;
+      const newest = await sendRequest("POST", "/api/collections/show", { link });
+      if (newest.hash === shown.hash || !(await isWaiting())) return;
+      await startDownload(newest);
+      await sendRequest("POST", "/api/downloads/abort", { ids: [id] });
+      if (!signal.aborted) await this.#showListing(newest);
+    };
+    // After a failure, the first request keeps waiting, and Downloads shows why.
+    replaceEdition().catch(() => {});
   }
 
   /**

@@ -62,6 +62,14 @@ impl Library {
         })
     }
 
+    /// Returns the stored content of the collection with `hash`, if the list of downloads has it.
+    pub(crate) fn read_fetched_collection(&self, hash: &ContentHash) -> Option<Vec<u8>> {
+        let offerings = self.collections.offerings.get_snapshot();
+        let mut records = offerings.iter().map(|offering| &offering.record);
+        let record = records.find(|record| record.is_in_downloads && record.file.hash == *hash)?;
+        Some(record.content.clone()).filter(|content| !content.is_empty())
+    }
+
     /// Returns whether the user has made the collection with `hash`.
     pub fn is_own_collection(&self, hash: &ContentHash) -> bool {
         let offerings = self.collections.offerings.get_snapshot();

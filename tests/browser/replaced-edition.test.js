@@ -1,0 +1,51 @@
+// The page's commands on a collection whose edition or files have changed since it was shown.
+
+import assert from "node:assert/strict";
+import { readdir } from "node:fs/promises";
+import { after, before, test } from "node:test";
+import { clickButton, findRow, openView, useBrowser } from "./support/browser.js";
+import { createLine, createWave } from "./support/network.js";
+
+const openPage = useBrowser();
+let listener, publisher;
+
+before(async () => {
+  [listener, publisher] = await createLine(2);
+});
+after(() => Promise.all([listener, publisher].map((node) => node.destroy())));
+
+/** Adds the episode `number`, signs the next edition, and returns its stable link. */
+async function publishEpisode(number) {
+  const path = await publisher.writeFiles({ [`${number}.wav`]: createWave(1, 300 + number) });
+  await publisher.runCommand("share", "add", path);
+  const body = { path, title: "News", sign: true };
+  return (await publisher.sendRequest("POST", "collections/create", body)).stable_link;
+}
+
+test("an episode of a list that was replaced while it was shown is fetched", async () => {
+  const page = await openPage(listener, { link: await publishEpisode(1) });
+  await findRow(page, "1.wav").waitFor();
+  await publishEpisode(2);
+  await clickButton(findRow(page, "1.wav"), "Download");
+  await findRow(page, "1.wav").getByRole("button", { name: "Play" }).waitFor();
+  await findRow(page, "2.wav").waitFor();
+  const { downloads } = await listener.sendRequest("GET", "downloads");
+  assert.deepEqual(downloads.map(({ name }) => name).sort(), ["1.wav", "News"]);
+  await page.close();
+});
+
+test("Delete counts the files that were taken off the list, and names none as staying", async () => {
+  const directory = await listener.runCommand("get", await publishEpisode(3), "--all");
+  const { downloads } = await listener.sendRequest("GET", "downloads");
+  const { id } = downloads.find(({ name }) => name === "2.wav");
+  await listener.runCommand("download", "cancel", String(id));
+  assert.equal((await readdir(directory)).length, 3);
+  const page = await openPage(listener);
+  await openView(page, "downloads");
+  await clickButton(findRow(page, "News"), "Delete");
+  const dialog = page.getByRole("dialog");
+  await dialog.getByText("will be deleted from this computer").waitFor();
+  assert.match(await dialog.innerText(), /3 files will be deleted/);
+  assert.doesNotMatch(await dialog.innerText(), /2\.wav/);
+  await page.close();
+});

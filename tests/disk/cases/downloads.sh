@@ -1,0 +1,77 @@
+# shellcheck shell=bash
+# Downloads on disks that lose power, are unmounted or are nearly full.
+# shellcheck disable=SC2154 # tests/disk/run sets the variables.
+
+tests+=(reported_bytes_survive_a_power_loss download_is_not_saved_below_an_unmounted_disk
+    full_destination_blocks_no_other encrypted_downloads_leave_space_for_their_copies)
+
+test_reported_bytes_survive_a_power_loss() {
+    mount_image progress 128M
+    create_downloader progress
+    kill_node progress
+    sed --in-place '/^download_limit_kbit/d; 1i download_limit_kbit = 16000' progress/data/config.toml
+    sync --file-system progress
+    start_node progress
+    request_download progress "$root/progress/a.ogg"
+    wait_until has_verified progress 1000000
+    local reported_bytes
+    reported_bytes=$(get_verified_bytes progress)
+    kill_node progress
+    discard_unflushed_writes progress
+    # With the source paused, the count can only come from the disk.
+    kill -STOP "${pids[source]}"
+    start_node progress
+    wait_until has_verified progress "$reported_bytes"
+    kill -CONT "${pids[source]}"
+    kill_node progress
+}
+
+has_ended() { run_command "$1" download list --json | grep -qE '"state":"(completed|failed)"'; }
+
+test_download_is_not_saved_below_an_unmounted_disk() {
+    mkdir stick mount_point && mount -t tmpfs tmpfs stick && mkdir stick/radio
+    mount --bind stick mount_point
+    create_downloader unplugged
+    kill -STOP "${pids[source]}"
+    until has_download_field unplugged '"id":1'; do
+        request_download unplugged "$root/mount_point/radio"
+    done
+    umount mount_point
+    kill -CONT "${pids[source]}"
+    wait_until has_ended unplugged
+    [[ -z $(ls -A mount_point) ]] || fail "the file was saved below the mount point"
+    has_download_field unplugged output_disk_absent || fail "the absent disk is not reported"
+    mount --bind stick mount_point
+    run_quietly unplugged download resume 1
+    expect_completion unplugged stick/radio/recording.ogg
+    kill_node unplugged
+}
+
+test_full_destination_blocks_no_other() {
+    mkdir tiny && mount -t tmpfs -o size=1M tmpfs tiny
+    create_downloader blocked
+    request_download blocked "$root/tiny/a.ogg"
+    wait_until has_download_field blocked '"stall":"disk_full"'
+    request_download blocked "$root/blocked/a.ogg"
+    expect_completion blocked blocked/a.ogg
+    kill_node blocked
+}
+
+has_completed_files() {
+    run_command "$1" download list --json | grep -qE "\"completed_file_count\":[$2-9]"
+}
+
+test_encrypted_downloads_leave_space_for_their_copies() {
+    mkdir sealed lectures && mount -t tmpfs -o size=60M tmpfs sealed
+    for number in {1..4}; do head --bytes 18000000 /dev/urandom >"lectures/$number.ogg"; done
+    echo "five words for a test" >sealed.passphrase
+    VESNA_PASSPHRASE_FILE=$root/sealed.passphrase create_downloader sealed
+    run_quietly source share add lectures
+    local link
+    link=$(run_command source collection create lectures --title Lectures 2>/dev/null)
+    until has_download_field sealed '"id":1'; do hash=$link request_download sealed "$root/sealed/out/"; done
+    # One at a time, two files fit with the decrypted copy of the second.
+    wait_until has_completed_files sealed 2
+    run_quietly source share remove lectures
+    kill_node sealed
+}
