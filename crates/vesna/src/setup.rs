@@ -33,7 +33,7 @@ pub(crate) enum StartupError {
         "the node waits for its set-up or its passphrase; `vesna web` opens the page that asks"
     )]
     NodeNotStarted,
-    #[error("the page is locked; enter the passphrase")]
+    #[error("the node is locked; enter the passphrase in its page, which `vesna web` opens")]
     PageLocked,
     #[error("the node is already set up, so this passphrase or backup was not applied")]
     AlreadySetUp,

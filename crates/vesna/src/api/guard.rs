@@ -32,6 +32,9 @@ const MAX_LOGIN_CODE_COUNT: usize = 64;
 const LOCKED_PAGE_ROUTES: [(&str, &str); 4] =
     [("GET", "startup"), ("POST", "startup"), ("POST", "wipe"), ("POST", "login-codes")];
 
+/// What `vesna stop` and `vesna wipe --downloads` need besides, since neither may ask for a passphrase.
+const LOCKED_OWNER_ROUTES: [(&str, &str); 2] = [("POST", "shutdown"), ("GET", "wipe")];
+
 /// The headers of every response that does not set them itself, refusals included.
 const DEFAULT_HEADERS: [(&str, &str); 4] = [
     // A browser's disk cache would be a record of searches and recordings.
@@ -56,7 +59,8 @@ struct PageAccess {
     /// Opens content only, because an `<audio>` element has to carry it in a URL.
     content_token: String,
     login_codes: VecDeque<PendingLogin>,
-    /// Whether `token` opens only [`LOCKED_PAGE_ROUTES`].
+    /// Whether `token` opens only [`LOCKED_PAGE_ROUTES`], and the owner's token only those and
+    /// [`LOCKED_OWNER_ROUTES`].
     is_locked: bool,
     /// Its receivers end the responses that are still being sent when it is dropped.
     revocation: watch::Sender<()>,
@@ -121,7 +125,7 @@ impl Guard {
     }
 
     /// Invalidates the tokens of every tab and every unused login code. With `is_locked`, later tabs
-    /// wait for [`Self::unlock_pages`].
+    /// and the owner wait for [`Self::unlock_pages`].
     pub(super) fn revoke_page_access(&self, is_locked: bool) {
         *self.lock_page_access() = PageAccess::generate(is_locked);
     }
@@ -167,19 +171,23 @@ impl Guard {
         let token = get_header(header::AUTHORIZATION.as_str())
             .and_then(|value| value.strip_prefix("Bearer "))
             .unwrap_or_default();
+        let page = self.lock_page_access();
+        let route = (request.method().as_str(), resource);
+        let is_route_locked = page.is_locked && !LOCKED_PAGE_ROUTES.contains(&route);
         if is_secret_equal(token, &self.token) {
+            // Whoever sits at the locked page can also open a terminal, and read the endpoint file.
+            if is_route_locked && !LOCKED_OWNER_ROUTES.contains(&route) {
+                return Err(StartupError::PageLocked.into());
+            }
             return Ok(Caller::Owner);
         }
-        let page = self.lock_page_access();
         let has_content_token = (request.uri().query().unwrap_or_default().split('&'))
             .filter_map(|parameter| parameter.strip_prefix("token="))
             .any(|token| is_secret_equal(token, &page.content_token));
         if is_secret_equal(token, &page.token)
             || (has_content_token && resource.starts_with("content/"))
         {
-            if page.is_locked
-                && !LOCKED_PAGE_ROUTES.contains(&(request.method().as_str(), resource))
-            {
+            if is_route_locked {
                 return Err(StartupError::PageLocked.into());
             }
             return Ok(Caller::Page(page.revocation.subscribe()));

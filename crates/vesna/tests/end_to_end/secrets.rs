@@ -4,6 +4,9 @@ use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::process::{Command, Stdio};
 
+use serde_json::json;
+use vesna::api::Client;
+
 use crate::harness::{TestNode, get_binary_path, send_signal, start_line, wait_until};
 use crate::upgrade::Fixture;
 
@@ -78,6 +81,74 @@ fn passphrase_is_added_to_a_running_node_and_then_changed() {
     node.expect_failure(&["run", "--passphrase-file", "first.txt"], "wrong");
     node.run(&["--passphrase-file", "second.txt"]);
     assert_eq!(node.query_json(&["status"])[0]["friend_count"], 1);
+}
+
+/// The master key is the same after the change.
+#[test]
+#[should_panic(expected = "known issue: the old passphrase")]
+fn known_issue_old_passphrase_and_old_copy_open_later_data() {
+    let mut node = start_encrypted_node();
+    let old_key_file = node.read_file("data/passphrase.vesna");
+    node.write_file("second.txt", b"five other words");
+    let change = ["passphrase", "--new-passphrase-file", "second.txt"];
+    node.expect_success(&[&change[..], &FIRST_PASSPHRASE].concat());
+    node.expect_success(&["friend", "invite", "Anna"]);
+    node.stop_process();
+
+    node.write_file("data/passphrase.vesna", &old_key_file);
+    node.run(&FIRST_PASSPHRASE);
+    let is_readable = node.expect_success(&["friend", "list"]).contains("Anna");
+    assert!(!is_readable, "known issue: the old passphrase opens what was stored after the change");
+}
+
+fn start_encrypted_node() -> TestNode {
+    let mut node = TestNode::new();
+    node.write_file("first.txt", b"five random words");
+    node.init(&FIRST_PASSPHRASE);
+    node.run(&FIRST_PASSPHRASE);
+    node
+}
+
+#[test]
+fn lock_refuses_commands_until_the_passphrase_is_entered() {
+    let mut node = start_encrypted_node();
+    node.expect_success(&["friend", "invite", "Anna"]);
+    let hash = node.share_file("a.mp3", b"abc");
+    let client = Client::connect(&node.resolve_path("data")).unwrap();
+    let unlock = |passphrase| client.post::<()>("startup", &json!({ "passphrase": passphrase }));
+
+    client.post::<()>("lock", &()).unwrap();
+    assert!(unlock("wrong").is_err());
+    for command in [
+        &["friend", "list"][..],
+        &["friend", "invite", "Boris"],
+        &["entry", "list"],
+        &["share", "list"],
+        &["download", "list"],
+        &["get", &hash],
+        &["status"],
+    ] {
+        node.expect_failure(command, "the node is locked");
+    }
+    node.expect_success(&["web", "--no-open"]);
+    unlock("five random words").unwrap();
+    assert!(node.expect_success(&["friend", "list"]).contains("Anna"));
+
+    client.post::<()>("lock", &()).unwrap();
+    node.expect_success(&["stop"]);
+    node.expect_clean_exit();
+}
+
+#[test]
+fn locked_node_is_wiped_with_its_downloads_and_without_its_passphrase() {
+    let mut node = start_encrypted_node();
+    let hash = node.share_file("a.mp3", b"abc");
+    let path = node.expect_success(&["get", &hash]);
+    assert_eq!(node.read_file(path.trim_end()), b"abc");
+    Client::connect(&node.resolve_path("data")).unwrap().post::<()>("lock", &()).unwrap();
+    node.expect_success(&["wipe", "--yes", "--downloads"]);
+    node.wait_for_exit();
+    assert!(!node.resolve_path("data").exists() && !node.resolve_path(path.trim_end()).exists());
 }
 
 #[test]

@@ -47,7 +47,7 @@ export const SETTINGS = {
     "Vesna does not protect you from someone who watches many connections at once, or from several friends who work together. It has had no outside audit.",
   "privacy.lock": "Lock this page",
   "privacy.lockHint":
-    "Locks every tab. If you have a passphrase, the page then asks for it. Vesna keeps running and still obeys this computer’s terminal, so if you expect a search, stop it.",
+    "Locks every tab. If you have a passphrase, the page then asks for it, and commands and scripts are refused until you enter it. Vesna keeps running with its keys in memory, so if you expect a search, stop it.",
 
   "error.ambiguous_number":
     "This number can be read in two ways. Write 1500 without a comma, or 1.5 with a point.",
