@@ -5,8 +5,15 @@
 
 #![expect(clippy::unwrap_used, reason = "the helpers are test code too")]
 
+use std::sync::LazyLock;
+
 use vesna_proto::Tuning;
-use vesna_sim::anonymity::{Benchmark, Experiment, Findings, Row, remove_defences};
+use vesna_sim::anonymity::{Benchmark, Experiment, Findings, Flags, Row, remove_defences};
+
+/// The runs that two tests read.
+static HOLDERS: LazyLock<[Findings; 2]> =
+    LazyLock::new(|| run_experiment(Experiment::Holders, 300));
+static FULL_DOWNLINK: LazyLock<Flags> = LazyLock::new(|| run_full_downlink(false));
 
 /// Returns the findings with the shipped tuning, and without the defences.
 fn run_experiment(experiment: Experiment, node_count: u32) -> [Findings; 2] {
@@ -15,6 +22,18 @@ fn run_experiment(experiment: Experiment, node_count: u32) -> [Findings; 2] {
         println!("{findings}");
         findings
     })
+}
+
+fn run_full_downlink(has_deposits: bool) -> Flags {
+    let benchmark = Benchmark { has_deposits, ..Benchmark::new(150, 1) };
+    benchmark.run(Experiment::FullDownlink, &Tuning::default()).flags.unwrap()
+}
+
+/// Returns the share of the publishers without fiber that `response` flags.
+fn compute_flagged_share(flags: &Flags, response: &'static str) -> f64 {
+    let [publishers, _] = flags.0[&(response, "Other")];
+    assert!(publishers.total > 0, "{flags}");
+    f64::from(publishers.flagged) / f64::from(publishers.total)
 }
 
 fn find_row<'a>(findings: &'a Findings, guesser: &str) -> &'a Row {
@@ -58,23 +77,36 @@ fn no_friend_names_a_searcher() {
 
 #[test]
 fn repeated_queries_find_the_entry_of_a_holder_only_without_virtual_hops() {
-    let [shipped, undefended] = run_experiment(Experiment::Holders, 300);
-    assert!(compute_advantage(&undefended, "Holder: repeats") >= 0.98);
-    assert!(compute_advantage(&shipped, "Holder: repeats") <= 0.25);
-    assert_eq!(find_row(&shipped, "Holder: late delivery").graph_known.by_friends.right, 0.0);
+    let [shipped, undefended] = &*HOLDERS;
+    assert!(compute_advantage(undefended, "Holder: repeats") >= 0.98);
+    assert!(compute_advantage(shipped, "Holder: repeats") <= 0.25);
+    assert_eq!(find_row(shipped, "Holder: late delivery").graph_known.by_friends.right, 0.0);
     // No defence hides a weak line from a friend that downloads from it. The guesser must see that.
-    assert!(find_row(&shipped, "Holder: entry granted").graph_known.by_friends.right > 0.0);
+    assert!(find_row(shipped, "Holder: entry granted").graph_known.by_friends.right > 0.0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a friend names")]
+fn known_issue_friend_that_knows_the_entry_names_a_holder() {
+    let guesses = find_row(&HOLDERS[0], "Holder: entry granted").graph_known.by_friends;
+    assert!(guesses.total >= 20.0, "{guesses}");
+    assert!(guesses.compute_recall() <= 0.005, "known issue: a friend names {guesses}");
 }
 
 #[test]
 fn full_downlink_flags_a_publisher_only_without_a_deposit() {
-    for (has_deposits, expected_shares) in [(false, 0.8..=1.0), (true, 0.0..=0.2)] {
-        let benchmark = Benchmark { has_deposits, ..Benchmark::new(150, 1) };
-        let flags = benchmark.run(Experiment::FullDownlink, &Tuning::default()).flags.unwrap();
-        let [publishers, _] = flags.0[&("Hit delay", "Other")];
-        let flagged_share = f64::from(publishers.flagged) / f64::from(publishers.total);
-        assert!(expected_shares.contains(&flagged_share), "{flags}");
+    let with_deposits = run_full_downlink(true);
+    for (flags, expected_shares) in [(&*FULL_DOWNLINK, 0.8..=1.0), (&with_deposits, 0.0..=0.2)] {
+        assert!(expected_shares.contains(&compute_flagged_share(flags, "Hit delay")), "{flags}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a friend confirms")]
+fn known_issue_friend_confirms_that_a_node_serves_a_file() {
+    // Publishers whose line carries nothing stay within this share.
+    let share = compute_flagged_share(&FULL_DOWNLINK, "Hit delay");
+    assert!(share <= 0.2, "known issue: a friend confirms {share} of the publishers");
 }
 
 #[test]
@@ -82,8 +114,7 @@ fn pings_find_the_end_of_a_backlog_only_without_padding() {
     for (has_padding, expected_shares) in [(false, 0.5..=1.0), (true, 0.0..=0.15)] {
         let benchmark = Benchmark { has_padding, ..Benchmark::new(300, 1) };
         let flags = benchmark.run(Experiment::Backlog, &Tuning::default()).flags.unwrap();
-        let [publishers, _] = flags.0[&("Packet delay", "Other")];
-        let flagged_share = f64::from(publishers.flagged) / f64::from(publishers.total);
+        let flagged_share = compute_flagged_share(&flags, "Packet delay");
         assert!(expected_shares.contains(&flagged_share), "{flags}");
     }
 }

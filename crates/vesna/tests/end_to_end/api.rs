@@ -313,3 +313,45 @@ fn all_paths_of_a_share_expand_the_home_directory_and_must_be_absolute() {
         }
     }
 }
+
+/// Returns the memory of the node's heap and stacks, which leaves out the program's own pages.
+#[cfg(target_os = "linux")]
+fn read_anonymous_bytes(node: &TestNode) -> usize {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", node.get_process_id()));
+    let status = status.unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+    1024 * line.trim_end_matches("kB").trim().parse::<usize>().unwrap()
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "known issue: open searches")]
+fn known_issue_many_open_searches_exceed_the_memory_bound() {
+    const FILE_COUNT: usize = 1000;
+    const MAX_BYTES: usize = 50_000_000 + 750 * FILE_COUNT;
+    let node = TestNode::start();
+    for index in 0..FILE_COUNT {
+        let path = format!("radio/interview {index} {}.mp3", "with somebody ".repeat(12));
+        node.write_file(&path, &index.to_be_bytes());
+    }
+    node.expect_success(&["share", "add", "radio"]);
+    assert!(read_anonymous_bytes(&node) < MAX_BYTES / 2);
+
+    let Endpoint { address, token, .. } = read_endpoint(&node);
+    let body = json!({ "query": "interview", "timeout_s": 60 }).to_string();
+    let head =
+        format!("POST /api/search HTTP/1.0\r\nHost: {address}\r\nAuthorization: Bearer {token}");
+    let request = format!("{head}\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+    let (mut connections, mut max_bytes) = (Vec::new(), 0);
+    while connections.len() < 900 && max_bytes <= MAX_BYTES {
+        let mut connection = TcpStream::connect(address).unwrap();
+        connection.write_all(request.as_bytes()).unwrap();
+        let mut status_line = [0; 12];
+        connection.read_exact(&mut status_line).unwrap();
+        assert_eq!(&status_line[9..], b"200");
+        connections.push(connection);
+        max_bytes = max_bytes.max(read_anonymous_bytes(&node));
+    }
+    let count = connections.len();
+    assert!(max_bytes <= MAX_BYTES, "known issue: open searches, {count}, take {max_bytes} bytes");
+}

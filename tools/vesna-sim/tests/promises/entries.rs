@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use rand::RngExt;
 use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use vesna_proto::wire::Channel;
 use vesna_scenario::generate::generate_links;
 use vesna_scenario::{FaultAction, HistoryEvent, Id, Link, Scenario};
@@ -207,4 +207,25 @@ fn stopped_entry_hands_over_its_client_and_passes_the_hits_on_their_way() {
         network.run_until(to_duration(6.0));
         assert!(network.node(1).protocol().is_none());
     });
+}
+
+/// The brief lets anyone search who has a path of 7 hops.
+#[test]
+#[should_panic(expected = "known issue: without an entry")]
+fn known_issue_user_without_an_online_entry_finds_nothing() {
+    let [is_found_with_entry, is_found] = [false, true].map(|is_entry_offline| {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let mut scenario = build_mesh(rng, 20, &[18, 19], 1000);
+        let entry = scenario.list_entries()[0][0];
+        scenario.entries.insert(0, vec![entry]);
+        let fault = create_fault(0.0, FaultAction::Kill, entry, 600.0);
+        scenario.actions.extend(is_entry_offline.then_some(fault));
+        scenario.actions.push(create_search(0, 30.0, 0, QUERY));
+        let mut network = start_network(rng, &scenario);
+        network.run_until(to_duration(60.0));
+        assert!(network.node(0).friends().count() >= 5, "the other friends are online");
+        Recorder::get(&network, 0).first_result_at.is_some()
+    });
+    assert!(is_found_with_entry);
+    assert!(is_found, "known issue: without an entry, no friend carries a search");
 }

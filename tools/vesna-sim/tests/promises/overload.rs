@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use vesna_proto::Tuning;
 use vesna_scenario::generate::{Burst, Peak};
-use vesna_scenario::{File, HistoryEvent, Report, Scenario};
+use vesna_scenario::{File, HistoryEvent, Report, SEARCH_TIMEOUT_S, Scenario};
 use vesna_sim::Network;
 
 use crate::recorder::{Recorder, check_routing};
@@ -191,4 +191,19 @@ fn burst_of_searches_lists_a_bounded_number_of_own_files() {
         network.run_until(to_duration(10.0));
         assert_eq!(count_results(&network), 3 * 1000 + 10 * 64 + 1000);
     });
+}
+
+/// On the reference peak with 200 nodes, one holder on 1.4 Mbit/s is asked for 458 hits a second.
+#[test]
+#[should_panic(expected = "known issue: a slow holder")]
+fn known_issue_slow_holder_misses_searches_at_the_peak() {
+    let peak = Peak { duration_s: 12.0, measure_from_s: 4.0, fetch_load: 0.0, ..Peak::default() };
+    let mut scenario = peak.generate();
+    scenario.header.duration_s += SEARCH_TIMEOUT_S;
+    let tuning = Tuning { filter_bucket_count: 4096, ..Tuning::default() };
+    let mut network = Network::new(&scenario, &tuning, 1);
+    network.run_until(to_duration(scenario.header.duration_s));
+    let recall = Report::build(&[(&scenario, &network.collect_history())]).search.reachable_recall;
+    assert!(recall.total > 500 && 2 * recall.count > recall.total, "{recall}");
+    assert!(recall.share >= Some(0.99), "known issue: a slow holder leaves a recall of {recall}");
 }

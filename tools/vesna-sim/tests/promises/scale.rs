@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rand::RngExt;
 use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use vesna_proto::{Stats, Tuning};
 use vesna_scenario::generate::{build_busy_relay, build_slow_hop};
 use vesna_scenario::{HistoryEvent, Id, Scenario};
@@ -108,4 +108,18 @@ fn slow_hop_stalls_no_fast_circuit_and_takes_no_more_memory() {
         // A twenty-fifth of a node's memory budget.
         assert!(many_bytes <= few_bytes + (1 << 20), "{few_bytes} and {many_bytes} bytes queued");
     });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a slow hop")]
+fn known_issue_fetches_behind_a_slow_hop_find_nothing() {
+    let mut scenario = build_slow_hop(CIRCUIT_COUNT);
+    // This leaves out the fast fetches.
+    scenario.actions.retain(|action| (45.0..120.0).contains(&action.at_s()));
+    let mut network = start_unrecorded_network(&mut StdRng::seed_from_u64(1), &scenario);
+    network.run_until(to_duration(120.0));
+    let history = network.collect_history();
+    assert!(history.iter().any(|event| matches!(event, HistoryEvent::Progress { .. })));
+    let count = history.iter().filter(|event| matches!(event, HistoryEvent::Failed { .. })).count();
+    assert!(count == 0, "known issue: a slow hop fails {count} of {CIRCUIT_COUNT} fetches");
 }
