@@ -57,7 +57,7 @@ pub(super) enum Command {
     /// Name the keys whose collections are marked as verified, and manage your own
     #[command(subcommand)]
     Publisher(publisher::PublisherCommand),
-    /// Search the network, and print results as they arrive
+    /// Search the network, and print the results
     Search(search::SearchArguments),
     /// Download files or collections, or resume their downloads, and print their paths
     Get(get::GetArguments),

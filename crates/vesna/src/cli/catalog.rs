@@ -33,7 +33,7 @@ pub(super) enum CatalogCommand {
     },
     /// List collections with their files, or single files, without downloading them
     Add(AddArguments),
-    /// Withdraw files; mirrors stop offering them, and delete them after 30 days
+    /// Withdraw files; each mirror hides up to 5% of its copies at a time, and deletes those after 30 days online
     Remove {
         /// The files' hashes or links
         #[arg(required = true, value_name = "HASH")]

@@ -26,7 +26,7 @@ pub(super) enum DownloadCommand {
     Resume(IdArguments),
     /// Take downloads off the list and delete their partial data; completed files are kept
     Cancel(IdArguments),
-    /// Delete the files of downloads, and every record of them
+    /// Delete downloads with their files; a downloaded collection still lists its deleted episodes
     Delete {
         #[command(flatten)]
         targets: IdArguments,

@@ -6,7 +6,7 @@ export const MIRROR = {
     "You choose a catalog, and its maintainer chooses the recordings. They may be illegal where you live. They are encrypted, but without a passphrase whoever takes this computer also has the key. The command “vesna wipe” destroys them.",
   "mirror.quota": "Disk space, GB",
   "mirror.quotaHint":
-    "100 GB is a good size. Copies are made outside peak hours, and give way when your disk fills up. Lowering the space deletes the copies that no longer fit.",
+    "100 GB is a good size. Copies are made mostly outside peak hours, and give way when your disk fills up. Lowering the space deletes the copies that no longer fit.",
   "mirror.shareDownloads": "Also pass on my own downloads",
   "mirror.agree": "I agree",
   "mirror.setUp": "Set up a mirror",
