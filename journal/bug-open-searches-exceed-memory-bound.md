@@ -1,0 +1,19 @@
+# Many open searches exceed the memory bound (open)
+
+**Found by** [the checker](history-checker.md), and again with a script that opens searches through the API and does not read them.
+
+**How it shows.** With 1,000 shared files that all match, about 370 open searches take a node's heap beyond its bound of 50.75 MB. The API's
+1,024 connections limit that. Other users cannot cause it. Two related figures stay too: 54.8 MB against 52.6 at four times the peak with 30%
+broad searches, which was not measured again, and up to 138 MB against a target of 100 when 100,000 shared files are moved at once.
+
+**Cause.** Each open search keeps its results and its connection's buffers, about 130 kB here, and only their numbers are limited.
+
+**Tried.** Lists of own files [are bounded](recall.md), and connections share one router. A common budget in bytes was not tried.
+
+**Why it stays open.** It needs a script of the owner's that runs hundreds of searches at once, and it loses nothing. A lower limit on searches
+would refuse those that the test network's flooder and overload presets issue.
+
+**Related.** The tag parser [can panic](library-index.md#the-tag-parser-can-panic) on a damaged file, which is caught. A failed allocation
+in it could not be caught. No file that causes one is known, so it has no test.
+
+**Test.** `known_issue_many_open_searches_exceed_the_memory_bound`, expected to fail.
