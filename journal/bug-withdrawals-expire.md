@@ -9,6 +9,9 @@
 **Fix.** Withdrawals, withheld contents and a removed share's options no longer expire. Deleting a download still erases its record. A
 backup has the keyed marks of all decisions that withhold a file, with their key, and none that offers one.
 
+**Relatives.** A restored withdrawal may have been undone after the backup. The custodian then withholds the file and keeps it, which
+`withdrawal_from_an_old_backup_hides_a_deposited_file_and_does_not_delete_it` checks.
+
 **Cost.** Whoever opens the data directory or a backup can test it against a file that they know, at any later time. A backup grows by about
 200 bytes for each withdrawn file, so the limits of an import were raised.
 

@@ -77,3 +77,19 @@ test("the chosen language is remembered after a restart", async () => {
   await vera.start();
   assert.equal(await (await openPage(vera)).locator(".shell h1").innerText(), "Поиск");
 });
+
+test("a signature below a stable link does not join its title", async () => {
+  const { path } = (await boris.sendRequest("GET", "shares")).shares[0];
+  const request = { path, title: "Svoboda", sign: true };
+  const { stable_link: link } = await boris.sendRequest("POST", "collections/create", request);
+  const page = await openPage(anna);
+  await page.context().grantPermissions(["clipboard-read", "clipboard-write"]);
+  const input = page.getByRole("searchbox");
+  await input.focus();
+  const message = `${link}\n\nSent from my iPhone`;
+  await page.evaluate((text) => navigator.clipboard.writeText(text), message);
+  await input.press("Control+V");
+  const response = page.waitForResponse("**/api/collections/show");
+  await input.press("Enter");
+  assert.equal((await (await response).json()).title, "Svoboda");
+});

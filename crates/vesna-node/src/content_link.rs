@@ -88,7 +88,7 @@ impl Link {
     ///
     /// A text of only words gives none. One with a damaged link or an invite is an error.
     pub fn find_all(text: &str) -> Result<Vec<Self>, LinkError> {
-        let text = text.replace(is_invisible, "");
+        let text = text.replace(is_invisible, "").replace('\u{2028}', "\n");
         let mut links = find_prefixed_links(&text)?;
         if links.is_empty() {
             links = find_bare_hashes(&text);

@@ -1,9 +1,11 @@
 # shellcheck shell=bash
 # Shares on exFAT, which ignores letter case, and numbers its inodes anew at each mount.
+# A share on a disk that returns under another device number.
 # Needs mkfs.exfat and mount.exfat-fuse.
 
 tests+=(exclusion_in_another_letter_case_applies remount_withdraws_no_other_file
-    remount_swaps_no_names edited_and_moved_file_is_withheld_without_exact_identifiers)
+    remount_swaps_no_names edited_and_moved_file_is_withheld_without_exact_identifiers
+    deleted_file_is_purged_under_another_device_number)
 
 # Usage: start_on_exfat NAME. Starts the node NAME, and mounts a new disk at NAME-disk.
 start_on_exfat() {
@@ -83,4 +85,26 @@ test_edited_and_moved_file_is_withheld_without_exact_identifiers() {
     run_quietly retagged share add retagged-disk
     expect_offered_names retagged song.mp3
     stop_on_exfat retagged
+}
+
+is_name_purged() { run_quietly "$1" share add "$1-disk" && ! grep -qaF "$2" "$1/data/index.vesna"; }
+
+test_deleted_file_is_purged_under_another_device_number() {
+    mount_image replugged-disk 16M
+    for name in news Petrov; do echo "$name" >"replugged-disk/$name.mp3"; done
+    run_quietly replugged init --listen 127.0.0.1:0
+    start_node replugged
+    run_quietly replugged share add replugged-disk
+    kill_node replugged
+    rm replugged-disk/Petrov.mp3
+    # While the image is mounted, its copy gets another loop device.
+    sync --file-system replugged-disk
+    cp replugged-disk.image replugged-copy.image
+    mount -o loop replugged-copy.image replugged-disk
+    start_node replugged
+    run_quietly replugged share add replugged-disk
+    has_share_field replugged '"is_missing":false' || fail "the share is called missing"
+    wait_until is_name_purged replugged Petrov
+    kill_node replugged
+    umount replugged-disk && umount replugged-disk
 }

@@ -24,6 +24,9 @@ pub struct EditionListing {
     pub serial: u64,
     /// Whether it is the newest edition.
     pub edition_status: EditionStatus,
+    /// Whether `publisher` is absent only because the lookup of `stable_link` has failed.
+    #[serde(default)]
+    pub is_unchecked: bool,
     /// Whether the user follows `stable_link`.
     pub is_followed: bool,
     /// The files, the newest first, and then those that a followed link has retracted.
@@ -109,6 +112,12 @@ impl EditionListing {
         Some(listing.add_edition(library, resolution, edition.key, edition.serial))
     }
 
+    /// Removes the publisher's mark unless `is_checked`.
+    pub(crate) fn apply_check(mut self, is_checked: bool) -> Self {
+        self.is_unchecked = self.publisher.take_if(|_| !is_checked).is_some();
+        self
+    }
+
     fn new(title: &str, hash: ContentHash, files: Vec<ListedFile>) -> Self {
         Self {
             title: title.to_owned(),
@@ -118,6 +127,7 @@ impl EditionListing {
             publisher: None,
             serial: 0,
             edition_status: EditionStatus::Current,
+            is_unchecked: false,
             is_followed: false,
             files,
         }

@@ -25,6 +25,8 @@ pub struct FetchedCollection {
     pub collection: Collection,
     /// If the collection is signed, the announcements of its link. Its edition may be a newer one.
     pub resolution: Option<Resolution>,
+    /// Whether the lookup of its link has succeeded, if it is signed.
+    pub is_checked: bool,
 }
 
 impl Handle {
@@ -54,19 +56,21 @@ impl Handle {
     /// Fetches the collection that `link` names into memory, and resolves its stable link.
     pub fn fetch_collection(&self, link: Link) -> Reply<FetchedCollection> {
         self.run_procedure(|handle| {
-            let (hash, mut resolution) = match link {
+            let (hash, mut resolved) = match link {
                 Link::Content(link) => (link.hash, None),
                 Link::Stable(link) => {
                     let resolved = handle.resolve_link(link).wait()?;
-                    (resolved.require_collection()?.hash, Some(resolved.resolution))
+                    (resolved.require_collection()?.hash, Some(resolved))
                 }
             };
             let content = handle.fetch_content(hash).wait()?;
             let collection = parse_collection(&content)?;
-            if let Some(link) = collection.to_stable_link().filter(|_| resolution.is_none()) {
-                resolution = Some(handle.resolve_link(link).wait()?.resolution);
+            if let Some(link) = collection.to_stable_link().filter(|_| resolved.is_none()) {
+                resolved = Some(handle.resolve_link(link).wait()?);
             }
-            Ok(FetchedCollection { hash, content, collection, resolution })
+            let is_checked = resolved.as_ref().is_none_or(|resolved| resolved.is_online);
+            let resolution = resolved.map(|resolved| resolved.resolution);
+            Ok(FetchedCollection { hash, content, collection, resolution, is_checked })
         })
     }
 
@@ -77,14 +81,15 @@ impl Handle {
                 && handle.is_followed(link)?
             {
                 let result = handle.poll_follow(link);
+                let is_checked = !result.as_ref().is_err_and(is_offline);
                 return match (result, handle.get_followed_listing(link.clone()).wait()) {
                     (Err(error), listing) if listing.is_err() || !is_unreachable(&error) => {
                         Err(error)
                     }
-                    (_, listing) => listing,
+                    (_, listing) => Ok(listing?.apply_check(is_checked)),
                 };
             }
-            let FetchedCollection { hash, collection, resolution, .. } =
+            let FetchedCollection { hash, collection, resolution, is_checked, .. } =
                 handle.fetch_collection(link).wait()?;
             let newest = (resolution.as_ref().and_then(|resolution| resolution.edition.as_ref()))
                 .filter(|edition| {
@@ -96,7 +101,9 @@ impl Handle {
                 });
             (handle.query_library(move |library| {
                 let fetched = (hash, &collection);
-                Ok(EditionListing::from_collection(library, fetched, resolution, newest.as_ref()))
+                let listing =
+                    EditionListing::from_collection(library, fetched, resolution, newest.as_ref());
+                Ok(listing.apply_check(is_checked))
             }))
             .wait()
         })
@@ -145,9 +152,13 @@ impl Handle {
                 Vec::from_iter(handle.select_follows(link.as_ref())?.into_iter().map(start_poll));
             for result in Vec::from_iter(polls.into_iter().map(Reply::wait)) {
                 // The states show the other failures: an old check, or a revocation.
-                result.or_else(
-                    |error| if error.kind == ErrorKind::Io { Err(error) } else { Ok(()) },
-                )?;
+                result.or_else(|error| {
+                    if error.kind == ErrorKind::Io || is_offline(&error) {
+                        Err(error)
+                    } else {
+                        Ok(())
+                    }
+                })?;
             }
             handle.query_library(|library| Ok(library.save_resolutions()?)).wait()?;
             handle.select_follows(link.as_ref())
@@ -167,6 +178,9 @@ impl Handle {
     /// Resolves the followed `link`, and stores its list of files if there is a new edition.
     fn poll_follow(&self, link: &StableLink) -> Result<(), Error> {
         let resolved = self.resolve_link(link.clone()).wait()?;
+        if !resolved.is_online && resolved.resolution.find_revoked_key().is_none() {
+            return Err(EditionError::EditionOffline.into());
+        }
         let (edition, link) = (resolved.require_collection()?.clone(), link.clone());
         let follow = self.query_library(move |library| Ok(library.find_follow(&link))).wait()?;
         let collection = match follow {
@@ -219,6 +233,11 @@ impl Handle {
 
 fn parse_collection(content: &[u8]) -> Result<Collection, Error> {
     Ok(Collection::parse(content).map_err(vesna_store::Error::from)?)
+}
+
+/// Returns whether `error` says that a lookup has failed for lack of an entry.
+fn is_offline(error: &Error) -> bool {
+    error.reason == Error::from(EditionError::EditionOffline).reason
 }
 
 /// Returns whether `error` says only that no holder has answered.

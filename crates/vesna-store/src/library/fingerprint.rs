@@ -44,7 +44,7 @@ pub(super) enum Subject<'a> {
     Share(&'a Path),
     /// See [`Stamp::file_id`].
     FileId(u64),
-    /// See [`Stamp::file_id_hint`].
+    /// An identifier that only suggests a restriction: see [`Stamp::file_id_hint`].
     FileIdHint(u64),
     /// The [`Stamp::file_id`] of a file that was withdrawn, by itself or with its directory. It
     /// restricts each later content of that file, wherever that is found.
@@ -63,6 +63,11 @@ impl<'a> Subject<'a> {
     /// Returns the subject by which a later content of the withdrawn file with `stamp` is recognized.
     pub(super) fn from_withdrawn_file(stamp: Stamp) -> Option<Self> {
         stamp.file_id().map(Self::WithdrawnFileId).or(stamp.file_id_hint().map(Self::FileIdHint))
+    }
+
+    /// Returns the subject that makes the unread file with `stamp` wait for a review.
+    pub(super) fn from_suspected_file(stamp: Stamp) -> Option<Self> {
+        stamp.file_id().or(stamp.file_id_hint()).map(Self::FileIdHint)
     }
 
     /// Returns the subjects that identify a file or a directory whatever its content.

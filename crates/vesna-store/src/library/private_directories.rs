@@ -76,13 +76,15 @@ impl<'a> PrivateDirectories<'a> {
     }
 
     /// Returns the restriction of the file that the new one at `path` with `stamp` may be an edit
-    /// of, or whose directory it may be in, on a file system without exact identifiers.
+    /// of, or whose directory it may be in, where no exact identifier shows that.
     pub(super) fn find_by_hint(&self, path: &Path, stamp: Stamp) -> Option<DecisionId> {
         let find_restriction = |stamp: Stamp| {
             self.restrictions.find_restrictions(Subject::FileIdHint(stamp.file_id_hint()?)).pop()
         };
-        stamp.file_id_hint()?;
-        find_restriction(stamp).or_else(|| {
+        let suspected = Subject::from_suspected_file(stamp);
+        let review_id = self.restrictions.find_ids(Verdict::Unreviewed, suspected).pop_first();
+        review_id.or_else(|| find_restriction(stamp)).or_else(|| {
+            stamp.file_id_hint()?;
             self.policy.has_withdrawals().then_some(())?;
             let mut namesakes =
                 self.restrictions.find_ids(Verdict::Withdrawn, [Subject::Name(path)]).into_iter();

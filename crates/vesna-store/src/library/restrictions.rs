@@ -308,6 +308,18 @@ impl Restrictions {
             .collect()
     }
 
+    /// Returns the withdrawals of single files that the last scan has found.
+    pub(super) fn list_tracked_withdrawals(&self) -> BTreeSet<DecisionId> {
+        let list_ids = |is_match: fn(Fingerprint) -> bool| -> BTreeSet<DecisionId> {
+            self.marks.iter().filter(|mark| is_match(mark.0)).map(|mark| mark.1).collect()
+        };
+        let mut ids = &list_ids(Fingerprint::is_file_id) - &list_ids(Fingerprint::is_member);
+        ids.retain(|id| {
+            self.decisions.get(id).is_some_and(|found| found.verdict == Verdict::Withdrawn)
+        });
+        ids
+    }
+
     /// Returns why the file of `entry` is not offered by name even if a share takes its path.
     pub(super) fn find_reason(&self, entry: &Entry) -> Option<OmissionReason> {
         let decisions = self.find_decisions(Subject::Content(entry.hash()));

@@ -46,6 +46,10 @@ pub(super) struct Scan<'a> {
     unreadable_paths: Vec<PathBuf>,
     /// Entries with a new path or directory depth, whose terms must be derived again.
     redescribed: Vec<Entry>,
+    /// The unchanged entries whose disks have other device numbers now, with their new stamps.
+    renumbered: Vec<(FileId, Stamp)>,
+    /// The old and the new number of each disk on which a known file was found under another.
+    device_changes: HashSet<(u64, u64)>,
     pub(super) jobs: Vec<Job>,
     /// One element for each share.
     pub(super) reports: Vec<ShareReport>,
@@ -67,6 +71,8 @@ impl<'a> Scan<'a> {
             is_seen: vec![false; index.table.read().next_id() as usize],
             unreadable_paths: Vec::new(),
             redescribed: Vec::new(),
+            renumbered: Vec::new(),
+            device_changes: HashSet::new(),
             jobs: Vec::new(),
             reports: vec![ShareReport::default(); policy.shares().len()],
             withdrawals: Vec::new(),
@@ -85,6 +91,13 @@ impl<'a> Scan<'a> {
         scan.visit_downloads();
         scan.match_jobs_with_entries();
         scan.apply_deletions();
+        // A scan that was cancelled before this has left the old numbers for the next.
+        for (id, stamp) in std::mem::take(&mut scan.renumbered) {
+            let mut table = index.table.write();
+            if table.get(id).is_some_and(|slot| slot.entry.stamp.state() == stamp.state()) {
+                table.update(id, |slot| slot.entry.stamp = stamp);
+            }
+        }
         // Freeing the old entries first keeps a move of the whole library from doubling its memory.
         index.table.write().compact();
         index.commit(scan.redescribed.drain(..).map(Record::from_entry));
@@ -169,10 +182,13 @@ impl<'a> Scan<'a> {
                 self.redescribed.push(Entry { directory_depth, stamp, ..slot.entry.clone() });
             }
         }
-        if slot.state == State::Missing || slot.entry.stamp.device != stamp.device {
-            RwLockUpgradableReadGuard::upgrade(table).update(id, |slot| {
-                (slot.state, slot.entry.stamp) = (State::Present, stamp);
-            });
+        if slot.entry.stamp.device != stamp.device {
+            self.device_changes.insert((slot.entry.stamp.device, stamp.device));
+            self.renumbered.push((id, stamp));
+        }
+        if slot.state == State::Missing {
+            RwLockUpgradableReadGuard::upgrade(table)
+                .update(id, |slot| slot.state = State::Present);
         }
     }
 
@@ -224,7 +240,11 @@ impl<'a> Scan<'a> {
                 return Some(root.clone());
             }
         }
-        find_absent_mount_point(path, entry.stamp.device).map(Path::to_owned)
+        let mount_point = find_absent_mount_point(path, entry.stamp.device)?;
+        let is_renumbered = |&(old_device, device): &(u64, u64)| {
+            old_device == entry.stamp.device && find_absent_mount_point(path, device).is_none()
+        };
+        (!self.device_changes.iter().any(is_renumbered)).then(|| mount_point.to_owned())
     }
 
     /// Returns copies of the entries that were not found unchanged.

@@ -87,6 +87,7 @@ impl Library {
                 withdrawal.update_marks(policy, &mut draft.restrictions, &mut scan.jobs);
             }
             self.withdraw_successors(policy, scan, &mut draft.restrictions);
+            suspect_replacements(scan, &mut draft.restrictions);
             self.mark_private_parents(scan, &mut draft.restrictions);
             self.require_reviews(policy, &mut scan.jobs, &mut draft.restrictions);
             let seen = self.list_seen_fingerprints(policy, scan, &draft.restrictions);
@@ -209,7 +210,7 @@ impl Library {
         let unread_files = scan.jobs.iter().flat_map(|&Job { stamp, .. }| {
             let subjects = [Subject::State(stamp), Subject::Size(stamp.size)];
             (subjects.into_iter().chain(stamp.file_id().map(Subject::FileId)))
-                .chain(stamp.file_id_hint().map(Subject::FileIdHint))
+                .chain(Subject::from_suspected_file(stamp))
         });
         let contents = self.index.iter_entries().map(|entry| Subject::Content(entry.hash()));
         (shares.chain(withdrawals).chain(unread_files).chain(contents))
@@ -217,5 +218,28 @@ impl Library {
             .chain(restrictions.list_downloads().into_iter().map(|(_, record)| record.content))
             .filter(|&fingerprint| restrictions.is_marked(fingerprint))
             .collect()
+    }
+}
+
+/// Makes the new files wait for a review that have appeared in a directory since the last scan, if
+/// a withdrawn file has vanished from it meanwhile. An editor may have saved that under a new name.
+fn suspect_replacements(scan: &Scan<'_>, restrictions: &mut Restrictions) {
+    let new_jobs = scan.jobs.iter().filter(|job| job.is_new_content && job.share_index.is_some());
+    if new_jobs.clone().next().is_none() {
+        return;
+    }
+    let mut vanished_ids = restrictions.list_tracked_withdrawals();
+    for Withdrawal { path, .. } in &scan.withdrawals {
+        let found_ids = restrictions.find_ids(Verdict::Withdrawn, [Subject::from_path(path)]);
+        vanished_ids.retain(|id| !found_ids.contains(id));
+    }
+    for job in new_jobs.filter(|_| !vanished_ids.is_empty()) {
+        let ids = restrictions.find_ids(Verdict::Withdrawn, read_parent_id(job.path()));
+        if !ids.is_disjoint(&vanished_ids)
+            && let Some(subject) = Subject::from_suspected_file(job.stamp)
+        {
+            let id = restrictions.get_or_create_review();
+            restrictions.add_mark(id, subject);
+        }
     }
 }

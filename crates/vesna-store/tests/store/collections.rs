@@ -210,3 +210,24 @@ fn collection_spares_only_the_files_in_its_directory_the_quiet_period() {
     let is_offered = fixture.library().has_file(&copy.info.hash);
     assert!(!is_offered || started_at.elapsed() >= Duration::from_secs(10));
 }
+
+#[test]
+#[should_panic(expected = "known issue: an edition from a restored disk image loses")]
+fn known_issue_disk_image_is_restored_on_the_day_of_later_editions() {
+    let sign_edition = |fixture: &Fixture, name: &str| {
+        fixture.library().set_clock(|| UNIX_EPOCH + Duration::from_secs(1_800_000_000));
+        fixture.write_recording(&format!("share/Автор/Книга/{name}.ogg"), 10);
+        create_collection(fixture, true).unwrap().claim.serial
+    };
+    let fixture = share_series();
+    sign_edition(&fixture, "first");
+    let paths =
+        ["data/publishers.vesna", "data/collections.vesna"].map(|path| fixture.get_path(path));
+    let image = paths.map(|path| (fs::read(&path).unwrap(), path));
+    sign_edition(&fixture, "second");
+    let lost_serial = sign_edition(&fixture, "third");
+    let fixture = fixture
+        .restart(|_| image.iter().for_each(|(content, path)| fs::write(path, content).unwrap()));
+    let serial = sign_edition(&fixture, "fourth");
+    assert!(serial > lost_serial, "known issue: an edition from a restored disk image loses");
+}

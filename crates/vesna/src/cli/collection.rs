@@ -119,6 +119,7 @@ fn show_collection(client: &Client, link: String, format: Format) -> Result<()> 
             "Signed with a revoked key, so anyone may have made it".into()
         }
         (EditionStatus::Superseded, ..) => "Superseded by a newer edition".into(),
+        _ if listing.is_unchecked => "Not verified, since the link could not be looked up".into(),
         (_, Some(name), _) => format!("Verified, signed by {name}"),
         (_, None, Some(_)) => "Signed by an unknown key".into(),
         (_, None, None) => "Not signed".to_owned(),
@@ -149,7 +150,7 @@ fn describe_collection(OwnCollection { title, claim, state, .. }: &OwnCollection
     let state = match state {
         CollectionState::Offered => "",
         CollectionState::Incomplete => "; it lists a file that is gone or renamed: create it again",
-        CollectionState::Suspended => "; not offered while its files are unavailable",
+        CollectionState::Suspended => "; not offered while its files are unavailable or not shared",
         CollectionState::Outdated => {
             "; not offered, since it named a withdrawn file: create it again"
         }

@@ -5,7 +5,7 @@ mod preview;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::{Args, Subcommand};
 use serde::Serialize;
 use ureq::http::Method;
@@ -32,8 +32,8 @@ const METADATA_NOTICE: &str = "Others get the files' names, the directory names 
 
 const WITHDRAWAL_NOTICE: &str = "Your custodian serves its copies until you are both online, and \
     then deletes them. `vesna deposit status` shows what it still has.";
-const UNSAVED_NOTICE: &str = "Warning: this could not be stored in the data directory, so a restart \
-    would undo it. Make room on that disk; the running node then stores it by itself.";
+const UNSAVED_ERROR: &str = "the withdrawal could not be stored in the data directory, so a restart \
+    would undo it; make room on that disk, and the running node stores it by itself";
 
 #[derive(Subcommand)]
 pub(super) enum ShareCommand {
@@ -225,9 +225,6 @@ fn remove_share(client: &Client, path: &Path, format: Format) -> Result<()> {
             "Also stopped offering {files} with the same content, which `vesna share omitted` lists."
         ));
     }
-    if !removal.is_saved {
-        print_notice(UNSAVED_NOTICE);
-    }
     if removal.copy_count > 0 {
         let files = format_count(removal.copy_count, "file");
         print_notice(format_args!("Others can still get the same content from {files}:"));
@@ -236,7 +233,9 @@ fn remove_share(client: &Client, path: &Path, format: Format) -> Result<()> {
             .iter()
             .for_each(|copy| print_notice(format_args!("  {}", copy.path.display())));
     }
-    super::deposit::print_custodian_notice(client, WITHDRAWAL_NOTICE)
+    super::deposit::print_custodian_notice(client, WITHDRAWAL_NOTICE)?;
+    ensure!(removal.is_saved, UNSAVED_ERROR);
+    Ok(())
 }
 
 fn list_shares(client: &Client, format: Format) -> Result<()> {

@@ -94,3 +94,37 @@ fn redirect_erases_no_key_whose_export_has_failed() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("cannot write"), "{output:?}");
     node.expect_failure(&["publisher", "redirect"], "publisher export");
 }
+
+#[test]
+#[should_panic(
+    expected = "known issue: a link to a held file is not fetched, which shows possession"
+)]
+fn known_issue_author_of_a_link_learns_that_the_node_holds_the_file() {
+    let [listener, mut author] = start_line();
+    let hash = listener.share_file("held.mp3", b"held");
+    author.stop_process();
+    listener.expect_success(&["get", &hash, "--output", "copy.mp3"]);
+    let is_copied = listener.resolve_path("copy.mp3").exists();
+    assert!(
+        !is_copied,
+        "known issue: a link to a held file is not fetched, which shows possession"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an unsigned update shows that the earlier one was opened")]
+fn known_issue_author_of_an_unsigned_update_learns_that_the_earlier_one_was_opened() {
+    let [listener, author] = &start_line();
+    let fetch_update = |name: &str| {
+        author.share_file(name, name.as_bytes());
+        let link = author.expect_success(&["collection", "create", "radio", "--title", "List"]);
+        listener.query_json(&["get", link.trim()]).remove(0)
+    };
+    let first_path = fetch_update("1.mp3")["path"].take();
+    // The update takes over the first file, so its author sees no request for that.
+    let is_taken_over = fetch_update("2.mp3")["path"] == first_path;
+    assert!(
+        !is_taken_over,
+        "known issue: an unsigned update shows that the earlier one was opened"
+    );
+}

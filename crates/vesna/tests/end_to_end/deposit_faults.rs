@@ -205,7 +205,8 @@ fn withdrawal_works_while_neither_side_can_write() {
     publisher.share_file("Эфир 3.mp3", b"third");
     wait_for_deposit(publisher, "disk_error", [1, 1, 1, 0]);
     publisher.set_writes_failing(true);
-    publisher.expect_success(&["share", "remove", "radio/Эфир 1.mp3"]);
+    let removal = publisher.build_command(&["share", "remove", "radio/Эфир 1.mp3"]).output();
+    assert_eq!(removal.unwrap().status.code(), Some(1), "the withdrawal is not stored");
     wait_until(|| get_status(custodian)["stored"][0]["file_count"] == 1);
     nodes.iter().for_each(|node| node.set_writes_failing(false));
     wait_for_deposit(publisher, "complete", [0, 2, 0, 0]);

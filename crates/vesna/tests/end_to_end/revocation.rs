@@ -151,3 +151,27 @@ fn restored_node_knows_the_revocations_that_it_has_learned_and_offers_those_that
     }
     assert!(restored_colleague.search_first_line(&["revocation"]).contains("vesna-revocation"));
 }
+
+#[test]
+fn failed_lookup_verifies_no_listing_and_refreshes_no_follow() {
+    let node = TestNode::start();
+    let link = get_stable_link(&publish_episode(&node, "1.mp3"));
+    node.expect_success(&["publisher", "add", "Архив", &link]);
+    let output = node.build_command(&["collection", "show", &link]).output().unwrap();
+    let notices = String::from_utf8(output.stderr).unwrap();
+    assert!(notices.starts_with("Not verified"), "{notices}");
+    node.expect_success(&["follow", "add", &link]);
+    node.expect_failure(&["follow", "refresh"], "no entry friend is online");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a search marks a revoked edition as verified")]
+fn known_issue_search_does_not_look_for_a_revocation() {
+    let [seized, listener, colleague] = &start_line();
+    let link = get_stable_link(&publish_episode(seized, "1.mp3"));
+    listener.expect_success(&["publisher", "add", "Архив", &link]);
+    publish_revocation(seized, colleague);
+    let line = listener.search_first_line(&["эфир", "collection", "--json"]);
+    let is_verified = serde_json::from_str::<Value>(&line).unwrap()["publisher"] == "Архив";
+    assert!(!is_verified, "known issue: a search marks a revoked edition as verified");
+}

@@ -4,7 +4,8 @@ use std::fs;
 use std::io::Write;
 
 use crate::backup::{export_to_new_home, import_and_run};
-use crate::harness::{TestNode, generate_content};
+use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit};
+use crate::harness::{TestNode, generate_content, start_line, wait_until};
 use crate::privacy::{TAGGED_MP3, list_public_names};
 
 /// Starts a node that offers `radio/public/song.mp3`, and has withdrawn `path`, which is or holds
@@ -112,6 +113,30 @@ fn restored_node_offers_nothing_that_was_left_out() {
 }
 
 #[test]
+fn withdrawal_from_an_old_backup_hides_a_deposited_file_and_does_not_delete_it() {
+    let [mut publisher, custodian, stranger] = start_line();
+    publisher.share_file("Эфир 1.mp3", b"first");
+    publisher.share_file("Эфир 2.mp3", b"second");
+    publisher.expect_success(&["share", "remove", "radio/Эфир 2.mp3"]);
+    start_deposit(&publisher, &custodian);
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
+    // A stop saves the custodian's address.
+    publisher.stop_process();
+    let mut restored = export_to_new_home(&publisher);
+    publisher.run(&[]);
+    publisher.expect_success(&["share", "add", "radio/Эфир 2.mp3"]);
+    wait_for_deposit(&publisher, "complete", [0, 1, 1, 0]);
+    publisher.expect_success(&["deposit", "release"]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
+    publisher.stop_process();
+
+    import_and_run(&mut restored);
+    restored.expect_success(&["friend", "restore", "next"]);
+    wait_until(|| search_names(&stranger) == ["Эфир 1.mp3"]);
+    assert_eq!(get_status(&custodian)["stored"][0]["file_count"], 2, "the only copy is deleted");
+}
+
+#[test]
 fn preview_leaves_out_the_copy_of_an_excluded_file() {
     for path in ["radio/private", "radio/private/memo.mp3"] {
         let node = TestNode::start();
@@ -137,7 +162,7 @@ fn command_that_cannot_store_its_change_fails() {
     node.set_writes_failing(true);
     let other_link = format!("{link}2");
     let key = edition["publisher_key"].as_str().unwrap();
-    let commands: [&[&str]; 9] = [
+    let commands: [&[&str]; 11] = [
         &["share", "add", "other"],
         &["share", "add", "radio/private"],
         &["collection", "create", "radio", "--title", "Radio"],
@@ -147,11 +172,14 @@ fn command_that_cannot_store_its_change_fails() {
         &["publisher", "remove", "Own"],
         &["publisher", "redirect", key],
         &["publisher", "revoke", "--yes"],
+        &["share", "remove", "radio/public/song.mp3"],
+        &["share", "remove", "radio"],
     ];
     for command in commands {
         let status = node.build_command(command).output().unwrap().status;
         assert_eq!(status.code(), Some(1), "{command:?}");
     }
+    assert_eq!(list_public_names(&node), [""; 0]);
 }
 
 #[test]
@@ -172,4 +200,64 @@ fn share_that_cannot_be_stored_does_not_forget_its_hidden_directory_names() {
     assert_eq!(share_and_list(&node, &[]), ["Anna/song.mp3"]);
     node.expect_success(&["share", "remove", "radio"]);
     assert_eq!(share_and_list(&node, &[]), ["Anna/song.mp3"]);
+}
+
+#[test]
+fn withdrawn_file_that_is_saved_anew_under_another_name_needs_a_review() {
+    let mut node = start_with_withdrawal("radio/private/witness.mp3");
+    node.write_file("radio/public/memo.mp3", b"memo");
+    node.expect_success(&["share", "add", "radio", "--exclude", "radio/public/memo.mp3"]);
+    node.stop_process();
+    node.write_file("radio/public/Anna - Memo.mp3", b"tagged memo");
+    node.write_file("radio/new.mp3", b"new");
+    fs::remove_file(node.resolve_path("radio/public/memo.mp3")).unwrap();
+    node.run(&[]);
+    node.wait_for_indexing();
+    assert_eq!(share_and_list(&node, &[]), ["/new.mp3", "public/song.mp3"]);
+
+    node.write_file("radio/public/later.mp3", b"later");
+    node.expect_success(&["share", "accept", "radio/public/Anna - Memo.mp3"]);
+    assert_eq!(share_and_list(&node, &[]).len(), 4);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a copy that was edited outside the shares is offered")]
+fn known_issue_copy_of_a_withdrawn_file_is_edited_outside_the_shares() {
+    let node = start_with_withdrawal("radio/private");
+    node.write_file("desk.mp3", &node.read_file("radio/private/witness.mp3"));
+    append_tag(&node, "desk.mp3");
+    rename_path(&node, "desk.mp3", "radio/public/copy.mp3");
+    let is_offered = share_and_list(&node, &[]).len() > 1;
+    assert!(!is_offered, "known issue: a copy that was edited outside the shares is offered");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a new file beside a withdrawn copy is offered")]
+fn known_issue_withdrawn_directory_is_copied_into_one_that_offers_files() {
+    let node = start_with_withdrawal("radio/private");
+    node.write_file("radio/public/witness.mp3", &node.read_file("radio/private/witness.mp3"));
+    node.write_file("radio/public/second witness.mp3", b"never seen in the withdrawn directory");
+    let is_offered = share_and_list(&node, &[]).len() > 1;
+    assert!(!is_offered, "known issue: a new file beside a withdrawn copy is offered");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a new file of an unknown format is offered unreviewed")]
+fn known_issue_new_file_has_metadata_in_an_unknown_format() {
+    let node = start_with_withdrawal("radio/private");
+    node.write_file("radio/public/new.amr", b"recorded at +55.7558+037.6173");
+    let is_offered = share_and_list(&node, &[]).len() > 1;
+    assert!(!is_offered, "known issue: a new file of an unknown format is offered unreviewed");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a partly copied file is offered")]
+fn known_issue_share_is_added_during_a_copy_from_another_machine() {
+    let node = TestNode::start();
+    // The node cannot see that a remote writer has the file open. Its time shows recent writing.
+    node.write_file("radio/episode.mp3", b"first half");
+    let file = fs::File::options().write(true).open(node.resolve_path("radio/episode.mp3"));
+    let future = std::time::SystemTime::now() + crate::harness::WAIT_TIMEOUT;
+    file.unwrap().set_modified(future).unwrap();
+    assert!(share_and_list(&node, &[]).is_empty(), "known issue: a partly copied file is offered");
 }

@@ -44,6 +44,7 @@ const LIST_TIMEOUT_MS = 3000;
  * @property {string | null} publisher_key
  * @property {string | null} publisher
  * @property {"current" | "superseded" | "revoked"} edition_status
+ * @property {boolean} is_unchecked
  * @property {boolean} is_followed
  * @property {ListedFile[]} files
  */
@@ -137,10 +138,13 @@ class EditionPanel {
 
     const isCurrent = edition_status === "current";
     const listed = files.filter((file) => !isCurrent || !file.is_retracted);
+    const signature = publisher_key ? "search.unknownKey" : "search.unsigned";
     const facts = [
       translate("library.files", { count: listed.length }),
       formatSize(listed.reduce((sum, { size }) => sum + size, 0)),
-      isCurrent && !publisher && translate(publisher_key ? "search.unknownKey" : "search.unsigned"),
+      isCurrent &&
+        !publisher &&
+        translate(listing.is_unchecked ? "downloads.unchecked" : signature),
     ];
     const notice = !isCurrent && createNotice(translate(`edition.${edition_status}`));
     if (notice && link && edition_status === "superseded") {

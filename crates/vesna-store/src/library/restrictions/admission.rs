@@ -58,9 +58,7 @@ impl Restrictions {
             && self.find_reason(entry) == Some(OmissionReason::Unreviewed)
             && self.find_ids(Verdict::Unreviewed, [content]).is_empty()
         {
-            let id = (self.decisions.iter())
-                .find_map(|(&id, decision)| (decision.verdict == Verdict::Unreviewed).then_some(id))
-                .unwrap_or_else(|| self.create_decision(Verdict::Unreviewed));
+            let id = self.get_or_create_review();
             self.add_mark(id, content);
             self.add_mark(id, Subject::Size(entry.stamp.size));
         }
@@ -148,6 +146,13 @@ impl Restrictions {
         for id in self.find_ids(Verdict::Unreviewed, [Subject::UnreviewedContent(hash)]) {
             self.remove_mark(id, Subject::UnreviewedContent(hash));
         }
+    }
+
+    /// Returns the decision with [`Verdict::Unreviewed`].
+    pub(in crate::library) fn get_or_create_review(&mut self) -> DecisionId {
+        (self.decisions.iter())
+            .find_map(|(&id, decision)| (decision.verdict == Verdict::Unreviewed).then_some(id))
+            .unwrap_or_else(|| self.create_decision(Verdict::Unreviewed))
     }
 
     fn get_or_create_acceptance(&mut self) -> DecisionId {

@@ -57,6 +57,7 @@ impl Scan<'_> {
             drop(table);
             job.is_new_content = false;
             if old.path == job.path {
+                self.device_changes.insert((old.stamp.device, job.stamp.device));
                 kept_paths.insert(old.path);
                 return true;
             }
