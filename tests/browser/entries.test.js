@@ -51,6 +51,18 @@ test("the safety dialog calls only the active entry the carrier", async () => {
   await page.close();
 });
 
+test("closing the question about the entry leaves a fallback entry one", async () => {
+  const page = await openPage(node);
+  await openView(page, "friends");
+  await clickButton(findRow(page, "Vera"), "Compare the safety number");
+  await clickButton(page, "The numbers match");
+  await page.getByText("May Vera know what you listen to and share?").waitFor();
+  await page.keyboard.press("Escape");
+  const { entries } = await node.sendRequest("GET", "entries");
+  assert.ok(entries.every((entry) => entry.is_fallback_entry));
+  await page.close();
+});
+
 test("every view warns of an unverified entry until its number is confirmed", async () => {
   const page = await openPage(node);
   await page.getByText("with your entry: Boris, Vera.").waitFor();

@@ -492,6 +492,73 @@ def test_proxy_redials_while_another_address_does_not_answer(network: Network) -
     wait_for_link(anna, vera)
 
 
+def wait_for_mapping(host: Host) -> None:
+    wait_until(lambda: host.get_status()["port_mapping"]["state"] != "pending", "UPnP has ended")
+    assert host.get_status()["port_mapping"]["state"] == "mapped"
+
+
+def test_port_mapping_is_not_published_once_a_vpn_has_the_default_route(network: Network) -> None:
+    anna = network.add_home_host("anna")
+    anna.router.start_upnp_mock()
+    anna.start(port_mapping=True)
+    wait_for_mapping(anna)
+    [invite] = anna.query_json("friend", "invite", "boris")
+    assert f"{anna.router.public_ip}:{PORT}" in invite["addresses"]
+    anna.configure(
+        "tuntap add vpn0 mode tun",
+        "link set vpn0 up",
+        "address add 10.8.0.2/24 dev vpn0",
+        "route replace default dev vpn0",
+    )
+    [invite] = anna.query_json("friend", "invite", "vera")
+    assert invite["addresses"] == [f"10.8.0.2:{PORT}"]
+
+
+def test_port_mapping_ignores_the_http_proxy(network: Network) -> None:
+    anna = network.add_home_host("anna")
+    anna.router.start_upnp_mock()
+    anna.environment = ["http_proxy=http://127.0.0.1:3128", "no_proxy=localhost"]
+    anna.start(port_mapping=True)
+    wait_for_mapping(anna)
+
+
+def test_port_mapping_forwards_to_the_listen_address(network: Network) -> None:
+    anna = network.add_home_host("anna")
+    anna.router.start_upnp_mock()
+    anna.configure("address add 192.168.1.21/24 dev eth0")
+    anna.start(listen=f"192.168.1.21:{PORT}", port_mapping=True)
+    wait_for_mapping(anna)
+    assert ["to 192.168.1.21:" in rule for rule in anna.router.list_port_mappings()] == [True] * 2
+
+
+def test_port_mapping_is_removed_from_a_slow_router(network: Network) -> None:
+    anna = network.add_home_host("anna")
+    anna.router.start_upnp_mock(removal_delay_s=5)
+    anna.start(port_mapping=True)
+    wait_for_mapping(anna)
+    anna.stop()
+    wait_until(lambda: anna.router.list_port_mappings() == [], "both mappings are removed")
+
+
+def test_link_that_is_lost_after_an_own_move_gets_a_beacon(network: Network) -> None:
+    anna, boris = network.add_public_host("anna"), network.add_home_host("boris")
+    vera = network.add_public_host("vera")
+    for host in (anna, boris, vera):
+        host.start()
+    for inviter, acceptor in ((vera, anna), (vera, boris), (anna, boris)):
+        make_friends(inviter, acceptor)
+    # An invite makes a node read its addresses. If Boris found his later, he would send a beacon.
+    wait_for_address(boris, boris.router.public_ip)
+    boris.run_vesna("friend", "invite", "dina")
+    anna.configure(
+        f"address del {anna.public_ip}/24 dev wan", "address add 203.0.113.99/24 dev wan"
+    )
+    # Boris still counts as online.
+    anna.run_vesna("friend", "invite", "dina")
+    wait_until(lambda: not boris.get_friend(anna)["online"], "the link is down")
+    wait_for_link(anna, boris)
+
+
 def run_case(index, name):
     start_time = time.monotonic()
     try:

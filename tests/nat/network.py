@@ -150,13 +150,14 @@ class Router(Namespace):
         chain = self.run("nft", "list", "chain", "inet", "router", "input")
         return sum(map(int, re.findall(r"packets (\d+)", chain)))
 
-    def start_upnp_mock(self):
+    def start_upnp_mock(self, removal_delay_s: float = 0) -> None:
         self.spawn(
             sys.executable,
             "-B",
             Path(__file__).with_name("upnp_mock.py"),
             self.lan_ip,
             self.public_ip,
+            str(removal_delay_s),
         )
         wait_until(lambda: ":1900" in self.run("ss", "-uln"), "the UPnP mock listens")
 
@@ -175,6 +176,7 @@ class Host(Namespace):
         self.router = None
         self.process = None
         self.passphrase_options = []
+        self.environment: list[str] = []
         self.set_host_names({})
         self.run_vesna("init", "--listen", str(PORT))
 
@@ -210,7 +212,7 @@ class Host(Namespace):
         (self.directory / "config.toml").write_text("".join(lines))
         prefix = [*FAKETIME_PREFIX, f"FAKETIME={clock_offset_days:+}d"] if clock_offset_days else []
         command = self.build_command("run", "--log-level", "warn", *self.passphrase_options)
-        self.process = self.spawn(*prefix, *command)
+        self.process = self.spawn("env", *self.environment, *prefix, *command)
         wait_until((self.directory / "api.json").exists, f"{self.friend_name} has started")
 
     def stop(self):

@@ -1,16 +1,18 @@
-"""The UPnP gateway of a test router: upnp_mock.py LAN_IP PUBLIC_IP.
+"""The UPnP gateway of a test router: upnp_mock.py LAN_IP PUBLIC_IP REMOVAL_DELAY_S.
 
 It runs in the router's namespace, and turns port mappings into nftables rules.
 """
 
+import contextlib
 import re
 import socket
 import subprocess
 import sys
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
-LAN_IP, PUBLIC_IP = sys.argv[1:]
+LAN_IP, PUBLIC_IP, REMOVAL_DELAY_S = sys.argv[1:]
 HTTP_PORT = 5000
 SERVICE = "urn:schemas-upnp-org:service:WANIPConnection:1"
 
@@ -59,6 +61,8 @@ class Handler(BaseHTTPRequestHandler):
                 ).format(protocol, **arguments)
             script = "\n".join(["flush chain inet router port_mappings", *RULES.values()])
             subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+        if action == "DeletePortMapping":
+            time.sleep(float(REMOVAL_DELAY_S))
         self.send_xml(
             '<s:Envelope xmlns:s="http://schemas.xmlsoap.org/soap/envelope/"><s:Body>'
             f'<u:{action}Response xmlns:u="{SERVICE}"><NewExternalIPAddress>{PUBLIC_IP}</NewExternalIPAddress>'
@@ -68,8 +72,10 @@ class Handler(BaseHTTPRequestHandler):
     def send_xml(self, text):
         self.send_response(200)
         self.send_header("Content-Length", len(text))
-        self.end_headers()
-        self.wfile.write(text.encode())
+        # A node that stops does not wait for a slow answer.
+        with contextlib.suppress(ConnectionError):
+            self.end_headers()
+            self.wfile.write(text.encode())
 
     def log_message(self, *_):
         pass

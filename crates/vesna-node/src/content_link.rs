@@ -291,7 +291,9 @@ fn check_no_code(text: &str) -> Result<(), LinkError> {
         });
     let code: String = fragments.collect();
     match text.parse::<Invite>() {
-        Ok(_) | Err(InviteError::Version(_)) => Err(LinkError::UnexpectedInvite),
+        Ok(_) | Err(InviteError::Version(_) | InviteError::SeveralCodes) => {
+            Err(LinkError::UnexpectedInvite)
+        }
         Err(_) if code.len() < MIN_DAMAGED_CODE_LEN => Ok(()),
         Err(_) if count_digits(&code) == code.len() => Err(LinkError::DamagedLink),
         Err(_) => Err(LinkError::UnexpectedInvite),

@@ -1,11 +1,13 @@
 //! Asks the home router, by UPnP, to forward the node's port for UDP and TCP.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::thread;
 use std::time::Duration;
 
 use igd_next::PortMappingProtocol::{TCP, UDP};
-use igd_next::{Gateway, SearchOptions};
+use igd_next::SearchOptions;
+use igd_next::aio::Gateway;
+use igd_next::aio::tokio::{Tokio, search_gateway};
 
 use crate::PortMapping;
 use crate::interfaces::{bypasses_listen_address, find_source_ip};
@@ -16,8 +18,15 @@ const LEASE_DURATION_S: u32 = 20 * 60;
 /// The period of renewals and of retries.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5 * 60);
 
-/// How long a shutdown waits for the router to delete the entry.
-const REMOVAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a shutdown waits for the router to delete the entries.
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// An entry in the router.
+struct Mapping {
+    gateway: Gateway<Tokio>,
+    external_address: SocketAddr,
+    local_ip: IpAddr,
+}
 
 /// Keeps a mapping alive from a thread of its own. Dropping it removes the mapping.
 pub(crate) struct PortMapper {
@@ -27,33 +36,45 @@ pub(crate) struct PortMapper {
 }
 
 impl PortMapper {
-    /// Maps the port of `listen`, and calls `report` with the result of every attempt.
-    pub(crate) fn start(listen: SocketAddr, report: impl Fn(PortMapping) + Send + 'static) -> Self {
+    /// Maps the port of `listen`, and calls `report` with the result of every attempt. A success has
+    /// the address of this machine to which the router forwards.
+    pub(crate) fn start(
+        listen: SocketAddr,
+        report: impl Fn(PortMapping, Option<IpAddr>) + Send + 'static,
+    ) -> Self {
         let (stop_sender, stop_receiver) = flume::bounded(1);
         let (exit_sender, exit_receiver) = flume::bounded(0);
         thread::spawn(move || {
             let _exit_sender = exit_sender;
-            let mut mapping: Option<(Gateway, SocketAddr)> = None;
+            let report_failure = |message| report(PortMapping::Failed { message }, None);
+            let runtime = match tokio::runtime::Builder::new_current_thread().enable_all().build() {
+                Ok(runtime) => runtime,
+                Err(error) => return report_failure(error.to_string()),
+            };
+            let mut mapping: Option<Mapping> = None;
             loop {
                 let external_port =
-                    mapping.as_ref().map_or(listen.port(), |(_, address)| address.port());
-                match add_mapping(listen, external_port) {
-                    Ok((gateway, address)) => {
-                        mapping = Some((gateway, address));
-                        report(PortMapping::Mapped { address });
+                    mapping.as_ref().map_or(listen, |old| old.external_address).port();
+                match runtime.block_on(add_mapping(listen, external_port)) {
+                    Ok(new) => {
+                        report(
+                            PortMapping::Mapped { address: new.external_address },
+                            Some(new.local_ip),
+                        );
+                        mapping = Some(new);
                     }
-                    Err(error) => report(PortMapping::Failed { message: error.to_string() }),
+                    Err(error) => report_failure(error.to_string()),
                 }
                 let wait_result = stop_receiver.recv_timeout(RENEWAL_INTERVAL);
                 if wait_result != Err(flume::RecvTimeoutError::Timeout) {
                     break;
                 }
             }
-            if let Some((gateway, address)) = mapping {
+            if let Some(Mapping { gateway, external_address, .. }) = mapping {
+                let remove_port = |protocol| gateway.remove_port(protocol, external_address.port());
                 // If this fails, the lease expires.
-                for protocol in [UDP, TCP] {
-                    let _ = gateway.remove_port(protocol, address.port());
-                }
+                let _ =
+                    runtime.block_on(async { tokio::join!(remove_port(UDP), remove_port(TCP)) });
             }
         });
         Self { stop_sender, exit_receiver }
@@ -67,25 +88,31 @@ impl PortMapper {
 }
 
 /// Maps `external_port` to `listen`, or any external port if that one is taken.
-fn add_mapping(
+async fn add_mapping(
     listen: SocketAddr,
     external_port: u16,
-) -> Result<(Gateway, SocketAddr), Box<dyn std::error::Error>> {
+) -> Result<Mapping, Box<dyn std::error::Error>> {
     if bypasses_listen_address(listen) {
         return Err("`listen` is not an address of the default route, on which UPnP runs".into());
     }
-    let gateway = igd_next::search_gateway(SearchOptions::default())
+    let gateway = (search_gateway(SearchOptions::default()).await)
         .map_err(|error| format!("no router answers UPnP: {error}"))?;
-    let local_address = SocketAddr::new(find_source_ip(gateway.addr.ip())?, listen.port());
-    let external_ip = gateway.get_external_ip()?;
+    let local_ip = match listen.ip() {
+        ip if ip.is_unspecified() => find_source_ip(gateway.addr.ip())?,
+        ip => ip,
+    };
+    let local_address = SocketAddr::new(local_ip, listen.port());
+    let external_ip = gateway.get_external_ip().await?;
     // Routers show and log the descriptions, so these do not name the program.
-    let external_port = gateway
-        .add_port(UDP, external_port, local_address, LEASE_DURATION_S, "UDP")
-        .map(|()| external_port)
-        .or_else(|_| gateway.add_any_port(UDP, local_address, LEASE_DURATION_S, "UDP"))?;
-    if let Err(error) = gateway.add_port(TCP, external_port, local_address, LEASE_DURATION_S, "TCP")
+    let external_port =
+        match gateway.add_port(UDP, external_port, local_address, LEASE_DURATION_S, "UDP").await {
+            Ok(()) => external_port,
+            Err(_) => gateway.add_any_port(UDP, local_address, LEASE_DURATION_S, "UDP").await?,
+        };
+    if let Err(error) =
+        gateway.add_port(TCP, external_port, local_address, LEASE_DURATION_S, "TCP").await
     {
         tracing::warn!(%error, "the router forwards the port for UDP, but not for TCP");
     }
-    Ok((gateway, SocketAddr::new(external_ip, external_port)))
+    Ok(Mapping { gateway, external_address: SocketAddr::new(external_ip, external_port), local_ip })
 }

@@ -7,7 +7,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::task::Waker;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use vesna_link::{Address, Links, OfflineReason};
 use vesna_proto::{Beacon, LinkId};
@@ -21,6 +21,10 @@ use crate::interfaces::{find_default_ip, list_interface_addresses};
 use crate::port_mapping::PortMapper;
 use crate::{Config, Error, PortMapping};
 
+/// A link that goes down within this long of a new own address may have been lost to it. An idle link
+/// takes up to 14 s to time out.
+const MOVE_PERIOD: Duration = Duration::from_secs(20);
+
 pub(crate) struct Reachability {
     /// The address that the socket is bound to.
     listen: SocketAddr,
@@ -32,11 +36,15 @@ pub(crate) struct Reachability {
     has_seen_default_route: bool,
     beacons: BeaconSchedule,
     port_mapping: PortMapping,
+    /// The address of this machine to which the router forwards.
+    mapped_local_ip: Option<IpAddr>,
     port_mapper: Option<PortMapper>,
     /// The locator queries, beacons included, since the node started.
     locator_count: u64,
     /// The node's own IP addresses, local and observed, when they were last known.
     own_ips: BTreeSet<IpAddr>,
+    /// When the node last got a new one after its first.
+    moved_at: Option<Instant>,
     /// The running look-ups. A resolver that hangs costs one thread for each.
     lookups: HashSet<(LinkId, String)>,
     reports: Arc<EventQueue<Report>>,
@@ -45,7 +53,7 @@ pub(crate) struct Reachability {
 
 /// The result of work on another thread.
 enum Report {
-    PortMapping(PortMapping),
+    PortMapping(PortMapping, Option<IpAddr>),
     Lookup { link: LinkId, host: String, addresses: Vec<SocketAddr> },
 }
 
@@ -59,9 +67,11 @@ impl Reachability {
             has_seen_default_route: false,
             beacons: BeaconSchedule::new(),
             port_mapping: PortMapping::Disabled,
+            mapped_local_ip: None,
             port_mapper: None,
             locator_count: 0,
             own_ips: BTreeSet::new(),
+            moved_at: None,
             lookups: HashSet::new(),
             reports: EventQueue::from_waker(waker),
             sent_beacon_count: 0,
@@ -137,10 +147,13 @@ impl Reachability {
         } else if !self.has_proxy && has_default_route == self.has_seen_default_route {
             interface_addresses = list_interface_addresses(self.listen);
         }
+        // Once a VPN has the default route, the router's address is the one that it hides.
+        let is_mapping_current = (addresses.iter().chain(&interface_addresses))
+            .any(|address| Some(address.ip()) == self.mapped_local_ip);
         context.links.set_local_addresses(addresses);
         context.links.set_interface_addresses(interface_addresses);
         context.links.set_mapped_address(match self.port_mapping {
-            PortMapping::Mapped { address } => Some(address),
+            PortMapping::Mapped { address } if is_mapping_current => Some(address),
             _ => None,
         });
 
@@ -148,6 +161,7 @@ impl Reachability {
         let own_ips: BTreeSet<IpAddr> =
             context.links.get_own_addresses().iter().map(SocketAddr::ip).collect();
         if !own_ips.is_subset(&self.own_ips) {
+            self.moved_at = (!self.own_ips.is_empty()).then_some(context.now);
             self.own_ips = own_ips;
             self.look_for_offline_friends(context.now, friends);
         }
@@ -158,7 +172,8 @@ impl Reachability {
             (self.port_mapper, self.port_mapping) = (None, PortMapping::Disabled);
         } else if self.port_mapper.is_none() {
             let reports = self.reports.clone();
-            let report = move |port_mapping| reports.push(Report::PortMapping(port_mapping));
+            let report =
+                move |port_mapping, ip| reports.push(Report::PortMapping(port_mapping, ip));
             self.port_mapping = PortMapping::Pending;
             self.port_mapper = Some(PortMapper::start(self.listen, report));
         }
@@ -190,9 +205,9 @@ impl Reachability {
         }
         while let Some(report) = self.reports.pop() {
             match report {
-                Report::PortMapping(_) if self.port_mapper.is_none() => {}
-                Report::PortMapping(port_mapping) => {
-                    self.port_mapping = port_mapping;
+                Report::PortMapping(..) if self.port_mapper.is_none() => {}
+                Report::PortMapping(port_mapping, local_ip) => {
+                    (self.port_mapping, self.mapped_local_ip) = (port_mapping, local_ip);
                     self.refresh_local_addresses(context, friends);
                 }
                 Report::Lookup { link, host, addresses } => {
@@ -218,7 +233,9 @@ impl Reachability {
         let reason = context.links.get_status(link).and_then(|status| status.offline_reason);
         // A friend that closed the connection looks for us when it starts again.
         if reason != Some(OfflineReason::Closed) {
-            self.beacons.schedule(context.now, link, Trigger::LinkLoss);
+            let has_moved = self.moved_at.is_some_and(|time| context.now < time + MOVE_PERIOD);
+            let trigger = if has_moved { Trigger::OwnChange } else { Trigger::LinkLoss };
+            self.beacons.schedule(context.now, link, trigger);
         }
     }
 

@@ -67,6 +67,9 @@ pub enum InviteError {
     /// The checksum does not match.
     #[error("the invite code is incomplete or mistyped; copy all of it again")]
     Corrupt,
+    /// The text has two different codes.
+    #[error("the text has more than one invite code; copy only the newest one from this friend")]
+    SeveralCodes,
     /// The code has another format version.
     #[error(
         "the invite code has format version {0}, and this program reads version {VERSION}; the \
@@ -139,15 +142,20 @@ impl FromStr for Invite {
         let text = text.to_ascii_lowercase();
         let words = text.split(|symbol: char| !symbol.is_ascii_alphanumeric());
         let symbols = words.clone().collect::<String>().into_bytes();
-        let mut start = 0;
+        let (mut start, mut first_body) = (0, None);
         for word in words.clone().filter(|word| !word.is_empty()) {
-            if let Some(body) = read_body(&symbols[start..]) {
-                return Self::decode(&body).map_err(|error| match error {
-                    DecodeError::UnsupportedVersion(version) => InviteError::Version(version),
-                    _ => InviteError::Corrupt,
-                });
+            if let Some(body) = read_body(&symbols[start..])
+                && *first_body.get_or_insert_with(|| body.clone()) != body
+            {
+                return Err(InviteError::SeveralCodes);
             }
             start += word.len();
+        }
+        if let Some(body) = first_body {
+            return Self::decode(&body).map_err(|error| match error {
+                DecodeError::UnsupportedVersion(version) => InviteError::Version(version),
+                _ => InviteError::Corrupt,
+            });
         }
         let is_fragment = |word: &str| {
             word.len() >= MIN_FRAGMENT_LEN && word.contains(|symbol: char| symbol.is_ascii_digit())

@@ -252,7 +252,8 @@ impl Links {
     pub fn seal_beacon(&mut self, now: Instant, link: LinkId) -> Option<Beacon> {
         // A kill switch lets a friend on the local network connect.
         let mut connections = self.peers.iter().filter_map(|peer| peer.connection.as_deref());
-        let is_interface_private = self.interface_addresses.iter().all(is_private);
+        let is_interface_private =
+            self.interface_addresses.iter().chain(&self.mapped_address).all(is_private);
         let has_interface = connections.any(|connection| {
             self.is_on_interface(connection)
                 && (is_interface_private
@@ -339,13 +340,19 @@ impl Links {
         }
         let interface = self.interface_addresses.iter().filter(|_| has_interface);
         let local: Vec<_> = self.local_addresses.iter().chain(interface).copied().collect();
-        select_addresses(observations, recipient_view, self.mapped_address, &local)
+        let mapped_address =
+            self.mapped_address.filter(|_| has_interface || self.interface_addresses.is_empty());
+        select_addresses(observations, recipient_view, mapped_address, &local)
     }
 
-    /// Returns whether the friend's packets arrive at an address of [`Self::set_interface_addresses`].
+    /// Returns whether the friend's packets arrive at an address of [`Self::set_interface_addresses`],
+    /// or of its port mapping.
     fn is_on_interface(&self, connection: &Connection) -> bool {
         let ip = connection.arrival_ip.or(connection.observed_address.map(|address| address.ip()));
-        self.interface_addresses.iter().any(|address| Some(address.ip()) == ip)
+        self.interface_addresses
+            .iter()
+            .chain(&self.mapped_address)
+            .any(|address| Some(address.ip()) == ip)
     }
 
     fn list_observations(&self) -> Vec<Observation> {

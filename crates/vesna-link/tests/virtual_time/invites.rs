@@ -144,6 +144,15 @@ fn a_code_survives_a_messenger() {
 }
 
 #[test]
+fn a_text_with_two_different_codes_is_refused() {
+    let (mut network, _, first) = start_network(11);
+    let (_, second) = create_invite(&mut network, Vec::new());
+    let text = format!("{first}\nSorry, use this one:\n{second}");
+    assert_eq!(text.parse::<Invite>(), Err(InviteError::SeveralCodes));
+    assert_eq!(format!("{first}\n> {first}").parse(), Ok(first));
+}
+
+#[test]
 fn a_damaged_code_is_refused() {
     let (mut network, _, invite) = start_network(5);
     let code = invite.to_string();

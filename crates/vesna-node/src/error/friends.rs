@@ -44,6 +44,8 @@ pub(crate) enum FriendError {
     NotAnInvite,
     #[error("{}", InviteError::Corrupt)]
     InviteCorrupt,
+    #[error("{}", InviteError::SeveralCodes)]
+    SeveralInvites,
     #[error("{}", InviteError::Version(*version))]
     InviteVersion { version: u8 },
     #[error("{}", InviteError::Expired)]
@@ -59,6 +61,7 @@ impl Cause for FriendError {
             | Self::TooManyFriends { .. }
             | Self::NotAnInvite
             | Self::InviteCorrupt
+            | Self::SeveralInvites
             | Self::InviteVersion { .. }
             | Self::InviteExpired
             | Self::OwnInvite => ErrorKind::InvalidInput,
@@ -79,6 +82,7 @@ impl From<InviteError> for FriendError {
         match error {
             InviteError::NotACode => Self::NotAnInvite,
             InviteError::Corrupt => Self::InviteCorrupt,
+            InviteError::SeveralCodes => Self::SeveralInvites,
             InviteError::Version(version) => Self::InviteVersion { version },
             InviteError::Expired => Self::InviteExpired,
             InviteError::OwnInvite => Self::OwnInvite,

@@ -21,7 +21,11 @@ export function openSafetyDialog(friend) {
  */
 export function showSafetyNumber(dialog, friend) {
   const name = sanitizeText(friend.name);
-  const confirm = () => verifyFriend(friend).then(() => showEntryQuestion(dialog, friend));
+  const confirm = async () => {
+    // Verifying makes a fallback entry a full one, so that waits for the answer.
+    if (!friend.is_fallback_entry) await verifyFriend(friend);
+    showEntryQuestion(dialog, friend);
+  };
   const entryNotice = friend.is_active_entry ? "safety.entry" : "safety.idleEntry";
   dialog.show(
     createElement(

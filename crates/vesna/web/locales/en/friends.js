@@ -78,6 +78,8 @@ export const FRIENDS = {
     "The invite was made by another version of Vesna. Both of you need the latest one.",
   "error.invite_expired":
     "The invite has expired. Ask for a new one, or check this computer’s clock.",
+  "error.several_invites":
+    "The text has more than one invite. Copy only the newest one from this friend.",
   "error.own_invite": "This is your own invite. Give it to your friend.",
   "friends.onlineRate": "Online, sends up to {rate}",
   "friends.notRelaying": "Online. They pass nothing on, so they cannot be your entry.",
