@@ -13,6 +13,9 @@ Only the record of an accepted code has host names, and at one end that record w
 As soon as both records name the same key, the invite's record takes the addresses of the other. That also covers an accepted code that
 never connects and expires.
 
+The test showed a relative: one end could drop the redundant record before the other had completed it, which then stayed for good. Each
+end now drops it as soon as the record that is kept has connected.
+
 A name that an earlier release has dropped does not return.
 
 ## Test

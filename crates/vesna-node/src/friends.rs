@@ -2,7 +2,7 @@
 //!
 //! A name has one record, except when two people have invited each other, which is how two nodes
 //! behind NATs both come to dial. Then it has the invite and the accepted code, the list shows the
-//! better one, and if both connect, both nodes keep the same one.
+//! better one, and once the invite of the lower fingerprint has connected, both nodes keep only that.
 
 mod deposits;
 mod description;

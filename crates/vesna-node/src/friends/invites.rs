@@ -155,16 +155,15 @@ impl Friends {
                 !state.record.is_inviter && state.record.name == own.record.name
             };
             let accepted = self.states.iter().find(is_accepted)?;
-            let (acceptor, inviter) =
-                (own.get_proved_fingerprint()?, accepted.record.link.get_fingerprint()?);
-            if acceptor != inviter {
+            let inviter = accepted.record.link.get_fingerprint()?;
+            if own.get_proved_fingerprint().is_some_and(|acceptor| acceptor != inviter) {
                 // A third party has taken our invite.
                 return Some(own.get_link());
             }
+            // The friend may drop the other record before its first connection is complete.
             let keeps_own_invite = self.identity.get_fingerprint() < inviter;
-            accepted
-                .is_established()
-                .then(|| if keeps_own_invite { accepted } else { own }.get_link())
+            let (kept, other) = if keeps_own_invite { (own, accepted) } else { (accepted, own) };
+            kept.is_established().then(|| other.get_link())
         };
         let links: Vec<LinkId> = own_invites.filter_map(find_redundant).collect();
         if !links.is_empty() {

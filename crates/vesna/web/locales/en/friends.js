@@ -23,7 +23,7 @@ export const FRIENDS = {
   "friend.network_unreachable":
     "No friend answers. They may all be offline, or this computer may have no internet connection. If your network blocks Vesna, ask a friend to let Vesna open a port, or enter a proxy in Settings.",
   "friend.stopped":
-    "Offline: they have shut Vesna down, their monthly traffic limit is used up, or they have removed you.",
+    "Offline: their monthly traffic limit is used up, they have shut Vesna down, or they have removed you.",
   "friend.one_way":
     "Their data reaches you, but yours does not reach them. Check the firewall on both computers.",
   "friend.wrong_identity":
