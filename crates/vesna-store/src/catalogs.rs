@@ -113,6 +113,9 @@ struct Document {
     /// The files that were last removed. A hidden copy answers no search, so nothing else could
     /// describe one that is added again.
     removed: Vec<FileInfo>,
+    /// The number of files that were ever removed.
+    #[serde(default)]
+    removal_count: u64,
 }
 
 /// The most files in [`Document::removed`].
@@ -181,6 +184,7 @@ impl Catalogs {
         self.document.update(|document| {
             document.removed.retain(|file| !session.editor.is_listed(&file.hash));
             document.removed.extend(removed.iter().cloned());
+            document.removal_count += removed.len() as u64;
             document.removed.drain(..document.removed.len().saturating_sub(MAX_REMOVED_COUNT));
             Ok(())
         })?;
@@ -267,6 +271,11 @@ impl Catalogs {
     /// Returns whether there are shards that have not been loaded.
     pub(crate) fn is_loading(&self) -> bool {
         self.shards().is_none() && self.document.get_snapshot().key.is_some()
+    }
+
+    /// Returns the number of files that the user has ever removed from catalogs.
+    pub(crate) fn get_removal_count(&self) -> u64 {
+        self.document.get_snapshot().removal_count
     }
 
     /// Ends a running [`Self::load_shards`].

@@ -222,6 +222,9 @@ impl PublisherStorage for DepositStore {
         // An edition comes after its files and its shards, and so is released after them.
         for (edition, shards) in library.list_deposit_editions() {
             if shards.is_empty() || stored_shards.is_some() {
+                let removal_count =
+                    if shards.is_empty() { 0 } else { catalogs.get_removal_count() };
+                let edition = LibraryFile { removal_count, ..edition };
                 files.extend(shards.iter().filter_map(describe_shard).chain([edition]));
             }
         }

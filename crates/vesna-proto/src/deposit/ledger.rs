@@ -140,6 +140,9 @@ struct Record {
     /// The content of a collection or a statement, which the library erases once it has a successor.
     #[serde(default, skip_serializing_if = "is_default", with = "hex")]
     content: Vec<u8>,
+    /// The `removal_count` with which the library first listed a catalog.
+    #[serde(default, skip_serializing_if = "is_default")]
+    removal_count: u64,
     /// Whether it waits under a serial that another deposit has released.
     #[serde(default, skip_serializing_if = "is_default")]
     needs_new_serial: bool,
@@ -171,6 +174,7 @@ impl Record {
             successor: None,
             names_withdrawn_file: false,
             content: Vec::new(),
+            removal_count: 0,
             needs_new_serial: false,
         }
     }

@@ -154,12 +154,14 @@ pub struct LibraryFile {
     pub members: Vec<Member>,
     /// The content of a collection or a statement.
     pub content: Option<Arc<[u8]>>,
+    /// For a catalog, the number of files that the user has ever removed from catalogs.
+    pub removal_count: u64,
 }
 
 impl LibraryFile {
     /// Returns a file without an identifier, members or content.
     pub fn new(file: FileInfo, origin: FileOrigin) -> Self {
-        Self { file, origin, file_id: None, members: Vec::new(), content: None }
+        Self { file, origin, file_id: None, members: Vec::new(), content: None, removal_count: 0 }
     }
 }
 

@@ -119,6 +119,18 @@ impl Ledger {
         let (Some(old_members), Some(new_members)) = (&old.members, &new.members) else {
             return false;
         };
+        if old.is_catalog() {
+            // Its members are shards, which say nothing about the files that it lists.
+            let is_later_recording = |record: &Record| {
+                record.is_recording()
+                    && record.rank.is_some()
+                    && record.serial.is_none_or(|serial| Some(serial) > old.serial)
+            };
+            return old.file.name == new.file.name
+                && new.is_catalog()
+                && old.removal_count == new.removal_count
+                && self.records.values().any(is_later_recording);
+        }
         let (old_members, new_members) =
             (BTreeSet::from_iter(old_members), BTreeSet::from_iter(new_members));
         old.file.name == new.file.name

@@ -83,9 +83,10 @@ impl Ledger {
     }
 
     fn record_listed(&mut self, listed: LibraryFile, rank: usize, is_indexing: bool) {
-        let LibraryFile { file, origin, file_id, members, content } = listed;
+        let LibraryFile { file, origin, file_id, members, content, removal_count } = listed;
         self.withdrawals.remove(&file.hash);
-        let create_record = || Record::new(file.clone(), !self.is_backlog_closed);
+        let create_record =
+            || Record { removal_count, ..Record::new(file.clone(), !self.is_backlog_closed) };
         let record = self.records.entry(file.hash).or_insert_with(create_record);
         if record.rank.is_none() {
             if record.content.is_empty() {

@@ -254,6 +254,43 @@ fn offered_edition_stays_while_a_redirect_waits() {
 }
 
 #[test]
+fn each_edition_that_is_deposited_ahead_is_released_with_its_episode() {
+    let mut testbed = Testbed::start_deposit();
+    let schedule = Schedule { daily_minute_utc: Some(18 * 60), max_file_count: 1 };
+    let Node { deposits, disk, .. } = &mut testbed.publisher;
+    deposits.publisher.set_schedule(disk, schedule).unwrap();
+    let names = ["1", "2", "3", "4", "5", "6"];
+    for count in 1..=names.len() {
+        testbed.add_file(names[count - 1], 1);
+        testbed.add_edition(&names[..count], count);
+        testbed.run_until_idle();
+        if count > 2 {
+            pass_days(&mut testbed, 1);
+            assert_eq!(get_offered_edition(&testbed, KEY), Some(count - 2));
+            assert_eq!(testbed.get_progress().released.file_count as usize, count - 2 + 1);
+        }
+    }
+}
+
+#[test]
+fn catalog_that_is_deposited_ahead_is_released_unless_a_file_was_removed_since() {
+    for (removal_count, expected) in [(0, "1 archive.vesna-catalog"), (1, "1")] {
+        let mut testbed = Testbed::start_deposit();
+        let schedule = Schedule { daily_minute_utc: Some(18 * 60), max_file_count: 1 };
+        let Node { deposits, disk, .. } = &mut testbed.publisher;
+        deposits.publisher.set_schedule(disk, schedule).unwrap();
+        for count in 1..=3 {
+            testbed.add_file(&count.to_string(), 1);
+            testbed.add_file("archive.vesna-catalog", count);
+            testbed.run_until_idle();
+            testbed.change_library().removal_count = removal_count;
+        }
+        pass_days(&mut testbed, 1);
+        assert_eq!(testbed.list_offered(), expected);
+    }
+}
+
+#[test]
 fn waiting_edition_is_dropped_if_its_successor_takes_back_an_unreleased_name() {
     let mut testbed = deposit_two_editions();
     testbed.add_file("c", 1);

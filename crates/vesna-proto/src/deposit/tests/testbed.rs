@@ -35,6 +35,7 @@ pub(super) struct Disk {
     pub(super) withdrawn_hashes: BTreeSet<ContentHash>,
     /// The members of each collection.
     pub(super) members: BTreeMap<ContentHash, Vec<Member>>,
+    pub(super) removal_count: u64,
     pub(super) ledger: Ledger,
     pub(super) choice: Choice,
     pub(super) accounts: Accounts,
@@ -159,6 +160,7 @@ impl PublisherStorage for Disk {
                     .get(&ContentHash::from_content(content))
                     .cloned()
                     .unwrap_or_default(),
+                removal_count: self.removal_count,
                 content: Some(content[..].into()),
                 ..LibraryFile::new(
                     describe_file(name, content),
