@@ -83,7 +83,7 @@ test("a later recording waits, and releasing it now needs confirmation", async (
 
 test("the old version of an edited recording is shown, saved and withdrawn", async () => {
   await publisher.shareFiles({ "Эфир 2.wav": createWave(3) });
-  await page.getByText("kept by the custodian and sent to nobody: 1").waitFor();
+  await page.getByText("Kept by the custodian and sent to nobody: 1").waitFor();
   await clickButton(page, ENGLISH["deposit.files"]);
   const download = page.waitForEvent("download");
   await confirmDialog(page, ENGLISH["deposit.file.recover"]);

@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Bound;
 
 use super::message::{Digest, Refusal};
-use super::{CustodianStorage, DepositId, MAX_FILE_COUNT, StoredFile};
+use super::{CustodianStorage, DepositId, FileKind, MAX_FILE_COUNT, StoredFile};
 use crate::mirror::CopyState;
 use crate::{ChunkSet, ContentHash, FileInfo, tree};
 
@@ -215,6 +215,5 @@ impl Inventory {
 
 /// Returns whether `file` is neither a shard, which has no name, nor an edition or a statement.
 fn is_recording(file: &FileInfo) -> bool {
-    let extension = file.name.rsplit_once('.').map_or("", |(_, extension)| extension);
-    !file.name.is_empty() && !extension.starts_with("vesna-")
+    FileKind::from_name(&file.name) == FileKind::Recording
 }

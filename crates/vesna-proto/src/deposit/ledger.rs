@@ -134,7 +134,7 @@ struct Record {
     /// The edition that replaces this one. The ledger has a record of it.
     #[serde(default, skip_serializing_if = "is_default")]
     successor: Option<ContentHash>,
-    /// Whether a member was withdrawn while the library listed this edition.
+    /// Whether a member was withdrawn while the library listed this edition, which withholds it.
     #[serde(default, skip_serializing_if = "is_default")]
     names_withdrawn_file: bool,
     /// The content of a collection or a statement, which the library erases once it has a successor.
@@ -201,6 +201,7 @@ impl Record {
 
     fn must_be_withheld(&self) -> bool {
         self.is_withheld
+            || self.names_withdrawn_file
             || self.is_hidden
             || (self.rank.is_none() && self.serial == Some(StoredFile::WITHHELD_SERIAL))
     }

@@ -90,8 +90,7 @@ impl Ledger {
         let was_released = old
             .get_release_serial()
             .is_some_and(|serial| serial <= self.peak_released_serial.max(self.released_serial));
-        (old.names_withdrawn_file
-            && old.iter_members().any(|hash| !self.records.contains_key(hash)))
+        old.names_withdrawn_file
             || self.is_usable(new)
             || match old.get_state(self.released_serial) {
                 FileState::Waiting => {

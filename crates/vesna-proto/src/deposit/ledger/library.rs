@@ -28,6 +28,7 @@ impl Ledger {
         for (rank, listed) in storage.list_library().into_iter().enumerate() {
             self.record_listed(listed, rank, is_indexing);
         }
+        self.restore_editions();
         removals.into_iter().for_each(|removal| self.apply_removal(removal));
         self.apply_absences(storage, unix_s);
         self.find_successors(storage);
@@ -178,8 +179,9 @@ impl Ledger {
         );
     }
 
-    /// Withdraws the files with `hashes`, and the editions that name one of them, unless the library
-    /// lists those. A file that has a new version at the same path leaves the editions alone.
+    /// Withdraws the files with `hashes`, and the editions that name one of them. An edition that the
+    /// library lists, or whose members are unknown, is withheld instead. A released one stays if the
+    /// file has a new version at the same path.
     fn withdraw_files(&mut self, hashes: &BTreeSet<ContentHash>) {
         if hashes.is_empty() {
             return;
@@ -187,19 +189,35 @@ impl Ledger {
         let listed_origins = BTreeSet::from_iter(
             self.records.values().filter_map(|record| record.rank.and(record.origin.as_ref())),
         );
-        let recordings = self.select_hashes(|record| {
-            hashes.contains(&record.file.hash)
-                && record.is_recording()
+        let recordings = self
+            .select_hashes(|record| hashes.contains(&record.file.hash) && record.is_recording());
+        let retracted = self.select_hashes(|record| {
+            recordings.contains(&record.file.hash)
                 && record.origin.as_ref().is_none_or(|origin| !listed_origins.contains(origin))
         });
         hashes.iter().for_each(|hash| self.withdraw_record(hash));
-        for hash in self.select_hashes(|record| record.may_name_any(&recordings)) {
+        let editions = self.select_hashes(|record| {
+            let is_released = record.get_state(self.released_serial) == FileState::Released;
+            record.may_name_any(if is_released { &retracted } else { &recordings })
+        });
+        for hash in editions {
             let Some(record) = self.records.get_mut(&hash) else { continue };
             match (record.rank, &record.members) {
                 (Some(_), _) => record.names_withdrawn_file = true,
                 (None, Some(_)) => self.withdraw_record(&hash),
                 (None, None) => record.is_hidden = true,
             }
+        }
+    }
+
+    /// Ends the withholding of each edition whose withdrawn members are in the deposit again.
+    fn restore_editions(&mut self) {
+        let hashes = self.select_hashes(|record| {
+            record.names_withdrawn_file
+                && record.iter_members().all(|hash| self.records.contains_key(hash))
+        });
+        for hash in hashes {
+            self.records.entry(hash).and_modify(|record| record.names_withdrawn_file = false);
         }
     }
 }

@@ -51,7 +51,7 @@ pub struct DepositProgress {
     pub released: FileTotals,
     /// The files that the library no longer has, although the user has not withdrawn them.
     pub missing: FileTotals,
-    /// Those of the missing files that the custodian keeps and does not offer.
+    /// The files that the custodian keeps, and neither offers nor releases.
     pub withheld: FileTotals,
     /// Whether the ledger was lost, so that the totals lack files until the custodian connects.
     pub is_list_lost: bool,
@@ -88,7 +88,7 @@ impl Publisher {
             waiting: count_files(|state, _| state == FileState::Waiting),
             released: count_files(|state, _| state == FileState::Released),
             missing: count_files(|_, is_missing| is_missing),
-            withheld: count_files(|state, is_missing| state == FileState::Withheld && is_missing),
+            withheld: count_files(|state, _| state == FileState::Withheld),
             is_list_lost: self.ledger.is_list_lost,
             withdrawal_count: self.ledger.withdrawals.len(),
             has_backlog: self.ledger.has_backlog(),

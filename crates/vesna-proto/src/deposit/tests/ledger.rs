@@ -291,6 +291,27 @@ fn catalog_that_is_deposited_ahead_is_released_unless_a_file_was_removed_since()
 }
 
 #[test]
+fn current_edition_that_names_a_withdrawn_missing_file_is_withheld_until_that_returns() {
+    for is_edited in [false, true] {
+        let mut testbed = deposit_two_editions();
+        let hash = get_hash(&testbed, "b");
+        match is_edited {
+            true => testbed.add_file("b", 2),
+            false => _ = testbed.change_library().deleted_names.insert("b".into()),
+        }
+        let Node { deposits, disk, .. } = &mut testbed.publisher;
+        deposits.publisher.withdraw_missing_files(disk, Some(hash)).unwrap();
+        testbed.restart_publisher();
+        release_now(&mut testbed);
+        assert_eq!(get_offered_edition(&testbed, KEY), Some(1), "is_edited: {is_edited}");
+        testbed.change_library().deleted_names.clear();
+        testbed.add_file("b", 1);
+        release_now(&mut testbed);
+        assert_eq!(get_offered_edition(&testbed, KEY), Some(2), "is_edited: {is_edited}");
+    }
+}
+
+#[test]
 fn waiting_edition_is_dropped_if_its_successor_takes_back_an_unreleased_name() {
     let mut testbed = deposit_two_editions();
     testbed.add_file("c", 1);

@@ -21,7 +21,12 @@ impl Library {
                 let mut shards = Vec::new();
                 if served.file.hash == offering.record.file.hash {
                     shards = list_shards(offering).unwrap_or_default();
-                    let files = offering.collection.iter().flat_map(|listed| &listed.members);
+                    // The list of a fetched collection is public already.
+                    let files = offering
+                        .collection
+                        .iter()
+                        .filter(|_| !offering.record.is_fetched)
+                        .flat_map(|listed| &listed.members);
                     listed.members = (files.map(|member| Member::new(member.hash, &member.path)))
                         .chain(shards.iter().map(|&hash| Member::new(hash, "")))
                         .collect();

@@ -107,7 +107,7 @@ fn describe_own_deposit(OwnDeposit { custodian, schedule, progress, .. }: &OwnDe
         rows.push(("Missing", format!("{}; {advice}", describe_totals(progress.missing))));
     }
     if progress.withheld.file_count > 0 {
-        let advice = "missing files that are kept and not served; see `vesna deposit recover`";
+        let advice = "kept and not served; see `vesna deposit files` and `recover`";
         rows.push(("Withheld", format!("{}; {advice}", describe_totals(progress.withheld))));
     }
     rows

@@ -49,7 +49,7 @@ export const DEPOSITS = {
   "deposit.quota": "Space used: {used} of {quota}",
   "deposit.withdrawals": "Withdrawn, but not yet deleted by the custodian: {count}",
   "deposit.missing": "Gone from your library, but not withdrawn: {count} ({size})",
-  "deposit.withheld": "Of those, kept by the custodian and sent to nobody: {count} ({size})",
+  "deposit.withheld": "Kept by the custodian and sent to nobody: {count} ({size})",
   "deposit.listLost":
     "The list of your deposited files is lost. The custodian restores it when you are both online.",
   "deposit.withdrawalNotice":

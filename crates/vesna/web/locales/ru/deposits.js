@@ -50,7 +50,7 @@ export const DEPOSITS = {
   "deposit.quota": "Занято места: {used} из {quota}",
   "deposit.withdrawals": "Отозвано, но ещё не удалено хранителем: {count}",
   "deposit.missing": "Пропало из фонотеки, но не отозвано: {count} ({size})",
-  "deposit.withheld": "Из них хранится, но никому не раздаётся: {count} ({size})",
+  "deposit.withheld": "Хранится, но никому не раздаётся: {count} ({size})",
   "deposit.listLost":
     "Список переданных файлов потерян. Хранитель восстановит его, когда вы оба будете в сети.",
   "deposit.withdrawalNotice":
