@@ -1,4 +1,7 @@
 //! Reads the chunks that the node serves, while their requests wait in the virtual hops.
+//!
+//! Files take turns on a few threads, so a slow one delays no other. Within a file, the chunks that
+//! a circuit waits for come first, and a prefetch that has become stale is not read.
 
 use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
@@ -7,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use vesna_proto::{ContentHash, ReadError};
+use vesna_proto::{ContentHash, MAX_MESSAGE_LEN, ReadError};
 
 use crate::{EventQueue, JobQueue};
 
@@ -24,6 +27,9 @@ const REFILL_COUNT: usize = 32;
 /// A chunk that has not been taken for this long was dropped by the transmit queue.
 const CHUNK_LIFETIME: Duration = Duration::from_secs(1);
 
+/// The most files that are read at once.
+const THREAD_COUNT: usize = 4;
+
 /// Appends an encoded chunk to its last argument. It may block.
 type ReadChunk = dyn Fn(&ContentHash, u32, &mut Vec<u8>) -> Result<(), ReadError> + Send + Sync;
 
@@ -38,15 +44,27 @@ pub(crate) struct ChunkReader {
     buffered_count: usize,
     expiry_time: Instant,
     shared: Arc<Shared>,
-    jobs: JobQueue,
+    /// One job for each queued read. It performs the first of its file.
+    jobs: JobQueue<ContentHash>,
 }
 
 struct Shared {
     read_chunk: Box<ReadChunk>,
-    results: Mutex<Vec<(ChunkKey, ReadResult)>>,
-    /// Whether the loop has had a miss, and so must be woken after the next batch.
+    /// The reads that have not started, for the files that have any.
+    queues: Mutex<HashMap<ContentHash, VecDeque<QueuedRead>>>,
+    /// `None` for a read that was skipped.
+    results: Mutex<Vec<(ChunkKey, Option<ReadResult>)>>,
+    /// Whether the loop has had a miss, and so must be woken after the next read.
     is_awaited: AtomicBool,
     events: Arc<EventQueue>,
+}
+
+struct QueuedRead {
+    index: u32,
+    /// When it is skipped, unless a circuit waits for it. Those reads precede the others.
+    expires_at: Option<Instant>,
+    /// Allocated on the loop, because the allocator keeps the peak of each thread.
+    buffer: Vec<u8>,
 }
 
 struct Slot {
@@ -58,21 +76,21 @@ struct Slot {
 
 enum State {
     Announced,
-    Reading,
+    Reading { is_awaited: bool },
     Ready(ReadResult),
 }
 
 impl ChunkReader {
-    /// Creates a reader that calls `read_chunk` on its thread, and wakes the loop through `events`.
+    /// Creates a reader that calls `read_chunk` on its threads, and wakes the loop through `events`.
     pub(crate) fn new(events: Arc<EventQueue>, read_chunk: Box<ReadChunk>) -> Self {
-        let (results, is_awaited) = Default::default();
+        let (queues, results, is_awaited) = Default::default();
         Self {
             slots: HashMap::new(),
             announced: VecDeque::new(),
             buffered_count: 0,
             expiry_time: Instant::now(),
-            shared: Arc::new(Shared { read_chunk, results, is_awaited, events }),
-            jobs: JobQueue::new("read", 1),
+            shared: Arc::new(Shared { read_chunk, queues, results, is_awaited, events }),
+            jobs: JobQueue::new("read", THREAD_COUNT),
         }
     }
 
@@ -146,7 +164,7 @@ impl ChunkReader {
         self.expiry_time = now + CHUNK_LIFETIME / 4;
         self.collect_results();
         self.slots.retain(|_, slot| {
-            matches!(slot.state, State::Reading) || now < slot.changed_at + CHUNK_LIFETIME
+            matches!(slot.state, State::Reading { .. }) || now < slot.changed_at + CHUNK_LIFETIME
         });
         self.announced.retain(|key| self.slots.contains_key(key));
         self.buffered_count =
@@ -176,6 +194,11 @@ impl ChunkReader {
         let run = (index..=u32::MAX).take(max_len).map(|index| (hash, index));
         let keys = run.take_while(|key| self.reserve_slot(key)).collect();
         self.start_reads(keys);
+        if let Some(Slot { state: State::Reading { is_awaited }, .. }) = self.slots.get_mut(&key)
+            && !std::mem::replace(is_awaited, true)
+        {
+            self.shared.promote_read(key);
+        }
     }
 
     fn refill_buffer(&mut self) {
@@ -196,35 +219,66 @@ impl ChunkReader {
         let Some(Slot { state: state @ State::Announced, .. }) = self.slots.get_mut(key) else {
             return false;
         };
-        *state = State::Reading;
+        *state = State::Reading { is_awaited: false };
         self.buffered_count += 1;
         true
     }
 
     fn start_reads(&self, keys: Vec<ChunkKey>) {
-        if !keys.is_empty() {
+        let expires_at = Some(Instant::now() + CHUNK_LIFETIME);
+        for (hash, index) in keys {
+            let read =
+                QueuedRead { index, expires_at, buffer: Vec::with_capacity(MAX_MESSAGE_LEN) };
+            self.shared.queues.lock().entry(hash).or_default().push_back(read);
             let shared = self.shared.clone();
-            self.jobs.submit((), move || shared.read_chunks(keys));
+            self.jobs.submit(hash, move || shared.read_next_chunk(hash));
         }
     }
 
     fn collect_results(&mut self) {
         let now = Instant::now();
         for (key, result) in self.shared.results.lock().drain(..) {
-            if let Some(slot) = self.slots.get_mut(&key) {
-                (slot.state, slot.changed_at) = (State::Ready(result), now);
+            let Some(slot) = self.slots.get_mut(&key) else { continue };
+            match result {
+                Some(result) => (slot.state, slot.changed_at) = (State::Ready(result), now),
+                None => {
+                    slot.state = State::Announced;
+                    self.buffered_count -= 1;
+                }
             }
         }
     }
 }
 
 impl Shared {
-    fn read_chunks(&self, keys: Vec<ChunkKey>) {
-        for key @ (hash, index) in keys {
-            let mut chunk = Vec::new();
-            let result = (self.read_chunk)(&hash, index, &mut chunk).map(|()| chunk);
-            self.results.lock().push((key, result));
+    /// Moves a read ahead of the prefetches of its file, unless it has started.
+    fn promote_read(&self, (hash, index): ChunkKey) -> Option<()> {
+        let mut queues = self.queues.lock();
+        let queue = queues.get_mut(&hash)?;
+        let read = queue.remove(queue.iter().position(|read| read.index == index)?)?;
+        let awaited_count = queue.partition_point(|other| other.expires_at.is_none());
+        queue.insert(awaited_count, QueuedRead { expires_at: None, ..read });
+        Some(())
+    }
+
+    fn pop_read(&self, hash: ContentHash) -> Option<QueuedRead> {
+        let mut queues = self.queues.lock();
+        let queue = queues.get_mut(&hash)?;
+        let read = queue.pop_front();
+        if queue.is_empty() {
+            queues.remove(&hash);
         }
+        read
+    }
+
+    fn read_next_chunk(&self, hash: ContentHash) {
+        let Some(QueuedRead { index, expires_at, mut buffer }) = self.pop_read(hash) else {
+            return;
+        };
+        let is_needed = expires_at.is_none_or(|expires_at| Instant::now() < expires_at);
+        let result =
+            is_needed.then(|| (self.read_chunk)(&hash, index, &mut buffer).map(|()| buffer));
+        self.results.lock().push(((hash, index), result));
         if self.is_awaited.swap(false, Ordering::SeqCst) {
             self.events.wake_loop();
         }
@@ -261,7 +315,54 @@ mod tests {
             wake_ups.recv().unwrap();
         }
         assert_eq!(output, [255; 4]);
+        reader.jobs.wait_until_idle();
+        reader.collect_results();
         reader.remove_expired(Instant::now() + CHUNK_LIFETIME);
         assert!(reader.slots.is_empty() && reader.announced.is_empty());
+    }
+
+    const SLOW_FILE: ContentHash = ContentHash([1; 32]);
+
+    /// Returns a reader in which each read of [`SLOW_FILE`] sends its index, and then waits until
+    /// the returned sender is dropped. Its first 64 chunks are announced, and the first is being read.
+    fn start_slow_read() -> (ChunkReader, mpsc::Receiver<u32>, mpsc::Sender<()>) {
+        let ((index_sender, indexes), (blocker, unblocked)) = (mpsc::channel(), mpsc::channel());
+        let unblocked = Mutex::new(unblocked);
+        let read_chunk = move |hash: &ContentHash, index: u32, _: &mut Vec<u8>| {
+            if *hash == SLOW_FILE {
+                _ = index_sender.send(index);
+                _ = unblocked.lock().recv();
+            }
+            Ok(())
+        };
+        let mut reader = ChunkReader::new(Arc::new(EventQueue::new(|| {})), Box::new(read_chunk));
+        // A miss, so that the first read does not expire on a busy machine.
+        while indexes.recv_timeout(Duration::from_millis(10)).is_err() {
+            assert!(reader.take_chunk(&SLOW_FILE, 0, &mut Vec::new()).is_err());
+        }
+        reader.prefetch_chunks(&SLOW_FILE, 1..64);
+        (reader, indexes, blocker)
+    }
+
+    #[test]
+    fn slow_file_blocks_no_other_file() {
+        let (mut reader, _indexes, _blocker) = start_slow_read();
+        let (other_file, deadline) =
+            (ContentHash([2; 32]), Instant::now() + Duration::from_secs(30));
+        while reader.take_chunk(&other_file, 0, &mut Vec::new()).is_err() {
+            assert!(Instant::now() < deadline, "the other file is not read");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    #[test]
+    fn slow_file_is_read_only_where_a_circuit_waits() {
+        let (mut reader, indexes, blocker) = start_slow_read();
+        for index in [50, 40] {
+            assert!(reader.take_chunk(&SLOW_FILE, index, &mut Vec::new()).is_err());
+        }
+        std::thread::sleep(CHUNK_LIFETIME);
+        drop((blocker, reader));
+        assert_eq!(Vec::from_iter(indexes), [50, 40]);
     }
 }

@@ -2,7 +2,9 @@
 
 use std::fs::File;
 use std::io::Read;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use vesna_proto::tree::{self, Tree};
 use vesna_proto::{ContentHash, ReadError};
 
@@ -11,9 +13,11 @@ use super::index::Index;
 use super::open::open_regular_file;
 use crate::tree_file::TreeFile;
 
+/// Its clones share the descriptors.
+#[derive(Clone)]
 pub(super) struct OpenFile {
-    pub(super) entry: Entry,
-    content: Content,
+    pub(super) entry: Arc<Entry>,
+    content: Arc<Mutex<Content>>,
 }
 
 enum Content {
@@ -40,7 +44,7 @@ impl OpenFile {
             }
             Content::InMemory(bytes, tree)
         };
-        Ok(Self { entry, content })
+        Ok(Self { entry: entry.into(), content: Arc::new(content.into()) })
     }
 
     pub(super) fn has_chunk(&self, index: u32) -> bool {
@@ -49,7 +53,7 @@ impl OpenFile {
 
     /// Appends the encoded chunk `index`, which must exist, to `output` if it verifies.
     pub(super) fn read_chunk(&mut self, index: u32, output: &mut Vec<u8>) -> Result<(), ReadError> {
-        match &mut self.content {
+        match &mut *self.content.lock() {
             Content::InMemory(bytes, tree) => {
                 tree.append_chunk(bytes, index, output);
                 Ok(())

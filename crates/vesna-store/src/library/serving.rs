@@ -162,28 +162,18 @@ impl Library {
         hash: &ContentHash,
         mut operation: impl FnMut(&mut OpenFile) -> Result<T, ReadError>,
     ) -> Result<T, ReadError> {
-        let (files, revision) = &mut *self.open_files.lock();
-        let current_revision = self.index.table.read().revision();
-        if std::mem::replace(revision, current_revision) != current_revision {
-            files.clear();
-        }
         let mut last_error = ReadError::Unavailable;
         for _ in 0..MAX_CHANGED_FILE_COUNT {
-            let open_copy = || {
-                let (entry, _) = self.find_offered_copy(hash.to_locator()).ok_or(None)?;
-                OpenFile::open(entry.clone(), &self.index)
-                    .map_err(|error| Some((Box::new(entry), error)))
-            };
-            let failure = match files.get_or_open(hash, open_copy) {
+            let failure = match self.open_offered_file(hash) {
                 Ok(file) if self.has_offer_ended(&file.entry) => None,
-                Ok(file) => match operation(file) {
+                Ok(mut file) => match operation(&mut file) {
                     Ok(value) => return Ok(value),
-                    Err(error) => Some((Box::new(file.entry.clone()), error)),
+                    Err(error) => Some((Box::new(Entry::clone(&file.entry)), error)),
                 },
                 Err(None) => break,
                 Err(failure) => failure,
             };
-            files.remove(hash);
+            self.open_files.lock().0.remove(hash);
             if let Some((entry, error)) = failure {
                 // If the size and the time are the same, only hashing can tell what is wrong.
                 self.suspend_entry(&entry, State::Unverified);
@@ -191,6 +181,33 @@ impl Library {
             }
         }
         Err(last_error)
+    }
+
+    /// Returns an offered copy of `hash`, or fails with the copy that cannot be opened, if any.
+    ///
+    /// The cache is not locked while a file is opened or read, so that a slow one blocks no other.
+    fn open_offered_file(
+        &self,
+        hash: &ContentHash,
+    ) -> Result<OpenFile, Option<(Box<Entry>, ReadError)>> {
+        let mut cache = self.open_files.lock();
+        let revision = self.index.table.read().revision();
+        if std::mem::replace(&mut cache.1, revision) != revision {
+            cache.0.clear();
+        }
+        if let Ok(file) = cache.0.get_or_open(hash, || Err(())) {
+            return Ok(file.clone());
+        }
+        drop(cache);
+        let (entry, _) = self.find_offered_copy(hash.to_locator()).ok_or(None)?;
+        let file = OpenFile::open(entry.clone(), &self.index)
+            .map_err(|error| Some((Box::new(entry), error)))?;
+        let (files, cached_revision) = &mut *self.open_files.lock();
+        // After a change of the library, the copy may no longer be offered, and must not stay open.
+        match *cached_revision == revision && self.index.table.read().revision() == revision {
+            true => files.get_or_open(hash, || Ok(file)).cloned(),
+            false => Ok(file),
+        }
     }
 
     /// Returns whether the offer of `entry` ended while it was open, as a download's does.
