@@ -7,6 +7,10 @@ use crate::Time;
 /// One Mbit/s in bytes per second, the unit of every rate inside this crate.
 pub(crate) const MBIT: f64 = 125_000.0;
 
+/// The time without use after which a relay erases a link's [`TokenBucket`] or [`RateMeter`], whose
+/// value and time of last use reflect the searches on that link.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(30);
+
 /// A token bucket that may go into debt.
 pub(crate) struct TokenBucket {
     rate: f64,
@@ -50,6 +54,15 @@ impl TokenBucket {
         is_available
     }
 
+    /// Resets a bucket that has been unused for [`MAX_IDLE_TIME`]. Returns whether it is reset.
+    pub(crate) fn erase_if_idle(&mut self, now: Time) -> bool {
+        let is_idle = is_idle(now, self.updated_at);
+        if is_idle {
+            *self = Self::new(self.rate, self.capacity);
+        }
+        is_idle
+    }
+
     /// Returns when the balance reaches `amount`.
     pub(crate) fn get_ready_time(&self, amount: f64) -> Time {
         self.updated_at + Duration::from_secs_f64((amount - self.tokens).max(0.0) / self.rate)
@@ -76,4 +89,18 @@ impl RateMeter {
     pub(crate) fn get_rate(&self, now: Time) -> f64 {
         self.rate * (-(now - self.updated_at).as_secs_f64() / self.time_constant_s).exp()
     }
+
+    /// Resets a meter that has been unused for [`MAX_IDLE_TIME`]. Returns whether it is reset.
+    pub(crate) fn erase_if_idle(&mut self, now: Time) -> bool {
+        let is_idle = is_idle(now, self.updated_at);
+        if is_idle {
+            (self.rate, self.updated_at) = (0.0, Time::ZERO);
+        }
+        is_idle
+    }
+}
+
+/// Returns whether `used_at` is [`MAX_IDLE_TIME`] before `now`, or is unset.
+pub(crate) fn is_idle(now: Time, used_at: Time) -> bool {
+    used_at == Time::ZERO || now - used_at >= MAX_IDLE_TIME
 }

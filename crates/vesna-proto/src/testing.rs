@@ -18,6 +18,9 @@ pub(crate) struct MemoryStorage {
     pub(crate) is_full: bool,
     /// While set, no read, write or save ends.
     pub(crate) is_stalled: bool,
+    /// The calls of `read_chunk` in a row that one chunk needs, and the chunk with its calls so far.
+    pub(crate) read_call_count: u32,
+    current_read: (u32, u32),
     /// The chunks that have not been polled since they were queued, and those that are written.
     pub(crate) queued_indexes: Vec<u32>,
     pub(crate) written_indexes: Vec<u32>,
@@ -47,7 +50,9 @@ impl Storage for MemoryStorage {
         index: u32,
         output: &mut Vec<u8>,
     ) -> Result<(), ReadError> {
-        if self.is_stalled {
+        let (current_index, call_count) = self.current_read;
+        self.current_read = (index, if index == current_index { call_count + 1 } else { 1 });
+        if self.is_stalled || self.current_read.1 < self.read_call_count {
             return Err(ReadError::Pending);
         }
         let file = self.files.get(hash).filter(|(tree, _)| index < count_chunks(tree.size()));

@@ -115,6 +115,11 @@ pub(crate) struct Transit {
 }
 
 impl Context<'_> {
+    /// Returns whether `link` leads to an entry that may carry downloads.
+    pub(crate) fn is_usable(&self, link: LinkId) -> bool {
+        self.scheduler.has_link(link) && self.entries.retired.get(link).is_none()
+    }
+
     /// Adds the proof of work to `body`, and hands it to the active entry, if there is one.
     ///
     /// Returns its ID, that entry, and the virtual hops on the paths of its hits.

@@ -2,16 +2,19 @@
 //!
 //! Only the user changes the list. One entry is active: it gets the queries and sends the
 //! summaries. Routes through the others stay valid, and nothing from any other friend is acted on.
-//! A *fallback* entry counts as any other friend while an entry that is not one is online.
+//! While an entry that is not one is online, a *fallback* entry keeps only the routes that were
+//! issued through it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+pub(crate) use self::retirement::{RetiredEntries, Retirement};
 use self::selection::{Candidate, Selector};
 use crate::time::WallClock;
 use crate::wire::{EntryStatus, MAX_LIST_LEN, Query, QueryId, ScopeSet, SearchMessage};
 use crate::{LinkId, MAX_QUEUE_DELAY, Time};
 
+mod retirement;
 mod selection;
 
 /// How long a fallback entry's link must be up before it is used. At a start, or when this node's
@@ -45,8 +48,12 @@ struct Friend {
 
 #[derive(Default)]
 pub(crate) struct Entries {
-    listed: Vec<LinkId>,
+    /// The entries that the user has verified or added.
+    chosen: Vec<LinkId>,
     fallbacks: Vec<LinkId>,
+    /// The fallback entries that have been chosen ones, until a second copy of their identity ran.
+    distrusted: Vec<LinkId>,
+    pub(crate) retired: RetiredEntries,
     /// The friends that have sent a status on their current connection.
     friends: Vec<Friend>,
     /// The highest rate at which packets have arrived on each link that is up.
@@ -62,10 +69,16 @@ pub(crate) struct Entries {
 
 impl Entries {
     pub(super) fn set_listed(&mut self, links: &[LinkId], fallback_links: &[LinkId]) {
-        (self.listed, self.fallbacks) = match links {
-            [] => (fallback_links.to_vec(), Vec::new()),
-            _ => (links.to_vec(), fallback_links.to_vec()),
-        };
+        self.distrusted.append(&mut self.chosen);
+        self.distrusted.retain(|link| fallback_links.contains(link));
+        (self.chosen, self.fallbacks) = (links.to_vec(), fallback_links.to_vec());
+    }
+
+    /// Returns what a link that has been usable may carry while it is not, if it is still open.
+    pub(super) fn decide_retirement(&self, link: LinkId) -> Option<Retirement> {
+        self.iter_relaying(&[link]).next()?;
+        let is_fallback = self.fallbacks.contains(&link) && !self.distrusted.contains(&link);
+        Some(if is_fallback { Retirement::Serving } else { Retirement::Closing })
     }
 
     pub(super) fn set_receive_rate(&mut self, link: LinkId, rate: f64) {
@@ -81,7 +94,7 @@ impl Entries {
     }
 
     pub(super) fn is_listed(&self, link: LinkId) -> bool {
-        self.listed.contains(&link) || self.fallbacks.contains(&link)
+        self.chosen.contains(&link) || self.fallbacks.contains(&link)
     }
 
     pub(super) fn handle_status(&mut self, now: Time, link: LinkId, status: EntryStatus) {
@@ -107,13 +120,15 @@ impl Entries {
 
     /// Returns the entries that can carry traffic at `now`.
     pub(super) fn update_usable(&mut self, now: Time) -> Vec<LinkId> {
-        let needs_fallback =
-            self.iter_relaying(&self.listed).all(|friend| friend.status.is_draining);
-        let (ready, waiting): (Vec<_>, Vec<_>) = (self.iter_relaying(&self.fallbacks))
+        let (listed, fallbacks) = match self.chosen.is_empty() {
+            true => (&self.fallbacks[..], &[][..]),
+            false => (&self.chosen[..], &self.fallbacks[..]),
+        };
+        let needs_fallback = self.iter_relaying(listed).all(|friend| friend.status.is_draining);
+        let (ready, waiting): (Vec<_>, Vec<_>) = (self.iter_relaying(fallbacks))
             .filter(|_| needs_fallback)
             .partition(|friend| friend.online_since + FALLBACK_DELAY <= now);
-        let links =
-            self.iter_relaying(&self.listed).chain(ready).map(|friend| friend.link).collect();
+        let links = self.iter_relaying(listed).chain(ready).map(|friend| friend.link).collect();
         self.fallback_at = waiting.iter().map(|friend| friend.online_since + FALLBACK_DELAY).min();
         links
     }

@@ -101,6 +101,11 @@ impl Client {
         self.requested.retain(|(serial, _)| !pool.is_expired(*serial));
     }
 
+    /// Erases the rates of a client that has been idle. Returns whether all are erased.
+    pub(super) fn erase_if_idle(&mut self, now: Time) -> bool {
+        self.allowance.erase_if_idle(now) & self.request_budget.erase_if_idle(now)
+    }
+
     pub(super) fn has_message(&self) -> bool {
         self.next_serial < self.end_serial || !self.requested.is_empty()
     }

@@ -88,4 +88,8 @@ impl LinkHitBudget {
             self.0.take(len);
         }
     }
+
+    pub(super) fn erase_if_idle(&mut self, now: Time) -> bool {
+        self.0.erase_if_idle(now)
+    }
 }

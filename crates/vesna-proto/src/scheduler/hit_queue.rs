@@ -55,6 +55,13 @@ fn get_query_limits(class: HitClass, is_saturated: bool) -> (u32, u32) {
 }
 
 impl HitQueue {
+    /// Erases the count of the hits that have passed, unless some are still queued.
+    pub(super) fn erase_if_empty(&mut self) {
+        if self.hits.is_empty() {
+            *self = Self::default();
+        }
+    }
+
     /// Adds a hit, keeps the queue within `max_bytes`, and returns the number of dropped hits.
     pub(super) fn push(
         &mut self,

@@ -148,3 +148,28 @@ fn hits_of_all_links_have_one_limit_and_the_longest_queue_yields() {
     scheduler.remove_link(NEXT);
     assert_eq!(queued_bytes - scheduler.get_queued_bytes(), 100 * HIT_LEN);
 }
+
+#[test]
+fn idle_link_keeps_no_rate_or_time_of_its_hits() {
+    let (mut scheduler, sent_at) = (Scheduler::new(), Time::ZERO + Duration::from_secs(100));
+    scheduler.add_link(NEXT, 1);
+    scheduler.set_uplink_rate(1e5);
+    for label in 0..40 {
+        scheduler.push_cell(sent_at, ARRIVAL, NEXT, create_hit(HitClass::Redundant, label, 0));
+    }
+    while let Some((link, hit)) = scheduler.poll_message(sent_at, Lane::Control, &|_| true) {
+        scheduler.record_sent(sent_at, link, hit.len());
+    }
+    // Evaluated at the time of the hits, the state shows them for as long as it is not erased.
+    let has_trace = |scheduler: &mut Scheduler| {
+        let link = &mut scheduler.links[0];
+        [
+            !link.hit_budget.allows_hit(sent_at, HitClass::Redundant, 1e5),
+            link.usage.get_rate(sent_at) > 0.0,
+        ]
+    };
+    assert!(!scheduler.erase_idle_links(sent_at + Duration::from_secs(29)));
+    assert_eq!(has_trace(&mut scheduler), [true; 2]);
+    assert!(scheduler.erase_idle_links(sent_at + Duration::from_secs(30)));
+    assert_eq!(has_trace(&mut scheduler), [false; 2]);
+}

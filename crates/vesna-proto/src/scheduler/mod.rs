@@ -4,9 +4,9 @@
 //! most [`MAX_QUEUE_DELAY`], already sealed for its link. The relay and the endpoint each have a
 //! scheduler, so that the marks of one show nothing of the other's traffic.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
+use self::error_queue::ErrorQueue;
 use self::hit_budget::{HitBudget, LinkHitBudget};
 use self::hit_filter::HitFilter;
 use self::hit_queue::HitQueue;
@@ -18,6 +18,7 @@ use crate::wire::hit::HitClass;
 use crate::wire::{Cell, Kind, Label, RouteError};
 use crate::{BreakReason, CHUNK_LEN, Lane, LinkId, MAX_MESSAGE_LEN, MAX_QUEUE_DELAY, Time};
 
+mod error_queue;
 mod hit_budget;
 mod hit_filter;
 mod hit_queue;
@@ -31,7 +32,6 @@ mod usage;
 
 /// The bytes of all queues together.
 const MAX_QUEUED_BYTES: usize = 6 << 20;
-const MAX_QUEUED_ERRORS: usize = 1024;
 
 /// More flows of data than full cells can form. Every operation on a queue scans its flows.
 const MAX_BULK_FLOW_COUNT: usize = MAX_QUEUED_BYTES / CHUNK_LEN;
@@ -88,7 +88,7 @@ struct LinkQueues {
     start_tags: [f64; 2],
     hits: HitQueue,
     hit_budget: LinkHitBudget,
-    errors: VecDeque<(Time, RouteError)>,
+    errors: ErrorQueue,
     shedder: Shedder,
     rate: f64,
     usage: Usage,
@@ -104,6 +104,8 @@ pub(crate) struct Scheduler {
     budgets: [TokenBucket; 2],
     hit_budget: HitBudget,
     hit_filter: HitFilter,
+    /// The index of the link whose errors are served next.
+    error_cursor: usize,
     expire_at: Option<Time>,
     dropped_count: u64,
     sent_hits: RateMeter,
@@ -119,6 +121,7 @@ impl Scheduler {
             budgets: std::array::from_fn(|_| TokenBucket::new(1.0, 0.0)),
             hit_budget: HitBudget::new(),
             hit_filter: HitFilter::default(),
+            error_cursor: 0,
             expire_at: None,
             dropped_count: 0,
             sent_hits: RateMeter::new(Duration::from_secs(1)),
@@ -133,7 +136,7 @@ impl Scheduler {
             start_tags: [0.0; 2],
             hits: HitQueue::default(),
             hit_budget: LinkHitBudget::new(),
-            errors: VecDeque::new(),
+            errors: ErrorQueue::default(),
             shedder: Shedder::new(key),
             rate: f64::INFINITY,
             usage: Usage::new(),
@@ -149,8 +152,8 @@ impl Scheduler {
         self.links.iter().any(|link| link.id == id)
     }
 
-    pub(crate) fn has_any_link(&self) -> bool {
-        !self.links.is_empty()
+    pub(crate) fn iter_links(&self) -> impl Iterator<Item = LinkId> {
+        self.links.iter().map(|link| link.id)
     }
 
     pub(crate) fn set_uplink_rate(&mut self, rate: f64) {
@@ -283,14 +286,19 @@ impl Scheduler {
         self.dropped_count += dropped_count;
     }
 
-    /// Queues an error. If the queue is full, the endpoint's timer reports the break instead.
-    pub(crate) fn push_error(&mut self, now: Time, next: LinkId, error: RouteError) {
+    /// Queues an error that a message from `arrival` caused, or that arrived there.
+    ///
+    /// If it is dropped, the endpoint's timer reports the break instead.
+    pub(crate) fn push_error(
+        &mut self,
+        now: Time,
+        arrival: LinkId,
+        next: LinkId,
+        error: RouteError,
+    ) {
         let Some(link) = self.find_link(next) else { return };
-        let is_repeated = link.errors.iter().any(|(_, queued)| queued.label == error.label);
-        if link.errors.len() < MAX_QUEUED_ERRORS && !is_repeated {
-            link.errors.push_back((now, error));
-            self.expire_at.get_or_insert(now + MAX_QUEUE_DELAY);
-        }
+        link.errors.push(now, arrival, error);
+        self.expire_at.get_or_insert(now + MAX_QUEUE_DELAY);
     }
 
     /// Returns the next message of the control or bulk lane for one of the ready links.
@@ -332,7 +340,7 @@ impl Scheduler {
             return;
         }
         for link in &mut self.links {
-            link.errors.retain(|(queued_at, _)| now - *queued_at < MAX_QUEUE_DELAY);
+            link.errors.drop_expired(now);
             self.dropped_count += link.hits.drop_expired(now);
             for class in Class::ALL {
                 let on_starved = |arrival| link.shedder.record_starved(now, class, arrival);
@@ -346,6 +354,17 @@ impl Scheduler {
         let is_busy = has_errors || self.get_queued_bytes() > 0;
         let interval = if is_busy { EXPIRY_INTERVAL } else { MAX_QUEUE_DELAY };
         self.expire_at = (is_busy || self.has_load_state()).then_some(now + interval);
+    }
+
+    /// Erases the rates and times of the links that have been idle. Returns whether all are erased.
+    pub(crate) fn erase_idle_links(&mut self, now: Time) -> bool {
+        self.links.iter_mut().fold(true, |is_erased, link| {
+            link.hits.erase_if_empty();
+            is_erased
+                & link.hit_budget.erase_if_idle(now)
+                & link.usage.erase_if_idle(now)
+                & link.shedder.erase_if_idle(now)
+        })
     }
 
     pub(crate) fn poll_timeout(&self, now: Time) -> Option<Time> {
@@ -383,9 +402,13 @@ impl Scheduler {
     }
 
     fn pop_error(&mut self, is_ready: &dyn Fn(LinkId) -> bool) -> Option<(LinkId, Vec<u8>)> {
-        let link =
-            self.links.iter_mut().find(|link| !link.errors.is_empty() && is_ready(link.id))?;
-        link.errors.pop_front().map(|(_, error)| (link.id, error.encode()))
+        let link_count = self.links.len();
+        let index = (0..link_count).map(|offset| (self.error_cursor + offset) % link_count).find(
+            |&index| !self.links[index].errors.is_empty() && is_ready(self.links[index].id),
+        )?;
+        self.error_cursor = index + 1;
+        let link = &mut self.links[index];
+        link.errors.pop().map(|error| (link.id, error.encode()))
     }
 
     fn pop_hit(

@@ -6,6 +6,7 @@ use std::time::Duration;
 use siphasher::sip::SipHasher13;
 
 use super::Class;
+use crate::rate::is_idle;
 use crate::wire::Cell;
 use crate::{LinkId, Time};
 
@@ -93,6 +94,12 @@ impl Shedder {
 
     pub(super) fn is_empty(&self) -> bool {
         self.thresholds.is_empty()
+    }
+
+    /// Erases the time of the last cell on an idle link, and returns whether it is erased.
+    pub(super) fn erase_if_idle(&mut self, now: Time) -> bool {
+        self.sent_at.take_if(|sent_at| is_idle(now, *sent_at));
+        self.sent_at.is_none()
     }
 
     fn get_threshold(&mut self, now: Time, arrival: LinkId) -> &mut Threshold {

@@ -51,6 +51,15 @@ impl Usage {
         self.label_bits == 0 && self.circuit_count == 0.0
     }
 
+    /// Erases the record of a line that has been idle, and returns whether it is erased.
+    pub(super) fn erase_if_idle(&mut self, now: Time) -> bool {
+        let is_idle = self.sent.erase_if_idle(now);
+        if is_idle {
+            *self = Self::new();
+        }
+        is_idle
+    }
+
     pub(super) fn get_rate(&self, now: Time) -> f64 {
         self.sent.get_rate(now)
     }

@@ -17,6 +17,8 @@ mod mirrors;
 mod overload;
 mod participation;
 mod probes;
+mod queues;
+mod reasons;
 mod recorder;
 mod recovery;
 mod routes;

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use super::DropReason;
-use super::download::{CircuitTable, Download, DownloadKey, Owner, Resume, Source};
+use super::download::{
+    CircuitTable, Download, DownloadKey, Owner, Resume, Source, TURN_INTERVAL, rotate_circuits,
+};
 use super::hit_cache::HitCache;
 use super::locator_budget::{LocatorBudget, Priority};
 use crate::endpoint::Context;
@@ -12,7 +14,7 @@ use crate::wire::{Cell, Label, RouteError};
 use crate::{ContentHash, DownloadStatus, Event, FileInfo, LinkId, Time};
 
 pub(crate) struct DownloadTable {
-    downloads: BTreeMap<DownloadKey, Download>,
+    downloads: BTreeMap<DownloadKey, Box<Download>>,
     /// Numbers the downloads. Older ones get circuits first.
     started_count: u64,
     /// The mirror's downloads that are complete, until it takes them.
@@ -21,6 +23,8 @@ pub(crate) struct DownloadTable {
     locator_budget: LocatorBudget,
     hit_cache: HitCache,
     poll_at: Option<Time>,
+    /// When the next turns of queued downloads are granted.
+    rotate_at: Time,
 }
 
 impl DownloadTable {
@@ -33,6 +37,7 @@ impl DownloadTable {
             locator_budget: LocatorBudget::new(),
             hit_cache: HitCache::default(),
             poll_at: None,
+            rotate_at: Time::ZERO,
         }
     }
 
@@ -54,7 +59,7 @@ impl DownloadTable {
                 download.add_source(source);
             }
         }
-        self.downloads.insert(key, download);
+        self.downloads.insert(key, Box::new(download));
         self.poll_at = Some(context.now);
     }
 
@@ -132,6 +137,10 @@ impl DownloadTable {
         if self.poll_at.is_none_or(|poll_at| now < poll_at) {
             return Vec::new();
         }
+        if now >= self.rotate_at {
+            self.rotate_at = now + TURN_INTERVAL;
+            rotate_circuits(context, &mut self.table, self.downloads.values_mut().map(Box::as_mut));
+        }
         let network_load =
             (context.network.locator_rate / context.tuning.max_locators_per_s).min(1.0);
         let mut due: Vec<_> =
@@ -150,8 +159,12 @@ impl DownloadTable {
             })
             .collect();
         searching.sort_by(|(left, _), (right, _)| left.compare_precedence(right));
+        let continued_count =
+            searching.partition_point(|(locator, _)| locator.priority == Priority::Continue);
+        let mut searching: Vec<_> = searching.into_iter().enumerate().collect();
+        searching.sort_by_key(|&(index, _)| index.checked_sub(continued_count).unwrap_or(index));
         let mut locators = Vec::new();
-        for (locator, download) in searching {
+        for (_, (locator, download)) in searching {
             // The mirror decides for itself when a copy that found no source is tried again.
             let is_allowed =
                 download.owner != Owner::Mirror || locator.priority != Priority::Repeat;
@@ -184,7 +197,7 @@ impl DownloadTable {
     }
 
     pub(crate) fn get_status(&self, key: DownloadKey) -> Option<DownloadStatus> {
-        self.downloads.get(&key).map(Download::get_status)
+        self.downloads.get(&key).map(|download| download.get_status())
     }
 
     pub(crate) fn count_circuits(&self, owner: Owner) -> usize {

@@ -14,6 +14,9 @@ const RESERVED_TOKENS: f64 = 64.0;
 /// The order in which downloads get locators, from first to last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Priority {
+    /// One of the first locators since a restart or a chunk, of a download that has chunks. These
+    /// alternate with the others, so that neither kind can block the other.
+    Continue,
     /// The first locator of a download that has no chunk.
     Start,
     /// The first locator since a restart, a chunk or a new link.
@@ -34,7 +37,7 @@ impl LocatorBudget {
     /// Charges one locator, and returns whether the budget allows it.
     pub(super) fn try_charge(&mut self, now: Time, priority: Priority) -> bool {
         let (cost, reserve) = match priority {
-            Priority::Start | Priority::Resume => (1.0, 0.0),
+            Priority::Continue | Priority::Start | Priority::Resume => (1.0, 0.0),
             Priority::Repeat => (REPEAT_COST, RESERVED_TOKENS),
         };
         let is_allowed = self.tokens.refill(now) >= cost + reserve;

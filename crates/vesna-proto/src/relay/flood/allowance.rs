@@ -71,6 +71,11 @@ impl Allowance {
         is_allowed
     }
 
+    /// Erases the record of a link that has added no query lately. Returns whether it is erased.
+    pub(crate) fn erase_if_idle(&mut self, now: Time) -> bool {
+        self.bucket.erase_if_idle(now) & self.added.erase_if_idle(now)
+    }
+
     pub(super) fn record_added(&mut self, now: Time, len: usize) {
         self.added.record(now, len);
     }

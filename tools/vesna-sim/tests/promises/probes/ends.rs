@@ -13,7 +13,7 @@ use vesna_scenario::Link;
 use vesna_sim::{Message, MessageKind};
 
 use super::*;
-use crate::support::{QUERY, build_scenario};
+use crate::support::{QUERY, build_scenario, get_stats};
 
 const OBSERVER: NodeId = 0;
 const USER: NodeId = 1;
@@ -98,4 +98,36 @@ fn entry_reports_congestion_like_any_relay_and_hides_its_distance() {
         intact_lens.lock().unwrap().insert(as_entry);
     });
     assert!(intact_lens.into_inner().unwrap().len() >= 3);
+}
+
+/// A friend knows when the user's node starts. An error from an end that may have lost its keys
+/// would let it confirm, through the entry, that the user is the source of a hit.
+#[test]
+fn source_that_has_just_started_does_not_answer_an_altered_route() {
+    check_seeds(4, |rng| {
+        let links = [(OBSERVER, USER), (OBSERVER, ENTRY), (USER, ENTRY)];
+        let mut scenario =
+            build_scenario(rng, links.map(|(a, b)| Link { a, b }).into(), &[USER], 1000);
+        scenario.entries.insert(USER, vec![ENTRY]);
+        let mut network = Network::new(&scenario, &build_tuning(), rng.random());
+        // Only the user's node may have lost keys.
+        network.node_mut(ENTRY).step_clock(to_duration(800.0));
+        let mut relay = ScriptedRelay::default();
+        relay.offer_query(to_duration(START_S), ENTRY, &build_query(rng, QUERY), Duration::ZERO);
+        network.node_mut(OBSERVER).set_interceptor(relay);
+        network.run_until(to_duration(8.0));
+
+        let relay: &mut ScriptedRelay = network.node_mut(OBSERVER).get_interceptor_mut().unwrap();
+        let (.., hit) = relay.log.cells.pop().unwrap();
+        let (mut route, _) = hit.parse_header().unwrap().read_rest().unwrap();
+        // The entry's layer still opens, and the next one does not.
+        route.0[16] ^= 1;
+        let cell = encode_empty_cell(Kind::Open, 1, &route, 880);
+        relay.send_bytes(to_duration(8.0), ENTRY, Lane::Control, cell);
+        let relayed_bytes = get_stats(&network, ENTRY).relayed_bytes;
+        network.run_until(to_duration(14.0));
+        assert!(get_stats(&network, ENTRY).relayed_bytes > relayed_bytes);
+        let relay: &ScriptedRelay = network.node(OBSERVER).get_interceptor().unwrap();
+        assert_eq!(relay.log.cells.len(), 0, "the probe was answered");
+    });
 }

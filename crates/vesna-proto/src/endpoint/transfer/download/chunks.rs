@@ -93,7 +93,7 @@ impl Download {
         progress.record_writes(&status);
         let has_advanced = progress.stored_bytes() > stored_bytes || progress.is_stored();
         if let Some(file) = self.unreported_file.take_if(|_| has_advanced) {
-            self.owner.report_event(context, Event::DownloadStarted { file });
+            self.owner.report_event(context, Event::DownloadStarted { file: *file });
         }
         if let Some(&(_, error)) = status.failures.first() {
             self.pause_after_write_error(context, table, error);
@@ -120,7 +120,7 @@ impl Download {
         (circuit.is_proven, circuit.source.failure_count) = (true, 0);
         self.received_chunk_count += 1;
         if self.received_chunk_count == 1 {
-            self.unreported_file = Some(circuit.source.file.clone());
+            self.unreported_file = Some(circuit.source.file.clone().into());
         }
         if self.is_complete() || self.unreported_file.is_some() {
             self.poll_at = context.now;

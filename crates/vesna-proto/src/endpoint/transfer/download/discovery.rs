@@ -79,6 +79,8 @@ pub(super) struct Discovery {
     priority: Priority,
     /// The locators since the last chunk that were sent without any route.
     failed_locator_count: u32,
+    /// The locators of [`Priority::Continue`] since the last chunk.
+    promoted_count: u32,
     /// When a holder was last known to be online, or the download was last unable to search.
     silent_since: Time,
     /// When the oldest locator that no hit or chunk has followed times out. The silence before a
@@ -103,6 +105,7 @@ impl Discovery {
             delivered_at: now,
             priority: if is_resumed { Priority::Resume } else { Priority::Start },
             failed_locator_count: 0,
+            promoted_count: 0,
             silent_since: now,
             answer_deadline: None,
             extra_count: 0,
@@ -115,7 +118,7 @@ impl Discovery {
 
     pub(super) fn record_chunk(&mut self, now: Time) {
         (self.delivered_at, self.priority) = (now, Priority::Resume);
-        (self.failed_locator_count, self.is_reported) = (0, false);
+        (self.failed_locator_count, self.promoted_count, self.is_reported) = (0, 0, false);
         self.reset_answer_timeout(now);
     }
 
@@ -186,8 +189,20 @@ impl Discovery {
         (is_due && now >= self.held_until).then_some(DueLocator { priority, urgency, state })
     }
 
+    /// Raises the priority of the first locators with which a download that has chunks looks for a
+    /// route. Its holder was online lately, which is not known of a download without a chunk.
+    pub(super) fn promote_locator(&self, mut locator: DueLocator) -> DueLocator {
+        if matches!(locator.state, SourceState::Broken | SourceState::Empty)
+            && self.promoted_count < MAX_FAILED_LOCATOR_COUNT
+        {
+            locator.priority = Priority::Continue;
+        }
+        locator
+    }
+
     pub(super) fn record_locator(&mut self, now: Time, locator: &DueLocator) {
         self.sent_at = Some(now);
+        self.promoted_count += u32::from(locator.priority == Priority::Continue);
         if let SourceState::Slow { rate, .. } = locator.state {
             self.extra_count = self.count_extra(rate) + 1;
             self.extra_rate = self.extra_rate.max(rate);

@@ -26,10 +26,12 @@ mod requests;
 mod selection;
 mod source;
 mod table;
+mod turns;
 
 pub use progress::Resume;
 pub(crate) use source::Source;
 pub(super) use table::CircuitTable;
+pub(super) use turns::{TURN_INTERVAL, rotate_circuits};
 
 /// The longest time for which circuits may pass keepalives and no usable chunk. That is a route
 /// without capacity, or a source that withholds the proof of a false size.
@@ -96,11 +98,13 @@ pub(super) struct Download {
     last_break: Option<BreakReason>,
     write_error: Option<WriteError>,
     /// The description for [`Event::DownloadStarted`], while the first chunk is being written.
-    unreported_file: Option<FileInfo>,
+    unreported_file: Option<Box<FileInfo>>,
     /// Whether requests wait for the disk.
     is_disk_congested: bool,
     /// No circuit opens before this time.
     paused_until: Time,
+    /// The end of the last turn that the download was granted while it was queued.
+    turn_end: Time,
     /// The reason if the node lacks the means for a circuit, or no holder answers.
     stall_reason: Option<StallReason>,
 }
@@ -132,6 +136,7 @@ impl Download {
             unreported_file: None,
             is_disk_congested: false,
             paused_until: context.now,
+            turn_end: Time::ZERO,
             stall_reason: None,
         }
     }
@@ -199,7 +204,9 @@ impl Download {
         }
         self.check_timers(context, table);
         let mut locator = None;
-        self.stall_reason = table.find_stall_reason(context).filter(|_| self.circuits.is_empty());
+        self.stall_reason = table
+            .find_stall_reason(context, self.has_turn(now))
+            .filter(|_| self.circuits.is_empty());
         if self.stall_reason.is_none() && now >= self.paused_until {
             self.update_circuits(context, table);
             let state = self.assess_sources(context, network_load);
@@ -208,6 +215,12 @@ impl Download {
                     .report_event(context, Event::DownloadUnavailable { hash: self.hash, error });
             }
             locator = self.discovery.find_due_locator(now, state, network_load, context.tuning);
+            // The mirror decides for itself when a copy that found no source is tried again.
+            if self.owner != Owner::Mirror
+                && self.find_proved_progress().is_some_and(ChunkProgress::has_chunks)
+            {
+                locator = locator.map(|locator| self.discovery.promote_locator(locator));
+            }
             if self.discovery.has_answer_timed_out(now) {
                 self.stall_reason = Some(StallReason::NotFound);
             }
@@ -285,7 +298,9 @@ impl Download {
         for index in (0..self.circuits.len()).rev() {
             let circuit = &mut self.circuits[index];
             let progress = get_progress(&mut self.progress_by_size, circuit);
-            if let Err(reason) = circuit.check_timers(context, progress) {
+            if context.entries.retired.get(circuit.channel.path.link).is_some() {
+                self.close_circuit(context, table, index, None);
+            } else if let Err(reason) = circuit.check_timers(context, progress) {
                 self.break_circuit(context, table, index, reason);
             } else if now - self.advanced_at.max(circuit.opened_at) >= CHUNK_TIMEOUT {
                 self.break_circuit(context, table, index, BreakReason::Congested);
@@ -314,9 +329,8 @@ impl Download {
             };
         }
         let in_use = self.circuits.iter().map(|circuit| &circuit.source);
-        let usable = in_use
-            .chain(&self.sources)
-            .filter(|source| context.scheduler.has_link(source.path.link));
+        let usable =
+            in_use.chain(&self.sources).filter(|source| context.is_usable(source.path.link));
         let failure_counts = usable.map(|source| source.failure_count);
         match (failure_counts.clone().min(), self.last_break) {
             (None, _) if self.sources.is_empty() => SourceState::Empty,
@@ -366,6 +380,7 @@ impl Download {
         reason: Option<BreakReason>,
     ) -> Source {
         let mut circuit = self.circuits.remove(index);
+        self.circuits.shrink_to_fit();
         let progress = get_progress(&mut self.progress_by_size, &circuit);
         circuit.release_pending(progress);
         let is_claimed = |size| self.circuits.iter().any(|other| other.source.file.size == size);

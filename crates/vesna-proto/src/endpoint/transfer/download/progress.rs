@@ -126,6 +126,10 @@ impl ChunkProgress {
         self.stored_count = self.verified.len().saturating_sub(status.pending_count);
     }
 
+    pub(super) fn has_chunks(&self) -> bool {
+        !self.verified.is_empty()
+    }
+
     pub(super) fn is_stored(&self) -> bool {
         self.stored_count == count_chunks(self.size)
     }

@@ -90,6 +90,11 @@ impl Download {
     fn compute_share(&self, index: usize) -> f64 {
         let circuit = &self.circuits[index];
         let rate = circuit.controller.get_rate();
-        rate / (self.get_delivered_rate() + if circuit.is_proven { 0.0 } else { rate })
+        let delivered_rate = self.get_delivered_rate();
+        match circuit.is_proven {
+            true => rate / delivered_rate,
+            // Its rate is only a mark. Its source must not take it for one more download.
+            false => (rate / (delivered_rate + rate)).min(1.0 / self.circuits.len() as f64),
+        }
     }
 }

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use rand::seq::IteratorRandom;
+use rand::seq::IndexedRandom;
 
 use super::circuit::Circuit;
 use super::requests::MIN_SHARE;
@@ -80,6 +80,8 @@ impl Download {
         let index = self.sources.partition_point(|other| {
             (other.failure_count, -other.rate) <= (source.failure_count, -source.rate)
         });
+        // Thousands of downloads may be queued with one source each.
+        self.sources.reserve_exact(1);
         self.sources.insert(index, source);
         let max_count = if is_delivering { MAX_SPARE_SOURCE_COUNT } else { MAX_CANDIDATE_COUNT };
         self.sources.truncate(max_count);
@@ -126,7 +128,7 @@ impl Download {
             let size = source.file.size;
             let sizes = &self.progress_by_size;
             source.retry_at <= now
-                && context.scheduler.has_link(source.path.link)
+                && context.is_usable(source.path.link)
                 && (size <= MAX_SMALL_SIZE
                     || sizes.contains_key(&size)
                     || sizes.len() < MAX_SIZE_COUNT)
@@ -134,7 +136,8 @@ impl Download {
         let best = self.sources.iter().position(is_ready)?;
         let Source { rate, failure_count, .. } = self.sources[best];
         if self.circuits.is_empty() {
-            return (!self.is_new() || table.can_start_download()).then_some((best, rate));
+            let can_start = !self.is_new() || table.can_start_download() || self.has_turn(now);
+            return can_start.then_some((best, rate));
         }
         if !table.can_open_extra_circuit(context) || self.circuits.len() >= MAX_TRIAL_COUNT {
             return None;
@@ -144,7 +147,7 @@ impl Download {
         if self.count_proven_circuits() == 0 && overdue_count > 0 && failure_count == 0 {
             let untried_count = self.sources.partition_point(|source| source.failure_count == 0);
             let candidates = (0..untried_count).filter(|&index| is_ready(&self.sources[index]));
-            let index = candidates.choose(context.rng)?;
+            let index = *Vec::from_iter(candidates).choose(context.rng)?;
             // Behind one slow relay honest hits are overdue too, and more trials starve them all.
             let affordable_count = (rate as usize + overdue_count) / RATE_PER_CIRCUIT as usize;
             let max_count = MIN_TRIAL_COUNT + affordable_count.min(2 * overdue_count);

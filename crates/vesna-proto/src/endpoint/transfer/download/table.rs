@@ -122,12 +122,21 @@ impl CircuitTable {
         self.open.values().filter(|(other, _)| *other == owner).count()
     }
 
-    /// Returns why a download cannot have its first circuit now.
-    pub(super) fn find_stall_reason(&self, context: &Context<'_>) -> Option<StallReason> {
-        if !context.scheduler.has_any_link() {
+    /// Returns why a download cannot have its first circuit now. In its turn, it may exceed the limit.
+    pub(super) fn find_stall_reason(
+        &self,
+        context: &Context<'_>,
+        has_turn: bool,
+    ) -> Option<StallReason> {
+        if !context.scheduler.iter_links().any(|link| context.is_usable(link)) {
             return Some(StallReason::Offline);
         }
-        (self.open.len() >= get_circuit_limit(context)).then_some(StallReason::Queued)
+        (self.open.len() >= get_circuit_limit(context) && !has_turn).then_some(StallReason::Queued)
+    }
+
+    /// Returns the number of open circuits beyond the limit.
+    pub(super) fn count_excess(&self, context: &Context<'_>) -> usize {
+        self.open.len().saturating_sub(get_circuit_limit(context))
     }
 
     pub(super) fn can_open_extra_circuit(&self, context: &Context<'_>) -> bool {

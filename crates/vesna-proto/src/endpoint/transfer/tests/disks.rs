@@ -42,6 +42,19 @@ fn stalled_source_keeps_its_circuit() {
 }
 
 #[test]
+fn source_with_a_slow_disk_delivers_what_it_reads() {
+    // The testbed retries a read 20 times a second.
+    for (read_call_count, min_chunk_count) in [(6, 150), (20, 45), (60, 15)] {
+        let (mut testbed, hash) = start_transfer();
+        testbed.holder.resources.storage.read_call_count = read_call_count;
+        let verified_bytes = get_verified_bytes(&testbed, &hash);
+        testbed.run_for(60.0);
+        let chunk_count = (get_verified_bytes(&testbed, &hash) - verified_bytes) / CHUNK_LEN as u64;
+        assert!(chunk_count >= min_chunk_count, "{chunk_count} chunks at {read_call_count} calls");
+    }
+}
+
+#[test]
 fn stalled_downloader_requests_nothing_and_reports_only_written_chunks() {
     let (mut testbed, hash) = start_transfer();
     let verified_bytes = get_verified_bytes(&testbed, &hash);

@@ -140,11 +140,9 @@ fn hits_for_thousands_of_files_serve_their_downloads_without_a_locator() {
     let files: Vec<_> = (0..4000).map(|id| testbed.share_file(id, 8)).collect();
     files.iter().for_each(|file| add_source(&mut testbed, file, 1e6));
     files.iter().for_each(|file| testbed.start_download(file.hash));
-    testbed.wait_until(60.0, |testbed| testbed.is_verified(files[3999].hash));
-    testbed.run_for(5.0);
-    assert!(
+    testbed.wait_until(60.0, |testbed| {
         files.iter().all(|file| testbed.downloads.get_status((Owner::User, file.hash)).is_none())
-    );
+    });
     assert_eq!(testbed.locators, []);
 }
 

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use super::testbed::Testbed;
-use crate::ContentHash;
+use crate::endpoint::transfer::Owner;
+use crate::{CHUNK_LEN, ChunkSet, ContentHash, Resume};
 
 const WAITING_COUNT: u8 = 250;
 
@@ -34,4 +35,23 @@ fn every_waiting_download_repeats_its_locator() {
     testbed.run_for(90.0);
     let hashes: BTreeSet<_> = testbed.locators.iter().map(|&(_, hash)| hash).collect();
     assert_eq!(hashes.len(), usize::from(WAITING_COUNT));
+}
+
+#[test]
+fn partial_download_gets_three_locators_in_time_beside_thousands_without_a_chunk() {
+    let mut testbed = Testbed::new(3);
+    for index in 0..2000u32 {
+        testbed.start_download(ContentHash(blake3::hash(&index.to_be_bytes()).into()));
+    }
+    let (hash, mut verified) = (ContentHash([u8::MAX; 32]), ChunkSet::new(2));
+    verified.insert(1);
+    let resume = Resume { size: 2 * CHUNK_LEN as u64, verified };
+    let context = &mut testbed.downloader.borrow_context();
+    testbed.downloads.start(context, (Owner::User, hash), Some(resume));
+    let count_locators =
+        |testbed: &Testbed| testbed.locators.iter().filter(|&&(_, other)| other == hash).count();
+    testbed.wait_until(0.6, |testbed| count_locators(testbed) == 1);
+    testbed.wait_until(18.0, |testbed| count_locators(testbed) == 3);
+    testbed.run_for(20.0);
+    assert_eq!(count_locators(&testbed), 3);
 }

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use crate::endpoint::Context;
 
-/// The other downloads, served or recently refused, from which a file is contended.
-const MIN_COMPETITOR_COUNT: f64 = 2.5;
+/// The downloads, served or recently refused, from which a file is contended.
+/// Weights are rounded, so three downloads with two circuits each can count as 3.75.
+const MIN_COMPETITOR_COUNT: f64 = 4.0;
 
 /// The factor by which each preceding download lowers a circuit's weight.
 const RANK_FACTOR: f64 = 0.25;
@@ -53,8 +54,13 @@ pub(super) fn decide_service(
     let sum_weights = |is_counted: &dyn Fn(&CircuitLoad) -> bool| -> f64 {
         others.iter().filter(|other| is_counted(other)).map(|other| other.weight).sum()
     };
+    // A new or refused circuit with part of a weight is a further route of a download that counts.
+    let is_competitor =
+        |load: &CircuitLoad| load.weight >= 1.0 || load.age.is_some_and(|age| age >= RAMP_TIME);
+    let loads = others.iter().chain([&candidate]).filter(|load| is_competitor(load));
+    let competitor_count: f64 = loads.map(|load| load.weight).sum();
     // A source that serves many files has no contended file, only load.
-    if sum_weights(&|_| true) < MIN_COMPETITOR_COUNT || 2 * others.len() <= total_count {
+    if competitor_count < MIN_COMPETITOR_COUNT || 2 * others.len() <= total_count {
         return Service::Shared;
     }
     let get_rank = |load: &CircuitLoad| (load.is_fast_holder, load.age);

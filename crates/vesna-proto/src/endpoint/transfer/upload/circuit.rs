@@ -34,6 +34,7 @@ pub(super) enum Input {
     Error { counter: u32, reason: BreakReason },
     Timer,
     ReadRetry,
+    RouteExpiry,
 }
 
 pub(super) enum Command {
@@ -86,6 +87,8 @@ pub(super) struct Upload {
     is_fast_holder: bool,
     /// The chunks that wait for the storage, in the order of their requests.
     backlog: VecDeque<RequestedChunk>,
+    /// Whether the storage is reading the first of them.
+    is_reading: bool,
     sent: RateMeter,
     liveness: Liveness,
     /// The newest counter that has arrived, and the newest that has passed the virtual hops.
@@ -121,6 +124,7 @@ impl Upload {
             is_fast_holder: false,
             halving_count: 0,
             backlog: VecDeque::new(),
+            is_reading: false,
             sent: RateMeter::new(KEEPALIVE_INTERVAL / 2),
             liveness: Liveness::new(context.now),
             arrived_counter: 0,
@@ -158,6 +162,9 @@ impl Upload {
             }
         };
         self.arrived_counter = counter;
+        if self.state == State::Opening {
+            self.weight = marks.get_weight();
+        }
         let path = Box::new(Path::from_reverse(link, reverse, self.path.hops, context.rng));
         Ok(Input::Cell { counter, ack, marks, path, command })
     }
@@ -205,7 +212,7 @@ impl Upload {
                     self.send_close(context, reason);
                 }
             }
-            _ if self.service == Service::Refused => self.refuse(context),
+            _ if self.service == Service::Refused => self.abort(context, BreakReason::SourceBusy),
             (Command::Send(Request { runs, halving_count, .. }), _) => {
                 self.halving_count = halving_count;
                 self.send_chunks(context, runs);
@@ -227,8 +234,8 @@ impl Upload {
     /// Sends a keepalive or detects a break. Returns when to be called again, if ever.
     pub(super) fn handle_timer(&mut self, context: &mut Context<'_>) -> Option<Time> {
         let now = context.now;
-        if !self.is_closed() && self.service == Service::Refused {
-            self.refuse(context);
+        if self.service == Service::Refused {
+            self.abort(context, BreakReason::SourceBusy);
         }
         if !self.is_closed() && now >= self.liveness.get_deadline() {
             self.close(context, Some(BreakReason::Timeout));
@@ -238,7 +245,8 @@ impl Upload {
         }
         if now >= self.status_at {
             let mut frame = Frame::Status;
-            if now >= self.renewal_at {
+            // A retired entry keeps only the routes that it has.
+            if now >= self.renewal_at && context.is_usable(self.path.link) {
                 let token = AccessToken::issue(context, &self.hash);
                 (self.renewed_ticket, self.renewal_at) =
                     (Some(token.ticket), now + RENEWAL_INTERVAL);
@@ -252,6 +260,18 @@ impl Upload {
 
     pub(super) fn is_open(&self) -> bool {
         matches!(self.state, State::Open { .. })
+    }
+
+    /// Returns whether the circuit stands for a download that is served, or waits to be.
+    pub(super) fn is_competing(&self) -> bool {
+        match self.state {
+            State::Opening | State::Open { .. } => true,
+            State::Closed { reason, .. } => reason == Some(BreakReason::SourceBusy),
+        }
+    }
+
+    pub(super) fn get_link(&self) -> LinkId {
+        self.path.link
     }
 
     pub(super) fn get_load(&self, now: Time) -> CircuitLoad {
@@ -294,7 +314,11 @@ impl Upload {
         let free_bytes =
             context.scheduler.get_free_bulk_bytes(context.now, self.path.link, self.label);
         let requested_count = self.backlog.len();
-        self.backlog.retain(|chunk| context.now - chunk.requested_at < MAX_QUEUE_DELAY);
+        // A slow disk would otherwise finish each read just after its request has been dropped.
+        let mut is_reading = std::mem::take(&mut self.is_reading);
+        self.backlog.retain(|chunk| {
+            std::mem::take(&mut is_reading) || context.now - chunk.requested_at < MAX_QUEUE_DELAY
+        });
         self.backlog.truncate(free_bytes.div_ceil(CELL_LEN as usize));
         let dropped_count = requested_count - self.backlog.len();
         while let Some(&RequestedChunk { counter, index, omitted_node_count, .. }) =
@@ -303,13 +327,15 @@ impl Upload {
             let mut body = self.start_body(counter, &Frame::Data { index, padded_chunk: &[] });
             let offset = body.as_output().len();
             if let Err(error) = context.storage.read_chunk(&self.hash, index, body.as_output()) {
-                let reason = Some(match error {
-                    ReadError::Pending => break,
+                let reason = match error {
+                    ReadError::Pending => {
+                        self.is_reading = true;
+                        break;
+                    }
                     ReadError::Unavailable => BreakReason::SourceUnavailable,
                     ReadError::Corrupt => BreakReason::CorruptData,
-                });
-                self.send_close(context, reason);
-                return self.close(context, reason);
+                };
+                return self.abort(context, reason);
             }
             self.backlog.pop_front();
             pad_chunk(body.as_output(), offset, omitted_node_count);
@@ -326,11 +352,12 @@ impl Upload {
         self.is_open() && !self.backlog.is_empty()
     }
 
-    /// Tells the downloader that the source is busy, which is no break at this end.
-    fn refuse(&mut self, context: &mut Context<'_>) {
-        let reason = Some(BreakReason::SourceBusy);
-        self.send_close(context, reason);
-        self.state = State::Closed { until: context.now + LINGER_TIME, reason };
+    /// Closes the circuit, unless it is closed, and reports `reason` at both ends.
+    pub(super) fn abort(&mut self, context: &mut Context<'_>, reason: BreakReason) {
+        if !self.is_closed() {
+            self.close(context, Some(reason));
+            self.send_close(context, Some(reason));
+        }
     }
 
     fn send_close(&mut self, context: &mut Context<'_>, reason: Option<BreakReason>) {

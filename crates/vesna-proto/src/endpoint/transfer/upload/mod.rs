@@ -16,7 +16,7 @@ use crate::endpoint::{Context, Path};
 use crate::route::Origin;
 use crate::wire::frame::{CircuitId, CircuitNonce, Ticket};
 use crate::wire::{Cell, Kind, Reader, RouteError};
-use crate::{LinkId, Role, Time};
+use crate::{BreakReason, LinkId, Role, Time};
 
 mod admission;
 mod circuit;
@@ -105,6 +105,14 @@ impl Uploads {
         Ok(())
     }
 
+    /// Closes the circuits on `link`, which is about to carry no more cells.
+    pub(crate) fn expire_routes(&mut self, context: &mut Context<'_>, link: LinkId) {
+        for (&id, upload) in self.uploads.iter_mut().filter(|(_, upload)| upload.get_link() == link)
+        {
+            self.inputs.push(upload.delay_input(context), (id, Input::RouteExpiry));
+        }
+    }
+
     /// Lets the circuits that wait for the storage try again, with the next inputs.
     pub(crate) fn retry_reads(&mut self, now: Time) {
         for id in std::mem::take(&mut self.blocked) {
@@ -117,11 +125,15 @@ impl Uploads {
         let Some((id, input)) = self.inputs.pop_due(context.now) else { return false };
         let Some(mut upload) = self.uploads.remove(&id) else { return true };
         if upload.needs_admission(&input) {
-            let others = self.uploads.values().filter(|other| other.hash == upload.hash);
+            let others = self
+                .uploads
+                .values()
+                .filter(|other| other.hash == upload.hash && other.is_competing());
             let others: Vec<CircuitLoad> =
                 others.map(|other| other.get_load(context.now)).collect();
             let load = upload.get_load(context.now);
-            upload.service = decide_service(context, load, &others, self.uploads.len());
+            let total_count = self.uploads.values().filter(|other| other.is_competing()).count();
+            upload.service = decide_service(context, load, &others, total_count);
         }
         match input {
             Input::Timer => match upload.handle_timer(context) {
@@ -130,6 +142,7 @@ impl Uploads {
             },
             Input::ReadRetry if upload.has_backlog() => upload.send_backlog(context),
             Input::ReadRetry => {}
+            Input::RouteExpiry => upload.abort(context, BreakReason::RouteExpired),
             Input::Error { counter, reason } => upload.handle_error(context, counter, reason),
             Input::Cell { counter, ack, marks, path, command } => {
                 upload.record_cell(counter, ack, marks, *path);

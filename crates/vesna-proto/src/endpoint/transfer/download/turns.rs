@@ -1,0 +1,82 @@
+//! The turns of queued downloads, so that those from a slow holder do not keep every circuit.
+//!
+//! Only a circuit shows how fast a download is. So while downloads are queued, a few at a time may
+//! exceed the node's limits, and the newest of those that are not fast then gives way. The older
+//! ones keep their circuits, and still finish in order.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use super::{CircuitTable, Download};
+use crate::endpoint::Context;
+use crate::{StallReason, Time};
+
+/// The interval at which turns are granted.
+pub(crate) const TURN_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The time in which a download must find a source and open a circuit, and the age of the circuit
+/// from which it may have to give way.
+const TURN_DURATION: Duration = Duration::from_secs(8);
+
+/// No turn is granted while this many circuits exceed the limit.
+const MAX_EXCESS_COUNT: usize = 12;
+
+/// A download is fast from this multiple of the median rate.
+const FAST_RATE_FACTOR: f64 = 2.0;
+
+/// A circuit that has been silent for longer may be broken, and is left to its timeout.
+const MAX_SILENCE: Duration = Duration::from_secs(1);
+
+/// Grants the next turns, and closes the circuits that earlier ones have added beyond the limit.
+pub(in super::super) fn rotate_circuits<'a>(
+    context: &mut Context<'_>,
+    table: &mut CircuitTable,
+    downloads: impl Iterator<Item = &'a mut Download>,
+) {
+    let now = context.now;
+    let (mut queued, mut running): (Vec<_>, Vec<_>) =
+        downloads.partition(|download| download.circuits.is_empty());
+    queued.retain(|download| {
+        !download.has_turn(now) && download.get_status().stall == Some(StallReason::Queued)
+    });
+    if queued.is_empty() {
+        return;
+    }
+
+    running.sort_by(|left, right| left.get_delivered_rate().total_cmp(&right.get_delivered_rate()));
+    let median_rate =
+        running.get(running.len() / 2).map_or(0.0, |median| median.get_delivered_rate());
+    running.retain(|download| {
+        download.get_delivered_rate() <= FAST_RATE_FACTOR * median_rate
+            && download.can_give_way(now)
+    });
+    running.sort_by_key(|download| download.serial);
+    while table.count_excess(context) > 0
+        && let Some(download) = running.pop()
+    {
+        download.sources = download.close(context, table);
+    }
+
+    // Downloads that no holder answers must not use up the turns of those that have a source.
+    for has_source in [true, false] {
+        let next = (queued.iter_mut())
+            .filter(|download| download.sources.is_empty() != has_source)
+            .min_by_key(|download| (download.turn_end, Reverse(download.serial)));
+        if let Some(download) = next.filter(|_| table.count_excess(context) < MAX_EXCESS_COUNT) {
+            download.turn_end = now + TURN_DURATION;
+        }
+    }
+}
+
+impl Download {
+    pub(super) fn has_turn(&self, now: Time) -> bool {
+        now < self.turn_end
+    }
+
+    fn can_give_way(&self, now: Time) -> bool {
+        self.circuits.iter().all(|circuit| {
+            now - circuit.opened_at >= TURN_DURATION
+                && circuit.channel.heard_at.is_some_and(|heard_at| now - heard_at <= MAX_SILENCE)
+        })
+    }
+}

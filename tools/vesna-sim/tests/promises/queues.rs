@@ -1,0 +1,66 @@
+//! Downloads that wait or are slow keep no other download from its holder.
+
+use rand::rngs::StdRng;
+use vesna_proto::{ContentHash, StallReason};
+use vesna_scenario::{File, Id, Link};
+use vesna_sim::Network;
+
+use crate::recorder::Recorder;
+use crate::support::*;
+
+/// Returns node 0 with `file_count` downloads from a slow holder, and their hashes in order.
+/// [`FILE`] is on a fast holder.
+fn start_slow_downloads(rng: &mut StdRng, file_count: u64) -> (Network, Vec<ContentHash>) {
+    let links = [0, 2, 3].map(|a| Link { a, b: 1 }).into();
+    let mut scenario = build_scenario(rng, links, &[3], 60_000_000);
+    for (line, up_kbit) in scenario.lines.iter_mut().zip([1000.0, 100_000.0, 8000.0, 10_000.0]) {
+        (line.up_kbit, line.down_kbit) = (up_kbit, 100_000.0);
+    }
+    scenario.files.extend((1..=file_count).map(|number| {
+        let name = format!("lecture {number}.mp3");
+        File { id: Id::Number(number), name, size: 4_000_000, holders: vec![2] }
+    }));
+    let mut network = start_network(rng, &scenario);
+    network.run_for(to_duration(2.0));
+    let hashes: Vec<_> = (1..=file_count)
+        .map(|number| network.catalog().get_info(&Id::Number(number)).hash)
+        .collect();
+    hashes.iter().for_each(|&hash| start_download(&mut network, hash));
+    network.run_for(to_duration(25.0));
+    (network, hashes)
+}
+
+fn start_download(network: &mut Network, hash: ContentHash) {
+    let (protocol, now) = network.node_mut(0).protocol_mut().unwrap();
+    protocol.start_download(now, hash, None);
+}
+
+#[test]
+fn downloads_from_a_slow_holder_do_not_block_one_from_a_fast_holder() {
+    check_seeds(4, |rng| {
+        let (mut network, hashes) = start_slow_downloads(rng, 150);
+        let get_status = |network: &Network, hash| {
+            network.node(0).protocol().unwrap().get_download_status(&hash)
+        };
+        let is_queued = |&&hash: &&ContentHash| {
+            get_status(&network, hash).unwrap().stall == Some(StallReason::Queued)
+        };
+        assert!(hashes.iter().filter(is_queued).count() > 50);
+
+        let hash = get_hash(&network);
+        start_download(&mut network, hash);
+        wait_until(&mut network, 15.0, "the first chunk arrives", |network| {
+            get_status(network, hash).unwrap().verified_bytes > 0
+        });
+        // Its holder needs 55 s, so it keeps its circuit throughout.
+        wait_until(&mut network, 70.0, "the download ends", |network| {
+            get_status(network, hash).is_none()
+        });
+        assert!(get_stats(&network, 0).download_circuit_count <= 70);
+        // The others still finish a few dozen at a time, and not all at the end, after 650 s.
+        wait_until(&mut network, 220.0, "25 slow downloads end", |network| {
+            hashes.iter().filter(|&&hash| get_status(network, hash).is_none()).count() >= 25
+        });
+        assert_eq!(Recorder::get(&network, 0).breaks, []);
+    });
+}
