@@ -7,8 +7,10 @@
 //! | --- | --- | --- |
 //! | `MODEL_SEEDS` | `0..4` | One sequence runs for each seed. |
 //! | `MODEL_STEPS` | 60 | The length of a sequence |
+//! | `MODEL_ROUNDS` | 12 | The length of a sequence of [`deposits`] |
 //! | `MODEL_MOUNTS` | unset | If set, disks are real mounts. Run as root, under `unshare --mount`. |
 
+mod deposits;
 mod disks;
 mod expectation;
 mod steps;
@@ -18,6 +20,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::{env, thread};
 
+use self::deposits::DepositSequence;
 use self::steps::Sequence;
 
 const THREAD_COUNT: usize = 4;
@@ -28,20 +31,37 @@ fn read_seeds() -> Option<Range<u64>> {
     Some(start.parse().unwrap()..end.parse().unwrap())
 }
 
-#[test]
-fn library_and_downloads_agree_with_the_model() {
-    let step_count = env::var("MODEL_STEPS").map_or(60, |count| count.parse().unwrap());
+/// Calls `run` with what `create` returns for each seed. `get_history` describes a failed sequence.
+fn run_sequences<T>(
+    create: fn(u64) -> T,
+    run: impl Fn(&mut T) + Sync,
+    get_history: fn(&T) -> &[String],
+) {
     let (seeds, failed_seeds) = (Mutex::new(read_seeds().unwrap_or(0..4)), Mutex::new(Vec::new()));
-    let run_sequences = || {
+    let run_seeds = || {
         for seed in std::iter::from_fn(|| seeds.lock().unwrap().next()) {
-            let mut sequence = Sequence::new(seed);
-            if let Err(cause) = catch_unwind(AssertUnwindSafe(|| sequence.run_steps(step_count))) {
+            let mut sequence = create(seed);
+            if let Err(cause) = catch_unwind(AssertUnwindSafe(|| run(&mut sequence))) {
                 let cause = cause.downcast_ref::<String>().map_or("", String::as_str);
-                eprintln!("seed {seed}: {cause}\n  after: {}", sequence.history.join("; "));
+                eprintln!("seed {seed}: {cause}\n  after: {}", get_history(&sequence).join("; "));
                 failed_seeds.lock().unwrap().push(seed);
             }
         }
     };
-    thread::scope(|scope| (0..THREAD_COUNT).for_each(|_| _ = scope.spawn(run_sequences)));
+    thread::scope(|scope| (0..THREAD_COUNT).for_each(|_| _ = scope.spawn(run_seeds)));
     assert_eq!(failed_seeds.into_inner().unwrap(), [0_u64; 0]);
+}
+
+#[test]
+fn library_and_downloads_agree_with_the_model() {
+    let step_count = env::var("MODEL_STEPS").map_or(60, |count| count.parse().unwrap());
+    let run = |sequence: &mut Sequence| sequence.run_steps(step_count);
+    run_sequences(Sequence::new, run, |sequence| &sequence.history);
+}
+
+#[test]
+fn deposits_agree_with_the_model() {
+    let round_count = env::var("MODEL_ROUNDS").map_or(12, |count| count.parse().unwrap());
+    let run = |sequence: &mut DepositSequence| sequence.run_rounds(round_count);
+    run_sequences(DepositSequence::new, run, |sequence| &sequence.history);
 }
