@@ -142,19 +142,26 @@ impl DepositSequence {
 
     fn wait_for_agreement(&self) {
         let deadline = Instant::now() + WAIT_TIMEOUT;
-        while let Some(difference) = self.find_difference() {
+        // A longer list needs more pages, and a loaded machine more time.
+        let mut search_timeout_s = 3;
+        while let Some(difference) = self.find_difference(search_timeout_s) {
             assert!(Instant::now() < deadline, "{difference}");
+            search_timeout_s += 3;
         }
     }
 
-    fn find_difference(&self) -> Option<String> {
+    fn find_difference(&self, search_timeout_s: u32) -> Option<String> {
         let own = get_status(&self.publisher)["own"].take();
         let files = self.publisher.query_json(&["deposit", "files"]);
         let stored = BTreeSet::from_iter(
             (files.iter().filter(|file| file["state"] != "queued"))
                 .map(|file| file["hash"].as_str().unwrap()),
         );
-        let results = self.stranger.query_json(&["search", "эфир", "--timeout", "3"]);
+        let timeout = search_timeout_s.to_string();
+        let results = self.stranger.query_json(&["search", "эфир", "--timeout", &timeout]);
+        if results.iter().any(|result| result["is_complete"] != true) {
+            return Some("the search is incomplete".into());
+        }
         let served = BTreeMap::from_iter(
             results.iter().map(|result| (result["hash"].as_str().unwrap(), &result["name"])),
         );
