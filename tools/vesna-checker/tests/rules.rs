@@ -225,12 +225,52 @@ fn break_needs_cause() {
         });
     }
     assert_violates(rule, |case| case.add_break(Value::Null, 70.0, "timeout"));
-    assert_violates(&[], |case| case.add_break(json!(0), 70.0, "congested"));
     for (action, expected) in [("wipe", &[][..]), ("kill", rule)] {
         assert_violates(expected, |case| {
             case.add_fault(json!({"at_s": 65, "action": action, "node": 1, "for_s": 1}));
             case.add_break(json!(0), 70.0, "invalid_route");
         });
+    }
+}
+
+#[test]
+fn earlier_wipe_explains_only_a_timeout_on_an_older_route_to_that_source() {
+    let rule = &[Rule::ValidRoutes];
+    for (node, op, issued_s, expected) in [
+        (2, json!(0), 0.0, &[][..]),
+        (1, json!(0), 0.0, rule),
+        (1, Value::Null, 0.0, rule),
+        (2, Value::Null, 0.0, rule),
+        (2, json!(0), 0.5, rule),
+    ] {
+        assert_violates(expected, |case| {
+            case.add_fault(json!({"at_s": 0.1, "action": "wipe", "node": node, "for_s": 0.1}));
+            case.find_event("issued", 0.0)["t_s"] = issued_s.into();
+            case.add_break(op, 80.0, "timeout");
+        });
+    }
+}
+
+#[test]
+fn refusal_needs_competition() {
+    let rule = &[Rule::ValidRoutes];
+    for op in [json!(0), Value::Null] {
+        for (reason, expected_beside_search) in [("congested", &[][..]), ("source_busy", rule)] {
+            assert_violates(rule, |case| case.add_break(op.clone(), 70.0, reason));
+            for (search_s, expected) in [(65.0, expected_beside_search), (0.0, rule), (75.0, rule)]
+            {
+                assert_violates(expected, |case| {
+                    case.add_search(search_s, 1, &[]);
+                    case.add_break(op.clone(), 70.0, reason);
+                });
+            }
+            assert_violates(&[], |case| {
+                case.add_fetch(1);
+                case.add_break(json!(1), 16.0, "link_down");
+                case.add_break(Value::Null, 23.0, "timeout");
+                case.add_break(op.clone(), 70.0, reason);
+            });
+        }
     }
 }
 

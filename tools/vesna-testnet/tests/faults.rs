@@ -8,6 +8,10 @@ use serde_json::json;
 use vesna_checker::{Rule, check_history};
 use vesna_scenario::{Scenario, read_history};
 
+/// The timed rules that only a node without CPU time for 13 s or more can violate here. The
+/// simulator's test `checker` applies those with less margin.
+const TOLERANT_RULES: [Rule; 3] = [Rule::ValidRoutes, Rule::NoFailure, Rule::NoStall];
+
 /// Returns a line of 4 nodes, with a second holder beside the last. The download takes about 15 s.
 fn build_scenario() -> String {
     let mut records = vec![json!({"type": "scenario", "name": "faults", "duration_s": 70})];
@@ -32,7 +36,7 @@ fn build_scenario() -> String {
 }
 
 #[test]
-fn download_through_faults_keeps_untimed_promises() {
+fn download_through_faults_keeps_its_promises() {
     let directory = tempfile::tempdir().unwrap();
     let scenario = build_scenario();
     fs::write(directory.path().join("input.jsonl"), &scenario).unwrap();
@@ -48,7 +52,7 @@ fn download_through_faults_keeps_untimed_promises() {
         &read_history(history.as_bytes()).unwrap(),
     );
     // A case of `RightContent` is a completed download.
-    for rule in Rule::ALL.into_iter().filter(|rule| !rule.is_timed()) {
+    for rule in Rule::ALL.into_iter().filter(|rule| !rule.is_timed()).chain(TOLERANT_RULES) {
         let outcome = verdict.get_outcome(rule);
         let is_shown = outcome.case_count > 0 && outcome.violations.is_empty();
         assert!(is_shown, "{rule:?}\n{}{history}", verdict.format_table(5));

@@ -62,6 +62,10 @@ impl Causes<'_> {
             "route_expired" => report.t_s - operation.issued_s >= MIN_ROUTE_LIFETIME_S,
             "corrupt_data" => is_corrupted(),
             "source_unavailable" => is_corrupted() || is_downloaded() || self.has_wipe(report),
+            "timeout" => self.has_outage(report) || self.has_route_to_wiped_source(report, file),
+            "source_busy" => self.has_competition(report, |other| {
+                other.fetch.is_some_and(|fetch| fetch.file == file.id)
+            }),
             _ => self.explain_at_either_end(report),
         }
     }
@@ -75,7 +79,7 @@ impl Causes<'_> {
                     .breaks
                     .iter()
                     .any(|other| (0.0..REPORT_SKEW_S).contains(&(report.t_s - other.t_s)))
-                    && self.run.list_possible_sources(file, report.t_s).contains(&report.node)
+                    && self.may_serve(report.node, file, report.t_s)
             })
         };
         let is_corrupted = || {
@@ -86,20 +90,68 @@ impl Causes<'_> {
         };
         match report.reason {
             "corrupt_data" | "source_unavailable" => is_corrupted(),
-            "timeout" => self.explain_at_either_end(report) || is_abandoned(),
+            "timeout" => self.has_outage(report) || is_abandoned(),
+            "source_busy" => self.has_competition(report, |operation| {
+                let file = operation.fetch.map(|fetch| self.run.files[&fetch.file]);
+                file.is_some_and(|file| self.may_serve(report.node, file, report.t_s))
+            }),
             _ => self.explain_at_either_end(report),
         }
     }
 
     fn explain_at_either_end(&self, report: &Break<'_>) -> bool {
-        let has_outage = || self.has_incident(report, RECOVERY_S, Incident::is_disruptive);
         match report.reason {
-            "link_down" => has_outage(),
-            // A relay that has lost its keys may drop a cell without an error.
-            "timeout" => has_outage() || self.has_wipe(report),
+            "link_down" => self.has_outage(report),
             "invalid_route" => self.has_wipe(report),
-            _ => report.is_refusal(),
+            "congested" => self.has_outage(report) || self.has_competition(report, |_| true),
+            _ => false,
         }
+    }
+
+    fn may_serve(&self, node: NodeId, file: &File, t_s: f64) -> bool {
+        self.run.list_possible_sources(file, t_s).contains(&node)
+    }
+
+    /// Returns whether two operations with `is_competitor` ran shortly before `report`, one of which
+    /// may be its own. A history does not show what mirrors copy, so any mirror counts too.
+    fn has_competition(
+        &self,
+        report: &Break<'_>,
+        is_competitor: impl Fn(&Operation<'_>) -> bool,
+    ) -> bool {
+        let is_connected = |node: NodeId| self.is_connected(node, report);
+        let mut competitors = self.run.operations.iter().filter(|operation| {
+            let search_end_s = operation.issued_s + operation.timeout_s;
+            let end_s = operation.fetch.map_or(search_end_s, |_| operation.ended_s);
+            (operation.issued_s..end_s + RECOVERY_S).contains(&report.t_s)
+                && is_connected(operation.node)
+                && is_competitor(operation)
+        });
+        competitors.nth(1).is_some()
+            || self.run.scenario.mirror_bytes.keys().copied().any(is_connected)
+    }
+
+    /// Returns whether the downloader may have a route from before the wipe of a source of `file`.
+    /// That source drops its cells, whereas a wiped relay answers with `invalid_route`.
+    fn has_route_to_wiped_source(&self, report: &Break<'_>, file: &File) -> bool {
+        let search_times = (self.run.operations.iter())
+            .filter(|operation| operation.node == report.node)
+            .filter(|operation| operation.find_result_time(&file.id).is_some())
+            .map(|operation| operation.issued_s);
+        let first_search_s = search_times.fold(f64::INFINITY, f64::min);
+        self.has_incident(report, MAX_ROUTE_LIFETIME_S, |incident| {
+            incident.action == FaultAction::Wipe
+                && first_search_s <= incident.span.start
+                && self.may_serve(incident.node, file, incident.span.start)
+        })
+    }
+
+    fn has_outage(&self, report: &Break<'_>) -> bool {
+        self.has_incident(report, RECOVERY_S, Incident::is_disruptive)
+    }
+
+    fn is_connected(&self, node: NodeId, report: &Break<'_>) -> bool {
+        self.components[node as usize] == self.components[report.node as usize]
     }
 
     fn has_wipe(&self, report: &Break<'_>) -> bool {
@@ -113,10 +165,10 @@ impl Causes<'_> {
         &self,
         report: &Break<'_>,
         max_age_s: f64,
-        is_cause: fn(&Incident) -> bool,
+        is_cause: impl Fn(&Incident) -> bool,
     ) -> bool {
         self.run.network.incidents.iter().any(|incident| {
-            self.components[incident.node as usize] == self.components[report.node as usize]
+            self.is_connected(incident.node, report)
                 && incident.overlaps(&(report.t_s - max_age_s..report.t_s))
                 && is_cause(incident)
         })
