@@ -49,6 +49,8 @@ fn check_floods_ended(network: &Network) {
 
 #[test]
 fn every_node_handles_each_query_exactly_once() {
+    /// The 50 searches, and the repetitions of the 40 that have no hit.
+    const QUERY_COUNT: usize = 90;
     check_seeds(12, |rng| {
         let scenario = build_searches(rng, 50);
         let mut network = start_network(rng, &scenario);
@@ -56,12 +58,12 @@ fn every_node_handles_each_query_exactly_once() {
         let mut body_count = 0;
         for (node, recorder) in Recorder::iter(&network) {
             let stats = get_stats(&network, node);
-            assert_eq!(stats.seen_query_count, 50, "queries at node {node}");
+            assert_eq!(stats.seen_query_count, QUERY_COUNT as u64, "queries at node {node}");
             let hops = recorder.received_queries.values().flatten().map(|(_, hop)| hop);
             body_count +=
                 hops.filter(|hop| matches!(hop, (Part::Relay(_), Part::Relay(_)))).count();
         }
-        let floor = 50 * (NODE_COUNT as usize - 1);
+        let floor = QUERY_COUNT * (NODE_COUNT as usize - 1);
         assert!(body_count <= floor + floor / 100, "{body_count} bodies for a floor of {floor}");
         assert!(check_routing(&network).0 >= 10);
         check_floods_ended(&network);

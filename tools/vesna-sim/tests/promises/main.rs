@@ -7,6 +7,7 @@
 #![expect(clippy::unwrap_used, reason = "the helpers are test code too")]
 
 mod breaks;
+mod completeness;
 mod deposits;
 mod engine;
 mod entries;

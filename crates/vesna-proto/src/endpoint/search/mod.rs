@@ -3,6 +3,7 @@
 mod holder_count;
 mod pages;
 mod paging;
+mod probes;
 mod recent;
 mod responder;
 mod searcher;

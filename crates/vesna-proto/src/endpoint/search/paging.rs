@@ -2,19 +2,20 @@
 //!
 //! A search goes in *rounds* of one query each. The first is a sample, in which a holder of many
 //! matches sends one hit that says so. Each later round excludes the files found so far, and asks
-//! for the share of the others that fills a page. A round that brings nothing new ends the search,
-//! so a lost hit costs a round and not a result. Silence proves nothing: in that round, the holders
-//! that had more must each say that they have no more.
+//! for the share of the others that fills a page. Two rounds that bring nothing new end the search,
+//! so a lost hit costs a round and not a result. Silence proves nothing: in each of them, the holders
+//! that had more must each say that they have no more, and the [`Probes`] must return.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::holder_count::estimate_holder_count;
 use super::pages::PAGE_SPREAD;
+use super::probes::Probes;
 use super::responder::MAX_SAMPLE_LEN;
 use crate::wire::QueryId;
 use crate::wire::hit::HitFlags;
-use crate::wire::page::{MAX_LISTED_COUNT, compute_false_positive_rate};
+use crate::wire::page::{MAX_LISTED_COUNT, PageRequest, compute_false_positive_rate};
 use crate::{ContentHash, SearchState, Time};
 
 /// The hits that all holders together send for one page.
@@ -25,10 +26,10 @@ const ASSUMED_MATCH_COUNT: usize = 300;
 
 /// The files and rounds that a search gets by itself, and again whenever the user asks for more.
 const FILE_ALLOWANCE: usize = 1000;
-const ROUND_ALLOWANCE: u32 = 8;
+const ROUND_ALLOWANCE: u32 = 9;
 
 /// The rounds for a common query. Its hits are the first to be dropped, which looks like few matches.
-const COMMON_ROUND_ALLOWANCE: u32 = 3;
+const COMMON_ROUND_ALLOWANCE: u32 = 4;
 
 /// Above this many holders with more, a query is broad, unless their hits repeat each other.
 const MAX_HOLDER_COUNT: usize = 64;
@@ -47,8 +48,12 @@ const MAX_SILENCE: Duration = Duration::from_secs(4);
 /// The holders whose confirmation is enough, if their matches repeat each other.
 const MIN_QUORUM: usize = 16;
 
-/// The probability that the filter has hidden a given file from the rounds that confirm a list.
+/// The probability that the rounds that confirm a list have missed a given file.
 const MAX_MISS_PROBABILITY: f64 = 0.001;
+
+/// About the highest probability, at any rate of loss, that a round loses a given file but none of
+/// its probes and ends. Two rounds reach [`MAX_MISS_PROBABILITY`].
+const UNDETECTED_LOSS_PROBABILITY: f64 = 0.03;
 
 /// The rounds in a row without a new file or a confirmation after which a search is incomplete.
 const MAX_FAILED_ROUND_COUNT: u32 = 3;
@@ -59,6 +64,9 @@ const MIN_ROUND_TIME: Duration = Duration::from_millis(3500);
 
 /// The time that the first hit is assumed to take until it has arrived.
 const MAX_LATENCY: Duration = Duration::from_secs(8);
+
+/// A sample without a hit is sent again after this time, since the query or its only hit may be lost.
+const REPEAT_DELAY: Duration = Duration::from_millis(4500);
 
 #[derive(Default)]
 struct Round {
@@ -73,19 +81,32 @@ struct Round {
     repeated_count: usize,
     /// The holders of many matches that have sent all of them.
     end_count: usize,
-    has_stalled: bool,
+    /// The probes that have not returned.
+    pending_probes: BTreeSet<ContentHash>,
+    /// Whether a stalled or congested relay, or a new entry, may have lost hits of a sample.
+    is_unreliable: bool,
     /// The hits that call the query common.
     common_count: usize,
 }
 
+/// Whether a sample without a hit is sent again.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Repetition {
+    Pending,
+    Sent,
+    Skipped,
+}
+
 pub(super) struct Paging {
-    pub(super) found_hashes: BTreeSet<ContentHash>,
+    found_hashes: BTreeSet<ContentHash>,
+    probes: Probes,
     round: Round,
     /// The finished rounds.
     round_count: u32,
     /// The share of the matches that the round asks for, or `None` for the sample.
-    pub(super) share: Option<f64>,
+    share: Option<f64>,
     latency: Option<Duration>,
+    repetition: Repetition,
     /// The most holders of many matches that one round has heard from.
     holder_count: usize,
     /// The probability that the confirmed rounds since the last new file have missed a given one.
@@ -100,10 +121,12 @@ impl Paging {
     pub(super) fn new(term_count: usize) -> Self {
         Self {
             found_hashes: BTreeSet::new(),
+            probes: Probes::default(),
             round: Round::default(),
             round_count: 0,
             share: None,
             latency: None,
+            repetition: Repetition::Pending,
             holder_count: 0,
             miss_probability: 1.0,
             failed_round_count: 0,
@@ -113,12 +136,46 @@ impl Paging {
         }
     }
 
+    /// Returns the extension of the round's query, or `None` for the sample.
+    pub(super) fn encode_request(&mut self, public_key: &[u8; 32]) -> Option<Box<[u8]>> {
+        let share = self.share?;
+        let mut probes = match share == 1.0 {
+            true => self.probes.select_hashes(self.holder_count),
+            false => BTreeSet::new(),
+        };
+        let excluded = Vec::from_iter(self.found_hashes.difference(&probes));
+        let extension = PageRequest::encode(share, public_key, excluded.into_iter());
+        let request = PageRequest::decode(&extension, public_key)?;
+        probes.retain(|hash| !request.excludes(hash));
+        self.round.pending_probes = probes;
+        Some(extension)
+    }
+
     /// Records that the round's query has been sent, or sent again.
     pub(super) fn start_round(&mut self, now: Time, query_id: QueryId) {
         // Holders answer a query that is sent again, and must not count twice.
-        let Round { new_count, truncated_tags, end_count, .. } = std::mem::take(&mut self.round);
+        let Round { new_count, truncated_tags, end_count, pending_probes, .. } =
+            std::mem::take(&mut self.round);
         self.holder_count = self.holder_count.max(truncated_tags.len() + end_count);
-        self.round = Round { query_id, started_at: now, new_count, ..Round::default() };
+        self.round =
+            Round { query_id, started_at: now, new_count, pending_probes, ..Round::default() };
+    }
+
+    /// Records that hits of the round may be lost, so that a page must confirm a sample.
+    pub(super) fn mark_unreliable(&mut self) {
+        self.round.is_unreliable = true;
+    }
+
+    /// Returns when a sample without a hit is due to be sent again.
+    pub(super) fn get_repeat_time(&self) -> Option<Time> {
+        let is_silent = self.share.is_none() && self.latency.is_none();
+        (is_silent && self.repetition == Repetition::Pending)
+            .then(|| self.round.started_at + REPEAT_DELAY)
+    }
+
+    /// Records whether the sample was sent again at its [`Self::get_repeat_time`].
+    pub(super) fn record_repetition(&mut self, is_sent: bool) {
+        self.repetition = if is_sent { Repetition::Sent } else { Repetition::Skipped };
     }
 
     /// Records a hit that passes the searcher's virtual hops at `now`.
@@ -131,12 +188,24 @@ impl Paging {
     ) {
         let HitFlags { has_more, is_common, is_end } = flags;
         let round = &mut self.round;
-        self.latency.get_or_insert((now - round.started_at).min(MAX_LATENCY));
+        if self.latency.is_none() {
+            let (is_repeated, is_current) =
+                (self.repetition == Repetition::Sent, query_id == round.query_id);
+            // A first hit for the repetition shows that the original query or its hits were lost.
+            round.is_unreliable |= is_repeated && is_current;
+            let offset = if is_repeated && !is_current { REPEAT_DELAY } else { Duration::ZERO };
+            self.latency = Some((now - round.started_at + offset).min(MAX_LATENCY));
+        }
         let is_new = !self.found_hashes.contains(&hash);
         if self.found_hashes.len() <= MAX_LISTED_COUNT {
             self.found_hashes.insert(hash);
         }
-        round.has_stalled |= round.hit_count > 0 && now > round.last_hit_at + MAX_SILENCE;
+        if has_more {
+            self.probes.add_holder_file(hash);
+        } else if is_new && self.share.is_some() && query_id == round.query_id {
+            self.probes.add_page_file(hash);
+        }
+        round.is_unreliable |= round.hit_count > 0 && now > round.last_hit_at + MAX_SILENCE;
         round.last_hit_at = round.last_hit_at.max(now);
         round.hit_count += 1;
         round.new_count += usize::from(is_new);
@@ -145,6 +214,7 @@ impl Paging {
             round.truncated_tags.extend(has_more.then_some(file_tag));
             round.repeated_count += usize::from(has_more && !is_new);
             round.end_count += usize::from(is_end);
+            round.pending_probes.remove(&hash);
         } else {
             // The holder of this late hit may answer the current query too.
             self.holder_count = self.holder_count.max(has_more.into());
@@ -152,7 +222,11 @@ impl Paging {
     }
 
     pub(super) fn get_round_end(&self) -> Time {
-        let round_time = (self.latency.unwrap_or(MAX_LATENCY) + ROUND_MARGIN).max(MIN_ROUND_TIME);
+        let latency = self.latency.unwrap_or(match self.repetition {
+            Repetition::Sent => MAX_LATENCY.saturating_sub(REPEAT_DELAY),
+            Repetition::Pending | Repetition::Skipped => MAX_LATENCY,
+        });
+        let round_time = (latency + ROUND_MARGIN).max(MIN_ROUND_TIME);
         let spread = if self.share.is_some() { PAGE_SPREAD } else { Duration::ZERO };
         (self.round.started_at + round_time + spread).max(self.round.last_hit_at + ROUND_MARGIN)
     }
@@ -202,21 +276,35 @@ impl Paging {
         self.found_hashes.len() <= MAX_LISTED_COUNT
     }
 
+    /// Returns whether the hits of the round so far call for another round.
+    pub(super) fn needs_next_round(&self) -> bool {
+        let Round { new_count, is_unreliable, truncated_tags, .. } = &self.round;
+        !truncated_tags.is_empty()
+            || match self.share {
+                None => self.holder_count > 0 || *new_count >= MIN_CHECKED_COUNT || *is_unreliable,
+                Some(_) => *new_count > 0,
+            }
+    }
+
     /// Adds the round to the evidence that the list is complete, and returns whether that suffices.
     fn confirm_list(&mut self) -> bool {
-        let Round { new_count, end_count, has_stalled, .. } = self.round;
+        let Round { new_count, end_count, .. } = self.round;
         let truncated_count = self.round.truncated_tags.len();
         self.holder_count = self.holder_count.max(truncated_count + end_count);
-        let Some(share) = self.share else {
-            return self.holder_count == 0 && new_count < MIN_CHECKED_COUNT && !has_stalled;
-        };
+        let Some(share) = self.share else { return !self.needs_next_round() };
+        let is_for_all = share == 1.0 && truncated_count == 0;
         // Each of these holders has more files than a sample, so a quorum has some of them twice.
         let quorum = (self.found_hashes.len() / MAX_SAMPLE_LEN + 1).max(MIN_QUORUM);
+        let is_answered =
+            end_count >= self.holder_count.min(quorum) && self.round.pending_probes.is_empty();
         if new_count > 0 {
             (self.miss_probability, self.failed_round_count) = (1.0, 0);
-        } else if share == 1.0 && truncated_count == 0 && end_count >= self.holder_count.min(quorum)
-        {
-            self.miss_probability *= compute_false_positive_rate(self.found_hashes.len());
+        } else if is_for_all && is_answered {
+            let loss_probability =
+                if self.probes.is_empty() { 0.0 } else { UNDETECTED_LOSS_PROBABILITY };
+            self.miss_probability *=
+                compute_false_positive_rate(self.found_hashes.len()).max(loss_probability);
+            self.failed_round_count = 0;
             return self.miss_probability <= MAX_MISS_PROBABILITY;
         } else {
             self.failed_round_count += 1;

@@ -10,7 +10,6 @@ use crate::rate::TokenBucket;
 use crate::route::VirtualHops;
 use crate::terms::{extract_file_terms, extract_terms};
 use crate::wire::hit::{Hit, QueryKey};
-use crate::wire::page::PageRequest;
 use crate::wire::{Cell, QueryBody, QueryId, Scope, Target};
 use crate::{ContentHash, Event, LinkId, SearchId, SearchState, Term, Time};
 
@@ -26,6 +25,13 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10 * 60);
 /// The age below which a query is repeated when its entry is lost. It covers the silence after
 /// which a link counts as down, and a search before that.
 const MAX_RESENT_AGE: Duration = Duration::from_secs(12);
+
+/// A search that has waited this long for an entry may reach it before its other friends do.
+const MIN_ENTRY_WAIT: Duration = Duration::from_millis(500);
+
+/// The queries per second in the network from which a sample is not checked on suspicion: half of the
+/// reference peak, so that the checks never exceed it.
+const MAX_CHECKING_QUERY_RATE: f64 = 200.0;
 
 /// The most own queries that wait for hits. One more ends the oldest.
 const MAX_QUERY_COUNT: usize = 8192;
@@ -61,7 +67,12 @@ pub enum SearchError {
 
 #[derive(Clone)]
 enum QueryPurpose {
-    Terms { search: SearchId, terms: Vec<Term> },
+    /// A repetition is not sent again when its entry is lost, unless its original is.
+    Terms {
+        search: SearchId,
+        terms: Vec<Term>,
+        is_repetition: bool,
+    },
     File(ContentHash),
 }
 
@@ -84,6 +95,8 @@ struct Search {
     state: Option<SearchState>,
     /// Whether this node has more matches than were reported, so that the list is never complete.
     has_more_own_files: bool,
+    /// Since when the round's query has waited for an entry.
+    waiting_since: Option<Time>,
     expires_at: Time,
 }
 
@@ -153,6 +166,7 @@ impl Searcher {
             phase: Phase::Due,
             state: None,
             has_more_own_files: own_matches.is_truncated,
+            waiting_since: None,
             expires_at,
         };
         self.searches.insert(id, search);
@@ -197,7 +211,7 @@ impl Searcher {
                 Some(QueryPurpose::File(hash)) if !self.due_locators.contains(hash) => {
                     self.due_locators.push(*hash);
                 }
-                Some(QueryPurpose::Terms { search, .. }) => {
+                Some(QueryPurpose::Terms { search, is_repetition: false, .. }) => {
                     self.searches.entry(*search).and_modify(|search| search.phase = Phase::Due);
                 }
                 _ => {}
@@ -231,7 +245,7 @@ impl Searcher {
         match &query.purpose {
             QueryPurpose::File(hash) if *hash != hit.file.hash => return None,
             QueryPurpose::File(_) => {}
-            QueryPurpose::Terms { search: id, terms } => {
+            QueryPurpose::Terms { search: id, terms, .. } => {
                 // The query carried only the first terms, and the source may lie.
                 let file_terms = extract_file_terms(&hit.file);
                 let is_match = hit.is_cut() || terms.iter().all(|term| file_terms.contains(term));
@@ -244,9 +258,10 @@ impl Searcher {
                         hit.file.hash,
                         hit.flags,
                     );
-                    if search.phase == Phase::Idle && search.state == Some(SearchState::Complete) {
-                        search.phase = Phase::Collecting;
+                    if cell.marks.get_spare_rate() == 0.0 && has_spare_capacity(context) {
+                        search.paging.mark_unreliable();
                     }
+                    search.reopen_list(context, *id);
                     self.poll_at = self.poll_at.into_iter().chain([search.get_timeout()]).min();
                     let file_hits = query.hits.range((file_key, [0; 8])..=(file_key, [u8::MAX; 8]));
                     let source_count = file_hits.take(MAX_COUNTED_SOURCES).count() as u32;
@@ -293,29 +308,43 @@ impl Searcher {
     fn advance_search(&mut self, context: &mut Context<'_>, id: SearchId) -> Option<()> {
         let now = context.now;
         let search = self.searches.get_mut(&id)?;
+        let mut is_repetition = false;
+        if search.phase == Phase::Collecting
+            && search.paging.get_repeat_time().is_some_and(|repeat_at| repeat_at <= now)
+        {
+            is_repetition = has_spare_capacity(context);
+            search.paging.record_repetition(is_repetition);
+            search.phase = if is_repetition { Phase::Due } else { Phase::Collecting };
+        }
         if search.phase == Phase::Collecting && now >= search.paging.get_round_end() {
             let state = search.paging.end_round();
             search.set_state(context, id, state);
         }
         let mut query = None;
-        if search.phase == Phase::Due && context.entries.get_active().is_some() {
+        if search.phase == Phase::Due && context.entries.get_active().is_none() {
+            search.waiting_since.get_or_insert(now);
+        } else if search.phase == Phase::Due {
             let (key, public_key) = QueryKey::generate(context.rng);
             let mut body =
                 QueryBody::new(Scope::SAMPLE, public_key, Target::from_terms(&search.terms));
-            if let Some(share) = search.paging.share {
-                body.scope = Scope::PAGE;
-                body.extension =
-                    PageRequest::encode(share, &public_key, search.paging.found_hashes.iter());
+            if let Some(extension) = search.paging.encode_request(&public_key) {
+                (body.scope, body.extension) = (Scope::PAGE, extension);
             }
             (search.phase, search.expires_at) = (Phase::Collecting, now + HIT_TIMEOUT);
-            query =
-                Some((QueryPurpose::Terms { search: id, terms: search.terms.clone() }, key, body));
+            query = Some((
+                QueryPurpose::Terms { search: id, terms: search.terms.clone(), is_repetition },
+                key,
+                body,
+            ));
         }
         let query_id =
             query.and_then(|(purpose, key, body)| self.send_query(context, purpose, key, body));
         let search = self.searches.get_mut(&id)?;
         if let Some(query_id) = query_id {
             search.paging.start_round(now, query_id);
+            if search.waiting_since.take().is_some_and(|since| now - since >= MIN_ENTRY_WAIT) {
+                search.paging.mark_unreliable();
+            }
         }
         self.poll_at = self.poll_at.into_iter().chain([search.get_timeout()]).min();
         Some(())
@@ -344,6 +373,23 @@ impl Searcher {
 impl Search {
     fn set_state(&mut self, context: &mut Context<'_>, id: SearchId, state: SearchState) {
         self.phase = if state == SearchState::Paging { Phase::Due } else { Phase::Idle };
+        self.report_state(context, id, state);
+    }
+
+    /// Lets the round of a complete search collect a late hit, and withdraws the claim if it must.
+    fn reopen_list(&mut self, context: &mut Context<'_>, id: SearchId) {
+        if self.state != Some(SearchState::Complete) {
+            return;
+        }
+        if self.phase == Phase::Idle {
+            self.phase = Phase::Collecting;
+        }
+        if self.paging.needs_next_round() {
+            self.report_state(context, id, SearchState::Paging);
+        }
+    }
+
+    fn report_state(&mut self, context: &mut Context<'_>, id: SearchId, state: SearchState) {
         if state != SearchState::Complete {
             self.expires_at = context.now + IDLE_TIMEOUT;
         }
@@ -357,8 +403,16 @@ impl Search {
     fn get_timeout(&self) -> Time {
         match self.phase {
             // Hits that never stop must not keep a round from ending before its search does.
-            Phase::Collecting => self.paging.get_round_end().min(self.expires_at),
+            Phase::Collecting => {
+                let timeout = self.paging.get_repeat_time().unwrap_or(self.paging.get_round_end());
+                timeout.min(self.expires_at)
+            }
             Phase::Due | Phase::Idle => self.expires_at,
         }
     }
+}
+
+/// Returns whether the network can carry a query that only checks a sample.
+fn has_spare_capacity(context: &Context<'_>) -> bool {
+    context.network.query_rate < MAX_CHECKING_QUERY_RATE
 }

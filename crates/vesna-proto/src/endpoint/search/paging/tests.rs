@@ -47,11 +47,24 @@ fn many_holders_of_the_same_files_need_not_all_confirm() {
         run_round(paging, 0..40, 100, HitFlags { has_more: true, ..flags });
         run_round(paging, 0..file_count, 1, flags);
         run_round(paging, 0..0, 1, flags);
-        assert_eq!(
-            run_round(paging, 0..end_count, 1, HitFlags { is_end: true, ..flags }),
-            expected
-        );
+        let end_flags = HitFlags { is_end: true, ..flags };
+        assert_eq!(run_round(paging, 0..end_count, 1, end_flags), SearchState::Paging);
+        assert_eq!(run_round(paging, 0..end_count, 1, end_flags), expected);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: forged hits end a search before its first page")]
+fn known_issue_forged_claims_of_more_matches_prevent_paging() {
+    let flags = HitFlags { has_more: true, ..HitFlags::default() };
+    assert_eq!(run_round(&mut Paging::new(2), 0..1, 63, flags), SearchState::Paging);
+    // One true hit, and 65 forged ones.
+    let state = run_round(&mut Paging::new(2), 0..66, 62, flags);
+    assert_eq!(
+        state,
+        SearchState::Paging,
+        "known issue: forged hits end a search before its first page"
+    );
 }
 
 #[test]

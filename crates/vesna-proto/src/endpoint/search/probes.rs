@@ -1,0 +1,54 @@
+//! The known files that a confirming round asks for again.
+//!
+//! An end hit does not say whose it is, nor whether the page before it was lost. A *probe* is a known
+//! file that the round's filter does not exclude, so a holder sends it like an unknown one. A probe
+//! that does not return shows that hits are lost, or that its holder no longer answers.
+
+use std::collections::BTreeSet;
+
+use crate::ContentHash;
+
+/// The probes of a round, unless more holders have named a file.
+const MIN_PROBE_COUNT: usize = 8;
+
+/// The hits that all holders together send for the probes, if each has all of them.
+const MAX_PROBE_HIT_COUNT: usize = 256;
+
+/// The candidates with the lowest hashes, so that a repeated round asks for the same ones.
+#[derive(Default)]
+pub(super) struct Probes {
+    /// The files named by hits with `has_more`. Each stands for a holder that must confirm.
+    holder_hashes: BTreeSet<ContentHash>,
+    /// The files that were first found on a page.
+    page_hashes: BTreeSet<ContentHash>,
+}
+
+impl Probes {
+    pub(super) fn add_holder_file(&mut self, hash: ContentHash) {
+        insert_bounded(&mut self.holder_hashes, hash, MAX_PROBE_HIT_COUNT);
+    }
+
+    pub(super) fn add_page_file(&mut self, hash: ContentHash) {
+        insert_bounded(&mut self.page_hashes, hash, MIN_PROBE_COUNT);
+    }
+
+    /// Returns whether no holder had more, and no page has brought a file.
+    pub(super) fn is_empty(&self) -> bool {
+        self.holder_hashes.is_empty() && self.page_hashes.is_empty()
+    }
+
+    /// Returns the probes of a round that `holder_count` holders of many matches answer.
+    pub(super) fn select_hashes(&self, holder_count: usize) -> BTreeSet<ContentHash> {
+        let max_count = MAX_PROBE_HIT_COUNT.div_ceil(holder_count.max(1));
+        let count = self.holder_hashes.len().max(MIN_PROBE_COUNT).min(max_count);
+        let page_hashes = self.page_hashes.difference(&self.holder_hashes);
+        self.holder_hashes.iter().chain(page_hashes).take(count).copied().collect()
+    }
+}
+
+fn insert_bounded(hashes: &mut BTreeSet<ContentHash>, hash: ContentHash, max_len: usize) {
+    hashes.insert(hash);
+    if hashes.len() > max_len {
+        hashes.pop_last();
+    }
+}

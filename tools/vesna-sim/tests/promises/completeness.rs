@@ -1,0 +1,317 @@
+//! A search is `complete` only if it has no sign of a lost hit or of a lost holder.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use vesna_proto::wire::CellHeader;
+use vesna_proto::{ContentHash, Event, SearchState};
+use vesna_scenario::{FaultAction, File, Link, Scenario};
+use vesna_sim::{Context, Interceptor, Message, MessageKind, Network, NodeId, Verdict};
+
+use crate::support::*;
+
+/// When node 0 searches.
+const START_S: f64 = 10.0;
+
+/// Records the search of node 0, and drops the hits whose indexes `is_lost` accepts.
+struct Observer {
+    is_lost: Box<dyn FnMut(usize) -> bool + Send>,
+    hit_count: usize,
+    hashes: BTreeSet<ContentHash>,
+    state: Option<SearchState>,
+}
+
+impl Interceptor for Observer {
+    fn on_receive(&mut self, _: &mut Context, _: NodeId, message: &mut Message) -> Verdict {
+        if message.get_kind() != MessageKind::Hit {
+            return Verdict::Pass;
+        }
+        self.hit_count += 1;
+        if (self.is_lost)(self.hit_count - 1) { Verdict::Drop } else { Verdict::Pass }
+    }
+
+    fn on_event(&mut self, _: &mut Context, event: &Event) {
+        match event {
+            Event::SearchResult { file, .. } => drop(self.hashes.insert(file.hash)),
+            Event::SearchProgress { state, .. } => self.state = Some(*state),
+            _ => {}
+        }
+    }
+}
+
+/// Returns lossless lines with `links`, on which each of `holdings` has a range of episodes.
+fn build_holdings(
+    rng: &mut StdRng,
+    links: &[(NodeId, NodeId)],
+    holdings: &[(NodeId, Range<usize>)],
+) -> Scenario {
+    let mut scenario =
+        build_scenario(rng, links.iter().map(|&(a, b)| Link { a, b }).collect(), &[], 1);
+    for line in &mut scenario.lines {
+        (line.up_kbit, line.down_kbit, line.loss_percent, line.delay_ms) = (2e4, 2e4, 0.0, 5.0);
+    }
+    let episode_count = holdings.iter().map(|(_, indexes)| indexes.end).max().unwrap();
+    let create_file = |index: usize| {
+        let holders = holdings.iter().filter(|(_, indexes)| indexes.contains(&index));
+        let holders = holders.map(|&(holder, _)| holder).collect();
+        File { id: index.into(), name: format!("Night Reading {index}.mp3"), size: 32, holders }
+    };
+    scenario.files = (0..episode_count).map(create_file).collect();
+    scenario.actions.push(create_search(0, START_S, 0, "night reading"));
+    scenario
+}
+
+fn start_observed_network(
+    rng: &mut StdRng,
+    scenario: &Scenario,
+    is_lost: impl FnMut(usize) -> bool + Send + 'static,
+) -> Network {
+    let mut network = start_network(rng, scenario);
+    let (is_lost, hashes) = (Box::new(is_lost), BTreeSet::new());
+    network.node_mut(0).set_interceptor(Observer { is_lost, hit_count: 0, hashes, state: None });
+    network
+}
+
+/// Returns the number of results and the state.
+fn get_outcome(network: &Network) -> (usize, Option<SearchState>) {
+    let observer: &Observer = network.node(0).get_interceptor().unwrap();
+    (observer.hashes.len(), observer.state)
+}
+
+fn finish_search(network: &mut Network) -> (usize, Option<SearchState>) {
+    network.run_for(to_duration(100.0));
+    get_outcome(network)
+}
+
+const STAR: [(NodeId, NodeId); 3] = [(0, 1), (1, 2), (1, 3)];
+
+/// Replaces node 2, which has 100 episodes, by node 3 when its first hit has arrived.
+fn swap_holders(rng: &mut StdRng, arriving_indexes: Range<usize>) -> (usize, Option<SearchState>) {
+    let scenario = build_holdings(rng, &STAR, &[(2, 0..100), (3, arriving_indexes)]);
+    let mut network = start_observed_network(rng, &scenario, |_| false);
+    network.node_mut(3).kill();
+    wait_until(&mut network, 20.0, "the first hit arrives", |network| get_outcome(network).0 == 1);
+    network.node_mut(2).kill();
+    network.node_mut(3).start();
+    finish_search(&mut network)
+}
+
+#[test]
+fn holder_of_other_files_does_not_confirm_for_one_that_left() {
+    check_seeds(8, |rng| {
+        assert_eq!(swap_holders(rng, 100..110), (11, Some(SearchState::Incomplete)));
+    });
+}
+
+#[test]
+fn holder_of_the_same_files_confirms_for_one_that_left() {
+    check_seeds(8, |rng| {
+        assert_eq!(swap_holders(rng, 0..100), (100, Some(SearchState::Complete)));
+    });
+}
+
+#[test]
+fn series_that_loses_hits_is_whole_or_incomplete() {
+    for loss_probability in [0.2, 0.4, 0.6] {
+        check_seeds(32, |rng| {
+            let scenario = build_holdings(rng, &STAR, &[(2, 0..12)]);
+            let mut loss_rng = StdRng::seed_from_u64(rng.random());
+            let is_lost = move |index| index > 0 && loss_rng.random_bool(loss_probability);
+            let outcome = finish_search(&mut start_observed_network(rng, &scenario, is_lost));
+            let is_correct = matches!(
+                outcome,
+                (12, Some(SearchState::Complete)) | (_, Some(SearchState::Incomplete))
+            );
+            assert!(is_correct, "{outcome:?} at a loss probability of {loss_probability}");
+        });
+    }
+}
+
+#[test]
+fn search_that_loses_its_only_hit_is_repeated() {
+    for episode_count in [1, 12] {
+        check_seeds(4, |rng| {
+            let scenario = build_holdings(rng, &STAR, &[(2, 0..episode_count)]);
+            let mut network = start_observed_network(rng, &scenario, |index| index == 0);
+            assert_eq!(finish_search(&mut network), (episode_count, Some(SearchState::Complete)));
+        });
+    }
+}
+
+#[test]
+fn search_without_a_match_is_complete_within_10_s_after_two_queries() {
+    check_seeds(2, |rng| {
+        let mut network = {
+            let scenario = build_holdings(rng, &STAR, &[(2, 0..0)]);
+            start_observed_network(rng, &scenario, |_| false)
+        };
+        network.run_until(to_duration(START_S + 9.9));
+        assert_eq!(get_outcome(&network), (0, Some(SearchState::Complete)));
+        finish_search(&mut network);
+        assert_eq!(get_stats(&network, 0).own_query_count, 2);
+    });
+}
+
+#[test]
+fn sample_through_a_congested_relay_is_checked() {
+    check_seeds(4, |rng| {
+        let mut scenario = build_holdings(rng, &STAR, &[(2, 0..4)]);
+        scenario.lines[1].up_kbit = 128.0;
+        let mut network = start_observed_network(rng, &scenario, |index| index == 0);
+        assert_eq!(finish_search(&mut network), (4, Some(SearchState::Complete)));
+    });
+}
+
+#[test]
+fn search_that_waits_for_its_entry_finds_holders_that_reconnect_later() {
+    for late_holders in [&[3][..], &[2, 3]] {
+        check_seeds(4, |rng| {
+            let mut scenario = build_holdings(rng, &STAR, &[(2, 0..1), (3, 1..2)]);
+            scenario.actions.push(create_fault(2.0, FaultAction::Kill, 1, START_S));
+            for &holder in late_holders {
+                scenario.actions.push(create_fault(2.0, FaultAction::Kill, holder, START_S + 2.0));
+            }
+            let mut network = start_observed_network(rng, &scenario, |_| false);
+            assert_eq!(finish_search(&mut network), (2, Some(SearchState::Complete)));
+        });
+    }
+}
+
+/// Sends each hit of its node after `delay`, and `copy_count` times with different file tags.
+struct HitRepeater {
+    delay: Duration,
+    copy_count: u32,
+    pending: Vec<(Duration, NodeId, Message)>,
+}
+
+impl Interceptor for HitRepeater {
+    fn on_send(&mut self, context: &mut Context, friend: NodeId, message: &mut Message) -> Verdict {
+        let Some(hit) = message.parse_header().filter(|_| message.get_kind() == MessageKind::Hit)
+        else {
+            return Verdict::Pass;
+        };
+        for index in 0..self.copy_count {
+            let mut copy = message.clone();
+            copy.bytes = CellHeader { counter: index % 250, ..hit.clone() }.encode();
+            message.get_channel().unwrap().write(&mut copy.bytes);
+            let delay = self.delay + Duration::from_millis(index.into());
+            self.pending.push((context.now + delay, friend, copy));
+        }
+        Verdict::Drop
+    }
+
+    fn on_iteration(&mut self, context: &mut Context) {
+        let now = context.now;
+        for (_, friend, hit) in self.pending.extract_if(.., |(at, ..)| *at <= now) {
+            context.send(friend, hit.lane, hit.bytes);
+        }
+    }
+
+    fn poll_timeout(&self) -> Option<Duration> {
+        self.pending.iter().map(|&(at, ..)| at).min()
+    }
+}
+
+fn repeat_hits(network: &mut Network, node: NodeId, delay_s: f64, copy_count: u32) {
+    let repeater = HitRepeater { delay: to_duration(delay_s), copy_count, pending: Vec::new() };
+    network.node_mut(node).set_interceptor(repeater);
+}
+
+#[test]
+fn late_hit_with_more_matches_withdraws_the_claim_at_once() {
+    check_seeds(4, |rng| {
+        let scenario = build_holdings(rng, &STAR, &[(2, 0..1), (3, 1..13)]);
+        let mut network = start_observed_network(rng, &scenario, |_| false);
+        repeat_hits(&mut network, 3, 7.0, 1);
+        network.run_until(to_duration(START_S + 6.9));
+        assert_eq!(get_outcome(&network), (1, Some(SearchState::Complete)));
+        wait_until(&mut network, 5.0, "the late hit arrives", |network| {
+            get_outcome(network).0 == 2
+        });
+        assert_eq!(get_outcome(&network).1, Some(SearchState::Paging));
+    });
+}
+
+/// The holder that arrives sends what a forger would: the file of the first hit, and an end.
+#[test]
+#[should_panic(expected = "known issue: a stranger confirms for a holder that left")]
+fn known_issue_holder_of_the_named_file_confirms_for_one_that_left() {
+    let outcome = swap_holders(&mut StdRng::seed_from_u64(0), 0..99);
+    assert!(outcome.0 >= 99);
+    assert_ne!(
+        outcome,
+        (99, Some(SearchState::Complete)),
+        "known issue: a stranger confirms for a holder that left"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lost hit of a small holder is not noticed")]
+fn known_issue_lost_hit_of_a_holder_with_few_matches_is_not_noticed() {
+    let rng = &mut StdRng::seed_from_u64(0);
+    let scenario = build_holdings(rng, &STAR, &[(2, 0..4)]);
+    let outcome = finish_search(&mut start_observed_network(rng, &scenario, |index| index == 0));
+    assert!(outcome.0 >= 3);
+    assert_ne!(
+        outcome,
+        (3, Some(SearchState::Complete)),
+        "known issue: a lost hit of a small holder is not noticed"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a killed relay loses the hits on their way")]
+fn known_issue_killed_relay_loses_hits() {
+    let rng = &mut StdRng::seed_from_u64(0);
+    let links = [(0, 1), (1, 2), (1, 3), (3, 4)];
+    let mut scenario = build_holdings(rng, &links, &[(2, 0..1), (4, 1..2)]);
+    scenario.entries.insert(1, vec![0]);
+    scenario.actions.push(create_fault(START_S + 2.0, FaultAction::Kill, 3, 3.0));
+    let mut network = start_observed_network(rng, &scenario, |_| false);
+    repeat_hits(&mut network, 4, 2.0, 1);
+    let (result_count, _) = finish_search(&mut network);
+    assert!(result_count >= 1);
+    assert_eq!(result_count, 2, "known issue: a killed relay loses the hits on their way");
+}
+
+#[test]
+#[should_panic(expected = "known issue: forged hits displace a true one")]
+fn known_issue_forged_hits_for_250_files_displace_a_true_hit() {
+    let rng = &mut StdRng::seed_from_u64(0);
+    let links = [(0, 1), (1, 2), (2, 3), (3, 4), (3, 5)];
+    let mut scenario = build_holdings(rng, &links, &[(4, 0..1), (5, 1..2)]);
+    scenario.lines[2].up_kbit = 2000.0;
+    let mut network = start_observed_network(rng, &scenario, |_| false);
+    repeat_hits(&mut network, 4, 0.0, 6000);
+    repeat_hits(&mut network, 5, 2.0, 1);
+    let (result_count, _) = finish_search(&mut network);
+    assert!(result_count >= 1);
+    assert_eq!(result_count, 2, "known issue: forged hits displace a true one");
+}
+
+/// Returns how many of 12 episodes a search finds across `relay_count` relays.
+fn count_distant_results(rng: &mut StdRng, relay_count: NodeId) -> usize {
+    let holders = relay_count + 1..relay_count + 4;
+    let chain = (0..relay_count).map(|node| (node, node + 1));
+    let links = Vec::from_iter(chain.chain(holders.clone().map(|holder| (relay_count, holder))));
+    let holdings = Vec::from_iter(holders.zip([0..4, 4..8, 8..12]));
+    let scenario = build_holdings(rng, &links, &holdings);
+    finish_search(&mut start_observed_network(rng, &scenario, |_| false)).0
+}
+
+#[test]
+fn every_hit_crosses_15_relays() {
+    check_seeds(16, |rng| assert_eq!(count_distant_results(rng, 15), 12));
+}
+
+#[test]
+#[should_panic(expected = "known issue: routes overflow beyond 15 relays")]
+fn known_issue_hits_are_lost_across_18_relays() {
+    let count_results = |seed| count_distant_results(&mut StdRng::seed_from_u64(seed), 18);
+    let result_count: usize = (0..8).map(count_results).sum();
+    assert!(result_count > 0);
+    assert_eq!(result_count, 8 * 12, "known issue: routes overflow beyond 15 relays");
+}
