@@ -5,19 +5,21 @@ others started: `complete` with 11 files. Through a relay of 128 kbit/s, with no
 
 **Cause.** The last round only counted end hits. An end says neither whose it is nor whether the page before it arrived.
 
-**Fix.** The searcher leaves some known files out of the filter, and a round confirms nothing unless all of these *probes* return. They
+**Fix.** The searcher leaves some known files out of the filter, and the last round confirms nothing unless all of these *probes* return. They
 are the files named by the holders with more, and others up to 8. A holder cannot tell a probe from an unknown file, so both are lost
-alike. Two such rounds are needed. The messages are unchanged, so holders of earlier releases take part.
+alike. It follows a round that brought only the ends. The messages are unchanged, so holders of earlier releases take part.
 
 | Rejected | Why |
 | --- | --- |
 | An end that counts its page, or names a file on it | A filter that admits one file would show whether the holder of another has it. |
+| Probes in every round for all matches | Built. With 20 searches through 256 kbit/s they displaced unknown files, and a third of the lists lacked some. |
 | One confirming round unless a loss was seen | Built first. At 20% loss, 1 of 32 lists lost the same file twice and nothing else. |
 
 **A relative.** A late hit that said "more" left the state `complete` until its round ended, 1.5 s later, and a stream could end in
 that time. The state now changes with the hit.
 
-**Cost.** A search with pages takes one more round: one query and 5.5 s or more. Each confirming round has up to 256 more hits. If a
+**Cost.** A search with pages takes one more round: one query and 5.5 s or more. The last round has up to 256 more hits, so a
+whole list behind a saturated relay is often called incomplete. If a
 holder withdraws a probe's file during the search, the list stays incomplete.
 
 **What stays open.** Whoever has the named file, or knows its hash, can still confirm for a holder that left. A holder with a subset of

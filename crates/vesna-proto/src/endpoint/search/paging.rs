@@ -4,7 +4,8 @@
 //! matches sends one hit that says so. Each later round excludes the files found so far, and asks
 //! for the share of the others that fills a page. Two rounds that bring nothing new end the search,
 //! so a lost hit costs a round and not a result. Silence proves nothing: in each of them, the holders
-//! that had more must each say that they have no more, and the [`Probes`] must return.
+//! that had more must each say that they have no more, and in the second the
+//! [`Probes`] must return.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -51,8 +52,8 @@ const MIN_QUORUM: usize = 16;
 /// The probability that the rounds that confirm a list have missed a given file.
 const MAX_MISS_PROBABILITY: f64 = 0.001;
 
-/// About the highest probability, at any rate of loss, that a round loses a given file but none of
-/// its probes and ends. Two rounds reach [`MAX_MISS_PROBABILITY`].
+/// The assumed probability that a round loses a given file but none of its probes and ends. Two
+/// rounds reach [`MAX_MISS_PROBABILITY`].
 const UNDETECTED_LOSS_PROBABILITY: f64 = 0.03;
 
 /// The rounds in a row without a new file or a confirmation after which a search is incomplete.
@@ -139,7 +140,8 @@ impl Paging {
     /// Returns the extension of the round's query, or `None` for the sample.
     pub(super) fn encode_request(&mut self, public_key: &[u8; 32]) -> Option<Box<[u8]>> {
         let share = self.share?;
-        let mut probes = match share == 1.0 {
+        // Probes would compete with unknown files for a congested line, so they follow a confirmation.
+        let mut probes = match share == 1.0 && self.miss_probability < 1.0 {
             true => self.probes.select_hashes(self.holder_count),
             false => BTreeSet::new(),
         };
