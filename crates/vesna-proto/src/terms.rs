@@ -11,6 +11,7 @@
 //! again. The ranking can change freely.
 
 mod date;
+mod excerpt;
 mod fields;
 mod file_text;
 mod inflection;
@@ -28,6 +29,7 @@ mod word;
 use std::num::NonZeroU32;
 
 pub use self::date::YEARS;
+pub(crate) use self::excerpt::prepend_matched_words;
 pub(crate) use self::fields::{cut_text, is_cut, list_fields};
 use self::file_text::FileText;
 pub use self::query::{Mismatch, Query, Rank};

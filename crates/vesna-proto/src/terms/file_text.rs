@@ -1,17 +1,26 @@
 //! Everything by which a file can be found, from its name, its directory and its tags.
 
-use super::date::Date;
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use super::date::{Date, YEARS};
 use super::fields::list_fields;
 use super::items::{Item, ItemKind, MAX_INITIAL_COUNT, Part, group_tokens, remove_number_markers};
 use super::path_date::find_path_date;
 use super::spelling::{expand_carons, is_ukrainian_text};
 use super::tokens::{Token, TokenKind, join_tokens, normalize_text, split_compound, split_tokens};
-use super::vocabulary::find_label;
+use super::vocabulary::{find_label, find_month, find_number, is_number_word, split_letter_names};
 use super::word::{Case, Word};
 use crate::FileInfo;
 
 /// Leading zeros are part of a longer number, such as a catalogue's. Shorter ones are padding.
 const MAX_PADDED_NUMBER_LEN: usize = 3;
+
+/// A longer run of words with hyphens between them has the hyphens for spaces.
+const MAX_HYPHENATED_WORD_COUNT: usize = 4;
+
+/// The most years and days that a month's name is combined with.
+const MAX_SCATTERED_NUMBER_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct FileText {
@@ -20,7 +29,12 @@ pub(super) struct FileText {
     pub(super) initials: Vec<Word>,
     pub(super) numbers: Vec<String>,
     pub(super) dates: Vec<Date>,
+    /// The dates that a query makes of a month's name and of numbers elsewhere in the text, as in
+    /// `Theresa May interview 2017`.
+    pub(super) scattered_dates: Vec<Date>,
     pub(super) parts: Vec<Part>,
+    /// The values of ordinal numbers and Roman numerals, if the text has a label without a number.
+    pub(super) spelled_numbers: Vec<u32>,
     /// The runs of unspaced scripts. A run spans separators, since a query may omit them.
     pub(super) unspaced_runs: Vec<String>,
     is_ukrainian: bool,
@@ -59,6 +73,11 @@ impl FileText {
         }
         let path_date = find_path_date(&texts[1], &texts[0]);
         file_text.dates.extend(path_date.into_iter().flat_map(Date::list_generalizations));
+        file_text.scattered_dates = file_text.list_scattered_dates(path_date);
+        let mut labels = file_text.words.iter().filter_map(find_label);
+        if labels.any(|label| file_text.parts.iter().all(|part| part.label != label)) {
+            file_text.spelled_numbers = file_text.words.iter().filter_map(find_number).collect();
+        }
         file_text
     }
 
@@ -72,12 +91,49 @@ impl FileText {
         });
         (self.words.iter().chain(&self.initials).flat_map(Word::list_keys))
             .chain(self.numbers.iter().cloned())
-            .chain(self.dates.iter().map(|date| date.derive_key()))
+            .chain(self.spelled_numbers.iter().map(u32::to_string))
+            .chain(self.dates.iter().chain(&self.scattered_dates).map(|date| date.derive_key()))
             .chain(label_keys)
             .chain(unspaced_keys)
     }
 
+    /// A month that has a day, in the text or in `path_date`, is combined with no other.
+    fn list_scattered_dates(&self, path_date: Option<Date>) -> Vec<Date> {
+        let list_numbers = |range: RangeInclusive<u32>| {
+            let numbers = self.numbers.iter().filter_map(|digits| digits.parse().ok());
+            let numbers = BTreeSet::from_iter(numbers.filter(|number| range.contains(number)));
+            Vec::from_iter(numbers.into_iter().take(MAX_SCATTERED_NUMBER_COUNT))
+        };
+        let mut dates = Vec::new();
+        for month in BTreeSet::from_iter(self.words.iter().filter_map(find_month)) {
+            let own_dates = self.dates.iter().filter(|date| date.month == month);
+            let own_days = Vec::from_iter(own_dates.filter_map(|date| date.day).take(1));
+            let days = match path_date {
+                Some(date) if date.month == month => Vec::new(),
+                _ if own_days.is_empty() => list_numbers(1..=31),
+                _ => own_days,
+            };
+            for year in list_numbers(YEARS).into_iter().map(Some).chain([None]) {
+                let days = days.iter().copied().map(Some).chain(year.map(|_| None));
+                dates.extend(days.filter_map(|day| Date::new(year, month, day)));
+            }
+        }
+        dates
+    }
+
     fn add_tokens(&mut self, mut tokens: Vec<Token<'_>>) {
+        let is_hyphenated = |left: &Token<'_>, right: &Token<'_>| {
+            right.separator == "-" && [left.kind, right.kind] == [TokenKind::Word; 2]
+        };
+        for run in tokens.chunk_by(is_hyphenated) {
+            if (2..=MAX_HYPHENATED_WORD_COUNT).contains(&run.len()) {
+                self.words.push(Word::new(&join_tokens(run), self.is_ukrainian));
+            }
+        }
+        // The `номер` of `Палата номер 6` is also a word.
+        let markers = tokens.array_windows().filter(|[_, next]| next.kind == TokenKind::Number);
+        let markers = markers.map(|[token, _]| Word::new(token.text, self.is_ukrainian));
+        self.words.extend(markers.filter(is_number_word));
         remove_number_markers(&mut tokens);
         for run in tokens.chunk_by(|left, right| left.kind == right.kind) {
             if run[0].kind == TokenKind::Unspaced {
@@ -128,7 +184,9 @@ impl FileText {
     }
 
     fn add_word(&mut self, text: &str) {
-        self.words.push(Word::new(text, self.is_ukrainian));
+        let word = Word::new(text, self.is_ukrainian);
+        self.words.extend(split_letter_names(&word).iter().map(|name| Word::new(name, false)));
+        self.words.push(word);
     }
 }
 

@@ -65,6 +65,8 @@ const DECLENSIONS: &[Declension] = &[
         stem_endings: &["ов", "ев", "ин", "ын"], endings: "- а у ым ом е ой ы ых ыми"
     },
     Declension { stem_endings: &["ов", "ів", "ін"], endings: "- а у им" },
+    // Быкаў, whose nominative is in `list_belarusian_alternations`
+    Declension { stem_endings: &["ав"], endings: "а у ым е ай" },
 ];
 
 /// Frequent words and names whose stem changes too much for a declension, or for one term.
@@ -78,6 +80,9 @@ const IRREGULAR_WORDS: [&[&str]; 6] = [
 ];
 
 const MIN_STEM_LETTER_COUNT: usize = 2;
+
+/// The letters before the `ў` of a surname. `Шоу` and `Мау` have fewer.
+const MIN_SURNAME_STEM_LETTER_COUNT: usize = 4;
 
 /// Returns `word`, which is lower-case Cyrillic, and whatever may be another form of it.
 pub(super) fn list_forms(word: &str) -> Vec<String> {
@@ -133,6 +138,22 @@ pub(super) fn list_ukrainian_alternations(word: &str) -> Vec<String> {
         forms.extend(word.strip_suffix(soft).map(|start| format!("{start}{hard}")));
     }
     forms
+}
+
+/// Returns the forms of a Belarusian surname that differ from `word` in `ў` and `в`, as `Быкаў`
+/// and `Быкавым` do. Normalization has turned `ў` into `у`.
+///
+/// `ов` and `ев` are Russian suffixes too, and alternate only if `is_non_russian`.
+pub(super) fn list_belarusian_alternations(word: &str, is_non_russian: bool) -> Vec<String> {
+    let is_stem = |stem: &&str| {
+        stem.chars().count() >= MIN_SURNAME_STEM_LETTER_COUNT && stem.ends_with(['а', 'о', 'е'])
+    };
+    if let Some(stem) = word.strip_suffix('у').filter(is_stem) {
+        return vec![format!("{stem}ва")];
+    }
+    let stems = ["ва", "ву", "вым", "ве", "вай"].iter().filter_map(|end| word.strip_suffix(end));
+    let stems = stems.filter(|stem| is_non_russian || stem.ends_with('а'));
+    stems.filter(is_stem).map(|stem| format!("{stem}у")).collect()
 }
 
 impl Declension {

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use super::date::{Date, DateMatch, is_space};
+use super::date::{Date, DateMatch, is_space, parse_month_name};
 use super::fields::{is_cut, list_fields, remove_cut_word};
 use super::file_text::{FileText, derive_number_key};
 use super::hash_key;
@@ -62,10 +62,12 @@ enum Test {
     },
     Number(String),
     Unspaced(String),
-    /// `numbers` are the other reading of a date such as `1975 03`, or empty.
+    /// `numbers` are the other reading of a date such as `1975 03`, or empty. `month_name` may be an
+    /// ordinary word, as in `Theresa May 2017`.
     Date {
         date: Date,
         numbers: Vec<String>,
+        month_name: Option<Word>,
     },
     Part(Part),
     /// Each of these begins a word.
@@ -199,7 +201,9 @@ impl Test {
             && tokens.get(1).is_some_and(|token| is_space(token.separator));
         let numbers = tokens.iter().filter(|_| are_separate_numbers);
         let numbers = numbers.map(|token| derive_number_key(token.text).to_owned()).collect();
-        Self::Date { date: found.date, numbers }
+        let month_name = tokens.iter().find(|token| parse_month_name(token).is_some());
+        let month_name = month_name.map(|token| Word::new(token.text, false));
+        Self::Date { date: found.date, numbers, month_name }
     }
 
     /// Returns the keys that a file has if it passes, each with an estimate of its selectivity.
@@ -210,7 +214,9 @@ impl Test {
             Self::Number(digits) => vec![by_length(digits)],
             Self::Unspaced(run) => cover_with_pairs(run).into_iter().map(by_length).collect(),
             // Both readings have only the year in common.
-            Self::Date { date: Date { year: Some(year), .. }, numbers } if !numbers.is_empty() => {
+            Self::Date { date: Date { year: Some(year), .. }, numbers, .. }
+                if !numbers.is_empty() =>
+            {
                 vec![by_length(&year.to_string())]
             }
             Self::Date { date, .. } => vec![(usize::MAX, date.derive_key())],
@@ -236,6 +242,10 @@ impl Test {
                 convert(text.unspaced_runs.iter().any(|other| other.contains(run)), Rank::Exact)
             }
             Self::Date { date, .. } if text.dates.contains(date) => Some(Rank::Exact),
+            Self::Date { date, month_name: Some(name), .. } => {
+                let has_name = text.words.iter().any(|word| name.compare(word).is_some());
+                convert(text.scattered_dates.contains(date) && has_name, Rank::Similar)
+            }
             Self::Date { numbers, .. } => {
                 let has_numbers = numbers.iter().all(|digits| text.numbers.contains(digits));
                 convert(!numbers.is_empty() && has_numbers, Rank::Similar)
@@ -244,10 +254,10 @@ impl Test {
             // `Лекция о музыке 02` numbers its parts, but does not say which label the number has.
             Self::Part(Part { label, number }) => {
                 let is_numbered = text.parts.iter().any(|part| part.label == *label);
-                let is_claimed = text.parts.iter().any(|part| part.number == *number);
                 let has_label = text.words.iter().any(|word| find_label(word) == Some(*label));
-                let has_number = text.numbers.contains(&number.to_string());
-                convert(has_label && has_number && !is_numbered && !is_claimed, Rank::Similar)
+                let has_number = text.numbers.contains(&number.to_string())
+                    || text.spelled_numbers.contains(number);
+                convert(has_label && has_number && !is_numbered, Rank::Similar)
             }
             Self::Initials(letters) => {
                 let begins_word = |letter: &Word| {

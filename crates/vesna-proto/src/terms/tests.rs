@@ -231,6 +231,82 @@ fn part_is_one_value_with_its_number() {
 }
 
 #[test]
+fn words_beside_a_number_match_in_any_order() {
+    for (name, words) in [
+        ("Чехов Палата номер 6", ["палата", "номер", "6"]),
+        ("Чехов Палата номер 6", ["Чехов", "палата", "номер"]),
+        ("Dr No 2", ["dr", "no", "2"]),
+        ("Theresa May interview 2017", ["Theresa", "May", "2017"]),
+        ("Ласковый май - Белые розы 1988", ["Ласковый", "май", "1988"]),
+        ("Ласковый май 03 - Белые розы 1988", ["Ласковый", "май", "1988"]),
+        ("12 Ласковый май, концерт 1988", ["12", "май", "1988"]),
+        ("Марта Аргерих, концерт 3", ["Марта", "3", "Аргерих"]),
+        ("Синяя книга, глава 3", ["Синяя", "книга", "3"]),
+        ("Беседа о второй мировой", ["беседа", "второй", "мировой"]),
+        ("XX век, лекция", ["лекция", "XX", "век"]),
+    ] {
+        for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+            assert_matches(true, &[(name, &order.map(|index| words[index]).join(" "))]);
+        }
+    }
+    assert_matches(
+        false,
+        &[
+            ("Ласковый май - Белые розы 1988", "1988-05, 05.1988, May 1989, 5 мая"),
+            ("Jan Hus 1987", "январь 1987"),
+            ("01. Эфир 9 января 1987", "1 января, 1 января 1987"),
+            ("Беседа о второй мировой", "2, беседа 3"),
+        ],
+    );
+}
+
+#[test]
+fn belarusian_surname_matches_its_forms() {
+    let forms = "Быкаў, Быкава, Быкаву, Быкавым";
+    assert_matches(true, &Vec::from_iter(forms.split(", ").map(|name| (name, forms))));
+    assert_matches(
+        true,
+        &[("гутарка з Быкавым.mp3", "Быкаў"), ("інтэрвію з Някляевым", "Някляеў")],
+    );
+    assert_matches(false, &[("Быкавым", "бык"), ("Шоу", "шов")]);
+}
+
+#[test]
+fn ukrainian_and_belarusian_prepositions_are_optional() {
+    let queries = "розмова зі Стусом, розмова із Стусом, розмова та Стус, розмова пра Стуса";
+    assert_matches(true, &[("Стус розмова.mp3", queries)]);
+}
+
+#[test]
+fn hyphens_inside_a_word_are_optional() {
+    assert_matches(
+        true,
+        &[
+            ("Би-би-си новости.mp3", "Бибиси, бибиси новости, Би-би-си, Bibisi"),
+            ("Бибиси новости.mp3", "Би-би-си, би би си новости"),
+            ("Сиэнэн", "Си-эн-эн"),
+            ("в Нью-Йорке", "Ньюйорк"),
+        ],
+    );
+    assert_matches(false, &[("Дети - сад", "детисад"), ("Сиди", "си")]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: spellings and forms that are not found")]
+fn known_issue_some_spellings_and_forms_are_not_found() {
+    let cases =
+        [("Сэм", "Сем"), ("Sakharov", "Sacharow"), ("студент", "студентов"), ("Токио", "Tokyo")];
+    let is_found = |&(name, query): &(&str, &str)| is_match(query, &describe_file(name));
+    assert!(cases.iter().all(is_found), "known issue: spellings and forms that are not found");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a word finds another word")]
+fn known_issue_word_finds_another_with_its_stem() {
+    assert!(!is_match("рот", &describe_file("рота")), "known issue: a word finds another word");
+}
+
+#[test]
 fn ukrainian_forms_and_romanizations_match() {
     assert_matches(
         true,
@@ -424,6 +500,21 @@ fn cut_text_may_have_held_a_missing_word() {
     assert_eq!(rank_file("Сахаров", &name), Some(Rank::Unconfirmed));
     assert_eq!(rank_file("хроника Сахаров", "Хроника…"), None);
     assert_eq!(rank_file("хроника Сахаров", name.trim_end_matches('…')), None);
+}
+
+#[test]
+fn cut_tag_keeps_the_matched_words() {
+    let artist =
+        format!("Орлов, {}Андрей Сахаров, {}Чалидзе", "слово ".repeat(30), "слово ".repeat(9));
+    for query in ["Орлов", "Сахаров", "стол Андрей Сахаров", "Чалидзе Орлов Сахаров"]
+    {
+        let mut file = describe_file("Круглый стол.mp3");
+        file.tags.artist.clone_from(&artist);
+        prepend_matched_words(&mut file, &extract_terms(query), 255);
+        assert_eq!(file.tags.artist == artist, query == "Орлов");
+        file.tags.artist = cut_text(&file.tags.artist, 255).into_owned();
+        assert_eq!(find_rank(query, &file), Some(Rank::Exact), "{query}");
+    }
 }
 
 #[test]

@@ -81,7 +81,14 @@ const NUMBER_WORDS: &str = "номер ном number nr no n";
 const ORDINAL_SUFFIXES: &str = "й я е х м ю ый ий ой ая ое ые го ого st nd rd th";
 
 /// Words that a query drops unless it has no others. They vary with the case that they govern.
-const STOP_WORDS: &str = "в во для з за и из к на о об от по про с со у і від s";
+const STOP_WORDS: &str =
+    "в во для з за и из к на о об от по про с со у і від зі із зо та аб пра са s";
+
+/// The names of Latin letters in Cyrillic, of which `Бибиси` and `Сиэнэн` consist.
+const LETTER_NAMES: &str = "эй би си ди эф джи эйч ай джей кей эл эм эн пи кью ар эс ти ви экс";
+
+/// Words of fewer letter names are often ordinary ones, such as `сиди`.
+const MIN_LETTER_NAME_COUNT: usize = 3;
 
 /// A kind of part, such as a chapter or an episode.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -142,6 +149,18 @@ pub(super) fn find_number(word: &Word) -> Option<u32> {
     let roman = ROMAN_UNITS.iter().position(|&unit| unit == units && ten_count <= 3);
     let value = roman.map(|unit| 10 * ten_count + unit).or_else(|| Some(TABLE.find(word)? + 1));
     value.map(|value| value as u32)
+}
+
+/// Returns the letter names of which all of `word` consists, or none.
+pub(super) fn split_letter_names(word: &Word) -> Vec<&'static str> {
+    let (mut names, mut rest) = (Vec::new(), word.text.as_str());
+    while let Some(name) =
+        LETTER_NAMES.split(' ').filter(|name| rest.starts_with(name)).max_by_key(|name| name.len())
+    {
+        names.push(name);
+        rest = &rest[name.len()..];
+    }
+    if rest.is_empty() && names.len() >= MIN_LETTER_NAME_COUNT { names } else { Vec::new() }
 }
 
 pub(super) fn is_year_word(word: &Word) -> bool {

@@ -2,7 +2,10 @@
 
 use std::iter;
 
-use super::inflection::{is_vowel, list_forms, list_irregular_forms, list_ukrainian_alternations};
+use super::inflection::{
+    is_vowel, list_belarusian_alternations, list_forms, list_irregular_forms,
+    list_ukrainian_alternations,
+};
 use super::query::Rank;
 use super::romanization::Romanization;
 use super::spelling::{
@@ -203,7 +206,10 @@ impl Word {
     /// Returns the word, and its forms that have other terms.
     fn iter_stem_variants(&self) -> impl Iterator<Item = String> {
         let alternations = self.is_ukrainian.then(|| list_ukrainian_alternations(&self.text));
-        iter::once(self.text.clone()).chain(alternations.into_iter().flatten())
+        let is_name = matches!(self.case, Case::Capitalized | Case::Upper);
+        let surnames = is_name.then(|| list_belarusian_alternations(&self.text, self.is_ukrainian));
+        iter::once(self.text.clone())
+            .chain([alternations, surnames].into_iter().flatten().flatten())
     }
 
     /// Returns the romanizations that may be used for `form`, a form of this word.

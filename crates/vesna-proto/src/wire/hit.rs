@@ -237,7 +237,7 @@ pub(crate) fn compute_file_tag(public_key: &[u8; 32], hash: &ContentHash) -> u32
 }
 
 /// Returns the greatest length to which texts of `lens` can be cut so that all of them fit.
-fn compute_max_text_len(lens: [usize; 6]) -> usize {
+pub(crate) fn compute_max_text_len(lens: [usize; 6]) -> usize {
     let fits =
         |&max_len: &usize| lens.iter().map(|len| 1 + len.min(&max_len)).sum::<usize>() <= TEXTS_LEN;
     (0..=u8::MAX.into()).rfind(fits).unwrap_or_default()

@@ -9,7 +9,7 @@ use std::fs::File;
 use std::path::Path;
 
 use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
-use encoding_rs::Encoding;
+use encoding_rs::{Encoding, IBM866, KOI8_R, WINDOWS_1251};
 use positioned_io::ReadAt;
 use vesna_proto::Tags;
 
@@ -18,6 +18,9 @@ use crate::panic::confine_panic;
 
 /// The longest tag that is kept, in bytes. A hit carries less, and memory is per file.
 const MAX_TAG_LEN: usize = 1024;
+
+/// The numbers of non-ASCII bytes for which letter case is better evidence than the detector has.
+const SHORT_TEXT_LENS: std::ops::RangeInclusive<usize> = 2..=8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Field {
@@ -194,11 +197,33 @@ pub(crate) fn decode_names(path: &Path) -> impl DoubleEndedIterator<Item = Strin
 fn detect_encoding(text: &[u8]) -> &'static Encoding {
     let non_ascii_count = text.iter().filter(|byte| !byte.is_ascii()).count();
     let latin_count = text.iter().filter(|byte| byte.is_ascii_alphabetic()).count();
+    if SHORT_TEXT_LENS.contains(&non_ascii_count) && str::from_utf8(text).is_err() {
+        let is_plausible = |encoding: &&'static Encoding| {
+            is_capitalized_russian(&encoding.decode_without_bom_handling(text).0)
+        };
+        if let Some(encoding) = [WINDOWS_1251, KOI8_R, IBM866].into_iter().find(is_plausible) {
+            return encoding;
+        }
+    }
     let country = (non_ascii_count > latin_count).then_some(b"ru".as_slice());
     let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
     detector.feed(text, false);
     detector.feed(b" ", true);
     detector.guess(country, Utf8Detection::Allow)
+}
+
+/// Returns whether the non-ASCII words of `text` are Russian, start with a capital letter, and have
+/// none inside a word. Single letters alone, such as the French `À`, do not count.
+fn is_capitalized_russian(text: &str) -> bool {
+    let is_lower = |letter: char| matches!(letter, 'а'..='я' | 'ё');
+    let is_upper = |letter: char| matches!(letter, 'А'..='Я' | 'Ё');
+    let is_separator = |character: char| character.is_ascii() && !character.is_alphabetic();
+    let words = Vec::from_iter(text.split(is_separator).filter(|word| !word.is_ascii()));
+    words.first().is_some_and(|word| word.starts_with(is_upper))
+        && words.iter().any(|word| word.chars().count() > 1)
+        && words
+            .iter()
+            .all(|word| word.strip_prefix(is_upper).unwrap_or(word).chars().all(is_lower))
 }
 
 #[cfg(test)]

@@ -12,7 +12,8 @@ use crate::endpoint::transfer::AccessToken;
 use crate::endpoint::{Context, Path, Payload};
 use crate::rate::TokenBucket;
 use crate::scheduler::Scheduler;
-use crate::wire::hit::{Hit, HitClass, HitFlags, compute_file_tag};
+use crate::terms::{list_fields, prepend_matched_words};
+use crate::wire::hit::{Hit, HitClass, HitFlags, compute_file_tag, compute_max_text_len};
 use crate::wire::page::PageRequest;
 use crate::wire::{Kind, Query, Scope, Summary, Target};
 use crate::{FileInfo, LinkId, Locator, Matches, Role, Time};
@@ -165,10 +166,14 @@ impl AnswerBudget {
 pub(super) fn send_hit(
     context: &mut Context<'_>,
     (link, query): (LinkId, &Query),
-    file: FileInfo,
+    mut file: FileInfo,
     flags: HitFlags,
     delivery: &Delivery,
 ) -> Option<()> {
+    if query.body.scope != Scope::LOCATOR {
+        let max_len = compute_max_text_len(list_fields(&file).map(str::len));
+        prepend_matched_words(&mut file, &query.body.target.to_terms(), max_len);
+    }
     let (hash, public_key) = (file.hash, &query.body.public_key);
     let hit = Hit { token: AccessToken::issue(context, &hash), file, flags };
     let payload = Payload {

@@ -107,6 +107,16 @@ fn legacy_encodings_are_detected_from_all_of_the_text() {
 }
 
 #[test]
+fn short_cyrillic_title_is_decoded_by_its_letter_case() {
+    for title in ["Я и ты", "Пётр", "Мы", "Ты и я", "Эхо", "Он и она"] {
+        for encoding in [WINDOWS_1251, KOI8_R, IBM866, UTF_8] {
+            let tags = parse_tags(&build_mp3(&[("TIT2", &encode_frame(title, encoding))]));
+            assert_eq!(tags.title, title, "{}", encoding.name());
+        }
+    }
+}
+
+#[test]
 fn wav_info_in_a_legacy_encoding_is_read() {
     let title = WINDOWS_1251.encode("Пётр\0").0;
     let list = [&b"LIST\x12\0\0\0INFOINAM\x05\0\0\0"[..], &title, b"\0"].concat();
