@@ -4,6 +4,7 @@
 //! ask for more. Any other is forgotten with its text when its stream ends.
 
 mod editions;
+mod naming;
 mod order;
 mod results;
 mod suggestions;

@@ -40,12 +40,16 @@ pub struct NextEpisode {
 }
 
 /// The parsed path of a file.
+#[derive(Clone)]
 pub(crate) struct EpisodePath {
     directory: String,
     directory_titles: Vec<Title>,
     name: String,
     title: Title,
 }
+
+/// A directory, and the words before the first number of a name.
+pub(crate) type GroupKey<'a> = (&'a str, &'a [Term]);
 
 /// The index of a file in the list that was grouped, and the gap before the file.
 pub(crate) type Episode = (usize, Option<Gap>);
@@ -59,6 +63,7 @@ struct Group<'a> {
     near_words: Vec<Term>,
     /// `near_words`, and the words of the outer directories.
     words: Vec<Term>,
+    directory: &'a str,
     directory_titles: &'a [Title],
 }
 
@@ -88,6 +93,28 @@ impl EpisodePath {
             .then_with(|| natord::compare_ignore_case(&self.name, &other.name))
     }
 
+    /// Returns the value that the files of one group have in common.
+    pub(crate) fn get_group_key(&self) -> GroupKey<'_> {
+        (&self.directory, self.get_leading_words())
+    }
+
+    /// Returns the directory, and the text of the name before its first digit.
+    pub(crate) fn get_prefix(&self) -> (&str, &str) {
+        let end = self.name.find(|character: char| character.is_ascii_digit());
+        (&self.directory, &self.name[..end.unwrap_or(self.name.len())])
+    }
+
+    pub(crate) fn get_numbers(&self) -> &[Ordinal] {
+        &self.title.numbers
+    }
+
+    /// Returns a path in the group of `other`, with the name and the numbers of this one.
+    pub(crate) fn move_to_group(&self, other: &Self) -> Self {
+        let mut path = Self { name: self.name.clone(), ..other.clone() };
+        path.title.numbers.clone_from(&self.title.numbers);
+        path
+    }
+
     fn get_leading_words(&self) -> &[Term] {
         match &self.title.words[..self.title.leading_word_count] {
             // Nothing connects `01 Песня` and `07 Интервью` outside of a directory.
@@ -107,15 +134,14 @@ pub fn find_next_episode(current: &Download, downloads: &[Download]) -> Option<N
             (other.id == membership.id && other.index > membership.index)
                 .then_some((other.index, download))
         });
-        return Some(to_result(later_members.min_by_key(|&(index, _)| index)?.1, None));
+        let (index, next) = later_members.min_by_key(|&(index, _)| index)?;
+        let gap = find_member_gap([current, next].map(parse_path), [membership.index, index]);
+        return Some(to_result(next, gap));
     }
     let mut hashes = HashSet::new();
     let files = [current].into_iter().chain(downloads);
     let files = Vec::from_iter(files.filter(|file| hashes.insert(file.hash)));
-    let parse_path = |file: &&Download| {
-        EpisodePath::parse(&file.directory, file.name.as_deref().unwrap_or_default())
-    };
-    let paths = Vec::from_iter(files.iter().map(parse_path));
+    let paths = Vec::from_iter(files.iter().copied().map(parse_path));
     let all_series = group_series(&Vec::from_iter(&paths));
     let in_series = all_series
         .iter()
@@ -131,6 +157,20 @@ pub fn find_next_episode(current: &Download, downloads: &[Download]) -> Option<N
     Some(to_result(files[index], gap))
 }
 
+fn parse_path(download: &Download) -> EpisodePath {
+    EpisodePath::parse(&download.directory, download.name.as_deref().unwrap_or_default())
+}
+
+/// Returns the gap between the members of a collection at `indexes`: in the numbers of their names,
+/// or else in their positions.
+fn find_member_gap(paths: [EpisodePath; 2], indexes: [usize; 2]) -> Option<Gap> {
+    let positions = indexes.map(|index| index as u64 + 1);
+    let counters = find_counters(&paths.each_ref().map(|path| &path.title.numbers[..]));
+    let [before, after] = counters.and_then(|numbers| numbers.try_into().ok()).unwrap_or(positions);
+    let has_gap = positions[1] - positions[0] > 1 && after - before > 1;
+    has_gap.then(|| Gap { first: before + 1, last: after - 1 })
+}
+
 /// Divides `paths` into series, each in the order of its numbers. A file without one is alone.
 pub(crate) fn group_series(paths: &[&EpisodePath]) -> Vec<Vec<Episode>> {
     let mut all_series = Vec::new();
@@ -139,10 +179,7 @@ pub(crate) fn group_series(paths: &[&EpisodePath]) -> Vec<Vec<Episode>> {
         if path.title.numbers.is_empty() {
             all_series.push(vec![(index, None)]);
         } else {
-            indexes_by_key
-                .entry((&path.directory, path.get_leading_words()))
-                .or_default()
-                .push(index);
+            indexes_by_key.entry(path.get_group_key()).or_default().push(index);
         }
     }
     let mut groups: Vec<_> =
@@ -185,6 +222,7 @@ impl<'a> Group<'a> {
             leading_words: first.get_leading_words(),
             words: near_words.iter().chain(outer_words).copied().collect(),
             near_words,
+            directory: &first.directory,
             directory_titles: &first.directory_titles,
             indexes,
         }
@@ -196,7 +234,12 @@ impl<'a> Group<'a> {
             ([], []) => self.has_any_word_of(other) || other.has_any_word_of(self),
             ([], words) => words.iter().all(|word| self.words.contains(word)),
             (words, []) => words.iter().all(|word| other.words.contains(word)),
-            (words, other_words) => words == other_words,
+            (words, other_words) => {
+                words == other_words
+                    || (rule == MergeRule::NoCollision
+                        && (words.ends_with(other_words) || other_words.ends_with(words))
+                        && self.is_interleaved_with(other))
+            }
         };
         let mut collisions = other.numbers.iter().filter(|numbers| self.numbers.contains(*numbers));
         has_same_words
@@ -208,6 +251,13 @@ impl<'a> Group<'a> {
                 MergeRule::NoCollision => collisions.next().is_none(),
                 MergeRule::FewCollisions => 2 * collisions.count() < other.numbers.len(),
             }
+    }
+
+    /// Returns whether both groups are in one directory, and each has a number above one of the other.
+    fn is_interleaved_with(&self, other: &Self) -> bool {
+        let starts_below =
+            |left: &Self, right: &Self| left.numbers.iter().min() < right.numbers.iter().max();
+        self.directory == other.directory && starts_below(self, other) && starts_below(other, self)
     }
 
     fn has_any_word_of(&self, other: &Self) -> bool {
@@ -313,6 +363,36 @@ mod tests {
             "А/Хроника/Сезон 1/01, Б/Хроника/Сезон 1/02",
             "Б/Хроника/Сезон 2/01, А/Хроника/Сезон 2/02",
         ]);
+    }
+
+    #[test]
+    fn interleaved_names_of_one_directory_that_differ_by_a_prefix_are_one_series() {
+        assert_series(&[
+            "А/Кругозор 1, А/Свобода - Кругозор 2, А/Кругозор 3, А/Свобода - Кругозор 4",
+        ]);
+        assert_series(&["А/Интервью 1, А/Интервью 2", "А/Сахаров - интервью 3"]);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: two series of one name are merged")]
+    fn known_issue_series_of_one_name_with_disjoint_numbers_are_merged() {
+        let paths = [("Иванов", "Интервью 1.mp3"), ("Петров", "Интервью 2.mp3")]
+            .map(|(directory, name)| EpisodePath::parse(directory, name));
+        let series_count = group_series(&paths.each_ref()).len();
+        assert_eq!(series_count, 2, "known issue: two series of one name are merged");
+    }
+
+    #[test]
+    fn skipped_members_of_a_collection_are_a_gap() {
+        for (names, indexes, expected) in [
+            (["Глава 11", "Глава 13"], [0, 2], Some((12, 12))),
+            (["Прага", "Москва"], [0, 3], Some((2, 3))),
+            (["Глава 1", "Глава 2"], [0, 2], None),
+            (["Прага", "Москва"], [0, 1], None),
+        ] {
+            let paths = names.map(|name| EpisodePath::parse("", &format!("{name}.mp3")));
+            assert_eq!(find_member_gap(paths, indexes).map(|gap| (gap.first, gap.last)), expected);
+        }
     }
 
     #[test]

@@ -2,6 +2,7 @@
 //!
 //! Anyone who sees a query can forge hits for it, so everything that a hit adds is bounded.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
 
 use vesna_proto::terms::{Query, Rank};
@@ -9,6 +10,7 @@ use vesna_proto::{ContentHash, FileInfo};
 use vesna_store::CollectionClaim;
 
 use super::editions::{NewestEditions, mark_superseded};
+use super::naming::{select_names, unite_groups};
 use super::order::order_results;
 use super::{SearchResult, SearchRow};
 use crate::series::EpisodePath;
@@ -20,6 +22,7 @@ const MAX_RESULT_COUNT: usize = 10_000;
 const MAX_UNCONFIRMED_COUNT: usize = 20;
 
 const MAX_OTHER_NAME_COUNT: usize = 8;
+const MAX_ALTERNATIVE_COUNT: usize = 3;
 const MAX_SOURCE_COUNT: u32 = 99;
 const MAX_NEAR_MISS_COUNT: usize = 32;
 
@@ -36,6 +39,8 @@ struct ListedFile {
     result: SearchResult,
     /// Parsed on arrival, so that ordering thousands of results does not stall the loop.
     path: EpisodePath,
+    /// The other descriptions of the same rank, any of which may replace that of `result`.
+    alternatives: Vec<(FileInfo, EpisodePath)>,
     /// The directory of the file's series, which is reported instead of its own.
     directory: String,
     /// Whether the file is in `Results::changes`.
@@ -87,6 +92,7 @@ impl Results {
             SearchResult { file, rank, other_names, source_count, is_held, collection, publisher };
         self.compare_editions(&mut result);
         if let Some(known) = self.results.get_mut(&hash) {
+            known.add_alternative(&result);
             if merge_result(&mut known.result, result) {
                 known.path =
                     EpisodePath::parse(&known.result.file.directory, &known.result.file.name);
@@ -96,15 +102,25 @@ impl Results {
         } else if self.try_reserve(rank) {
             let directory = result.file.directory.clone();
             let path = EpisodePath::parse(&directory, &result.file.name);
-            self.results
-                .insert(hash, ListedFile { result, path, directory, is_pending: true }.into());
+            let alternatives = Vec::new();
+            let listed = ListedFile { result, path, alternatives, directory, is_pending: true };
+            self.results.insert(hash, listed.into());
             self.changes.push_back(hash);
         }
     }
 
-    /// Returns all results in order. Those that move to their series' directory become changes.
+    /// Returns all results in order. Those that get their series' name or directory become changes.
     pub(super) fn update_order(&mut self) -> Vec<SearchRow> {
-        let results = self.results.values().map(|listed| (&listed.result, &listed.path));
+        let indexes = select_names(&self.list_paths());
+        for (listed, index) in self.results.values_mut().zip(indexes) {
+            if let Some(index) = index.checked_sub(1) {
+                listed.apply_alternative(index);
+                listed.mark_pending(&mut self.changes);
+            }
+        }
+        let paths = unite_groups(&self.list_paths());
+        let results = self.results.values().zip(&paths);
+        let results = results.map(|(listed, path)| (&listed.result, path.as_ref()));
         let rows = order_results(&Vec::from_iter(results));
         let apply_directory = |(row, directory): (SearchRow, String)| {
             if let Some(listed) = self.results.get_mut(&row.hash)
@@ -154,6 +170,15 @@ impl Results {
         self.is_exhausted = true;
     }
 
+    /// Returns the paths of each result, the current one first.
+    fn list_paths(&self) -> Vec<Vec<&EpisodePath>> {
+        let files = self.results.values().map(|listed| {
+            let alternatives = listed.alternatives.iter().map(|(_, path)| path);
+            [&listed.path].into_iter().chain(alternatives).collect()
+        });
+        files.collect()
+    }
+
     fn compare_editions(&mut self, result: &mut SearchResult) {
         let Some((link, superseded_hashes)) = self.newest_editions.add_result(result) else {
             return;
@@ -177,6 +202,37 @@ impl Results {
 }
 
 impl ListedFile {
+    /// Keeps the description of `other`, a hit that is about to be merged, if it is as good as the
+    /// current one. A better hit removes all alternatives.
+    fn add_alternative(&mut self, other: &SearchResult) {
+        let files = self.alternatives.iter().map(|(file, _)| file).chain([&self.result.file]);
+        let is_known = files.map(format_path).any(|path| path == format_path(&other.file));
+        let is_plain =
+            |result: &SearchResult| result.publisher.is_none() && result.collection.is_none();
+        match get_precedence(other).cmp(&get_precedence(&self.result)) {
+            Ordering::Less => self.alternatives.clear(),
+            Ordering::Equal
+                if !is_known
+                    && is_plain(other)
+                    && is_plain(&self.result)
+                    && other.file.size == self.result.file.size
+                    && self.alternatives.len() < MAX_ALTERNATIVE_COUNT =>
+            {
+                let path = EpisodePath::parse(&other.file.directory, &other.file.name);
+                self.alternatives.push((other.file.clone(), path));
+            }
+            Ordering::Equal | Ordering::Greater => {}
+        }
+    }
+
+    /// Exchanges the description of the result with the alternative at `index`.
+    fn apply_alternative(&mut self, index: usize) {
+        let (file, path) = &mut self.alternatives[index];
+        std::mem::swap(file, &mut self.result.file);
+        std::mem::swap(path, &mut self.path);
+        add_other_name(&mut self.result, file);
+    }
+
     fn mark_pending(&mut self, changes: &mut VecDeque<ContentHash>) {
         if !std::mem::replace(&mut self.is_pending, true) {
             changes.push_back(self.result.file.hash);
@@ -187,14 +243,18 @@ impl ListedFile {
 /// Adds `other`, a result with the same hash, to `known`. Returns whether `known` has changed.
 fn merge_result(known: &mut SearchResult, mut other: SearchResult) -> bool {
     let before = known.clone();
-    let get_order = |result: &SearchResult| (result.publisher.is_none(), result.rank);
-    if get_order(&other) < get_order(known) {
+    if get_precedence(&other) < get_precedence(known) {
         std::mem::swap(known, &mut other);
         known.other_names = std::mem::take(&mut other.other_names);
     }
     known.source_count = known.source_count.max(other.source_count);
     add_other_name(known, &other.file);
     *known != before
+}
+
+/// The description of a hash is one of those with the least value.
+fn get_precedence(result: &SearchResult) -> (bool, Rank) {
+    (result.publisher.is_none(), result.rank)
 }
 
 fn add_other_name(result: &mut SearchResult, other: &FileInfo) {
@@ -253,6 +313,84 @@ mod tests {
         assert_eq!(result.other_names, [""; 0]);
         results.add_hit(create_hit(0, "Сахаров, подделка", 1));
         assert!(!results.has_changes());
+    }
+
+    /// Returns the paths and the gap count of a list whose hits are pairs of a file and its path.
+    fn order_hits(hits: impl Iterator<Item = (usize, String)>) -> (Vec<String>, usize) {
+        let mut results = Results::new(Query::parse("mp3"));
+        for (number, path) in hits {
+            let (directory, name) = path.rsplit_once('/').unwrap();
+            let mut hit = create_hit(number, &format!("{name}.mp3"), 1);
+            hit.file.directory = directory.to_owned();
+            results.add_hit(hit);
+        }
+        let rows = results.update_order();
+        let changes = list_changes(&mut results);
+        let get_path = |row: &SearchRow| {
+            format_path(&changes.iter().find(|result| result.file.hash == row.hash).unwrap().file)
+        };
+        (rows.iter().map(get_path).collect(), rows.iter().filter(|row| row.gap.is_some()).count())
+    }
+
+    type Naming = fn(usize) -> String;
+
+    const NAMINGS: [[Naming; 2]; 4] = [
+        [
+            |n| format!("Радио/Кругозор/Кругозор {n:03}"),
+            |n| format!("Архив/Свобода - Кругозор {n:03}"),
+        ],
+        [|n| format!("Радио/Беседы {n:03}"), |n| format!("Архив/Беседы - выпуск {n}")],
+        [|n| format!("Радио/Панорама {n:03}"), |n| format!("Радио/Panorama_{n}")],
+        [
+            |n| format!("Радио/Хроника {n}"),
+            |n| format!("Хроника/Сезон {}/Хроника {}", (n - 1) / 6 + 1, (n - 1) % 6 + 1),
+        ],
+    ];
+
+    #[test]
+    fn series_has_the_names_of_one_holder_whichever_answers_first() {
+        for namings in NAMINGS {
+            let list_hits = |number: usize| {
+                let first = usize::from(number.is_multiple_of(3));
+                [first, 1 - first].map(|holder| (number, namings[holder](number)))
+            };
+            let (paths, gap_count) = order_hits((1..=12).flat_map(list_hits));
+            let expected =
+                namings.map(|naming| Vec::from_iter((1..=12).map(|n| naming(n) + ".mp3")));
+            assert!(expected.contains(&paths) && gap_count == 0, "{gap_count} gaps in {paths:?}");
+        }
+    }
+
+    #[test]
+    fn one_file_with_both_names_joins_a_series() {
+        for namings in &NAMINGS[..3] {
+            let hits = (1..=12).map(|number| (number, namings[number % 2](number)));
+            let (paths, gap_count) = order_hits(hits.chain([(1, namings[0](1))]));
+            let directory = paths[0].rsplit_once('/').unwrap().0;
+            let is_joined = paths.iter().all(|path| path.starts_with(directory));
+            assert!(is_joined && gap_count == 0, "{gap_count} gaps in {paths:?}");
+        }
+    }
+
+    #[test]
+    fn later_hit_renames_no_single_file() {
+        for [first, later] in
+            [["Б/Песня", "А/Песня"], ["Б/Песня 1", "А/Песня 1"], ["Б/Песня 1", "Б/Песня 1 ложь"]]
+        {
+            let (paths, _) = order_hits([(0, first.into()), (0, later.into())].into_iter());
+            assert_eq!(paths, [format!("{first}.mp3")]);
+        }
+    }
+
+    #[test]
+    fn file_that_two_seasons_share_does_not_join_them() {
+        let list_season = |season: usize| {
+            (1..=4).map(move |n| {
+                (if n == 1 { 0 } else { 10 * season + n }, format!("Сезон {season}/{n}"))
+            })
+        };
+        let (paths, _) = order_hits(list_season(1).chain(list_season(2)));
+        assert_eq!(paths.iter().filter(|path| path.starts_with("Сезон 2")).count(), 3, "{paths:?}");
     }
 
     #[test]

@@ -36,7 +36,7 @@ pub enum SearchUpdate {
 /// A file that matches. Everything but `rank`, `publisher` and `is_held` is a stranger's claim.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SearchResult {
-    /// The description that a known publisher has signed, or else the first of the best rank.
+    /// The description that a known publisher has signed, or else one of the best rank.
     #[serde(flatten)]
     pub file: FileInfo,
     /// How well `file` matches the query.

@@ -227,6 +227,15 @@ export function getContentUrl(hash) {
 }
 
 /**
+ * Resolves to whether the node answers that it has no file with `hash`.
+ * @param {string} hash
+ */
+export async function isContentAbsent(hash) {
+  const options = /** @type {const} */ ({ method: "HEAD", cache: "no-store" });
+  return (await fetch(getContentUrl(hash), options).catch(() => null))?.status === 404;
+}
+
+/**
  * @param {string} method
  * @param {string} path
  * @param {object} [body]

@@ -1,5 +1,6 @@
 // The list of results: its order, its pages, and downloading several of them.
 
+import { isContentAbsent } from "../lib/api.js";
 import { KeyedList, createBox, createElement, setText } from "../lib/dom.js";
 import { formatSize } from "../lib/format.js";
 import { translate } from "../lib/i18n.js";
@@ -7,7 +8,7 @@ import { Pager } from "../lib/pager.js";
 import { downloads } from "../lib/resources.js";
 import { createButton, setButtonLabel, showToast } from "../lib/widgets.js";
 import { startDownloads } from "./file.js";
-import { ORDERS, createResultRow, getTotalSize } from "./search-result.js";
+import { ORDERS, createResultRow, getTotalSize, isRequested } from "./search-result.js";
 
 /** @import { Download } from "../lib/api.js" */
 /** @import { Hit, Result } from "./search-result.js" */
@@ -32,6 +33,8 @@ export class SearchList {
   #lastClickedHash = "";
   /** @type {Map<string, Download>} */
   #downloads = new Map();
+  /** @type {Set<string>} The held results that had a completed download at the last rendering. */
+  #downloadedHashes = new Set();
   #selectAll = createElement("input", {
     type: "checkbox",
     ariaLabel: translate("search.selectAll"),
@@ -99,6 +102,7 @@ export class SearchList {
     }
     const present = downloads.value?.filter(({ state }) => state !== "missing");
     this.#downloads = new Map(present?.map((download) => [download.hash, download]));
+    this.#checkDownloadedFiles(files);
     const showsGaps = !this.isSearching && this.#order.selectedIndex === 0;
     this.#list.setItems(
       this.#pager.selectPage(files).map((file) => ({
@@ -128,6 +132,27 @@ export class SearchList {
     setText(this.#amount, targets.length > 0 ? amounts.filter(Boolean).join(" · ") : "");
   }
 
+  /**
+   * Asks the node about each held result whose download has left the list: the file may remain.
+   * @param {Hit[]} files
+   */
+  #checkDownloadedFiles(files) {
+    const previousHashes = this.#downloadedHashes;
+    this.#downloadedHashes = new Set();
+    for (const { hash } of files.filter((file) => file.is_held)) {
+      if (this.#downloads.get(hash)?.state === "completed") this.#downloadedHashes.add(hash);
+      else if (previousHashes.has(hash)) void this.#checkHeldFile(hash);
+    }
+  }
+
+  /** @param {string} hash */
+  async #checkHeldFile(hash) {
+    const file = (await isContentAbsent(hash)) && this.#results.get(hash);
+    if (!file) return;
+    this.#results.set(hash, { ...file, is_held: false });
+    this.render(true);
+  }
+
   /** Returns what the toolbar's button downloads. */
   #listTargets() {
     /** @param {Hit} file */
@@ -136,7 +161,7 @@ export class SearchList {
         ? this.#selection.has(file.hash)
         : (this.#positions.get(file.hash)?.is_in_download_all ?? file.rank === "link");
     return [...this.#results.values()].filter(
-      (file) => isTarget(file) && !file.is_held && !this.#downloads.has(file.hash),
+      (file) => isTarget(file) && !file.is_held && !isRequested(this.#downloads.get(file.hash)),
     );
   }
 

@@ -72,6 +72,14 @@ export function convertLink({ hash, name }) {
   };
 }
 
+/**
+ * Returns whether a result is fetched or will be. A cancelled collection keeps its members listed.
+ * @param {Download | undefined} download
+ */
+export function isRequested(download) {
+  return download !== undefined && download.state !== "cancelled";
+}
+
 /** @param {Hit} file */
 export function getTotalSize(file) {
   return file.collection?.total_size ?? file.size;
@@ -171,7 +179,7 @@ function selectAction({ file, download }) {
   if ((file.is_held || download?.state === "completed") && isPlayable(file)) {
     return { label: "player.play", icon: "play", run: () => playFile(file) };
   }
-  if (download) {
+  if (isRequested(download)) {
     return { label: "search.show", icon: "next", run: () => (location.hash = "downloads") };
   }
   return { label: "search.download", icon: "download", run: () => startDownloads([file]) };
