@@ -11,7 +11,12 @@ an entry, or a hit that crossed a congested line, a page asks for whatever is mi
 only below 200 queries a second, so they add nothing to a network at its peak.
 
 **Cost.** In a quiet network, a search without a match floods two queries, and still ends after 10 s. A checked list is complete 5.5 s
-later. A relay can tell from the repetition that the first query had no hit.
+later.
+
+**Anonymity.** A relay can tell from the repetition that the first query had no hit, and times two floods instead of one. Anyone could
+already cause further floods with a forged hit. On five seeds of the benchmark's `searches` with 500 nodes, friends named 2 of 4,563
+searchers before and after, and found the entry in 15 to 39% of the cases before and 10 to 42% after. Its guessers are unchanged, and
+were not written to combine two floods.
 
 **What stays open.** One lost hit of a holder with at most 8 matches, on a path that is not congested; a query that is lost twice;
 and a single loss at more than 200 queries a second.

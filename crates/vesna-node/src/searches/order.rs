@@ -56,7 +56,15 @@ fn unify_directories<'a>(episodes: &[&'a SearchResult]) -> BTreeMap<&'a str, &'a
         }
     }
     let mut roots = Vec::from_iter(graph.keys().copied());
-    roots.sort_by_key(|directory| (Reverse(graph[directory].0), directory.is_empty()));
+    let current_directories =
+        BTreeSet::from_iter(episodes.iter().map(|result| &*result.file.directory));
+    roots.sort_by_key(|directory| {
+        (
+            Reverse(graph[directory].0),
+            directory.is_empty(),
+            !current_directories.contains(directory),
+        )
+    });
     let mut unified = BTreeMap::new();
     for root in roots {
         let mut pending = vec![root];
