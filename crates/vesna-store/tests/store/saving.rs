@@ -100,3 +100,23 @@ fn no_file_is_saved_once_a_wipe_has_begun() {
     assert!(fixture.publish(&recording, fixture.get_path("downloads/")).is_err());
     assert!(list_files(&fixture.get_path("downloads")).is_empty());
 }
+
+/// An earlier release has listed the file without recording whether it created it.
+#[test]
+#[should_panic(expected = "known issue: an own file that an earlier release found is deleted")]
+fn known_issue_unshared_own_file_in_the_list_of_an_earlier_release_is_deleted() {
+    use vesna_downloads::{Deletion, SavedFile};
+    use vesna_store::{DownloadEvent, Event};
+
+    let mut fixture = Fixture::new();
+    let hash = fixture.write_recording("private/own.ogg", 100).info.hash;
+    let path = fixture.get_path("private/own.ogg");
+    let file = SavedFile { path: path.clone(), size: 100, directory_count: 0 };
+    fixture.store.check_downloads(vec![(file.clone(), hash)]);
+    fixture.wait_for_event(|event| {
+        matches!(event, Event::Download(DownloadEvent::Checked)).then_some(())
+    });
+    fixture.store.remove_download(1, hash, Some(file), Some(Deletion::Checked));
+    fixture.wait_for_event(|event| matches!(event, Event::Download(_)).then_some(()));
+    assert!(path.exists(), "known issue: an own file that an earlier release found is deleted");
+}
