@@ -70,6 +70,12 @@ pub(super) struct ShardEntry {
 }
 
 impl ShardEntry {
+    /// Returns whether this is a priority shard that has only withdrawals. Every mirror reads those,
+    /// since it may have copies from shards that it no longer takes.
+    pub(super) fn is_withdrawal_list(self) -> bool {
+        self.is_priority && self.footprint == CopyState::Offered.compute_footprint(self.size.into())
+    }
+
     pub(super) fn to_file_info(self) -> FileInfo {
         FileInfo::new_unnamed(self.hash, self.size.into())
     }

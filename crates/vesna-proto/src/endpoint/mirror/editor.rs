@@ -46,6 +46,8 @@ pub struct CatalogEditor {
     priority_locations: BTreeMap<Fingerprint, ShardIndex>,
     /// The newest ordinary shard and the newest priority shard.
     last_indexes: [Option<ShardIndex>; 2],
+    /// The newest [list of withdrawals](ShardEntry::is_withdrawal_list), which does not expire.
+    withdrawal_index: Option<ShardIndex>,
     /// The shards that have changed since the last [`Self::finish`], and whether each has priority.
     changed: BTreeMap<ShardIndex, (Shard, bool)>,
 }
@@ -60,7 +62,10 @@ impl CatalogEditor {
         let mut editor = Self::new(0);
         for (index, entry) in catalog.iter_entries() {
             let Shard { files, withdrawals } = source.read_shard(&entry.hash)?;
-            editor.last_indexes[usize::from(entry.is_priority)] = Some(index);
+            match entry.is_withdrawal_list() {
+                true => editor.withdrawal_index = Some(index),
+                false => editor.last_indexes[usize::from(entry.is_priority)] = Some(index),
+            }
             if entry.is_priority {
                 editor
                     .priority_locations
@@ -84,6 +89,7 @@ impl CatalogEditor {
             locations: BTreeMap::new(),
             priority_locations: BTreeMap::new(),
             last_indexes: [None; 2],
+            withdrawal_index: None,
             changed: BTreeMap::new(),
         }
     }
@@ -174,6 +180,9 @@ impl CatalogEditor {
             removed = shard.files.extract_if(.., |file| file.hash == *hash).last();
             shard.withdrawals.extend(is_withdrawn.then_some(fingerprint));
         }
+        if is_withdrawn {
+            self.open_withdrawal_list(source)?.withdrawals.insert(fingerprint);
+        }
         self.totals.file_count -= 1;
         self.totals.total_size -= removed.as_ref().map_or(0, |file| file.size);
         Ok(removed)
@@ -195,7 +204,10 @@ impl CatalogEditor {
                 contents.extend(slot.map(|_| content));
             }
         }
-        self.expire_priority_shards(|index| changed.contains_key(&index));
+        let withdrawal_index = self.withdrawal_index;
+        self.expire_priority_shards(|index| {
+            changed.contains_key(&index) || Some(index) == withdrawal_index
+        });
         contents
     }
 
@@ -238,6 +250,23 @@ impl CatalogEditor {
                 return Ok(index);
             }
         }
+        let index = self.append_shard(is_priority)?;
+        Ok(*self.last_indexes[usize::from(is_priority)].insert(index))
+    }
+
+    /// Returns the newest list of withdrawals, or a new one if that is full.
+    fn open_withdrawal_list(&mut self, source: &dyn ShardSource) -> io::Result<&mut Shard> {
+        if let Some(index) = self.withdrawal_index
+            && self.edit_shard(source, index)?.count_entries() < MAX_ENTRY_COUNT
+        {
+            return self.edit_shard(source, index);
+        }
+        let index = self.append_shard(true)?;
+        self.withdrawal_index = Some(index);
+        self.edit_shard(source, index)
+    }
+
+    fn append_shard(&mut self, is_priority: bool) -> io::Result<ShardIndex> {
         if self.catalog.slots.len() == MAX_SHARD_COUNT {
             return Err(io::Error::other(format!(
                 "a catalog has at most {MAX_SHARD_COUNT} shards"
@@ -246,7 +275,7 @@ impl CatalogEditor {
         let index = self.catalog.slots.len() as ShardIndex;
         self.catalog.slots.push(None);
         self.changed.insert(index, (Shard::default(), is_priority));
-        Ok(*self.last_indexes[usize::from(is_priority)].insert(index))
+        Ok(index)
     }
 
     fn edit_shard(

@@ -203,12 +203,15 @@ impl ListingReader {
                 listing.withdrawals.extend(&shard.withdrawals);
                 continue;
             }
-            listing.add_metadata(&newest.to_file_info(), CopyClass::Shard);
+            // Like the edition, it is fetched by every mirror, and must not draw a hit from each.
+            let is_hidden = newest.is_withdrawal_list() && !listing.placement.offers_catalog;
+            let shard_kind = if is_hidden { CopyClass::HiddenShard } else { CopyClass::Shard };
+            listing.add_metadata(&newest.to_file_info(), shard_kind);
             let arrived = get_shard(&newest).map(|_| newest);
             listing.has_pending_shard |= arrived.is_none();
             let Some(entry) = arrived.or(previous.get(&index).copied()) else { continue };
             state.shards.insert(index, entry);
-            listing.add_metadata(&entry.to_file_info(), CopyClass::Shard);
+            listing.add_metadata(&entry.to_file_info(), shard_kind);
             let Some(shard) = get_shard(&entry) else {
                 listing.is_complete = false;
                 continue;

@@ -89,7 +89,10 @@ impl Placement {
             placement.select_shard(index, entry, placement.max_ordinary_bytes);
         }
         placement.ordinary_bytes = placement.selected_bytes;
-        for (index, entry) in list_lightest(true, priority_threshold) {
+        let lists = catalog.iter_entries().filter(|(_, entry)| entry.is_withdrawal_list());
+        let mut priority_shards = list_lightest(true, priority_threshold);
+        priority_shards.retain(|(_, entry)| !entry.is_withdrawal_list());
+        for (index, entry) in lists.chain(priority_shards) {
             placement.select_shard(index, entry, quota_bytes);
         }
         placement

@@ -35,6 +35,8 @@ pub(super) const RESERVE_DIVISOR: u64 = 128;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum CopyClass {
     Catalog,
+    /// A list of withdrawals, at a mirror that does not offer the catalog.
+    HiddenShard,
     Shard,
     PriorityFile,
     File,
@@ -106,7 +108,7 @@ impl CopyQueue {
         };
         attempt.is_committed = true;
         // Nothing is known of a catalog until it has been read.
-        let is_offered = job.kind != CopyClass::Catalog;
+        let is_offered = job.kind >= CopyClass::Shard;
         environment.storage.commit_copy(job.file.clone(), is_offered);
     }
 
@@ -265,7 +267,7 @@ fn has_space(environment: &Environment<'_>, job: &Job) -> bool {
     let space = environment.storage.get_space().unwrap_or_default();
     let limit_bytes = match job.kind {
         CopyClass::Catalog => u64::MAX,
-        CopyClass::Shard => space.capacity_bytes,
+        CopyClass::HiddenShard | CopyClass::Shard => space.capacity_bytes,
         _ => space.capacity_bytes - space.capacity_bytes / RESERVE_DIVISOR,
     };
     environment.storage.get_state(&job.file.hash).is_some()

@@ -112,6 +112,36 @@ fn seized_key_hides_or_renames_no_more_by_filling_the_mirror_first() {
 }
 
 #[test]
+fn withdrawal_has_precedence_on_a_mirror_that_no_longer_takes_the_shard() {
+    let mut testbed = Testbed::new(1000, 100_000);
+    testbed.add_files(0..40);
+    for file in (0..40).map(describe_file) {
+        testbed.editor.prioritize_file(&testbed.catalog, &file.hash).unwrap();
+        testbed.storage.insert_copy(file, CopyState::Offered);
+    }
+    testbed.publish_edition();
+    let mut catalog = testbed.editor.catalog().clone();
+    catalog.slots.iter_mut().for_each(|slot| _ = slot.take_if(|entry| entry.is_priority));
+    testbed.editor = CatalogEditor::open(catalog, &testbed.catalog, |_| {}).unwrap();
+    testbed.publish_edition();
+    testbed.run_for(HOUR);
+    assert_eq!(testbed.get_progress().unlisted_count, 40);
+
+    for _ in 0..2 {
+        let number = (0..40).rfind(|&number| testbed.count_offered(number..number + 1) == 1);
+        let numbers = number.unwrap()..number.unwrap() + 1;
+        let catalog = testbed.editor.catalog().clone();
+        testbed.editor = CatalogEditor::open(catalog, &testbed.catalog, |_| {}).unwrap();
+        testbed.remove_files(numbers.clone(), true);
+        testbed.run_for(HOUR);
+        assert_eq!((testbed.count_offered(numbers), testbed.count_offered(0..40)), (0, 38));
+    }
+    // Every mirror fetches the list, and a hit from each would flood the network.
+    let list_hash = testbed.editor.catalog().iter_shard_hashes().last().unwrap();
+    assert_eq!(testbed.storage.get_state(&list_hash), Some(CopyState::Hidden));
+}
+
+#[test]
 #[should_panic(expected = "known issue: a seized key renames")]
 fn known_issue_seized_key_renames_every_legacy_copy() {
     let mut testbed = Testbed::new(100, 100);
