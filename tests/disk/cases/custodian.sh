@@ -2,7 +2,7 @@
 # A custodian's and a mirror's copies on a disk that is read-only, full or absent.
 
 tests+=(read_only_custodian_confirms_no_deletion deposit_outlasts_its_absent_disk
-    mirror_gives_way_to_a_large_deposited_file)
+    mirror_gives_way_to_a_large_deposited_file purge_survives_a_power_loss)
 
 # Usage: create_depositor NAME CUSTODIAN. Deposits the directory NAME-share, which must exist.
 create_depositor() {
@@ -98,4 +98,25 @@ test_mirror_gives_way_to_a_large_deposited_file() {
     kill_node large
     kill_node yielding
     umount yielding
+}
+
+test_purge_survives_a_power_loss() {
+    mkdir archivist-share && echo tape >archivist-share/tape.ogg
+    mount_image purged 1200M
+    create_mirror purged
+    run_quietly archivist init --listen 127.0.0.1:0
+    start_node archivist
+    run_quietly archivist friend accept purged "$(run_command purged friend invite archivist 2>/dev/null)"
+    run_quietly archivist share add archivist-share
+    wait_until has_friend_field archivist '"is_active_entry":true'
+    mirror_library purged 1 archivist
+    run_quietly purged catalog remove "$(grep -oP '"hash":"\K\w+' archivist.jsonl)"
+    wait_until has_mirror_field purged '"hidden_count":1'
+    kill_node archivist
+    sync --file-system purged
+    wait_until run_quietly purged mirror purge --unlisted
+    cut_power purged
+    wait_until has_mirror_field purged '"is_loading":false'
+    has_mirror_field purged '"copy_count":0' || fail "the purged copy has returned"
+    kill_node purged
 }

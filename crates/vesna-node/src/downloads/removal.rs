@@ -171,14 +171,16 @@ impl DownloadDriver {
             for copy in copies.iter_mut().filter(|copy| copy.kind == CopyKind::OwnFile) {
                 copy.is_offered &= library.remove_share(&copy.exact_path).is_err();
             }
-            let _ = purged.recv();
-            copies
+            purged.recv().unwrap_or(Ok(())).map(|()| copies)
         };
         self.jobs.submit(
             JobKind::Withdrawal,
             withdraw_own_files,
-            move |downloads, context, copies| {
-                downloads.delete_with_copies(context, &ids, removal, copies, responder);
+            move |downloads, context, result| match result {
+                Ok(copies) => {
+                    downloads.delete_with_copies(context, &ids, removal, copies, responder)
+                }
+                Err(error) => responder.send(Err(error.into())),
             },
         );
     }
@@ -280,7 +282,7 @@ impl DownloadDriver {
                 }
             }
             if store.has_mirror_copy(&hash) {
-                copies.push(OtherCopy::new(hash, CopyKind::Mirror, None, true));
+                copies.push(OtherCopy::new(hash, CopyKind::Mirror, None, !store.has_custodian()));
             }
             if store.has_deposited_copy(&hash) {
                 copies.push(OtherCopy::new(hash, CopyKind::Deposit, None, store.has_deposits()));
@@ -326,13 +328,17 @@ fn is_confirmed(plan: &DeletionPlan, shown: &[PlannedFile]) -> bool {
 }
 
 /// Takes the mirror's copies out of `copies` and purges them, unless the mirror is still loading.
-/// Returns a channel that disconnects when they are gone.
-fn purge_mirror_copies(context: &mut Context, copies: &mut Vec<OtherCopy>) -> mpsc::Receiver<()> {
+/// Returns a channel with the result of flushing the purge, which disconnects if there was none.
+fn purge_mirror_copies(
+    context: &mut Context,
+    copies: &mut Vec<OtherCopy>,
+) -> mpsc::Receiver<Result<(), vesna_store::Error>> {
     let mirrored = copies.iter().filter(|copy| copy.kind == CopyKind::Mirror);
-    if context.protocol.purge_copies(&Vec::from_iter(mirrored.map(|copy| copy.hash))).is_some() {
-        copies.retain(|copy| copy.kind != CopyKind::Mirror);
-    }
+    let hashes = Vec::from_iter(mirrored.map(|copy| copy.hash));
     let (sender, receiver) = mpsc::channel();
-    context.protocol.storage_mut().notify_after_mirror_changes(move || drop(sender));
+    if !hashes.is_empty() && context.protocol.purge_copies(&hashes).is_some() {
+        copies.retain(|copy| copy.kind != CopyKind::Mirror);
+        context.protocol.storage_mut().flush_mirror(move |result| _ = sender.send(result));
+    }
     receiver
 }

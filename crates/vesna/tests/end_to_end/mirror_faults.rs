@@ -132,6 +132,19 @@ fn purge_fails_until_it_is_saved() {
 }
 
 #[test]
+fn deletion_of_all_copies_fails_if_the_purge_is_not_saved() {
+    let [maintainer, mirror] = &start_line();
+    mirror_files(maintainer, mirror, &["1.mp3"]);
+    mirror.expect_success(&["get", &blake3::hash(b"1.mp3").to_hex()]);
+    // No file can replace a directory.
+    wait_until(|| {
+        let _ = fs::remove_file(mirror.resolve_path("data/mirror-state.vesna"));
+        fs::create_dir(mirror.resolve_path("data/mirror-state.vesna")).is_ok()
+    });
+    mirror.expect_failure(&["download", "delete", "1", "--all-copies"], "cannot write");
+}
+
+#[test]
 fn mirror_and_custodian_replace_a_truncated_copy_without_a_fetch() {
     let [publisher, custodian] = &start_line();
     start_deposit(publisher, custodian);
