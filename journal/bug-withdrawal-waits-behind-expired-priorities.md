@@ -1,0 +1,17 @@
+# A catalog's withdrawal waited behind expired priorities
+
+**Found by:** a review of the code. A withdrawn file stayed offered, possibly for months, on mirrors that had it from an expired
+priority shard.
+
+**Cause.** The withdrawal was only in the file's own shard, which those mirrors do not read.
+
+**Fix.** Each withdrawal is repeated in a priority shard without files, which every mirror reads. Earlier releases take it for a usual
+priority shard.
+
+Rejected: a list in the edition, which earlier releases could not read. Cost: each mirror fetches one small shard for each edition that
+withdraws. The limit of 5%, and the return of hidden copies at a revocation, stay: a mirror cannot tell the maintainer from whoever has
+seized the key.
+
+**Tests.** `withdrawal_has_precedence_on_a_mirror_that_no_longer_takes_the_shard` in
+`crates/vesna-proto/src/endpoint/mirror/tests/preservation.rs`; the file stayed offered.
+`known_issue_withdrawals_beyond_a_twentieth_stay_offered` shows the limit.
