@@ -11,6 +11,9 @@ or one whose file is gone.
 A file that was withdrawn while its disk was absent is offered until its publisher connects, as from any old disk. Cost: one listing of
 the directory for each pass.
 
+The first version measured the disk before it loaded the copies, so a nearly full mirror evicted them as soon as they appeared.
+`mirror_on_a_nearly_full_disk_that_is_mounted_late_keeps_its_copies` fails with that order.
+
 **Tests.** `copies_of_a_disk_that_is_mounted_late_replace_those_below_the_mount_point` in
 `crates/vesna-store/tests/store/copy_faults.rs`, and `deposit_outlasts_its_absent_disk` in `tests/disk/cases/custodian.sh`, which timed
 out on fb2d487.

@@ -72,7 +72,7 @@ pub enum CatalogError {
     #[error("the catalog does not list the file {hash}")]
     CatalogLacksFile { hash: ContentHash },
     #[error(
-        "{path:?} is missing or damaged; restore it, or delete the copies with `vesna mirror quota 0`"
+        "{path:?} is missing or damaged; restore it, or give up the copies by emptying the directory `mirror` beside it"
     )]
     MirrorKeyLost { path: PathBuf },
 }

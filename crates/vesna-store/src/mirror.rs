@@ -154,7 +154,7 @@ impl Mirror {
         self.check_disk();
     }
 
-    /// Measures the free space again, and loads the copies unless that has succeeded. Then it
+    /// Measures the free space again, and loads the copies unless that has succeeded. It also
     /// verifies some copies, and repeats a write of the state that has failed.
     pub(crate) fn check_disk(&mut self) {
         if self.quota_bytes > 0 {
@@ -162,7 +162,6 @@ impl Mirror {
                 let result = shared.load_copies();
                 shared.cache.lock().load_failure = result.as_ref().err().map(Error::to_string);
                 result?;
-                shared.get_copies().inspect(|copies| copies.verify_next_copies());
                 // `save_state` has logged the failure.
                 let _ = shared.write_state();
                 Ok(())
@@ -267,6 +266,8 @@ impl SharedMirror {
                 Cache { copies: Some(copies.clone()), state, saved_purges, ..Cache::default() };
             copies.load(&self.is_stopping).add_context("read", &path)?;
         }
+        // This can load the copies of a disk that was absent, which the capacity must include.
+        self.get_copies().inspect(|copies| copies.verify_next_copies());
         let written_bytes = self.get_copies().map_or(0, |copies| copies.sum_written_bytes());
         let disk_bytes = self.measure_free_space().saturating_add(written_bytes);
         let request =

@@ -2,16 +2,23 @@
 # A custodian's and a mirror's copies on a disk that is read-only, full or absent.
 
 tests+=(read_only_custodian_confirms_no_deletion deposit_outlasts_its_absent_disk
-    mirror_gives_way_to_a_large_deposited_file purge_survives_a_power_loss)
+    mirror_gives_way_to_a_large_deposited_file purge_survives_a_power_loss
+    mirror_on_a_nearly_full_disk_that_is_mounted_late_keeps_its_copies)
 
 # Usage: create_depositor NAME CUSTODIAN. Deposits the directory NAME-share, which must exist.
 create_depositor() {
+    create_sharer "$1" "$2"
+    wait_until run_quietly "$1" deposit request "$2"
+    wait_until run_quietly "$2" deposit accept "$1" --quota-gb 1
+}
+
+# Usage: create_sharer NAME FRIEND. Shares the directory NAME-share, which must exist.
+create_sharer() {
     run_quietly "$1" init --listen 127.0.0.1:0
     start_node "$1"
     run_quietly "$1" friend accept "$2" "$(run_command "$2" friend invite "$1" 2>/dev/null)"
-    wait_until run_quietly "$1" deposit request "$2"
-    wait_until run_quietly "$2" deposit accept "$1" --quota-gb 1
     run_quietly "$1" share add "$1-share"
+    wait_until has_friend_field "$1" '"is_active_entry":true'
 }
 
 create_mirror() {
@@ -83,11 +90,7 @@ test_mirror_gives_way_to_a_large_deposited_file() {
     mkdir yielding large-share && mount -t tmpfs -o size=1134M tmpfs yielding
     for number in 1 2 3 4; do head --bytes 24000000 /dev/urandom >"large-share/$number.ogg"; done
     create_mirror yielding
-    run_quietly large init --listen 127.0.0.1:0
-    start_node large
-    run_quietly large friend accept yielding "$(run_command yielding friend invite large 2>/dev/null)"
-    run_quietly large share add large-share
-    wait_until has_friend_field large '"is_active_entry":true'
+    create_sharer large yielding
     mirror_library yielding 4 large
     rm large-share/*
     truncate --size 820000000 large-share/long.ogg
@@ -104,11 +107,7 @@ test_purge_survives_a_power_loss() {
     mkdir archivist-share && echo tape >archivist-share/tape.ogg
     mount_image purged 1200M
     create_mirror purged
-    run_quietly archivist init --listen 127.0.0.1:0
-    start_node archivist
-    run_quietly archivist friend accept purged "$(run_command purged friend invite archivist 2>/dev/null)"
-    run_quietly archivist share add archivist-share
-    wait_until has_friend_field archivist '"is_active_entry":true'
+    create_sharer archivist purged
     mirror_library purged 1 archivist
     run_quietly purged catalog remove "$(grep -oP '"hash":"\K\w+' archivist.jsonl)"
     wait_until has_mirror_field purged '"hidden_count":1'
@@ -119,4 +118,23 @@ test_purge_survives_a_power_loss() {
     wait_until has_mirror_field purged '"is_loading":false'
     has_mirror_field purged '"copy_count":0' || fail "the purged copy has returned"
     kill_node purged
+}
+
+test_mirror_on_a_nearly_full_disk_that_is_mounted_late_keeps_its_copies() {
+    mkdir collector-share mirror-disk && mount -t tmpfs -o size=1040M tmpfs mirror-disk
+    for number in 1 2 3; do head --bytes 4000000 /dev/urandom >"collector-share/$number.ogg"; done
+    run_quietly late init --listen 127.0.0.1:0 --mirror-quota-gb 2
+    mkdir late/data/mirror && mount --bind mirror-disk late/data/mirror
+    start_node late
+    create_sharer collector late
+    mirror_library late 3 collector
+    kill_node collector
+    kill_node late
+    umount late/data/mirror
+    start_node late
+    wait_until has_mirror_field late '"is_loading":false'
+    mount --bind mirror-disk late/data/mirror
+    wait_until has_mirror_field late '"is_idle":true'
+    has_mirror_field late '"copy_count":3' || fail "copies were evicted"
+    kill_node late
 }
