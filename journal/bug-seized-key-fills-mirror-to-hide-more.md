@@ -12,5 +12,5 @@ copies may be 30 days apart. Two parts stay open. Copies of 12702c6 can all be r
 keep forged ones for years. Below about 20 GB, the reserve cannot hold both the last good shards and a successor's, and a mirror cannot
 tell which are good.
 
-**Tests.** `seized_key_hides_or_renames_no_more_by_filling_the_mirror_first` and `known_issue_seized_key_renames_every_legacy_copy` in
+**Tests.** `seized_key_hides_or_renames_no_more_by_filling_the_mirror_first` and the two `known_issue_seized_key_` tests in
 `crates/vesna-proto/src/endpoint/mirror/tests/preservation.rs`.

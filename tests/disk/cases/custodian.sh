@@ -26,6 +26,7 @@ create_mirror() {
     start_node "$1"
 }
 
+has_one_deposit() { [[ $(run_command "$1" deposit status --json | grep -o '"id"' | wc -l) == 1 ]]; }
 has_mirror_field() { run_command "$1" mirror status --json | grep -qF "$2"; }
 has_released() { has_deposit_field "$1" "\"released\":{\"file_count\":$2,"; }
 
@@ -74,8 +75,7 @@ test_deposit_outlasts_its_absent_disk() {
     kill_node staying
     umount --lazy unplugged/data/deposits
     run_quietly leaving deposit stop
-    has_one_deposit() { [[ $(run_command unplugged deposit status --json | grep -o '"id"' | wc -l) == 1 ]]; }
-    wait_until has_one_deposit
+    wait_until has_one_deposit unplugged
     kill_node unplugged
     start_node unplugged
     wait_until compgen -G 'unplugged/data/deposits/*' >/dev/null

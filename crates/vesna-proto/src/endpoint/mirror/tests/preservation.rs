@@ -157,6 +157,24 @@ fn known_issue_seized_key_renames_every_legacy_copy() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a seized key displaces")]
+fn known_issue_seized_key_displaces_the_last_good_shards_from_a_small_mirror() {
+    let mut testbed = Testbed::with_copies(50);
+    let good_hashes = Vec::from_iter(testbed.editor.catalog().iter_shard_hashes());
+    testbed.editor = CatalogEditor::new(100 * FOOTPRINT);
+    testbed.add_files(100..190);
+    testbed.run_for(DAY);
+    // The mirror is full of files, and the further shards take its reserve.
+    testbed.add_files(190..300);
+    let mut understated = testbed.editor.catalog().clone();
+    understated.slots.iter_mut().flatten().for_each(|entry| entry.footprint = 1);
+    testbed.publish_content(understated.encode());
+    testbed.run_for(DAY);
+    let is_restorable = good_hashes.iter().all(|hash| testbed.storage.find_offered(hash).is_some());
+    assert!(is_restorable, "known issue: a seized key displaces the last good edition");
+}
+
+#[test]
 #[should_panic(expected = "known issue: withdrawn files")]
 fn known_issue_withdrawals_beyond_a_twentieth_stay_offered() {
     let mut testbed = Testbed::with_copies(100);
