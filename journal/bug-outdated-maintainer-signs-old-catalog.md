@@ -13,3 +13,4 @@ key's additions. Cost: 8 s for each command, and no change while offline. A newe
 
 **Tests.** `maintainer_with_an_outdated_catalog_signs_nothing_until_it_has_restored_the_newest` in `end_to_end/mirror_faults.rs`;
 fb2d487 signed.
+`known_issue_outdated_maintainer_signs_while_the_newer_edition_is_offline` shows what stays.

@@ -223,6 +223,20 @@ fn maintainer_with_an_outdated_catalog_signs_nothing_until_it_has_restored_the_n
 }
 
 #[test]
+#[should_panic(expected = "known issue: an outdated maintainer")]
+fn known_issue_outdated_maintainer_signs_while_the_newer_edition_is_offline() {
+    let [outdated, relay, mut current] = start_line();
+    let link = create_catalog(&outdated);
+    import_key(&current, &export_key(&outdated));
+    current.expect_success(&["catalog", "restore", &link]);
+    current.expect_success(&["catalog", "add", &current.share_file("1.mp3", b"first")]);
+    remove_node(&mut current, &relay);
+    let hash = outdated.share_file("2.mp3", b"second");
+    let output = outdated.build_command(&["catalog", "add", &hash]).output().unwrap();
+    assert!(!output.status.success(), "known issue: an outdated maintainer signs an old catalog");
+}
+
+#[test]
 fn mirror_of_the_planned_size_stores_the_fullest_catalog_that_is_accepted() {
     let [maintainer, mirror] = &start_line();
     let link = maintainer.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.02"]);
