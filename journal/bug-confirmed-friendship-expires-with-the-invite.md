@@ -17,7 +17,9 @@ Expiry erases only the code's secret. A record with a bound key stays linked, an
 Treating it as established at expiry was rejected: with mutual invites, the node could then drop the one link that works. If the acceptor
 never got the secret, the record shows `no_response` until it is removed.
 
-A relative: a failed save of new keys restored the whole earlier list of entries and verified friends, over any change made meanwhile.
+A restore dropped such a record as an open invite, and now keeps it.
+
+Another relative: a failed save of new keys restored the whole earlier list of entries and verified friends, over any change made meanwhile.
 It now does so only if nothing has changed. That race has no test.
 
 ## Test

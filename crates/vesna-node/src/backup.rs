@@ -114,7 +114,8 @@ impl OpenedBackup {
             usage,
             library,
         } = self.0;
-        friends.records.retain(|record| record.link.get_invite_expiry_time().is_none());
+        friends.records.iter_mut().for_each(|record| record.link.expire_invite());
+        friends.records.retain(|record| record.link.has_secret());
         for record in &mut friends.records {
             record.is_held = true;
             record.link.skip_used_serials();

@@ -58,3 +58,17 @@ fn known_issue_entry_that_is_the_only_friend_online_chooses_the_address_in_a_bea
         "known issue: a beacon has the address that the only entry reports"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: an invite has an interface that carries no link")]
+fn known_issue_invite_made_while_a_vpn_is_down_has_the_hidden_interface() {
+    let (mut network, _) = create_star(0, 1);
+    let hidden_address = SocketAddr::from(([203, 0, 113, 77], 4710));
+    network.cuts = vec![(0, 1), (1, 0)];
+    network.nodes[0].links.set_interface_addresses(vec![hidden_address]);
+    network.run_for(20.0);
+    assert!(
+        !network.nodes[0].links.get_own_addresses().contains(&hidden_address),
+        "known issue: an invite has an interface that carries no link"
+    );
+}

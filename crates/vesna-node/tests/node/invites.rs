@@ -1,7 +1,7 @@
 //! What is stored about invites that expire, and about mutual ones.
 
 use serde_json::{Value, json};
-use vesna_node::{ConnectionProblem, FriendName};
+use vesna_node::{ConnectionProblem, FriendName, OpenedBackup};
 use vesna_store::{DataDirectory, DocumentFormat, FRIENDS};
 
 use crate::harness::{TestNode, wait_until};
@@ -33,6 +33,13 @@ fn redeemed_invite_connects_after_its_expiry() {
         }
         records[0]["link"]["invite_expiry_time"] = json!(60);
     });
+    let path = anna.resolve_path("data");
+    let backup = vesna_node::export_backup(&path, None, "passphrase", None).unwrap();
+    let copy = DataDirectory::create(&anna.resolve_path("copy"), None).unwrap();
+    let friend_count =
+        OpenedBackup::open(&backup, &path, "passphrase").unwrap().restore(&copy).unwrap();
+    assert_eq!(friend_count, 1);
+
     anna.run();
     assert_ne!(anna.get_friend("Boris").problem, Some(ConnectionProblem::InviteExpired));
     anna.wait_for_friends();

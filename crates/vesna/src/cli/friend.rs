@@ -10,7 +10,7 @@ use indicatif::HumanDuration;
 use qrcode::Color;
 use qrcode::render::Renderer;
 use qrcode::render::unicode::Dense1x2;
-use vesna_node::{Friend, FriendName, Transport};
+use vesna_node::{ConnectionProblem, Friend, FriendName, Transport};
 
 use super::entry::{ENTRY_NOTICE, describe_online_share, report_missing_entry};
 use super::output::{
@@ -100,10 +100,7 @@ pub(super) fn run_command(client: &Client, command: FriendCommand, format: Forma
             let request = VerifyRequest { name, safety_number: safety_number.join(" "), is_entry };
             verify_friend(client, request, format)
         }
-        FriendCommand::Restore { name } => {
-            let friend: Friend = client.post("friends/restore", &NameRequest { name })?;
-            format.print_outcome(&friend, format_args!("Connecting to {}.", friend.name))
-        }
+        FriendCommand::Restore { name } => restore_friend(client, name, format),
         FriendCommand::Remove { name } => {
             client.post::<()>("friends/remove", &NameRequest { name })?;
             report_missing_entry(client)
@@ -174,11 +171,9 @@ fn accept_invite(
 
 fn verify_friend(client: &Client, mut request: VerifyRequest, format: Format) -> Result<()> {
     if can_prompt() {
-        let FriendList { friends } = client.get("friends")?;
-        let name = request.name.trim().to_lowercase();
         // For an unknown friend, or one without a number, the node's refusal names the cause.
         if let Some(Friend { name, safety_number: Some(number), is_entry, .. }) =
-            friends.into_iter().find(|friend| friend.name.to_lowercase() == name)
+            find_friend(client, &request.name)?
         {
             if request.safety_number.is_empty() {
                 print_notice(format_args!("Safety number: {number}"));
@@ -192,11 +187,7 @@ fn verify_friend(client: &Client, mut request: VerifyRequest, format: Format) ->
             }
             // Verifying makes a fallback entry a full one, so the answer must come first.
             if request.is_entry.is_none() && format == Format::Text {
-                print_notice(ENTRY_NOTICE);
-                let hint = if is_entry { "Y/n" } else { "y/N" };
-                request.is_entry = prompt_answer(&format!(
-                    "May {name} know what you listen to and share, and be an entry? [{hint}] "
-                ))?;
+                request.is_entry = prompt_entry(&name, is_entry)?;
             }
         }
     }
@@ -204,6 +195,37 @@ fn verify_friend(client: &Client, mut request: VerifyRequest, format: Format) ->
     let role = if friend.is_entry { "an entry" } else { "not an entry" };
     format.print_outcome(&friend, format_args!("{} is verified. They are {role}.", friend.name))?;
     report_missing_entry(client)
+}
+
+fn restore_friend(client: &Client, name: String, format: Format) -> Result<()> {
+    let request = NameRequest { name };
+    // The user may have removed this entry after the backup was made.
+    if can_prompt()
+        && format == Format::Text
+        && let Some(Friend { name, is_entry: true, problem: Some(ConnectionProblem::Held), .. }) =
+            find_friend(client, &request.name)?
+        && prompt_entry(&name, true)? == Some(false)
+    {
+        client.post::<Friend>("entries/remove", &request)?;
+    }
+    let friend: Friend = client.post("friends/restore", &request)?;
+    let role = if friend.is_entry { " They are an entry." } else { "" };
+    format.print_outcome(&friend, format_args!("Connecting to {}.{role}", friend.name))
+}
+
+fn find_friend(client: &Client, name: &str) -> Result<Option<Friend>> {
+    let FriendList { friends } = client.get("friends")?;
+    let name = name.trim().to_lowercase();
+    Ok(friends.into_iter().find(|friend| friend.name.to_lowercase() == name))
+}
+
+/// Asks whether the friend `name` is to be an entry. `None` keeps `is_entry`.
+fn prompt_entry(name: &str, is_entry: bool) -> io::Result<Option<bool>> {
+    print_notice(ENTRY_NOTICE);
+    let hint = if is_entry { "Y/n" } else { "y/N" };
+    prompt_answer(&format!(
+        "May {name} know what you listen to and share, and be an entry? [{hint}] "
+    ))
 }
 
 /// Returns `friend` when its link is up, or as it is after [`CONNECT_TIMEOUT`].

@@ -51,3 +51,17 @@ fn unknown_answer_makes_nobody_an_entry() {
     let friend = &node.query_json(&["friend", "list"])[0];
     assert_eq!((&friend["is_verified"], &friend["is_entry"]), (&true.into(), &false.into()));
 }
+
+#[test]
+fn restored_friend_is_an_entry_again_only_if_the_user_agrees() {
+    let [_previous, mut node, _next] = start_line();
+    let mut copy = crate::backup::export_to_new_home(&node);
+    node.kill();
+    crate::backup::import_and_run(&mut copy);
+    for (index, name, answer) in [(0, "next", "n\n"), (1, "previous", "y\n")] {
+        run_in_terminal(&copy, &format!("friend restore {name}"), answer);
+        let friend = &copy.query_json(&["friend", "list"])[index];
+        assert_ne!(friend["problem"], "held");
+        assert_eq!(friend["is_entry"], answer == "y\n", "{name}");
+    }
+}
