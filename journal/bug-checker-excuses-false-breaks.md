@@ -10,7 +10,7 @@ search for the file. `congested` needs a fault, a mirror or a second operation i
 download of that file, or at the source of any of its files.
 
 The stricter rule at once showed a bug of the node. In a simulated `faults` run of 80 nodes, 21 reports had no cause, and those that it listed were
-`source_busy` for a file that nobody else was fetching.
+`source_busy` for a file that nobody else was fetching. With [that bug](bug-source-busy-is-reported-at-one-end.md) fixed, the same run has none.
 
 The test on real processes now applies `ValidRoutes`, `NoFailure` and `NoStall`. In 12 simultaneous runs on a machine that was 81% busy, the longest
 pause of the download was 2 s, against a limit of 30. `ReportedBreaks` has a margin of only 2 s, so it runs with `QuickRestart` and `Recall` on simulated

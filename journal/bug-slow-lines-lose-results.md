@@ -19,4 +19,4 @@ out some failing runs, and lists them now.
 at 100% CPU, `busy-relay` broke 8,000 circuits as `congested`. Neither was run again.
 
 **Tests,** expected to fail: `known_issue_slow_holder_misses_searches_at_the_peak` (80%), and
-`known_issue_fetches_behind_a_slow_hop_find_nothing` (366 of 2,000).
+`known_issue_fetches_behind_a_slow_hop_find_nothing` (366 of 2,000 with the protocol of fb2d487, and 413 at 904357f; one seed each).
