@@ -14,5 +14,5 @@ mirrors keep a file online without its publisher, and releases in batches of con
 **Why it stays open.** The rate of a line and the hours of its owner are outside the protocol. The threat model's summary gave only
 the figures for an unknown entry, and now gives these too.
 
-**Tests,** expected to fail: `known_issue_friend_that_knows_the_entry_names_a_holder` (10 of 123 named), and
+**Tests,** expected to fail: `known_issue_friend_that_knows_the_entry_names_a_holder` (about 8 of 123 named), and
 `known_issue_online_times_name_a_sole_holder`, in which the observer is unmodified.
