@@ -14,9 +14,13 @@ only below 200 queries a second, so they add nothing to a network at its peak.
 later.
 
 **Anonymity.** A relay can tell from the repetition that the first query had no hit, and times two floods instead of one. Anyone could
-already cause further floods with a forged hit. On five seeds of the benchmark's `searches` with 500 nodes, friends named 2 of 4,563
-searchers before and after, and found the entry in 15 to 39% of the cases before and 10 to 42% after. Its guessers are unchanged, and
-were not written to combine two floods.
+already cause further floods with a forged hit. The benchmark's `searches` uses only a search's first flood, so for this measurement
+its guessers were given the mean of both. The figures are sums over five seeds of 500 nodes, for "Searcher: all".
+
+| Floods | Searchers named by a friend, of 4,563 | Entries guessed rightly and wrongly, of 3,936 |
+| --- | --- | --- |
+| One | 2 | 1,057 and 593 |
+| Two | 2 | 769 and 263 |
 
 **What stays open.** One lost hit of a holder with at most 8 matches, on a path that is not congested; a query that is lost twice;
 and a single loss at more than 200 queries a second.

@@ -8,6 +8,7 @@ mod catalogs;
 mod clients;
 mod collection_lifecycle;
 mod commands;
+mod concurrent_gets;
 mod connections;
 mod deletion;
 mod demo;
