@@ -38,10 +38,10 @@ fn one_common_word_is_broad_however_few_of_its_hits_arrive() {
 #[test]
 fn many_holders_of_the_same_files_need_not_all_confirm() {
     for (file_count, end_count, expected) in [
-        (100, 15, SearchState::Paging),
+        (100, 15, SearchState::Incomplete),
         (100, 16, SearchState::Complete),
         // These holders could each have 9 files of their own.
-        (200, 22, SearchState::Paging),
+        (200, 22, SearchState::Incomplete),
     ] {
         let (paging, flags) = (&mut Paging::new(2), HitFlags::default());
         run_round(paging, 0..40, 100, HitFlags { has_more: true, ..flags });
