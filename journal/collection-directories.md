@@ -58,7 +58,7 @@ whole series, so it is a stated limit, which signing avoids.
 Offers had the same choice. Offering every member offers a withdrawn file again, and sparing the withdrawn ones names them. So no
 member of a stranger's collection is offered. A known publisher's members are offered, but not copied locally: its key may be seized.
 
-Not closed: a hit from the last 10 minutes also replaces a locator, so a collection can test what was just searched for. And a
+Not closed: a
 single link, or a list of links, is still copied locally. Fetching it would not help a listener, whose completed request for the same
 name sends nothing either, and repeating that transfer would make a resumed batch fetch everything again. A depositor has no such
 request, and its library is what the deposit hides, so it does fetch its own files.

@@ -21,6 +21,7 @@ impl DownloadDriver {
         match action {
             Action::Recover(target) => store.recover_download(target),
             Action::StartTransfer { hash, resume } => {
+                self.discard_member_hits(context, hash);
                 context.protocol.start_download(context.time, hash, resume);
                 self.copy_status(context, hash);
                 // The library may have gained the file since the recovery has looked there.

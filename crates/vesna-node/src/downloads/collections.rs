@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use vesna_downloads::{CollectionListing, CollectionOrigin, Label, Member};
+use vesna_downloads::{CollectionListing, CollectionOrigin, Label, Member, Target, TargetKind};
 use vesna_proto::{ContentHash, FileInfo, StallReason};
 use vesna_store::{Collection, CollectionMember};
 
@@ -109,6 +109,15 @@ impl DownloadDriver {
             CollectionOrigin::KnownPublisher
         } else {
             CollectionOrigin::Stranger
+        }
+    }
+
+    /// Discards the hits for `hash` if only another's collection requests it. Without a locator, its
+    /// author would learn that a search of the user's has just found that file.
+    pub(super) fn discard_member_hits(&self, context: &mut Context, hash: ContentHash) {
+        let is_chosen_by_other = |target: &Target| matches!(target.kind, TargetKind::Member(origin) if origin != CollectionOrigin::Local);
+        if self.machine.list_targets(hash).iter().all(is_chosen_by_other) {
+            context.protocol.discard_recent_hits(hash);
         }
     }
 

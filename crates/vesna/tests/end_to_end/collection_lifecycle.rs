@@ -128,3 +128,17 @@ fn known_issue_author_of_an_unsigned_update_learns_that_the_earlier_one_was_open
         "known issue: an unsigned update shows that the earlier one was opened"
     );
 }
+
+#[test]
+fn collection_does_not_show_which_of_its_files_a_search_has_found() {
+    let [listener, author] = &start_line();
+    for number in 1..=3 {
+        author.share_file(&format!("Сахаров {number}.mp3"), &[number]);
+    }
+    let link = author.expect_success(&["collection", "create", "radio", "--title", "List"]);
+    listener.expect_success(&["search", "Сахаров"]);
+    listener.expect_success(&["get", link.trim()]);
+    let counters = &listener.query_json(&["status"])[0]["counters"];
+    let locator_count = counters["own_locator_count"].as_u64().unwrap();
+    assert!(locator_count >= 4, "{locator_count} locators for the list and its 3 files");
+}

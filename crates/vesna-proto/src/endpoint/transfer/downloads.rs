@@ -41,6 +41,10 @@ impl DownloadTable {
         }
     }
 
+    pub(crate) fn discard_cached_hits(&mut self, hash: ContentHash) {
+        self.hit_cache.take_sources(hash);
+    }
+
     /// Starts a download, unless it is running.
     pub(crate) fn start(
         &mut self,
