@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
@@ -14,7 +15,8 @@ use crate::{Label, Presence, SavedFile};
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct StoredRequests {
     last_id: u64,
-    requests: Vec<Request>,
+    /// Shared with the list, so that a save does not double its memory.
+    requests: Vec<Arc<Request>>,
     /// What the caller stores with the requests.
     #[serde(default)]
     pub environment: Environment,
@@ -39,7 +41,9 @@ impl StoredRequests {
 
     /// Replaces each path for which `find_new_path` returns another.
     pub fn replace_paths(&mut self, find_new_path: impl Fn(&Path) -> Option<PathBuf>) {
-        for Request { output_path, file, collection, .. } in &mut self.requests {
+        for Request { output_path, file, collection, .. } in
+            self.requests.iter_mut().map(Arc::make_mut)
+        {
             let paths = (output_path.iter_mut())
                 .chain(file.iter_mut().map(|file| &mut file.path))
                 .chain(collection.iter_mut().map(|collection| &mut collection.directory));
@@ -60,7 +64,7 @@ impl StoredRequests {
 #[derive(Default)]
 pub(crate) struct RequestList {
     last_id: u64,
-    requests: BTreeMap<u64, Request>,
+    requests: BTreeMap<u64, Arc<Request>>,
     by_hash: BTreeSet<(ContentHash, u64)>,
     by_saved_path: BTreeSet<(PathBuf, u64)>,
     /// The requests that are no members.
@@ -74,7 +78,7 @@ pub(crate) struct RequestList {
 impl RequestList {
     pub(crate) fn restore(stored: StoredRequests) -> Self {
         let mut list = Self { last_id: stored.last_id, ..Self::default() };
-        stored.requests.into_iter().for_each(|request| list.insert(request));
+        stored.requests.into_iter().for_each(|request| list.insert(Arc::unwrap_or_clone(request)));
         list
     }
 
@@ -82,7 +86,8 @@ impl RequestList {
     pub(crate) fn to_stored(&self) -> StoredRequests {
         let is_gone =
             |request: &Request| request.state.is_finished() && request.presence == Presence::Gone;
-        let requests = self.iter().filter(|request| request.is_retained || !is_gone(request));
+        let requests =
+            self.requests.values().filter(|request| request.is_retained || !is_gone(request));
         let requests = requests.cloned().collect();
         StoredRequests { last_id: self.last_id, requests, ..StoredRequests::default() }
     }
@@ -110,11 +115,11 @@ impl RequestList {
             }
             None => _ = self.top_level_ids.insert(id),
         }
-        self.requests.insert(id, request);
+        self.requests.insert(id, request.into());
     }
 
     pub(crate) fn remove(&mut self, id: u64) -> Option<Request> {
-        let request = self.requests.remove(&id)?;
+        let request = Arc::unwrap_or_clone(self.requests.remove(&id)?);
         self.by_hash.remove(&(request.hash, id));
         if let Some(path) = request.saved_path() {
             self.by_saved_path.remove(&(path.to_owned(), id));
@@ -146,7 +151,7 @@ impl RequestList {
     }
 
     pub(crate) fn get(&self, id: u64) -> Option<&Request> {
-        self.requests.get(&id)
+        self.requests.get(&id).map(Arc::as_ref)
     }
 
     /// Returns the members of the collection `id`, unless it has none.
@@ -160,28 +165,28 @@ impl RequestList {
 
     /// Returns the requests, oldest first.
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Request> {
-        self.requests.values()
+        self.requests.values().map(Arc::as_ref)
     }
 
     /// Returns the requests that are no members, oldest first.
     pub(crate) fn iter_top_level(&self) -> impl DoubleEndedIterator<Item = &Request> {
-        self.top_level_ids.iter().map(|id| &self.requests[id])
+        self.top_level_ids.iter().map(|id| &*self.requests[id])
     }
 
     /// Returns the requests for `hash`, oldest first.
     pub(crate) fn iter_by_hash(&self, hash: ContentHash) -> impl Iterator<Item = &Request> {
-        self.by_hash.range((hash, 0)..=(hash, u64::MAX)).map(|(_, id)| &self.requests[id])
+        self.by_hash.range((hash, 0)..=(hash, u64::MAX)).map(|(_, id)| &*self.requests[id])
     }
 
     /// Returns the requests whose file is at `path`.
     pub(crate) fn iter_by_path(&self, path: &Path) -> impl Iterator<Item = &Request> + use<'_> {
         let range = (path.to_owned(), 0)..=(path.to_owned(), u64::MAX);
-        self.by_saved_path.range(range).map(|(_, id)| &self.requests[id])
+        self.by_saved_path.range(range).map(|(_, id)| &*self.requests[id])
     }
 
     /// Returns the members of the collection `id`, by stage and then in the collection's order.
     pub(crate) fn iter_members(&self, id: u64) -> impl Iterator<Item = &Request> {
-        self.get_members(id).into_iter().flat_map(Members::iter_ids).map(|id| &self.requests[&id])
+        self.get_members(id).into_iter().flat_map(Members::iter_ids).map(|id| &*self.requests[&id])
     }
 
     pub(crate) fn list_member_ids(&self, id: u64) -> Vec<u64> {

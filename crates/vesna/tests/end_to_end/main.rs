@@ -16,6 +16,8 @@ mod deposit_faults;
 mod deposit_withdrawals;
 mod deposits;
 mod download_identity;
+#[cfg(target_os = "linux")]
+mod download_memory;
 mod downloads;
 mod edition_files;
 mod edition_integrity;

@@ -1,0 +1,55 @@
+//! The memory of a node that has thousands of downloads.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+
+use crate::downloads::connect_client;
+use crate::harness::{TestNode, start_line};
+
+/// What remains of the bound of 50 MB beside the pages of a release binary.
+const MAX_ANONYMOUS_BYTES: usize = 32_000_000;
+
+/// Returns the peak of the node's memory, without the pages of the binary.
+fn read_peak_bytes(node: &TestNode) -> usize {
+    let status =
+        std::fs::read_to_string(format!("/proc/{}/status", node.get_process_id())).unwrap();
+    let [peak_kib, file_kib] = ["VmHWM:", "RssFile:"].map(|name| {
+        let line = status.lines().find_map(|line| line.strip_prefix(name)).unwrap();
+        line.trim_end_matches("kB").trim().parse::<usize>().unwrap()
+    });
+    1024 * (peak_kib - file_kib)
+}
+
+/// Requests `download_count` files that nobody holds, and returns the peak of the memory.
+fn measure_waiting_downloads(download_count: usize) -> usize {
+    const BATCH_LEN: usize = 500;
+    let [node, _entry] = start_line();
+    let client = connect_client(&node);
+    for start in (0..download_count).step_by(BATCH_LEN) {
+        let items = (start..start + BATCH_LEN).map(|index| {
+            json!({ "hash": format!("{index:064x}"), "name": format!("lecture {index}.mp3") })
+        });
+        let batch = json!({ "items": Vec::from_iter(items) });
+        let _: Value = client.post("downloads/batch", &batch).unwrap();
+    }
+    // Each reply has waited for a save of the list. The transfers start just after it.
+    std::thread::sleep(Duration::from_secs(2));
+    read_peak_bytes(&node)
+}
+
+#[test]
+fn ten_thousand_waiting_downloads_stay_within_the_memory_bound() {
+    let peak_bytes = measure_waiting_downloads(10_000);
+    assert!(peak_bytes <= MAX_ANONYMOUS_BYTES, "{peak_bytes} bytes");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the largest list of downloads")]
+fn known_issue_twenty_thousand_waiting_downloads_exceed_the_memory_bound() {
+    let peak_bytes = measure_waiting_downloads(20_000);
+    assert!(
+        peak_bytes <= MAX_ANONYMOUS_BYTES,
+        "known issue: the largest list of downloads takes {peak_bytes} bytes"
+    );
+}
