@@ -32,7 +32,7 @@ impl<S: Storage> Resources<S> {
             work: WorkBudget::new(&tuning),
             tuning,
             router,
-            scheduler: Scheduler::new(),
+            scheduler: Scheduler::for_endpoint(),
             entries: Entries::default(),
             storage,
             rng,

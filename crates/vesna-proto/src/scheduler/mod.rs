@@ -30,8 +30,11 @@ mod shedder;
 mod tests;
 mod usage;
 
-/// The bytes of all queues together.
+/// The bytes of all queues of a relay together.
 const MAX_QUEUED_BYTES: usize = 6 << 20;
+
+/// The same for an endpoint. Both can be full at once, and must fit the node's bound on memory.
+const MAX_ENDPOINT_QUEUED_BYTES: usize = 3 << 20;
 
 /// More flows of data than full cells can form. Every operation on a queue scans its flows.
 const MAX_BULK_FLOW_COUNT: usize = MAX_QUEUED_BYTES / CHUNK_LEN;
@@ -97,6 +100,7 @@ struct LinkQueues {
 /// Decides which cell the uplink carries next.
 pub(crate) struct Scheduler {
     links: Vec<LinkQueues>,
+    max_queued_bytes: usize,
     virtual_times: [f64; 2],
     uplink_rate: f64,
     usage: Usage,
@@ -115,6 +119,7 @@ impl Scheduler {
     pub(crate) fn new() -> Self {
         Self {
             links: Vec::new(),
+            max_queued_bytes: MAX_QUEUED_BYTES,
             virtual_times: [0.0; 2],
             uplink_rate: 0.0,
             usage: Usage::new(),
@@ -126,6 +131,10 @@ impl Scheduler {
             dropped_count: 0,
             sent_hits: RateMeter::new(Duration::from_secs(1)),
         }
+    }
+
+    pub(crate) fn for_endpoint() -> Self {
+        Self { max_queued_bytes: MAX_ENDPOINT_QUEUED_BYTES, ..Self::new() }
     }
 
     pub(crate) fn add_link(&mut self, id: LinkId, key: u128) {
@@ -203,7 +212,7 @@ impl Scheduler {
         let Some(link) = self.links.iter().find(|link| link.id == id) else { return 1 };
         let limit = link.compute_limit(now, Class::Bulk, self.uplink_rate);
         let queued_bytes = link.queues[Class::Bulk as usize].count_cells(label) * CHUNK_LEN;
-        limit.min(MAX_QUEUED_BYTES).saturating_sub(queued_bytes)
+        limit.min(self.max_queued_bytes).saturating_sub(queued_bytes)
     }
 
     /// Checks whether a cell that arrived on `arrival` may be queued for `next`.
@@ -273,7 +282,7 @@ impl Scheduler {
         // The small queues have limits of their own, so only data gives way to the total.
         let get_bulk_bytes =
             |link: &&mut LinkQueues| link.queues[Class::Bulk as usize].get_queued_bytes();
-        while self.get_queued_bytes() > MAX_QUEUED_BYTES
+        while self.get_queued_bytes() > self.max_queued_bytes
             && let Some(link) = self
                 .links
                 .iter_mut()
@@ -464,7 +473,8 @@ impl Scheduler {
             Class::Bulk => {
                 // On a fast link, memory runs out long before cells are late. So above half of
                 // it, the mark rises toward the longest delay.
-                let fill = link.queues[index].get_queued_bytes() as f64 / MAX_QUEUED_BYTES as f64;
+                let fill =
+                    link.queues[index].get_queued_bytes() as f64 / self.max_queued_bytes as f64;
                 let pressure = MAX_QUEUE_DELAY.mul_f64((2.0 * fill - 1.0).max(0.0));
                 cell.marks.record_hop(spare_rate, queue_delay.max(pressure));
                 link.usage.record_circuit(cell.label);

@@ -2,7 +2,7 @@
 
 use rand::rngs::StdRng;
 use vesna_proto::{ContentHash, StallReason};
-use vesna_scenario::{File, Id, Link};
+use vesna_scenario::{Action, Fetch, File, Id, Link};
 use vesna_sim::Network;
 
 use crate::recorder::Recorder;
@@ -62,5 +62,36 @@ fn downloads_from_a_slow_holder_do_not_block_one_from_a_fast_holder() {
             hashes.iter().filter(|&&hash| get_status(network, hash).is_none()).count() >= 25
         });
         assert_eq!(Recorder::get(&network, 0).breaks, []);
+    });
+}
+
+#[test]
+fn source_with_a_full_uplink_seals_at_most_3_mib_ahead() {
+    const DOWNLOAD_COUNT: u32 = 16;
+    check_seeds(2, |rng| {
+        let links = (1..2 + DOWNLOAD_COUNT).map(|b| Link { a: 0, b }).collect();
+        let mut scenario = build_scenario(rng, links, &[1], 1);
+        for (node, line) in scenario.lines.iter_mut().enumerate() {
+            line.up_kbit = if node == 0 { 1_000_000.0 } else { 100_000.0 };
+            (line.down_kbit, line.loss_percent) = (1_000_000.0, 0.0);
+        }
+        for node in 2..2 + DOWNLOAD_COUNT {
+            let (id, title) = (Id::Number(node.into()), format!("lecture {}", 1000 + node));
+            let name = format!("{title}.mp3");
+            scenario.files.push(File { id: id.clone(), name, size: 12_000_000, holders: vec![1] });
+            scenario.actions.push(Action::Fetch(Fetch::new(id.clone(), 2.0, node, title, id)));
+        }
+        let mut network = start_network(rng, &scenario);
+        let mut max_bytes = 0;
+        // The uplink needs 18 s for all files.
+        while network.now() < to_duration(26.0) {
+            network.run_for(to_duration(0.05));
+            max_bytes = max_bytes.max(get_stats(&network, 1).queued_bytes);
+        }
+        assert!((1 << 20..=3 << 20).contains(&max_bytes), "{max_bytes} bytes");
+        for node in 2..2 + DOWNLOAD_COUNT {
+            assert_eq!(Recorder::get(&network, node).outcome, Some(Ok(())));
+            assert_eq!(Recorder::get(&network, node).breaks, []);
+        }
     });
 }

@@ -223,6 +223,9 @@ impl Download {
             }
             if self.discovery.has_answer_timed_out(now) {
                 self.stall_reason = Some(StallReason::NotFound);
+            } else if state == SourceState::Broken && self.last_break.is_none() {
+                // Its only routes lead through a friend that is no longer a usable entry.
+                self.stall_reason = self.circuits.is_empty().then_some(StallReason::Searching);
             }
         } else {
             self.discovery.reset_answer_timeout(now);

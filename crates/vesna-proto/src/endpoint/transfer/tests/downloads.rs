@@ -376,3 +376,16 @@ fn locator_follows_an_error_after_the_virtual_hops() {
     let waited_s = testbed.wait_until(1.5, |testbed| !testbed.locators.is_empty());
     assert!(waited_s >= 1.0, "{waited_s} s");
 }
+
+#[test]
+fn download_whose_hits_came_through_a_lost_entry_is_searching_and_not_queued() {
+    let mut testbed = Testbed::new(15);
+    let file = testbed.share_file(1, 100_000);
+    add_source(&mut testbed, &file, 1e6);
+    testbed.downloader.resources.scheduler.add_link(crate::LinkId::from_bytes([2; 6]), 0);
+    testbed.downloader.resources.scheduler.remove_link(LINK);
+    testbed.start_download(file.hash);
+    testbed.run_for(1.0);
+    let status = testbed.downloads.get_status((Owner::User, file.hash)).unwrap();
+    assert_eq!((status.stall, testbed.locators.len()), (Some(StallReason::Searching), 1));
+}
