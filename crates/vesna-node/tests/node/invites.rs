@@ -25,7 +25,7 @@ fn redeemed_invite_connects_after_its_expiry() {
     let open_records = edit_records(&mut anna, |_| {});
     anna.run();
     boris.accept_invite("Anna".into(), code).wait().unwrap();
-    boris.wait_for_friends();
+    anna.wait_for_friends();
     // This is the record of an inviter that was killed before the acceptor's `Hello` arrived.
     edit_records(&mut anna, |records| {
         for key in ["invite_secret", "invite_key"] {
@@ -40,6 +40,8 @@ fn redeemed_invite_connects_after_its_expiry() {
         OpenedBackup::open(&backup, &path, "passphrase").unwrap().restore(&copy).unwrap();
     assert_eq!(friend_count, 1);
 
+    // Another test may have taken the port meanwhile.
+    anna.config.listen.set_port(0);
     anna.run();
     assert_ne!(anna.get_friend("Boris").problem, Some(ConnectionProblem::InviteExpired));
     anna.wait_for_friends();
