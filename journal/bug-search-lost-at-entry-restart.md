@@ -11,7 +11,8 @@ an entry, or a hit that crossed a congested line, a page asks for whatever is mi
 only below 200 queries a second, so they add nothing to a network at its peak.
 
 **Cost.** In a quiet network, a search without a match floods two queries, and still ends after 10 s. A checked list is complete 5.5 s
-later.
+later. Where one hop is saturated, the repetitions compete with first queries: on 12 seeds of the simulated `slow-hop`, a mean of 398
+of 2,000 fetches find nothing, against 368 without them. Single seeds range from 290 to 437.
 
 **Anonymity.** A relay can tell from the repetition that the first query had no hit, and times two floods instead of one. Anyone could
 already cause further floods with a forged hit. The benchmark's `searches` uses only a search's first flood, so for this measurement
