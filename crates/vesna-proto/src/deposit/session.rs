@@ -229,7 +229,7 @@ impl Session {
     }
 
     fn build_queue(&mut self, ledger: &mut Ledger) {
-        ledger.apply_releases(true);
+        ledger.apply_report();
         ledger.remove_unlisted();
         let queue = ledger.build_queue(self.refused_size.unwrap_or(u64::MAX));
         self.transfer.take_if(|transfer| queue.front() != Some(&transfer.hash));

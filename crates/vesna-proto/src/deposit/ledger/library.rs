@@ -32,18 +32,30 @@ impl Ledger {
         removals.into_iter().for_each(|removal| self.apply_removal(removal));
         self.apply_absences(storage, unix_s);
         self.find_successors(storage);
-        self.apply_releases(has_report || unix_s < self.next_release_unix_s);
+        if has_report {
+            self.apply_report();
+        } else {
+            // A release that was requested may have taken place, though no report of it is stored.
+            let is_scheduled_release_due = unix_s >= self.next_release_unix_s;
+            self.apply_releases(if is_scheduled_release_due { u64::MAX } else { self.due_serial });
+        }
         self.remove_records(|record| !record.is_listed() && !record.may_be_stored);
         self.started_hash.take_if(|hash| !self.records.get(hash).is_some_and(Record::is_listed));
     }
 
-    /// Makes the decisions that depend on what the custodian has released. Unless `is_report_current`,
-    /// it may have released any waiting file since its last report.
-    pub(in crate::deposit) fn apply_releases(&mut self, is_report_current: bool) {
+    /// Makes the decisions that depend on what the custodian has released, from its current report.
+    pub(in crate::deposit) fn apply_report(&mut self) {
+        self.apply_releases(self.released_serial);
+    }
+
+    /// Like [`Self::apply_report`], if the custodian may have released up to `max_released_serial`.
+    fn apply_releases(&mut self, max_released_serial: u64) {
+        let is_report_current = max_released_serial <= self.released_serial;
+        let max_serial =
+            max_released_serial.max(self.released_serial).max(self.peak_released_serial);
         for record in self.records.values_mut().filter(|record| record.is_deleted) {
-            let is_unreleased = record.get_release_serial().is_some_and(|serial| {
-                is_report_current && serial > self.peak_released_serial.max(self.released_serial)
-            });
+            let is_unreleased =
+                record.get_release_serial().is_some_and(|serial| serial > max_serial);
             if is_unreleased && !std::mem::replace(&mut record.is_withheld, true) {
                 self.needs_save = true;
             }

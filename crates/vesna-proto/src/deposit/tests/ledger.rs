@@ -111,6 +111,23 @@ fn deletion_without_a_connection_withholds_a_file_only_if_it_precedes_the_releas
 }
 
 #[test]
+fn crash_right_after_a_requested_release_withholds_no_released_file() {
+    let mut testbed = Testbed::start_deposit();
+    testbed.add_file("a", 1);
+    testbed.add_file("b", 1);
+    while testbed.list_offered() != "a b" {
+        testbed.run_steps(1);
+    }
+    testbed.restart_publisher();
+    testbed.disconnect();
+    testbed.change_library().deleted_names.insert("b".into());
+    testbed.run_steps(100);
+    testbed.connect();
+    testbed.run_until_idle();
+    assert_eq!(testbed.list_offered(), "a b");
+}
+
+#[test]
 fn old_disk_of_the_custodian_withholds_no_released_file_that_was_deleted() {
     let mut testbed = deposit_backlog();
     testbed.add_file("b", 1);
