@@ -28,3 +28,4 @@ None. The budget of locators is the same.
 ## Test
 
 `partial_download_gets_three_locators_in_time_beside_thousands_without_a_chunk`, which got no locator in time.
+`known_issue_partial_download_waits_behind_thousands_of_partial_ones_after_a_restart` shows what remains.

@@ -30,3 +30,4 @@ While downloads are queued, up to 12 more circuits, and one window of chunks in 
 ## Test
 
 `downloads_from_a_slow_holder_do_not_block_one_from_a_fast_holder`, in which no chunk arrived within 15 s.
+`known_issue_large_batch_from_one_holder_stalls_without_a_break` shows what remains.

@@ -8,7 +8,7 @@ use crate::downloads::connect_client;
 use crate::harness::{TestNode, start_line};
 
 /// What remains of the bound of 50 MB beside the pages of a release binary.
-const MAX_ANONYMOUS_BYTES: usize = 32_000_000;
+const MAX_ANONYMOUS_BYTES: usize = 30_000_000;
 
 /// Returns the peak of the node's memory, without the pages of the binary.
 fn read_peak_bytes(node: &TestNode) -> usize {
@@ -22,34 +22,44 @@ fn read_peak_bytes(node: &TestNode) -> usize {
 }
 
 /// Requests `download_count` files that nobody holds, and returns the peak of the memory.
-fn measure_waiting_downloads(download_count: usize) -> usize {
-    const BATCH_LEN: usize = 500;
+fn measure_waiting_downloads(download_count: usize, batch_len: usize) -> usize {
     let [node, _entry] = start_line();
     let client = connect_client(&node);
-    for start in (0..download_count).step_by(BATCH_LEN) {
-        let items = (start..start + BATCH_LEN).map(|index| {
+    for start in (0..download_count).step_by(batch_len) {
+        let items = (start..start + batch_len).map(|index| {
             json!({ "hash": format!("{index:064x}"), "name": format!("lecture {index}.mp3") })
         });
         let batch = json!({ "items": Vec::from_iter(items) });
         let _: Value = client.post("downloads/batch", &batch).unwrap();
     }
-    // Each reply has waited for a save of the list. The transfers start just after it.
+    // The last save and the last transfers start after the reply.
     std::thread::sleep(Duration::from_secs(2));
     read_peak_bytes(&node)
 }
 
 #[test]
 fn ten_thousand_waiting_downloads_stay_within_the_memory_bound() {
-    let peak_bytes = measure_waiting_downloads(10_000);
+    let peak_bytes = measure_waiting_downloads(10_000, 100);
     assert!(peak_bytes <= MAX_ANONYMOUS_BYTES, "{peak_bytes} bytes");
 }
 
 #[test]
 #[should_panic(expected = "known issue: the largest list of downloads")]
 fn known_issue_twenty_thousand_waiting_downloads_exceed_the_memory_bound() {
-    let peak_bytes = measure_waiting_downloads(20_000);
+    let peak_bytes = measure_waiting_downloads(20_000, 500);
     assert!(
         peak_bytes <= MAX_ANONYMOUS_BYTES,
         "known issue: the largest list of downloads takes {peak_bytes} bytes"
+    );
+}
+
+/// `vesna get` sends all of its downloads in one request, whose reply lists them.
+#[test]
+#[should_panic(expected = "known issue: one large request")]
+fn known_issue_one_request_for_thousands_of_downloads_exceeds_the_memory_bound() {
+    let peak_bytes = measure_waiting_downloads(12_000, 12_000);
+    assert!(
+        peak_bytes <= MAX_ANONYMOUS_BYTES,
+        "known issue: one large request takes {peak_bytes} bytes"
     );
 }

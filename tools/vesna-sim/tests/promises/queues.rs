@@ -95,3 +95,19 @@ fn source_with_a_full_uplink_seals_at_most_3_mib_ahead() {
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue: a queued download gets no byte for 30 s")]
+fn known_issue_large_batch_from_one_holder_stalls_without_a_break() {
+    check_seeds(1, |rng| {
+        let (mut network, hashes) = start_slow_downloads(rng, 150);
+        network.run_for(to_duration(10.0));
+        assert_eq!(Recorder::get(&network, 0).breaks, []);
+        let protocol = network.node(0).protocol().unwrap();
+        let mut statuses = hashes.iter().filter_map(|hash| protocol.get_download_status(hash));
+        assert!(
+            statuses.all(|status| status.verified_bytes > 0),
+            "known issue: a queued download gets no byte for 30 s"
+        );
+    });
+}

@@ -55,3 +55,22 @@ fn partial_download_gets_three_locators_in_time_beside_thousands_without_a_chunk
     testbed.run_for(20.0);
     assert_eq!(count_locators(&testbed), 3);
 }
+
+#[test]
+#[should_panic(expected = "known issue: partial downloads have no order")]
+fn known_issue_partial_download_waits_behind_thousands_of_partial_ones_after_a_restart() {
+    let (mut testbed, mut verified) = (Testbed::new(4), ChunkSet::new(2));
+    verified.insert(1);
+    let hashes =
+        Vec::from_iter((0..2000u32).map(|id| ContentHash::from_content(&id.to_be_bytes())));
+    for &hash in &hashes {
+        let resume = Resume { size: 2 * CHUNK_LEN as u64, verified: verified.clone() };
+        let context = &mut testbed.downloader.borrow_context();
+        testbed.downloads.start(context, (Owner::User, hash), Some(resume));
+    }
+    testbed.run_for(30.0);
+    // Any one of them may be the download that was receiving data.
+    let searched: BTreeSet<_> = testbed.locators.iter().map(|&(_, hash)| hash).collect();
+    assert!(searched.len() > 1000);
+    assert!(searched.len() == hashes.len(), "known issue: partial downloads have no order");
+}
