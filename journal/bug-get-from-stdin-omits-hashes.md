@@ -14,12 +14,15 @@ Every line that started with a hash counted as output of `search`, whose remaind
 
 ## Fix
 
-Output of `search` is recognized by its whole prefix, in a function beside the one that prints it. Any other text is a message. A list with
-one hash or link on each line is read line by line, so that a link does not hide the bare hashes.
+Output of `search` is recognized by its whole prefix, in a function beside the one that prints it. In any other text, each hash that starts
+a line counts, and the other lines are a message. A line with a caption and a second hash or link is refused.
+
+The first fix read all other text as one message. An independent test of it piped a table of results into `get`, and a link in a stranger's
+file name replaced every hash of the table (`link_in_a_caption_never_replaces_or_adds_an_item`).
 
 ## Cost
 
-Output of `search` that a script has reformatted is read as a message, so a link in a file's name counts. Pass only the hashes.
+A line of plain text among bare hashes is no longer an error, since it may be a greeting.
 
 ## Test
 

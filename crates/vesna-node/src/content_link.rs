@@ -63,7 +63,9 @@ pub enum LinkError {
     NoLink,
     #[error("the link is incomplete or mistyped: a hash has 64 hexadecimal digits; copy it again")]
     DamagedLink,
-    #[error("the link is incomplete or mistyped: expected vesna:KEY/TITLE; copy it again")]
+    #[error(
+        "the link is incomplete or mistyped: expected vesna:KEY/TITLE; copy it again, without the next line"
+    )]
     DamagedStableLink,
     #[error("expected the link of one file, vesna:HASH, and not a stable link")]
     UnexpectedStableLink,

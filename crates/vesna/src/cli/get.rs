@@ -153,16 +153,8 @@ fn parse_lines(text: &str) -> Result<Vec<DownloadItem>> {
     let lines = text.lines().map(str::trim).zip(1..).filter(|(line, _)| !line.is_empty());
     // A line of `search` starts with the hash. What follows is a stranger's text.
     let is_result = |line: &str| line.contains("\"hash\":") || parse_result_line(line).is_some();
-    // In a message, a bare hash beside a link would not count.
-    let is_one_item =
-        |line: &str| line.parse::<Link>().is_ok() && !line.contains(char::is_whitespace);
     if !lines.clone().any(|(line, _)| is_result(line)) {
-        let texts = match lines.clone().all(|(line, _)| is_one_item(line)) {
-            true => Vec::from_iter(lines.map(|(line, _)| line)),
-            false => vec![text],
-        };
-        let items = texts.into_iter().map(find_items).collect::<Result<Vec<_>, _>>()?;
-        return Ok(items.into_iter().flatten().collect());
+        return parse_message(text);
     }
     let parse_line = |line: &str| {
         let item = match line.starts_with('{') {
@@ -175,6 +167,35 @@ fn parse_lines(text: &str) -> Result<Vec<DownloadItem>> {
         anyhow::Ok(item)
     };
     lines.map(|(line, number)| parse_line(line).with_context(|| format!("line {number}"))).collect()
+}
+
+/// Returns an item for each hash that starts a line of `text`, and for each link in the other lines.
+fn parse_message(text: &str) -> Result<Vec<DownloadItem>> {
+    let (mut items, mut paragraph) = (Vec::new(), String::new());
+    let list_items = |text: &str| match find_items(text) {
+        Err(LinkError::NoLink) => Ok(Vec::new()),
+        result => result,
+    };
+    for (line, number) in text.lines().zip(1..) {
+        let words = Vec::from_iter(line.split_whitespace());
+        let hashes =
+            Vec::from_iter(words.iter().map_while(|word| word.parse::<ContentHash>().ok()));
+        if hashes.is_empty() {
+            paragraph += &format!("{line}\n");
+            continue;
+        }
+        // The caption may be a stranger's name for the file, as in a table of search results.
+        let caption = words[hashes.len()..].join(" ");
+        ensure!(
+            caption.is_empty() || (hashes.len() == 1 && find_items(&caption).is_err()),
+            "line {number} has text and several hashes or links; give each a line of its own"
+        );
+        items.extend(list_items(&std::mem::take(&mut paragraph))?);
+        items.extend(hashes.iter().map(|hash| create_item(hash.to_string())));
+    }
+    items.extend(list_items(&paragraph)?);
+    ensure!(!items.is_empty() || text.trim().is_empty(), LinkError::NoLink);
+    Ok(items)
 }
 
 /// Returns an item for each link in `text`, which must have one.
@@ -218,12 +239,22 @@ mod tests {
     }
 
     #[test]
+    fn link_in_a_caption_never_replaces_or_adds_an_item() {
+        let (hash, other) = ("ab".repeat(32), "cd".repeat(32));
+        for name in [format!("vesna:{other}.mp3"), format!("a {other}.mp3"), other.clone()] {
+            let error = parse_lines(&format!("{hash}\ta.mp3\t1\n{hash}\t{name}\t1\n")).err();
+            assert!(error.is_some_and(|error| error.to_string().starts_with("line 2")), "{name}");
+        }
+    }
+
+    #[test]
     fn every_hash_of_a_message_or_a_list_is_an_item() {
         let [first, second, third] = ["ab", "cd", "ef"].map(|digits| digits.repeat(32));
         for text in [
             format!("{first} {second} {third}\n"),
             format!("{first}  {second}  {third}\n"),
-            format!("Hello!\n{first} part 1\n{second} part 2, {third} part 3\nRegards\n"),
+            format!("Hello!\n{first} part 1\n{second} part 2\n- {third} part 3\nRegards\n"),
+            format!("{first}\tpart 1\t5000\nvesna:{second}\nSHA256:{}\n{third}\n", "12".repeat(16)),
             format!("vesna:{first}\r\n{second}\r\nvesna:{third}?name=c.mp3\r\n"),
         ] {
             let hashes =
