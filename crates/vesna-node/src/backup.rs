@@ -99,6 +99,11 @@ impl OpenedBackup {
         self.0.settings.as_deref()
     }
 
+    /// Leaves out the catalog that the mirror followed.
+    pub fn remove_catalog(&mut self) {
+        self.0.mirror_catalog = None;
+    }
+
     /// Saves all but the settings in the newly created `directory`, with the identity last.
     /// Returns the number of friends.
     pub fn restore(self, directory: &DataDirectory) -> Result<usize, Error> {

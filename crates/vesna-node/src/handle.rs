@@ -11,6 +11,10 @@ mod mirror;
 mod searches;
 
 pub use self::editions::FetchedCollection;
+use std::sync::Arc;
+
+use vesna_store::PassphraseVerifier;
+
 use crate::channel::{Responder, create_reply, create_subscription};
 use crate::command::{Call, Command, CommandSender};
 use crate::context::Context;
@@ -25,14 +29,21 @@ pub struct Handle {
     commands: CommandSender,
     /// Disconnects when the loop has ended and released the data directory.
     exit_receiver: flume::Receiver<Result<(), Error>>,
+    passphrase_verifier: Arc<PassphraseVerifier>,
 }
 
 impl Handle {
     pub(crate) fn new(
         commands: CommandSender,
         exit_receiver: flume::Receiver<Result<(), Error>>,
+        passphrase_verifier: PassphraseVerifier,
     ) -> Self {
-        Self { commands, exit_receiver }
+        Self { commands, exit_receiver, passphrase_verifier: passphrase_verifier.into() }
+    }
+
+    /// Returns what checks a passphrase against the key that the node runs with.
+    pub fn get_passphrase_verifier(&self) -> &PassphraseVerifier {
+        &self.passphrase_verifier
     }
 
     /// Returns the state of the node.

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::thread::{self, JoinHandle};
 
 use vesna_link::{Identity, Socket, UdpTcpSocket};
-use vesna_store::{DataDirectory, EventQueue};
+use vesna_store::{DataDirectory, EventQueue, PassphraseVerifier};
 
 use crate::channel::create_reply;
 use crate::command::CommandSender;
@@ -92,7 +92,11 @@ impl Node {
         let waker = socket.create_waker();
         let commands = EventQueue::from_waker(waker.clone());
         let (exit_sender, exit_receiver) = flume::bounded(0);
-        let handle = Handle::new(CommandSender::new(&commands), exit_receiver);
+        let handle = Handle::new(
+            CommandSender::new(&commands),
+            exit_receiver,
+            PassphraseVerifier::new(&directory),
+        );
         let (responder, start_reply) = create_reply();
         let run_loop = move || {
             let _exit_sender = exit_sender;

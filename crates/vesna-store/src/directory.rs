@@ -32,7 +32,8 @@ pub(crate) use self::lock::LOCK_FILE;
 use self::lock::LockFile;
 use self::own_files::list_files;
 pub use self::passphrase::{
-    change_passphrase, check_passphrase, has_passphrase, seal_archive, unseal_archive,
+    PassphraseVerifier, change_passphrase, check_passphrase, has_passphrase, seal_archive,
+    unseal_archive,
 };
 pub(crate) use self::shared_document::SharedDocument;
 pub use self::wipe::{destroy_keys, discard_volatile_state, wipe};

@@ -35,9 +35,9 @@ pub use copy_store::{CopyDescription, CopyStore, CopyUsage};
 pub use deposit::DepositStore;
 pub use directory::{
     ACCOUNTS, CUSTODIAN, DOWNLOAD_DIRECTORY, DataDirectory, DetachedDocument, DocumentFormat,
-    FRIENDS, IDENTITY, MIRROR_CATALOG, Migration, REQUESTS, SHARES, add_passphrase,
-    change_passphrase, check_passphrase, destroy_keys, discard_volatile_state, has_passphrase,
-    is_initialized, seal_archive, unseal_archive, wipe,
+    FRIENDS, IDENTITY, MIRROR_CATALOG, Migration, PassphraseVerifier, REQUESTS, SHARES,
+    add_passphrase, change_passphrase, check_passphrase, destroy_keys, discard_volatile_state,
+    has_passphrase, is_initialized, seal_archive, unseal_archive, wipe,
 };
 pub use download::{
     DownloadEvent, Output, OutputKind, RecordedFile, RecordedFileList, Relocation,

@@ -180,7 +180,10 @@ pub(crate) fn save_changed_text(
     parse(&text)?;
     write_text(data_directory, &text)
         .with_context(|| format!("cannot write {}", path.display()))?;
-    update_proxy_marker(data_directory, &load_text(data_directory, &text)?);
+    // A file that has lost its `proxy` line keeps the marker that shows the loss.
+    if document.contains_key("proxy") {
+        update_proxy_marker(data_directory, &load_text(data_directory, &text)?);
+    }
     Ok(())
 }
 

@@ -5,13 +5,14 @@
 
 use std::fs::File;
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use zeroize::Zeroizing;
 
 use super::wipe::overwrite_file;
 use super::{
-    Cipher, Format, PASSPHRASE, build_file_path, build_marker_path, read_file, replace_file_with,
+    Cipher, DataDirectory, Format, PASSPHRASE, build_file_path, build_marker_path, read_file,
+    replace_file_with,
 };
 use crate::error::IoResultExt;
 use crate::{Error, platform};
@@ -33,6 +34,35 @@ pub fn has_passphrase(path: &Path) -> bool {
 /// Fails unless `passphrase` would open the data directory at `path`.
 pub fn check_passphrase(path: &Path, passphrase: Option<&str>) -> Result<(), Error> {
     unlock(path, passphrase).map(drop)
+}
+
+/// Checks a passphrase against the key of a running node, whatever has happened to its files.
+pub struct PassphraseVerifier {
+    path: PathBuf,
+    key_digest: Option<blake3::Hash>,
+}
+
+impl PassphraseVerifier {
+    /// Returns a verifier for `directory`, which holds neither its lock nor its key.
+    pub fn new(directory: &DataDirectory) -> Self {
+        Self { path: directory.path().into(), key_digest: compute_key_digest(directory.cipher()) }
+    }
+
+    /// Returns whether the directory was opened with a passphrase.
+    pub fn has_passphrase(&self) -> bool {
+        self.key_digest.is_some()
+    }
+
+    /// Fails unless `passphrase` gives the key with which the directory was opened.
+    pub fn verify(&self, passphrase: Option<&str>) -> Result<(), Error> {
+        let is_same_key = compute_key_digest(&unlock(&self.path, passphrase)?) == self.key_digest;
+        let path = build_file_path(&self.path, PASSPHRASE);
+        is_same_key.then_some(()).ok_or(Error::Damaged { path })
+    }
+}
+
+fn compute_key_digest(cipher: &Cipher) -> Option<blake3::Hash> {
+    cipher.master_key().map(|key| blake3::derive_key("vesna passphrase verifier", key).into())
 }
 
 /// Replaces the passphrase of the data directory at `path`, whose node may be running.

@@ -2,7 +2,7 @@
 
 #![expect(missing_docs, reason = "docs/api.md describes the fields")]
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::extract::{DefaultBodyLimit, State};
@@ -10,7 +10,7 @@ use axum::routing::{any, get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, Notify};
-use vesna_node::Node;
+use vesna_node::{Handle, Node};
 use zeroize::Zeroizing;
 
 use super::error::ApiError;
@@ -147,8 +147,8 @@ async fn start_node(
     run_to_completion(move || {
         let Startup { data_directory, node, end } = &*startup;
         let mut node = node.blocking_lock();
-        if node.is_some() {
-            return check_repeated_request(data_directory, &request);
+        if let Some(node) = &*node {
+            return check_repeated_request(node.handle(), &request);
         }
         let result = setup::start_node(data_directory, &request);
         *node = Some(result.map_err(convert_error)?);
@@ -159,7 +159,10 @@ async fn start_node(
 }
 
 async fn lock_pages(app: App) -> Json<()> {
-    app.guard.revoke_page_access(vesna_store::has_passphrase(&app.data_directory.lock().await));
+    // A passphrase that is being added replaces the node.
+    let is_encrypted = vesna_store::has_passphrase(&app.data_directory.lock().await);
+    app.guard
+        .revoke_page_access(is_encrypted || app.node.get_passphrase_verifier().has_passphrase());
     Json(())
 }
 
@@ -176,7 +179,7 @@ async fn unlock_pages(app: App, Input(request): Input<StartupRequest>) -> JsonRe
                 .map_err(convert_error)?;
             *app.successor.blocking_lock() = Some(node);
         } else {
-            check_repeated_request(&directory, &request)?;
+            check_repeated_request(&app.node, &request)?;
         }
         app.guard.unlock_pages();
         Ok(())
@@ -184,12 +187,12 @@ async fn unlock_pages(app: App, Input(request): Input<StartupRequest>) -> JsonRe
     .await
 }
 
-/// Fails unless `request` would have started the node that already runs in `data_directory`.
-fn check_repeated_request(data_directory: &Path, request: &StartupRequest) -> Result<(), ApiError> {
+/// Fails unless `request` would have started `node`, which already runs.
+fn check_repeated_request(node: &Handle, request: &StartupRequest) -> Result<(), ApiError> {
     if request.backup.is_some() {
         return Err(StartupError::AlreadySetUp.into());
     }
-    Ok(vesna_store::check_passphrase(data_directory, request.get_passphrase())?)
+    Ok(node.get_passphrase_verifier().verify(request.get_passphrase())?)
 }
 
 /// The records of downloads are encrypted, so this deletes none, and reports their directory.

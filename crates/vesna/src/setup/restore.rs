@@ -19,6 +19,7 @@ pub(crate) struct RestorePlan {
     base_text: Option<String>,
     base: Config,
     new: Config,
+    is_mirror_resumed: bool,
 }
 
 impl RestorePlan {
@@ -31,7 +32,13 @@ impl RestorePlan {
         let local_text = config::read_text(data_directory)?;
         let (stored, local) = propose_config(data_directory, listen)?;
         let Some(text) = backup.get_settings().map(str::to_owned) else {
-            return Ok(Self { backup, base_text: local_text, base: stored, new: local });
+            return Ok(Self {
+                backup,
+                base_text: local_text,
+                base: stored,
+                new: local,
+                is_mirror_resumed: false,
+            });
         };
         let base = config::load_text(data_directory, &text).context("the backup's settings")?;
         let mut new = Config {
@@ -54,6 +61,10 @@ impl RestorePlan {
             // That address may confine the node to a VPN.
             new.listen.set_ip(local.listen.ip());
         }
+        // The user may have removed an address since, to hide it behind a proxy or a VPN.
+        if local_text.is_some() {
+            new.advertised_addresses = local.advertised_addresses;
+        }
         if !local.proxy.is_empty() {
             new.proxy = local.proxy;
         }
@@ -61,23 +72,24 @@ impl RestorePlan {
         if !base.download_directory.is_dir() {
             new.download_directory = local.download_directory;
         }
-        Ok(Self { backup, base_text: Some(text), base, new })
+        Ok(Self { backup, base_text: Some(text), base, new, is_mirror_resumed: false })
     }
 
     pub(crate) fn get_listen_address(&self) -> SocketAddr {
         self.new.listen
     }
 
-    /// Returns the quota of the backup's mirror, in bytes, if that needs the user's consent.
+    /// Returns the quota of the backup's mirror, in bytes, if it has one. That needs consent.
     pub(crate) fn get_pending_mirror_quota(&self) -> Option<u64> {
         let quota_bytes = self.base.mirror_quota_bytes;
-        (quota_bytes > 0 && self.new.mirror_quota_bytes == 0).then_some(quota_bytes)
+        (quota_bytes > 0 && self.backup.get_settings().is_some()).then_some(quota_bytes)
     }
 
-    /// Records the user's consent to run the backup's mirror again.
+    /// Records the user's consent to run the backup's mirror again, and to follow its catalog.
     pub(crate) fn resume_mirror(&mut self) {
-        if let Some(quota_bytes) = self.get_pending_mirror_quota() {
-            self.new.mirror_quota_bytes = quota_bytes;
+        self.is_mirror_resumed = true;
+        if self.new.mirror_quota_bytes == 0 {
+            self.new.mirror_quota_bytes = self.get_pending_mirror_quota().unwrap_or(0);
         }
     }
 
@@ -89,7 +101,10 @@ impl RestorePlan {
     /// Creates `data_directory`, encrypted under `passphrase`, and returns the number of friends.
     pub(crate) fn apply(self, data_directory: &Path, passphrase: &str) -> Result<usize> {
         let directory = create_directory(data_directory, Some(passphrase))?;
-        let Self { backup, base_text, base, new } = self;
+        let Self { mut backup, base_text, base, new, is_mirror_resumed } = self;
+        if new.mirror_quota_bytes > 0 && !is_mirror_resumed {
+            backup.remove_catalog();
+        }
         config::save_changed_text(data_directory, base_text.as_deref(), &base, &new, &[])?;
         Ok(backup.restore(&directory)?)
     }

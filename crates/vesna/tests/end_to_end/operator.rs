@@ -268,3 +268,59 @@ fn restore_keeps_the_address_to_which_this_computer_is_confined() {
     let text = String::from_utf8(copy.read_file("data/config.toml")).unwrap();
     assert!(text.contains(r#"listen = "127.0.0.2:20471""#), "{text}");
 }
+
+#[test]
+fn saving_another_setting_does_not_hide_a_lost_proxy() {
+    let mut node = TestNode::start();
+    let client = connect_client(&node);
+    change_settings(&client, &json!({ "proxy": "127.0.0.1:9" })).unwrap();
+    let text = String::from_utf8(node.read_file("data/config.toml")).unwrap();
+    node.write_file("data/config.toml", text.replace(r#"proxy = "127.0.0.1:9""#, "").as_bytes());
+    change_settings(&client, &json!({ "upload_limit_kbit": 800 })).unwrap();
+    node.stop_process();
+    crate::settings::expect_refusal(&node, "has lost its proxy");
+}
+
+#[test]
+fn restore_returns_to_no_abandoned_address_or_catalog() {
+    let node = TestNode::start();
+    let client = connect_client(&node);
+    let settings = json!({ "mirror_quota_gb": 1, "advertised_addresses": ["127.0.0.7:7000"] });
+    change_settings(&client, &settings).unwrap();
+    let link = node.expect_success(&["catalog", "create", "Abandoned", "--planned-gb", "1"]);
+    node.expect_success(&["mirror", "follow", link.trim()]);
+    let copy = export_to_new_home(&node);
+    change_settings(&client, &json!({ "advertised_addresses": [] })).unwrap();
+
+    restore_from_page(&node, &copy, json!({})).unwrap();
+    let settings: Value = connect_client(&node).get("settings").unwrap();
+    let catalog = node.query_json(&["mirror", "status"])[0]["catalog"].take();
+    assert_eq!((&settings["advertised_addresses"], catalog), (&json!([]), Value::Null));
+    restore_from_page(&node, &copy, json!({ "resume_mirror": true })).unwrap();
+    assert_eq!(node.query_json(&["mirror", "status"])[0]["catalog"]["title"], "Abandoned");
+}
+
+#[test]
+fn lock_does_not_open_with_other_passphrase_files() {
+    let [mut node, other] = [TestNode::new(), TestNode::new()];
+    for (home, passphrase) in [(&node, "five words for a test"), (&other, "other words")] {
+        home.write_file("passphrase.txt", passphrase.as_bytes());
+        home.init(&PASSPHRASE);
+    }
+    node.run(&PASSPHRASE);
+    let client = connect_client(&node);
+    let unlock = |passphrase: Option<&str>| {
+        client.post::<()>("startup", &json!({ "passphrase": passphrase })).is_ok()
+    };
+    let original = node.read_file("data/passphrase.vesna");
+    for path in ["data/passphrase.vesna", "data/passphrase.required.vesna"] {
+        fs::remove_file(node.resolve_path(path)).unwrap();
+    }
+    client.post::<()>("lock", &()).unwrap();
+    assert!(!unlock(None), "it opened without the files");
+    node.write_file("data/passphrase.vesna", &other.read_file("data/passphrase.vesna"));
+    assert!(!unlock(Some("other words")), "it opened with another node's file");
+    node.expect_failure(&["friend", "list"], "locked");
+    node.write_file("data/passphrase.vesna", &original);
+    assert!(unlock(Some("five words for a test")));
+}

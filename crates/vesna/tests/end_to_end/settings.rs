@@ -10,7 +10,7 @@ use crate::downloads::connect_client;
 use crate::harness::{TestNode, get_binary_path, wait_until};
 
 /// Like [`TestNode::expect_failure`] for `run`, but fails instead of hanging if the node starts.
-fn expect_refusal(node: &TestNode, expected: &str) {
+pub(crate) fn expect_refusal(node: &TestNode, expected: &str) {
     let mut process = node.build_command(&["run"]).stderr(Stdio::piped()).spawn().unwrap();
     let data_directory = node.resolve_path("data");
     wait_until(|| process.try_wait().unwrap().is_some() || Endpoint::read(&data_directory).is_ok());
