@@ -16,6 +16,7 @@ use crate::{ContentHash, FileInfo};
 
 mod editions;
 mod library;
+mod withholding;
 
 /// How far a file has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +90,9 @@ pub struct Ledger {
     /// Whether the custodian has ever accepted this deposit.
     #[serde(default)]
     pub(super) was_accepted: bool,
+    /// The [`Choice::retracted_hashes`] of a lost ledger, until the custodian's list arrives.
+    #[serde(default, skip_serializing_if = "is_default")]
+    inherited_retractions: BTreeSet<ContentHash>,
     /// Whether a decision was made that the next start could not make again.
     #[serde(skip)]
     pub(super) needs_save: bool,
@@ -134,7 +138,8 @@ struct Record {
     /// The edition that replaces this one. The ledger has a record of it.
     #[serde(default, skip_serializing_if = "is_default")]
     successor: Option<ContentHash>,
-    /// Whether a member was withdrawn while the library listed this edition, which withholds it.
+    /// Whether a member was withdrawn, or withheld or renamed before its release, which withholds
+    /// this edition.
     #[serde(default, skip_serializing_if = "is_default")]
     names_withdrawn_file: bool,
     /// The content of a collection or a statement, which the library erases once it has a successor.
@@ -146,6 +151,9 @@ struct Record {
     /// Whether it waits under a serial that another deposit has released.
     #[serde(default, skip_serializing_if = "is_default")]
     needs_new_serial: bool,
+    /// The paths that a recording has left before its release, while an edition may name them.
+    #[serde(default, skip_serializing_if = "is_default")]
+    former_origins: BTreeSet<FileOrigin>,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -176,6 +184,7 @@ impl Record {
             content: Vec::new(),
             removal_count: 0,
             needs_new_serial: false,
+            former_origins: BTreeSet::new(),
         }
     }
 
@@ -230,8 +239,27 @@ impl Ledger {
     }
 
     /// Returns the replacement of a lost ledger. It has no backlog, since any file may be embargoed.
-    pub(super) fn replace_lost(id: Option<DepositId>) -> Self {
-        Self { is_backlog_closed: true, is_list_lost: id.is_some(), ..Self::new(id) }
+    pub(super) fn replace_lost(id: Option<DepositId>, choice: &Choice) -> Self {
+        Self {
+            is_backlog_closed: true,
+            is_list_lost: id.is_some(),
+            inherited_retractions: choice.retracted_hashes.clone(),
+            ..Self::new(id)
+        }
+    }
+
+    /// Returns the files that the custodian is to delete or to withhold, and has not confirmed.
+    pub(super) fn list_retractions(&self) -> BTreeSet<ContentHash> {
+        let mut hashes = self.select_hashes(|record| {
+            record.must_be_withheld() && record.serial != Some(StoredFile::WITHHELD_SERIAL)
+        });
+        hashes.extend(self.withdrawals.iter().chain(&self.inherited_retractions));
+        hashes
+    }
+
+    /// Returns whether the custodian's list is needed even if its digest is the expected one.
+    pub(super) fn needs_list(&self) -> bool {
+        self.is_list_lost || self.inherited_serial.is_some()
     }
 
     /// Continues with the deposit `id`, which is to release what this one has released. If an
@@ -349,7 +377,8 @@ impl Ledger {
     /// Records that the custodian has exactly `files`.
     pub(super) fn merge_list(&mut self, files: Vec<StoredFile>) {
         self.records.values_mut().for_each(|record| record.digest = None);
-        self.is_list_lost = false;
+        let was_list_lost = std::mem::take(&mut self.is_list_lost);
+        let retractions = std::mem::take(&mut self.inherited_retractions);
         let is_new = self.records.values().all(|record| record.serial.is_none());
         if is_new && files.iter().any(|stored| !self.may_have_stored(stored)) {
             // A node that was restored from before its request has found a deposit, with embargoes.
@@ -359,7 +388,8 @@ impl Ledger {
         let is_foreign = |stored: &StoredFile| {
             stored.serial > last_known_serial && stored.serial != StoredFile::WITHHELD_SERIAL
         };
-        let has_foreign_serials = self.inherited_serial.is_some() && files.iter().any(is_foreign);
+        let has_foreign_serials = self.inherited_serial.is_some()
+            && (files.iter().any(is_foreign) || self.released_serial > self.inherited_due_serial);
         let released_hashes = self.select_hashes(|record| {
             record.serial.is_some_and(|serial| serial <= self.inherited_due_serial)
         });
@@ -380,13 +410,22 @@ impl Ledger {
                     && self.released_serial < stored.serial
                     && stored.serial <= self.due_serial
                     && !released_hashes.contains(&hash);
+                let is_retracted = retractions.contains(&hash);
+                // The content may have been shared again since a backup, so nothing is deleted.
+                record.is_hidden |= is_retracted && record.rank.is_none();
+                record.names_withdrawn_file |= record.members.is_some()
+                    && (is_retracted
+                        || (was_list_lost && stored.serial == StoredFile::WITHHELD_SERIAL));
             }
             self.record_stored(&stored);
         }
         // The other deposit's releases must not include the files that wait in this one.
         for (hash, record) in self.records.iter_mut().filter(|_| has_foreign_serials) {
-            if record.digest.is_none() && record.rank.is_some() && !released_hashes.contains(hash) {
-                record.serial = None;
+            if record.digest.is_none() && !released_hashes.contains(hash) {
+                match record.rank {
+                    Some(_) => record.serial = None,
+                    None => record.needs_new_serial = true,
+                }
             }
         }
     }

@@ -78,6 +78,10 @@ pub struct Choice {
     pub schedule: Schedule,
     /// The earlier custodians, which are to delete their deposits.
     pub former_custodians: Vec<FormerCustodian>,
+    /// The files whose deletion or withholding the custodian has not confirmed. A node without its
+    /// ledger, such as a restored one, withholds them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub retracted_hashes: BTreeSet<ContentHash>,
 }
 
 /// Why a [`Choice`] was not changed.
@@ -500,10 +504,23 @@ impl Publisher {
 
     /// Saves the ledger. After an error, the next timeout tries again.
     fn save_now(&mut self, storage: &mut impl PublisherStorage) -> io::Result<()> {
+        let choice_result = self.save_retractions(storage);
         self.ledger.record_choice(&self.choice);
-        let result = storage.save_ledger(&self.ledger);
+        let result = storage.save_ledger(&self.ledger).and(choice_result);
         (self.save_at, self.ledger.needs_save) = (result.is_err().then_some(Time::ZERO), false);
         result
+    }
+
+    /// Updates [`Choice::retracted_hashes`], on the disk and then in memory.
+    fn save_retractions(&mut self, storage: &mut impl PublisherStorage) -> io::Result<()> {
+        let retracted_hashes =
+            self.choice.custodian.map(|_| self.ledger.list_retractions()).unwrap_or_default();
+        if retracted_hashes != self.choice.retracted_hashes {
+            let choice = Choice { retracted_hashes, ..self.choice.clone() };
+            storage.save_choice(&choice)?;
+            self.choice = choice;
+        }
+        Ok(())
     }
 
     /// Saves what `change` makes of the ledger, and then applies it.
@@ -543,7 +560,7 @@ fn adapt_ledger(mut ledger: Ledger, choice: &Choice) -> Ledger {
         .any(|former| !former.is_ended && Some(former.custodian.key.to_id()) == ledger.id);
     match id {
         _ if id == ledger.id => {}
-        _ if !is_ending => return Ledger::replace_lost(id),
+        _ if !is_ending => return Ledger::replace_lost(id, choice),
         Some(id) => ledger.change_deposit(id, 0),
         None => {}
     }

@@ -105,7 +105,7 @@ impl Session {
     ) -> Option<Request> {
         let report = self.report?;
         if self.queue.is_none() && self.listed_files.is_none() {
-            match report.digest == ledger.compute_digest() && !ledger.is_list_lost {
+            match report.digest == ledger.compute_digest() && !ledger.needs_list() {
                 true => self.build_queue(ledger),
                 false => self.listed_files = Some(Vec::new()),
             }

@@ -186,7 +186,7 @@ impl Member {
 pub struct Removal {
     /// The canonical path.
     pub path: PathBuf,
-    /// The content that the library had at and below `path` at the time of the command.
+    /// The content that the disk had at and below `path` at the time of the command.
     pub hashes: Vec<ContentHash>,
     /// Whether the command concerns all at and below `path`, and not only its collection.
     pub has_files: bool,
@@ -220,7 +220,7 @@ pub enum Absence {
     Edited,
     /// The user's rules leave its path out, and do not name its content.
     Excluded,
-    /// The user has withdrawn its content.
+    /// The user has withdrawn its content, which may have been missing by then.
     Withdrawn,
 }
 

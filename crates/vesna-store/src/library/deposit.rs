@@ -39,12 +39,15 @@ impl Library {
 
     /// Returns the removal of the canonical `path`, with the files that are there now.
     pub(super) fn describe_share_removal(&self, path: &Path) -> Removal {
-        let mut hashes = Vec::new();
+        let mut entries = Vec::new();
         self.index.visit_slots(&[], |slot, _| {
             if slot.state == State::Present && slot.entry.path().starts_with(path) {
-                hashes.push(slot.entry.hash());
+                entries.push(slot.entry.clone());
             }
         });
+        // The custodian may have the only copy of a file that has changed since the last scan.
+        let unchanged_entries = entries.iter().filter(|entry| entry.is_unchanged_on_disk());
+        let hashes = unchanged_entries.map(|entry| entry.hash()).collect();
         Removal { path: path.to_owned(), hashes, has_files: true }
     }
 

@@ -161,6 +161,51 @@ fn removal_of_a_share_deletes_what_it_has_and_hides_its_missing_files() {
 }
 
 #[test]
+fn removal_before_the_next_scan_keeps_the_only_copies() {
+    for path in ["radio", "radio/1991"] {
+        let [publisher, custodian, stranger] = &start_line();
+        for name in ["deleted", "edited", "present"] {
+            publisher.share_file(&format!("1991/Эфир {name}.mp3"), name.as_bytes());
+        }
+        start_deposit(publisher, custodian);
+        wait_for_deposit(publisher, "complete", [0, 0, 3, 0]);
+        publisher.write_file("radio/1991/Эфир edited.mp3", b"new version");
+        fs::remove_file(publisher.resolve_path("radio/1991/Эфир deleted.mp3")).unwrap();
+        publisher.expect_success(&["share", "remove", path]);
+        wait_until_complete(publisher);
+        assert_eq!((count_stored_files(custodian), search_names(stranger)), (2, vec![]), "{path}");
+    }
+}
+
+#[test]
+fn backup_has_the_pending_removal_of_a_share() {
+    let [mut publisher, mut custodian, stranger] = start_line();
+    deposit_series(&publisher, &custodian);
+    custodian.kill();
+    publisher.expect_success(&["share", "remove", "radio"]);
+    restore_backup(&mut publisher);
+    custodian.run(&[]);
+    wait_until_complete(&publisher);
+    wait_until(|| get_status(&publisher)["own"]["withheld"]["file_count"] == 3);
+    stranger.wait_for_friends();
+    assert_eq!(search_names(&stranger), [""; 0]);
+}
+
+#[test]
+fn deleted_share_does_not_block_the_backlog() {
+    let [publisher, custodian] = &start_line();
+    publisher.expect_success(&["deposit", "request", "next"]);
+    publisher.share_file("Эфир 1.mp3", b"first");
+    publisher.write_file("drafts/draft.mp3", b"second");
+    publisher.expect_success(&["share", "add", "drafts"]);
+    wait_until(|| get_status(publisher)["own"]["queued"]["file_count"] == 2);
+    fs::remove_dir_all(publisher.resolve_path("drafts")).unwrap();
+    wait_until(|| get_status(publisher)["own"]["queued"]["file_count"] == 1);
+    start_deposit(publisher, custodian);
+    wait_for_deposit(publisher, "complete", [0, 0, 1, 0]);
+}
+
+#[test]
 fn removal_of_a_collection_deletes_its_offered_and_its_waiting_edition() {
     let [publisher, custodian] = &start_line();
     deposit_series(publisher, custodian);

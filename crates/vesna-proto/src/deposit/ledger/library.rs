@@ -28,7 +28,6 @@ impl Ledger {
         for (rank, listed) in storage.list_library().into_iter().enumerate() {
             self.record_listed(listed, rank, is_indexing);
         }
-        self.restore_editions();
         removals.into_iter().for_each(|removal| self.apply_removal(removal));
         self.apply_absences(storage, unix_s);
         self.find_successors(storage);
@@ -39,7 +38,10 @@ impl Ledger {
             let is_scheduled_release_due = unix_s >= self.next_release_unix_s;
             self.apply_releases(if is_scheduled_release_due { u64::MAX } else { self.due_serial });
         }
-        self.remove_records(|record| !record.is_listed() && !record.may_be_stored);
+        // Without the custodian's list, any file may be stored.
+        if !self.is_list_lost {
+            self.remove_records(|record| !record.is_listed() && !record.may_be_stored);
+        }
         self.started_hash.take_if(|hash| !self.records.get(hash).is_some_and(Record::is_listed));
     }
 
@@ -59,6 +61,9 @@ impl Ledger {
             if is_unreleased && !std::mem::replace(&mut record.is_withheld, true) {
                 self.needs_save = true;
             }
+        }
+        if !self.is_list_lost {
+            self.withhold_editions(max_serial);
         }
         self.retire_editions(is_report_current);
     }
@@ -101,6 +106,10 @@ impl Ledger {
         let create_record =
             || Record { removal_count, ..Record::new(file.clone(), !self.is_backlog_closed) };
         let record = self.records.entry(file.hash).or_insert_with(create_record);
+        if record.rank.is_none() && record.is_recording() {
+            record.former_origins.extend(record.origin.take_if(|old| *old != origin));
+        }
+        record.former_origins.remove(&origin);
         if record.rank.is_none() {
             if record.content.is_empty() {
                 record.content = content.as_deref().unwrap_or_default().to_vec();
@@ -140,7 +149,7 @@ impl Ledger {
             path: record.origin.as_ref().and_then(FileOrigin::get_path).map(Into::into),
             file_id: record.file_id,
         }));
-        let [mut withdrawn, mut excluded, mut replaced] = [(); 3].map(|()| BTreeSet::new());
+        let [mut excluded, mut replaced] = [(); 2].map(|()| BTreeSet::new());
         for (AbsentFile { hash, path, .. }, absence) in
             files.iter().zip(storage.explain_absences(&files))
         {
@@ -155,11 +164,7 @@ impl Ledger {
             let is_name_reused = record.is_deleted
                 && record.deleted_unix_s.is_none_or(|time| time + REPLACEMENT_WINDOW_S <= unix_s);
             match absence {
-                // An old disk or a backup may have a withdrawal that the user has undone since, and
-                // the disk of a withdrawn directory may be lost.
-                Absence::Withdrawn if record.origin.is_some() && !record.is_disk_absent => {
-                    _ = withdrawn.insert(*hash)
-                }
+                // Only a `Removal` knows that the disk had the content at the time of the command.
                 Absence::Withdrawn | Absence::Excluded if !record.is_hidden => {
                     _ = excluded.insert(*hash)
                 }
@@ -168,16 +173,16 @@ impl Ledger {
                 Absence::Deleted | Absence::ShareDeleted if !record.is_deleted => {
                     (record.is_deleted, record.deleted_unix_s) = (true, Some(unix_s));
                     // Without a serial, its commit is unconfirmed, and must not be released.
-                    record.is_withheld |= record.serial.is_none();
+                    record.is_withheld |= record.serial.is_none() && !self.is_list_lost;
                     self.needs_save |= record.may_be_stored || record.serial.is_some();
                 }
                 _ => {}
             }
         }
         // The ledger may have no record of the member that has made an edition outdated.
-        withdrawn.extend(self.select_hashes(|record| {
+        let withdrawn = self.select_hashes(|record| {
             record.rank.is_none() && record.iter_members().any(|hash| storage.is_withdrawn(hash))
-        }));
+        });
         self.withdraw_files(&withdrawn);
         self.exclude_files(&excluded);
         self.hide_files(&replaced);
@@ -221,17 +226,6 @@ impl Ledger {
             }
         }
     }
-
-    /// Ends the withholding of each edition whose withdrawn members are in the deposit again.
-    fn restore_editions(&mut self) {
-        let hashes = self.select_hashes(|record| {
-            record.names_withdrawn_file
-                && record.iter_members().all(|hash| self.records.contains_key(hash))
-        });
-        for hash in hashes {
-            self.records.entry(hash).and_modify(|record| record.names_withdrawn_file = false);
-        }
-    }
 }
 
 impl Record {
@@ -252,6 +246,9 @@ impl Record {
 
     /// Returns whether the backlog waits for this file, whose disk was unplugged before its transfer.
     pub(super) fn is_awaited(&self) -> bool {
-        self.is_backlog && self.is_disk_absent && self.get_state(0) == FileState::Queued
+        self.is_backlog
+            && self.is_disk_absent
+            && !self.is_deleted
+            && self.get_state(0) == FileState::Queued
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! The publisher lists such a deposit before it ends it, and leaves the files that it does not know:
 //! its own disk may be old. It repeats that on every connection, since the custodian's may be.
+//! A deposit that exists after its confirmed end may also be a later one, so a recording of it that
+//! the library lacks is only withheld.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Choice, CustodianLink, Publisher};
 use crate::deposit::message::{Refusal, Request, Response};
-use crate::deposit::{Ledger, MAX_FILE_COUNT, PublisherStorage, StoredFile};
+use crate::deposit::{FileKind, Ledger, MAX_FILE_COUNT, PublisherStorage, StoredFile};
 use crate::{ContentHash, LinkId, Time};
 
 /// An earlier custodian, and what the user has told it to delete.
@@ -44,6 +46,11 @@ pub(super) enum Step {
     #[default]
     Hello,
     List(Vec<StoredFile>),
+    /// Withholds `files`, of which there is at least one, and then deletes `hashes`.
+    Withhold {
+        files: Vec<StoredFile>,
+        hashes: Vec<ContentHash>,
+    },
     /// Deletes the known files of a deposit that has others.
     Withdraw(Vec<ContentHash>),
     End {
@@ -64,10 +71,30 @@ impl FormerCustodian {
         }
     }
 
-    fn may_delete(&self, storage: &impl PublisherStorage, stored: &StoredFile) -> bool {
+    fn has_serial(&self, stored: &StoredFile) -> bool {
         self.last_serial.is_none_or(|serial| stored.serial <= serial)
-            || self.withdrawals.contains(&stored.file.hash)
-            || (!self.is_ended && storage.has_file(&stored.file.hash))
+    }
+
+    fn may_delete(&self, storage: &impl PublisherStorage, stored: &StoredFile) -> bool {
+        let StoredFile { file, .. } = stored;
+        match self.is_ended {
+            true => {
+                self.has_serial(stored)
+                    && (FileKind::from_name(&file.name) != FileKind::Recording
+                        || storage.has_file(&file.hash))
+            }
+            false => {
+                self.has_serial(stored)
+                    || self.withdrawals.contains(&file.hash)
+                    || storage.has_file(&file.hash)
+            }
+        }
+    }
+}
+
+impl Step {
+    fn from_remaining_files(files: Vec<StoredFile>, hashes: Vec<ContentHash>) -> Self {
+        if files.is_empty() { Self::Withdraw(hashes) } else { Self::Withhold { files, hashes } }
     }
 }
 
@@ -105,6 +132,10 @@ impl Publisher {
                 Step::List(files) => {
                     Request::List { after: files.last().map(|stored| stored.file.hash) }
                 }
+                Step::Withhold { files, .. } => Request::Commit(Box::new(StoredFile {
+                    file: files.last()?.file.clone(),
+                    serial: StoredFile::WITHHELD_SERIAL,
+                })),
                 Step::Withdraw(hashes) if !hashes.is_empty() => {
                     Request::Withdraw(hashes.iter().copied().take(u8::MAX.into()).collect())
                 }
@@ -134,12 +165,19 @@ impl Publisher {
                 let serials = files.iter().map(|stored| stored.serial);
                 let last_serial =
                     serials.filter(|&serial| serial != StoredFile::WITHHELD_SERIAL).max();
-                let known = files.iter().filter(|stored| former.may_delete(storage, stored));
-                let hashes = Vec::from_iter(known.map(|stored| stored.file.hash));
-                match hashes.len() == files.len() {
-                    true => Step::End { last_serial: last_serial.unwrap_or(0) },
-                    false => Step::Withdraw(hashes),
+                let (known, mut kept): (Vec<_>, Vec<_>) =
+                    files.into_iter().partition(|stored| former.may_delete(storage, stored));
+                if kept.is_empty() {
+                    Step::End { last_serial: last_serial.unwrap_or(0) }
+                } else {
+                    kept.retain(|stored| former.has_serial(stored));
+                    let hashes = known.iter().map(|stored| stored.file.hash).collect();
+                    Step::from_remaining_files(kept, hashes)
                 }
+            }
+            (Step::Withhold { mut files, hashes }, Ok(_)) => {
+                files.pop();
+                Step::from_remaining_files(files, hashes)
             }
             (Step::List(mut files), Ok(Response::Page(page))) if files.len() < MAX_FILE_COUNT => {
                 files.extend(page);

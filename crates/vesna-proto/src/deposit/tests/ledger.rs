@@ -6,17 +6,17 @@ use crate::deposit::message::{Message, Report, Response};
 use crate::deposit::*;
 use crate::{CHUNK_LEN, ContentHash};
 
-const OTHER_KEY: DepositKey = DepositKey([8; 32]);
+pub(super) const OTHER_KEY: DepositKey = DepositKey([8; 32]);
 
-fn count_copies(testbed: &Testbed) -> usize {
+pub(super) fn count_copies(testbed: &Testbed) -> usize {
     testbed.custodian.disk.copies.len()
 }
 
-fn get_hash(testbed: &Testbed, name: &str) -> ContentHash {
+pub(super) fn get_hash(testbed: &Testbed, name: &str) -> ContentHash {
     ContentHash::from_content(&testbed.publisher.disk.library[name])
 }
 
-fn get_former_state(testbed: &Testbed) -> Option<FormerState> {
+pub(super) fn get_former_state(testbed: &Testbed) -> Option<FormerState> {
     testbed.publisher.deposits.publisher.get_former_state(LINK)
 }
 
@@ -26,7 +26,7 @@ fn pass_days(testbed: &mut Testbed, day_count: u64) {
 }
 
 /// Makes the deposit with `key` at the one custodian the current one, and has that accept it.
-fn change_deposit(testbed: &mut Testbed, key: DepositKey) {
+pub(super) fn change_deposit(testbed: &mut Testbed, key: DepositKey) {
     testbed.set_custodian(Some(CustodianLink::new(LINK, key))).unwrap();
     let Node { deposits, disk, .. } = &mut testbed.custodian;
     deposits.custodian.accept_deposit(disk, key.to_id(), AMPLE_QUOTA).unwrap();
@@ -210,7 +210,7 @@ fn backlog_waits_for_a_disk_that_is_unplugged_during_its_transfer() {
 }
 
 /// Returns a testbed with a released edition of one chunk, and a waiting one of two.
-fn deposit_two_editions() -> Testbed {
+pub(super) fn deposit_two_editions() -> Testbed {
     let mut testbed = Testbed::start_deposit();
     for (names, chunk_count) in [(&["a"][..], 1), (&["a", "b"], 2)] {
         testbed.add_file(names[chunk_count - 1], 1);
@@ -221,7 +221,7 @@ fn deposit_two_editions() -> Testbed {
 }
 
 /// Returns the number of chunks of the largest offered edition of the deposit with `key`.
-fn get_offered_edition(testbed: &Testbed, key: DepositKey) -> Option<usize> {
+pub(super) fn get_offered_edition(testbed: &Testbed, key: DepositKey) -> Option<usize> {
     let copies = testbed.custodian.disk.copies.iter().filter(|((id, _), (stored, is_offered))| {
         *id == key.to_id() && *is_offered && stored.file.name == EDITION
     });

@@ -3,5 +3,6 @@ mod faults;
 mod ledger;
 mod padding;
 mod releases;
+mod retractions;
 mod schedule;
 mod testbed;

@@ -33,6 +33,7 @@ pub(super) struct Disk {
     /// The files of `library` that are gone from the disk without a withdrawal.
     pub(super) deleted_names: BTreeSet<String>,
     pub(super) withdrawn_hashes: BTreeSet<ContentHash>,
+    pub(super) removals: Vec<Removal>,
     /// The members of each collection.
     pub(super) members: BTreeMap<ContentHash, Vec<Member>>,
     pub(super) removal_count: u64,
@@ -46,8 +47,11 @@ pub(super) struct Disk {
 impl Disk {
     /// Does what `share remove` does.
     pub(super) fn withdraw_file(&mut self, name: &str) {
-        let content = self.library.remove(name);
-        self.withdrawn_hashes.extend(content.map(|content| ContentHash::from_content(&content)));
+        let hash = self.library.get(name).map(|content| ContentHash::from_content(content));
+        let hashes = Vec::from_iter(hash.filter(|hash| self.has_file(hash)));
+        self.removals.push(Removal { path: name.into(), hashes, has_files: true });
+        self.library.remove(name);
+        self.withdrawn_hashes.extend(hash);
     }
 
     fn check_space(&self) -> io::Result<()> {
@@ -173,7 +177,7 @@ impl PublisherStorage for Disk {
     }
 
     fn take_removals(&mut self) -> Vec<Removal> {
-        Vec::new()
+        std::mem::take(&mut self.removals)
     }
 
     fn is_withdrawn(&self, hash: &ContentHash) -> bool {

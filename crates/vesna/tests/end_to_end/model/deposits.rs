@@ -186,6 +186,12 @@ impl DepositSequence {
             self.editions.iter().filter(|(hash, _)| served.contains_key(hash.as_str())),
         );
         let mut named = offered_editions.iter().flat_map(|(_, indexes)| *indexes);
+        if let Some(&index) = named.clone().find(|&&index| !self.recordings[index].is_released) {
+            return Some(format!(
+                "an edition names the unreleased {}",
+                self.recordings[index].name
+            ));
+        }
         if let Some(&index) =
             named.find(|&&index| self.recordings[index].status == Status::Withdrawn)
         {
@@ -250,6 +256,12 @@ impl DepositSequence {
     fn lose_document(&mut self) {
         let name = ["index", "ledger", "custodian-copy"].choose(&mut self.rng).unwrap();
         self.history.push(format!("damage {name}"));
+        // The custodian's list does not say whether a withheld version was ever released.
+        self.has_edition &= *name != "ledger"
+            || self
+                .recordings
+                .iter()
+                .all(|recording| !matches!(recording.status, Status::Edited | Status::Displaced));
         self.restart_publisher(|sequence| {
             sequence.publisher.write_file(&format!("data/{name}.vesna"), b"damaged");
         });
@@ -340,6 +352,7 @@ impl DepositSequence {
     fn take_back(&mut self, index: usize, status: Status) {
         self.history.push(format!("{}: {status:?}", self.recordings[index].name));
         self.recordings[index].status = status;
+        self.has_edition &= self.recordings[index].is_released;
         if status == Status::Withdrawn {
             (self.has_edition, self.must_offer_edition) = (false, false);
         }
@@ -358,6 +371,7 @@ impl DepositSequence {
         let source = self.publisher.resolve_path(self.recordings[index].get_path());
         fs::rename(&source, source.with_file_name(&name)).unwrap();
         self.recordings[index].name = name;
+        self.has_edition &= self.recordings[index].is_released;
     }
 
     fn create_file(&mut self) -> Option<()> {
