@@ -45,6 +45,8 @@ pub(super) struct DepositSequence {
     recordings: Vec<Recording>,
     /// The indexes of the recordings that each edition names, by its hash.
     editions: BTreeMap<String, Vec<usize>>,
+    /// The editions that existed at the last release.
+    released_editions: BTreeSet<String>,
     /// Whether an edition exists that names no recording which was taken back since.
     has_edition: bool,
     must_offer_edition: bool,
@@ -114,6 +116,7 @@ impl DepositSequence {
             rng: StdRng::seed_from_u64(seed),
             recordings: Vec::new(),
             editions: BTreeMap::new(),
+            released_editions: BTreeSet::new(),
             has_edition: false,
             must_offer_edition: false,
             publisher,
@@ -311,6 +314,7 @@ impl DepositSequence {
         for recording in &mut self.recordings {
             recording.is_released |= recording.status == Status::Present;
         }
+        self.released_editions.extend(self.editions.keys().cloned());
         self.must_offer_edition |= self.has_edition;
     }
 
@@ -355,6 +359,20 @@ impl DepositSequence {
         self.has_edition &= self.recordings[index].is_released;
         if status == Status::Withdrawn {
             (self.has_edition, self.must_offer_edition) = (false, false);
+            self.allow_editions_of_old_version(index);
+        }
+    }
+
+    /// A released edition stays if the withdrawn recording at `index` was released too, and its
+    /// name has a new version in the library.
+    fn allow_editions_of_old_version(&mut self, index: usize) {
+        let old = &self.recordings[index];
+        let is_new_version =
+            |new: &Recording| new.status == Status::Present && new.name == old.name;
+        if old.is_released && self.recordings.iter().any(is_new_version) {
+            for (hash, members) in &mut self.editions {
+                members.retain(|&member| member != index || !self.released_editions.contains(hash));
+            }
         }
     }
 
