@@ -34,7 +34,16 @@ fn stop_with_a_lost_ledger_deletes_no_only_copy() {
     let output = publisher.build_command(&["deposit", "stop"]).output().unwrap();
     assert!(String::from_utf8(output.stderr).unwrap().contains("list of your deposit"));
     custodian.run(&[]);
-    wait_for_deposit(&publisher, "complete", [0, 1, 1, 2]);
+    // Episode 2 is withheld if the ledger has read the stored index before the first scan ended.
+    wait_until(|| {
+        let own = &get_status(&publisher)["own"];
+        let [queued_count, waiting_count, withheld_count, released_count, missing_count] =
+            ["queued", "waiting", "withheld", "released", "missing"]
+                .map(|name| own[name]["file_count"].as_u64().unwrap());
+        let counts = [queued_count, waiting_count + withheld_count, released_count, missing_count];
+        own["state"] == "complete" && counts == [0, 1, 1, 2]
+    });
+    assert_eq!(get_status(&custodian)["stored"][0]["file_count"], 2);
 }
 
 #[test]
