@@ -68,6 +68,14 @@ impl EarlierEdition {
             || (is_signed && is_declined(&path) && !self.vacated_paths.contains(&path)))
     }
 
+    /// Returns whether `member` is new content for the path of a file that is kept.
+    fn is_correction(&self, member: &Member) -> bool {
+        let [hash, path] = Fingerprint::from_file(&member.hash, &member.label.to_path());
+        self.kept_fingerprints.contains(&path)
+            && !self.vacated_paths.contains(&path)
+            && !self.fingerprints.contains(&hash)
+    }
+
     fn take_same_member(&mut self, member: &Member) -> Option<u64> {
         self.member_ids.remove(&(member.hash, member.label.to_path()))
     }
@@ -99,7 +107,8 @@ impl Downloads {
             request.tags = None;
             request.collection = Some(build_collection(&listing, directory).into());
             if let Some(inherited) = inherited {
-                (request.mount_point, request.is_retained) = inherited;
+                (request.mount_point, request.is_retained, request.is_retained_by_directory) =
+                    inherited;
             }
             let selection = request.selection.take().unwrap_or(default_selection);
             (
@@ -114,12 +123,15 @@ impl Downloads {
 
         let same_ids: Vec<Option<u64>> =
             listing.members.iter().map(|member| earlier.take_same_member(member)).collect();
-        let file_count = same_ids.len();
+        let (file_count, mut correction_ids) = (same_ids.len(), Vec::new());
         for (index, (member, same_id)) in listing.members.into_iter().zip(same_ids).enumerate() {
-            let is_selected = selections.iter().any(|selection| match selection {
-                Selection::Added => earlier.is_addition(&member, is_signed),
-                _ => selection.contains(&member.label),
-            });
+            // The corrected file is retracted now, and no later request would replace it.
+            let is_correction = is_signed && earlier.is_correction(&member);
+            let is_selected = is_correction
+                || selections.iter().any(|selection| match selection {
+                    Selection::Added => earlier.is_addition(&member, is_signed),
+                    _ => selection.contains(&member.label),
+                });
             let Member { hash, label } = member;
             let old_id = same_id.or_else(|| {
                 is_signed.then(|| earlier.take_renamed_member(&self.requests, hash))?
@@ -127,6 +139,7 @@ impl Downloads {
             // The trailing separator marks an output path as a directory.
             let add_request = || self.requests.add(hash, Some(directory.join("")), label.clone());
             let member_id = old_id.or_else(|| is_selected.then(add_request));
+            correction_ids.extend(member_id.filter(|_| is_correction));
             if let Some(member_id) = member_id {
                 self.assign_member(now, member_id, Membership { id, index }, label, is_signed);
             }
@@ -135,29 +148,60 @@ impl Downloads {
         for (member_id, index) in unlisted_ids.zip(file_count..) {
             self.retract_member(now, member_id, Membership { id, index }, is_signed);
         }
+        self.mark_misnamed_members(now, id);
         if state == DownloadState::Running {
             let selected =
                 selections.iter().flat_map(|selection| self.list_selected_members(id, selection));
-            for member_id in BTreeSet::from_iter(selected) {
+            for member_id in BTreeSet::from_iter(selected.chain(correction_ids)) {
                 self.resume_request(now, member_id);
             }
         }
     }
 
+    /// Marks each member of the signed collection `id` for a move, if the user has given its file a
+    /// path that the collection lists with other content.
+    pub(crate) fn mark_misnamed_members(&mut self, now: Time, id: u64) {
+        let Some(collection) =
+            self.requests.get(id).and_then(|request| request.collection.as_ref())
+        else {
+            return;
+        };
+        let find_listed_hash = |member: &Request| {
+            let path = member.saved_path()?.strip_prefix(&collection.directory).ok()?;
+            let names: Option<Vec<_>> = path.iter().map(|name| name.to_str()).collect();
+            collection.hashes_by_path.get(&Fingerprint::new(names?.join("/").as_bytes()))
+        };
+        let misnamed_members = self.requests.iter_members(id).filter(|member| {
+            member.has_file()
+                && !member.needs_move
+                && member.removal.is_none()
+                && find_listed_hash(member)
+                    .is_some_and(|&hash| hash != Fingerprint::new(&member.hash.0))
+        });
+        for member_id in Vec::from_iter(misnamed_members.map(|member| member.id)) {
+            self.requests.update(member_id, |member| member.needs_move = true);
+            self.stop_member(now, member_id);
+        }
+    }
+
     /// Ends the retention of the editions in `directory` other than `id`. Returns their mount point,
-    /// and whether one was retained.
+    /// whether one was retained, and whether only by its directory.
     fn replace_earlier_editions(
         &mut self,
         id: u64,
         directory: &Path,
-    ) -> Option<(Option<PathBuf>, bool)> {
+    ) -> Option<(Option<PathBuf>, bool, bool)> {
         let editions = (self.iter_collections())
             .filter(|(request, collection)| request.id != id && collection.directory == directory);
         let mut inherited = None;
         for earlier_id in Vec::from_iter(editions.map(|(request, _)| request.id)) {
             self.requests.stale_collections.insert(earlier_id);
             inherited = self.requests.update(earlier_id, |earlier| {
-                (earlier.mount_point.clone(), std::mem::take(&mut earlier.is_retained))
+                (
+                    earlier.mount_point.clone(),
+                    std::mem::take(&mut earlier.is_retained),
+                    earlier.is_retained_by_directory,
+                )
             });
         }
         inherited

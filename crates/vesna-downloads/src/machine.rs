@@ -177,6 +177,7 @@ impl Downloads {
             for shown_id in [id].into_iter().chain(self.requests.list_member_ids(id)) {
                 self.set_hidden(shown_id, false);
             }
+            self.mark_misnamed_members(now, id);
             self.reload_collection(now, id, &selection);
             for selected_id in [id].into_iter().chain(self.list_selected_members(id, &selection)) {
                 self.resume_request(now, selected_id);
@@ -206,6 +207,7 @@ impl Downloads {
         let is_completed = |request: &Request| request.state == DownloadState::Completed;
         let resumed_ids = self.list_with_members(ids, |request| !is_completed(request))?;
         for &id in ids {
+            self.mark_misnamed_members(now, id);
             if self.requests.get(id).is_some_and(|request| request.state.is_finished()) {
                 self.reload_collection(now, id, &Selection::All);
             }

@@ -85,7 +85,10 @@ impl Downloads {
                 request.state == DownloadState::Running
             });
             if *presence == Presence::Gone {
-                self.set_retained(id, *has_directory);
+                // The library may see the node's own deletion, whose command has decided already.
+                if self.requests.get(id).is_some_and(|request| request.removal.is_none()) {
+                    self.set_retained(id, *has_directory, true);
+                }
             } else if *presence == Presence::Altered && is_verifying == Some(true) {
                 self.detach_altered_file(id);
                 self.defer_member(now, id);

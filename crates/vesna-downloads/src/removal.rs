@@ -67,7 +67,7 @@ impl Downloads {
             ids.iter().partition(|&&id| self.requests.get_members(id).is_some());
         let mut member_ids = BTreeSet::new();
         if let Removal::DeleteFile | Removal::DeleteAsShown | Removal::ForceDelete = removal {
-            file_ids.iter().for_each(|&id| self.set_retained(id, true));
+            file_ids.iter().for_each(|&id| self.set_retained(id, true, false));
             file_ids = self.list_deleted_requests(ids)?.into_keys().collect();
             collection_ids.into_iter().for_each(|id| self.stop_reloading(now, id));
         } else {
@@ -84,19 +84,45 @@ impl Downloads {
     }
 
     /// Sets [`Request::is_retained`] for the collection of `member_id`, if that is signed and listed.
-    pub(crate) fn set_retained(&mut self, member_id: u64, is_retained: bool) {
+    pub(crate) fn set_retained(
+        &mut self,
+        member_id: u64,
+        is_retained: bool,
+        is_by_directory: bool,
+    ) {
         let member = self.requests.get(member_id).filter(|member| !member.is_hidden);
         if let Some(membership) = member.and_then(|member| member.member_of) {
             self.requests.update(membership.id, |request| {
-                request.is_retained = is_retained && request.is_signed()
+                request.is_retained = is_retained && request.is_signed();
+                request.is_retained_by_directory = request.is_retained && is_by_directory;
             });
         }
+    }
+
+    /// Returns the ID, the directory and the mount point of each collection that is retained only
+    /// while its directory exists.
+    pub fn list_retaining_directories(&self) -> Vec<(u64, PathBuf, Option<PathBuf>)> {
+        (self.iter_collections())
+            .filter(|(request, _)| request.is_retained && request.is_retained_by_directory)
+            .map(|(request, collection)| {
+                (request.id, collection.directory.clone(), request.mount_point.clone())
+            })
+            .collect()
+    }
+
+    /// Ends the retention of `id`, one of [`Self::list_retaining_directories`].
+    pub fn handle_directory_deletion(&mut self, now: Time, id: u64) {
+        self.requests
+            .update(id, |request| request.is_retained &= !request.is_retained_by_directory);
+        self.report_change(id, Change::State);
+        self.requests.stale_collections.insert(id);
+        self.refresh_collections(now);
     }
 
     /// Starts to delete the requests `ids`, which need not be listed, for other copies of deleted
     /// content. A collection that loses its last file this way is not retained.
     pub fn remove_copies(&mut self, now: Time, ids: &BTreeSet<u64>, removal: Removal) {
-        ids.iter().for_each(|&id| self.set_retained(id, false));
+        ids.iter().for_each(|&id| self.set_retained(id, false, false));
         self.start_removals(now, ids, removal);
         self.refresh_collections(now);
     }
@@ -162,8 +188,10 @@ impl Downloads {
     /// Stops the member `id` and discards its partial data, but keeps it listed.
     pub(crate) fn stop_member(&mut self, now: Time, id: u64) {
         let state = self.requests.update(id, |member| {
-            // It was being fetched again, since its file had failed the verification.
+            // It was being fetched again, since its file had failed the verification. One that is
+            // being saved has all of its bytes, although the last ones do not count as verified yet.
             if member.has_file()
+                && !member.activity.is_saving
                 && member.presence.is_present()
                 && member.count_remaining_bytes() > Some(0)
             {

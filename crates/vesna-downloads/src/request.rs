@@ -115,6 +115,10 @@ pub(crate) struct Request {
     /// not fetch the files that the user has deleted one by one.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub(crate) is_retained: bool,
+    /// Whether `is_retained` ends with the collection's directory, since the files were deleted by
+    /// hand. A command that deletes the last file removes the directory too.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub(crate) is_retained_by_directory: bool,
     /// Whether only an earlier edition lists this member.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub(crate) is_retracted: bool,
@@ -183,6 +187,7 @@ impl Request {
             member_of: None,
             is_hidden: false,
             is_retained: false,
+            is_retained_by_directory: false,
             is_retracted: false,
             needs_move: false,
             activity: Activity::default(),

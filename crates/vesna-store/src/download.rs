@@ -154,6 +154,7 @@ impl DownloadStore {
         move |path| {
             let path = path.unwrap_or(&default_path);
             operations.directories.check_unreserved(path)?;
+            destination::check_disk_presence(&operations.library, path)?;
             destination::check_output_path(&operations.directory, path)
         }
     }

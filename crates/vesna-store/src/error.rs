@@ -88,6 +88,10 @@ pub enum Error {
     )]
     DownloadChanged { path: PathBuf },
     #[error(
+        "{path:?} may be your own file and not the download, so it was not deleted; check it, and delete it yourself"
+    )]
+    DownloadOriginUnknown { path: PathBuf },
+    #[error(
         "{path:?} was not deleted, because its disk or directory is absent; connect it, or erase only the records with --force"
     )]
     DownloadDiskAbsent { path: PathBuf },
@@ -161,6 +165,7 @@ impl Error {
             | Self::CollectionTitleChanged { .. }
             | Self::DestinationExists { .. }
             | Self::DownloadChanged { .. }
+            | Self::DownloadOriginUnknown { .. }
             | Self::OutputDiskAbsent { .. }
             | Self::DownloadDiskAbsent { .. } => ErrorKind::Conflict,
             Self::PassphraseRequired | Self::WrongPassphrase => ErrorKind::Passphrase,

@@ -29,22 +29,27 @@ test_reported_bytes_survive_a_power_loss() {
 has_ended() { run_command "$1" download list --json | grep -qE '"state":"(completed|failed)"'; }
 
 test_download_is_not_saved_below_an_unmounted_disk() {
-    mkdir stick mount_point && mount -t tmpfs tmpfs stick && mkdir stick/radio
-    mount --bind stick mount_point
-    create_downloader unplugged
+    mkdir usb_disk mount_point && mount -t tmpfs tmpfs usb_disk && mkdir usb_disk/radio
+    mount --bind usb_disk mount_point
+    create_downloader detached
     kill -STOP "${pids[source]}"
-    until has_download_field unplugged '"id":1'; do
-        request_download unplugged "$root/mount_point/radio"
+    until has_download_field detached '"id":1'; do
+        request_download detached "$root/mount_point/radio"
     done
     umount mount_point
     kill -CONT "${pids[source]}"
-    wait_until has_ended unplugged
+    wait_until has_ended detached
     [[ -z $(ls -A mount_point) ]] || fail "the file was saved below the mount point"
-    has_download_field unplugged output_disk_absent || fail "the absent disk is not reported"
-    mount --bind stick mount_point
-    run_quietly unplugged download resume 1
-    expect_completion unplugged stick/radio/recording.ogg
-    kill_node unplugged
+    has_download_field detached output_disk_absent || fail "the absent disk is not reported"
+    mount --bind usb_disk mount_point
+    run_quietly detached download resume 1
+    expect_completion detached usb_disk/radio/recording.ogg
+    umount mount_point
+    if run_quietly detached get "$hash" --output "$root/mount_point/radio/later/"; then
+        fail "a request for the absent disk was completed"
+    fi
+    grep -qF "is absent" output || fail "a request for the absent disk was not refused"
+    kill_node detached
 }
 
 test_full_destination_blocks_no_other() {

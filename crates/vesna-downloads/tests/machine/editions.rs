@@ -230,3 +230,20 @@ fn unsigned_update_cannot_test_whether_its_only_common_file_was_kept() {
         assert_transfers(&harness, [3]);
     }
 }
+
+#[test]
+fn collection_goes_although_the_library_has_seen_its_files_being_deleted() {
+    let (mut harness, id) = fetch_first_edition();
+    harness.downloads.remove_requests(harness.now, &[id], Removal::DeleteFile).unwrap();
+    let (file, _) = harness.downloads.list_saved_files().remove(0);
+    let change = vesna_downloads::FileChange {
+        old_path: file.path.clone(),
+        file,
+        presence: Presence::Gone,
+        has_directory: true,
+        matches_hash: Box::new(|_| true),
+    };
+    harness.downloads.handle_file_changes(harness.now, &[change]);
+    harness.confirm_removals();
+    assert!(harness.downloads.list_downloads().is_empty());
+}

@@ -92,7 +92,7 @@ impl DownloadDriver {
                     results.map(|(file_move, result)| (file_move, result.map_err(to_failure)));
                 self.machine.handle_moved(context.time, results.collect());
             }
-            DownloadEvent::Checked => self.queries.handle_check_end(),
+            DownloadEvent::Checked => self.finish_check(),
             DownloadEvent::Removed { id, result } => {
                 self.handle_removed(context, id, result.map_err(Error::from));
             }

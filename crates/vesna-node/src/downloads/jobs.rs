@@ -15,6 +15,7 @@ type Continuation = Box<dyn FnOnce(&mut DownloadDriver, &mut Context) + Send>;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum JobKind {
     Destinations,
+    Directories,
     Filter,
     Withdrawal,
     Wipe,

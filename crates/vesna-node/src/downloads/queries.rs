@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use vesna_downloads::{FileChange, Presence, SavedFile};
 use vesna_proto::ContentHash;
 use vesna_proto::terms::{Query as SearchQuery, Rank};
-use vesna_store::{DownloadChange, RecordedFileList, SavedDownload};
+use vesna_store::{DownloadChange, Output, RecordedFileList, SavedDownload};
 
 use super::DownloadDriver;
 use super::jobs::JobKind;
@@ -41,10 +41,6 @@ struct Query {
 impl Queries {
     pub(super) fn new(start_time: Instant) -> Self {
         Self { waiting: VecDeque::new(), started_check_count: 0, ended_check_count: 0, start_time }
-    }
-
-    pub(super) fn handle_check_end(&mut self) {
-        self.ended_check_count += 1;
     }
 
     pub(super) fn poll_timeout(&self) -> Option<Instant> {
@@ -83,6 +79,27 @@ impl DownloadDriver {
         while let Some(query) = self.queries.waiting.pop_front_if(is_due) {
             (query.answer)(self, context);
         }
+    }
+
+    /// Ends a check of the files, once the directories of the retained collections are checked too.
+    pub(super) fn finish_check(&mut self) {
+        let mut directories = self.machine.list_retaining_directories();
+        if directories.is_empty() {
+            return self.queries.ended_check_count += 1;
+        }
+        let list_deleted = move || {
+            directories.retain(|(_, path, mount_point)| {
+                Output::is_directory_deleted(path, mount_point.as_deref())
+            });
+            directories
+        };
+        self.jobs.submit(JobKind::Directories, list_deleted, |downloads, context, deleted| {
+            for (id, ..) in deleted {
+                downloads.machine.handle_directory_deletion(context.time, id);
+            }
+            downloads.queries.ended_check_count += 1;
+            downloads.run_actions(context);
+        });
     }
 
     /// Makes the stored list and the library's records agree, after a crash or an upgrade.

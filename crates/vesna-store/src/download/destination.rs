@@ -10,7 +10,7 @@ use vesna_downloads::{SavedFile, Target, TargetKind};
 use super::directories::Directories;
 use super::name;
 use crate::error::{IoResultExt, is_disk_full};
-use crate::{DataDirectory, Error, platform};
+use crate::{DataDirectory, Error, Library, platform};
 
 /// What an output path names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,6 +121,31 @@ pub(crate) fn check_output_path(
     let mount_point = existing
         .and_then(|path| path.ancestors().find(|path| is_mount_point(path)).map(Into::into));
     Ok(Output { kind, mount_point })
+}
+
+/// Fails if `path` is at or below the empty mount point of an absent disk that has downloads.
+pub(crate) fn check_disk_presence(library: &Library, path: &Path) -> Result<(), Error> {
+    let is_empty =
+        |path: &Path| fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_none());
+    match path.ancestors().find_map(|ancestor| ancestor.canonicalize().ok()) {
+        Some(path)
+            if is_empty(&path)
+                && !is_mount_point(&path)
+                && library.has_unmounted_downloads(&path) =>
+        {
+            Err(Error::OutputDiskAbsent { path })
+        }
+        _ => Ok(()),
+    }
+}
+
+impl Output {
+    /// Returns whether `directory` is absent, although its parent and the disk at `mount_point` are not.
+    pub fn is_directory_deleted(directory: &Path, mount_point: Option<&Path>) -> bool {
+        directory.try_exists().is_ok_and(|exists| !exists)
+            && directory.parent().is_some_and(Path::is_dir)
+            && check_mount_point(mount_point, directory).is_ok()
+    }
 }
 
 fn is_mount_point(path: &Path) -> bool {

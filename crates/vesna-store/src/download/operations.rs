@@ -33,10 +33,18 @@ impl Operations {
             let PartialPaths { content, tree } = PartialPaths::new(&self.directory, &target.hash);
             let destination = Destination::resolve(&self.directories, target);
             let has_saved_file = destination.iter_existing_paths().next().is_some();
-            !(content.exists() || tree.exists() || has_saved_file || target.sibling_path.is_some())
+            let has_source = target.sibling_path.is_some()
+                || (uses_library && !self.list_download_paths(&target.hash).is_empty());
+            !(content.exists() || tree.exists() || has_saved_file || has_source)
         };
         self.find_held_copy(target, uses_library)
             .or_else(|| is_new().then_some(Recovery::Partial(None)))
+    }
+
+    /// Returns the paths of the indexed downloads of `hash`, also of those that are still being hashed.
+    fn list_download_paths(&self, hash: &ContentHash) -> Vec<PathBuf> {
+        let paths = self.library.list_copies(hash).into_iter().map(|copy| copy.path);
+        paths.filter(|path| self.library.get_download(path).is_some()).collect()
     }
 
     /// Returns a complete copy in the library, which publishing verifies.
@@ -86,7 +94,9 @@ impl Operations {
             return describe_copy(&path, size);
         }
         destination.iter_existing_paths().for_each(|path| self.check_download(&path, target.hash));
-        if let Some(path) = target.sibling_path.as_ref().filter(|path| attempt.has_content(path))
+        let download_paths = uses_library.then(|| self.list_download_paths(&target.hash));
+        let mut source_paths = target.sibling_path.iter().chain(download_paths.iter().flatten());
+        if let Some(path) = source_paths.find(|path| attempt.has_content(path))
             && let Ok(metadata) = path.metadata()
         {
             return describe_copy(path, metadata.len());
@@ -174,7 +184,9 @@ impl Operations {
                 result => return Ok((result?, None)),
             }
         }
-        Err(Error::ContentMismatch)
+        let paths = self.list_download_paths(&target.hash);
+        let path = paths.iter().find(|path| attempt.has_content(path));
+        Ok((attempt.copy_from(path.ok_or(Error::ContentMismatch)?)?, None))
     }
 
     /// Deletes `file`, a download of `hash`, and the library's record of it or, without a
@@ -185,18 +197,21 @@ impl Operations {
         hash: ContentHash,
         deletion: Option<Deletion>,
     ) -> Result<(), Error> {
-        let path = file.path.clone();
-        let recorded = self.library.find_recorded_file(&path);
-        let recorded = recorded.unwrap_or_else(|| RecordedFile::examine(file, hash));
+        // Another request may have recorded the file under another spelling of its path.
+        let recorded = (self.library.find_recorded_file(&file.path))
+            .or_else(|| self.library.find_recorded_file(&file.path.canonicalize().ok()?));
+        let has_record = recorded.is_some();
+        let recorded = recorded.unwrap_or_else(|| RecordedFile::examine(file, hash, false));
+        let path = recorded.file.path.clone();
         match deletion {
             _ if !recorded.content.is_some_and(|content| content.matches_hash(hash)) => {}
             None => self.library.end_download_offer(&path),
             Some(_) if recorded.is_own => self.library.release_own_file(&path),
-            Some(Deletion::Forced) => {
+            Some(Deletion::Forced) if has_record || !path.exists() => {
                 delete_saved_file(&recorded.file)?;
                 self.library.erase_download(&path)?;
             }
-            Some(Deletion::Checked) => {
+            Some(_) => {
                 let result = recorded.delete(|| self.is_stopping.load(Ordering::Relaxed));
                 if let Err(Error::DownloadChanged { .. }) = result {
                     self.library.report_altered_download(&path);

@@ -29,27 +29,32 @@ pub struct RecordedFile {
     pub is_disk_absent: bool,
     /// Whether it is a file of the user's, which a request has found at its destination.
     pub is_own: bool,
+    /// Whether it may be the user's own even if it has the content.
+    #[serde(default)]
+    pub is_origin_unknown: bool,
     /// What it must contain, unless that is unknown.
     pub content: Option<ExpectedContent>,
 }
 
 impl RecordedFile {
-    /// Describes `file`, a download of `hash` of which the library has no record.
-    pub fn examine(file: SavedFile, hash: ContentHash) -> Self {
+    /// Describes `file`, a download of `hash` of which the library has no record. That is expected
+    /// only if `is_from_earlier_release`.
+    pub fn examine(file: SavedFile, hash: ContentHash, is_from_earlier_release: bool) -> Self {
         let output_directory = file.path.ancestors().nth(1 + file.directory_count);
         let is_disk_absent = output_directory.is_some_and(|path| !path.exists());
         Self {
             file,
             is_disk_absent,
             is_own: false,
+            is_origin_unknown: !is_from_earlier_release,
             content: Some(ExpectedContent::from_hash(hash)),
         }
     }
 
     /// Durably deletes the file, and those of its own directories that become empty.
     ///
-    /// A file with other content may be the user's own work, so it is an error and stays. The
-    /// caller must skip a file that [`Self::is_own`].
+    /// A file with other content or of unknown origin may be the user's own, so it is an error and
+    /// stays. The caller must skip a file that [`Self::is_own`].
     pub fn delete(&self, is_cancelled: impl Fn() -> bool) -> Result<(), Error> {
         let SavedFile { path, size, .. } = self.file.clone();
         let matches_file = |content: ExpectedContent| {
@@ -61,8 +66,11 @@ impl RecordedFile {
                 remove_empty_directories(&self.file)
             }
             Err(cause) => Err(cause).add_context("delete", &path),
-            Ok(_) if self.content.map_or(Ok(false), matches_file)? => delete_saved_file(&self.file),
-            Ok(_) => Err(Error::DownloadChanged { path }),
+            Ok(_) if !self.content.map_or(Ok(false), matches_file)? => {
+                Err(Error::DownloadChanged { path })
+            }
+            Ok(_) if self.is_origin_unknown => Err(Error::DownloadOriginUnknown { path }),
+            Ok(_) => delete_saved_file(&self.file),
         }
     }
 }

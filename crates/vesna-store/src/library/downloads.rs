@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use vesna_downloads::{CompletionId, SavedFile};
 use vesna_proto::ContentHash;
 
-use super::entry::{Entry, Record, Stamp};
+use super::entry::{Entry, Record, Stamp, find_absent_mount_point};
 use super::file_table::State;
 use super::fingerprint::{Fingerprint, FingerprintKey, Subject};
 use super::policy::DOWNLOAD_OFFER_DURATION_S;
@@ -53,6 +53,9 @@ pub(super) enum Origin {
     Verified(CompletionId, Fingerprint),
     /// It existed before its request. The node never deletes it.
     Found,
+    /// Created with this [`Subject::Identity`], while the user had an own file with the content. A
+    /// file with another identity may be that original, so its hash does not permit a deletion.
+    Duplicate(Option<CompletionId>, Fingerprint),
 }
 
 /// What [`Library::add_download`] must know of a file besides its path and its hash.
@@ -61,8 +64,8 @@ pub(crate) struct Completion<'a> {
     pub(crate) tree_path: Option<&'a Path>,
     /// Whether `share_downloads` may offer the file by hash, for 20 to 60 minutes.
     pub(crate) allows_offer: bool,
-    /// The directory of the signed collection that lists the file. If that directory is a share,
-    /// the file joins the library.
+    /// The directory of the signed collection that lists the file. If the user shares that
+    /// collection, the file joins the library.
     pub(crate) signed_directory: Option<&'a Path>,
 }
 
@@ -161,9 +164,35 @@ impl Library {
             } else {
                 let metadata = path.ancestors().find_map(|ancestor| ancestor.metadata().ok());
                 let device = metadata.map_or(0, |metadata| Stamp::new(&metadata).device);
-                self.insert_record(&path, file, *hash, device, Origin::Imported);
+                let origin = self.take_former_origin(&path, content).unwrap_or(Origin::Imported);
+                self.insert_record(&path, file, *hash, device, origin);
             }
         }
+    }
+
+    /// Returns the origin that a tombstone has for the file at `path`, and removes that tombstone.
+    fn take_former_origin(&self, path: &Path, content: Fingerprint) -> Option<Origin> {
+        let key = self.index.restrictions.read().key();
+        let (identity, mut origin) = (read_identity(path.as_os_str(), key), None);
+        self.index.update_restrictions(path.as_os_str(), None, |restrictions| {
+            origin = restrictions.take_tombstone(path, identity, content);
+        });
+        origin
+    }
+
+    /// Returns whether `directory` is a share, and still has a download that the user has added to
+    /// the library. The share alone may be that of a deleted directory with the same name.
+    fn is_shared_collection(&self, directory: &Path) -> bool {
+        if self.get_policy().shares().iter().all(|share| share.path != directory) {
+            return false;
+        }
+        let key = self.index.restrictions.read().key();
+        let records = self.index.restrictions.read().list_downloads();
+        records.iter().any(|(path, record)| {
+            record.is_shared
+                && Path::new(path).starts_with(directory)
+                && !record.is_displaced(path, key)
+        })
     }
 
     /// Durably confirms and indexes the download `file`, which has just been verified and flushed.
@@ -182,18 +211,21 @@ impl Library {
             [Subject::Content(hash), Subject::Identity(stamp), Subject::State(stamp)]
                 .map(|subject| key.compute_fingerprint(subject));
         if self.find_record(&path).is_none_or(|(_, record)| record.content != content) {
-            let origin = if tree_path.is_some() { Origin::Imported } else { Origin::Found };
+            let default_origin = if tree_path.is_some() { Origin::Imported } else { Origin::Found };
+            let origin = self.take_former_origin(&path, content).unwrap_or(default_origin);
             self.insert_record(&path, file, hash, stamp.device, origin);
         }
         // If the destination was the held copy itself, its offer neither shrinks nor restarts.
         let is_new = !is_indexed || tree_path.is_some();
         let is_offered = allows_offer && is_new && self.shares_downloads();
         let offer_end_unix_s = is_offered.then(|| self.draw_offer_end()).transpose()?;
+        let has_original = self.list_own_paths(&hash).iter().any(|own_path| *own_path != path);
         let mut is_created = false;
         self.update_record(path.as_os_str(), |record| {
             if let Origin::Intended(id) = record.origin {
                 is_created = true;
                 record.origin = match record.identity == Some(identity) {
+                    _ if has_original => Origin::Duplicate(Some(id), identity),
                     true => Origin::Verified(id, state),
                     false => Origin::Created(id),
                 };
@@ -203,11 +235,9 @@ impl Library {
                 record.offered_until_unix_s = offer_end_unix_s.or(record.offered_until_unix_s);
             }
         });
-        let is_share = |directory: PathBuf| {
-            self.get_policy().shares().iter().any(|share| share.path == directory)
-        };
         let joins_library = is_created
-            && signed_directory.is_some_and(|path| path.canonicalize().is_ok_and(is_share));
+            && (signed_directory.and_then(|directory| directory.canonicalize().ok()))
+                .is_some_and(|directory| self.is_shared_collection(&directory));
         if is_new {
             let entry = Entry::new(path.as_os_str().into(), hash, stamp);
             self.index.commit_download(entry.clone(), tree_path)?;
@@ -272,7 +302,9 @@ impl Library {
             moves.push((old_path, path));
         }
         self.move_download_entries(&moves);
-        transaction.save_choices()
+        transaction.save_choices()?;
+        drop(transaction);
+        self.relocate_fetched_collections(relocation)
     }
 
     /// Moves the index entry of each renamed download from the first path of its pair to the second.
@@ -299,10 +331,13 @@ impl Library {
         }
     }
 
-    /// Erases the record of the user's own file at `path`, which stays.
+    /// Erases the record of the user's own file at `path`, which stays. A record that keeps a share
+    /// from offering the file stays too, since only a command to share it may start an offer.
     pub(crate) fn release_own_file(&self, path: &Path) {
         let _transaction = self.begin_transaction();
-        if let Some((path, _)) = self.find_record(path) {
+        if let Some((path, record)) = self.find_record(path)
+            && (record.is_shared || !self.get_policy().is_shared(Path::new(&path)))
+        {
             self.index.set_download(&path, None);
             self.schedule.restart_scan(|control| control.is_purge_requested = true);
         }
@@ -363,6 +398,7 @@ impl Library {
                 // Format version 1 has this for an intent too.
                 Origin::Created(_) if record.identity.is_none() => continue,
                 Origin::Created(id) | Origin::Verified(id, _) => Some(id),
+                Origin::Duplicate(id, _) => id,
                 Origin::Imported | Origin::Found => None,
             };
             files.entry(record.content).or_default().push((record.to_saved_file(), completion_id));
@@ -406,6 +442,16 @@ impl Library {
             is_own: record.is_own(),
             content: record.to_expected_content(key),
         }
+    }
+
+    /// Returns whether a download is absent because no disk is mounted at the canonical `directory`.
+    pub(crate) fn has_unmounted_downloads(&self, directory: &Path) -> bool {
+        let records = self.index.restrictions.read().list_downloads();
+        records.iter().any(|(path, record)| {
+            let path = Path::new(path);
+            path.starts_with(directory)
+                && find_absent_mount_point(path, record.device) == Some(directory)
+        })
     }
 
     /// Returns every indexed file with `hash`, offered or not. It does not read the disk.
@@ -463,6 +509,11 @@ impl DownloadRecord {
             Origin::Intended(_) => self.identity.is_some(),
             _ => !self.is_own(),
         }
+    }
+
+    /// Returns whether the file at `path` may be the user's original, although this is a download.
+    pub(super) fn is_origin_unknown(&self, path: &OsStr, key: FingerprintKey) -> bool {
+        matches!(self.origin, Origin::Duplicate(_, identity) if read_identity(path, key) != Some(identity))
     }
 
     /// Returns whether `path` does not have the file that was last found there.

@@ -1,6 +1,6 @@
 //! Detects that the file of a download is altered, moved or missing. No other module does.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -208,15 +208,26 @@ impl Library {
         }
         let _transaction = self.begin_transaction();
         let key = self.index.restrictions.read().key();
+        let records = self.index.restrictions.read().list_downloads();
+        let identities: HashSet<_> =
+            records.iter().filter_map(|(_, record)| record.identity).collect();
+        let recorded_paths: HashSet<_> = records.into_iter().map(|(path, _)| path).collect();
+        let (mut made_moves, mut changes) = (Vec::new(), Vec::new());
         // All are taken first, because two files may have swapped their names.
         let take_record = |(old_path, path): &Move| {
             let record = self.index.restrictions.read().get_download(old_path).cloned();
             let record = record.filter(|record| record.is_displaced(old_path, key))?;
-            self.index.set_download(old_path, None);
-            Some((old_path.clone(), path.clone(), record))
+            // An editor renames the file to a backup, and writes its edit under the old name.
+            let edit_stamp = Stamp::read(Path::new(old_path)).filter(|&stamp| {
+                !identities.contains(&key.compute_fingerprint(Subject::Identity(stamp)))
+            });
+            self.index.update_restrictions(old_path, None, |restrictions| match edit_stamp {
+                Some(stamp) => restrictions.record_edit(old_path, stamp),
+                None => restrictions.set_download(old_path, None),
+            });
+            Some((old_path.clone(), path.clone(), record, edit_stamp.is_some()))
         };
-        let (mut made_moves, mut changes) = (Vec::new(), Vec::new());
-        for (old_path, path, mut record) in
+        for (old_path, path, mut record, is_edited) in
             Vec::from_iter(moves.into_iter().filter_map(take_record))
         {
             let [old_directory, directory] =
@@ -236,7 +247,9 @@ impl Library {
             if !is_duplicate {
                 self.index.set_download(&path, Some(record));
             }
-            changes.push((old_saved_path, path.clone()));
+            // The list keeps the edit, unless it must learn that another download was overwritten.
+            let is_backup = is_edited && !recorded_paths.contains(&path);
+            changes.push((old_saved_path, if is_backup { &old_path } else { &path }.clone()));
             made_moves.push((old_path, path));
         }
         self.report_downloads(changes);

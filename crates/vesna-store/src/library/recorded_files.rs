@@ -19,15 +19,15 @@ impl DetachedDownloads {
         DetachedDocument::read(data_directory, RESTRICTIONS).map(Self)
     }
 
-    /// Returns the saved files. There are none if only an earlier release has run in the directory.
-    pub fn decode(&self, passphrase: Option<&str>) -> Result<RecordedFileList, Error> {
-        let Some(document) = &self.0 else { return Ok(RecordedFileList::default()) };
+    /// Returns the saved files, or `None` if only an earlier release has run in the directory.
+    pub fn decode(&self, passphrase: Option<&str>) -> Result<Option<RecordedFileList>, Error> {
+        let Some(document) = &self.0 else { return Ok(None) };
         document.decode_with(passphrase, |content, cipher, path| {
             if super::migration::is_old_index(content, &path) {
-                return Ok(RecordedFileList::default());
+                return Ok(None);
             }
             let list_files = prepare_file_list(&decode_restrictions(content, cipher, &path)?.0);
-            Ok(list_files())
+            Ok(Some(list_files()))
         })
     }
 }
@@ -50,7 +50,14 @@ impl DownloadRecord {
     fn to_recorded_file(&self, path: &OsStr, key: FingerprintKey) -> RecordedFile {
         let is_disk_absent = !Path::new(path).exists() && self.is_disk_absent(Path::new(path));
         let content = Some(self.to_expected_content(key));
-        RecordedFile { file: self.to_saved_file(), is_disk_absent, is_own: self.is_own(), content }
+        let (is_own, is_origin_unknown) = (self.is_own(), self.is_origin_unknown(path, key));
+        RecordedFile {
+            file: self.to_saved_file(),
+            is_disk_absent,
+            is_own,
+            is_origin_unknown,
+            content,
+        }
     }
 }
 
@@ -83,7 +90,7 @@ fn prepare_file_list(restrictions: &Restrictions) -> impl FnOnce() -> RecordedFi
         replaced_keys.into_values().for_each(|tombstone_key| tombstones.remove(tombstone_key));
         RecordedFileList {
             files: files.into_values().collect(),
-            missing_count: tombstones.len() as u64,
+            missing_count: tombstones.count_downloads() as u64,
         }
     }
 }

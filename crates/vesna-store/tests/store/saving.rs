@@ -64,7 +64,9 @@ fn directory_from_a_source_enters_no_link_or_data_directory() {
         let file = fixture.publish_target(target, 100).unwrap();
         assert_eq!(file.path, fixture.get_path(expected).join("01.mp3"));
 
-        vesna_store::RecordedFile::examine(file, recording.info.hash).delete(|| false).unwrap();
+        vesna_store::RecordedFile::examine(file, recording.info.hash, true)
+            .delete(|| false)
+            .unwrap();
         let top_directory = expected.split('/').next().unwrap();
         assert!(!fixture.get_path(top_directory).exists(), "{top_directory} is left");
     }

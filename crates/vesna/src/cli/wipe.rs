@@ -74,6 +74,7 @@ fn print_remainder(report: &WipeReport) -> Result<()> {
     for RemainingFile { path, reason } in &report.remaining_files {
         let cause = match reason.as_str() {
             "download_changed" => "it has changed since it was downloaded".to_owned(),
+            "download_origin_unknown" => "it may be your own file".to_owned(),
             "download_disk_absent" => "its disk or directory is absent".to_owned(),
             reason => reason.replace('_', " "),
         };

@@ -60,7 +60,9 @@ impl DownloadRecords {
         let Some((records, list)) = &self.documents else {
             return Err(Error::Damaged { path: self.data_directory.clone() });
         };
-        let mut file_list = records.decode(passphrase)?;
+        let file_list = records.decode(passphrase)?;
+        let is_from_earlier_release = file_list.is_none();
+        let mut file_list = file_list.unwrap_or_default();
         if let Some(list) = list {
             let files = &mut file_list.files;
             let mut requests: StoredRequests = list.decode(passphrase)?;
@@ -73,12 +75,16 @@ impl DownloadRecords {
                     }
                 }
             }
+            // Two requests may spell the path of one file differently.
+            let resolve_path = |path: &Path| path.canonicalize().unwrap_or(path.to_owned());
             let mut paths: HashSet<PathBuf> =
-                files.iter().map(|recorded| recorded.file.path.clone()).collect();
-            let listed_files =
-                requests.iter_saved_files().filter(|(file, _)| paths.insert(file.path.clone()));
-            files
-                .extend(listed_files.map(|(file, hash)| RecordedFile::examine(file.clone(), hash)));
+                files.iter().map(|recorded| resolve_path(&recorded.file.path)).collect();
+            let listed_files = requests
+                .iter_saved_files()
+                .filter(|(file, _)| paths.insert(resolve_path(&file.path)));
+            files.extend(listed_files.map(|(file, hash)| {
+                RecordedFile::examine(file.clone(), hash, is_from_earlier_release)
+            }));
         }
         Ok(file_list)
     }

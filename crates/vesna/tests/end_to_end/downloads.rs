@@ -175,8 +175,37 @@ fn file_that_is_at_the_destination_after_a_restart_completes_the_download() {
     // No record says that the node has created the file, so it may be the user's own.
     assert!(list_downloads(&node)[0]["offered_until_unix_s"].is_null());
     let hash = item["hash"].as_str().unwrap();
-    let copy_path = node.expect_success(&["get", hash, "-o", "b.mp3", "--wait"]);
+    let copy_path = node.expect_success(&["get", hash, "-o", "b.mp3"]);
     assert!(node.read_file(copy_path.trim_end()) == content);
+}
+
+/// The kill follows the rename at once. The assertions hold whether or not the completion was stored.
+#[test]
+fn crash_after_the_final_rename_leaves_a_completed_download() {
+    for _ in 0..3 {
+        let [mut node, mut source] = start_line();
+        share_downloads(&node);
+        let content = generate_content(3_000_000);
+        let hash = source.share_file("a.mp3", &content);
+        let item = json!({ "hash": hash, "name": "a.mp3" });
+        let _: Value = connect_client(&node).post("downloads", &item).unwrap();
+        let (path, start_time) =
+            (node.resolve_path("data/downloads/a.mp3"), std::time::Instant::now());
+        while !path.exists() {
+            assert!(start_time.elapsed().as_secs() < 120, "timeout while waiting for {path:?}");
+            std::thread::sleep(std::time::Duration::from_micros(100));
+        }
+        node.kill();
+        source.kill();
+
+        node.run(&[]);
+        wait_until(|| list_downloads(&node)[0]["state"] == "completed");
+        assert_eq!(list_downloads(&node)[0]["verified_bytes"], content.len());
+        assert_eq!(fs::read_dir(node.resolve_path("data/downloads")).unwrap().count(), 1);
+        let copy_path = node.expect_success(&["get", &hash, "-o", "b.mp3"]);
+        assert!(node.read_file(copy_path.trim_end()) == content);
+        wait_until(|| !list_downloads(&node)[0]["offered_until_unix_s"].is_null());
+    }
 }
 
 #[test]

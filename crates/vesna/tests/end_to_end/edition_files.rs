@@ -235,3 +235,88 @@ fn kills_between_a_record_and_its_rename_lose_no_file() {
     wait_until(|| list_downloads(&listener)[0]["state"] == "completed");
     assert_directory(&listener, &files);
 }
+
+#[test]
+fn episode_that_was_renamed_to_another_signed_name_is_moved_back() {
+    let overwrite: Files = &[("02.mp3", "01.mp3")];
+    let swap: Files = &[("01.mp3", "x"), ("02.mp3", "01.mp3"), ("x", "02.mp3")];
+    for (renames, expected) in [(overwrite, &FIRST_EDITION[1..]), (swap, FIRST_EDITION)] {
+        for has_new_edition in [false, true] {
+            let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
+            let directory = listener.resolve_path(DIRECTORY);
+            for (old_name, name) in renames {
+                fs::rename(directory.join(old_name), directory.join(name)).unwrap();
+            }
+            let added: Files = if has_new_edition { &[("04.mp3", "take 4")] } else { &[] };
+            if has_new_edition {
+                publish_edition(publisher, &[FIRST_EDITION, added].concat());
+            }
+            listener.expect_success(&["get", &get_stable_link(publisher)]);
+            assert_directory(listener, &[expected, added].concat());
+        }
+    }
+}
+
+#[test]
+fn episode_that_was_edited_with_a_backup_gives_up_the_signed_name() {
+    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
+    let directory = listener.resolve_path(DIRECTORY);
+    let link = get_stable_link(publisher);
+    fs::hard_link(directory.join("01.mp3"), directory.join("01.bak")).unwrap();
+    listener.write_file("edit.mp3", b"edit 1");
+    fs::rename(listener.resolve_path("edit.mp3"), directory.join("01.mp3")).unwrap();
+    listener.expect_success(&["get", &link]);
+    assert_directory(listener, &[FIRST_EDITION, &[("01.bak", "take 1")]].concat());
+}
+
+#[test]
+fn selection_of_other_files_still_fetches_a_correction() {
+    let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..1]);
+    let files = [("01.mp3", "corrected"), ("02.mp3", "take 2"), ("03.mp3", "take 3")];
+    listener.expect_success(&["get", &publish_edition(publisher, &files), "--only", "02.mp3"]);
+    assert_directory(listener, &files[..2]);
+}
+
+#[test]
+fn share_of_a_deleted_directory_offers_no_collection_that_takes_its_name() {
+    let [listener, publisher] = &start_line();
+    listener.write_file(&format!("{DIRECTORY}/own.mp3"), b"own");
+    listener.expect_success(&["share", "add", DIRECTORY]);
+    fs::remove_dir_all(listener.resolve_path(DIRECTORY)).unwrap();
+    listener.expect_success(&["get", &publish_edition(publisher, FIRST_EDITION)]);
+    assert_directory(listener, FIRST_EDITION);
+    listener.write_file(&format!("{DIRECTORY}/marker.mp3"), b"marker");
+    listener.expect_success(&["share", "add", &format!("{DIRECTORY}/marker.mp3")]);
+    let files = listener.expect_success(&["share", "files"]);
+    assert!(files.contains("marker.mp3") && files.matches(".mp3").count() == 1, "{files}");
+}
+
+#[test]
+fn directory_that_is_deleted_after_its_files_ends_the_retention() {
+    let [mut listener, publisher] = fetch_first_edition(FIRST_EDITION);
+    for (name, _) in FIRST_EDITION {
+        fs::remove_file(listener.resolve_path(DIRECTORY).join(name)).unwrap();
+    }
+    wait_until(|| list_downloads(&listener)[0]["presence"] == "gone");
+    listener.stop_process();
+    fs::remove_dir(listener.resolve_path(DIRECTORY)).unwrap();
+    listener.run(&[]);
+    wait_until(|| list_downloads(&listener).is_empty());
+    listener.expect_success(&["get", &get_stable_link(&publisher), "--wait"]);
+    assert_directory(&listener, FIRST_EDITION);
+}
+
+#[test]
+fn rest_of_a_replaced_edition_is_fetched_into_a_moved_data_directory() {
+    let [mut listener, publisher] = start_line();
+    let link = publish_edition(&publisher, &FIRST_EDITION[..2]);
+    listener.expect_success(&["get", &link, "--only", "01.mp3"]);
+    publish_edition(&publisher, FIRST_EDITION);
+    listener.stop_process();
+    let mut moved = TestNode::new();
+    fs::rename(listener.resolve_path("data"), moved.resolve_path("data")).unwrap();
+    moved.run(&[]);
+    moved.expect_success(&["download", "resume", "1"]);
+    wait_until(|| list_downloads(&moved)[0]["collection"]["completed_file_count"] == 2);
+    assert_directory(&moved, &FIRST_EDITION[..2]);
+}

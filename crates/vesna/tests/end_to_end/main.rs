@@ -18,6 +18,7 @@ mod deposits;
 mod download_identity;
 #[cfg(target_os = "linux")]
 mod download_memory;
+mod download_origin;
 mod downloads;
 mod edition_files;
 mod edition_integrity;

@@ -9,7 +9,7 @@ use vesna_proto::ContentHash;
 use super::offering::{Offering, Record};
 use crate::collection::describe_unsigned;
 use crate::library::Library;
-use crate::{Announcement, Collection, Error};
+use crate::{Announcement, Collection, Error, Relocation};
 
 impl Library {
     /// Stores the collection `content`, whose files are being saved in `directory`. It is offered
@@ -58,6 +58,23 @@ impl Library {
             };
             record.is_in_downloads = record.is_fetched;
             offerings.push(Arc::new(record.into()));
+            Ok(())
+        })
+    }
+
+    /// Durably moves the fetched collections whose directories have moved with the data directory.
+    pub(in crate::library) fn relocate_fetched_collections(
+        &self,
+        relocation: &Relocation,
+    ) -> Result<(), Error> {
+        self.update_offerings(|offerings| {
+            for offering in offerings.iter_mut().filter(|offering| offering.record.is_fetched) {
+                if let Some(path) = offering.path().and_then(|path| relocation.find_new_path(path))
+                {
+                    *offering =
+                        Arc::new(Record { path: Some(path), ..offering.record.clone() }.into());
+                }
+            }
             Ok(())
         })
     }

@@ -1,19 +1,22 @@
 //! Finds a download that is not at its recorded path, or whose path is no longer recorded.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vesna_downloads::SavedFile;
+use vesna_proto::ContentHash;
 use walkdir::WalkDir;
 
-use super::{Change, DownloadRecord, RETENTION_S, Restrictions};
+use super::{Change, DownloadRecord, RETENTION_S, Restrictions, Verdict};
 use crate::RecordedFile;
-use crate::library::ExpectedContent;
+use crate::library::downloads::Origin;
 use crate::library::entry::Stamp;
 use crate::library::fingerprint::{Fingerprint, FingerprintKey, Subject};
+use crate::library::{ExpectedContent, Presence};
 
 /// How many directory levels below its old one a moved download is still found. The output
 /// directory may be the home directory, so the search must be shallow.
@@ -36,29 +39,57 @@ pub(in crate::library) struct Tombstone {
 enum Evidence {
     None,
     Identity(Fingerprint),
-    Content { identity: Option<Fingerprint>, content: Fingerprint },
+    Content {
+        identity: Option<Fingerprint>,
+        content: Fingerprint,
+    },
+    /// See [`Origin::Duplicate`].
+    Duplicate {
+        identity: Fingerprint,
+        content: Fingerprint,
+    },
+    /// The user's own file, which must still count as one if it returns.
+    Own {
+        identity: Option<Fingerprint>,
+        content: Fingerprint,
+    },
 }
 
 impl Evidence {
     fn get_identity(self) -> Option<Fingerprint> {
         match self {
             Self::None => None,
-            Self::Identity(identity) => Some(identity),
-            Self::Content { identity, .. } => identity,
+            Self::Identity(identity) | Self::Duplicate { identity, .. } => Some(identity),
+            Self::Content { identity, .. } | Self::Own { identity, .. } => identity,
         }
     }
 
     fn get_content(self) -> Option<Fingerprint> {
-        if let Self::Content { content, .. } = self { Some(content) } else { None }
+        match self {
+            Self::None | Self::Identity(_) => None,
+            Self::Content { content, .. }
+            | Self::Duplicate { content, .. }
+            | Self::Own { content, .. } => Some(content),
+        }
+    }
+
+    fn is_own(self) -> bool {
+        matches!(self, Self::Own { .. })
     }
 }
 
 impl Tombstone {
     fn new(path: &OsStr, record: &DownloadRecord) -> Self {
+        let DownloadRecord { identity, content, .. } = *record;
+        let evidence = match record.origin {
+            _ if record.is_own() => Evidence::Own { identity, content },
+            Origin::Duplicate(_, identity) => Evidence::Duplicate { identity, content },
+            _ => Evidence::Content { identity, content },
+        };
         Self {
             output_directory: record.get_output_directory(path.as_ref()).as_os_str().into(),
             directory_count: record.directory_count,
-            evidence: Evidence::Content { identity: record.identity, content: record.content },
+            evidence,
             size: record.size,
             created_at_unix_s: record.presence_since_unix_s,
         }
@@ -81,11 +112,55 @@ impl Restrictions {
                 Tombstone { created_at_unix_s: record.presence_since_unix_s, ..previous };
             self.make_change(Change::Tombstone(identity, Some(replaced.into())));
         }
-        let tombstone = (record.filter(|record| !record.is_stored() && record.has_created_file()))
+        let has_file = |record: &&DownloadRecord| record.has_created_file() || record.is_own();
+        let tombstone = (record.filter(|record| !record.is_stored()).filter(has_file))
             .map(|record| Tombstone::new(path, record));
         if self.tombstones.get(&fingerprint) != tombstone.as_ref() {
             self.make_change(Change::Tombstone(fingerprint, tombstone.map(Box::new)));
         }
+    }
+
+    /// Removes the tombstone of the file with `identity` and `content` at the canonical `path`, and
+    /// returns the origin of that file.
+    pub(in crate::library) fn take_tombstone(
+        &mut self,
+        path: &Path,
+        identity: Option<Fingerprint>,
+        content: Fingerprint,
+    ) -> Option<Origin> {
+        let by_identity = self.tombstones.iter().find(|(_, Tombstone { evidence, .. })| {
+            identity.is_some()
+                && evidence.get_identity() == identity
+                && evidence.get_content().is_none_or(|recorded| recorded == content)
+        });
+        let by_path =
+            (self.tombstones.get_key_value(&self.compute_fingerprint(Subject::from_path(path))))
+                .filter(|(_, tombstone)| tombstone.evidence.get_content() == Some(content));
+        let (&key, &Tombstone { evidence, .. }) = by_identity.or(by_path)?;
+        self.make_change(Change::Tombstone(key, None));
+        Some(match evidence {
+            Evidence::Own { .. } => Origin::Found,
+            Evidence::Duplicate { identity, .. } => Origin::Duplicate(None, identity),
+            Evidence::None | Evidence::Identity(_) | Evidence::Content { .. } => Origin::Imported,
+        })
+    }
+
+    /// Records that the file with `stamp` has replaced the download at the canonical `path`, and
+    /// gives it the restrictions of that download.
+    pub(in crate::library) fn record_edit(&mut self, path: &OsStr, stamp: Stamp) {
+        let identity = self.compute_fingerprint(Subject::Identity(stamp));
+        let content = self.get_download(path).map(|record| record.content);
+        let decisions = content.map(|content| self.find_by_fingerprint(content));
+        for (id, verdict) in decisions.unwrap_or_default() {
+            if let (Verdict::Downloaded | Verdict::Withdrawn, Some(file_id)) =
+                (verdict, stamp.file_id())
+            {
+                self.add_mark(id, Subject::FileId(file_id));
+            }
+        }
+        self.update_download(path, |record| {
+            (record.identity, record.presence) = (Some(identity), Presence::Altered);
+        });
     }
 
     pub(super) fn expire_tombstones(&mut self, now_unix_s: u64) {
@@ -97,7 +172,11 @@ impl Restrictions {
     }
 
     pub(in crate::library) fn copy_tombstones(&self) -> Tombstones {
-        Tombstones { key: self.key, by_path: self.tombstones.clone() }
+        let is_download =
+            |id| self.decisions.get(id).is_some_and(|found| found.verdict == Verdict::Downloaded);
+        let download_marks =
+            self.marks.iter().filter(|(_, id)| is_download(id)).map(|mark| mark.0).collect();
+        Tombstones { key: self.key, by_path: self.tombstones.clone(), download_marks }
     }
 }
 
@@ -105,11 +184,13 @@ impl Restrictions {
 pub(in crate::library) struct Tombstones {
     key: FingerprintKey,
     by_path: HashMap<Fingerprint, Tombstone>,
+    /// They identify the content of a tombstone of format version 1, which has none.
+    download_marks: HashSet<Fingerprint>,
 }
 
 impl Tombstones {
     pub(in crate::library) fn new(key: FingerprintKey) -> Self {
-        Self { key, by_path: HashMap::new() }
+        Self { key, by_path: HashMap::new(), download_marks: HashSet::new() }
     }
 
     /// Adds the download that is missing from the canonical `path`, and returns its key.
@@ -127,8 +208,15 @@ impl Tombstones {
         self.by_path.remove(&key);
     }
 
-    pub(in crate::library) fn len(&self) -> usize {
-        self.by_path.len()
+    pub(in crate::library) fn count_downloads(&self) -> usize {
+        self.by_path.values().filter(|tombstone| !tombstone.evidence.is_own()).count()
+    }
+
+    /// Returns the fingerprint of the content at `path`, if that is restricted as a download.
+    fn read_downloaded_content(&self, path: &Path) -> Option<Fingerprint> {
+        let hash = blake3::Hasher::new().update_reader(File::open(path).ok()?).ok()?.finalize();
+        let content = self.key.compute_fingerprint(Subject::Content(ContentHash(hash.into())));
+        self.download_marks.contains(&content).then_some(content)
     }
 
     /// Returns each file that has the identity or the path of a tombstone, with that one's key.
@@ -148,15 +236,27 @@ impl Tombstones {
             let has_same_depth =
                 path.ancestors().nth(1 + directory_count) == Some(Path::new(output_directory));
             let directory_count = if has_same_depth { directory_count } else { 0 };
-            let content = (evidence.get_content()).map(|content| ExpectedContent {
-                key: self.key,
-                content,
-                verified_state: None,
-            });
+            let has_identity = evidence.get_identity() == Some(identity);
+            let read_content = || has_identity.then(|| self.read_downloaded_content(&path))?;
+            let content = evidence
+                .get_content()
+                .or_else(read_content)
+                .map(|content| ExpectedContent { key: self.key, content, verified_state: None });
             let file = SavedFile { path: path.clone(), size, directory_count };
+            let is_own = evidence.is_own();
+            let is_origin_unknown = matches!(evidence, Evidence::Duplicate { .. }) && !has_identity;
             Some((
                 path,
-                (key, RecordedFile { file, is_disk_absent: false, is_own: false, content }),
+                (
+                    key,
+                    RecordedFile {
+                        file,
+                        is_disk_absent: false,
+                        is_own,
+                        is_origin_unknown,
+                        content,
+                    },
+                ),
             ))
         };
         (depths.into_iter())

@@ -131,6 +131,8 @@ export const DOWNLOADS = {
   "error.deletion_changed":
     "A file has just changed, so nothing was deleted. Press Cancel, and try again.",
   "error.output_disk_absent": "The disk at “{path}” is absent. Connect it, and try again.",
+  "error.download_origin_unknown":
+    "“{path}” may be your own file and not the download, so it was not deleted. Check it, and delete it yourself.",
   "error.download_changed": "“{path}” has changed since it was downloaded, so it was not deleted.",
   "error.download_disk_absent": "“{path}” was not deleted, because its disk or folder is absent.",
   "error.content_mismatch": "The file has changed on disk since it was verified.",

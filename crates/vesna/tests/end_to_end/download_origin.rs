@@ -1,0 +1,150 @@
+//! A download stays a download, and an own file stays the user's, whatever replaces or moves it.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::download_identity::{read_directory, run_command, to_map};
+use crate::downloads::{connect_client, list_downloads};
+use crate::harness::{TestNode, start_line, wait_until};
+
+const WIPE: &[&str] = &["wipe", "--yes", "--downloads"];
+
+fn move_file(node: &TestNode, old_path: &str, path: &str) {
+    fs::rename(node.resolve_path(old_path), node.resolve_path(path)).unwrap();
+}
+
+/// Returns the listing of the offered files, after a scan of `radio` that has ended.
+fn list_offered_files(node: &TestNode) -> String {
+    node.share_file("marker.mp3", b"marker");
+    node.expect_success(&["share", "files"])
+}
+
+fn create_link(name: &str, content: &[u8]) -> String {
+    format!("vesna:{}?name={name}", blake3::hash(content))
+}
+
+#[test]
+fn edit_that_keeps_a_backup_is_neither_offered_nor_deleted() {
+    let [mut node, source] = start_line();
+    source.share_file("talk.mp3", b"talk");
+    node.share_file("own.mp3", b"own");
+    node.expect_success(&["get", &create_link("talk.mp3", b"talk"), "-o", "radio/"]);
+    node.stop_process();
+    move_file(&node, "radio/talk.mp3", "radio/talk.mp3.bak");
+    node.write_file("radio/talk.mp3", b"talk with a tag");
+    node.run(&[]);
+    assert!(!list_offered_files(&node).contains("talk"));
+    assert_eq!(list_downloads(&node)[0]["presence"], "altered");
+    node.write_file("radio/copy.mp3", b"talk with a tag");
+    assert!(!list_offered_files(&node).contains("copy"));
+
+    let (status, stderr) = run_command(&node, WIPE);
+    assert!(status == Some(1) && stderr.contains("talk.mp3"), "{stderr}");
+    assert!(node.resolve_path("radio/talk.mp3").exists());
+    assert!(!node.resolve_path("radio/talk.mp3.bak").exists());
+}
+
+#[test]
+fn deleting_the_entry_of_a_found_file_starts_no_offer() {
+    let node = TestNode::start();
+    node.write_file("radio/talk.mp3", b"talk");
+    node.expect_success(&["get", &create_link("talk.mp3", b"talk"), "-o", "radio/"]);
+    assert!(!list_offered_files(&node).contains("talk"));
+    node.expect_success(&["download", "delete", "1"]);
+    assert!(!list_offered_files(&node).contains("talk"));
+    node.expect_success(&["share", "add", "radio/talk.mp3"]);
+    assert!(list_offered_files(&node).contains("talk"));
+}
+
+#[cfg(unix)]
+#[test]
+fn own_file_that_two_requests_spell_differently_is_never_deleted() {
+    for directories in [["radio", "link"], ["link", "radio"]] {
+        for deleted_ids in [&[][..], &["1"], &["2"], &["1", "2"], &["2", "1"]] {
+            let mut node = TestNode::start();
+            let hash = node.share_file("own.mp3", b"original");
+            std::os::unix::fs::symlink(node.resolve_path("radio"), node.resolve_path("link"))
+                .unwrap();
+            for directory in directories {
+                node.expect_success(&["get", &hash, "-o", directory]);
+            }
+            for id in deleted_ids {
+                run_command(&node, &["download", "delete", id, "--force"]);
+            }
+            node.stop_process();
+            run_command(&node, WIPE);
+            assert!(
+                node.resolve_path("radio/own.mp3").exists(),
+                "{directories:?}, {deleted_ids:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn own_file_that_has_returned_is_never_deleted() {
+    for is_restarted in [true, false] {
+        let mut node = TestNode::start();
+        node.write_file("data/downloads/own.mp3", b"original");
+        let link = create_link("own.mp3", b"original");
+        node.expect_success(&["get", &link]);
+        move_file(&node, "data/downloads/own.mp3", "moved.mp3");
+        wait_until(|| list_downloads(&node)[0]["presence"] == "gone");
+        connect_client(&node).post::<Value>("downloads", &json!({ "hash": link })).unwrap();
+        node.stop_process();
+        move_file(&node, "moved.mp3", "data/downloads/own.mp3");
+        if is_restarted {
+            node.run(&[]);
+            wait_until(|| list_downloads(&node)[0]["state"] == "completed");
+            node.expect_success(&["download", "delete", "1"]);
+        } else {
+            run_command(&node, WIPE);
+        }
+        assert_eq!(
+            read_directory(node.resolve_path("data/downloads")),
+            to_map(&[("own.mp3", "original")])
+        );
+    }
+}
+
+#[test]
+fn original_that_has_replaced_its_duplicate_is_named_and_kept() {
+    for (is_duplicate_deleted, is_stopped) in
+        [(false, false), (false, true), (true, false), (true, true)]
+    {
+        let mut node = TestNode::start();
+        node.expect_success(&["get", &node.share_file("own.mp3", b"original"), "-o", "usb/"]);
+        if is_duplicate_deleted {
+            fs::remove_file(node.resolve_path("usb/own.mp3")).unwrap();
+            wait_until(|| list_downloads(&node)[0]["presence"] == "gone");
+        }
+        if is_stopped {
+            node.stop_process();
+        }
+        move_file(&node, "radio/own.mp3", "usb/own.mp3");
+        if !is_stopped {
+            node.expect_failure(&["download", "delete", "1"], "may be your own");
+        }
+        let (status, stderr) = run_command(&node, WIPE);
+        assert_eq!(read_directory(node.resolve_path("usb")), to_map(&[("own.mp3", "original")]));
+        assert!(status == Some(1) && stderr.contains("own.mp3"), "{stderr}");
+    }
+}
+
+#[test]
+fn restored_download_that_is_requested_again_stays_a_download() {
+    for name in ["talk.mp3", "renamed.mp3"] {
+        let [mut node, source] = start_line();
+        source.share_file("talk.mp3", b"talk");
+        node.expect_success(&["get", &create_link("talk.mp3", b"talk"), "-o", "usb/"]);
+        move_file(&node, "usb/talk.mp3", "trash.mp3");
+        wait_until(|| list_downloads(&node)[0]["presence"] == "gone");
+        node.stop_process();
+        node.run(&[]);
+        move_file(&node, "trash.mp3", &format!("usb/{name}"));
+        node.expect_success(&["get", &create_link(name, b"talk"), "-o", "usb/"]);
+        node.expect_success(WIPE);
+        assert_eq!(read_directory(node.resolve_path("usb")), to_map(&[]));
+    }
+}
