@@ -265,3 +265,32 @@ impl Tombstones {
             .collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn version_1_tombstone_identifies_only_downloaded_content() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("a.mp3");
+        std::fs::write(&path, b"talk").unwrap();
+        for downloaded in [b"talk", b"edit"] {
+            let mut restrictions = Restrictions::default();
+            let id = restrictions.create_decision(Verdict::Downloaded);
+            restrictions.mark_content(id, ContentHash::from_content(downloaded), 4);
+            let identity =
+                restrictions.compute_fingerprint(Subject::Identity(Stamp::read(&path).unwrap()));
+            let tombstone = Tombstone {
+                output_directory: directory.path().as_os_str().into(),
+                directory_count: 0,
+                evidence: Evidence::Identity(identity),
+                size: 4,
+                created_at_unix_s: 0,
+            };
+            restrictions.tombstones.insert(identity, tombstone);
+            let (_, recorded) = &restrictions.copy_tombstones().find_files()[&path];
+            assert_eq!(recorded.content.is_some(), downloaded == b"talk");
+        }
+    }
+}

@@ -1,0 +1,26 @@
+# An episode kept the signed name of another
+
+## Found by
+
+An independent test of the fixes of downloads.
+
+## Symptom
+
+After `mv 02.mp3 01.mp3` or a swap, `get` exited with 0 with the wrong content under a signed name.
+
+## Cause
+
+A member followed its file, and counted as completed at any path.
+
+## Fix
+
+A request or a new edition moves each member back whose path the collection lists with another hash. Moving at once was rejected: it would
+interfere with a rename in progress. A file that is no member, under the name of an absent episode, is still not noticed.
+
+## Cost
+
+None.
+
+## Test
+
+`edition_files::episode_that_was_renamed_to_another_signed_name_is_moved_back`. Before, the names stayed wrong.
