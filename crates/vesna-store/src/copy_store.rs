@@ -51,12 +51,15 @@ pub struct CopyDescription {
     /// Among the deposits that offer one content, the description with the lowest rank is used.
     #[serde(default)]
     pub rank: u32,
+    /// Whether this partial copy has the intact chunks of a complete one, and may be the only copy.
+    #[serde(default)]
+    pub is_damaged: bool,
 }
 
 impl CopyDescription {
     /// Returns the description of `file` in `state`, with an `owner_data` and a `rank` of 0.
     pub fn new(file: FileInfo, state: CopyState) -> Self {
-        Self { file, state, owner_data: 0, rank: 0 }
+        Self { file, state, owner_data: 0, rank: 0, is_damaged: false }
     }
 
     fn new_partial(hash: ContentHash, size: u64) -> Self {
@@ -103,8 +106,8 @@ impl CopyStore {
 
     /// Creates the directory, or reads its copies until `is_stopping`. Call it before any write.
     ///
-    /// It deletes the copies that are damaged. It skips those that cannot be read for now, that are
-    /// under another key, or that a newer version wrote.
+    /// A truncated copy becomes a partial one. It skips the copies that cannot be read for now, that
+    /// are under another key, or that a newer version wrote.
     pub fn load(&self, is_stopping: &AtomicBool) -> io::Result<()> {
         platform::create_durable_directory(self.path())?;
         // `load_new_files` tries the unreadable files again.
@@ -140,8 +143,10 @@ impl CopyStore {
                     self.foreign_ids.lock().insert(id);
                     true
                 }
-                Ok(Some(CopyDescription { file, state: CopyState::Partial, .. })) => {
-                    partials.push((id, file));
+                Ok(Some(CopyDescription {
+                    file, state: CopyState::Partial, is_damaged, ..
+                })) => {
+                    partials.push((id, file, is_damaged));
                     true
                 }
                 Ok(Some(CopyDescription { file, .. })) if self.has_whole_file(&file.hash) => {
@@ -153,7 +158,9 @@ impl CopyStore {
                     self.insert_complete(id, description);
                     true
                 }
-                Err(error) if is_damage(&error) => false,
+                // The file ends before its first chunk.
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => false,
+                Err(error) if error.kind() == io::ErrorKind::NotFound => true,
                 Err(error) => {
                     result = Err(error);
                     true
@@ -164,12 +171,15 @@ impl CopyStore {
             }
         }
         // These are read in full, so the complete copies do not wait for them.
-        for (id, FileInfo { hash, size, .. }) in partials {
-            if self.get_description(&hash).is_some() {
+        for (id, FileInfo { hash, size, .. }, is_damaged) in partials {
+            if self.has_whole_file(&hash) || (!is_damaged && self.get_description(&hash).is_some())
+            {
                 self.pending_deletions.lock().insert(id, hash);
             } else if let Ok(file) = CopyFile::open(&self.directory, id, size) {
                 let resume = Resume { size, verified: file.find_chunks(is_stopping) };
-                self.index.lock().insert_partial(hash, PartialCopy { id: Some(id), resume });
+                self.remove_from_index(&hash);
+                let partial = PartialCopy { id: Some(id), resume, is_damaged };
+                self.index.lock().insert_partial(hash, partial);
             }
         }
         let _ = self.unlink_pending(|_, _| true);
@@ -201,7 +211,7 @@ impl CopyStore {
         self.index.lock().list_descriptions()
     }
 
-    /// Returns the hashes of the partial copies.
+    /// Returns the hashes of the partial copies that were never complete.
     pub fn list_partial_hashes(&self) -> Vec<ContentHash> {
         self.index.lock().list_partial_hashes()
     }
@@ -223,7 +233,7 @@ impl CopyStore {
             partial => partial.and_then(|partial| partial.id),
         };
         let resume = Resume { size, verified: ChunkSet::new(tree::count_chunks(size)) };
-        index.insert_partial(hash, PartialCopy { id, resume: resume.clone() });
+        index.insert_partial(hash, PartialCopy { id, resume: resume.clone(), is_damaged: false });
         Some(resume)
     }
 
@@ -269,7 +279,7 @@ impl CopyStore {
     /// Completes partial copies that have all of their chunks, and replaces the descriptions of
     /// complete ones. Returns when that would survive a power loss.
     ///
-    /// A copy whose file is gone or truncated is deleted, and fails the call after the others.
+    /// A copy whose file is gone or truncated is no longer complete, and fails the call after the others.
     /// A copy that is to be hidden is no longer offered even if its write fails.
     pub fn commit_copies(&self, descriptions: &[CopyDescription]) -> io::Result<()> {
         let mut result = Ok(());
@@ -283,7 +293,7 @@ impl CopyStore {
             // A cached handle would still accept writes to a file that has been unlinked.
             match self.open_whole_file(id, file.size) {
                 Err(error) if is_damage(&error) => {
-                    self.delete_damaged_copy(&file.hash);
+                    self.salvage_copy(&file.hash, id);
                     result = Err(error);
                 }
                 copy => {
@@ -347,7 +357,7 @@ impl CopyStore {
         self.index.lock().get_complete(locator)?.get_offered_file().cloned()
     }
 
-    /// Appends the encoded chunk `index` of the offered copy of `hash`. Deletes a damaged copy.
+    /// Appends the encoded chunk `index` of the offered copy of `hash`. Salvages a damaged copy.
     pub fn read_chunk(
         &self,
         hash: &ContentHash,
@@ -360,7 +370,7 @@ impl CopyStore {
         self.read_copy(hash, |file| file.read_chunk(index, output))
     }
 
-    /// Returns the content of the complete copy of `hash`, offered or not. Deletes a damaged copy.
+    /// Returns the content of the complete copy of `hash`, offered or not. Salvages a damaged copy.
     pub fn read_content(&self, hash: &ContentHash) -> Result<Vec<u8>, ReadError> {
         self.read_copy(hash, CopyFile::read_content)
     }
@@ -393,20 +403,48 @@ impl CopyStore {
         hash: &ContentHash,
         read: impl FnOnce(&CopyFile) -> io::Result<T>,
     ) -> Result<T, ReadError> {
-        self.open_copy(hash).and_then(|file| read(&file)).map_err(|error| {
+        let (id, size) =
+            self.index.lock().find_complete_file(hash).ok_or(ReadError::Unavailable)?;
+        self.open_file(hash, id, size).and_then(|file| read(&file)).map_err(|error| {
             if !is_damage(&error) {
                 return ReadError::Unavailable;
             }
-            self.delete_damaged_copy(hash);
+            self.salvage_copy(hash, id);
             ReadError::Corrupt
         })
     }
 
-    fn delete_damaged_copy(&self, hash: &ContentHash) {
-        let id = self.remove_from_index(hash);
+    /// Turns the copy of `hash` in the file `id`, a read of which has failed, into a partial copy
+    /// with its intact chunks, or removes it from the index if the file is gone. It unlinks nothing.
+    fn salvage_copy(&self, hash: &ContentHash, id: CopyId) {
+        let Some(description) = self.get_description(hash) else { return };
+        let size = description.file.size;
+        let file = match CopyFile::open(&self.directory, id, size) {
+            Err(error) if !is_damage(&error) => return,
+            file => file.ok(),
+        };
+        let verified = file.as_ref().map(|file| file.find_chunks(&AtomicBool::new(false)));
+        self.open_files.lock().remove(hash);
+        let mut index = self.index.lock();
+        // The fault was transient, or another thread has changed the copy.
+        if verified.as_ref().is_some_and(|chunks| chunks.count_absent() == 0)
+            || index.find_fully_written(hash, size) != Some(id)
+        {
+            return;
+        }
+        let is_damaged = description.state != CopyState::Partial || description.is_damaged;
+        index.remove(hash);
+        if let Some(verified) = verified {
+            let resume = Resume { size, verified };
+            index.insert_partial(*hash, PartialCopy { id: Some(id), resume, is_damaged });
+        }
+        drop(index);
+        // Every load detects a truncation. After a failed write, the next start verifies the copy.
+        if let Some(file) = file.filter(|file| file.check_len().is_ok()) {
+            let state = CopyState::Partial;
+            let _ = file.replace_description(&CopyDescription { state, is_damaged, ..description });
+        }
         self.external_change_count.fetch_add(1, Ordering::Relaxed);
-        // A failed unlink stays in `pending_deletions`.
-        let _ = self.unlink_pending(|other_id, _| Some(other_id) == id);
     }
 
     /// Stops offering the copy of `hash`, and moves its file to `pending_deletions`.

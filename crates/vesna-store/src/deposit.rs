@@ -176,6 +176,7 @@ impl CustodianStorage for DepositStore {
             state,
             owner_data: stored.serial,
             rank: self.sources.deposits.compute_rank(id, &stored.file.hash),
+            is_damaged: false,
         });
         self.find_store(id)?.commit_copies(&Vec::from_iter(descriptions))
     }

@@ -393,10 +393,11 @@ impl MirrorStorage for Mirror {
 
     fn list_copies(&self) -> Vec<StoredCopy> {
         (self.shared.get_copies().into_iter().flat_map(|copies| copies.list_copies()))
-            .map(|CopyDescription { file, state, owner_data, .. }| StoredCopy {
+            .map(|CopyDescription { file, state, owner_data, is_damaged, .. }| StoredCopy {
                 file,
                 state,
                 generation: owner_data,
+                is_damaged,
             })
             .collect()
     }

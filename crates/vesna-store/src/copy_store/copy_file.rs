@@ -86,7 +86,8 @@ impl CopyFile {
     }
 
     /// Returns the description of a copy that an earlier run wrote, and migrates one of version 1.
-    /// Returns `None` for a copy under another key or of a newer version.
+    /// Returns `None` for a copy under another key or of a newer version. That of a truncated copy is
+    /// partial and damaged.
     pub(super) fn load_description(
         directory: &Arc<CopyDirectory>,
         id: CopyId,
@@ -94,9 +95,10 @@ impl CopyFile {
         let (mut copy, mut header) = (Self::open(directory, id, 0)?, [0; HEADER_LEN]);
         copy.file.read_exact_at(0, &mut header)?;
         let version = match Format::COPY.split_header(&header, &directory.path) {
-            Ok((version, _)) => version,
+            Ok((version, _)) => Some(version),
             Err(Error::UnsupportedVersion { .. }) => return Ok(None),
-            Err(_) => return Err(io::ErrorKind::InvalidData.into()),
+            // The description is authenticated, and so shows whether this is a copy.
+            Err(_) => None,
         };
         let mut description = copy.read_description(HEADER_LEN as u64)?;
         if description.is_none() {
@@ -104,12 +106,13 @@ impl CopyFile {
             description =
                 copy.read_description(len.saturating_sub(SEALED_DESCRIPTION_LEN as u64))?;
         }
-        let Some(description) = description else { return Ok(None) };
+        let Some(mut description) = description else { return Ok(None) };
         copy.size = description.file.size;
-        if description.state != CopyState::Partial {
-            copy.check_len()?;
-        }
-        if version == 1 {
+        if description.state != CopyState::Partial
+            && copy.file.metadata()?.len() < copy.get_chunks_end()
+        {
+            (description.state, description.is_damaged) = (CopyState::Partial, true);
+        } else if version == Some(1) {
             // The copy is readable without it, as on a full disk, and the next start tries again.
             let _ = copy.migrate_from_version_1();
         }
@@ -202,7 +205,7 @@ impl CopyFile {
         let mut sealed = [0; SEALED_DESCRIPTION_LEN];
         self.file.read_exact_at(offset, &mut sealed)?;
         let json = self.directory.cipher.open(&self.id.build_label("description"), &sealed);
-        Ok(json.map(|json| serde_json::from_slice(&json)).transpose()?)
+        Ok(json.and_then(|json| serde_json::from_slice(&json).ok()))
     }
 
     fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -24,6 +24,15 @@ pub(super) struct PartialCopy {
     /// `None` until the first chunk creates the file.
     pub(super) id: Option<CopyId>,
     pub(super) resume: Resume,
+    /// See [`CopyDescription::is_damaged`].
+    pub(super) is_damaged: bool,
+}
+
+impl PartialCopy {
+    fn to_description(&self, hash: ContentHash) -> CopyDescription {
+        let description = CopyDescription::new_partial(hash, self.resume.size);
+        CopyDescription { is_damaged: self.is_damaged, ..description }
+    }
 }
 
 #[derive(Default)]
@@ -114,7 +123,7 @@ impl Index {
     }
 
     pub(super) fn list_partial_hashes(&self) -> Vec<ContentHash> {
-        self.partials.keys().copied().collect()
+        self.partials.iter().filter(|(_, copy)| !copy.is_damaged).map(|(hash, _)| *hash).collect()
     }
 
     pub(super) fn get_partial(&mut self, hash: &ContentHash) -> Option<&mut PartialCopy> {
@@ -127,7 +136,7 @@ impl Index {
 
     /// Returns the name of the copy of `hash`, if it has `size` bytes and every chunk.
     pub(super) fn find_fully_written(&self, hash: &ContentHash, size: u64) -> Option<CopyId> {
-        if let Some(PartialCopy { id, resume }) = self.partials.get(hash) {
+        if let Some(PartialCopy { id, resume, .. }) = self.partials.get(hash) {
             return id.filter(|_| resume.size == size && resume.verified.count_absent() == 0);
         }
         let copy = self.get_complete(&hash.to_locator())?;
@@ -136,14 +145,13 @@ impl Index {
 
     pub(super) fn get_description(&self, hash: &ContentHash) -> Option<CopyDescription> {
         match self.partials.get(hash) {
-            Some(partial) => Some(CopyDescription::new_partial(*hash, partial.resume.size)),
+            Some(partial) => Some(partial.to_description(*hash)),
             None => Some(self.get_complete(&hash.to_locator())?.description.clone()),
         }
     }
 
     pub(super) fn list_descriptions(&self) -> Vec<CopyDescription> {
-        let partials = (self.partials.iter())
-            .map(|(hash, partial)| CopyDescription::new_partial(*hash, partial.resume.size));
+        let partials = self.partials.iter().map(|(hash, partial)| partial.to_description(*hash));
         self.copies.iter().flatten().map(|copy| copy.description.clone()).chain(partials).collect()
     }
 

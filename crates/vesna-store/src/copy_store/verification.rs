@@ -29,7 +29,7 @@ pub(super) struct Verification {
 }
 
 impl CopyStore {
-    /// Verifies a bounded part of the complete copies, and deletes the damaged ones among them.
+    /// Verifies a bounded part of the complete copies, and salvages the damaged ones among them.
     /// Call it every few seconds, on the thread that writes.
     pub fn verify_next_copies(&self) {
         let verification = &mut *self.verification.lock();
@@ -80,7 +80,7 @@ impl CopyStore {
             indexes.clone().try_for_each(|index| file.read_chunk(index, &mut Vec::new()))
         });
         if result.as_ref().is_err_and(is_damage) {
-            self.delete_damaged_copy(hash);
+            self.salvage_copy(hash, id);
         }
         result.map_or(0, |()| indexes.len() as u32)
     }

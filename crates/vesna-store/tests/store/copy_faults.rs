@@ -3,9 +3,9 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use vesna_proto::CHUNK_LEN;
 use vesna_proto::mirror::CopyState;
-use vesna_store::CopyDescription;
+use vesna_proto::{CHUNK_LEN, ContentHash};
+use vesna_store::{CopyDescription, CopyStore};
 
 use crate::copy_store::{KEY, add_copy, load_store, search_names};
 use crate::fixture::{damage_file, list_files};
@@ -130,5 +130,47 @@ fn copy_under_another_key_is_kept() {
     let directory = tempfile::tempdir().unwrap();
     add_copy(&load_store(directory.path(), &KEY), "only.mp3", 100);
     assert!(search_names(&load_store(directory.path(), &[8; 32]), "mp3").is_empty());
+    assert_eq!(search_names(&load_store(directory.path(), &KEY), "mp3"), ["only.mp3"]);
+}
+
+#[test]
+fn damaged_copy_keeps_its_intact_chunks_until_it_is_repaired_or_deleted() {
+    let faults: [fn(&Path); 2] = [
+        |path| damage_file(path, |bytes| bytes[9 * CHUNK_LEN] ^= 1),
+        |path| damage_file(path, |bytes| bytes.truncate(10 * CHUNK_LEN)),
+    ];
+    let detections: [fn(&CopyStore, &ContentHash); 2] =
+        [|store, _| store.verify_next_copies(), |store, hash| _ = store.read_content(hash)];
+    for (apply_fault, detect_fault) in faults.into_iter().flat_map(|a| detections.map(|b| (a, b))) {
+        let directory = tempfile::tempdir().unwrap();
+        let store = load_store(directory.path(), &KEY);
+        let recording = add_copy(&store, "only.mp3", 10 * CHUNK_LEN);
+        let (hash, path) = (recording.info.hash, find_largest_file(directory.path()));
+        apply_fault(&path);
+        detect_fault(&store, &hash);
+        for store in [store, load_store(directory.path(), &KEY)] {
+            assert_eq!(store.count_partial_chunks(&hash), 9);
+            assert!(search_names(&store, "mp3").is_empty());
+            // A custodian deletes these when it starts another file.
+            assert_eq!(store.list_partial_hashes(), []);
+        }
+        let store = load_store(directory.path(), &KEY);
+        add_copy(&store, "only.mp3", 10 * CHUNK_LEN);
+        assert!(
+            load_store(directory.path(), &KEY).read_content(&hash).unwrap() == recording.content
+        );
+        assert_eq!(list_files(directory.path()), std::slice::from_ref(&path));
+        apply_fault(&path);
+        detect_fault(&store, &hash);
+        store.delete_copies(&[hash]).unwrap();
+        assert!(!path.exists());
+    }
+}
+
+#[test]
+fn copy_with_a_damaged_header_is_served() {
+    let directory = tempfile::tempdir().unwrap();
+    add_copy(&load_store(directory.path(), &KEY), "only.mp3", 100);
+    damage_file(&find_largest_file(directory.path()), |bytes| bytes[0] ^= 1);
     assert_eq!(search_names(&load_store(directory.path(), &KEY), "mp3"), ["only.mp3"]);
 }

@@ -131,7 +131,7 @@ fn new_description_survives_a_restart_and_a_torn_write() {
 }
 
 #[test]
-fn damaged_copy_is_deleted_and_one_of_a_newer_version_is_kept() {
+fn damaged_copy_and_one_of_a_newer_version_are_kept_and_not_offered() {
     let directory = tempfile::tempdir().unwrap();
     let store = load_store(directory.path(), &KEY);
     let recording = add_copy(&store, "damaged.mp3", LARGE_SIZE);
@@ -145,7 +145,7 @@ fn damaged_copy_is_deleted_and_one_of_a_newer_version_is_kept() {
     let store = load_store(directory.path(), &KEY);
     assert_eq!(serve_copy(&store, &recording), Err(ReadError::Corrupt));
     assert!(search_names(&store, "mp3").is_empty());
-    assert_eq!(list_files(directory.path()).len(), 1);
+    assert_eq!(list_files(directory.path()).len(), 2);
 }
 
 #[test]

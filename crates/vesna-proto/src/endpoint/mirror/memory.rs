@@ -93,7 +93,18 @@ impl MemoryMirror {
         let generation = complete.map_or(self.generation, |copy| copy.generation);
         self.delete_copy(&file.hash);
         self.used_bytes += state.compute_footprint(file.size);
-        self.copies.insert(file.hash, StoredCopy { file, state, generation });
+        self.copies.insert(file.hash, StoredCopy { file, state, generation, is_damaged: false });
+    }
+
+    /// Leaves the copy of `hash` with its first chunk alone.
+    #[cfg(test)]
+    pub(super) fn damage_copy(&mut self, hash: ContentHash) {
+        let size = self.copies[&hash].file.size;
+        self.delete_copy(&hash);
+        self.start_copy(hash, size);
+        self.write_next_chunks(&hash, 1);
+        self.copies.get_mut(&hash).unwrap().is_damaged = true;
+        self.external_change_count += 1;
     }
 }
 

@@ -226,6 +226,7 @@ impl Policy {
             return None;
         }
         let mut copies = list_files(storage);
+        copies.extend(storage.list_copies().into_iter().filter(|copy| copy.is_damaged));
         copies.retain(|copy| !self.listing.contains(copy));
         copies.iter().for_each(|copy| storage.delete_copy(&copy.file.hash));
         self.queue.retry_all();
@@ -321,8 +322,9 @@ impl Policy {
             .chain(listing.metadata.values().map(|(file, kind)| (file, *kind)));
         // A partial copy has reserved the space for the size with which it was started.
         let resized = listed.clone().filter(|(file, _)| {
-            let is_resized =
-                |copy: &StoredCopy| copy.state == CopyState::Partial && copy.file.size != file.size;
+            let is_resized = |copy: &StoredCopy| {
+                copy.state == CopyState::Partial && !copy.is_damaged && copy.file.size != file.size
+            };
             copies.get(&file.hash).is_some_and(is_resized)
         });
         let mut deleted: Vec<_> = resized.map(|(file, _)| file.hash).collect();
@@ -347,7 +349,10 @@ impl Policy {
         }
         let deferred = listing.select_deferred(&copies, space);
         let missing = listed.filter(|(file, _)| {
-            copies.get(&file.hash).is_none_or(|copy| copy.state == CopyState::Partial)
+            // A copy of another size would discard the chunks of a damaged one.
+            copies
+                .get(&file.hash)
+                .is_none_or(|copy| copy.state == CopyState::Partial && copy.file.size == file.size)
                 && !state.is_purged(&file.hash)
                 && !deferred.contains(&file.hash)
         });

@@ -140,7 +140,12 @@ impl RemovalState {
         });
         for (hash, copy) in unlisted {
             let since = previous.get(hash).copied().unwrap_or(uptime);
-            if copy.state == CopyState::Partial || uptime >= since + GRACE_PERIOD {
+            if copy.is_damaged && !listing.withdrawals.contains(&hash.into()) {
+                continue;
+            }
+            if (copy.state == CopyState::Partial && !copy.is_damaged)
+                || uptime >= since + GRACE_PERIOD
+            {
                 storage.delete_copy(hash);
                 continue;
             }
@@ -183,6 +188,7 @@ pub(super) fn select_evicted(
         let rank = listing.files.get(hash).map(|listed| listed.rank);
         (
             copy.state != CopyState::Partial,
+            copy.is_damaged,
             listing.contains(copy),
             Reverse(rank),
             !copy.file.name.is_empty(),
@@ -196,7 +202,9 @@ pub(super) fn select_evicted(
         let limit_bytes = match copy.state {
             // It may be the last copy of its file, and no catalog would bring it back.
             CopyState::Legacy => space.quota_bytes,
-            _ if copy.is_signed_file() || listing.contains(copy) => space.capacity_bytes,
+            _ if copy.is_signed_file() || copy.is_damaged || listing.contains(copy) => {
+                space.capacity_bytes
+            }
             _ => space.capacity_bytes - space.capacity_bytes / RESERVE_DIVISOR / 2,
         };
         let is_evicted = used_bytes > limit_bytes;

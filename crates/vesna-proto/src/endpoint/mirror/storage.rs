@@ -89,6 +89,8 @@ pub struct StoredCopy {
     pub state: CopyState,
     /// Greater for a copy that was completed under a later edition. It never changes afterward.
     pub generation: u64,
+    /// Whether this partial copy has the intact chunks of a complete one, and may be the only copy.
+    pub is_damaged: bool,
 }
 
 impl StoredCopy {

@@ -81,10 +81,25 @@ fn replaced_edition_is_no_copy_while_its_rename_is_being_written() {
 fn damaged_copy_is_missing_at_once_and_is_fetched_again() {
     let mut testbed = Testbed::with_copies(3);
     testbed.storage.delete_copy(&describe_file(0).hash);
-    testbed.storage.external_change_count += 1;
+    testbed.storage.damage_copy(describe_file(1).hash);
     assert!(!testbed.get_progress().is_idle);
     testbed.run_for(MINUTE);
     assert_eq!(testbed.count_offered(0..3), 3);
+}
+
+#[test]
+fn damaged_copy_without_a_source_is_deleted_only_after_a_withdrawal() {
+    let mut testbed = Testbed::with_copies(3);
+    testbed.storage.insert_copy(describe_file(3), CopyState::Legacy);
+    let hashes = [0, 1, 2, 3].map(|number| describe_file(number).hash);
+    testbed.unavailable.extend(hashes);
+    hashes.into_iter().for_each(|hash| testbed.storage.damage_copy(hash));
+    testbed.remove_files(0..1, true);
+    testbed.remove_files(1..2, false);
+    for (duration, expected_counts) in [(DAY, [1; 4]), (2 * GRACE_PERIOD, [0, 1, 1, 1])] {
+        testbed.run_for(duration);
+        assert_eq!(hashes.map(|hash| testbed.storage.count_partial_chunks(&hash)), expected_counts);
+    }
 }
 
 #[test]
