@@ -48,7 +48,7 @@ impl Document {
 type Waiter = Box<dyn FnOnce(Result<(), Error>) + Send>;
 
 pub(crate) struct Documents {
-    directory: DataDirectory,
+    pub(crate) directory: DataDirectory,
     jobs: JobQueue,
     /// Each write that has ended, and whether it failed.
     ended_writes: Arc<EventQueue<(Document, bool)>>,

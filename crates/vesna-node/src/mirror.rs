@@ -65,9 +65,10 @@ pub struct FollowedCatalog {
 pub(crate) struct Subscription {
     resolution: Resolution,
     updated_at_unix_s: u64,
-    /// Whether the user chose it while the mirror was off, and has set no quota since.
+    /// Whether the user chose it while the mirror was off, and has set no quota since. `None` in
+    /// a document of release fb2d487, until the first quota is applied.
     #[serde(default)]
-    is_awaiting_quota: bool,
+    is_awaiting_quota: Option<bool>,
 }
 
 pub(crate) struct Mirror {
@@ -111,17 +112,17 @@ impl Mirror {
 
     /// Sets the quota. Turning the mirror off, also between two runs, erases the choice of a catalog too.
     pub(crate) fn set_quota(&mut self, context: &mut Context, quota_bytes: u64) {
-        match &mut self.subscription {
-            Some(Subscription { is_awaiting_quota: false, .. }) if quota_bytes == 0 => {
+        if let Some(Subscription { is_awaiting_quota, .. }) = &mut self.subscription {
+            let was_off = is_awaiting_quota
+                .unwrap_or_else(|| !vesna_store::has_mirror(context.documents.directory.path()));
+            let is_off = quota_bytes == 0;
+            if is_off && !was_off {
                 self.subscription = None;
                 self.apply_subscription(context);
                 context.save_later(Document::Mirror);
-            }
-            Some(subscription) if subscription.is_awaiting_quota && quota_bytes > 0 => {
-                subscription.is_awaiting_quota = false;
+            } else if is_awaiting_quota.replace(is_off) != Some(is_off) {
                 context.save_later(Document::Mirror);
             }
-            _ => {}
         }
         context.protocol.storage_mut().set_mirror_quota(quota_bytes);
     }
@@ -136,7 +137,7 @@ impl Mirror {
             self.subscription = Some(Subscription {
                 resolution,
                 updated_at_unix_s: get_unix_time(),
-                is_awaiting_quota: context.protocol.storage().mirror_quota() == 0,
+                is_awaiting_quota: Some(context.protocol.storage().mirror_quota() == 0),
             });
             self.changed_at = context.time;
             self.apply_subscription(context);

@@ -66,7 +66,7 @@ pub enum CatalogError {
     #[error("the file {hash} has no name, or an impossible size")]
     CatalogInvalidFile { hash: ContentHash },
     #[error(
-        "the catalog would take {total_size} bytes on a mirror, and its planned size is {planned_bytes}; check the claimed sizes, or raise it with `vesna catalog create TITLE --planned-gb GB`"
+        "the catalog would list {total_size} bytes, and its planned size is {planned_bytes}; check the claimed sizes, or raise it with `vesna catalog create TITLE --planned-gb GB`"
     )]
     CatalogOverPlannedSize { total_size: u64, planned_bytes: u64 },
     #[error("the catalog does not list the file {hash}")]
@@ -171,16 +171,7 @@ impl Catalogs {
         let catalog = decode_catalog(edition.body())?;
         let mut session = EditingSession::resume(cached_session.take(), &catalog, shards)?;
         let (added_count, removed) = session.apply_change(shards, change)?;
-        let new_shards = session.editor.finish();
-        // Sizes are claims, and a mirror of the planned size must be able to store every file.
-        let (total_size, planned_bytes) =
-            (session.editor.catalog().compute_required_bytes(), catalog.planned_bytes);
-        if session.editor.totals().total_size > edition.announcement.totals.total_size
-            && total_size > planned_bytes
-        {
-            return Err(CatalogError::CatalogOverPlannedSize { total_size, planned_bytes }.into());
-        }
-        self.store_shards(shards, &new_shards)?;
+        self.store_shards(shards, &session.editor.finish())?;
         self.document.update(|document| {
             document.removed.retain(|file| !session.editor.is_listed(&file.hash));
             document.removed.extend(removed.iter().cloned());

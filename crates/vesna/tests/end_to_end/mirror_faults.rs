@@ -12,6 +12,8 @@ use crate::deposits::{get_status, search_names, start_deposit, wait_for_deposit}
 use crate::editions::{export_key, import_key};
 use crate::harness::{TestNode, generate_content, start_line, wait_until};
 use crate::mirror::get_mirror_status;
+use crate::upgrade::PASSPHRASE_OPTIONS;
+use crate::upgrade_fb2d487::Fixture;
 
 /// Lets `mirror` copy one file of `maintainer` for each of `names`. Returns the catalog's link.
 fn mirror_files(maintainer: &TestNode, mirror: &TestNode, names: &[&str]) -> String {
@@ -237,18 +239,48 @@ fn known_issue_outdated_maintainer_signs_while_the_newer_edition_is_offline() {
 }
 
 #[test]
-fn mirror_of_the_planned_size_stores_the_fullest_catalog_that_is_accepted() {
-    let [maintainer, mirror] = &start_line();
-    let link = maintainer.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.02"]);
-    let hashes = [0, 1, 2].map(|number| {
-        maintainer.share_file(&format!("{number}.mp3"), &generate_content(6_150_000 + number))
-    });
-    let last_hash = maintainer.share_file("last.mp3", &generate_content(1_000_000));
-    maintainer.expect_success(&["catalog", "add", &hashes[0], &hashes[1], &hashes[2]]);
-    maintainer.expect_failure(&["catalog", "add", &last_hash], "--planned-gb");
-    mirror.expect_success(&["mirror", "quota", "0.02"]);
+fn mirror_of_the_planned_size_offers_every_copy_after_the_catalog_has_outgrown_it() {
+    let [mut maintainer, mirror, listener] = start_line();
+    let link = maintainer.expect_success(&["catalog", "create", "Архив", "--planned-gb", "0.05"]);
+    // These are 90% of the planned size, and then 97.5%.
+    let names = Vec::from_iter((0..39).map(|number| format!("Эфир {number:02}.mp3")));
+    let hashes = Vec::from_iter(
+        (names.iter().zip(1_250_000..))
+            .map(|(name, len)| maintainer.share_file(name, &generate_content(len))),
+    );
+    let hashes = Vec::from_iter(hashes.iter().map(String::as_str));
+    maintainer.expect_success(&[&["catalog", "add"], &hashes[..36]].concat());
+    mirror.expect_success(&["mirror", "quota", "0.05"]);
     mirror.expect_success(&["mirror", "follow", link.trim()]);
-    wait_for_mirror(mirror, "copy_count", 3);
+    wait_for_mirror(&mirror, "copy_count", 36);
+
+    maintainer.expect_success(&[&["catalog", "add"], &hashes[36..]].concat());
+    mirror.expect_success(&["mirror", "follow", link.trim()]);
+    wait_until(|| {
+        let status = get_mirror_status(&mirror);
+        status["catalog"]["file_count"] == 39 && status["is_idle"] == true
+    });
+    assert_eq!(get_mirror_status(&mirror)["unlisted_count"], 0);
+    remove_node(&mut maintainer, &mirror);
+    assert_eq!(search_names(&listener).get(..36), Some(&names[..36]));
+}
+
+#[test]
+fn upgrade_keeps_a_link_only_if_it_was_chosen_while_the_mirror_was_off() {
+    for was_mirror_on in [false, true] {
+        let mut fixture = Fixture::extract();
+        let mirror = &mut fixture.custodian;
+        replace_quota_line(mirror, "mirror_quota_gb = 0");
+        if !was_mirror_on {
+            fs::remove_dir_all(mirror.resolve_path("data/mirror")).unwrap();
+            fs::remove_file(mirror.resolve_path("data/mirror-key.vesna")).unwrap();
+        }
+        for _ in 0..2 {
+            mirror.run(PASSPHRASE_OPTIONS);
+            assert_eq!(get_mirror_status(mirror)["catalog"].is_null(), was_mirror_on);
+            mirror.stop_process();
+        }
+    }
 }
 
 #[test]

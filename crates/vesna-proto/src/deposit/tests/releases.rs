@@ -56,9 +56,13 @@ fn later_files_are_released_on_mondays_in_constant_batches_without_their_publish
     testbed.run_until_idle();
     // The third step skips many release times, and the fourth corrects that clock.
     for (day, expected_last) in [(2, "a"), (3, "b19"), (900, "b39"), (4, "b39"), (10, "b44")] {
+        let previous_names = testbed.list_offered();
         testbed.unix_s = START_UNIX_S + day * DAY_S;
         testbed.restart_custodian();
         testbed.disconnect();
+        // With nobody online, the batch waits for withdrawals, and is neither skipped nor doubled.
+        testbed.run_until_idle();
+        assert_eq!(testbed.list_offered(), previous_names, "day {day}");
         testbed.custodian.queues.handle_link_up(LinkId::from_bytes([4; 6]));
         testbed.run_until_idle();
         assert!(testbed.list_offered().ends_with(expected_last), "day {day}");

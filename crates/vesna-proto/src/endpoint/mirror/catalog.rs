@@ -15,7 +15,6 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::CopyState;
-use super::queue::RESERVE_DIVISOR;
 use crate::terms::{cut_text, list_fields};
 use crate::wire::{DecodeError, Reader};
 use crate::{ContentHash, FileInfo, MAX_FILE_SIZE, Tags};
@@ -124,13 +123,6 @@ impl Catalog {
     /// Empties the slots of the shards whose hashes `is_kept` rejects.
     pub fn retain_shards(&mut self, is_kept: impl Fn(&ContentHash) -> bool) {
         self.slots.iter_mut().for_each(|slot| _ = slot.take_if(|entry| !is_kept(&entry.hash)));
-    }
-
-    /// Returns the least quota with which a mirror stores every listed file, in bytes.
-    pub fn compute_required_bytes(&self) -> u64 {
-        // One reserve stays free, and the other holds the editions and the replaced shards.
-        let footprint = self.sum_footprints(false);
-        footprint.saturating_add(footprint / (RESERVE_DIVISOR / 2 - 1))
     }
 
     pub(super) fn iter_entries(&self) -> impl Iterator<Item = (ShardIndex, ShardEntry)> {

@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::{Poll, ready};
 
-use super::catalog::{Fingerprint, ShardEntry};
+use super::catalog::{Fingerprint, ShardEntry, ShardIndex};
 use super::placement::Placement;
-use super::queue::{CopyClass, RESERVE_DIVISOR};
+use super::queue::CopyClass;
 use super::{
     Catalog, CopyState, MirrorState, MirrorStorage, Publication, Shard, Space, StoredCopy,
 };
@@ -114,10 +114,16 @@ impl ListingReader {
             let quota_bytes = storage.get_space().unwrap_or_default().quota_bytes;
             listing.placement =
                 Placement::new(catalog, &state.secret, quota_bytes, &state.repair.shards);
-            let legacy_copies = copies.values().filter(|copy| copy.state == CopyState::Legacy);
-            let limit_bytes = (quota_bytes - quota_bytes / RESERVE_DIVISOR)
-                .saturating_sub(legacy_copies.map(StoredCopy::compute_footprint).sum());
-            listing.placement.retain_shards(catalog, state.shards.keys().copied(), limit_bytes);
+            let is_unexamined = |&(&index, examined_hash): &(&ShardIndex, &Option<ContentHash>)| {
+                catalog.get_entry(index).is_some_and(|entry| {
+                    Some(entry.hash) != *examined_hash || copies.contains_key(&entry.hash)
+                })
+            };
+            let former_indexes =
+                state.former_shards.iter().filter(is_unexamined).map(|(index, _)| index);
+            listing
+                .placement
+                .retain_shards(catalog, state.shards.keys().chain(former_indexes).copied());
             ready!(self.poll_shards(storage, copies, &listing.placement, state));
             self.add_shards(&mut listing, copies, state);
         }
@@ -194,13 +200,13 @@ impl ListingReader {
         let get_shard = |entry: &ShardEntry| self.shards.get(&entry.hash)?.as_ref();
         let previous = std::mem::take(&mut state.shards);
         listing.is_complete = true;
-        let first_retained_rank = listing.placement.shards.len() - listing.placement.retained_count;
         for (rank, (index, newest)) in listing.placement.shards.clone().into_iter().enumerate() {
             // After a change of catalogs, the same index has other files.
-            if let Some(shard) = get_shard(&newest).filter(|_| rank >= first_retained_rank)
+            if let Some(shard) = get_shard(&newest).filter(|_| listing.placement.is_retained(rank))
                 && !shard.files.iter().any(|file| copies.contains_key(&file.hash))
             {
                 listing.withdrawals.extend(&shard.withdrawals);
+                state.former_shards.insert(index, Some(newest.hash));
                 continue;
             }
             // Like the edition, it is fetched by every mirror, and must not draw a hit from each.
@@ -220,6 +226,10 @@ impl ListingReader {
             shard.files.iter().for_each(|file| listing.add_file(file, kind, rank));
             listing.withdrawals.extend(&shard.withdrawals);
         }
+        for (&index, _) in previous.iter().filter(|(_, entry)| !entry.is_priority) {
+            state.former_shards.entry(index).or_default();
+        }
+        state.former_shards.retain(|index, _| !state.shards.contains_key(index));
     }
 }
 

@@ -4,17 +4,22 @@
 //! shards whose weight is below its share of the catalog. So nobody can predict or steer where a
 //! file goes, and a change of the quota or of the catalog moves few shards.
 //!
-//! A shard that the weights no longer select is retained for as long as the quota has space for it,
-//! since this mirror may have the only copies of its files.
+//! A shard that the weights no longer select is retained while the mirror has one of its files, since
+//! that may be the only copy. A listed file that does not fit is missing, and displaces none.
 
 use std::collections::BTreeSet;
 
 use super::Catalog;
 use super::catalog::{ShardEntry, ShardIndex};
+use super::queue::RESERVE_DIVISOR;
 
 /// The shares of the quota for shards by weight, and for priority shards. Repair gets the rest.
 const BASE_SHARE: f64 = 0.6;
 const PRIORITY_SHARE: f64 = 0.15;
+
+/// The least share of a full catalog's footprint that a quota of its planned size holds. The planned
+/// size limits the content, whose footprint is larger.
+const MIN_FULL_SHARE: f64 = 0.9;
 
 /// Priority shards are planned to be one part in this many of the catalog.
 pub(super) const PRIORITY_DIVISOR: u64 = 100;
@@ -32,7 +37,7 @@ pub(super) struct Placement {
     /// The shards, those that are the last to go first.
     pub(super) shards: Vec<(ShardIndex, ShardEntry)>,
     /// The number of shards at the end of `shards` that are only retained.
-    pub(super) retained_count: usize,
+    retained_count: usize,
     pub(super) offers_catalog: bool,
     selected_bytes: u64,
     listing_size: u64,
@@ -59,7 +64,8 @@ impl Placement {
         let quota_share = quota_bytes as f64 / nominal_bytes as f64;
         let priority_bytes = catalog.sum_footprints(true).max(nominal_bytes / PRIORITY_DIVISOR);
         let priority_threshold = PRIORITY_SHARE * quota_bytes as f64 / priority_bytes as f64;
-        let (base_threshold, ordinary_share) = match quota_share >= 1.0 {
+        let is_full_size = quota_bytes >= catalog.planned_bytes && quota_share >= MIN_FULL_SHARE;
+        let (base_threshold, ordinary_share) = match is_full_size {
             true => (1.0, 1.0),
             false => (BASE_SHARE * quota_share, 1.0 - PRIORITY_SHARE),
         };
@@ -92,28 +98,39 @@ impl Placement {
         let lists = catalog.iter_entries().filter(|(_, entry)| entry.is_withdrawal_list());
         let mut priority_shards = list_lightest(true, priority_threshold);
         priority_shards.retain(|(_, entry)| !entry.is_withdrawal_list());
-        for (index, entry) in lists.chain(priority_shards) {
+        for (index, entry) in lists {
+            placement.select_shard(
+                index,
+                entry,
+                quota_bytes.saturating_add(quota_bytes / RESERVE_DIVISOR),
+            );
+        }
+        for (index, entry) in priority_shards {
             placement.select_shard(index, entry, quota_bytes);
         }
         placement
     }
 
-    /// Adds the ordinary shards `held` that are not selected, while all fit into `limit_bytes`.
+    /// Adds the ordinary shards `held` that are not selected, whatever their footprint.
     pub(super) fn retain_shards(
         &mut self,
         catalog: &Catalog,
         held: impl Iterator<Item = ShardIndex>,
-        limit_bytes: u64,
     ) {
         let selected: BTreeSet<_> = self.shards.iter().map(|&(index, _)| index).collect();
         let selected_bytes = self.selected_bytes;
         for index in held.filter(|index| !selected.contains(index)) {
             if let Some(entry) = catalog.get_entry(index).filter(|entry| !entry.is_priority) {
-                self.select_shard(index, entry, limit_bytes);
+                self.select_shard(index, entry, u64::MAX);
             }
         }
         self.retained_count = self.shards.len() - selected.len();
         self.ordinary_bytes += self.selected_bytes - selected_bytes;
+    }
+
+    /// Returns whether the shard at index `rank` of `shards` is only retained.
+    pub(super) fn is_retained(&self, rank: usize) -> bool {
+        (self.shards.len() - self.retained_count..self.shards.len()).contains(&rank)
     }
 
     /// Returns whether repair may add the shard of `entry` after others of `added_bytes`.

@@ -50,6 +50,10 @@ pub struct MirrorState {
     /// The edition in force, and the version in force of each selected shard.
     pub(super) edition: Option<FileInfo>,
     pub(super) shards: BTreeMap<ShardIndex, ShardEntry>,
+    /// The ordinary shards that were in force once, and the version of each that was last found to
+    /// list no stored file. Another version may list the copies again, as after `catalog restore`.
+    #[serde(default)]
+    pub(super) former_shards: BTreeMap<ShardIndex, Option<ContentHash>>,
     /// The edition that is offered under its announcement.
     announced_edition: Option<ContentHash>,
     /// The stored editions and shards, the oldest first.
@@ -332,6 +336,8 @@ impl Policy {
         deleted.extend(copies.keys().filter(|hash| state.is_purged(hash)));
         delete_copies(storage, &mut copies, deleted);
         let evicted = select_evicted(&copies, listing, space, &mut state.arrivals);
+        // The next review drops the retained shards that have lost their last file.
+        queue.has_new_listing |= evicted.iter().any(|hash| listing.files.contains_key(hash));
         delete_copies(storage, &mut copies, evicted);
         self.replaced_edition = state.announced_edition;
         announce_edition(storage, &mut copies, listing, state);

@@ -36,7 +36,8 @@ struct Rename(Duration, u64, #[serde(default)] u64);
 /// What may still be hidden or renamed.
 ///
 /// The limit holds for the copies up to each generation, and not only for all of them. So the files
-/// that a seized key adds do not let it hide more of the earlier ones.
+/// that a seized key adds do not let it erase or rename more of the earlier ones. A withdrawn copy
+/// is hidden within the limit for all copies, and begins to expire only within that of its generation.
 struct Budget(BTreeMap<u64, GenerationBudget>);
 
 /// The bytes of the copies up to one generation.
@@ -66,13 +67,22 @@ impl Budget {
     }
 
     fn try_charge(&mut self, copy: &StoredCopy) -> bool {
-        let footprint = copy.compute_footprint();
-        let is_allowed = self.0.range(copy.generation..).rev().all(|(_, budget)| {
+        self.try_charge_generations(copy.generation, copy.compute_footprint())
+    }
+
+    /// Charges only the limit for all copies.
+    fn try_charge_total(&mut self, copy: &StoredCopy) -> bool {
+        let last_generation = self.0.keys().last().copied().unwrap_or_default();
+        self.try_charge_generations(last_generation, copy.compute_footprint())
+    }
+
+    fn try_charge_generations(&mut self, first_generation: u64, footprint: u64) -> bool {
+        let is_allowed = self.0.range(first_generation..).rev().all(|(_, budget)| {
             budget.charged_bytes == 0
                 || budget.charged_bytes + footprint <= budget.stored_bytes / BUDGET_DIVISOR
         });
         if is_allowed {
-            for (_, budget) in self.0.range_mut(copy.generation..) {
+            for (_, budget) in self.0.range_mut(first_generation..) {
                 budget.charged_bytes += footprint;
             }
         }
@@ -135,12 +145,14 @@ impl RemovalState {
         let mut unlisted: Vec<_> = (copies.iter())
             .filter(|(_, copy)| copy.state != CopyState::Legacy && !listing.contains(copy))
             .collect();
-        unlisted.sort_by_cached_key(|&(hash, _)| {
-            (!listing.withdrawals.contains(&hash.into()), !previous.contains_key(hash))
+        unlisted.sort_by_cached_key(|&(hash, copy)| {
+            let is_withdrawn = listing.withdrawals.contains(&hash.into());
+            (!is_withdrawn, !previous.contains_key(hash), copy.state.is_offered())
         });
         for (hash, copy) in unlisted {
             let since = previous.get(hash).copied().unwrap_or(uptime);
-            if copy.is_damaged && !listing.withdrawals.contains(&hash.into()) {
+            let is_withdrawn = listing.withdrawals.contains(&hash.into());
+            if copy.is_damaged && !is_withdrawn {
                 continue;
             }
             if (copy.state == CopyState::Partial && !copy.is_damaged)
@@ -150,10 +162,11 @@ impl RemovalState {
                 continue;
             }
             // Replaced editions and shards stay offered, so that a catalog can be restored.
-            let is_hidden = copy.is_signed_file() && budget.try_charge(copy);
-            if is_hidden || !copy.is_signed_file() {
+            let is_expiring = !copy.is_signed_file() || budget.try_charge(copy);
+            if is_expiring {
                 self.expiring.insert(*hash, since);
             }
+            let is_hidden = is_expiring || (is_withdrawn && budget.try_charge_total(copy));
             if copy.is_signed_file() && is_hidden == copy.state.is_offered() {
                 storage.commit_copy(copy.file.clone(), !is_hidden);
             }
@@ -186,10 +199,13 @@ pub(super) fn select_evicted(
     let mut candidates: Vec<_> = copies.iter().filter(|(hash, _)| !is_edition(*hash)).collect();
     candidates.sort_by_cached_key(|&(hash, copy)| {
         let rank = listing.files.get(hash).map(|listed| listed.rank);
+        let is_retained = rank.is_some_and(|rank| listing.placement.is_retained(rank));
         (
             copy.state != CopyState::Partial,
             copy.is_damaged,
-            listing.contains(copy),
+            listing.contains(copy) && !is_retained,
+            copy.state == CopyState::Legacy && rank.is_none(),
+            is_retained,
             Reverse(rank),
             !copy.file.name.is_empty(),
             Reverse(positions.get(hash).copied().unwrap_or(usize::MAX)),

@@ -23,26 +23,58 @@ fn listed_files_stay_while_they_fit_whatever_the_planned_size() {
 }
 
 #[test]
-fn catalog_that_outgrows_the_quota_displaces_only_what_it_adds() {
-    let mut testbed = Testbed::new(100, 100);
-    testbed.add_files(0..93);
-    testbed.run_for(HOUR);
-    testbed.add_files(93..98);
-    testbed.run_for(HOUR);
-    assert!(testbed.get_progress().unlisted_count <= 3, "{:?}", testbed.get_progress());
-    testbed.run_for(3 * GRACE_PERIOD);
-    assert!(testbed.count_offered(0..98) >= 94, "{:?}", testbed.get_progress());
+fn catalog_that_outgrows_the_quota_unlists_no_copy() {
+    for file_count in [98, 100, 104, 150, 1000] {
+        let mut testbed = Testbed::new(100, 100);
+        testbed.add_files(0..93);
+        testbed.run_for(HOUR);
+        testbed.add_files(93..file_count);
+        for duration in [HOUR, 2 * GRACE_PERIOD] {
+            testbed.run_for(duration);
+            let counts = (testbed.count_offered(0..93), testbed.get_progress().unlisted_count);
+            assert_eq!(counts, (93, 0), "file_count: {file_count}");
+        }
+    }
 }
 
 #[test]
-fn quota_of_the_required_bytes_stores_every_file() {
-    for file_count in [100, 1000] {
-        let mut testbed = Testbed::new(0, file_count.into());
+fn mirror_of_the_planned_size_stores_what_fits_of_a_full_catalog() {
+    for file_count in [94, 104] {
+        let mut testbed = Testbed::new(100, 100);
         testbed.add_files(0..file_count);
-        testbed.storage.quota_bytes = testbed.editor.catalog().compute_required_bytes();
         testbed.run_for(HOUR);
-        assert_eq!(testbed.count_offered(0..file_count), file_count as usize);
+        assert!(testbed.count_offered(0..file_count) >= 94, "{:?}", testbed.get_progress());
     }
+}
+
+#[test]
+fn restored_catalog_lists_the_copies_of_retained_shards_again() {
+    for is_emptied in [false, true] {
+        let mut testbed = Testbed::with_copies(50);
+        change_planned_count(&mut testbed, 1000);
+        testbed.run_for(HOUR);
+        let good_catalog = testbed.editor.catalog().clone();
+        testbed.remove_files(0..50, !is_emptied);
+        testbed.run_for(if is_emptied { DAY } else { HOUR });
+        assert_eq!(testbed.get_progress().unlisted_count, 50);
+        testbed.restart_mirror();
+        testbed.editor = CatalogEditor::open(good_catalog, &testbed.catalog, |_| {}).unwrap();
+        testbed.publish_edition();
+        testbed.run_for(HOUR);
+        assert_eq!((testbed.count_offered(0..50), testbed.get_progress().unlisted_count), (50, 0));
+    }
+}
+
+#[test]
+fn withdrawals_from_the_first_edition_are_limited_by_the_size_of_the_whole_mirror() {
+    let mut testbed = Testbed::new(200, 200);
+    for numbers in [0..20, 20..100] {
+        testbed.add_files(numbers);
+        testbed.run_for(HOUR);
+    }
+    testbed.remove_files(0..5, true);
+    testbed.run_for(HOUR);
+    assert_eq!((testbed.count_offered(0..5), testbed.count_offered(5..100)), (0, 95));
 }
 
 #[test]
@@ -102,16 +134,22 @@ fn damaged_copy_without_a_source_is_deleted_only_after_a_withdrawal() {
     }
 }
 
+/// Creates a mirror of the files `0..40`, which a seized key has filled with the files `40..900`.
+fn create_filled_mirror() -> Testbed {
+    let mut testbed = Testbed::new(1000, 1000);
+    testbed.add_files(0..40);
+    testbed.run_for(HOUR);
+    testbed.add_files(40..900);
+    testbed.run_for(GRACE_PERIOD + DAY);
+    assert_eq!(testbed.count_offered(0..900), 900);
+    testbed
+}
+
 #[test]
-fn seized_key_hides_or_renames_no_more_by_filling_the_mirror_first() {
+fn seized_key_unlists_or_renames_no_more_by_filling_the_mirror_first() {
     for is_renamed in [false, true] {
-        let mut testbed = Testbed::new(1000, 1000);
-        testbed.add_files(0..40);
-        testbed.run_for(HOUR);
-        testbed.add_files(40..900);
-        testbed.run_for(GRACE_PERIOD + DAY);
-        assert_eq!(testbed.count_offered(0..900), 900);
-        testbed.remove_files(0..40, true);
+        let mut testbed = create_filled_mirror();
+        testbed.remove_files(0..40, is_renamed);
         if is_renamed {
             let rename = |file| FileInfo { name: "forged.mp3".into(), ..file };
             let forged = (0..40).map(describe_file).map(rename).collect();
@@ -124,6 +162,29 @@ fn seized_key_hides_or_renames_no_more_by_filling_the_mirror_first() {
             testbed.restart_mirror();
         }
     }
+}
+
+#[test]
+fn seized_key_erases_no_more_by_filling_the_mirror_first() {
+    let mut testbed = create_filled_mirror();
+    testbed.remove_files(0..40, true);
+    for expected_count in [38, 37] {
+        testbed.run_for(GRACE_PERIOD + DAY);
+        assert_eq!(testbed.count_stored(0..40), expected_count);
+        testbed.restart_mirror();
+    }
+    testbed.policy.set_publication(Publication { is_revoked: true, ..Publication::default() });
+    testbed.run_for(HOUR);
+    assert_eq!(testbed.count_offered(0..40), 37);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a seized key hides")]
+fn known_issue_seized_key_withdraws_more_by_filling_the_mirror_first() {
+    let mut testbed = create_filled_mirror();
+    testbed.remove_files(0..40, true);
+    testbed.run_for(DAY);
+    assert!(testbed.count_offered(0..40) >= 38, "known issue: a seized key hides the first copies");
 }
 
 #[test]
@@ -211,4 +272,18 @@ fn known_issue_false_hits_keep_repair_from_a_rare_shard() {
     testbed.run_for(GRACE_PERIOD);
     let state = testbed.storage.get_state(&rare_hash.unwrap());
     assert!(state.is_some(), "known issue: false hits keep repair from copying a rare shard");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a quota of the planned size")]
+fn known_issue_quota_of_the_planned_size_lacks_the_last_files_of_a_full_catalog() {
+    let mut testbed = Testbed::new(100, 100);
+    testbed.add_files(0..(100 * FOOTPRINT / FILE_SIZE) as u32);
+    testbed.run_for(HOUR);
+    let stored_count = testbed.get_progress().copy_count as u64;
+    let expected_count = testbed.editor.totals().file_count;
+    assert_eq!(
+        stored_count, expected_count,
+        "known issue: a quota of the planned size is too small"
+    );
 }
