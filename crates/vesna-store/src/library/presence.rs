@@ -260,6 +260,16 @@ impl Library {
     /// the identities of files with one size and one time, so a hash decides if either path is in use.
     fn is_move_plausible(&self, (old_path, path): &Move) -> bool {
         let Some((_, record)) = self.find_record(Path::new(old_path)) else { return false };
+        // A file from outside that overwrites an episode counts as an edit of it, so that it gives
+        // up the signed name.
+        if let Some((_, overwritten)) = self.find_record(Path::new(path))
+            && overwritten.directory_count > 0
+            && overwritten.content != record.content
+            && (Path::new(path).ancestors().nth(overwritten.directory_count))
+                .is_some_and(|directory| !Path::new(old_path).starts_with(directory))
+        {
+            return false;
+        }
         let is_ambiguous = record.presence != Presence::Altered
             && (Path::new(old_path).exists() || self.find_record(Path::new(path)).is_some());
         !is_ambiguous || self.has_content(Path::new(path), &record).unwrap_or(false)

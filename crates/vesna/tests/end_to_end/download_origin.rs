@@ -148,3 +148,16 @@ fn restored_download_that_is_requested_again_stays_a_download() {
         assert_eq!(read_directory(node.resolve_path("usb")), to_map(&[]));
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: an unshared original that replaces a download is deleted")]
+fn known_issue_unshared_original_that_has_replaced_a_download_is_deleted() {
+    let [node, source] = &start_line();
+    source.share_file("talk.mp3", b"talk");
+    node.write_file("private/talk.mp3", b"talk");
+    node.expect_success(&["get", &create_link("talk.mp3", b"talk"), "-o", "usb/"]);
+    move_file(node, "private/talk.mp3", "usb/talk.mp3");
+    run_command(node, WIPE);
+    let is_kept = node.resolve_path("usb/talk.mp3").exists();
+    assert!(is_kept, "known issue: an unshared original that replaces a download is deleted");
+}

@@ -320,3 +320,28 @@ fn rest_of_a_replaced_edition_is_fetched_into_a_moved_data_directory() {
     wait_until(|| list_downloads(&moved)[0]["collection"]["completed_file_count"] == 2);
     assert_directory(&moved, &FIRST_EDITION[..2]);
 }
+
+#[test]
+fn other_download_that_overwrites_an_episode_gives_up_the_signed_name() {
+    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
+    let path = listener.expect_success(&["get", &publisher.share_file("other.mp3", b"other")]);
+    fs::rename(path.trim_end(), listener.resolve_path(DIRECTORY).join("01.mp3")).unwrap();
+    listener.expect_success(&["get", &get_stable_link(publisher)]);
+    assert_directory(listener, FIRST_EDITION);
+    let retracted = read_directory(listener.resolve_path(format!("{DIRECTORY} (retracted)")));
+    assert_eq!(retracted, to_map(&[("01.mp3", "other")]));
+}
+
+#[test]
+#[should_panic(expected = "known issue: another file keeps the name of a deleted episode")]
+fn known_issue_other_file_keeps_the_name_of_a_deleted_episode() {
+    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
+    listener.expect_success(&["download", "delete", &find_id(listener, "01.mp3")]);
+    listener.write_file(&format!("{DIRECTORY}/01.mp3"), b"other");
+    let (status, _) = run_command(listener, &["get", &get_stable_link(publisher)]);
+    let has_name = listener.resolve_path(DIRECTORY).join("01.mp3").exists();
+    assert!(
+        status != Some(0) || !has_name,
+        "known issue: another file keeps the name of a deleted episode"
+    );
+}
