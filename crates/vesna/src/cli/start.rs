@@ -18,6 +18,9 @@ use crate::{autostart, daemon};
 
 const START_TIMEOUT: Duration = Duration::from_secs(30);
 const START_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a login waits for the disk of the data directory, which the user may have to unlock.
+const MOUNT_TIMEOUT: Duration = Duration::from_hours(1);
+const MOUNT_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub(super) struct StartArguments {
@@ -33,6 +36,9 @@ pub(super) struct StartArguments {
 
 /// Starts a background process unless one runs in `data_directory`, and opens its page.
 pub(super) fn start_application(data_directory: PathBuf, arguments: StartArguments) -> Result<()> {
+    if arguments.at_login {
+        wait_for_identity(&data_directory)?;
+    }
     autostart::refresh_entry(&data_directory);
     if arguments.background {
         return daemon::run_node_from_page(&data_directory);
@@ -49,6 +55,21 @@ pub(super) fn start_application(data_directory: PathBuf, arguments: StartArgumen
         }
         open_browser(&data_directory, &client.create_page_url(arguments.link)?)
             .context("cannot open a browser; `vesna web` prints the page's address")?;
+    }
+    Ok(())
+}
+
+/// Waits until `data_directory` has an identity. Its disk may not be mounted yet, and a set-up
+/// would then store a second node below the mount point.
+fn wait_for_identity(data_directory: &Path) -> Result<()> {
+    let deadline = Instant::now() + MOUNT_TIMEOUT;
+    while !vesna_store::is_initialized(data_directory) {
+        ensure!(
+            Instant::now() < deadline,
+            "there is no identity in {}; its disk may not be mounted",
+            data_directory.display()
+        );
+        thread::sleep(MOUNT_POLL_INTERVAL);
     }
     Ok(())
 }

@@ -86,6 +86,25 @@ fn login_entry_follows_the_program_unless_the_desktop_has_disabled_it() {
 }
 
 #[test]
+fn login_waits_for_the_disk_of_the_data_directory() {
+    let node = TestNode::new();
+    node.init(&[]);
+    let [data_directory, absent_directory] = ["data", "absent"].map(|name| node.resolve_path(name));
+    fs::rename(&data_directory, &absent_directory).unwrap();
+    let mut command = node.build_command(&["start", "--at-login"]);
+    let mut process = command.env("BROWSER", "true").spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let has_second_directory = data_directory.exists();
+    if !has_second_directory {
+        fs::rename(&absent_directory, &data_directory).unwrap();
+    }
+    let status = process.wait().unwrap();
+    node.expect_success(&["stop"]);
+    assert!(!has_second_directory, "a data directory was created below the mount point");
+    assert!(status.success());
+}
+
+#[test]
 fn path_that_was_copied_with_quotes_is_accepted() {
     let node = TestNode::start();
     let path = node.resolve_path("my episode.mp3");
