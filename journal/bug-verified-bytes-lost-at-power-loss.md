@@ -10,7 +10,13 @@
 from its progress. Recovery flushes what it counts, and the last chunks count when the file is saved. Completion does not wait for this
 flush, so a small file gets none.
 
-**Cost.** Five times as many flushes of a running download, and its progress lags by a second or two. The effect on throughput was not
-measured.
+**Cost.** Five times as many flushes of a running download, and its progress lags by a second or two.
+
+Two nodes on loopback, on a 32-core EPYC, ran each commit alternately three times. The figures are medians, with their ranges.
+
+| Download | fb2d487 | 870ec61, with all fixes until then |
+| --- | --- | --- |
+| One file of 600 MB | 15.7 s (11.5 to 16.6) | 17.4 s (16.5 to 20.1) |
+| A collection of 1,000 files of 20 kB | 26.1 s (25.6 to 27.6) | 25.3 s (25.3 to 25.8) |
 
 **Test.** `tests/disk/cases/downloads.sh`, `reported_bytes_survive_a_power_loss`. Before, the reported 1.7 MB did not return.

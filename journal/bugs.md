@@ -1,0 +1,257 @@
+# The list of bugs
+
+Every bug that is known since fb2d487, with its file and its first test. The files have who found each, its cause, the attempts and the cost.
+[The audit](destructive-operations.md) lists the places that can destroy data.
+
+## Open
+
+Their tests are expected to fail.
+
+| Bug | Test |
+| --- | --- |
+| [The key of an added link lists a false name first](bug-added-link-lists-false-name-first.md) | `known_issue_key_of_an_added_link_lists_a_file_under_a_false_name_first` |
+| [A node remembers a search that it answered for hours](bug-answered-search-is-remembered.md) | `known_issue_holder_remembers_a_search_after_60_s` |
+| [An entry can see what its client does](bug-entry-sees-its-client.md) | `known_issue_entry_learns_who_searches_for_what` |
+| [False hits mislead repair](bug-false-hits-mislead-repair.md) | `known_issue_false_hits_keep_repair_from_a_rare_shard` |
+| [A friend can confirm that a node serves a file](bug-friend-confirms-a-served-file.md) | `known_issue_friend_confirms_that_a_node_serves_a_file` |
+| [A friend can sometimes name a user](bug-friend-names-a-user.md) | `known_issue_friend_that_knows_the_entry_names_a_holder` |
+| [A user without an online entry is cut off](bug-no-entry-no-network.md) | `known_issue_user_without_an_online_entry_finds_nothing` |
+| [An old passphrase and an old copy open later data](bug-old-passphrase-opens-later-data.md) | `known_issue_old_passphrase_and_old_copy_open_later_data` |
+| [One member can crowd out others](bug-one-member-crowds-out-others.md) | `known_issue_one_member_takes_most_of_a_holders_uplink` |
+| [Many open searches exceed the memory bound](bug-open-searches-exceed-memory-bound.md) | `known_issue_many_open_searches_exceed_the_memory_bound` |
+| [A file that appears just before a plain rename is overwritten](bug-rename-race-without-noreplace.md) | `known_issue_plain_rename_replaces_a_file_that_appears_after_the_check` |
+| [Hits are lost across 16 relays or more](bug-routes-overflow-below-18-relays.md) | `every_hit_crosses_15_relays` |
+| [Searches miss files on slow lines](bug-slow-lines-lose-results.md) | `known_issue_slow_holder_misses_searches_at_the_peak` |
+| [A member can tell that files belong together](bug-stranger-links-files.md) | `known_issue_stranger_learns_that_files_have_one_holder` |
+| [The full peak and some platforms were never run](bug-untested-load-and-platforms.md) | See the file |
+| [A source that has lost its keys is reported as a timeout](bug-wiped-source-times-out.md) | `known_issue_source_that_has_lost_its_keys_reports_no_invalid_route` |
+
+## Partly fixed
+
+A test named `known_issue_…`, which the file gives, shows what remains.
+
+| Bug | Test |
+| --- | --- |
+| [A change of custodian dropped the offered edition](bug-change-of-custodian-drops-offered-edition.md) | `offered_edition_outlasts_an_absent_disk_an_empty_custodian_and_a_change_of_custodian` |
+| [Withdrawn files of an early edition stayed offered](bug-early-withdrawn-files-stay-offered.md) | `withdrawals_from_the_first_edition_are_limited_by_the_size_of_the_whole_mirror` |
+| [Two friends could learn the addresses of the others](bug-false-observed-address.md) | `known_issue_entry_that_is_the_only_friend_online_chooses_the_address_in_a_beacon` |
+| [A start without both custodian files served the library](bug-lost-custodian-files-serve-the-library.md) | `publisher_that_loses_both_custodian_files_serves_nothing` |
+| [An outdated maintainer signed an old catalog](bug-outdated-maintainer-signs-old-catalog.md) | `maintainer_with_an_outdated_catalog_signs_nothing_until_it_has_restored_the_newest` |
+| [After a restart, a partial download searched last](bug-restart-queues-partial-download-last.md) | `partial_download_gets_three_locators_in_time_beside_thousands_without_a_chunk` |
+| [A returning custodian released a withdrawn file](bug-returning-custodian-releases-withdrawn-file.md) | `returning_custodian_learns_of_a_withdrawal_before_its_overdue_release` |
+| [Circuits broke when a better entry came online](bug-route-dies-when-entry-comes-online.md) | `entry_that_comes_online_breaks_no_circuit_of_either_end` |
+| [A list was complete although a holder had left, or its page was lost](bug-search-complete-after-holder-swap.md) | `holder_of_other_files_does_not_confirm_for_one_that_left` |
+| [A search whose query was lost was complete and empty](bug-search-lost-at-entry-restart.md) | `search_that_waits_for_its_entry_finds_holders_that_reconnect_later` |
+| [A seized key hid more by filling a mirror first](bug-seized-key-fills-mirror-to-hide-more.md) | `seized_key_unlists_or_renames_no_more_by_filling_the_mirror_first` |
+| [Downloads from a slow holder kept every circuit](bug-slow-holder-blocks-fast-download.md) | `downloads_from_a_slow_holder_do_not_block_one_from_a_fast_holder` |
+| [Unsaved serial numbers locked a node out](bug-unsaved-dial-serials-lock-a-node-out.md) | `a_node_whose_dials_got_no_reply_connects_after_its_clock_went_back` |
+| [Thousands of downloads exceeded the bound on memory](bug-waiting-downloads-exceed-memory-limit.md) | `ten_thousand_waiting_downloads_stay_within_the_memory_bound` |
+| [The wipe deleted the user's own original](bug-wipe-deletes-own-shared-original.md) | `file_that_a_request_has_found_at_its_destination_is_never_deleted` |
+| [The wipe reported success although a download could remain](bug-wipe-exits-0-with-missing-downloads.md) | `wipe_counts_the_downloads_that_it_cannot_find` |
+| [A catalog's withdrawal waited behind expired priorities](bug-withdrawal-waits-behind-expired-priorities.md) | `withdrawal_has_precedence_on_a_mirror_that_no_longer_takes_the_shard` |
+
+## Fixed
+
+| Bug | Test |
+| --- | --- |
+| [An unplugged disk deleted the offered edition](bug-absent-disk-deletes-the-offered-edition.md) | `directories_open_whole` |
+| [A late-mounted disk split the backlog](bug-absent-disk-splits-the-backlog.md) | `backlog_waits_for_a_disk_that_is_unplugged_during_its_transfer` |
+| [Accepting took the first of two codes](bug-accept-takes-the-first-of-two-codes.md) | `a_text_with_two_different_codes_is_refused` |
+| [A change of address sent no beacon](bug-address-change-sends-no-beacon.md) | `test_link_that_is_lost_after_an_own_move_gets_a_beacon` |
+| [Delete with all copies deleted an edit](bug-all-copies-deletes-file-with-other-content.md) | `deleting_all_copies_keeps_and_names_one_that_was_edited` |
+| [Delete with all copies left an absent own file shared](bug-all-copies-skips-own-file-on-absent-disk.md) | `deleting_all_copies_withdraws_an_own_file_that_is_absent` |
+| [A damaged file kept its signed name](bug-altered-file-keeps-signed-name.md) | `damaged_episode_gives_up_the_signed_name` |
+| [A changed title ended the stable link](bug-changed-title-ends-stable-link.md) | `signed_collection_gets_another_title_only_after_its_removal` |
+| [The checker excused false breaks, and no test applied its timed rules](bug-checker-excuses-false-breaks.md) | `earlier_wipe_explains_only_a_timeout_on_an_older_route_to_that_source` |
+| [Correcting a clock released embargoed files](bug-clock-correction-releases-embargoed-files.md) | `correction_of_a_clock_that_was_behind_releases_nothing` |
+| [Closing a dialog promoted a fallback entry](bug-closed-dialog-promotes-a-fallback-entry.md) | `tests/browser/entries.test.js` |
+| [`collection create` left out a download with status 0](bug-collection-create-omits-downloads-with-status-0.md) | `nightly_command_fails_if_the_episode_is_a_download` |
+| [A collection could test what was just searched for](bug-collection-tests-recent-searches.md) | `collection_does_not_show_which_of_its_files_a_search_has_found` |
+| [A command skipped the quiet period for its whole share](bug-command-skips-quiet-period-of-whole-share.md) | `collection_spares_only_the_files_in_its_directory_the_quiet_period` |
+| [A continuation took over another client's search](bug-concurrent-search-makes-get-search-omit-files.md) | `continuation_takes_no_search_from_another_client` |
+| [A confirmed friendship expired with its invite](bug-confirmed-friendship-expires-with-the-invite.md) | `redeemed_invite_connects_after_its_expiry` |
+| [A confirmed setting lost to an earlier edit of the file](bug-confirmed-setting-is-not-saved-after-an-edit.md) | `confirmed_setting_replaces_an_edit_of_the_file` |
+| [A copy of an identity with a fast clock locked the original out](bug-copied-identity-with-a-fast-clock-is-not-noticed.md) | `a_copy_with_any_fast_clock_does_not_lock_the_original_out` |
+| [A crash right after a release withheld released files that were then deleted](bug-crash-after-release-withholds-released-files.md) | `crash_right_after_a_requested_release_withholds_no_released_file` |
+| [The current edition named a file that `deposit withdraw` had deleted](bug-current-edition-names-withdrawn-missing-file.md) | `current_edition_that_names_a_withdrawn_missing_file_is_withheld_until_that_returns` |
+| [A hit's cut removed the word that had matched](bug-cut-tag-loses-the-matched-word.md) | `cut_tag_keeps_the_matched_words` |
+| [A damaged link beside a valid one was skipped](bug-damaged-link-beside-a-valid-one-is-skipped.md) | `damaged_link_beside_a_valid_one_is_refused` |
+| [A damaged lock file, or a lost identity file, let `init` delete everything](bug-damaged-lock-file-destroys-identity.md) | `damaged_lock_file_is_no_wipe` |
+| [A mirror did not fetch a damaged copy again](bug-damaged-mirror-copy-is-not-fetched-again.md) | `damaged_copy_is_missing_at_once_and_is_fetched_again` |
+| [Delete destroyed files that its dialog listed as staying](bug-delete-dialog-omits-hidden-files.md) | `deletion_plan_has_hidden_members_and_forces_only_what_it_has_shown` |
+| [Delete with all copies deleted the user's own original](bug-delete-removes-own-original.md) | `file_that_a_request_has_found_at_its_destination_is_never_deleted` |
+| [A collection stayed listed after its directory was deleted](bug-deleted-collection-directory-keeps-title.md) | `directory_that_is_deleted_after_its_files_ends_the_retention` |
+| [A deleted collection sometimes stayed listed](bug-deleted-collection-stays-listed.md) | `collection_goes_although_the_library_has_seen_its_files_being_deleted` |
+| [A deleted deposit was reported as never agreed](bug-deleted-deposit-is-reported-as-never-agreed.md) | `publisher_never_serves_whatever_its_custodian_does` |
+| [Deleting the last episode made the next edition fetch all](bug-deleted-episodes-are-fetched-again.md) | `episodes_that_were_all_deleted_do_not_return_until_the_collection_is_deleted` |
+| [A deleted file on a renumbered disk was never purged](bug-deleted-file-on-renumbered-disk-is-never-purged.md) | `deleted_file_is_purged_under_another_device_number` |
+| [A deleted share blocked the backlog](bug-deleted-share-blocks-the-backlog.md) | `deleted_share_does_not_block_the_backlog` |
+| [A share of a deleted directory offered a stranger's collection](bug-deleted-share-offers-strangers-collection.md) | `share_of_a_deleted_directory_offers_no_collection_that_takes_its_name` |
+| [A deleted single-file share was released](bug-deleted-single-file-share-is-released.md) | `waiting_file_is_withheld_if_its_whole_share_is_deleted` |
+| [Deleting a retracted entry deleted a current episode](bug-deleting-retracted-entry-deletes-other-episode.md) | `deleting_retracted_entries_keeps_the_episodes_that_took_their_names` |
+| [Files that were shared after `deposit release` skipped the schedule](bug-deposit-release-includes-files-added-later.md) | `release_on_request_includes_no_file_that_is_added_during_its_transfer` |
+| [`deposit stop` deleted an only copy that no scan had missed yet](bug-deposit-stop-before-scan-deletes-only-copy.md) | `stop_right_after_a_deletion_deletes_no_only_copy` |
+| [`deposit withdraw` succeeded on a full disk, and a restart undid it](bug-deposit-withdraw-on-full-disk-is-lost.md) | `command_that_cannot_be_saved_fails` |
+| [A depositor renamed another's file](bug-depositor-renames-file-of-another.md) | `later_depositor_does_not_rename_a_file_at_a_common_custodian` |
+| [A depositor's mirror served her own recording](bug-depositor-with-mirror-serves-its-own-recording.md) | `mirror_of_a_depositor_offers_neither_her_recording_nor_a_gap_that_names_it` |
+| [Dials exceeded the upload limit](bug-dials-exceed-the-upload-limit.md) | `handshakes_keep_the_upload_limit_and_leave_room_for_searches` |
+| [The documents contradicted each other](bug-documents-contradict-each-other.md) | See the file |
+| [`download delete` deleted the custodian's copy without `--all-copies`](bug-download-delete-destroys-deposited-copy.md) | `deletion_of_a_shared_download_leaves_its_deposited_copy` |
+| [Delete started to offer a file](bug-download-delete-starts-offering-the-file.md) | `deleting_the_entry_of_a_found_file_starts_no_offer` |
+| [An edit that kept a backup was offered](bug-download-edited-with-backup-is-offered.md) | `edit_that_keeps_a_backup_is_neither_offered_nor_deleted` |
+| [A path that is not Unicode broke the list of downloads](bug-download-moved-to-non-utf8-path-breaks-list.md) | `download_at_a_path_that_is_not_unicode_is_listed_stored_and_deleted` |
+| [A download completed below the mount point of an absent disk](bug-download-saved-below-unmounted-disk.md) | `download_is_not_saved_below_an_unmounted_disk` |
+| [A friend was online before its address was stored](bug-early-backup-lacks-the-address.md) | `inviter_has_stored_the_address_of_a_friend_that_it_reports_online` |
+| [An edit after a restore left the old version served](bug-edit-after-restore-keeps-old-version-served.md) | `changes_between_a_restore_and_the_list_apply` |
+| [Any edit deleted the custodian's version](bug-edit-deletes-deposited-version.md) | `each_kind_of_edit_hides_the_old_version_which_can_be_recovered_or_withdrawn` |
+| [The old version stayed served if the new one was not offered](bug-edit-that-adds-a-comment-keeps-old-version-served.md) | `each_kind_of_edit_hides_the_old_version_which_can_be_recovered_or_withdrawn` |
+| [The old version stayed served if its path was not UTF-8](bug-edited-file-with-8-bit-name-keeps-old-version-served.md) | `each_kind_of_edit_hides_the_old_version_which_can_be_recovered_or_withdrawn` |
+| [Ending one deposit destroyed the key of the others](bug-ending-one-deposit-destroys-key-of-others.md) | `deposit_outlasts_its_absent_disk` |
+| [An edit that kept a backup kept its signed name](bug-episode-edited-with-backup-keeps-signed-name.md) | `episode_that_was_edited_with_a_backup_gives_up_the_signed_name` |
+| [An exclusion in another letter case was ignored](bug-exclusion-in-other-letter-case-is-ignored.md) | `exclusion_in_another_letter_case_applies` |
+| [After a remount of exFAT, Delete removed another download](bug-exfat-remount-deletes-another-download.md) | `delete_follows_downloads_that_take_the_names_of_others` |
+| [After a remount, files of one size and time swapped their contents](bug-exfat-remount-swaps-names.md) | `remount_swaps_no_names` |
+| [After a remount, another file was taken for a withdrawn one](bug-exfat-remount-withdraws-another-file.md) | `remount_withdraws_no_other_file` |
+| [An expired invite worked again after the clock went back](bug-expired-invite-works-after-the-clock-goes-back.md) | `test_expired_invite_stays_void_whatever_the_clock_says` |
+| [An exported backup or key was absent after a power loss](bug-exported-backup-lost-at-power-loss.md) | `exported_files_survive_a_power_loss` |
+| [A failed export let a redirect erase the only key](bug-failed-key-export-lets-redirect-erase-the-key.md) | `redirect_erases_no_key_whose_export_has_failed` |
+| [A failed lookup counted as a check of a listing](bug-failed-lookup-verifies-a-listing.md) | `failed_lookup_verifies_no_listing_and_refreshes_no_follow` |
+| [A file that moved to another disk was deleted and waited for a release again](bug-file-moved-to-another-share-is-deleted-and-sent-again.md) | `each_kind_of_edit_hides_the_old_version_which_can_be_recovered_or_withdrawn` |
+| [A full disk hid a revocation from a follower](bug-follower-misses-revocation-on-full-disk.md) | `follower_applies_a_revocation_that_it_cannot_store_and_stores_it_later` |
+| [A second request for a found file answered `not_found`](bug-found-file-is-not-copied-before-it-is-hashed.md) | `file_that_is_at_the_destination_after_a_restart_completes_the_download` |
+| [A full destination blocked the same file elsewhere](bug-full-destination-blocks-other-destination.md) | `full_destination_blocks_no_other` |
+| [A full disk caused a second batch](bug-full-disk-at-release-time-releases-second-batch.md) | `unsaved_release_time_causes_no_second_batch` |
+| [A mirror of the planned size dropped listed files](bug-full-size-mirror-drops-listed-files.md) | `mirror_of_the_planned_size_offers_every_copy_after_the_catalog_has_outgrown_it` |
+| [`get` printed a directory that did not exist](bug-get-exits-0-for-deleted-collection.md) | `get_fails_for_a_collection_whose_directory_was_just_deleted` |
+| [`get` took another request's completion for its own](bug-get-exits-0-on-stale-completion-event.md) | `get_waits_for_its_own_file_when_another_get_ends_during_its_lookup` |
+| [`get -` fetched only the first hash of a line](bug-get-from-stdin-omits-hashes.md) | `every_hash_of_a_message_or_a_list_is_an_item` |
+| [`get --search` left out a match silently](bug-get-search-omits-files-with-cut-text.md) | `get_fails_if_it_leaves_out_a_result_whose_text_was_cut` |
+| [`get` accepted an episode that it knew to be damaged](bug-get-stable-link-accepts-damaged-episode.md) | `damaged_episode_gives_up_the_signed_name` |
+| [A missing file kept directory names that its share had hidden](bug-hidden-directory-name-stays-at-custodian.md) | `missing_file_loses_the_directory_names_that_its_share_hides` |
+| [Friends' host names reached DNS when they must not](bug-host-names-reach-dns.md) | `tcp_port_is_closed_until_a_mode_opens_it` |
+| [A relay kept the time of a link's last hit](bug-idle-link-keeps-hit-budget.md) | `idle_link_keeps_no_rate_or_time_of_its_hits` |
+| [A user's file named `*.vesna` in a data directory was deleted](bug-import-deletes-the-backup-file.md) | `files_of_the_user_in_a_data_directory_are_never_deleted` |
+| [An invite named the home address behind a VPN](bug-invite-names-the-home-address-behind-a-vpn.md) | `test_port_mapping_is_not_published_once_a_vpn_has_the_default_route` |
+| [A kill after a change of custodian took back every release](bug-kill-after-change-of-custodian-unreleases-archive.md) | `crash_between_the_choice_and_the_ledger_keeps_what_was_released` |
+| [A kill just before the rename lost a download](bug-kill-before-rename-loses-download.md) | `kills_between_a_record_and_its_rename_lose_no_file` |
+| [Copies on a disk that was mounted late were ignored](bug-late-mounted-mirror-ignores-its-copies.md) | `copies_of_a_disk_that_is_mounted_late_replace_those_below_the_mount_point` |
+| [A later `--only` narrowed a waiting `get`](bug-later-only-narrows-running-get.md) | `later_selection_adds_to_one_that_is_waiting` |
+| [A line break cut a stable link's title](bug-line-break-cuts-stable-link.md) | `content_link::stable::tests` |
+| [Lock left the terminal open](bug-lock-leaves-the-terminal-open.md) | `lock_refuses_commands_until_the_passphrase_is_entered` |
+| [A locked node opened once its passphrase files were moved away](bug-lock-opens-without-the-passphrase.md) | `lock_does_not_open_with_other_passphrase_files` |
+| [A login began a new set-up below an unmounted disk](bug-login-sets-up-below-unmounted-disk.md) | `login_waits_for_the_disk_of_the_data_directory` |
+| [A configuration without the quota destroyed the mirror](bug-lost-configuration-destroys-mirror-copies.md) | `configuration_without_a_quota_starts_no_node_and_deletes_no_copy` |
+| [A lost ledger forgot a pending withdrawal](bug-lost-ledger-forgets-pending-withdrawal.md) | `pending_withdrawal_survives_a_lost_ledger_and_a_backup_after_a_stop` |
+| [Starting without the list deleted the partial downloads](bug-lost-list-deletes-partial-downloads.md) | `partial_downloads_outlast_the_loss_of_their_list` |
+| [A lost list of shares deleted the whole deposit](bug-lost-share-list-deletes-the-whole-deposit.md) | `lost_documents_of_the_library_delete_nothing` |
+| [The mirror's card was wrong after a lower quota, and ignored an emptied link](bug-mirror-card-is-stale-after-lower-quota.md) | `lower_quota_hides_nothing_that_fits` |
+| [A mirror's copies did not give way to a large deposited file](bug-mirror-copies-do-not-give-way-to-large-deposited-file.md) | `mirror_gives_way_to_a_large_deposited_file` |
+| [A purge reported a deletion that did not happen](bug-mirror-purge-reports-success-on-read-only-disk.md) | `purge_fails_until_it_is_saved` |
+| [The rest of an edition stalled after the data directory had moved](bug-moved-data-directory-stalls-rest-of-edition.md) | `rest_of_a_replaced_edition_is_fetched_into_a_moved_data_directory` |
+| [Mutual invites dropped the host name](bug-mutual-invites-drop-the-host-name.md) | `both_of_two_mutual_inviters_keep_the_host_name_of_the_other` |
+| [New episodes under a reused name were never fetched](bug-new-episode-under-reused-name-is-never-fetched.md) | `new_episode_under_the_former_name_of_a_deleted_one_is_fetched` |
+| [Sharing again published a file that was withheld for its location](bug-new-share-accepts-withheld-file.md) | `unreviewed_file_is_accepted_by_no_command_on_its_directory` |
+| [A nightly edition was never released](bug-nightly-edition-is-never-released.md) | `each_edition_that_is_deposited_ahead_is_released_with_its_episode` |
+| [An old disk deleted the deposit at a custodian that was chosen again](bug-old-disk-deletes-deposit-of-returned-custodian.md) | `deposit_that_exists_after_its_end_loses_no_only_copy` |
+| [A former custodian's old disk served an ended deposit for good](bug-old-disk-revives-an-ended-deposit.md) | `ended_deposit_is_ended_again_when_an_old_disk_brings_it_back` |
+| [A new shard displaced a listed copy](bug-old-maintainer-displaces-listed-copy.md) | `catalog_that_outgrows_the_quota_unlists_no_copy` |
+| [One damaged chunk deleted the only copy](bug-one-damaged-chunk-deletes-the-only-copy.md) | `damaged_copy_keeps_its_intact_chunks_until_it_is_repaired_or_deleted` |
+| [One friend could suppress the errors of all circuits at a relay](bug-one-friend-suppresses-errors.md) | `relay/route_tests.rs` |
+| [One vanished copy blocked every release](bug-one-vanished-copy-blocks-all-releases.md) | `vanished_copy_blocks_no_other_commit` |
+| [A correction that `--only` had skipped was never fetched](bug-only-skips-correction.md) | `selection_of_other_files_still_fetches_a_correction` |
+| [A directory that cannot be created was accepted](bug-overlong-download-directory-is-accepted.md) | `output_directory_with_a_name_that_is_too_long_is_refused_at_once` |
+| [An original that had replaced its duplicate was deleted](bug-own-file-moved-over-download-is-deleted.md) | `original_that_has_replaced_its_duplicate_is_named_and_kept` |
+| [Encrypted downloads waited for each other on a nearly full disk](bug-passphrase-downloads-deadlock-on-full-disk.md) | `encrypted_downloads_leave_space_for_their_copies` |
+| [Setting a passphrase published the next signing time](bug-passphrase-exposes-signing-time.md) | `passphrase_does_not_make_the_next_serial_show_the_time` |
+| [Adding a passphrase hid a lost file, and concurrent changes were all confirmed](bug-passphrase-hides-lost-files-and-races.md) | `new_passphrase_does_not_hide_the_loss_of_a_file` |
+| [The rest of a pasted message was run by the shell](bug-pasted-message-reaches-shell-history.md) | `pasted_message_is_read_whole_and_never_reaches_the_shell` |
+| [Three faults of port mapping](bug-port-mapping-faults.md) | `test_port_mapping_ignores_the_http_proxy` |
+| [The preview and the share differed for copies and renamed files](bug-preview-differs-from-share.md) | `preview_leaves_out_the_copy_of_an_excluded_file` |
+| [A proxy dialed only once a minute](bug-proxy-redials-only-once-a-minute.md) | `test_proxy_redials_while_another_address_does_not_answer` |
+| [A confirmed setting was lost at a power loss](bug-proxy-setting-lost-at-power-loss.md) | `settings_survive_a_power_loss` |
+| [A purged file was copied again](bug-purged-file-is-copied-again-after-restore.md) | `purge_outlasts_a_damaged_state_and_a_restore` |
+| [Purged unlisted copies returned after a power loss](bug-purged-unlisted-copies-return-after-power-loss.md) | `purge_survives_a_power_loss` |
+| [A quota of 0 in the configuration left the catalog followed](bug-quota-zero-in-configuration-keeps-following-catalog.md) | `quota_of_zero_at_a_start_forgets_the_catalog_but_no_purge` |
+| [A restart left another episode under a signed name](bug-random-editions.md) | `moves_that_a_crash_kept_from_the_list_are_not_repeated_on_other_files` |
+| [A read-only custodian confirmed a withdrawal](bug-read-only-custodian-confirms-withdrawal-and-serves-again.md) | `read_only_custodian_confirms_no_deletion` |
+| [A redirect through a custodian broke the stable link for a day](bug-redirect-through-custodian-breaks-stable-link.md) | `offered_edition_stays_while_a_redirect_waits` |
+| [A released file was withheld when its publisher deleted her copy](bug-released-file-is-withheld-after-offline-deletion.md) | `deletion_without_a_connection_withholds_a_file_only_if_it_precedes_the_release` |
+| [A rename to the same sanitized name added a number](bug-rename-to-same-sanitized-name-adds-number.md) | `rename_to_the_same_sanitized_name_adds_no_number` |
+| [The old version stayed served if a file was edited and renamed between two scans](bug-renamed-and-edited-file-keeps-old-version-served.md) | `each_kind_of_edit_hides_the_old_version_which_can_be_recovered_or_withdrawn` |
+| [Renaming the data directory lost the downloads in it](bug-renamed-data-directory-loses-downloads.md) | `downloads_move_with_the_data_directory` |
+| [Renaming a collection's directory deleted its offered edition](bug-renamed-directory-drops-offered-edition.md) | `offered_edition_outlasts_a_moved_directory_and_not_a_moved_and_withdrawn_file` |
+| [An episode kept the signed name of another](bug-renamed-episode-keeps-another-signed-name.md) | `episode_that_was_renamed_to_another_signed_name_is_moved_back` |
+| [Renumbering downloads made the node forget one](bug-renumbered-download-is-forgotten.md) | `delete_follows_downloads_that_take_the_names_of_others` |
+| [A repeated `get` saved a second copy](bug-repeated-get-saves-second-copy.md) | `repeated_request_returns_the_unlisted_file_in_its_subdirectory` |
+| [A repeated removal hid a failed save](bug-repeated-removal-hides-a-failed-save.md) | `command_fails_on_a_failing_disk_and_otherwise_survives_a_kill` |
+| [A download from a replaced edition never ended](bug-replaced-edition-download-never-ends.md) | `rest_of_a_replaced_edition_is_fetched` |
+| [Replayed datagrams used up the monthly quota](bug-replayed-datagrams-exhaust-the-quota.md) | `replays_are_not_counted_as_traffic` |
+| [A second request after an early backup ended a deposit that the node had never listed](bug-request-after-early-backup-deletes-unseen-deposit.md) | `stop_from_an_old_disk_deletes_only_the_files_that_it_knows` |
+| [Returning to an existing deposit deleted its files](bug-request-after-old-backup-deletes-only-copies.md) | `change_to_a_deposit_with_other_serials_deletes_and_releases_nothing` |
+| [A request during an unmount was saved on the system disk](bug-request-during-unmount-saves-below-mount-point.md) | `download_is_not_saved_below_an_unmounted_disk` |
+| [A withdrawn file that an editor saved under a new name was offered](bug-resaved-withdrawn-file-is-offered.md) | `withdrawn_file_that_is_saved_anew_under_another_name_needs_a_review` |
+| [A restart during an edition's renames numbered the files](bug-restart-during-edition-renames-misnames-files.md) | `moves_that_a_crash_kept_from_the_list_are_not_repeated_on_other_files` |
+| [A restart during the lookup marked a revoked edition as verified](bug-restart-marks-revoked-edition-verified.md) | `edition_is_not_verified_until_a_lookup_has_succeeded` |
+| [A restart deleted a catalog's shards at the custodian](bug-restart-withdraws-deposited-catalog-shards.md) | `offered_catalog_keeps_its_shards_until_its_successor_is_released` |
+| [A restore brought back a removed entry without a word](bug-restore-brings-back-a-removed-entry.md) | `restored_friend_is_an_entry_again_only_if_the_user_agrees` |
+| [A restore forgot `deposit stop`](bug-restore-forgets-deposit-stop.md) | `pending_withdrawal_survives_a_lost_ledger_and_a_backup_after_a_stop` |
+| [A restore forgot revocations](bug-restore-forgets-revocation.md) | `restored_node_knows_the_revocations_that_it_has_learned_and_offers_those_that_it_has_published` |
+| [A restore forgot pending withdrawals](bug-restore-forgets-share-removal.md) | `pending_retraction_survives_two_losses_of_the_ledger` |
+| [A restore turned serving on again, and lifted limits](bug-restore-gives-back-consent.md) | `restore_gives_back_no_consent_and_lifts_no_limit` |
+| [A restore brought back a removed address and an abandoned catalog](bug-restore-returns-to-abandoned-address-and-catalog.md) | `restore_returns_to_no_abandoned_address_or_catalog` |
+| [A restore destroyed the old identity before it noticed that it could not start](bug-restore-with-busy-port.md) | `restore_that_cannot_start_destroys_nothing` |
+| [A restored catalog did not return the copies of retained shards](bug-restored-catalog-does-not-return-hidden-copies.md) | `restored_catalog_lists_the_copies_of_retained_shards_again` |
+| [A restored download became an own file](bug-restored-download-becomes-own-file.md) | `restored_download_that_is_requested_again_stays_a_download` |
+| [A restored publisher could not withdraw an excluded file](bug-restored-publisher-cannot-withdraw-excluded-file.md) | `restored_publisher_takes_back_an_excluded_file_and_the_edition_that_names_it` |
+| [After a restore, the stable link went on naming a withdrawn file](bug-restored-publisher-leaves-collection-that-names-withdrawn-file.md) | `restored_publisher_takes_back_an_excluded_file_and_the_edition_that_names_it` |
+| [`init` and `backup import` could leave an identity without its settings](bug-restored-settings-lost-at-power-loss.md) | `new_node_survives_a_power_loss` |
+| [A return to an earlier custodian released a waiting file](bug-return-to-custodian-releases-waiting-file.md) | `return_to_a_custodian_that_missed_the_stop_releases_no_waiting_file` |
+| [An own file that had returned was deleted](bug-returned-own-file-is-deleted.md) | `own_file_that_has_returned_is_never_deleted` |
+| [A reused file name deleted the only copy of an older recording](bug-reused-file-name-deletes-only-deposited-copy.md) | `name_of_a_missing_file_can_be_reused_after_a_restart` |
+| [A working key's revocation erased the marks of unseen episodes](bug-revocation-erases-unseen-episodes.md) | `unseen_episode_is_new_again_when_the_next_key_lists_it` |
+| [An edition under a revoked key replaced the genuine episodes](bug-revoked-key-replaces-genuine-episodes.md) | `edition_under_a_revoked_key_replaces_no_file` |
+| [A node that stopped relaying dropped cells without an error](bug-route-dies-silently-when-relaying-stops.md) | `relay_that_stops_relaying_is_reported_at_both_ends` |
+| [The safety dialog named the wrong carrier](bug-safety-dialog-names-the-wrong-carrier.md) | `tests/browser/entries.test.js` |
+| [The offered catalog lost its shards before its successor was released](bug-scheduled-release-deletes-shard-of-offered-catalog.md) | `offered_catalog_keeps_its_shards_until_its_successor_is_released` |
+| [Search results did not follow their downloads](bug-search-results-ignore-their-downloads.md) | `tests/browser/search-results.test.js` |
+| [A series was split, with false gaps, when its holders named it differently](bug-series-has-false-gaps.md) | `series_has_the_names_of_one_holder_whichever_answers_first` |
+| [Saving a setting hid the loss of the proxy](bug-setting-change-erases-lost-proxy-guard.md) | `saving_another_setting_does_not_hide_a_lost_proxy` |
+| [Turning on `share_downloads` offered earlier downloads](bug-share-downloads-offers-earlier-downloads.md) | `turning_on_share_downloads_offers_no_earlier_download` |
+| [`share remove` deleted the only copy of a missing file](bug-share-remove-deletes-missing-only-copy.md) | `withdrawal_of_a_missing_file_by_its_path_keeps_the_only_copy` |
+| [A shared collection served a later edition without its new files](bug-shared-collection-omits-later-episodes.md) | `shared_directory_of_a_signed_collection_offers_the_files_of_later_editions` |
+| [A shared downlink was taken for throttled UDP](bug-shared-downlink-is-taken-for-throttling.md) | `busy_home_lines_stay_on_udp` |
+| [A signature joined the title of a pasted link](bug-signature-joins-the-title-of-a-pasted-link.md) | See the file |
+| [A slow disk nearly stopped all uploads](bug-slow-disk-stops-uploads.md) | `slow_file_blocks_no_other_file` |
+| [A link with a small MTU was online and carried nothing](bug-small-mtu-link-is-online-but-carries-no-download.md) | `a_path_below_the_minimum_mtu_of_quic_carries_every_lane` |
+| [A busy source reported no break, and was busy with two downloads](bug-source-busy-is-reported-at-one-end.md) | `busy_source_reports_each_break_that_its_downloaders_report` |
+| [A source with a full uplink exceeded the bound on memory](bug-source-seals-too-far-ahead.md) | `source_with_a_full_uplink_seals_at_most_3_mib_ahead` |
+| [`deposit stop` and `deposit request` erased a pending withdrawal](bug-stop-and-request-forgets-a-withdrawal.md) | `withdrawal_before_or_after_an_undone_stop_reaches_the_custodian` |
+| [A change of custodian deleted an only copy that the custodian had not listed](bug-stop-deletes-files-on-absent-custodian-disk.md) | `stop_is_refused_for_a_missing_file_that_the_custodian_does_not_list_now` |
+| [`vesna stop` lost the hits that were on their way](bug-stop-does-not-drain.md) | `stop_lets_the_hits_of_running_searches_pass` |
+| [`deposit stop` from an old disk deleted files that the disk did not know](bug-stop-from-old-disk-deletes-unknown-files.md) | `stop_from_an_old_disk_deletes_only_the_files_that_it_knows` |
+| [Stopping a share erased its collections](bug-stopped-share-erases-collections.md) | `collection_returns_when_a_withdrawal_is_undone` |
+| [The offered edition named a withdrawn file that had left its directory](bug-superseded-edition-names-moved-and-withdrawn-file.md) | `offered_edition_outlasts_a_moved_directory_and_not_a_moved_and_withdrawn_file` |
+| [Delete removed the wrong one of two swapped downloads](bug-swapped-downloads-delete-wrong-file.md) | `delete_follows_downloads_that_take_the_names_of_others` |
+| ["1,000" GB became 1 GB, and a refusal could go unseen](bug-thousands-comma-divides-quota.md) | `quota_is_parsed_as_typed` |
+| [A truncated copy was reported as stored](bug-truncated-deposit-copy-is-reported-as-stored.md) | `mirror_and_custodian_replace_a_truncated_copy_without_a_fetch` |
+| [UDP was answered from another address](bug-udp-is-answered-from-another-address.md) | `test_dial_to_a_second_address_is_answered_from_that_address` |
+| [The waiting files of an unmounted share were withheld](bug-unmounted-share-withholds-waiting-files.md) | `tests/disk/cases/publisher.sh` |
+| ["No." made a friend an entry](bug-unrecognized-no-makes-a-friend-an-entry.md) | `unknown_answer_makes_nobody_an_entry` |
+| [A setting that could not be saved had already taken effect](bug-unsaved-setting-is-applied.md) | `setting_that_cannot_be_saved_is_never_applied` |
+| [Two share commands misbehaved on a failing disk](bug-unstored-share-commands.md) | `command_that_cannot_store_its_change_fails` |
+| [An upgrade forgot a link that was chosen while the mirror was off](bug-upgrade-forgets-link-of-mirror-without-quota.md) | `upgrade_keeps_a_link_only_if_it_was_chosen_while_the_mirror_was_off` |
+| [The wipe kept a download that was in the trash during an upgrade](bug-upgrade-keeps-restored-download-from-wipe.md) | `version_1_tombstone_identifies_only_downloaded_content` |
+| [A power loss took back bytes that were reported as verified](bug-verified-bytes-lost-at-power-loss.md) | `reported_bytes_survive_a_power_loss` |
+| [A VPN that reconnected published the real address](bug-vpn-reconnect-publishes-the-real-address.md) | `test_friend_is_not_told_the_interface_that_a_dropped_vpn_uncovers` |
+| [A waiting download ignored a file that joined the library](bug-waiting-download-ignores-the-library.md) | `waiting_download_completes_from_a_file_that_is_added_to_the_library` |
+| [A waiting edition published the name of a withheld file](bug-waiting-edition-names-withheld-file.md) | `waiting_edition_is_withheld_until_its_retracted_member_returns` |
+| [260 waiting commands blocked the API](bug-waiting-gets-lock-the-owner-out-of-the-api.md) | `waiting_clients_lock_nobody_out` |
+| [The page gave up on a waiting search, and dropped a second programme's link](bug-waiting-search-ends-after-a-minute.md) | `tests/browser/search.test.js` |
+| [The wipe and Delete deleted other content of equal size](bug-wipe-deletes-changed-file-of-equal-size.md) | `other_content_of_equal_size_is_not_deleted` |
+| [The wipe deleted an own file under another spelling](bug-wipe-deletes-own-file-behind-symlink.md) | `own_file_that_two_requests_spell_differently_is_never_deleted` |
+| [The wipe's dialog promised to keep what it deleted](bug-wipe-dialog-promises-to-keep-shared-downloads.md) | `file_that_a_request_has_found_at_its_destination_is_never_deleted` |
+| [A wipe left the entry that starts Vesna at login](bug-wipe-leaves-login-entry.md) | `wipe_removes_the_login_entry_however_the_directory_is_spelled` |
+| [On a read-only disk, a wipe left the node running and unlocked](bug-wipe-on-read-only-disk-leaves-node-serving.md) | `wipe_ends_a_node_on_a_read_only_disk` |
+| [What was left out was forgotten after 90 days, or by a restore](bug-withdrawals-expire.md) | `choices_outlast_their_share_for_good` |
+| [A withdrawn file was offered after an edit and a move](bug-withdrawn-file-offered-after-retag-and-move.md) | `withdrawn_file_stays_left_out_after_an_edit_and_a_move` |
+| [Searches that missed a name with all their words](bug-word-beside-a-number-makes-a-search-miss.md) | `words_beside_a_number_match_in_any_order` |
