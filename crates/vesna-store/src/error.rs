@@ -77,6 +77,11 @@ pub enum Error {
          collection first"
     )]
     CollectionTitleChanged { title: String },
+    #[error(
+        "this directory had the collection {title:?}, and is shared again with other files; give \
+         that title with --title to continue it, or remove the collection first"
+    )]
+    CollectionFilesChanged { title: String },
     #[error("{path:?} already exists and has other content")]
     DestinationExists { path: PathBuf },
     #[error("{path:?} holds the node's keys and other state; choose another directory")]
@@ -163,6 +168,7 @@ impl Error {
             | Self::ShareIsIndexing { .. }
             | Self::CollectionTitleTaken { .. }
             | Self::CollectionTitleChanged { .. }
+            | Self::CollectionFilesChanged { .. }
             | Self::DestinationExists { .. }
             | Self::DownloadChanged { .. }
             | Self::DownloadOriginUnknown { .. }

@@ -35,6 +35,41 @@ fn collection_returns_when_a_withdrawal_is_undone() {
 }
 
 #[test]
+fn collection_does_not_return_under_a_redirected_key() {
+    for path in ["radio", "radio/Эфир/2.mp3"] {
+        let node = TestNode::start();
+        publish_episode(&node, "samizdat.mp3");
+        let link = get_stable_link(&publish_episode(&node, "2.mp3"));
+        node.write_file("passphrase", b"five random words");
+        node.expect_success(&[&["publisher", "export", "key"][..], &KEY_OPTIONS[..]].concat());
+        node.expect_success(&["share", "remove", path]);
+        wait_until(|| !has_stored_name(&node, "samizdat"));
+        node.expect_success(&["publisher", "redirect"]);
+        node.expect_success(&["share", "add", path]);
+        assert_eq!(list_states(&node), ["outdated"], "{path}");
+        let edition = node.query_json(&["collection", "create", "radio/Эфир"]).remove(0);
+        assert_eq!(get_stable_link(&edition), link);
+        assert_eq!(edition["edition_status"], "current");
+    }
+}
+
+#[test]
+fn other_files_at_a_reused_path_continue_a_collection_only_with_its_title() {
+    let node = TestNode::start();
+    let edition = publish_episode(&node, "samizdat.mp3");
+    node.expect_success(&["share", "remove", "radio"]);
+    wait_until(|| !has_stored_name(&node, "samizdat"));
+    fs::remove_file(node.resolve_path("radio/Эфир/samizdat.mp3")).unwrap();
+    node.share_file("Эфир/unrelated.mp3", b"unrelated");
+    let create = ["collection", "create", "radio/Эфир"];
+    node.expect_failure(&create, "shared again with other files");
+    let title = ["--title", edition["title"].as_str().unwrap()];
+    let next_edition = node.query_json(&[&create[..], &title].concat()).remove(0);
+    assert_eq!(get_stable_link(&next_edition), get_stable_link(&edition));
+    node.expect_success(&create);
+}
+
+#[test]
 fn collection_is_not_offered_once_its_directory_names_are_hidden() {
     let node = TestNode::start();
     publish_episode(&node, "Anna/1.mp3");

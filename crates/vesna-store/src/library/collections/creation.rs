@@ -29,12 +29,17 @@ impl Library {
     ) -> Result<OwnCollection, Error> {
         let root = self.resolve_known_path(path);
         self.scan_and_wait(&root)?;
+        let has_title = title.is_some();
         let title = title.map_or_else(|| self.get_default_title(&root), normalize_title);
         let created = self.update_offerings(|offerings| {
             let members = self.list_members(&root)?;
             let content = Collection::encode(&title, &members)?;
             let previous =
                 offerings.extract_if(.., |offering| offering.path() == Some(&root)).last();
+            // Another disk may be mounted at the same path.
+            if !has_title && previous.as_ref().is_some_and(|old| old.record.was_unshared) {
+                return Err(Error::CollectionFilesChanged { title: title.clone() });
+            }
             let was_signed = (previous.iter())
                 .any(|previous| previous.announcement.is_some() && !previous.record.is_fetched);
             if let Some(old) = previous.as_ref().and_then(|previous| previous.get_own())

@@ -27,6 +27,9 @@ pub(super) struct Record {
     /// The content of an outdated collection: see [`super::sealing`].
     #[serde(default, with = "hex")]
     pub(super) sealed_content: Vec<u8>,
+    /// Whether `path` has left the shares, and has not offered the sealed list of files since.
+    #[serde(default)]
+    pub(super) was_unshared: bool,
     #[serde(default)]
     pub(super) is_fetched: bool,
     /// Whether the list of downloads has the collection, so that the user may still share it.
@@ -65,6 +68,7 @@ impl Record {
             file,
             content: content.to_vec(),
             sealed_content: Vec::new(),
+            was_unshared: false,
             is_fetched: false,
             is_in_downloads: false,
             statements: Vec::new(),
