@@ -3,14 +3,16 @@
 use std::path::Path;
 
 use parking_lot::RwLock;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::collections::StatementBackup;
 use super::migration::is_old_index;
+use super::policy::{self, Rules};
 use super::restrictions::{RestrictionBackup, RestrictionLog, Restrictions, decode_restrictions};
 use crate::directory::RESTRICTIONS;
 use crate::error::IoResultExt;
-use crate::{DataDirectory, DetachedDocument, Error};
+use crate::{DataDirectory, DetachedDocument, DocumentFormat, Error};
 
 /// What the user has left out, and the redirects and revocations that the node knows or offers.
 #[derive(Default, Serialize, Deserialize)]
@@ -22,11 +24,14 @@ pub struct LibraryBackup {
 impl LibraryBackup {
     /// Reads it from `data_directory`, whose node may be running.
     pub fn read(data_directory: &Path, passphrase: Option<&str>) -> Result<Self, Error> {
+        let rules: Rules = read_document(data_directory, policy::FORMAT, passphrase)?;
         let decode = |document: DetachedDocument| {
             document.decode_with(passphrase, |content, cipher, path| {
                 match is_old_index(content, &path) {
                     true => Ok(None),
-                    false => Ok(Some(decode_restrictions(content, cipher, &path)?.0.to_backup())),
+                    false => Ok(Some(
+                        decode_restrictions(content, cipher, &path)?.0.into_backup(&rules.shares),
+                    )),
                 }
             })
         };
@@ -46,4 +51,13 @@ impl LibraryBackup {
         }
         self.statements.restore(directory)
     }
+}
+
+pub(super) fn read_document<T: Default + DeserializeOwned>(
+    path: &Path,
+    format: DocumentFormat,
+    passphrase: Option<&str>,
+) -> Result<T, Error> {
+    let document = DetachedDocument::read(path, format)?;
+    document.map_or_else(|| Ok(T::default()), |document| document.decode(passphrase))
 }

@@ -21,7 +21,8 @@ use crate::{DataDirectory, DocumentFormat, Error, SHARES};
 /// the end of the offer does not give away when the download completed.
 pub(super) const DOWNLOAD_OFFER_DURATION_S: RangeInclusive<u64> = 20 * 60..=60 * 60;
 
-const FORMAT: DocumentFormat = DocumentFormat::new(SHARES, &[migrate_list_of_paths, Some]);
+pub(super) const FORMAT: DocumentFormat =
+    DocumentFormat::new(SHARES, &[migrate_list_of_paths, Some]);
 
 /// How other nodes can get a file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

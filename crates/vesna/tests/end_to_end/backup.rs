@@ -5,7 +5,7 @@ use vesna::api::Client;
 
 use crate::harness::{TestNode, start_line, wait_until};
 
-const PASSPHRASE: [&str; 2] = ["--passphrase-file", "passphrase.txt"];
+pub(crate) const PASSPHRASE: [&str; 2] = ["--passphrase-file", "passphrase.txt"];
 
 /// Exports `node`, and returns a stopped node that has the backup and its passphrase in files.
 pub(crate) fn export_to_new_home(node: &TestNode) -> TestNode {

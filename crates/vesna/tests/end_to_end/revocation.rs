@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use crate::backup::{export_to_new_home, import_and_run};
+use crate::backup::{PASSPHRASE, export_to_new_home, import_and_run};
 use crate::editions::{export_key, get_stable_link, import_key, publish_episode, show_files};
 use crate::harness::{TestNode, start_line, wait_until};
 
@@ -150,6 +150,24 @@ fn restored_node_knows_the_revocations_that_it_has_learned_and_offers_those_that
         node.expect_failure(&["get", &link], "is revoked");
     }
     assert!(restored_colleague.search_first_line(&["revocation"]).contains("vesna-revocation"));
+}
+
+#[test]
+fn restored_revocation_of_a_followed_link_outlasts_changes_to_other_links() {
+    let [seized, listener, colleague] = start_line();
+    let link = get_stable_link(&publish_episode(&seized, "1.mp3"));
+    let other_link = get_stable_link(&publish_episode(&TestNode::start(), "1.mp3"));
+    listener.expect_success(&["follow", "add", &link]);
+    publish_revocation(&seized, &colleague);
+    listener.expect_failure(&["get", &link], "is revoked");
+
+    let mut restored = export_to_new_home(&listener);
+    import_and_run(&mut restored);
+    restored.expect_success(&["follow", "add", &other_link]);
+    restored.stop_process();
+    restored.run(&PASSPHRASE);
+    restored.expect_success(&["follow", "remove", &other_link]);
+    restored.expect_failure(&["get", &link], "is revoked");
 }
 
 #[test]

@@ -2,12 +2,12 @@
 
 use std::path::Path;
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::following::{self, KnownEditions};
 use super::offering::Record;
-use crate::{Announcement, DataDirectory, DetachedDocument, DocumentFormat, Edition, Error};
+use crate::library::backup::read_document;
+use crate::{Announcement, DataDirectory, Edition, Error};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(in crate::library) struct StatementBackup {
@@ -31,20 +31,15 @@ impl StatementBackup {
     }
 
     pub(in crate::library) fn restore(&self, directory: &DataDirectory) -> Result<(), Error> {
-        let editions = KnownEditions { announcements: self.known.clone(), follows: Vec::new() };
+        let editions = KnownEditions {
+            announcements: self.known.clone(),
+            follows: Vec::new(),
+            restored_keys: self.known.iter().map(|statement| statement.key).collect(),
+        };
         directory.save(following::FORMAT, &editions)?;
         let offered =
             self.offered.iter().filter_map(|own| Edition::from_statement(own.clone()).ok());
         let records = Vec::from_iter(offered.map(|edition| Record::from_standalone(&edition)));
         directory.save(super::FORMAT, &records)
     }
-}
-
-fn read_document<T: Default + DeserializeOwned>(
-    path: &Path,
-    format: DocumentFormat,
-    passphrase: Option<&str>,
-) -> Result<T, Error> {
-    let document = DetachedDocument::read(path, format)?;
-    document.map_or_else(|| Ok(T::default()), |document| document.decode(passphrase))
 }

@@ -1,8 +1,8 @@
 //! The links that the user follows, and the newest announcements that this node has verified.
 //!
 //! An announcement is stored only while the disk shows the user's interest in it anyway: its link
-//! is followed or has a collection here, or it is a statement of a known publisher. A link that was
-//! only opened leaves no record.
+//! is followed or has a collection here, or it is a statement of a known publisher or from a backup.
+//! A link that was only opened leaves no record.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -50,6 +50,9 @@ pub struct Follow {
 pub(super) struct KnownEditions {
     pub(super) announcements: Vec<Announcement>,
     pub(super) follows: Vec<Arc<Follow>>,
+    /// The keys of the statements from a backup, each until another link of interest keeps it.
+    #[serde(default)]
+    pub(super) restored_keys: Vec<PublisherKey>,
 }
 
 impl Library {
@@ -275,12 +278,15 @@ impl Library {
                 )
                 .chain(publishers.iter().map(|publisher| to_statement_link(publisher.key)))
                 .chain(own.map(Announcement::to_stable_link));
-            let mut kept_hashes = HashSet::new();
-            for mut resolution in links.map(Resolution::new) {
+            let list_winners = |link| -> Vec<_> {
+                let mut resolution = Resolution::new(link);
                 resolution.merge(&known.announcements);
-                kept_hashes
-                    .extend(resolution.iter_announcements().map(|kept| (kept.key, kept.hash)));
-            }
+                resolution.iter_announcements().map(|kept| (kept.key, kept.hash)).collect()
+            };
+            let mut kept_hashes: HashSet<_> = links.flat_map(list_winners).collect();
+            known.restored_keys.retain(|key| kept_hashes.iter().all(|(kept, _)| kept != key));
+            let restored_links = known.restored_keys.iter().copied().map(to_statement_link);
+            kept_hashes.extend(restored_links.flat_map(list_winners));
             known.announcements.retain(|found| kept_hashes.remove(&(found.key, found.hash)));
             Ok(result)
         })

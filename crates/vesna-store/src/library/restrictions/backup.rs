@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Decision, Restrictions, Verdict};
-use crate::library::fingerprint::{Fingerprint, FingerprintKey};
+use crate::library::fingerprint::{Fingerprint, FingerprintKey, Subject};
+use crate::library::policy::ShareRule;
 
 /// It has no name or path, and nothing that offers a file.
 #[derive(Serialize, Deserialize)]
@@ -21,13 +22,29 @@ struct StoredDecision {
 }
 
 impl Restrictions {
-    pub(in crate::library) fn to_backup(&self) -> RestrictionBackup {
+    /// Of the options of `shares` and of the removed shares, it keeps only hidden directory names.
+    pub(in crate::library) fn into_backup(mut self, shares: &[ShareRule]) -> RestrictionBackup {
+        const HIDDEN_NAMES: Verdict =
+            Verdict::FormerShare { all_files: false, directory_names: false };
+        for share in shares.iter().filter(|share| !share.directory_names && !share.is_file) {
+            let id = self.create_decision(HIDDEN_NAMES);
+            self.add_mark(id, Subject::Share(&share.path));
+        }
         let mut decisions = std::collections::BTreeMap::new();
         for &(fingerprint, id) in &self.marks {
             if let Some(&Decision { verdict, .. }) = self.decisions.get(&id)
-                && !matches!(verdict, Verdict::Accepted | Verdict::Grant(_))
+                && !matches!(
+                    verdict,
+                    Verdict::Accepted
+                        | Verdict::Grant(_)
+                        | Verdict::FormerShare { directory_names: true, .. }
+                )
                 && !(fingerprint.is_state() || fingerprint.is_file_id())
             {
+                let verdict = match verdict {
+                    Verdict::FormerShare { .. } => HIDDEN_NAMES,
+                    _ => verdict,
+                };
                 let empty = StoredDecision { verdict, marks: Vec::new() };
                 decisions.entry(id).or_insert(empty).marks.extend(fingerprint.0);
             }
