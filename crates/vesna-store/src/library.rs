@@ -46,6 +46,7 @@ mod schedule;
 mod serving;
 mod shares;
 mod stamp_checker;
+mod suspected_directories;
 mod tags;
 pub(crate) mod term_index;
 mod walk;

@@ -5,7 +5,8 @@
 
 tests+=(exclusion_in_another_letter_case_applies remount_withdraws_no_other_file
     remount_swaps_no_names edited_and_moved_file_is_withheld_without_exact_identifiers
-    deleted_file_is_purged_under_another_device_number)
+    deleted_file_is_purged_under_another_device_number
+    renamed_exclusion_offers_no_new_file)
 
 # Usage: start_on_exfat NAME. Starts the node NAME, and mounts a new disk at NAME-disk.
 start_on_exfat() {
@@ -84,7 +85,33 @@ test_edited_and_moved_file_is_withheld_without_exact_identifiers() {
     start_node retagged
     run_quietly retagged share add retagged-disk
     expect_offered_names retagged song.mp3
+    run_quietly retagged share add retagged-disk
+    echo TAG >>retagged-disk/edited.mp3
+    run_quietly retagged share add retagged-disk
+    expect_offered_names retagged song.mp3
     stop_on_exfat retagged
+}
+
+test_renamed_exclusion_offers_no_new_file() {
+    start_on_exfat moved
+    mkdir -p moved-disk/{2026/private,drafts}
+    echo song >moved-disk/2026/song.mp3
+    run_quietly moved share add moved-disk --exclude moved-disk/2026/private --exclude moved-disk/drafts
+    mv moved-disk/2026 moved-disk/season
+    mv moved-disk/drafts moved-disk/notes
+    for _ in 1 2; do run_quietly moved share add moved-disk; done
+    for name in season/private/one notes/two news; do echo "$name" >"moved-disk/$name.mp3"; done
+    run_quietly moved share add moved-disk
+    expect_offered_names moved "news.mp3 song.mp3"
+    remount_exfat moved notes
+    for name in season/private/three notes/four; do echo "$name" >"moved-disk/$name.mp3"; done
+    run_quietly moved share add moved-disk
+    expect_offered_names moved "news.mp3 song.mp3"
+    run_quietly moved share add moved-disk/notes
+    echo five >moved-disk/notes/five.mp3
+    run_quietly moved share add moved-disk/notes
+    expect_offered_names moved "news.mp3 five.mp3 song.mp3"
+    stop_on_exfat moved
 }
 
 is_name_purged() { run_quietly "$1" share add "$1-disk" && ! grep -qaF "$2" "$1/data/index.vesna"; }

@@ -14,6 +14,7 @@ use super::index::Index;
 use super::policy::{Policy, Rules, ShareRule};
 use super::preview::PreviewedFiles;
 use super::restrictions::{DecisionId, Grant, Restrictions, Verdict};
+use super::suspected_directories::read_directory_hint;
 use super::walk::{Item, walk_tree};
 use super::{Library, ShareOptions, rules};
 
@@ -69,6 +70,12 @@ impl Draft {
     fn restore_path(&mut self, path: &Path) -> BTreeSet<DecisionId> {
         let subjects = Vec::from_iter(Subject::iter_identifiers(path, read_file_id(path)));
         let ids = self.restrictions.find_ids(Verdict::Withdrawn, subjects.clone());
+        let suspected = Vec::from_iter(
+            read_directory_hint(path).into_iter().chain([Subject::SuspectedDirectory(path)]),
+        );
+        for id in self.restrictions.find_ids(Verdict::Withdrawn, suspected.clone()) {
+            suspected.iter().for_each(|&subject| self.restrictions.remove_mark(id, subject));
+        }
         for &id in &ids {
             subjects.iter().for_each(|&subject| self.restrictions.remove_mark(id, subject));
             (read_file_id_hint(path).into_iter().chain([Subject::Name(path)]))
@@ -257,6 +264,7 @@ impl Draft {
                 .unwrap_or_else(|| restrictions.create_decision(Verdict::Withdrawn));
         (Subject::iter_identifiers(path, read_file_id(path)))
             .chain(read_file_id_hint(path))
+            .chain(read_directory_hint(path))
             .chain(outer_shares.map(|share| Subject::Share(&share.path)))
             .for_each(|subject| restrictions.add_mark(id, subject));
         Some(id)

@@ -202,6 +202,13 @@ fn compute_file_id(inode: u64, created_ns: u64) -> u64 {
     }
 }
 
+/// Returns the identifier that release fb2d487 computed for `path`, whatever its creation time.
+pub(super) fn read_former_file_id(path: &Path) -> Option<u64> {
+    let metadata = path.symlink_metadata().ok()?;
+    let (_, inode) = platform::get_device_and_inode(&metadata);
+    Some(inode.rotate_left(32) ^ metadata.created().map_or(0, convert_to_nanos))
+}
+
 /// The result is only compared, so it may wrap.
 fn convert_to_nanos(time: SystemTime) -> u64 {
     match time.duration_since(UNIX_EPOCH) {

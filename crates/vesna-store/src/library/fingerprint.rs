@@ -8,6 +8,7 @@ use vesna_proto::ContentHash;
 
 use super::entry::Stamp;
 
+const DIRECTORY_ID_HINT_TAG: u8 = b'j';
 const FILE_ID_TAG: u8 = b'i';
 const FILE_ID_HINT_TAG: u8 = b'h';
 const MEMBER_TAG: u8 = b'm';
@@ -22,6 +23,8 @@ pub(super) enum Subject<'a> {
     OriginalContent(ContentHash),
     /// A content that was withheld for a review, or appeared in a directory which may be private.
     UnreviewedContent(ContentHash),
+    /// An unreviewed content that may be private whatever its metadata, as may each edit of it.
+    SuspectedContent(ContentHash),
     /// The size of a content, which selects the unread files that may have that content.
     Size(u64),
     /// The encoded bytes of a canonical path.
@@ -40,12 +43,16 @@ pub(super) enum Subject<'a> {
     Sample(&'a [u8]),
     /// The path of a directory in which a scan found nothing but withdrawn files.
     PrivateParent(&'a Path),
+    /// The path of a directory that may be a withdrawn one under a new name.
+    SuspectedDirectory(&'a Path),
     /// The path of a share.
     Share(&'a Path),
     /// See [`Stamp::file_id`].
     FileId(u64),
     /// An identifier that only suggests a restriction: see [`Stamp::file_id_hint`].
     FileIdHint(u64),
+    /// The [`Stamp::file_id_hint`] of a withdrawn or suspected directory.
+    DirectoryIdHint(u64),
     /// The [`Stamp::file_id`] of a file that was withdrawn, by itself or with its directory. It
     /// restricts each later content of that file, wherever that is found.
     WithdrawnFileId(u64),
@@ -85,7 +92,11 @@ pub(super) struct Fingerprint(pub(super) [u8; 16]);
 
 impl Fingerprint {
     pub(super) fn is_file_id(self) -> bool {
-        matches!(self.0[0], FILE_ID_TAG | FILE_ID_HINT_TAG)
+        matches!(self.0[0], FILE_ID_TAG | FILE_ID_HINT_TAG | DIRECTORY_ID_HINT_TAG)
+    }
+
+    pub(super) fn is_directory_hint(self) -> bool {
+        self.0[0] == DIRECTORY_ID_HINT_TAG
     }
 
     pub(super) fn is_member(self) -> bool {
@@ -118,6 +129,9 @@ impl FingerprintKey {
             Subject::Content(hash) => compute(b'c', &hash.0),
             Subject::OriginalContent(hash) => compute(b'o', &hash.0),
             Subject::UnreviewedContent(hash) => compute(b'u', &hash.0),
+            Subject::SuspectedContent(hash) => compute(b'q', &hash.0),
+            Subject::SuspectedDirectory(path) => compute(b'y', path.as_os_str().as_encoded_bytes()),
+            Subject::DirectoryIdHint(hint) => compute(DIRECTORY_ID_HINT_TAG, &hint.to_le_bytes()),
             Subject::Size(size) => compute(b'z', &size.to_le_bytes()),
             Subject::Path(bytes) => compute(PATH_TAG, bytes),
             Subject::Name(path) => {

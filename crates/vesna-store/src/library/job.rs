@@ -87,7 +87,8 @@ impl Job {
         let unreviewed = Subject::UnreviewedContent(hash);
         if let Some(id) = self.related_withdrawal {
             index.update_restrictions(&self.path, None, |restrictions| {
-                restrictions.add_mark(id, unreviewed)
+                restrictions.add_mark(id, unreviewed);
+                restrictions.add_mark(id, Subject::SuspectedContent(hash));
             });
         }
         let is_marked = !index.restrictions.read().find_decisions(unreviewed).is_empty();

@@ -83,7 +83,11 @@ impl<'a> PrivateDirectories<'a> {
         };
         let suspected = Subject::from_suspected_file(stamp);
         let review_id = self.restrictions.find_ids(Verdict::Unreviewed, suspected).pop_first();
-        review_id.or_else(|| find_restriction(stamp)).or_else(|| {
+        let find_directory = || {
+            (self.policy.iter_inner_directories(path))
+                .find_map(|directory| self.find_decision(Subject::SuspectedDirectory(directory)))
+        };
+        review_id.or_else(|| find_restriction(stamp)).or_else(find_directory).or_else(|| {
             stamp.file_id_hint()?;
             self.policy.has_withdrawals().then_some(())?;
             let mut namesakes =

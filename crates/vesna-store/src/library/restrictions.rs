@@ -313,7 +313,8 @@ impl Restrictions {
         let list_ids = |is_match: fn(Fingerprint) -> bool| -> BTreeSet<DecisionId> {
             self.marks.iter().filter(|mark| is_match(mark.0)).map(|mark| mark.1).collect()
         };
-        let mut ids = &list_ids(Fingerprint::is_file_id) - &list_ids(Fingerprint::is_member);
+        let directory_ids = list_ids(|mark| mark.is_member() || mark.is_directory_hint());
+        let mut ids = &list_ids(Fingerprint::is_file_id) - &directory_ids;
         ids.retain(|id| {
             self.decisions.get(id).is_some_and(|found| found.verdict == Verdict::Withdrawn)
         });

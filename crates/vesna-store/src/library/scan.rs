@@ -54,6 +54,8 @@ pub(super) struct Scan<'a> {
     /// One element for each share.
     pub(super) reports: Vec<ShareReport>,
     pub(super) withdrawals: Vec<Withdrawal>,
+    /// See [`Walk::hinted_directories`].
+    pub(super) hinted_directories: Vec<(PathBuf, u64)>,
     /// The directories below which the files of an absent disk were.
     pub(super) mount_points: BTreeSet<PathBuf>,
     /// Whether something was left out for a reason that may pass without a notification.
@@ -76,17 +78,20 @@ impl<'a> Scan<'a> {
             jobs: Vec::new(),
             reports: vec![ShareReport::default(); policy.shares().len()],
             withdrawals: Vec::new(),
+            hinted_directories: Vec::new(),
             mount_points: BTreeSet::new(),
             needs_retry: false,
         };
         // The share that was added last is the one that the user is waiting for.
         for share_index in (0..policy.shares().len()).rev() {
-            for item in Walk::new(policy, share_index) {
+            let mut walk = Walk::new(policy, share_index);
+            for item in &mut walk {
                 if library.schedule.is_cancelled.load(Ordering::Relaxed) {
                     return None;
                 }
                 scan.visit_item(item, share_index);
             }
+            scan.hinted_directories.append(&mut walk.hinted_directories);
         }
         scan.visit_downloads();
         scan.match_jobs_with_entries();

@@ -29,6 +29,8 @@ pub(super) struct Walk<'a> {
     root: &'a Path,
     /// `None` if the root is absent or leads elsewhere.
     entries: Option<walkdir::IntoIter>,
+    /// The entered directories below the root that have a [`Stamp::file_id_hint`], with that hint.
+    pub(super) hinted_directories: Vec<(PathBuf, u64)>,
 }
 
 /// Walks `root`, which is a share or lies in one, and then each share inside it.
@@ -49,11 +51,11 @@ impl<'a> Walk<'a> {
         let share = &policy.shares()[share_index];
         let entries =
             share.is_present().then(|| WalkDir::new(root).follow_root_links(false).into_iter());
-        Self { policy, all_files: share.all_files, root, entries }
+        Self { policy, all_files: share.all_files, root, entries, hinted_directories: Vec::new() }
     }
 
     /// Returns the item for `entry`, or `None` for a directory that is entered.
-    fn classify_entry(&self, entry: &DirEntry) -> walkdir::Result<Option<Item>> {
+    fn classify_entry(&mut self, entry: &DirEntry) -> walkdir::Result<Option<Item>> {
         let path = entry.path();
         let is_withdrawn = self.policy.get_rule(path.as_os_str()) == Some(Rule::Withdrawn);
         if !is_withdrawn && let Err(reason) = self.check_entry(entry) {
@@ -64,6 +66,8 @@ impl<'a> Walk<'a> {
         Ok(if is_withdrawn || (entry.depth() > 0 && stamp.file_id().is_some_and(is_renamed)) {
             Some(Item::Withdrawn(path.into(), stamp))
         } else if entry.file_type().is_dir() {
+            let hint = stamp.file_id_hint().filter(|_| entry.depth() > 0);
+            self.hinted_directories.extend(hint.map(|hint| (path.into(), hint)));
             None
         } else if stamp.size > MAX_FILE_SIZE {
             Some(Item::Omitted(path.into(), OmissionReason::TooLarge))

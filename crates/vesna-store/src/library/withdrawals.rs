@@ -1,6 +1,6 @@
 //! Keeps the restrictions on their files after each walk, and expires those that have none.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 
@@ -14,8 +14,9 @@ use super::fingerprint::{Fingerprint, Subject};
 use super::job::{Job, Work};
 use super::policy::{Policy, Rule};
 use super::private_directories::{PrivateDirectories, read_parent_id, read_sample};
-use super::restrictions::{Restrictions, Verdict};
+use super::restrictions::{DecisionId, Restrictions, Verdict};
 use super::scan::Scan;
+use super::suspected_directories::{follow_directories, migrate_identifiers, read_directory_hint};
 use super::{Library, OmissionReason, rules};
 
 /// A withdrawn file or directory, as a walk has found it.
@@ -51,6 +52,7 @@ impl Withdrawal {
         for id in restrictions.find_ids(Verdict::Withdrawn, identifiers()) {
             (identifiers().chain([Subject::Name(&self.path)]).chain(read_parent_id(&self.path)))
                 .chain(self.stamp.file_id_hint().map(Subject::FileIdHint))
+                .chain(read_directory_hint(&self.path))
                 .for_each(|subject| restrictions.add_mark(id, subject));
             restrictions.add_mark(id, Subject::Share(&policy.shares()[self.share_index].path));
             for &(ref path, stamp) in &self.files {
@@ -87,7 +89,11 @@ impl Library {
                 withdrawal.update_marks(policy, &mut draft.restrictions, &mut scan.jobs);
             }
             self.withdraw_successors(policy, scan, &mut draft.restrictions);
-            suspect_replacements(scan, &mut draft.restrictions);
+            let paths = scan.withdrawals.iter().map(|found| Subject::from_path(&found.path));
+            let found_ids = draft.restrictions.find_ids(Verdict::Withdrawn, paths);
+            suspect_replacements(scan, &found_ids, &mut draft.restrictions);
+            migrate_identifiers(scan, &mut draft.restrictions);
+            follow_directories(scan, &found_ids, &mut draft.restrictions);
             self.mark_private_parents(scan, &mut draft.restrictions);
             self.require_reviews(policy, &mut scan.jobs, &mut draft.restrictions);
             let seen = self.list_seen_fingerprints(policy, scan, &draft.restrictions);
@@ -206,14 +212,17 @@ impl Library {
             let stamps = withdrawal.files.iter().map(|&(_, stamp)| stamp).chain([withdrawal.stamp]);
             (Subject::iter_identifiers(&withdrawal.path, withdrawal.stamp.file_id()).chain(states))
                 .chain(stamps.filter_map(|stamp| stamp.file_id_hint().map(Subject::FileIdHint)))
+                .chain(withdrawal.stamp.file_id_hint().map(Subject::DirectoryIdHint))
         });
+        let directories =
+            scan.hinted_directories.iter().map(|&(_, hint)| Subject::DirectoryIdHint(hint));
         let unread_files = scan.jobs.iter().flat_map(|&Job { stamp, .. }| {
             let subjects = [Subject::State(stamp), Subject::Size(stamp.size)];
             (subjects.into_iter().chain(stamp.file_id().map(Subject::FileId)))
                 .chain(Subject::from_suspected_file(stamp))
         });
         let contents = self.index.iter_entries().map(|entry| Subject::Content(entry.hash()));
-        (shares.chain(withdrawals).chain(unread_files).chain(contents))
+        (shares.chain(withdrawals).chain(directories).chain(unread_files).chain(contents))
             .map(|subject| restrictions.compute_fingerprint(subject))
             .chain(restrictions.list_downloads().into_iter().map(|(_, record)| record.content))
             .filter(|&fingerprint| restrictions.is_marked(fingerprint))
@@ -223,23 +232,20 @@ impl Library {
 
 /// Makes the new files wait for a review that have appeared in a directory since the last scan, if
 /// a withdrawn file has vanished from it meanwhile. An editor may have saved that under a new name.
-fn suspect_replacements(scan: &Scan<'_>, restrictions: &mut Restrictions) {
+fn suspect_replacements(
+    scan: &Scan<'_>,
+    found_ids: &BTreeSet<DecisionId>,
+    restrictions: &mut Restrictions,
+) {
     let new_jobs = scan.jobs.iter().filter(|job| job.is_new_content && job.share_index.is_some());
     if new_jobs.clone().next().is_none() {
         return;
     }
-    let mut vanished_ids = restrictions.list_tracked_withdrawals();
-    for Withdrawal { path, .. } in &scan.withdrawals {
-        let found_ids = restrictions.find_ids(Verdict::Withdrawn, [Subject::from_path(path)]);
-        vanished_ids.retain(|id| !found_ids.contains(id));
-    }
+    let vanished_ids = &restrictions.list_tracked_withdrawals() - found_ids;
     for job in new_jobs.filter(|_| !vanished_ids.is_empty()) {
         let ids = restrictions.find_ids(Verdict::Withdrawn, read_parent_id(job.path()));
-        if !ids.is_disjoint(&vanished_ids)
-            && let Some(subject) = Subject::from_suspected_file(job.stamp)
-        {
-            let id = restrictions.get_or_create_review();
-            restrictions.add_mark(id, subject);
+        if !ids.is_disjoint(&vanished_ids) {
+            restrictions.suspect_file(job.stamp);
         }
     }
 }

@@ -220,6 +220,60 @@ fn withdrawn_file_that_is_saved_anew_under_another_name_needs_a_review() {
     assert_eq!(share_and_list(&node, &[]).len(), 4);
 }
 
+/// Moves `source` to `destination` with another inode and another content, while `node` is stopped.
+fn resave_file(node: &mut TestNode, source: &str, destination: &str) {
+    node.stop_process();
+    node.write_file("resaved", &[&node.read_file(source)[..], b"TAG"].concat());
+    fs::remove_file(node.resolve_path(source)).unwrap();
+    rename_path(node, "resaved", destination);
+    node.run(&[]);
+    node.wait_for_indexing();
+}
+
+#[test]
+fn resaved_withdrawn_file_or_copy_stays_withheld_through_later_edits() {
+    for is_copy in [false, true] {
+        let mut node = start_with_withdrawal("radio/private");
+        node.write_file("radio/public/1.mp3", &node.read_file("radio/private/witness.mp3"));
+        let options: &[&str] = if is_copy { &[] } else { &["--exclude", "radio/public/1.mp3"] };
+        assert_eq!(share_and_list(&node, options), ["public/song.mp3"]);
+        for (source, destination) in [(1, 2), (2, 2), (2, 3)] {
+            let [source, destination] =
+                [source, destination].map(|number| format!("radio/public/{number}.mp3"));
+            resave_file(&mut node, &source, &destination);
+            assert_eq!(share_and_list(&node, &[]), ["public/song.mp3"], "{is_copy} {source}");
+        }
+        append_tag(&node, "radio/public/3.mp3");
+        rename_path(&node, "radio/public/3.mp3", "radio/4.mp3");
+        node.expect_success(&["share", "add", "radio"]);
+        assert_eq!(list_public_names(&node), ["public/song.mp3"]);
+
+        node.expect_success(&["share", "accept", "radio/4.mp3"]);
+        append_tag(&node, "radio/4.mp3");
+        assert_eq!(share_and_list(&node, &[]), ["/4.mp3", "public/song.mp3"]);
+    }
+}
+
+#[test]
+fn restore_keeps_directory_names_hidden_and_offers_only_recordings() {
+    for is_removed in [false, true] {
+        let mut node = TestNode::start();
+        node.write_file("radio/Anna/song.mp3", b"song");
+        node.write_file("radio/contacts.txt", b"names");
+        node.expect_success(&["share", "add", "radio", "--all-files"]);
+        node.expect_success(&["share", "remove", "radio"]);
+        node.expect_success(&["share", "add", "radio", "--no-directory-names"]);
+        if is_removed {
+            node.expect_success(&["share", "remove", "radio"]);
+        }
+        let mut restored = export_to_new_home(&node);
+        node.stop_process();
+        import_and_run(&mut restored);
+        restored.expect_success(&["share", "add", node.resolve_path("radio").to_str().unwrap()]);
+        assert_eq!(list_public_names(&restored), ["/song.mp3"], "{is_removed}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue: a copy that was edited outside the shares is offered")]
 fn known_issue_copy_of_a_withdrawn_file_is_edited_outside_the_shares() {

@@ -54,7 +54,7 @@ impl Restrictions {
     pub(in crate::library) fn remember_unreviewed(&mut self, entry: &Entry) {
         let content = Subject::UnreviewedContent(entry.hash());
         if entry.needs_review
-            && entry.has_current_tags()
+            && entry.description_version != 0
             && self.find_reason(entry) == Some(OmissionReason::Unreviewed)
             && self.find_ids(Verdict::Unreviewed, [content]).is_empty()
         {
@@ -62,6 +62,21 @@ impl Restrictions {
             self.add_mark(id, content);
             self.add_mark(id, Subject::Size(entry.stamp.size));
         }
+    }
+
+    /// Makes the unread file with `stamp` wait for a review.
+    pub(in crate::library) fn suspect_file(&mut self, stamp: Stamp) {
+        if let Some(subject) = Subject::from_suspected_file(stamp) {
+            let id = self.get_or_create_review();
+            self.add_mark(id, subject);
+        }
+    }
+
+    /// Returns whether `hash` was withheld for a reason other than its metadata.
+    pub(in crate::library) fn is_suspected(&self, hash: ContentHash) -> bool {
+        // Release fb2d487 marked such content only as unreviewed, on the related withdrawal.
+        !self.find_decisions(Subject::SuspectedContent(hash)).is_empty()
+            || !self.find_restrictions(Subject::UnreviewedContent(hash)).is_empty()
     }
 
     /// Restricts the content of `entry` if it is an edit of restricted content, or seems damaged.
@@ -105,6 +120,11 @@ impl Restrictions {
         for grant in self.take_grants(stamp) {
             if entry.needs_review && self.is_accepted_by(grant, entry) {
                 self.accept_content(hash);
+                if let Some(suspected) = Subject::from_suspected_file(stamp) {
+                    for id in self.find_ids(Verdict::Unreviewed, [suspected]) {
+                        self.remove_mark(id, suspected);
+                    }
+                }
             }
             let decisions = subjects.clone().flat_map(|subject| self.find_decisions(subject));
             for (id, verdict) in Vec::from_iter(decisions) {
@@ -149,7 +169,7 @@ impl Restrictions {
     }
 
     /// Returns the decision with [`Verdict::Unreviewed`].
-    pub(in crate::library) fn get_or_create_review(&mut self) -> DecisionId {
+    fn get_or_create_review(&mut self) -> DecisionId {
         (self.decisions.iter())
             .find_map(|(&id, decision)| (decision.verdict == Verdict::Unreviewed).then_some(id))
             .unwrap_or_else(|| self.create_decision(Verdict::Unreviewed))
@@ -188,5 +208,24 @@ impl Restrictions {
     pub(in crate::library) fn is_unshared_download(&self, entry: &Entry) -> bool {
         self.find_reason(entry) == Some(OmissionReason::Download)
             && !self.find_grants(entry.stamp).iter().any(|(_, grant)| grant.shares_download())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ffi::OsStr;
+
+    use super::*;
+
+    #[test]
+    fn unreviewed_entry_of_an_earlier_description_version_is_remembered() {
+        for (description_version, is_expected) in [(0, false), (3, true), (4, true)] {
+            let (hash, stamp) = (ContentHash([1; 32]), Stamp::from_version_1((1, 1, 1, 1)));
+            let entry = Entry::new(OsStr::new("/radio/1.mp3").into(), hash, stamp);
+            let mut restrictions = Restrictions::default();
+            restrictions.remember_unreviewed(&Entry { description_version, ..entry });
+            let decisions = restrictions.find_decisions(Subject::UnreviewedContent(hash));
+            assert_eq!(!decisions.is_empty(), is_expected, "version {description_version}");
+        }
     }
 }

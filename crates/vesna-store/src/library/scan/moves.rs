@@ -73,6 +73,7 @@ impl Scan<'_> {
         self.index.commit(old_paths.into_iter().map(Record::Remove));
         self.library.follow_downloads(&moved_downloads);
         self.restrict_renamed_edits();
+        self.suspect_successors();
     }
 
     /// Gives `old` the path of `job`. Unless `is_done`, it is not offered before the job has run.
@@ -105,6 +106,44 @@ impl Scan<'_> {
                     restrictions.add_mark(id, subject);
                 }
             });
+        }
+    }
+
+    /// Makes each new file wait for a review that may be an edit of a suspected file, or may be a
+    /// suspected file or a withdrawn copy that an editor has saved under a new name.
+    fn suspect_successors(&self) {
+        let get_id = |stamp: Stamp| stamp.file_id().or(stamp.file_id_hint());
+        let new_jobs = self.jobs.iter().filter(|job| job.is_new_content);
+        let new_ids: HashSet<_> = new_jobs.clone().filter_map(|job| job.stamp.file_id()).collect();
+        let (mut paths, mut file_ids, mut parents) =
+            (HashSet::new(), HashSet::new(), HashSet::new());
+        for (id, entry) in self.iter_unseen() {
+            let restrictions = self.index.restrictions.read();
+            match restrictions.find_reason(&entry) {
+                Some(OmissionReason::Unreviewed) if restrictions.is_suspected(entry.hash()) => {
+                    paths.insert(entry.path.clone());
+                    file_ids.extend(get_id(entry.stamp));
+                }
+                Some(OmissionReason::WithdrawnCopy) => {}
+                _ => continue,
+            }
+            drop(restrictions);
+            let was_present =
+                self.index.table.read().get(id).is_some_and(|slot| slot.state != State::Missing);
+            let is_renamed = entry.stamp.file_id().is_some_and(|id| new_ids.contains(&id));
+            if was_present && !is_renamed && Stamp::read(entry.path()).is_none() {
+                parents.extend(entry.path().parent().map(Path::to_owned));
+            }
+        }
+        for job in new_jobs {
+            if paths.contains(&job.path)
+                || get_id(job.stamp).is_some_and(|id| file_ids.contains(&id))
+                || job.path().parent().is_some_and(|parent| parents.contains(parent))
+            {
+                self.index.update_restrictions(&job.path, None, |restrictions| {
+                    restrictions.suspect_file(job.stamp)
+                });
+            }
         }
     }
 }
