@@ -191,6 +191,26 @@ pub(crate) fn group_series(paths: &[&EpisodePath]) -> Vec<Vec<Episode>> {
     all_series
 }
 
+/// Removes from the gaps of `series` the numbers of `other_paths`, whose files are listed elsewhere.
+/// A gap that has such a number in its middle stays whole.
+pub(crate) fn narrow_gaps(
+    series: &mut [Episode],
+    paths: &[&EpisodePath],
+    other_paths: &[&EpisodePath],
+) {
+    let own_paths = series.iter().map(|&(index, _)| paths[index]);
+    let all_paths = Vec::from_iter(own_paths.chain(other_paths.iter().copied()));
+    let mut pending: Option<Gap> = None;
+    for (index, gap) in list_episodes(&all_paths, (0..all_paths.len()).collect()) {
+        if let Some(gap) = gap {
+            pending = Some(Gap { first: pending.unwrap_or(gap).first, last: gap.last });
+        }
+        if let Some((_, own_gap)) = series.get_mut(index) {
+            *own_gap = pending.take().filter(|_| own_gap.is_some());
+        }
+    }
+}
+
 fn merge_groups(mut groups: Vec<Group<'_>>, rule: MergeRule) -> Vec<Group<'_>> {
     groups.sort_by_key(|group| Reverse(group.indexes.len()));
     let mut merged: Vec<Group<'_>> = Vec::new();

@@ -14,12 +14,18 @@ use crate::series::{EpisodePath, GroupKey};
 /// Returns for each of `files` the index of its path in the group that has the most files.
 ///
 /// Of equal groups, the spelling that most files have now wins. So a later hit renames no single file.
+/// Names that start with their number may be an anthology's, so they take no part of a named series.
 pub(super) fn select_names(files: &[Vec<&EpisodePath>]) -> Vec<usize> {
     let mut group_counts: BTreeMap<GroupKey<'_>, usize> = BTreeMap::new();
     let mut prefix_counts: BTreeMap<(&str, &str), usize> = BTreeMap::new();
+    let mut shared_counts: BTreeMap<[GroupKey<'_>; 2], usize> = BTreeMap::new();
     for paths in files {
-        for key in BTreeSet::from_iter(paths.iter().map(|path| path.get_group_key())) {
+        let keys = BTreeSet::from_iter(paths.iter().map(|path| path.get_group_key()));
+        for &key in &keys {
             *group_counts.entry(key).or_default() += 1;
+            for &other in keys.iter().filter(|&&other| other != key) {
+                *shared_counts.entry([key, other]).or_default() += 1;
+            }
         }
         *prefix_counts.entry(paths[0].get_prefix()).or_default() += 1;
     }
@@ -27,7 +33,15 @@ pub(super) fn select_names(files: &[Vec<&EpisodePath>]) -> Vec<usize> {
         let is_candidate = |&index: &usize| index == 0 || !paths[index].get_numbers().is_empty();
         let get_order = |&index: &usize| {
             let (key, prefix) = (paths[index].get_group_key(), paths[index].get_prefix());
-            (Reverse((group_counts[&key], prefix_counts.get(&prefix))), prefix)
+            let is_split_series = |other: &&EpisodePath| {
+                let other_key = other.get_group_key();
+                let shared_count = shared_counts.get(&[key, other_key]);
+                !other.get_prefix().1.is_empty()
+                    && !other.get_numbers().is_empty()
+                    && shared_count.is_some_and(|count| 2 * count <= group_counts[&other_key])
+            };
+            let splits_series = prefix.1.is_empty() && paths.iter().any(is_split_series);
+            (splits_series, Reverse((group_counts[&key], prefix_counts.get(&prefix))), prefix)
         };
         (0..paths.len()).filter(is_candidate).min_by_key(get_order).unwrap_or(0)
     };

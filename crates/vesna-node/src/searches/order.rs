@@ -6,18 +6,40 @@ use std::collections::{BTreeMap, BTreeSet};
 use vesna_proto::terms::Rank;
 
 use super::{SearchResult, SearchRow};
-use crate::series::{Episode, EpisodePath, group_series};
+use crate::series::{Episode, EpisodePath, GroupKey, group_series, narrow_gaps};
 
 /// Returns a row for each of `results` in order, with the directory under which it is listed.
 ///
 /// Known publishers come first, then better matches. A series has the position of its best episode.
-pub(super) fn order_results(results: &[(&SearchResult, &EpisodePath)]) -> Vec<(SearchRow, String)> {
+/// `alternatives` has the paths under which other holders offer the results.
+pub(super) fn order_results(
+    results: &[(&SearchResult, &EpisodePath)],
+    alternatives: &[(&SearchResult, &EpisodePath)],
+) -> Vec<(SearchRow, String)> {
     let is_file =
         |result: &SearchResult| result.collection.is_none() && result.rank != Rank::Unconfirmed;
     let (mut results, others): (Vec<_>, Vec<_>) =
         results.iter().copied().partition(|(result, _)| is_file(result));
     let file_count = results.len();
-    let mut all_series = group_series(&Vec::from_iter(results.iter().map(|&(_, path)| path)));
+    let paths = Vec::from_iter(results.iter().map(|&(_, path)| path));
+    let mut all_series = group_series(&paths);
+    let mut alternatives_by_key: BTreeMap<GroupKey<'_>, Vec<_>> = BTreeMap::new();
+    for &(result, path) in alternatives {
+        if is_file(result) && !path.get_numbers().is_empty() {
+            alternatives_by_key.entry(path.get_group_key()).or_default().push((result, path));
+        }
+    }
+    // A file is listed once, although it may be an episode of a series and of an anthology.
+    for series in all_series.iter_mut().filter(|series| series.iter().any(|(_, gap)| gap.is_some()))
+    {
+        let hashes =
+            BTreeSet::from_iter(series.iter().map(|&(index, _)| results[index].0.file.hash));
+        let keys =
+            BTreeSet::from_iter(series.iter().map(|&(index, _)| paths[index].get_group_key()));
+        let others = keys.iter().filter_map(|key| alternatives_by_key.get(key)).flatten();
+        let others = others.filter(|(result, _)| !hashes.contains(&result.file.hash));
+        narrow_gaps(series, &paths, &Vec::from_iter(others.map(|&(_, path)| path)));
+    }
     results.extend(others);
     all_series.extend((file_count..results.len()).map(|index| vec![(index, None)]));
 
