@@ -19,4 +19,5 @@ a proxy is no longer open between the bind and the first iteration.
 ## Test
 
 `test_dns_is_not_asked_*` in `tests/nat`, with a control. On fb2d487, the name server counted queries in all three.
-`tcp_port_is_closed_until_a_mode_opens_it` covers the port.
+`tcp_port_is_closed_until_a_mode_opens_it` covers the port, and
+`test_unresolved_name_is_no_longer_reported_once_a_proxy_is_set` the error.

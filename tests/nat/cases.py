@@ -1,13 +1,14 @@
 """The cases of docs/connecting.md, each in a network of its own, all at once."""
 
 import os
+import re
 import subprocess
 import sys
 import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 
-from network import PORT, Host, Network, wait_until
+from network import FAKETIME_PREFIX, PORT, Host, Network, wait_until
 
 CURL_TIMEOUT_STATUS = 28
 
@@ -424,6 +425,24 @@ def test_dns_is_not_asked_while_a_vpn_has_no_default_route(network: Network) -> 
     assert count_name_queries(network, "vera.example", "10.8.0.2", False) == 0
 
 
+def test_unresolved_name_is_no_longer_reported_once_a_proxy_is_set(network: Network) -> None:
+    anna, vera = network.add_public_host("anna"), network.add_public_host("vera")
+    anna.spawn("microsocks", "-p", "1080", stderr=subprocess.DEVNULL)
+    wait_until(lambda: ":1080" in anna.run("ss", "-tln"), "the proxy listens")
+    vera.start(advertised_addresses=["vera.example"])
+    code = vera.create_invite(anna)
+    vera.stop()
+    anna.start()
+    anna.accept_invite(vera, code)
+    for proxy, expected in [
+        ("", "host_not_found"),
+        ("127.0.0.1:1080", "inviter_unreachable"),
+        ("", "host_not_found"),
+    ]:
+        anna.update_settings(proxy=proxy)
+        wait_until(lambda problem=expected: anna.get_friend(vera)["problem"] == problem, expected)
+
+
 def wait_for_address(host: Host, ip: str) -> None:
     wait_until(lambda: f"{ip}:{PORT}" in host.get_status()["addresses"], f"{ip} is an own address")
 
@@ -452,6 +471,110 @@ def test_friend_is_not_told_the_interface_that_a_dropped_vpn_uncovers(network: N
     anna.configure("route del default")
     [invite] = anna.query_json("friend", "invite", "boris")
     assert f"{hidden_ip}:{PORT}" not in invite["addresses"]
+
+
+def list_invite_addresses(host: Host, name: str) -> list[str]:
+    return host.query_json("friend", "invite", name)[0]["addresses"]
+
+
+def start_vpn(host: Host) -> None:
+    host.configure(
+        "tuntap add vpn0 mode tun",
+        "link set vpn0 up",
+        "address add 10.8.0.2/24 dev vpn0",
+        "route replace default dev vpn0",
+    )
+
+
+def test_invite_after_the_loss_of_the_default_route_is_private_or_refused(network: Network) -> None:
+    anna = network.add_home_host("anna")
+    anna.configure("address add 192.0.2.77/24 dev eth0")
+    anna.start()
+    assert len(list_invite_addresses(anna, "boris")) == 2
+    anna.configure("route del default")
+    assert list_invite_addresses(anna, "vera") == [f"192.168.1.2:{PORT}"]
+    anna.configure("address del 192.168.1.2/24 dev eth0")
+    command = anna.build_command("friend", "invite", "dina")
+    assert "default route" in anna.run("sh", "-c", '! "$@" 2>&1', "sh", *command)
+
+
+def test_friend_is_told_only_its_own_interface_without_a_default_route(network: Network) -> None:
+    anna, vera = network.add_public_host("anna"), network.add_public_host("vera")
+    hidden_ip, marker_ip = "192.0.2.77", "203.0.113.99"
+    anna.configure(
+        "tuntap add eth0 mode tun",
+        "link set eth0 up",
+        f"address add {hidden_ip}/24 dev eth0",
+        f"address add {marker_ip}/24 dev wan",
+    )
+    anna.start()
+    vera.start()
+    make_friends(vera, anna)
+    wait_until(lambda: vera.has_stored_text(marker_ip), "Vera has stored Anna's interface")
+    assert not vera.has_stored_text(hidden_ip)
+
+
+def test_report_from_outside_the_vpn_is_not_published(network: Network) -> None:
+    anna, vera = network.add_home_host("anna"), network.add_public_host("vera")
+    anna.configure(f"route add {vera.public_ip} via {anna.router.lan_ip}")
+    anna.start()
+    vera.start()
+    make_friends(vera, anna)
+    wait_for_address(anna, anna.router.public_ip)
+    start_vpn(anna)
+    assert list_invite_addresses(anna, "boris") == [f"10.8.0.2:{PORT}"]
+
+
+def test_report_of_a_neighbor_is_not_published_behind_a_vpn(network: Network) -> None:
+    anna, vera = network.add_public_host("anna"), network.add_public_host("vera")
+    marker_ip = "192.0.2.78"
+    start_vpn(anna)
+    anna.start()
+    vera.start()
+    make_friends(vera, anna)
+    # The marker reaches Anna in the same signal as Vera's report.
+    vera.stop()
+    vera.start(advertised_addresses=[marker_ip])
+    wait_until(lambda: anna.has_stored_text(marker_ip), "Anna has stored Vera's addresses")
+    assert list_invite_addresses(anna, "boris") == [f"10.8.0.2:{PORT}"]
+
+
+def test_port_mapping_of_a_listen_address_is_not_published_behind_a_vpn(network: Network) -> None:
+    anna = network.add_home_host("anna")
+    anna.router.start_upnp_mock()
+    anna.start(listen=f"192.168.1.2:{PORT}", port_mapping=True)
+    wait_for_mapping(anna)
+    assert f"{anna.router.public_ip}:{PORT}" in list_invite_addresses(anna, "boris")
+    start_vpn(anna)
+    assert list_invite_addresses(anna, "vera") == [f"192.168.1.2:{PORT}"]
+
+
+def test_invite_expires_when_the_clock_goes_back_across_a_kill(network: Network) -> None:
+    anna, stranger = network.add_public_host("anna"), network.add_public_host("stranger")
+    clock_path, friends_path = network.directory / "clock", anna.directory / "friends.vesna"
+    clock_path.write_text("+0")
+    anna.environment = [
+        *FAKETIME_PREFIX[1:],
+        f"FAKETIME_TIMESTAMP_FILE={clock_path}",
+        "FAKETIME_CACHE_DURATION=1",
+    ]
+    anna.start()
+    anna.create_invite(stranger)
+    expected_time = time.time() + 20 * 3600
+    clock_path.with_suffix(".new").write_text("+23h")
+    clock_path.with_suffix(".new").replace(clock_path)
+
+    def is_time_stored() -> bool:
+        match = re.search(rb'"invite_checked_at_unix_s":\s*(\d+)', friends_path.read_bytes())
+        return match is not None and int(match[1]) > expected_time
+
+    wait_until(is_time_stored, "the advanced clock is stored")
+    anna.process.kill()
+    anna.process.wait()
+    (anna.directory / "api.json").unlink()
+    clock_path.write_text("+1h")
+    anna.start()
+    assert anna.get_friend(stranger)["problem"] == "invite_expired"
 
 
 def test_friend_is_told_the_interface_that_carries_its_link(network: Network) -> None:

@@ -214,6 +214,8 @@ class Host(Namespace):
         command = self.build_command("run", "--log-level", "warn", *self.passphrase_options)
         self.process = self.spawn("env", *self.environment, *prefix, *command)
         wait_until((self.directory / "api.json").exists, f"{self.friend_name} has started")
+        # The file precedes the node's start, during which SIGTERM still has its default action.
+        self.get_status()
 
     def stop(self):
         self.process.terminate()
@@ -242,6 +244,12 @@ class Host(Namespace):
             row for row in self.query_json("friend", "list") if row["name"] == other.friend_name
         ]
         return friend
+
+    def update_settings(self, **settings: object) -> None:
+        endpoint = json.loads((self.directory / "api.json").read_text())
+        options = ["--fail", "--noproxy", "*", "-X", "PATCH", "--oauth2-bearer", endpoint["token"]]
+        url = f"http://{endpoint['address']}/api/settings"
+        self.run("curl", *options, "--json", json.dumps(settings), url)
 
     def get_status(self):
         return self.query_json("status")[0]

@@ -29,6 +29,7 @@ pub use event::{Event, LinkStatus, OfflineReason, RateLimits, Stats, Transport};
 pub use friend::address::{Address, ParseAddressError};
 pub use friend::identity::{Fingerprint, Identity};
 pub use friend::invite::{Invite, InviteError};
+pub use friend::own_addresses::InterfaceAddress;
 pub use friend::record::Friend;
 pub use io::socket::{ByteStream, ReceivedBatch, SendBatch, Socket, TcpMode};
 pub use io::tcp::UdpTcpSocket;

@@ -3,6 +3,9 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
+use if_addrs::{IfAddr, Interface};
+use vesna_link::InterfaceAddress;
+
 /// Addresses reserved for documentation, which only a default route matches. IPv4 comes first,
 /// since a VPN that carries only one family carries that one.
 const UNROUTED_IPS: [IpAddr; 2] = [
@@ -14,36 +17,67 @@ const UNROUTED_IPS: [IpAddr; 2] = [
 /// public ones first.
 ///
 /// If there is a default route, only its interface counts. Behind a VPN, the other interfaces have
-/// the addresses that the VPN hides.
-pub(crate) fn list_interface_addresses(listen: SocketAddr) -> Vec<SocketAddr> {
-    let interfaces = if_addrs::get_if_addrs().unwrap_or_default();
-    let default_ip = find_default_ip();
-    let default_interface = interfaces.iter().find(|interface| Some(interface.ip()) == default_ip);
-    let mut ips: Vec<IpAddr> = (interfaces.iter())
-        .filter(|interface| default_interface.is_none_or(|default| default.name == interface.name))
-        .filter(|interface| !interface.is_loopback() && !interface.is_link_local())
-        .map(if_addrs::Interface::ip)
-        .filter(|ip| ip.is_ipv4() || listen.is_ipv6())
-        .collect();
-    if ips.is_empty() {
-        // Only another node on this machine can connect.
-        ips.push(Ipv4Addr::LOCALHOST.into());
-    }
-    ips.sort_by_key(|ip| match ip {
+/// the addresses that the VPN hides. If the route is gone and `has_seen_default_route` is set, it may
+/// have been a VPN's, and only private IPv4 addresses count.
+pub(crate) fn list_interface_addresses(
+    listen: SocketAddr,
+    has_seen_default_route: bool,
+) -> Vec<InterfaceAddress> {
+    let mut interfaces = if_addrs::get_if_addrs().unwrap_or_default();
+    let default_name = find_default_name(&interfaces);
+    let is_route_lost = has_seen_default_route && default_name.is_none();
+    interfaces.retain(|interface| {
+        let is_private = matches!(interface.ip(), IpAddr::V4(ip) if ip.is_private());
+        default_name.as_ref().is_none_or(|name| *name == interface.name)
+            && (is_private || !is_route_lost)
+            && !interface.is_loopback()
+            && !interface.is_link_local()
+            && (interface.ip().is_ipv4() || listen.is_ipv6())
+    });
+    interfaces.sort_by_key(|interface| match interface.ip() {
         IpAddr::V4(ip) => (ip.is_private(), 0),
         IpAddr::V6(ip) => (ip.is_unique_local(), 1),
     });
-    ips.into_iter().map(|ip| SocketAddr::new(ip, listen.port())).collect()
+    let convert_interface = |interface: Interface| InterfaceAddress {
+        address: SocketAddr::new(interface.ip(), listen.port()),
+        prefix_len: default_name.is_some().then_some(match &interface.addr {
+            IfAddr::V4(address) => address.prefixlen,
+            // DHCPv6 assigns a /128 within the subnet's /64.
+            IfAddr::V6(address) => address.prefixlen.min(64),
+        }),
+        interface_name: interface.name,
+    };
+    let mut addresses = Vec::from_iter(interfaces.into_iter().map(convert_interface));
+    if addresses.is_empty() && !is_route_lost {
+        // Only another node on this machine can connect.
+        let address = SocketAddr::new(Ipv4Addr::LOCALHOST.into(), listen.port());
+        addresses.push(InterfaceAddress {
+            interface_name: String::new(),
+            address,
+            prefix_len: None,
+        });
+    }
+    addresses
 }
 
 /// Returns whether a socket that is not bound, as those of DNS and UPnP are not, would use another
 /// interface than the one that `listen` selects.
 pub(crate) fn bypasses_listen_address(listen: SocketAddr) -> bool {
-    let any_address = SocketAddr::new(Ipv6Addr::UNSPECIFIED.into(), listen.port());
     !listen.ip().is_unspecified()
-        && (listen.ip().is_loopback()
-            || find_default_ip().is_none()
-            || !list_interface_addresses(any_address).contains(&listen))
+        && (listen.ip().is_loopback() || !is_on_default_interface(listen.ip()))
+}
+
+/// Returns whether there is a default route, and `ip` is an address of its interface.
+pub(crate) fn is_on_default_interface(ip: IpAddr) -> bool {
+    let interfaces = if_addrs::get_if_addrs().unwrap_or_default();
+    find_default_name(&interfaces).is_some_and(|name| {
+        interfaces.iter().any(|interface| interface.name == name && interface.ip() == ip)
+    })
+}
+
+fn find_default_name(interfaces: &[Interface]) -> Option<String> {
+    let default_ip = find_default_ip()?;
+    Some(interfaces.iter().find(|interface| interface.ip() == default_ip)?.name.clone())
 }
 
 /// Returns the source address of the default route, if there is one.

@@ -15,9 +15,10 @@ use vesna_store::EventQueue;
 
 use crate::beacons::{BeaconSchedule, QueryTotals, Trigger};
 use crate::context::Context;
+use crate::error::friends::FriendError;
 use crate::error::system::SystemError;
 use crate::friends::Friends;
-use crate::interfaces::{find_default_ip, list_interface_addresses};
+use crate::interfaces::{find_default_ip, is_on_default_interface, list_interface_addresses};
 use crate::port_mapping::PortMapper;
 use crate::{Config, Error, PortMapping};
 
@@ -32,7 +33,7 @@ pub(crate) struct Reachability {
     has_proxy: bool,
     /// Whether the results of earlier look-ups are void.
     is_proxy_changed: bool,
-    /// A default route that has gone may be a VPN's, and then no interface is published.
+    /// A default route that has gone may be a VPN's, and then no public address is published.
     has_seen_default_route: bool,
     beacons: BeaconSchedule,
     port_mapping: PortMapping,
@@ -131,6 +132,15 @@ impl Reachability {
         addresses
     }
 
+    /// Returns [`Self::list_own_addresses`], which may be empty only with a proxy.
+    pub(crate) fn list_invite_addresses(&self, links: &Links) -> Result<Vec<Address>, Error> {
+        let addresses = self.list_own_addresses(links);
+        if addresses.is_empty() && !self.has_proxy {
+            return Err(FriendError::NoOwnAddress.into());
+        }
+        Ok(addresses)
+    }
+
     /// Reads the interfaces' addresses, and schedules beacons if the node has a new one.
     pub(crate) fn refresh_local_addresses(&mut self, context: &mut Context, friends: &Friends) {
         let mut addresses: Vec<SocketAddr> = (self.advertised_addresses.iter())
@@ -139,17 +149,16 @@ impl Reachability {
                 Address::Host(..) => None,
             })
             .collect();
-        let has_default_route = find_default_ip().is_some();
-        self.has_seen_default_route |= has_default_route;
-        let mut interface_addresses = Vec::new();
+        self.has_seen_default_route |= find_default_ip().is_some();
+        let mut interface_addresses = None;
         if !self.has_proxy && !self.listen.ip().is_unspecified() {
             addresses.push(self.listen);
-        } else if !self.has_proxy && has_default_route == self.has_seen_default_route {
-            interface_addresses = list_interface_addresses(self.listen);
+        } else if !self.has_proxy {
+            interface_addresses =
+                Some(list_interface_addresses(self.listen, self.has_seen_default_route));
         }
         // Once a VPN has the default route, the router's address is the one that it hides.
-        let is_mapping_current = (addresses.iter().chain(&interface_addresses))
-            .any(|address| Some(address.ip()) == self.mapped_local_ip);
+        let is_mapping_current = self.mapped_local_ip.is_some_and(is_on_default_interface);
         context.links.set_local_addresses(addresses);
         context.links.set_interface_addresses(interface_addresses);
         context.links.set_mapped_address(match self.port_mapping {

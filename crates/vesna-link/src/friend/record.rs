@@ -16,7 +16,7 @@ use vesna_proto::LinkId;
 use super::address::Address;
 use super::identity::{Fingerprint, Identity, InviteKey, Secret, draw_bytes};
 use super::invite::{Invite, InviteError};
-use super::serials::{SERIAL_EPOCH_LEN, SerialHistory, resume_serial};
+use super::serials::{SerialHistory, resume_serial, skip_used_epochs};
 
 /// Everything that must be stored to connect to one friend.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -145,8 +145,7 @@ impl Friend {
     /// Skips the serial numbers that may have been used since this record was put into a backup,
     /// whatever any clock has said. The friend would take them for replays.
     pub fn skip_used_serials(&mut self) {
-        self.sent_serial =
-            self.sent_serial.checked_add(SERIAL_EPOCH_LEN).unwrap_or(self.sent_serial);
+        self.sent_serial = skip_used_epochs(self.sent_serial);
     }
 
     /// Prepares a stored record for use at the wall clock `now_us`.

@@ -11,7 +11,7 @@
 use serde::{Deserialize, Serialize};
 
 /// The serial numbers of one epoch: 285 years of microseconds.
-pub(crate) const SERIAL_EPOCH_LEN: u64 = 1 << 53;
+const SERIAL_EPOCH_LEN: u64 = 1 << 53;
 
 /// The error of an estimate of the friend's clock: this many microseconds, and one part in this many
 /// of the time since its last reading.
@@ -110,4 +110,11 @@ pub(crate) fn get_next_serial(last: u64, now_us: u64) -> u64 {
 pub(crate) fn resume_serial(stored: u64, now_us: u64) -> u64 {
     let is_behind = now_us % SERIAL_EPOCH_LEN + MAX_LAG_US < stored % SERIAL_EPOCH_LEN;
     (stored | (SERIAL_EPOCH_LEN - 1)).checked_add(1).filter(|_| is_behind).unwrap_or(stored)
+}
+
+/// Returns the serial number to continue from after a restore of `stored`. Each start since the
+/// backup may have begun an epoch, so a quarter of the remaining epochs is skipped: 511 at first.
+pub(crate) fn skip_used_epochs(stored: u64) -> u64 {
+    let remaining_count = (u64::MAX - stored) / SERIAL_EPOCH_LEN;
+    stored + (remaining_count / 4).max(1).min(remaining_count) * SERIAL_EPOCH_LEN
 }

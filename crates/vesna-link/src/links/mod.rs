@@ -1,6 +1,7 @@
 //! All of a node's links, behind one socket.
 
 pub(crate) mod download_limit;
+mod publication;
 mod receive;
 #[cfg(test)]
 mod tests;
@@ -18,13 +19,12 @@ use crate::congestion::uplink::Uplink;
 use crate::context::Context;
 use crate::event::{Event, LinkStatus, OfflineReason, RateLimits, Stats};
 use crate::friend::identity::Identity;
-use crate::friend::own_addresses::{Observation, is_private, select_addresses};
+use crate::friend::own_addresses::InterfaceAddress;
 use crate::friend::record::Friend;
 use crate::io::read_schedule::ReadSchedule;
 use crate::io::socket::Socket;
 use crate::peer::Peer;
 use crate::timing::{BULK_LINGER, BULK_TICK};
-use crate::transport::connection::Connection;
 use crate::transport::quic::tls::TlsIdentity;
 use crate::transport::tcp::listener::Listener;
 
@@ -44,7 +44,8 @@ pub struct Links {
     listener: Listener,
     has_onion_service: bool,
     local_addresses: Vec<SocketAddr>,
-    interface_addresses: Vec<SocketAddr>,
+    /// `None` if the socket is bound to one address, or a proxy is set.
+    interface_addresses: Option<Vec<InterfaceAddress>>,
     mapped_address: Option<SocketAddr>,
     trusted_links: Vec<LinkId>,
     paused_links: Vec<LinkId>,
@@ -91,7 +92,7 @@ impl Links {
             listener: Listener::default(),
             has_onion_service: false,
             local_addresses: Vec::new(),
-            interface_addresses: Vec::new(),
+            interface_addresses: None,
             mapped_address: None,
             trusted_links: Vec::new(),
             paused_links: Vec::new(),
@@ -186,15 +187,17 @@ impl Links {
         self.local_addresses = addresses;
     }
 
-    /// Sets the addresses of the default route's interface. Friends are told them only while a link
-    /// runs over that interface: when a VPN drops, the default route moves to the one that it hides,
-    /// although a kill switch lets no packet pass there.
-    pub fn set_interface_addresses(&mut self, addresses: Vec<SocketAddr>) {
+    /// Sets the interface addresses that may be published, or `None` if the socket is bound to one
+    /// address. Friends are told those of an interface only while a link runs over it: when a VPN
+    /// drops, the default route moves to the one that it hides, although a kill switch lets no packet
+    /// pass there. Reports of links on other interfaces are ignored.
+    pub fn set_interface_addresses(&mut self, addresses: Option<Vec<InterfaceAddress>>) {
         self.context.is_topology_changed |= addresses != self.interface_addresses;
         self.interface_addresses = addresses;
+        let addresses = self.interface_addresses.as_deref().unwrap_or_default();
         for connection in self.peers.iter_mut().filter_map(|peer| peer.connection.as_mut()) {
             let local_ip = &mut connection.session.local_ip;
-            local_ip.take_if(|ip| !may_answer_from(*ip, &self.interface_addresses));
+            local_ip.take_if(|ip| !may_answer_from(*ip, addresses));
         }
     }
 
@@ -238,7 +241,7 @@ impl Links {
 
     /// Returns this node's addresses: those that friends observe, then the local ones.
     pub fn get_own_addresses(&self) -> Vec<SocketAddr> {
-        self.select_own_addresses(&self.list_observations(), None, true)
+        self.select_own_addresses(&self.list_observations(), None, |_| true)
     }
 
     /// Adds addresses at which to dial `link`, without storing them, and dials new ones at once.
@@ -250,16 +253,8 @@ impl Links {
 
     /// Seals this node's addresses for one friend. An open invite has a beacon only as an answer.
     pub fn seal_beacon(&mut self, now: Instant, link: LinkId) -> Option<Beacon> {
-        // A kill switch lets a friend on the local network connect.
-        let mut connections = self.peers.iter().filter_map(|peer| peer.connection.as_deref());
-        let is_interface_private =
-            self.interface_addresses.iter().chain(&self.mapped_address).all(is_private);
-        let has_interface = connections.any(|connection| {
-            self.is_on_interface(connection)
-                && (is_interface_private
-                    || connection.get_address().is_some_and(|one| !is_private(&one)))
-        });
-        let addresses = self.select_own_addresses(&self.list_observations(), None, has_interface);
+        let is_published = |name: &str| self.is_interface_in_use(name);
+        let addresses = self.select_own_addresses(&self.list_observations(), None, is_published);
         find_peer(&mut self.peers, link)?.seal_beacon(now, &addresses, &mut self.context)
     }
 
@@ -328,45 +323,6 @@ impl Links {
         }
     }
 
-    /// `recipient_view` is as for [`select_addresses`].
-    fn select_own_addresses(
-        &self,
-        observations: &[Observation],
-        recipient_view: Option<IpAddr>,
-        has_interface: bool,
-    ) -> Vec<SocketAddr> {
-        if self.context.proxy.is_some() {
-            return select_addresses(&[], None, None, &self.local_addresses);
-        }
-        let interface = self.interface_addresses.iter().filter(|_| has_interface);
-        let local: Vec<_> = self.local_addresses.iter().chain(interface).copied().collect();
-        let mapped_address =
-            self.mapped_address.filter(|_| has_interface || self.interface_addresses.is_empty());
-        select_addresses(observations, recipient_view, mapped_address, &local)
-    }
-
-    /// Returns whether the friend's packets arrive at an address of [`Self::set_interface_addresses`],
-    /// or of its port mapping.
-    fn is_on_interface(&self, connection: &Connection) -> bool {
-        let ip = connection.arrival_ip.or(connection.observed_address.map(|address| address.ip()));
-        self.interface_addresses
-            .iter()
-            .chain(&self.mapped_address)
-            .any(|address| Some(address.ip()) == ip)
-    }
-
-    fn list_observations(&self) -> Vec<Observation> {
-        let connections = self.peers.iter().filter_map(|peer| peer.connection.as_ref());
-        connections
-            .filter_map(|connection| {
-                let observed =
-                    connection.observed_address.filter(|address| !address.ip().is_unspecified())?;
-                let is_trusted = self.trusted_links.contains(&connection.link);
-                Some(Observation { observer: connection.get_address()?, observed, is_trusted })
-            })
-            .collect()
-    }
-
     fn find_next_event(&self) -> Option<usize> {
         let is_paused = |link| self.paused_links.contains(&link);
         self.context.events.iter().position(|event| !event.get_link().is_some_and(is_paused))
@@ -399,8 +355,8 @@ impl Links {
 
 /// Returns whether a dial to `ip` is answered from `ip`, and not from the address that the system
 /// chooses. That is needed only among several addresses, and must not reveal one that a VPN hides.
-fn may_answer_from(ip: IpAddr, interface_addresses: &[SocketAddr]) -> bool {
-    let ips = interface_addresses.iter().map(SocketAddr::ip);
+fn may_answer_from(ip: IpAddr, interface_addresses: &[InterfaceAddress]) -> bool {
+    let ips = interface_addresses.iter().map(|own| own.address.ip());
     ip.is_loopback()
         || (ips.clone().any(|other| other == ip)
             && ips.clone().any(|other| other != ip && other.is_ipv4() == ip.is_ipv4()))

@@ -119,7 +119,9 @@ impl Links {
                 .as_ref()
                 .is_some_and(|connection| connection.get_address() == Some(source))
         });
-        let answer_ip = local_ip.filter(|&ip| may_answer_from(ip, &self.interface_addresses));
+        let answer_ip = local_ip.filter(|&ip| {
+            may_answer_from(ip, self.interface_addresses.as_deref().unwrap_or_default())
+        });
         let arrival = Arrival { time, source, local_ip, answer_ip };
         for datagram in contents.chunks_mut(segment_len) {
             let result = expected_index.into_iter().chain(0..peers.len()).find_map(|index| {
@@ -146,9 +148,11 @@ impl Links {
             let view = connection
                 .observed_address
                 .map_or(Ipv4Addr::UNSPECIFIED.into(), |address| address.ip());
-            let has_interface = self.is_on_interface(connection);
-            let own = (selections.entry((view, has_interface))).or_insert_with(|| {
-                self.select_own_addresses(&observations, Some(view), has_interface)
+            let interface_name = self.find_interface_name(connection);
+            let key = (view, interface_name.map(str::to_owned));
+            let own = selections.entry(key).or_insert_with(|| {
+                let is_published = |name: &str| Some(name) == interface_name;
+                self.select_own_addresses(&observations, Some(view), is_published)
             });
             let Some(connection) = &mut self.peers[index].connection else { continue };
             let observed = connection.get_address().unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into());

@@ -178,7 +178,9 @@ impl Peer {
             match signal {
                 Signal::Hello(_) => return Err(OfflineReason::Malformed),
                 Signal::Addresses { observed, own } => {
-                    connection.observed_address = Some(observed);
+                    if connection.observed_address.replace(observed) != Some(observed) {
+                        connection.report_arrival_ip = connection.arrival_ip;
+                    }
                     advertised = Some(own);
                 }
                 Signal::ProbeReport(report) => connection.handle_probe_report(report, context),

@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 
+use vesna_link::InterfaceAddress;
+
 use crate::CLEAN_LINE;
 use crate::nat::carry_beacon;
 use crate::network::{End, Network};
@@ -65,10 +67,32 @@ fn known_issue_invite_made_while_a_vpn_is_down_has_the_hidden_interface() {
     let (mut network, _) = create_star(0, 1);
     let hidden_address = SocketAddr::from(([203, 0, 113, 77], 4710));
     network.cuts = vec![(0, 1), (1, 0)];
-    network.nodes[0].links.set_interface_addresses(vec![hidden_address]);
+    let interface = InterfaceAddress {
+        interface_name: "eth0".into(),
+        address: hidden_address,
+        prefix_len: None,
+    };
+    network.nodes[0].links.set_interface_addresses(Some(vec![interface]));
     network.run_for(20.0);
     assert!(
         !network.nodes[0].links.get_own_addresses().contains(&hidden_address),
         "known issue: an invite has an interface that carries no link"
     );
+}
+
+#[test]
+fn a_friend_in_the_same_public_subnet_brings_no_address_into_a_beacon() {
+    for (prefix_len, expected) in [(None, true), (Some(0), false)] {
+        let (mut network, ends) = create_star(1, 2);
+        let addresses = [network.nodes[0].socket.address, FALSE_ADDRESS.into()];
+        let interfaces = addresses.map(|address| InterfaceAddress {
+            interface_name: "eth0".into(),
+            address,
+            prefix_len,
+        });
+        // The friend must not learn the interface over its own link.
+        network.cuts = vec![(0, 2), (2, 0)];
+        network.nodes[0].links.set_interface_addresses(Some(interfaces.into()));
+        assert_eq!(detect_false_dial(&mut network, ends, true), expected, "{prefix_len:?}");
+    }
 }

@@ -123,6 +123,22 @@ fn a_backup_that_is_restored_again_with_an_earlier_clock_connects() {
 }
 
 #[test]
+fn a_backup_connects_after_many_starts_with_a_reset_clock() {
+    for start_count in [1, 2, 40] {
+        let (mut network, ends) = connect_pair(3, CLEAN_LINE);
+        let backup = network.get_friend(ends[1]).record.clone();
+        for index in 1..=start_count {
+            network.restart(1, -YEAR_HOURS - index);
+            network.run_for(5.0);
+            assert_connected(&mut network, ends);
+        }
+        restore_backup(&mut network, ends[1], &backup, 0);
+        network.run_for(5.0);
+        assert!(network.get_friend(ends[1]).is_up, "no link after {start_count} starts");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: the second restore repeats serial numbers of the first")]
 fn known_issue_second_restore_with_a_clock_inside_the_first_run_is_not_answered() {
     let (mut network, ends) = connect_pair(4, CLEAN_LINE);

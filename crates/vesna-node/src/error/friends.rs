@@ -40,6 +40,11 @@ pub(crate) enum FriendError {
     TooManyFriends { max_count: usize },
     #[error("this invite is from the friend {name:?}; remove that friend to use it")]
     InviteFromFriend { name: String },
+    #[error(
+        "the default route is gone, so an invite would have no address; reconnect the network or \
+         the VPN, or set `advertised_addresses`"
+    )]
+    NoOwnAddress,
     #[error("{}", InviteError::NotACode)]
     NotAnInvite,
     #[error("{}", InviteError::Corrupt)]
@@ -70,6 +75,7 @@ impl Cause for FriendError {
                 ErrorKind::InvalidInput
             }
             Self::InviteOpen { .. }
+            | Self::NoOwnAddress
             | Self::OppositeInviteOpen { .. }
             | Self::FriendNeverConnected { .. } => ErrorKind::Conflict,
             Self::UnknownFriend { .. } | Self::NotAnEntry { .. } => ErrorKind::NotFound,

@@ -32,8 +32,9 @@ impl EventLoop {
             Command::Editions(call) => call(&mut self.editions, context),
             Command::CreateInvite(name, responder) => {
                 self.reachability.refresh_local_addresses(context, &self.friends);
-                let addresses = self.reachability.list_own_addresses(&context.links);
-                let result = self.friends.create_invite(context, &name, addresses);
+                let addresses = self.reachability.list_invite_addresses(&context.links);
+                let result = addresses
+                    .and_then(|addresses| self.friends.create_invite(context, &name, addresses));
                 context.documents.reply_after_save(
                     context.now,
                     Document::Friends,

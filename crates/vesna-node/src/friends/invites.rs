@@ -16,6 +16,9 @@ const INVITE_LIFETIME_S: u64 = 24 * 60 * 60;
 /// A clock that has gone back by more than this no longer tells the age of an invite.
 const MAX_CLOCK_STEP_S: u64 = 10 * 60;
 
+/// While an invite is open, the time of its last check is stored this often, to outlast a crash.
+const CHECK_SAVE_INTERVAL_S: u64 = 60;
+
 const MAX_NAME_CHAR_COUNT: usize = 64;
 
 /// Every link costs search traffic, and a trial decryption for each packet from a stranger.
@@ -95,7 +98,8 @@ impl Friends {
     }
 
     /// Erases the secrets of the invites that have expired, so that no clock can open them again.
-    /// Returns whether there were any. [`Self::sync_links`] links those that can still connect.
+    /// Returns whether the records must be saved. [`Self::sync_links`] links those that can still
+    /// connect.
     pub(super) fn expire_invites(&mut self, context: &mut Context) -> bool {
         let (unix_s, mut is_changed) = (get_unix_time(), false);
         for state in &mut self.states {
@@ -110,6 +114,9 @@ impl Friends {
                 .then(|| checked_at.unwrap_or(expiry_time.saturating_sub(INVITE_LIFETIME_S)));
             if unix_s < expiry_time && checked_at <= Some(unix_s + MAX_CLOCK_STEP_S) {
                 record.invite_checked_at_unix_s = checked_at.map(|time| time.max(unix_s));
+                is_changed |= checked_at.is_some_and(|time| {
+                    time / CHECK_SAVE_INTERVAL_S < unix_s / CHECK_SAVE_INTERVAL_S
+                });
             } else {
                 record.link.expire_invite();
                 state.set_linked(context, false);

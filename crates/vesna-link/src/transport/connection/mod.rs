@@ -73,6 +73,8 @@ pub(crate) struct Connection {
     pub(crate) observed_address: Option<SocketAddr>,
     /// The address of this machine at which the last UDP packet arrived.
     pub(crate) arrival_ip: Option<IpAddr>,
+    /// The value of `arrival_ip` when `observed_address` was reported.
+    pub(crate) report_arrival_ip: Option<IpAddr>,
     /// The last [`Signal::Addresses`] sent.
     pub(crate) advertisement: Option<Signal>,
 }
@@ -105,6 +107,7 @@ impl Connection {
             receive_rate: PeakRate::default(),
             observed_address: None,
             arrival_ip: None,
+            report_arrival_ip: None,
             advertisement: None,
         }
     }

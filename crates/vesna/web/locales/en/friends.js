@@ -80,6 +80,8 @@ export const FRIENDS = {
     "The invite has expired. Ask for a new one, or check this computer’s clock.",
   "error.several_invites":
     "The text has more than one invite. Copy only the newest one from this friend.",
+  "error.no_own_address":
+    "The network is disconnected, so an invite would have no address. Reconnect it or your VPN.",
   "error.own_invite": "This is your own invite. Give it to your friend.",
   "friends.onlineRate": "Online, sends up to {rate}",
   "friends.notRelaying": "Online. They pass nothing on, so they cannot be your entry.",

@@ -1,0 +1,80 @@
+//! Which interfaces' addresses, and which links' reports, may be published. A VPN hides the others.
+
+use std::net::{IpAddr, SocketAddr};
+
+use super::Links;
+use crate::friend::own_addresses::{InterfaceAddress, Observation, is_private, select_addresses};
+use crate::transport::connection::Connection;
+
+impl Links {
+    /// `recipient_view` is as for [`select_addresses`]. `is_published` selects interfaces by name.
+    pub(super) fn select_own_addresses(
+        &self,
+        observations: &[Observation],
+        recipient_view: Option<IpAddr>,
+        is_published: impl Fn(&str) -> bool,
+    ) -> Vec<SocketAddr> {
+        if self.context.proxy.is_some() {
+            return select_addresses(&[], None, None, &self.local_addresses);
+        }
+        let published = self.iter_interfaces().filter(|own| is_published(&own.interface_name));
+        let mut local = self.local_addresses.clone();
+        local.extend(published.map(|own| own.address));
+        let has_interface =
+            self.interface_addresses.is_none() || local.len() > self.local_addresses.len();
+        let mapped_address = self.mapped_address.filter(|_| has_interface);
+        select_addresses(observations, recipient_view, mapped_address, &local)
+    }
+
+    /// Returns the name of the interface at which the friend's packets arrive, if it is one of
+    /// [`Self::set_interface_addresses`].
+    pub(super) fn find_interface_name(&self, connection: &Connection) -> Option<&str> {
+        let ip = connection.arrival_ip.or(connection.observed_address.map(|own| own.ip()))?;
+        // A mapping is set only while its interface is the only one.
+        let is_mapped = self.mapped_address.is_some_and(|address| address.ip() == ip);
+        let own = self.iter_interfaces().find(|own| is_mapped || own.address.ip() == ip)?;
+        Some(&own.interface_name)
+    }
+
+    /// Returns whether a link shows that the interface `name` is not blocked. A kill switch lets the
+    /// local network pass, so a public address needs a link that leaves it.
+    pub(super) fn is_interface_in_use(&self, name: &str) -> bool {
+        let addresses = self.iter_interfaces().filter(|own| own.interface_name == name);
+        let is_interface_private =
+            addresses.map(|own| &own.address).chain(&self.mapped_address).all(is_private);
+        let is_remote = |peer: SocketAddr| !is_private(&peer) && !self.is_public_neighbor(peer);
+        self.peers.iter().filter_map(|peer| peer.connection.as_deref()).any(|connection| {
+            self.find_interface_name(connection) == Some(name)
+                && (is_interface_private || connection.get_address().is_some_and(is_remote))
+        })
+    }
+
+    /// Returns the reports of the links that do not bypass the default route.
+    pub(super) fn list_observations(&self) -> Vec<Observation> {
+        let is_published = |ip: IpAddr| {
+            self.interface_addresses.is_none()
+                || self.iter_interfaces().any(|own| own.address.ip() == ip)
+        };
+        let get_observation =
+            |connection: &Connection| {
+                let observed =
+                    connection.observed_address.filter(|own| !own.ip().is_unspecified())?;
+                let observer = connection.get_address()?;
+                let is_trusted = self.trusted_links.contains(&connection.link);
+                // A link moves to another interface one round trip before its report changes.
+                let mut ips = connection.arrival_ip.into_iter().chain(connection.report_arrival_ip);
+                (ips.all(is_published) && !self.is_public_neighbor(observer))
+                    .then_some(Observation { observer, observed, is_trusted })
+            };
+        let connections = self.peers.iter().filter_map(|peer| peer.connection.as_deref());
+        connections.filter_map(get_observation).collect()
+    }
+
+    fn is_public_neighbor(&self, peer: SocketAddr) -> bool {
+        !is_private(&peer) && self.iter_interfaces().any(|own| own.is_in_subnet(peer.ip()))
+    }
+
+    fn iter_interfaces(&self) -> impl Iterator<Item = &InterfaceAddress> {
+        self.interface_addresses.iter().flatten()
+    }
+}
