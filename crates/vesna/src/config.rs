@@ -108,24 +108,40 @@ pub(crate) fn load_text(data_directory: &Path, text: &str) -> Result<Config> {
 /// mirror, bypass a proxy or a quota, and listen on a port that names the program.
 pub(crate) fn load_existing(data_directory: &Path) -> Result<Config> {
     let path = get_path(data_directory);
-    let text = read_text(data_directory)?
-        .ok_or_else(|| ConfigError::MissingConfigFile { path: path.clone() })?;
+    let text = read_complete_text(data_directory)?;
     // Until the file is rewritten, which a full disk prevents, every read migrates it again.
     if let Some(text) = fs::read_to_string(&path).ok().and_then(|text| migrate_text(&text)) {
         write_text(data_directory, &text).ok();
     }
-    let config = load(data_directory)?;
+    let config = load_text(data_directory, &text)?;
+    update_proxy_marker(data_directory, &config);
+    Ok(config)
+}
+
+/// Returns the text of a node's file, unless it is invalid or has lost a setting whose default is
+/// unsafe for that node.
+pub(crate) fn read_complete_text(data_directory: &Path) -> Result<String> {
+    let path = get_path(data_directory);
+    let text = read_text(data_directory)?
+        .ok_or_else(|| ConfigError::MissingConfigFile { path: path.clone() })?;
+    parse(&text).with_context(|| path.display().to_string())?;
     let document: DocumentMut = text.parse()?;
     ensure!(
         document.contains_key("mirror_quota_gb") || !vesna_store::has_mirror(data_directory),
         ConfigError::MissingConfigMirrorQuota { path }
     );
+    check_proxy_line(data_directory, &text)?;
+    Ok(text)
+}
+
+/// Fails if the node had a proxy, and `text` of its file has no such line.
+pub(crate) fn check_proxy_line(data_directory: &Path, text: &str) -> Result<()> {
     ensure!(
-        document.contains_key("proxy") || !data_directory.join(PROXY_MARKER_NAME).exists(),
-        ConfigError::MissingConfigProxy { path }
+        text.parse::<DocumentMut>()?.contains_key("proxy")
+            || !data_directory.join(PROXY_MARKER_NAME).exists(),
+        ConfigError::MissingConfigProxy { path: get_path(data_directory) }
     );
-    update_proxy_marker(data_directory, &config);
-    Ok(config)
+    Ok(())
 }
 
 /// A failure, as on a full disk, costs only the check of a later start.
@@ -185,12 +201,6 @@ pub(crate) fn save_changed_text(
         update_proxy_marker(data_directory, &load_text(data_directory, &text)?);
     }
     Ok(())
-}
-
-/// Returns the file's text, for a backup.
-pub(crate) fn export_text(data_directory: &Path) -> Result<Option<String>> {
-    load(data_directory)?;
-    read_text(data_directory)
 }
 
 /// Replaces `target`, and keeps the comment at the end of its line.

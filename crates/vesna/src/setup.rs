@@ -3,7 +3,7 @@
 mod restore;
 
 use std::iter;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::path::Path;
 
@@ -95,22 +95,37 @@ pub(crate) fn check_no_identity(data_directory: &Path) -> Result<()> {
     Ok(())
 }
 
+/// The parts of an address that `--listen` gives.
+#[derive(Clone, Copy)]
+pub(crate) struct ListenRequest {
+    pub(crate) ip: Option<IpAddr>,
+    /// 0 asks for a free one.
+    pub(crate) port: u16,
+}
+
 /// Returns the configuration that is stored, and the one for a new identity in `data_directory`.
 pub(crate) fn choose_config(
     data_directory: &Path,
-    listen: Option<SocketAddr>,
+    listen: Option<ListenRequest>,
 ) -> Result<(Config, Config)> {
     check_no_identity(data_directory)?;
     propose_config(data_directory, listen)
 }
 
 /// Like [`choose_config`], whether or not `data_directory` has an identity.
-fn propose_config(data_directory: &Path, listen: Option<SocketAddr>) -> Result<(Config, Config)> {
+fn propose_config(
+    data_directory: &Path,
+    listen: Option<ListenRequest>,
+) -> Result<(Config, Config)> {
     let old = config::load(data_directory)?;
     let mut new = old.clone();
     let has_config_file = config::read_text(data_directory)?.is_some();
     if listen.is_some() || !has_config_file {
-        new.listen = choose_listen_address(listen)?;
+        // A specific address may confine the node to a VPN, so a port alone keeps it.
+        let stored_ip = Some(old.listen.ip()).filter(|ip| !ip.is_unspecified());
+        new.listen = choose_listen_address(listen.map(|ListenRequest { ip, port }| {
+            (ip.or(stored_ip).unwrap_or(Ipv6Addr::UNSPECIFIED.into()), port).into()
+        }))?;
     }
     // A node with a data directory of its own choice keeps to that directory.
     if find_default_directory().is_some_and(|path| path == data_directory) && !has_config_file {

@@ -13,6 +13,7 @@ use super::{
     Cipher, DataDirectory, Format, HEADER_LEN, PARTIAL_DIRECTORY, PASSPHRASE, TREE_DIRECTORY,
     build_file_path, document, has_passphrase, list_content_files, list_files, parse_file_stem,
 };
+use crate::atomic_file::{self, WriteMode};
 use crate::download::content_file::{self, PLAINTEXT_EXTENSION};
 use crate::error::{IoResultExt, is_damage};
 use crate::tree_file::TreeFile;
@@ -129,7 +130,7 @@ pub(super) fn resolve_interrupted(directory: &Path) -> Result<(), Error> {
     let move_file = |path: &Path| {
         let target = directory.join(path.strip_prefix(&staged).unwrap_or(path));
         (target.parent().map_or(Ok(()), platform::create_durable_directory))
-            .and_then(|()| fs::rename(path, &target))
+            .and_then(|()| move_across_disks(path, &target))
             .add_context("rename", path)
     };
     let flush =
@@ -157,6 +158,19 @@ pub(super) fn resolve_interrupted(directory: &Path) -> Result<(), Error> {
     list_files(&staged)?.iter().try_for_each(|path| move_file(path))?;
     flush(directory)?;
     fs::remove_dir_all(&staged).add_context("delete", &staged)
+}
+
+/// Renames `source`, or copies it if `target` is in a subdirectory on another disk.
+fn move_across_disks(source: &Path, target: &Path) -> io::Result<()> {
+    match fs::rename(source, target) {
+        Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {
+            let copy_content = |file: &mut File| io::copy(&mut File::open(source)?, file).map(drop);
+            let temporary_path = target.with_extension("new");
+            atomic_file::write_file(target, &temporary_path, WriteMode::Replace, copy_content)?;
+            fs::remove_file(source)
+        }
+        result => result,
+    }
 }
 
 /// Returns the directories that an interrupted [`add_passphrase`] has left in `directory`.

@@ -77,12 +77,12 @@ async fn export_backup(app: App, Input(request): Input<PassphraseRequest>) -> Js
     run_to_completion(move || {
         let (directory, current) = (app.data_directory.blocking_lock(), request.current.as_deref());
         let settings =
-            crate::config::export_text(&directory).map_err(crate::config::convert_error)?;
+            crate::config::read_complete_text(&directory).map_err(crate::config::convert_error)?;
         let content = vesna_node::export_backup(
             &directory,
             current.map(String::as_str),
             &request.new,
-            settings,
+            Some(settings),
         )?;
         Ok(Backup { content })
     })

@@ -1,6 +1,5 @@
 //! `backup export` and `backup import`.
 
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -13,7 +12,7 @@ use super::make_absolute;
 use super::output::{can_prompt, confirm_action, format_count, format_size, print_notice};
 use super::passphrase::{PassphraseSource, require_new};
 use crate::config;
-use crate::setup::{RestorePlan, check_no_identity};
+use crate::setup::{ListenRequest, RestorePlan, check_no_identity};
 
 #[derive(clap::Subcommand)]
 pub(super) enum BackupCommand {
@@ -40,7 +39,7 @@ pub(super) struct ImportArguments {
     path: PathBuf,
     /// The address for friends, instead of the backup's
     #[arg(long, value_name = "ADDRESS", value_parser = parse_listen_address)]
-    listen: Option<SocketAddr>,
+    listen: Option<ListenRequest>,
     #[command(flatten)]
     passphrase: PassphraseSource,
 }
@@ -55,9 +54,9 @@ pub(super) fn export_backup(data_directory: &Path, arguments: ExportArguments) -
         "Passphrase for the backup: ",
     )?;
     let passphrase = passphrase.as_deref().map(String::as_str);
-    let settings = config::export_text(data_directory)?;
+    let settings = config::read_complete_text(data_directory)?;
     let content =
-        vesna_node::export_backup(data_directory, passphrase, &backup_passphrase, settings)?;
+        vesna_node::export_backup(data_directory, passphrase, &backup_passphrase, Some(settings))?;
     file.save(&content)?;
     print_notice(format_args!(
         "Saved {}. Keep it away from this computer, and export again when your friends or \

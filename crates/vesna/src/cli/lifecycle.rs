@@ -1,6 +1,6 @@
 //! `init`, `run` and `stop`: the commands that own the data directory.
 
-use std::net::{IpAddr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, ToSocketAddrs};
 use std::path::Path;
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -16,7 +16,7 @@ use super::mirror;
 use super::output::{can_prompt, print_notice};
 use super::passphrase::PassphraseSource;
 use crate::api::{Client, lock_data_directory};
-use crate::setup::{choose_config, create_node};
+use crate::setup::{ListenRequest, choose_config, create_node};
 use crate::{autostart, config, daemon};
 
 pub(super) const STOP_TIMEOUT: Duration = Duration::from_secs(30);
@@ -26,7 +26,7 @@ const STOP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub(super) struct InitArguments {
     /// The address for friends, as IP:PORT, IP or PORT [default: all addresses, a random port]
     #[arg(long, value_name = "ADDRESS", value_parser = parse_listen_address)]
-    listen: Option<SocketAddr>,
+    listen: Option<ListenRequest>,
     /// Agree to store this many gigabytes of other people's recordings [default: 0]
     #[arg(long = "mirror-quota-gb", value_name = "GB", value_parser = mirror::parse_quota)]
     mirror_quota_bytes: Option<u64>,
@@ -44,15 +44,16 @@ pub(super) struct RunArguments {
 }
 
 /// Parses `IP:PORT`, `HOST:PORT`, `IP`, `PORT` or `:PORT`. An absent port is 0.
-pub(super) fn parse_listen_address(text: &str) -> Result<SocketAddr, &'static str> {
+pub(super) fn parse_listen_address(text: &str) -> Result<ListenRequest, &'static str> {
     if let Ok(port) = text.strip_prefix(':').unwrap_or(text).parse() {
-        return Ok((Ipv6Addr::UNSPECIFIED, port).into());
+        return Ok(ListenRequest { ip: None, port });
     }
     if let Ok(ip) = text.trim_matches(['[', ']']).parse::<IpAddr>() {
-        return Ok((ip, 0).into());
+        return Ok(ListenRequest { ip: Some(ip), port: 0 });
     }
     let addresses = text.to_socket_addrs().into_iter().flatten();
-    addresses.min().ok_or("expected IP:PORT, such as 0.0.0.0:40000, with a port of at most 65535")
+    (addresses.min().map(|address| ListenRequest { ip: Some(address.ip()), port: address.port() }))
+        .ok_or("expected IP:PORT, such as 0.0.0.0:40000, with a port of at most 65535")
 }
 
 pub(super) fn init_node(

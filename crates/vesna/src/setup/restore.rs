@@ -9,7 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use vesna_node::{Config, OpenedBackup};
 
-use super::{create_directory, propose_config};
+use super::{ListenRequest, create_directory, propose_config};
 use crate::config;
 
 /// A restore that has changed nothing yet.
@@ -27,10 +27,11 @@ impl RestorePlan {
     pub(crate) fn new(
         data_directory: &Path,
         backup: OpenedBackup,
-        listen: Option<SocketAddr>,
+        listen: Option<ListenRequest>,
     ) -> Result<Self> {
         let local_text = config::read_text(data_directory)?;
         let (stored, local) = propose_config(data_directory, listen)?;
+        config::check_proxy_line(data_directory, local_text.as_deref().unwrap_or_default())?;
         let Some(text) = backup.get_settings().map(str::to_owned) else {
             return Ok(Self {
                 backup,
@@ -56,9 +57,12 @@ impl RestorePlan {
             ..base.clone()
         };
         if listen.is_some() {
+            new.listen.set_port(local.listen.port());
+        }
+        // A specific address may confine the node to a VPN.
+        if listen.is_some_and(|listen| listen.ip.is_some() || base.listen.ip().is_unspecified()) {
             new.listen = local.listen;
         } else if !local.listen.ip().is_unspecified() {
-            // That address may confine the node to a VPN.
             new.listen.set_ip(local.listen.ip());
         }
         // The user may have removed an address since, to hide it behind a proxy or a VPN.
@@ -102,7 +106,7 @@ impl RestorePlan {
     pub(crate) fn apply(self, data_directory: &Path, passphrase: &str) -> Result<usize> {
         let directory = create_directory(data_directory, Some(passphrase))?;
         let Self { mut backup, base_text, base, new, is_mirror_resumed } = self;
-        if new.mirror_quota_bytes > 0 && !is_mirror_resumed {
+        if (base.mirror_quota_bytes > 0 || new.mirror_quota_bytes > 0) && !is_mirror_resumed {
             backup.remove_catalog();
         }
         config::save_changed_text(data_directory, base_text.as_deref(), &base, &new, &[])?;

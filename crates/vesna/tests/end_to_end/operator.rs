@@ -13,7 +13,7 @@ use vesna::api::Client;
 
 use crate::backup::{export_to_new_home, import_and_run};
 use crate::downloads::connect_client;
-use crate::harness::{TestNode, WAIT_TIMEOUT, start_line, wait_until};
+use crate::harness::{TestNode, WAIT_TIMEOUT, generate_content, start_line, wait_until};
 
 const PASSPHRASE: [&str; 2] = ["--passphrase-file", "passphrase.txt"];
 
@@ -22,14 +22,18 @@ fn change_settings(client: &Client, changes: &Value) -> anyhow::Result<Value> {
 }
 
 /// Replaces the identity of the running `node` as the page does, with the backup in `source`.
-fn restore_from_page(node: &TestNode, source: &TestNode, options: Value) -> anyhow::Result<()> {
+pub(crate) fn restore_from_page(
+    node: &TestNode,
+    source: &TestNode,
+    options: Value,
+) -> anyhow::Result<()> {
     let mut backup = options;
     backup["name"] = "backup".into();
     backup["content"] = hex::encode(source.read_file("backup")).into();
     backup["replace_identity"] = true.into();
     let passphrase = String::from_utf8(source.read_file("passphrase.txt")).unwrap();
     Ok(connect_client(node)
-        .post("startup", &json!({ "passphrase": passphrase, "backup": backup }))?)
+        .post("startup", &json!({ "passphrase": passphrase.trim_end(), "backup": backup }))?)
 }
 
 #[test]
@@ -267,6 +271,54 @@ fn restore_keeps_the_address_to_which_this_computer_is_confined() {
     copy.expect_success(&[&["backup", "import", "backup"][..], &PASSPHRASE].concat());
     let text = String::from_utf8(copy.read_file("data/config.toml")).unwrap();
     assert!(text.contains(r#"listen = "127.0.0.2:20471""#), "{text}");
+}
+
+#[test]
+fn port_alone_keeps_the_address_to_which_a_node_is_confined() {
+    let node = TestNode::new();
+    node.write_file("data/config.toml", b"listen = '127.0.0.2:30000'");
+    node.expect_success(&["init", "--listen", "20471"]);
+    for (listen, expected) in [("20472", "127.0.0.2:20472"), ("[::]:20473", "[::]:20473")] {
+        fs::remove_file(node.resolve_path("backup")).ok();
+        let copy = export_to_new_home(&node);
+        let import = ["backup", "import", "backup", "--listen", listen];
+        copy.expect_success(&[&import[..], &PASSPHRASE].concat());
+        let text = String::from_utf8(copy.read_file("data/config.toml")).unwrap();
+        assert!(text.contains(&format!(r#"listen = "{expected}""#)), "{text}");
+    }
+}
+
+#[test]
+fn neither_a_backup_nor_a_restore_hides_a_lost_proxy() {
+    let node = TestNode::start();
+    let copy = export_to_new_home(&node);
+    change_settings(&connect_client(&node), &json!({ "proxy": "127.0.0.1:9" })).unwrap();
+    let text = String::from_utf8(node.read_file("data/config.toml")).unwrap();
+    let export = ["backup", "export", "second", "--backup-passphrase-file", "passphrase.txt"];
+    let damaged_text = text.replace(r#"proxy = "127.0.0.1:9""#, "");
+    for (text, expected) in [(&*damaged_text, "has lost its proxy"), ("", "missing or empty")] {
+        node.write_file("data/config.toml", text.as_bytes());
+        node.expect_failure(&export, expected);
+        let error = restore_from_page(&node, &copy, json!({})).unwrap_err();
+        assert!(error.to_string().contains("has lost its proxy"), "{error}");
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn passphrase_is_added_while_a_subdirectory_is_on_another_disk() {
+    let mut node = TestNode::new();
+    node.init(&[]);
+    let other_disk = tempfile::tempdir_in("/dev/shm").unwrap();
+    std::os::unix::fs::symlink(other_disk.path(), node.resolve_path("data/trees")).unwrap();
+    node.run(&[]);
+    let hash = node.share_file("long.mp3", &generate_content(20_000_000));
+    node.stop_process();
+    node.write_file("passphrase.txt", b"five words for a test");
+    node.expect_success(&["passphrase", "--new-passphrase-file", "passphrase.txt"]);
+    assert_eq!(fs::read_dir(other_disk.path()).unwrap().count(), 1);
+    node.run(&PASSPHRASE);
+    node.expect_success(&["get", &hash]);
 }
 
 #[test]

@@ -161,3 +161,15 @@ fn restored_publisher_keeps_its_key_and_its_deposit() {
     listener.wait_for_friends();
     assert_fetchable(listener, publisher, "deleted/only copy.wav");
 }
+
+#[test]
+fn declined_mirror_of_an_old_backup_keeps_no_catalog() {
+    let fixture = Fixture::extract();
+    let node = TestNode::start();
+    fixture
+        .custodian
+        .write_file("passphrase.txt", &fixture.custodian.read_file("../passphrase.txt"));
+    crate::operator::restore_from_page(&node, &fixture.custodian, serde_json::json!({})).unwrap();
+    node.expect_success(&["mirror", "quota", "1"]);
+    assert_eq!(node.query_json(&["mirror", "status"])[0]["catalog"], Value::Null);
+}
