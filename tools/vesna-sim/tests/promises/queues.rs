@@ -2,7 +2,7 @@
 
 use rand::rngs::StdRng;
 use vesna_proto::{ContentHash, StallReason};
-use vesna_scenario::{Action, Fetch, File, Id, Link};
+use vesna_scenario::{Action, FaultAction, Fetch, File, Id, Link};
 use vesna_sim::Network;
 
 use crate::recorder::Recorder;
@@ -63,6 +63,76 @@ fn downloads_from_a_slow_holder_do_not_block_one_from_a_fast_holder() {
         });
         assert_eq!(Recorder::get(&network, 0).breaks, []);
     });
+}
+
+#[test]
+fn download_beside_queued_ones_resumes_after_a_restart_of_its_holder_or_relay() {
+    for node in [3, 1] {
+        check_seeds(2, |rng| {
+            let (mut network, _) = start_slow_downloads(rng, 200);
+            let hash = get_hash(&network);
+            start_download(&mut network, hash);
+            wait_for_progress(&mut network, 0, 15_000_000);
+            network.schedule(create_fault(
+                network.now().as_secs_f64(),
+                FaultAction::Kill,
+                node,
+                10.0,
+            ));
+            network.run_for(to_duration(10.0));
+            let get_verified_bytes = |network: &Network| {
+                network
+                    .node(0)
+                    .protocol()
+                    .unwrap()
+                    .get_download_status(&hash)
+                    .unwrap()
+                    .verified_bytes
+            };
+            let previous_bytes = get_verified_bytes(&network);
+            wait_until(&mut network, 20.0, "the download resumes", |network| {
+                get_verified_bytes(network) > previous_bytes
+            });
+            network.run_for(to_duration(30.0));
+            assert!(get_stats(&network, 0).download_circuit_count <= 70);
+        });
+    }
+}
+
+/// Requests `file_count` small files by hash, and kills their holder for 8 s meanwhile. Checks that
+/// none is reported as not found, and that all complete within `timeout_s` of the kill.
+fn check_batch_across_a_restart(rng: &mut StdRng, file_count: u64, timeout_s: f64) {
+    let mut scenario = build_chain(rng, 2, 1);
+    scenario.lines.iter_mut().for_each(|line| (line.up_kbit, line.down_kbit) = (1e5, 1e5));
+    scenario.files.extend((1..=file_count).map(|number| {
+        let name = format!("lecture {number}.mp3");
+        File { id: Id::Number(number), name, size: 20_000, holders: vec![2] }
+    }));
+    let mut network = start_network(rng, &scenario);
+    network.run_for(to_duration(2.0));
+    let hashes: Vec<_> = (1..=file_count)
+        .map(|number| network.catalog().get_info(&Id::Number(number)).hash)
+        .collect();
+    hashes.iter().for_each(|&hash| start_download(&mut network, hash));
+    network.run_for(to_duration(2.0));
+    network.schedule(create_fault(network.now().as_secs_f64(), FaultAction::Kill, 2, 8.0));
+    wait_until(&mut network, timeout_s, "all downloads end", |network| {
+        let protocol = network.node(0).protocol().unwrap();
+        let statuses: Vec<_> =
+            hashes.iter().filter_map(|hash| protocol.get_download_status(hash)).collect();
+        assert!(statuses.iter().all(|status| status.stall != Some(StallReason::NotFound)));
+        statuses.is_empty()
+    });
+}
+
+#[test]
+fn batch_that_lost_locators_completes_within_30_s_of_its_holders_return() {
+    check_seeds(4, |rng| check_batch_across_a_restart(rng, 400, 38.0));
+}
+
+#[test]
+fn download_whose_repeats_wait_behind_first_locators_is_not_reported_as_not_found() {
+    check_seeds(1, |rng| check_batch_across_a_restart(rng, 1500, 70.0));
 }
 
 #[test]

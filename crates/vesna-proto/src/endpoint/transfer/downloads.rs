@@ -150,6 +150,9 @@ impl DownloadTable {
         let mut due: Vec<_> =
             self.downloads.values_mut().filter(|download| download.poll_at <= now).collect();
         due.iter_mut().for_each(|download| download.poll_writes(context, &mut self.table));
+        for priority in due.iter_mut().filter_map(|download| download.take_answered_priority()) {
+            self.locator_budget.record_answer(now, priority);
+        }
         let (mut complete, mut running): (Vec<_>, Vec<_>) =
             due.into_iter().partition(|download| download.is_stored());
         running.sort_by_key(|download| download.serial);
@@ -175,6 +178,9 @@ impl DownloadTable {
             if is_allowed && self.locator_budget.try_charge(now, locator.priority) {
                 download.record_locator(now, &locator);
                 locators.push(download.hash);
+            } else if is_allowed && self.locator_budget.has_recent_answer(now) {
+                // The holder that answers the others may have this file too.
+                download.extend_answer_timeout(now);
             }
         }
         for key @ (owner, hash) in verified_keys {

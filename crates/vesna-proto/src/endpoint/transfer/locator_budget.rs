@@ -1,5 +1,6 @@
 //! How many locators a node may flood. Each costs every node in the network one query.
 
+use super::download::HIT_TIMEOUT;
 use crate::Time;
 use crate::rate::TokenBucket;
 
@@ -10,6 +11,11 @@ const TOKEN_CAPACITY: f64 = 128.0;
 /// The tokens for a locator of [`Priority::Repeat`], and those that it must leave to the others.
 const REPEAT_COST: f64 = 10.0;
 const RESERVED_TOKENS: f64 = 64.0;
+
+/// The repeats that cost one token after a repeat has brought a chunk, and the most that are saved.
+/// A holder that was away has usually missed the locators of many downloads.
+const DISCOUNTS_PER_ANSWER: u32 = 8;
+const MAX_DISCOUNT_COUNT: u32 = 128;
 
 /// The order in which downloads get locators, from first to last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,22 +33,47 @@ pub(super) enum Priority {
 
 pub(super) struct LocatorBudget {
     tokens: TokenBucket,
+    /// The repeats that cost one token.
+    discount_count: u32,
+    /// When a locator last brought a chunk. Unlike a hit, that cannot be forged.
+    answered_at: Option<Time>,
 }
 
 impl LocatorBudget {
     pub(super) fn new() -> Self {
-        Self { tokens: TokenBucket::new(TOKEN_RATE, TOKEN_CAPACITY) }
+        Self {
+            tokens: TokenBucket::new(TOKEN_RATE, TOKEN_CAPACITY),
+            discount_count: 0,
+            answered_at: None,
+        }
+    }
+
+    /// Records that a locator of `priority` has brought a chunk.
+    pub(super) fn record_answer(&mut self, now: Time, priority: Priority) {
+        self.answered_at = Some(now);
+        if priority == Priority::Repeat {
+            self.discount_count =
+                (self.discount_count + DISCOUNTS_PER_ANSWER).min(MAX_DISCOUNT_COUNT);
+        }
+    }
+
+    /// Returns whether a locator has brought a chunk within [`HIT_TIMEOUT`].
+    pub(super) fn has_recent_answer(&self, now: Time) -> bool {
+        self.answered_at.is_some_and(|answered_at| now - answered_at < HIT_TIMEOUT)
     }
 
     /// Charges one locator, and returns whether the budget allows it.
     pub(super) fn try_charge(&mut self, now: Time, priority: Priority) -> bool {
         let (cost, reserve) = match priority {
             Priority::Continue | Priority::Start | Priority::Resume => (1.0, 0.0),
+            Priority::Repeat if self.discount_count > 0 => (1.0, RESERVED_TOKENS),
             Priority::Repeat => (REPEAT_COST, RESERVED_TOKENS),
         };
         let is_allowed = self.tokens.refill(now) >= cost + reserve;
         if is_allowed {
             self.tokens.take(cost);
+            self.discount_count =
+                self.discount_count.saturating_sub((priority == Priority::Repeat).into());
         }
         is_allowed
     }

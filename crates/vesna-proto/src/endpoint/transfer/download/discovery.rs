@@ -10,7 +10,7 @@ use crate::endpoint::transfer::locator_budget::Priority;
 use crate::{DownloadError, Time, Tuning};
 
 /// The wait for a locator's hits, and the shortest interval between locators that bring none.
-const HIT_TIMEOUT: Duration = Duration::from_secs(8);
+pub(crate) const HIT_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The locators after which a file that nobody serves is reported as unavailable.
 const MAX_FAILED_LOCATOR_COUNT: u32 = 3;
@@ -86,6 +86,12 @@ pub(super) struct Discovery {
     /// When the oldest locator that no hit or chunk has followed times out. The silence before a
     /// break was detected counts toward it.
     answer_deadline: Option<Time>,
+    /// The locators that were sent toward `answer_deadline`.
+    unanswered_count: u32,
+    /// The priority of the last locator that was sent for lack of a route, until a chunk arrives.
+    pending_priority: Option<Priority>,
+    /// The same from then on, until the budget of locators takes it.
+    pub(super) answered_priority: Option<Priority>,
     /// The locators that were sent for more speed since the last that brought some.
     extra_count: u32,
     /// The highest rate at which such a locator was sent.
@@ -108,6 +114,9 @@ impl Discovery {
             promoted_count: 0,
             silent_since: now,
             answer_deadline: None,
+            unanswered_count: 0,
+            pending_priority: None,
+            answered_priority: None,
             extra_count: 0,
             extra_rate: 0.0,
             jitter: rng.random_range(0.5..1.5),
@@ -119,12 +128,21 @@ impl Discovery {
     pub(super) fn record_chunk(&mut self, now: Time) {
         (self.delivered_at, self.priority) = (now, Priority::Resume);
         (self.failed_locator_count, self.promoted_count, self.is_reported) = (0, 0, false);
+        self.answered_priority = self.pending_priority.take().or(self.answered_priority);
         self.reset_answer_timeout(now);
     }
 
     pub(super) fn reset_answer_timeout(&mut self, now: Time) {
-        self.answer_deadline = None;
+        (self.answer_deadline, self.unanswered_count) = (None, 0);
         self.end_silence(now);
+    }
+
+    /// Leaves time for the locators that have not been sent yet, unless the deadline has passed.
+    pub(super) fn extend_answer_timeout(&mut self, now: Time) {
+        let unsent_count = MAX_FAILED_LOCATOR_COUNT.saturating_sub(self.unanswered_count);
+        if let Some(deadline) = self.answer_deadline.as_mut().filter(|deadline| now < **deadline) {
+            *deadline = (now + HIT_TIMEOUT * unsent_count).max(*deadline);
+        }
     }
 
     pub(super) fn end_silence(&mut self, now: Time) {
@@ -214,6 +232,10 @@ impl Discovery {
             };
             self.answer_deadline
                 .get_or_insert(now + (HIT_TIMEOUT * MAX_FAILED_LOCATOR_COUNT - silence));
+            self.unanswered_count += 1;
+            self.pending_priority =
+                matches!(locator.state, SourceState::Broken | SourceState::Empty)
+                    .then_some(locator.priority);
             self.priority = Priority::Repeat;
         }
     }

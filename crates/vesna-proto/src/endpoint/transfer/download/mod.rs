@@ -7,6 +7,7 @@ use self::circuit::{Circuit, Reply};
 use self::discovery::{Discovery, DueLocator, SourceState};
 use self::progress::ChunkProgress;
 use super::DropReason;
+use super::locator_budget::Priority;
 use crate::endpoint::Context;
 use crate::rate::MBIT;
 use crate::wire::{Cell, Label, RouteError};
@@ -28,6 +29,7 @@ mod source;
 mod table;
 mod turns;
 
+pub(super) use discovery::HIT_TIMEOUT;
 pub use progress::Resume;
 pub(crate) use source::Source;
 pub(super) use table::CircuitTable;
@@ -247,6 +249,15 @@ impl Download {
         self.discovery.record_locator(now, locator);
     }
 
+    /// Returns the priority of the last locator, once, when a chunk has followed it.
+    pub(super) fn take_answered_priority(&mut self) -> Option<Priority> {
+        self.discovery.answered_priority.take()
+    }
+
+    pub(super) fn extend_answer_timeout(&mut self, now: Time) {
+        self.discovery.extend_answer_timeout(now);
+    }
+
     /// Closes every circuit in good order, and returns all sources, best first.
     pub(super) fn close(
         &mut self,
@@ -302,6 +313,7 @@ impl Download {
             let circuit = &mut self.circuits[index];
             let progress = get_progress(&mut self.progress_by_size, circuit);
             if context.entries.retired.get(circuit.channel.path.link).is_some() {
+                self.grant_recovery_turn(now, index);
                 self.close_circuit(context, table, index, None);
             } else if let Err(reason) = circuit.check_timers(context, progress) {
                 self.break_circuit(context, table, index, reason);
@@ -362,6 +374,8 @@ impl Download {
         }
         if matches!(reason, BreakReason::SourceBusy | BreakReason::Congested) {
             self.discovery.end_silence(context.now);
+        } else {
+            self.grant_recovery_turn(context.now, index);
         }
         let source = self.close_circuit(context, table, index, Some(reason));
         // Whoever caused the break must not learn the true round trip from the next locator.

@@ -18,6 +18,9 @@ pub(crate) const TURN_INTERVAL: Duration = Duration::from_secs(1);
 /// from which it may have to give way.
 const TURN_DURATION: Duration = Duration::from_secs(8);
 
+/// The turn of a download whose circuit has failed after a chunk, in which it awaits a restart.
+const RECOVERY_TURN_DURATION: Duration = Duration::from_secs(120);
+
 /// No turn is granted while this many circuits exceed the limit.
 const MAX_EXCESS_COUNT: usize = 12;
 
@@ -55,6 +58,7 @@ pub(in super::super) fn rotate_circuits<'a>(
         && let Some(download) = running.pop()
     {
         download.sources = download.close(context, table);
+        download.turn_end = download.turn_end.min(now);
     }
 
     // Downloads that no holder answers must not use up the turns of those that have a source.
@@ -71,6 +75,14 @@ pub(in super::super) fn rotate_circuits<'a>(
 impl Download {
     pub(super) fn has_turn(&self, now: Time) -> bool {
         now < self.turn_end
+    }
+
+    /// Grants a turn if the circuit at `index`, which has failed, delivered a chunk. A queued download
+    /// takes its slot, and this one would otherwise wait for the turns of all others.
+    pub(super) fn grant_recovery_turn(&mut self, now: Time, index: usize) {
+        if self.circuits[index].is_proven {
+            self.turn_end = now + RECOVERY_TURN_DURATION;
+        }
     }
 
     fn can_give_way(&self, now: Time) -> bool {
