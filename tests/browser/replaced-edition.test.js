@@ -1,7 +1,8 @@
 // The page's commands on a collection whose edition or files have changed since it was shown.
 
 import assert from "node:assert/strict";
-import { readdir } from "node:fs/promises";
+import { readdir, rename } from "node:fs/promises";
+import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { clickButton, findRow, openView, useBrowser } from "./support/browser.js";
 import { createLine, createWave } from "./support/network.js";
@@ -47,5 +48,19 @@ test("Delete counts the files that were taken off the list, and names none as st
   await dialog.getByText("will be deleted from this computer").waitFor();
   assert.match(await dialog.innerText(), /3 files will be deleted/);
   assert.doesNotMatch(await dialog.innerText(), /2\.wav/);
+  await page.close();
+});
+
+test("the clicked episode is fetched although the next edition reuses its name", async () => {
+  const page = await openPage(listener, { link: await publishEpisode(4) });
+  await findRow(page, "4.wav").waitFor();
+  const path = await publisher.writeFiles({});
+  await rename(join(path, "4.wav"), join(path, "5.wav"));
+  await publisher.writeFiles({ "4.wav": createWave(1, 500) });
+  await publishEpisode(6);
+  await clickButton(findRow(page, "4.wav"), "Download");
+  await findRow(page, "5.wav").getByRole("button", { name: "Play" }).waitFor();
+  const { downloads } = await listener.sendRequest("GET", "downloads");
+  assert.ok(downloads.every(({ name }) => name !== "4.wav"));
   await page.close();
 });

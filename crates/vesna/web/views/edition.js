@@ -50,6 +50,20 @@ const LIST_TIMEOUT_MS = 3000;
  */
 /** @typedef {{ file: ListedFile, download?: Download }} Episode */
 
+/**
+ * Returns the paths in `newest` of the files that `shown` lists under `paths`, unless it has
+ * retracted them. The old paths may have other files by now.
+ * @param {string[]} paths
+ * @param {Listing} shown
+ * @param {Listing} newest
+ */
+function findNewPaths(paths, shown, newest) {
+  const hashes = new Map(shown.files.map((file) => [file.path, file.hash]));
+  const listed = newest.files.filter((file) => !file.is_retracted);
+  const newPaths = new Map(listed.map((file) => [file.hash, file.path]));
+  return paths.flatMap((path) => newPaths.get(hashes.get(path) ?? "") ?? []);
+}
+
 class EditionPanel {
   /** @type {Listing | undefined} */
   #listing;
@@ -207,13 +221,14 @@ class EditionPanel {
     if (!this.#listing) return;
     const shown = this.#listing;
     const { signal } = this.#controller;
-    const startDownload = async (/** @type {Listing} */ { hash, title }) => {
+    /** @type {(listing: Listing, members: "all" | string[]) => Promise<Download>} */
+    const startDownload = async ({ hash, title }, members) => {
       const item = { hash, name: title + COLLECTION_SUFFIX, members };
       const download = await sendRequest("POST", "/api/downloads", item);
       downloads.refresh();
       return download;
     };
-    const { id } = await startDownload(shown);
+    const { id } = await startDownload(shown, members);
     if (shown.edition_status !== "current" || !shown.stable_link) return;
     const replaceEdition = async () => {
       const isWaiting = async () => !(await sendRequest("GET", `/api/downloads/${id}`)).collection;
@@ -222,7 +237,8 @@ class EditionPanel {
       const link = shown.stable_link;
       const newest = await sendRequest("POST", "/api/collections/show", { link });
       if (newest.hash === shown.hash || !(await isWaiting())) return;
-      await startDownload(newest);
+      const newMembers = members === "all" ? members : findNewPaths(members, shown, newest);
+      if (newMembers.length > 0) await startDownload(newest, newMembers);
       await sendRequest("POST", "/api/downloads/abort", { ids: [id] });
       if (!signal.aborted) await this.#showListing(newest);
     };
