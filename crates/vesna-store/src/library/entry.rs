@@ -176,6 +176,11 @@ impl Stamp {
         Some(self.file_id).filter(|&id| id != 0 && self.file_id().is_none())
     }
 
+    /// Returns [`Self::file_id`] or [`Self::file_id_hint`], whichever the file has.
+    pub(super) fn get_any_id(&self) -> Option<u64> {
+        self.file_id().or(self.file_id_hint())
+    }
+
     /// Returns the part that a file or a directory keeps until it is replaced or remounted.
     pub(super) fn location(&self) -> (u64, u64) {
         (self.device, self.file_id)

@@ -51,16 +51,25 @@ impl ExpectedContent {
         if has_change_time && self.verified_state == Some(state) {
             return Ok(true);
         }
-        let (file, mut hasher) = (File::open(path)?, blake3::Hasher::new());
-        for _ in 0..size.div_ceil(BLOCK_LEN) {
-            if is_cancelled() {
-                return Err(io::ErrorKind::Interrupted.into());
-            }
-            hasher.update_reader((&file).take(BLOCK_LEN))?;
-        }
+        let hash = compute_file_hash(path, is_cancelled)?;
         let is_unchanged = Stamp::read(path).is_some_and(|later| later.state() == stamp.state());
-        Ok(is_unchanged && self.matches_hash(ContentHash(hasher.finalize().into())))
+        Ok(is_unchanged && self.matches_hash(hash))
     }
+}
+
+/// Returns the hash of the file at `path`. It fails once `is_cancelled` returns true.
+pub(crate) fn compute_file_hash(
+    path: &Path,
+    is_cancelled: impl Fn() -> bool,
+) -> io::Result<ContentHash> {
+    let (file, mut hasher) = (File::open(path)?, blake3::Hasher::new());
+    for _ in 0..file.metadata()?.len().div_ceil(BLOCK_LEN) {
+        if is_cancelled() {
+            return Err(io::ErrorKind::Interrupted.into());
+        }
+        hasher.update_reader((&file).take(BLOCK_LEN))?;
+    }
+    Ok(ContentHash(hasher.finalize().into()))
 }
 
 impl std::fmt::Debug for ExpectedContent {

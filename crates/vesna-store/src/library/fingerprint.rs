@@ -51,6 +51,8 @@ pub(super) enum Subject<'a> {
     FileId(u64),
     /// An identifier that only suggests a restriction: see [`Stamp::file_id_hint`].
     FileIdHint(u64),
+    /// The name of a withdrawn file that the last scan has found. It expires like a hint.
+    NameHint(&'a Path),
     /// The [`Stamp::file_id_hint`] of a withdrawn or suspected directory.
     DirectoryIdHint(u64),
     /// The [`Stamp::file_id`] of a file that was withdrawn, by itself or with its directory. It
@@ -74,7 +76,7 @@ impl<'a> Subject<'a> {
 
     /// Returns the subject that makes the unread file with `stamp` wait for a review.
     pub(super) fn from_suspected_file(stamp: Stamp) -> Option<Self> {
-        stamp.file_id().or(stamp.file_id_hint()).map(Self::FileIdHint)
+        stamp.get_any_id().map(Self::FileIdHint)
     }
 
     /// Returns the subjects that identify a file or a directory whatever its content.
@@ -136,6 +138,9 @@ impl FingerprintKey {
             Subject::Path(bytes) => compute(PATH_TAG, bytes),
             Subject::Name(path) => {
                 compute(b'n', path.file_name().unwrap_or_default().as_encoded_bytes())
+            }
+            Subject::NameHint(path) => {
+                compute(FILE_ID_HINT_TAG, path.file_name().unwrap_or_default().as_encoded_bytes())
             }
             Subject::ParentId(file_id) => compute(b'a', &file_id.to_le_bytes()),
             Subject::Member { directory, path, size } => {

@@ -5,11 +5,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use super::entry::FileState;
 use super::hashing::Hashing;
 use super::job::Job;
 use super::policy::Policy;
 use super::report::Reporter;
-use super::scan::Scan;
+use super::scan::{Predecessors, Scan};
 use super::schedule::Task;
 use super::watcher::Watcher;
 use super::writers::Writers;
@@ -45,6 +46,9 @@ struct Indexer<'a> {
     library: &'a Library,
     watcher: Watcher,
     writers: Writers,
+    predecessors: Predecessors,
+    /// The postponed files that are known to be no copies of withheld content.
+    checked_states: HashSet<FileState>,
     /// The file table's revision at the last [`Event::LibraryChanged`].
     revision: u64,
     earliest_at: Instant,
@@ -58,6 +62,8 @@ impl Library {
             library: &self,
             watcher: Watcher::new(self.index.directory.path().to_owned(), self.schedule.clone()),
             writers: Writers::default(),
+            predecessors: Predecessors::default(),
+            checked_states: HashSet::new(),
             revision: self.index.table.read().revision(),
             earliest_at: Instant::now(),
             periodic_at: Instant::now(),
@@ -97,11 +103,13 @@ impl Indexer<'_> {
         let Library { index, schedule, .. } = self.library;
         self.watcher.watch_roots(policy.shares().iter().map(|share| share.path.clone()).collect());
         let started_at = Instant::now();
-        let mut scan = Scan::run(self.library, policy)?;
+        let mut scan = Scan::run(self.library, policy, &mut self.predecessors)?;
         self.watcher.set_mount_points(std::mem::take(&mut scan.mount_points));
         self.library.update_restrictions(policy, &mut scan)?;
-        self.postpone_unfinished_files(&mut scan)?;
+        self.predecessors.set_unread_files(&scan.jobs, index);
+        let unfinished_jobs = self.take_unfinished_jobs(&mut scan)?;
         let walk_duration = started_at.elapsed();
+        self.postpone_jobs(unfinished_jobs, &mut scan);
 
         let Scan { jobs, reports, needs_retry, .. } = scan;
         let reporter = Reporter::new(self.library, reports);
@@ -127,7 +135,7 @@ impl Indexer<'_> {
         Some(())
     }
 
-    fn postpone_unfinished_files(&mut self, scan: &mut Scan<'_>) -> Option<()> {
+    fn take_unfinished_jobs(&mut self, scan: &mut Scan<'_>) -> Option<Vec<Job>> {
         let requested_paths: HashSet<PathBuf> = self.library.schedule.update_shares(|control| {
             control.shares.iter().flat_map(|share| share.requested_paths.clone()).collect()
         })?;
@@ -135,13 +143,29 @@ impl Indexer<'_> {
             job.share_index.is_none()
                 || job.path().ancestors().any(|path| requested_paths.contains(path))
         };
-        for job in self.writers.take_unfinished(&mut scan.jobs, is_requested, Instant::now()) {
+        Some(self.writers.take_unfinished(&mut scan.jobs, is_requested, Instant::now()))
+    }
+
+    /// Leaves `jobs` to a later scan, except for the copies of withheld content. Those are indexed
+    /// at once, since nothing would identify them after an edit.
+    fn postpone_jobs(&mut self, jobs: Vec<Job>, scan: &mut Scan<'_>) {
+        let Library { index, schedule, .. } = self.library;
+        let checked_states = std::mem::take(&mut self.checked_states);
+        for job in jobs {
+            let is_copy = match checked_states.contains(&job.stamp.state()) {
+                true => Ok(false),
+                false => job.is_withheld_copy(index, &schedule.is_cancelled),
+            };
+            if matches!(is_copy, Ok(true)) {
+                scan.jobs.push(job);
+                continue;
+            }
+            self.checked_states.extend(is_copy.is_ok().then(|| job.stamp.state()));
             scan.needs_retry = true;
             if let Some(index) = job.share_index {
                 scan.reports[index].omissions.add(job.path(), OmissionReason::BeingWritten);
             }
         }
-        Some(())
     }
 
     /// Returns whether the logs, the shares and the collections are in order on disk.

@@ -5,12 +5,15 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use vesna_proto::ContentHash;
 
 use super::entry::{DESCRIPTION_VERSION, Entry, Stamp};
+use super::expected_content::compute_file_hash;
 use super::fingerprint::Subject;
 use super::index::Index;
+use super::open::open_regular_file;
 use super::restrictions::DecisionId;
 use super::tags;
 
@@ -74,6 +77,31 @@ impl Job {
         }
     }
 
+    /// Returns whether the file inherits a restriction, whatever its content is.
+    pub(super) fn is_restricted_edit(&self, index: &Index) -> bool {
+        let previous = index.get_entry(&self.path);
+        !index.restrictions.read().find_inherited(self.stamp, previous.as_ref()).is_empty()
+    }
+
+    /// Returns whether the file has restricted or suspected content. It is read only if it has the
+    /// size of such content.
+    pub(super) fn is_withheld_copy(
+        &self,
+        index: &Index,
+        is_cancelled: &AtomicBool,
+    ) -> io::Result<bool> {
+        if index.restrictions.read().find_decisions(Subject::Size(self.stamp.size)).is_empty()
+            || self.stamp.size == 0
+        {
+            return Ok(false);
+        }
+        let hash = compute_file_hash(self.path(), || is_cancelled.load(Ordering::Relaxed))?;
+        self.check_stamp(&open_regular_file(self.path())?)?;
+        let restrictions = index.restrictions.read();
+        Ok(!restrictions.find_restrictions(Subject::Content(hash)).is_empty()
+            || restrictions.is_suspected(hash))
+    }
+
     /// Returns the entry for `file`, whose content has `hash`.
     pub(super) fn describe_file(&self, file: &File, hash: ContentHash, index: &Index) -> Entry {
         let entry = Entry::new(self.path.clone(), hash, self.stamp);
@@ -85,7 +113,9 @@ impl Job {
         let previous = index.get_entry(&self.path).filter(|previous| previous.hash() == hash);
         // The mark keeps the file withheld when it leaves its directory.
         let unreviewed = Subject::UnreviewedContent(hash);
-        if let Some(id) = self.related_withdrawal {
+        let is_restricted =
+            !index.restrictions.read().find_restrictions(Subject::Content(hash)).is_empty();
+        if let Some(id) = self.related_withdrawal.filter(|_| !is_restricted) {
             index.update_restrictions(&self.path, None, |restrictions| {
                 restrictions.add_mark(id, unreviewed);
                 restrictions.add_mark(id, Subject::SuspectedContent(hash));

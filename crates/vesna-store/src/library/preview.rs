@@ -246,7 +246,7 @@ impl Preview {
         };
         let FileInfo { name, directory, size, tags, .. } = entry.to_file_info();
         self.shown_files.0.lock().insert(stamp.state(), (path.to_owned(), stamp));
-        let file_id = stamp.file_id().or(stamp.file_id_hint()).map(|id| format!("{id:x}"));
+        let file_id = stamp.get_any_id().map(|id| format!("{id:x}"));
         let (path, copy_group) = (path.to_owned(), None);
         Some(PreviewFile { path, name, directory, size, tags, disclosures, file_id, copy_group })
     }

@@ -110,7 +110,7 @@ impl<'a> PrivateDirectories<'a> {
 /// Returns the [`Subject::ParentId`] of `path`, which may be only a hint.
 pub(super) fn read_parent_id(path: &Path) -> Option<Subject<'static>> {
     let stamp = Stamp::new(&path.parent()?.symlink_metadata().ok()?);
-    stamp.file_id().or(stamp.file_id_hint()).map(Subject::ParentId)
+    stamp.get_any_id().map(Subject::ParentId)
 }
 
 /// Returns the bytes of a [`Subject::Sample`] of the file at `path`, which has `size`.

@@ -4,6 +4,7 @@
 //! vanished and a file that appeared with the same stamp.
 
 mod moves;
+mod successors;
 
 use std::collections::{BTreeSet, HashSet};
 use std::ffi::OsStr;
@@ -13,6 +14,7 @@ use std::sync::atomic::Ordering;
 
 use parking_lot::RwLockUpgradableReadGuard;
 
+pub(super) use self::successors::Predecessors;
 use super::entry::{Entry, Record, Stamp, find_absent_mount_point};
 use super::file_table::State;
 use super::index::Index;
@@ -64,8 +66,13 @@ pub(super) struct Scan<'a> {
 
 impl<'a> Scan<'a> {
     /// Applies all moves and deletions to the index. Returns `None` if the scan was cancelled.
-    pub(super) fn run(library: &'a Library, policy: &'a Policy) -> Option<Self> {
+    pub(super) fn run(
+        library: &'a Library,
+        policy: &'a Policy,
+        predecessors: &mut Predecessors,
+    ) -> Option<Self> {
         let index = &library.index;
+        predecessors.remove_obsolete(index);
         let mut scan = Self {
             library,
             index,
@@ -94,7 +101,8 @@ impl<'a> Scan<'a> {
             scan.hinted_directories.append(&mut walk.hinted_directories);
         }
         scan.visit_downloads();
-        scan.match_jobs_with_entries();
+        let moved_entries = scan.match_jobs_with_entries();
+        scan.suspect_successors(&moved_entries, predecessors);
         scan.apply_deletions();
         // A scan that was cancelled before this has left the old numbers for the next.
         for (id, stamp) in std::mem::take(&mut scan.renumbered) {

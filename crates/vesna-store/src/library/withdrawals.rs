@@ -57,6 +57,7 @@ impl Withdrawal {
             restrictions.add_mark(id, Subject::Share(&policy.shares()[self.share_index].path));
             for &(ref path, stamp) in &self.files {
                 restrictions.mark_withdrawn_file(id, stamp);
+                restrictions.add_mark(id, Subject::NameHint(path));
                 let is_hashed = restrictions.has_mark(id, Subject::State(stamp));
                 let member = Subject::Member { directory: &self.path, path, size: stamp.size };
                 if *path != self.path
@@ -213,6 +214,7 @@ impl Library {
             (Subject::iter_identifiers(&withdrawal.path, withdrawal.stamp.file_id()).chain(states))
                 .chain(stamps.filter_map(|stamp| stamp.file_id_hint().map(Subject::FileIdHint)))
                 .chain(withdrawal.stamp.file_id_hint().map(Subject::DirectoryIdHint))
+                .chain(withdrawal.files.iter().map(|(path, _)| Subject::NameHint(path)))
         });
         let directories =
             scan.hinted_directories.iter().map(|&(_, hint)| Subject::DirectoryIdHint(hint));
@@ -230,8 +232,8 @@ impl Library {
     }
 }
 
-/// Makes the new files wait for a review that have appeared in a directory since the last scan, if
-/// a withdrawn file has vanished from it meanwhile. An editor may have saved that under a new name.
+/// Makes the new files wait for a review that have the directory or the name of a withdrawn file
+/// which has vanished since the last scan. An editor may have saved that under a new path.
 fn suspect_replacements(
     scan: &Scan<'_>,
     found_ids: &BTreeSet<DecisionId>,
@@ -242,9 +244,18 @@ fn suspect_replacements(
         return;
     }
     let vanished_ids = &restrictions.list_tracked_withdrawals() - found_ids;
-    for job in new_jobs.filter(|_| !vanished_ids.is_empty()) {
-        let ids = restrictions.find_ids(Verdict::Withdrawn, read_parent_id(job.path()));
-        if !ids.is_disjoint(&vanished_ids) {
+    let found_files = scan.withdrawals.iter().flat_map(|withdrawal| &withdrawal.files);
+    let found_names: HashSet<_> = found_files.map(|(path, _)| path.file_name()).collect();
+    for job in new_jobs {
+        let path = job.path();
+        let has_vanished_name = !found_names.contains(&path.file_name())
+            && !restrictions.find_decisions(Subject::NameHint(path)).is_empty();
+        let find_ids = || {
+            let subjects = read_parent_id(path).into_iter().chain([Subject::NameHint(path)]);
+            restrictions.find_ids(Verdict::Withdrawn, subjects)
+        };
+        if has_vanished_name || !(vanished_ids.is_empty() || find_ids().is_disjoint(&vanished_ids))
+        {
             restrictions.suspect_file(job.stamp);
         }
     }

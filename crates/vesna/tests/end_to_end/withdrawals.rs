@@ -254,6 +254,97 @@ fn resaved_withdrawn_file_or_copy_stays_withheld_through_later_edits() {
     }
 }
 
+/// Scans all shares, and leaves the new files of `radio` in their quiet period.
+fn scan_shares(node: &TestNode) {
+    node.write_file("constant/notes.txt", b"no recording");
+    node.expect_success(&["share", "add", "constant"]);
+}
+
+/// Gives `path` another inode and another content, while `node` runs.
+fn replace_file(node: &TestNode, path: &str) {
+    node.write_file("resaved", &[&node.read_file(path)[..], b"TAG"].concat());
+    rename_path(node, "resaved", path);
+}
+
+#[test]
+fn resaved_withdrawn_file_needs_a_review_in_another_directory() {
+    for path in ["radio/private", "radio/private/witness.mp3"] {
+        let mut node = start_with_withdrawal(path);
+        node.write_file("radio/public/news.mp3", b"news");
+        resave_file(&mut node, "radio/private/witness.mp3", "radio/public/witness.mp3");
+        assert_eq!(share_and_list(&node, &[]), ["public/news.mp3", "public/song.mp3"], "{path}");
+        node.write_file("radio/witness.mp3", b"another recording");
+        assert_eq!(share_and_list(&node, &[]).len(), 3, "{path}");
+    }
+}
+
+#[test]
+fn withdrawn_copy_stays_withheld_through_edits_in_its_quiet_period() {
+    let edits: [fn(&TestNode, &str); 4] = [
+        append_tag,
+        |node, path| {
+            replace_file(node, path);
+            scan_shares(node);
+            rename_path(node, path, "radio/2.mp3");
+        },
+        |node, path| {
+            replace_file(node, path);
+            rename_path(node, path, "radio/public/2.mp3");
+            scan_shares(node);
+            replace_file(node, "radio/public/2.mp3");
+            rename_path(node, "radio/public/2.mp3", "radio/public/3.mp3");
+        },
+        |node, path| {
+            rename_path(node, path, "radio/1.bak");
+            scan_shares(node);
+            node.write_file(path, &node.read_file("radio/1.bak")[1..]);
+        },
+    ];
+    for (index, edit_file) in edits.into_iter().enumerate() {
+        for is_indexed in [true, false] {
+            let node = start_with_withdrawal("radio/private");
+            node.write_file("radio/public/1.mp3", &node.read_file("radio/private/witness.mp3"));
+            scan_shares(&node);
+            if is_indexed {
+                node.expect_success(&["share", "add", "radio"]);
+            }
+            edit_file(&node, "radio/public/1.mp3");
+            scan_shares(&node);
+            node.write_file("radio/public/news.mp3", b"news");
+            let expected_names = ["public/news.mp3", "public/song.mp3"];
+            assert_eq!(share_and_list(&node, &[]), expected_names, "{index} {is_indexed}");
+        }
+    }
+}
+
+#[test]
+fn resaved_download_needs_a_review_under_its_name_or_in_its_directory() {
+    let [source, mut node] = start_line();
+    node.share_file("song.mp3", b"song");
+    let moves = [("saved/1.mp3", "radio/1.mp3"), ("radio/2.mp3", "radio/Artist - Title.mp3")];
+    for (index, (path, _)) in moves.iter().enumerate() {
+        let hash = source.share_file(&format!("{index}.mp3"), path.as_bytes());
+        fs::create_dir_all(node.resolve_path(path).parent().unwrap()).unwrap();
+        node.expect_success(&["get", &hash, "--output", path]);
+    }
+    for (path, new_path) in moves {
+        resave_file(&mut node, path, new_path);
+        assert_eq!(share_and_list(&node, &[]), ["/song.mp3"], "{path}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an edit with a new inode, name and directory is offered")]
+fn known_issue_withdrawn_file_is_resaved_under_another_name_in_another_directory() {
+    let mut node = start_with_withdrawal("radio/private/witness.mp3");
+    resave_file(&mut node, "radio/private/witness.mp3", "radio/public/edited.mp3");
+    assert_eq!(
+        share_and_list(&node, &[]),
+        ["public/song.mp3"],
+        "known issue: an edit with a new inode, name and directory is offered"
+    );
+}
+
 #[test]
 fn restore_keeps_directory_names_hidden_and_offers_only_recordings() {
     for is_removed in [false, true] {

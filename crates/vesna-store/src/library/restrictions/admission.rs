@@ -88,10 +88,7 @@ impl Restrictions {
     ) -> bool {
         let (hash, size) = (entry.hash(), entry.stamp.size);
         let previous = previous.filter(|previous| previous.hash() != hash);
-        let subjects = (previous.map(|previous| Subject::Content(previous.hash())).into_iter())
-            .chain(entry.stamp.file_id().map(Subject::FileId))
-            .chain(entry.stamp.file_id().map(Subject::WithdrawnFileId));
-        let mut ids = Vec::from_iter(subjects.flat_map(|subject| self.find_restrictions(subject)));
+        let mut ids = self.find_inherited(entry.stamp, previous);
         // An ordinary edit gives a file a new modification time.
         if let Some(previous) = previous
             && previous.stamp.version() == entry.stamp.version()
@@ -103,6 +100,18 @@ impl Restrictions {
         ids.retain(|&id| !self.has_mark(id, Subject::OriginalContent(hash)));
         ids.iter().for_each(|&id| self.mark_content(id, hash, size));
         !ids.is_empty()
+    }
+
+    /// Returns the restrictions on any content of the file with `stamp`, which replaces `previous`.
+    pub(in crate::library) fn find_inherited(
+        &self,
+        stamp: Stamp,
+        previous: Option<&Entry>,
+    ) -> Vec<DecisionId> {
+        let subjects = (previous.map(|previous| Subject::Content(previous.hash())).into_iter())
+            .chain(stamp.file_id().map(Subject::FileId))
+            .chain(stamp.file_id().map(Subject::WithdrawnFileId));
+        subjects.flat_map(|subject| self.find_restrictions(subject)).collect()
     }
 
     /// Returns the decisions that mark `subject` and keep a file from being offered.
@@ -118,8 +127,10 @@ impl Restrictions {
             .chain(stamp.file_id().map(Subject::FileId))
             .chain(Subject::from_withdrawn_file(stamp));
         for grant in self.take_grants(stamp) {
-            if entry.needs_review && self.is_accepted_by(grant, entry) {
-                self.accept_content(hash);
+            if self.is_accepted_by(grant, entry) {
+                if entry.needs_review {
+                    self.accept_content(hash);
+                }
                 if let Some(suspected) = Subject::from_suspected_file(stamp) {
                     for id in self.find_ids(Verdict::Unreviewed, [suspected]) {
                         self.remove_mark(id, suspected);

@@ -14,9 +14,10 @@ use crate::library::job::{Job, Work};
 
 impl Scan<'_> {
     /// Moves the entries whose files were renamed, and sets the work that each job still needs.
-    pub(super) fn match_jobs_with_entries(&mut self) {
+    /// Returns the former entries of the withheld files that it has moved.
+    pub(super) fn match_jobs_with_entries(&mut self) -> Vec<Entry> {
         if self.jobs.is_empty() {
-            return;
+            return Vec::new();
         }
         // Keys are 64-bit digests, because a whole library may move at once.
         let hasher = RandomState::new();
@@ -30,7 +31,7 @@ impl Scan<'_> {
             by_version.insert(digest_version(&entry.stamp, &entry.path), id);
         }
         let (mut old_paths, mut kept_paths) = (Vec::new(), HashSet::new());
-        let mut moved_downloads = Vec::new();
+        let (mut moved_downloads, mut moved_entries) = (Vec::new(), Vec::new());
         let mut jobs = std::mem::take(&mut self.jobs);
         jobs.retain_mut(|job| {
             let table = self.index.table.read();
@@ -54,6 +55,9 @@ impl Scan<'_> {
                 && slot.state != State::Unverified
                 && slot.reason.is_none()
                 && slot.is_described();
+            if slot.reason.is_some() && old.path != job.path {
+                moved_entries.push(old.clone());
+            }
             drop(table);
             job.is_new_content = false;
             if old.path == job.path {
@@ -73,7 +77,7 @@ impl Scan<'_> {
         self.index.commit(old_paths.into_iter().map(Record::Remove));
         self.library.follow_downloads(&moved_downloads);
         self.restrict_renamed_edits();
-        self.suspect_successors();
+        moved_entries
     }
 
     /// Gives `old` the path of `job`. Unless `is_done`, it is not offered before the job has run.
@@ -93,10 +97,9 @@ impl Scan<'_> {
     /// Marks each restricted file that has both a new name and new content, as after a tag editor.
     fn restrict_renamed_edits(&self) {
         let new_jobs = self.jobs.iter().filter(|job| job.is_new_content);
-        let get_id = |stamp: Stamp| stamp.file_id().or(stamp.file_id_hint());
-        let file_ids: HashSet<u64> = new_jobs.filter_map(|job| get_id(job.stamp)).collect();
+        let file_ids: HashSet<u64> = new_jobs.filter_map(|job| job.stamp.get_any_id()).collect();
         for (_, entry) in self.iter_unseen() {
-            let Some(file_id) = get_id(entry.stamp).filter(|id| file_ids.contains(id)) else {
+            let Some(file_id) = entry.stamp.get_any_id().filter(|id| file_ids.contains(id)) else {
                 continue;
             };
             let subject =
@@ -106,44 +109,6 @@ impl Scan<'_> {
                     restrictions.add_mark(id, subject);
                 }
             });
-        }
-    }
-
-    /// Makes each new file wait for a review that may be an edit of a suspected file, or may be a
-    /// suspected file or a withdrawn copy that an editor has saved under a new name.
-    fn suspect_successors(&self) {
-        let get_id = |stamp: Stamp| stamp.file_id().or(stamp.file_id_hint());
-        let new_jobs = self.jobs.iter().filter(|job| job.is_new_content);
-        let new_ids: HashSet<_> = new_jobs.clone().filter_map(|job| job.stamp.file_id()).collect();
-        let (mut paths, mut file_ids, mut parents) =
-            (HashSet::new(), HashSet::new(), HashSet::new());
-        for (id, entry) in self.iter_unseen() {
-            let restrictions = self.index.restrictions.read();
-            match restrictions.find_reason(&entry) {
-                Some(OmissionReason::Unreviewed) if restrictions.is_suspected(entry.hash()) => {
-                    paths.insert(entry.path.clone());
-                    file_ids.extend(get_id(entry.stamp));
-                }
-                Some(OmissionReason::WithdrawnCopy) => {}
-                _ => continue,
-            }
-            drop(restrictions);
-            let was_present =
-                self.index.table.read().get(id).is_some_and(|slot| slot.state != State::Missing);
-            let is_renamed = entry.stamp.file_id().is_some_and(|id| new_ids.contains(&id));
-            if was_present && !is_renamed && Stamp::read(entry.path()).is_none() {
-                parents.extend(entry.path().parent().map(Path::to_owned));
-            }
-        }
-        for job in new_jobs {
-            if paths.contains(&job.path)
-                || get_id(job.stamp).is_some_and(|id| file_ids.contains(&id))
-                || job.path().parent().is_some_and(|parent| parents.contains(parent))
-            {
-                self.index.update_restrictions(&job.path, None, |restrictions| {
-                    restrictions.suspect_file(job.stamp)
-                });
-            }
         }
     }
 }

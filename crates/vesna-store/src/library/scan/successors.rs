@@ -1,0 +1,114 @@
+//! Finds the new files that may be edits of withheld ones, although no exact identifier shows that.
+//!
+//! An editor may replace a file's inode and change its name, in steps that different scans see.
+
+use std::collections::{HashMap, HashSet};
+use std::ffi::OsStr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use super::Scan;
+use crate::library::OmissionReason;
+use crate::library::entry::{Entry, Stamp};
+use crate::library::file_table::State;
+use crate::library::index::Index;
+use crate::library::job::Job;
+
+/// For how long an editor that has renamed a file to a backup may take to create its edit.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The withheld files that earlier scans have seen, and that have no entry.
+#[derive(Default)]
+pub(in crate::library) struct Predecessors {
+    /// The files that are withheld once they are read.
+    unread_files: HashMap<Arc<OsStr>, Stamp>,
+    /// The paths that a withheld file has left, and when.
+    vacated_paths: HashMap<Arc<OsStr>, Instant>,
+}
+
+impl Predecessors {
+    pub(in crate::library) fn set_unread_files(&mut self, jobs: &[Job], index: &Index) {
+        let is_withheld = |job: &&Job| {
+            job.is_new_content
+                && (job.related_withdrawal.is_some() || job.is_restricted_edit(index))
+        };
+        self.unread_files =
+            jobs.iter().filter(is_withheld).map(|job| (job.path.clone(), job.stamp)).collect();
+    }
+
+    /// Removes the files that `index` has by now, and the paths whose timeout has passed.
+    pub(super) fn remove_obsolete(&mut self, index: &Index) {
+        self.unread_files.retain(|path, stamp| {
+            index.get_entry(path).is_none_or(|entry| entry.stamp.state() != stamp.state())
+        });
+        self.vacated_paths.retain(|path, vacated_at| {
+            vacated_at.elapsed() < REPLACEMENT_TIMEOUT && index.get_entry(path).is_none()
+        });
+    }
+}
+
+impl Scan<'_> {
+    /// Makes each new file wait for a review that has the path or the identifier of a withheld
+    /// file, or the directory or the name of one that has vanished. `moved_entries` are the former
+    /// entries of the files that were found under other paths.
+    pub(super) fn suspect_successors(
+        &self,
+        moved_entries: &[Entry],
+        predecessors: &mut Predecessors,
+    ) {
+        let new_jobs = self.jobs.iter().filter(|job| job.is_new_content);
+        let mut files = predecessors.unread_files.clone();
+        for job in new_jobs.clone() {
+            if files.get(&job.path).is_some_and(|stamp| stamp.state() == job.stamp.state()) {
+                files.remove(&job.path);
+            }
+        }
+        let mut files = Vec::from_iter(files);
+        for (id, entry) in self.iter_unseen().filter(|(_, entry)| self.withholds_edits(entry)) {
+            let was_present =
+                self.index.table.read().get(id).is_some_and(|slot| slot.state != State::Missing);
+            if !self.is_unreadable(entry.path())
+                && !entry.is_unchanged_on_disk()
+                && (was_present || self.find_absent_disk(&entry).is_none())
+            {
+                files.push((entry.path, entry.stamp));
+            }
+        }
+        let moved_entries = moved_entries.iter().filter(|entry| self.withholds_edits(entry));
+        let vacated_paths = &mut predecessors.vacated_paths;
+        vacated_paths.extend(moved_entries.map(|entry| (entry.path.clone(), Instant::now())));
+        vacated_paths.extend(files.iter().map(|(path, _)| (path.clone(), Instant::now())));
+        if vacated_paths.is_empty() {
+            return;
+        }
+
+        let new_ids: HashSet<_> = new_jobs.clone().filter_map(|job| job.stamp.file_id()).collect();
+        let file_ids: HashSet<_> = files.iter().filter_map(|file| file.1.get_any_id()).collect();
+        let vanished_paths = (files.iter())
+            .filter(|(_, stamp)| stamp.file_id().is_none_or(|id| !new_ids.contains(&id)))
+            .map(|(path, _)| Path::new(path))
+            .filter(|path| Stamp::read(path).is_none());
+        let (parents, names): (HashSet<_>, HashSet<_>) =
+            vanished_paths.map(|path| (path.parent(), path.file_name())).unzip();
+        for job in new_jobs.filter(|job| job.share_index.is_some()) {
+            let is_successor = vacated_paths.contains_key(&job.path)
+                || job.stamp.get_any_id().is_some_and(|id| file_ids.contains(&id))
+                || parents.contains(&job.path().parent())
+                || names.contains(&job.path().file_name());
+            if is_successor && !job.is_restricted_edit(self.index) {
+                self.index.update_restrictions(&job.path, None, |restrictions| {
+                    restrictions.suspect_file(job.stamp)
+                });
+            }
+        }
+    }
+
+    /// Returns whether `entry` is withheld for a reason that no edit removes.
+    fn withholds_edits(&self, entry: &Entry) -> bool {
+        let restrictions = self.index.restrictions.read();
+        restrictions.find_reason(entry).is_some_and(|reason| {
+            reason != OmissionReason::Unreviewed || restrictions.is_suspected(entry.hash())
+        })
+    }
+}
