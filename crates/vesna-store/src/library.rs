@@ -27,6 +27,7 @@ mod job;
 mod listing;
 mod log;
 mod migration;
+mod moved_shares;
 mod omission;
 mod open;
 mod path_key;

@@ -12,6 +12,7 @@ mod offering;
 mod sealing;
 mod signing;
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -151,6 +152,13 @@ impl Library {
             }
             Ok(())
         })
+    }
+
+    /// Returns the hashes of the files in the user's own collections.
+    pub(super) fn list_member_hashes(&self) -> HashSet<ContentHash> {
+        let offerings = self.collections.offerings.get_snapshot();
+        let own = offerings.iter().filter(|offering| !offering.record.is_fetched);
+        own.flat_map(|offering| offering.members()).map(|member| member.hash).collect()
     }
 
     /// Returns whether a catalog or a statement is offered.

@@ -13,10 +13,11 @@ use serde::{Deserialize, Serialize};
 use vesna_downloads::{CompletionId, SavedFile};
 use vesna_proto::ContentHash;
 
-use super::entry::{Entry, Record, Stamp, find_absent_mount_point};
+use super::entry::{Entry, Record, Stamp, find_absent_mount_point, is_exact_id};
 use super::file_table::State;
 use super::fingerprint::{Fingerprint, FingerprintKey, Subject};
 use super::policy::DOWNLOAD_OFFER_DURATION_S;
+use super::policy::ShareRule;
 use super::restrictions::{DownloadRecord, Grant, Verdict};
 use super::{ExpectedContent, Library, LocalFile, Offer, OmissionReason, Presence};
 use crate::directory::generate_bytes;
@@ -192,6 +193,11 @@ impl Library {
             record.is_shared
                 && Path::new(path).starts_with(directory)
                 && !record.is_displaced(path, key)
+                && self.get_policy().find_share(Path::new(path)).is_some()
+                && self
+                    .index
+                    .get_entry(path)
+                    .is_none_or(|entry| !self.has_content_withdrawal(&entry.hash()))
         })
     }
 
@@ -347,6 +353,7 @@ impl Library {
     pub(crate) fn erase_download(&self, path: &Path) -> Result<(), Error> {
         let mut transaction = self.begin_transaction();
         let Some((path, record)) = self.find_record(path) else { return Ok(()) };
+        let file_id = self.index.get_entry(&path).and_then(|entry| entry.stamp.get_any_id());
         self.index.commit([Record::Remove(path.clone())]);
         self.erase_record(Path::new(&path));
         self.close_files();
@@ -355,12 +362,21 @@ impl Library {
 
         // The user may have added the file, or its collection's directory, to the library.
         let own_paths = Path::new(&path).ancestors().take(1 + record.directory_count);
-        let is_deleted = |root: &Path| own_paths.clone().any(|own| own == root) && !root.exists();
-        if !self.get_policy().shares().iter().any(|share| is_deleted(&share.path)) {
+        let is_deleted = |share: &ShareRule| {
+            let is_former_path = share.is_file
+                && share.file_id.is_some_and(|id| {
+                    Some(id) == file_id
+                        && (is_exact_id(id)
+                            || share.path.file_name() == Path::new(&path).file_name())
+                });
+            (is_former_path || own_paths.clone().any(|own| own == share.path))
+                && !share.path.exists()
+        };
+        if !self.get_policy().shares().iter().any(is_deleted) {
             return Ok(());
         }
         let mut draft = self.create_draft();
-        draft.rules.shares.retain(|share| !is_deleted(&share.path));
+        draft.rules.shares.retain(|share| !is_deleted(share));
         transaction.apply_draft(draft);
         transaction.save_choices()
     }

@@ -59,8 +59,10 @@ impl Draft {
             grants.extend((ids.is_empty() || path.is_file()).then_some(Grant::File));
             grants.extend(ids.into_iter().map(Grant::Directory));
         }
+        self.insert_moved_shares(self.build_policy().list_moves(root));
         self.restore_inner_shares(root);
-        self.withdraw_paths(index, &options.exclude, shown_files);
+        let known_files = shown_files.map(PreviewedFiles::list_files).unwrap_or_default();
+        self.withdraw_paths(index, &options.exclude, known_files);
         self.record_grants(root, &old_roots, &named_paths, shown_files);
         share
     }
@@ -99,7 +101,7 @@ impl Draft {
         let (policy, is_file) = (self.build_policy(), root.is_file());
         let current = policy.find_share(root).map(|index| policy.shares()[index].clone());
         let is_share = current.as_ref().is_some_and(|share| share.path == root);
-        let former = self.find_former_share(root).filter(|_| !is_share).map(|(_, share)| share);
+        let former = self.find_former_share(&policy, root).filter(|_| !is_share);
         let has_options =
             options.all_files.is_some() || options.directory_names.is_some() || former.is_some();
         if let Some(outer) = current.as_ref().filter(|_| !has_options)
@@ -112,9 +114,10 @@ impl Draft {
         }
         let previous = former.or(current);
         let sends_names =
-            |path| self.find_former_share(path).is_none_or(|(_, share)| share.directory_names);
-        let share = ShareRule {
+            |path| self.find_former_share(&policy, path).is_none_or(|share| share.directory_names);
+        let mut share = ShareRule {
             path: root.to_owned(),
+            file_id: None,
             is_file,
             // Naming a file asks for it, whatever its extension.
             all_files: options.all_files.unwrap_or(
@@ -124,6 +127,7 @@ impl Draft {
                 .or(previous.map(|share| share.directory_names))
                 .unwrap_or_else(|| root.ancestors().all(sends_names)),
         };
+        share.file_id = share.read_file_id();
         match self.rules.shares.iter_mut().find(|existing| existing.path == root) {
             Some(existing) => *existing = share.clone(),
             None => self.rules.shares.push(share.clone()),
@@ -133,14 +137,35 @@ impl Draft {
 
     /// The record stays until that share is removed again. The restrictions are stored before the
     /// shares, so a command that fails in between would otherwise lose it.
-    fn find_former_share(&self, path: &Path) -> Option<(DecisionId, ShareRule)> {
-        let mut decisions = self.restrictions.find_decisions(Subject::Share(path)).into_iter();
-        decisions.find_map(|(id, verdict)| match verdict {
-            Verdict::FormerShare { all_files, directory_names } => Some((
-                id,
-                ShareRule { path: path.into(), all_files, directory_names, is_file: false },
-            )),
-            _ => None,
+    ///
+    /// Of a share that had another path, only hidden directory names apply.
+    fn find_former_share(&self, policy: &Policy, path: &Path) -> Option<ShareRule> {
+        let find_options = |subject| {
+            self.restrictions.find_decisions(subject).into_iter().find_map(|(_, verdict)| {
+                match verdict {
+                    Verdict::FormerShare { all_files, directory_names } => {
+                        Some((all_files, directory_names))
+                    }
+                    _ => None,
+                }
+            })
+        };
+        let find_renamed = || {
+            let stamp = Stamp::new(&path.symlink_metadata().ok()?);
+            let directory_names = match policy.find_displaced_share(stamp) {
+                Some(share) => share.directory_names,
+                None => find_options(Subject::ShareId(stamp.file_id()?))?.1,
+            };
+            (!directory_names).then_some((false, false))
+        };
+        let (all_files, directory_names) =
+            find_options(Subject::Share(path)).or_else(find_renamed)?;
+        Some(ShareRule {
+            path: path.into(),
+            all_files,
+            directory_names,
+            is_file: false,
+            file_id: None,
         })
     }
 
@@ -157,11 +182,11 @@ impl Draft {
         };
         for entry in WalkDir::new(root).min_depth(1).into_iter().filter_entry(is_entered).flatten()
         {
-            if let Some((_, share)) = self.find_former_share(entry.path())
+            if let Some(share) = self.find_former_share(&policy, entry.path())
                 && !share.directory_names
                 && policy.get_rule(entry.path().as_os_str()).is_none()
             {
-                self.rules.shares.push(share);
+                self.rules.shares.push(ShareRule { file_id: share.read_file_id(), ..share });
             }
         }
     }
@@ -200,12 +225,12 @@ impl Draft {
     }
 
     /// Stops offering everything at and below `paths`. A scan marks the content of the files that
-    /// are not in `index`. That includes the `shown_files` that have left `paths` since.
+    /// are not in `index`. `known_files` that were seen there are withdrawn under any path.
     pub(super) fn withdraw_paths(
         &mut self,
         index: &Index,
         paths: &[PathBuf],
-        shown_files: Option<&PreviewedFiles>,
+        known_files: Vec<(PathBuf, Stamp)>,
     ) {
         if paths.is_empty() {
             return;
@@ -222,7 +247,7 @@ impl Draft {
             path.ancestors().filter_map(|ancestor| *ids.get(ancestor)?).collect()
         };
         let mut ids_by_file_id = HashMap::new();
-        for (path, stamp) in shown_files.map(PreviewedFiles::list_files).unwrap_or_default() {
+        for (path, stamp) in known_files {
             for id in list_ids(&path) {
                 self.restrictions.mark_withdrawn_file(id, stamp);
                 ids_by_file_id.extend(stamp.file_id().map(|file_id| (file_id, id)));
@@ -244,15 +269,17 @@ impl Draft {
         for share in rules.shares.extract_if(.., |share| share.path.starts_with(path)) {
             let ShareRule { all_files, directory_names, is_file, .. } = share;
             is_shared_file |= is_file && share.path == path;
-            for (id, verdict) in restrictions.find_decisions(Subject::Share(&share.path)) {
-                if matches!(verdict, Verdict::FormerShare { .. }) {
-                    restrictions.remove_mark(id, Subject::Share(&share.path));
+            for subject in share.iter_subjects() {
+                for (id, verdict) in restrictions.find_decisions(subject) {
+                    if matches!(verdict, Verdict::FormerShare { .. }) {
+                        restrictions.remove_mark(id, subject);
+                    }
                 }
             }
             if !is_file && (all_files || !directory_names) {
                 let verdict = Verdict::FormerShare { all_files, directory_names };
                 let id = restrictions.create_decision(verdict);
-                restrictions.add_mark(id, Subject::Share(&share.path));
+                share.iter_subjects().for_each(|subject| restrictions.add_mark(id, subject));
             }
         }
         let outer_shares = rules.shares.iter().filter(|share| path.starts_with(&share.path));

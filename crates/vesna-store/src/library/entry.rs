@@ -167,7 +167,7 @@ impl Stamp {
 
     /// Returns the part that survives a rename and an edit, if no other file ever has it.
     pub(super) fn file_id(&self) -> Option<u64> {
-        Some(self.file_id).filter(|&id| cfg!(unix) && id as u32 != 0)
+        Some(self.file_id).filter(|&id| is_exact_id(id))
     }
 
     /// Returns what takes the place of [`Self::file_id`] where another file may have it too: after
@@ -194,6 +194,11 @@ impl Stamp {
     pub(super) fn has_stored_tree(&self) -> bool {
         self.size > MAX_SIZE_WITHOUT_TREE
     }
+}
+
+/// Returns whether `id` is a [`Stamp::file_id`], and not only a hint.
+pub(super) fn is_exact_id(id: u64) -> bool {
+    cfg!(unix) && id as u32 != 0
 }
 
 /// FAT, exFAT and some FUSE file systems number their inodes anew at each mount. They have no

@@ -47,6 +47,8 @@ pub(super) enum Subject<'a> {
     SuspectedDirectory(&'a Path),
     /// The path of a share.
     Share(&'a Path),
+    /// The [`Stamp::file_id`] of a removed share.
+    ShareId(u64),
     /// See [`Stamp::file_id`].
     FileId(u64),
     /// An identifier that only suggests a restriction: see [`Stamp::file_id_hint`].
@@ -150,6 +152,7 @@ impl FingerprintKey {
             Subject::Sample(bytes) => compute(MEMBER_TAG, bytes),
             Subject::PrivateParent(path) => compute(b'v', path.as_os_str().as_encoded_bytes()),
             Subject::Share(path) => compute(b'r', path.as_os_str().as_encoded_bytes()),
+            Subject::ShareId(file_id) => compute(b'R', &file_id.to_le_bytes()),
             Subject::FileId(file_id) => compute(FILE_ID_TAG, &file_id.to_le_bytes()),
             Subject::FileIdHint(hint) => compute(FILE_ID_HINT_TAG, &hint.to_le_bytes()),
             Subject::WithdrawnFileId(file_id) => compute(b'w', &file_id.to_le_bytes()),

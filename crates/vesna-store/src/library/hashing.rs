@@ -134,6 +134,9 @@ impl Hashing<'_> {
         let Work::Withdraw(id) = job.work else { return Ok(()) };
         let file = open_regular_file(job.path())?;
         let hash = self.hash_file(&file, job, None, buffer)?;
+        if self.index.table.read().find_by_hash(&hash).any(|slot| slot.reason.is_none()) {
+            self.reporter.request_retry();
+        }
         self.index.update_restrictions(&job.path, Some(hash), |restrictions| {
             // The user may have named the file again while it was hashed.
             if !self.is_cancelled.load(Ordering::Relaxed) {

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf, is_separator};
 
 use serde::{Deserialize, Serialize};
 
-use super::entry::Entry;
+use super::entry::{Entry, is_exact_id};
 use super::fingerprint::{Fingerprint, FingerprintKey, Subject};
 use super::migration::{WithdrawalV2, migrate_list_of_paths};
 use super::restrictions::Restrictions;
@@ -78,9 +78,18 @@ pub(super) struct ShareRule {
     /// Whether the user named one file. A directory that takes its place is not shared.
     #[serde(default)]
     pub(super) is_file: bool,
+    /// Recognizes the directory or the file after a rename: see [`Self::read_file_id`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) file_id: Option<u64>,
 }
 
 impl ShareRule {
+    /// Returns the subjects by which its options are found after its removal.
+    pub(super) fn iter_subjects(&self) -> impl Iterator<Item = Subject<'_>> {
+        let file_id = self.file_id.filter(|&id| is_exact_id(id)).map(Subject::ShareId);
+        std::iter::once(Subject::Share(&self.path)).chain(file_id)
+    }
+
     /// Returns whether the path still leads to what was shared.
     pub(super) fn is_present(&self) -> bool {
         rules::is_canonical(&self.path) && !(self.is_file && self.path.is_dir())
@@ -127,6 +136,8 @@ pub(super) enum Rule {
 pub(super) struct Policy {
     rules: Rules,
     share_indexes: HashMap<Vec<u8>, usize>,
+    /// The index of the shared directory with each [`ShareRule::file_id`].
+    indexes_by_id: HashMap<u64, usize>,
     /// The lengths of the shares' paths, sorted.
     path_lens: Vec<usize>,
     key: FingerprintKey,
@@ -141,7 +152,10 @@ impl Policy {
         let mut path_lens: Vec<usize> = share_indexes.keys().map(Vec::len).collect();
         path_lens.sort_unstable();
         let (key, withdrawn) = (restrictions.key(), restrictions.list_withdrawn_identifiers());
-        Self { rules, share_indexes, path_lens, key, withdrawn }
+        let directories = rules.shares.iter().zip(0..).filter(|(share, _)| !share.is_file);
+        let indexes_by_id =
+            directories.filter_map(|(share, index)| Some((share.file_id?, index))).collect();
+        Self { rules, share_indexes, indexes_by_id, path_lens, key, withdrawn }
     }
 
     pub(super) fn rules(&self) -> &Rules {
@@ -226,6 +240,10 @@ impl Policy {
         }
     }
 
+    pub(super) fn find_share_by_id(&self, file_id: u64) -> Option<&ShareRule> {
+        Some(&self.shares()[*self.indexes_by_id.get(&file_id)?])
+    }
+
     /// Returns the indexes of all shares at and above `path`.
     pub(super) fn iter_shares<'a>(&'a self, path: &'a Path) -> impl Iterator<Item = usize> + 'a {
         self.iter_rules(path).filter_map(|rule| match rule {
@@ -272,8 +290,13 @@ impl Policy {
 
 /// Stores the canonical `paths` as the shares of a test node, with all files and without a flush.
 pub fn provision_shares(directory: &DataDirectory, paths: Vec<PathBuf>) -> Result<(), Error> {
-    let build_rule =
-        |path| ShareRule { path, all_files: true, directory_names: true, is_file: false };
+    let build_rule = |path| ShareRule {
+        path,
+        all_files: true,
+        directory_names: true,
+        is_file: false,
+        file_id: None,
+    };
     let rules = Rules { shares: paths.into_iter().map(build_rule).collect(), ..Rules::default() };
     directory.save_unsynced(FORMAT, &rules)
 }

@@ -63,6 +63,14 @@ impl Library {
         moves.into_iter().collect()
     }
 
+    /// Gives the record and the entry of each moved download its new path.
+    pub(super) fn apply_download_moves(&self) {
+        let moves = self.follow_downloads(&self.find_moved_downloads());
+        if !moves.is_empty() {
+            self.move_download_entries(&moves);
+        }
+    }
+
     /// Updates each record, and returns whether the index agrees with all of their files.
     pub(super) fn update_presences(&self) -> bool {
         let key = self.index.restrictions.read().key();
@@ -73,10 +81,7 @@ impl Library {
             .map(|(identity, path, _)| (path, identity))
             .collect();
         if !searched_identities.is_empty() {
-            let moves = self.follow_downloads(&self.find_moved_downloads());
-            if !moves.is_empty() {
-                self.move_download_entries(&moves);
-            }
+            self.apply_download_moves();
         }
         let records = self.index.restrictions.read().list_downloads();
         let mut is_index_current = true;

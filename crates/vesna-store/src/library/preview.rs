@@ -171,7 +171,9 @@ impl Preview {
                     let file = self.describe_file(&path, stamp);
                     build_omission(path, OmissionReason::Withdrawn, file)
                 }
-                Item::Unreadable(path, _) => build_omission(path, OmissionReason::Unreadable, None),
+                Item::Unreadable(path, _) | Item::MovedShare(ShareRule { path, .. }) => {
+                    build_omission(path, OmissionReason::Unreadable, None)
+                }
             })?;
         }
         for (file, entry) in withheld_files {

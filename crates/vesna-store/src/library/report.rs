@@ -32,6 +32,11 @@ impl<'a> Reporter<'a> {
         self.needs_retry.load(Ordering::Relaxed)
     }
 
+    /// Asks for another scan, because the reports of this one have become outdated.
+    pub(super) fn request_retry(&self) {
+        self.needs_retry.store(true, Ordering::Relaxed);
+    }
+
     pub(super) fn start(&self, control: &mut Control, jobs: &[Job]) {
         let reports = &self.reports.lock();
         control.shares.iter_mut().for_each(|share| share.progress = Some(IndexProgress::default()));

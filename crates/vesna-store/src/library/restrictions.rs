@@ -8,6 +8,7 @@
 
 mod admission;
 mod backup;
+mod edits;
 mod expiry;
 mod log;
 mod tombstones;
@@ -74,6 +75,8 @@ pub(super) enum Verdict {
     },
     /// A share has withheld this content for a review. Sharing a directory does not accept it.
     Unreviewed,
+    /// A collection lists the [`Subject::OriginalContent`] of which this content is an edit.
+    Edited,
 }
 
 /// What the user has allowed for a file.

@@ -46,6 +46,7 @@ pub(super) struct Scan<'a> {
     /// Whether each entry that existed at the start was found unchanged.
     is_seen: Vec<bool>,
     unreadable_paths: Vec<PathBuf>,
+    has_moved_share: bool,
     /// Entries with a new path or directory depth, whose terms must be derived again.
     redescribed: Vec<Entry>,
     /// The unchanged entries whose disks have other device numbers now, with their new stamps.
@@ -73,12 +74,14 @@ impl<'a> Scan<'a> {
     ) -> Option<Self> {
         let index = &library.index;
         predecessors.remove_obsolete(index);
+        library.update_share_ids(false);
         let mut scan = Self {
             library,
             index,
             policy,
             is_seen: vec![false; index.table.read().next_id() as usize],
             unreadable_paths: Vec::new(),
+            has_moved_share: false,
             redescribed: Vec::new(),
             renumbered: Vec::new(),
             device_changes: HashSet::new(),
@@ -100,9 +103,16 @@ impl<'a> Scan<'a> {
             }
             scan.hinted_directories.append(&mut walk.hinted_directories);
         }
+        if scan.has_moved_share {
+            library.update_share_ids(true);
+        }
+        if library.schedule.is_cancelled.load(Ordering::Relaxed) {
+            return None;
+        }
         scan.visit_downloads();
         let moved_entries = scan.match_jobs_with_entries();
         scan.suspect_successors(&moved_entries, predecessors);
+        scan.link_edits();
         scan.apply_deletions();
         // A scan that was cancelled before this has left the old numbers for the next.
         for (id, stamp) in std::mem::take(&mut scan.renumbered) {
@@ -133,6 +143,10 @@ impl<'a> Scan<'a> {
             Item::Withdrawn(path, stamp) => {
                 self.withdrawals.push(Withdrawal::read(self.policy, &path, stamp, share_index));
                 (path, OmissionReason::Withdrawn)
+            }
+            Item::MovedShare(share) => {
+                self.has_moved_share = true;
+                (share.path, OmissionReason::Unreadable)
             }
             Item::Unreadable(path, is_transient) => {
                 self.needs_retry |= is_transient;

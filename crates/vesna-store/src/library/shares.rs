@@ -8,13 +8,18 @@ use serde::{Deserialize, Serialize};
 use vesna_proto::ContentHash;
 
 use super::draft::Draft;
+use super::entry::{Entry, Stamp};
 use super::fingerprint::Subject;
 use super::paths::{resolve_path, respell_below, restore_case};
 use super::policy::{Policy, ShareRule};
 use super::preview::PreviewedFiles;
 use super::restrictions::{Grant, Verdict};
+use super::walk::{Item, walk_tree};
 use super::{Library, LocalFile, Offer, OmissionReason, ShareOptions, rules};
 use crate::{Error, IndexProgress};
+
+/// The most files for whose metadata a withdrawal waits. The next scan finds the others.
+const MAX_UNINDEXED_ITEM_COUNT: usize = 1000;
 
 /// A shared directory or file. The counts include the shares inside it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -149,11 +154,24 @@ impl Library {
     /// stay on disk.
     pub fn remove_share(&self, path: &Path) -> Result<ShareRemoval, Error> {
         let target = self.resolve_known_path(path);
+        // Only the shares are watched, so a download may have moved to `target` unnoticed.
+        if self.get_policy().find_rule(&target).is_none() {
+            self.apply_download_moves();
+        }
+        let unindexed_files = self.list_unindexed_files(&target);
+        let moved_ids: HashSet<_> =
+            unindexed_files.iter().filter_map(|(_, stamp)| stamp.file_id()).collect();
+        let is_target = |entry: &Entry| {
+            entry.path().starts_with(&target)
+                || entry.stamp.file_id().is_some_and(|id| moved_ids.contains(&id))
+        };
         let mut transaction = self.begin_transaction();
+        let mut removed_paths = HashSet::new();
         let (mut removal, mut hashes) = (ShareRemoval::default(), HashSet::new());
         let (policy, mut has_entries) = (self.get_policy(), false);
         self.index.visit_slots(&[], |slot, _| {
-            if slot.entry.path().starts_with(&target) {
+            if is_target(&slot.entry) {
+                removed_paths.insert(slot.entry.path.clone());
                 has_entries |= slot.is_download || policy.is_shared(slot.entry.path());
                 if self.resolve_offer(slot.current_offer()) != Offer::None {
                     removal.file_count += 1;
@@ -170,14 +188,16 @@ impl Library {
         }
         let list_offered_copies = || -> Vec<LocalFile> {
             (hashes.iter().flat_map(|hash| self.list_copies(hash)))
-                .filter(|copy| copy.offer != Offer::None && !copy.path.starts_with(&target))
+                .filter(|copy| {
+                    copy.offer != Offer::None && !removed_paths.contains(copy.path.as_os_str())
+                })
                 .collect()
         };
         let old_copy_count = list_offered_copies().len();
 
         let (mut draft, deposit_removal) =
             (self.create_draft(), self.describe_share_removal(&target));
-        draft.withdraw_paths(&self.index, std::slice::from_ref(&target), None);
+        draft.withdraw_paths(&self.index, std::slice::from_ref(&target), unindexed_files);
         transaction.apply_draft(draft);
         self.schedule.restart_scan(|control| control.is_purge_requested = true);
         self.record_removal(deposit_removal);
@@ -188,6 +208,20 @@ impl Library {
         removal.withdrawn_copy_count = old_copy_count.saturating_sub(removal.copies.len()) as u64;
         removal.copies.sort_unstable_by(|left, right| left.path.cmp(&right.path));
         Ok(removal)
+    }
+
+    /// Returns the shared files at and below `path` if the index has none of them, as after a rename.
+    fn list_unindexed_files(&self, path: &Path) -> Vec<(PathBuf, Stamp)> {
+        let (policy, mut has_entries) = (self.get_policy(), false);
+        self.index.visit_slots(&[], |slot, _| has_entries |= slot.entry.path().starts_with(path));
+        if has_entries || policy.get_rule(path.as_os_str()).is_some() {
+            return Vec::new();
+        }
+        let select_file = |item| match item {
+            Item::File(path, stamp) => Some((path, stamp)),
+            _ => None,
+        };
+        walk_tree(&policy, path).take(MAX_UNINDEXED_ITEM_COUNT).filter_map(select_file).collect()
     }
 
     /// Returns whether a share takes the canonical `path`, and the user has not withdrawn `hash`.

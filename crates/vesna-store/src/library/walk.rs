@@ -9,7 +9,7 @@ use walkdir::{DirEntry, WalkDir};
 use super::entry::Stamp;
 use super::fingerprint::Subject;
 use super::omission::is_transient;
-use super::policy::{Policy, Rule};
+use super::policy::{Policy, Rule, ShareRule};
 use super::{OmissionReason, rules};
 use crate::platform;
 
@@ -18,6 +18,8 @@ pub(super) enum Item {
     Omitted(PathBuf, OmissionReason),
     /// A withdrawn file or directory, under its own name or a new one.
     Withdrawn(PathBuf, Stamp),
+    /// A directory that is not entered until it is this share: see [`super::moved_shares`].
+    MovedShare(ShareRule),
     /// A path that cannot be read, and whether that may pass by itself.
     Unreadable(PathBuf, bool),
 }
@@ -68,7 +70,10 @@ impl<'a> Walk<'a> {
         } else if entry.file_type().is_dir() {
             let hint = stamp.file_id_hint().filter(|_| entry.depth() > 0);
             self.hinted_directories.extend(hint.map(|hint| (path.into(), hint)));
-            None
+            (entry.depth() > 0)
+                .then(|| self.policy.find_moved_share(path, stamp))
+                .flatten()
+                .map(Item::MovedShare)
         } else if stamp.size > MAX_FILE_SIZE {
             Some(Item::Omitted(path.into(), OmissionReason::TooLarge))
         } else {

@@ -6,6 +6,7 @@ use serde_json::Value;
 
 use crate::editions::{KEY_OPTIONS, get_stable_link, publish_episode};
 use crate::harness::{TestNode, start_line, wait_until};
+use crate::withdrawals::{append_tag, rename_path, replace_file};
 
 fn list_states(node: &TestNode) -> Vec<Value> {
     node.query_json(&["collection", "list"]).iter().map(|row| row["state"].clone()).collect()
@@ -32,6 +33,41 @@ fn collection_returns_when_a_withdrawal_is_undone() {
         node.expect_success(&["share", "add", path]);
         assert_eq!(node.query_json(&["collection", "list"]), std::slice::from_ref(&edition));
     }
+}
+
+#[test]
+fn withdrawing_a_renamed_and_edited_file_makes_its_collection_outdated() {
+    for is_scanned in [true, false] {
+        let (node, path) = (TestNode::start(), "radio/Эфир/renamed.mp3");
+        publish_episode(&node, "samizdat.mp3");
+        publish_episode(&node, "2.mp3");
+        rename_path(&node, "radio/Эфир/samizdat.mp3", path);
+        append_tag(&node, path);
+        if is_scanned {
+            node.expect_success(&["share", "add", "radio"]);
+            replace_file(&node, path);
+            node.expect_success(&["share", "add", "radio"]);
+        }
+        node.expect_success(&["share", "remove", path]);
+        assert_eq!(list_states(&node), ["outdated"], "{is_scanned}");
+        wait_until(|| !has_stored_name(&node, "samizdat"));
+        if is_scanned {
+            assert_eq!(publish_episode(&node, "samizdat.mp3")["state"], "offered");
+        }
+    }
+}
+
+#[test]
+fn next_edition_is_not_offered_after_each_episode_was_withdrawn() {
+    let [publisher, listener] = &start_line();
+    let link = get_stable_link(&publish_episode(publisher, "1.mp3"));
+    let directory = listener.expect_success(&["get", &link]).trim().to_owned();
+    listener.expect_success(&["share", "add", &directory]);
+    listener.expect_success(&["share", "remove", &format!("{directory}/1.mp3")]);
+    publish_episode(publisher, "2.mp3");
+    listener.expect_success(&["get", &link]);
+    listener.expect_success(&["share", "add", &directory]);
+    assert_eq!(listener.query_json(&["share", "files"]), [Value::Null; 0]);
 }
 
 #[test]

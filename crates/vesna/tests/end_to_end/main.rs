@@ -35,6 +35,7 @@ mod model;
 mod operator;
 mod privacy;
 mod relays;
+mod renamed_shares;
 mod revocation;
 mod search;
 #[cfg(unix)]

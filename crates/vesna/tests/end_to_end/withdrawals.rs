@@ -20,11 +20,11 @@ fn start_with_withdrawal(path: &str) -> TestNode {
     node
 }
 
-fn rename_path(node: &TestNode, source: &str, destination: &str) {
+pub(crate) fn rename_path(node: &TestNode, source: &str, destination: &str) {
     fs::rename(node.resolve_path(source), node.resolve_path(destination)).unwrap();
 }
 
-fn append_tag(node: &TestNode, path: &str) {
+pub(crate) fn append_tag(node: &TestNode, path: &str) {
     let mut file = fs::File::options().append(true).open(node.resolve_path(path)).unwrap();
     file.write_all(&[b"TAG", &[0; 125][..]].concat()).unwrap();
 }
@@ -261,7 +261,7 @@ fn scan_shares(node: &TestNode) {
 }
 
 /// Gives `path` another inode and another content, while `node` runs.
-fn replace_file(node: &TestNode, path: &str) {
+pub(crate) fn replace_file(node: &TestNode, path: &str) {
     node.write_file("resaved", &[&node.read_file(path)[..], b"TAG"].concat());
     rename_path(node, "resaved", path);
 }

@@ -119,7 +119,12 @@ impl Offering {
                     && member.path.matches('/').count()
                         <= library.get_policy().get_directory_depth(&path).into()
             };
-            self.members().is_empty() || !self.members().iter().all(is_shared)
+            let mut absent_hashes = Vec::from_iter(self.members().iter().map(|member| member.hash));
+            absent_hashes
+                .retain(|hash| library.index.table.read().find_by_hash(hash).next().is_none());
+            self.members().is_empty()
+                || !self.members().iter().all(is_shared)
+                || library.index.restrictions.read().has_withdrawn_edit(absent_hashes)
         })
     }
 

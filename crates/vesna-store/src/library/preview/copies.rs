@@ -34,7 +34,7 @@ impl Copies {
                     let withdrawn = Withdrawal::read(policy, &path, stamp, 0).files.into_iter();
                     files.extend(withdrawn.map(|(path, stamp)| (path, stamp, true)));
                 }
-                Item::Omitted(..) | Item::Unreadable(..) => {}
+                Item::Omitted(..) | Item::MovedShare(_) | Item::Unreadable(..) => {}
             }
         }
         files.sort_by_key(|(_, stamp, _)| stamp.size);

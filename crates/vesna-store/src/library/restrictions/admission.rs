@@ -22,7 +22,8 @@ impl Grant {
             Verdict::Accepted
             | Verdict::Grant(_)
             | Verdict::FormerShare { .. }
-            | Verdict::Unreviewed => false,
+            | Verdict::Unreviewed
+            | Verdict::Edited => false,
         }
     }
 
@@ -40,6 +41,7 @@ impl Restrictions {
         stamp: Stamp,
     ) {
         self.take_grants(stamp);
+        self.mark_edited_content(hash, stamp);
         self.mark_content(id, hash, stamp.size);
         self.add_mark(id, Subject::State(stamp));
         self.mark_withdrawn_file(id, stamp);
@@ -87,6 +89,7 @@ impl Restrictions {
         previous: Option<&Entry>,
     ) -> bool {
         let (hash, size) = (entry.hash(), entry.stamp.size);
+        self.mark_edited_content(hash, entry.stamp);
         let previous = previous.filter(|previous| previous.hash() != hash);
         let mut ids = self.find_inherited(entry.stamp, previous);
         // An ordinary edit gives a file a new modification time.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Decision, Restrictions, Verdict};
-use crate::library::fingerprint::{Fingerprint, FingerprintKey, Subject};
+use crate::library::fingerprint::{Fingerprint, FingerprintKey};
 use crate::library::policy::ShareRule;
 
 /// It has no name or path, and nothing that offers a file.
@@ -28,7 +28,7 @@ impl Restrictions {
             Verdict::FormerShare { all_files: false, directory_names: false };
         for share in shares.iter().filter(|share| !share.directory_names && !share.is_file) {
             let id = self.create_decision(HIDDEN_NAMES);
-            self.add_mark(id, Subject::Share(&share.path));
+            share.iter_subjects().for_each(|subject| self.add_mark(id, subject));
         }
         let mut decisions = std::collections::BTreeMap::new();
         for &(fingerprint, id) in &self.marks {
@@ -37,6 +37,7 @@ impl Restrictions {
                     verdict,
                     Verdict::Accepted
                         | Verdict::Grant(_)
+                        | Verdict::Edited
                         | Verdict::FormerShare { directory_names: true, .. }
                 )
                 && !(fingerprint.is_state() || fingerprint.is_file_id())

@@ -94,6 +94,41 @@ impl Scan<'_> {
         });
     }
 
+    /// Links each file of a collection to the new content that has its path or its identifier.
+    pub(super) fn link_edits(&self) {
+        if self.iter_unseen().next().is_none() {
+            return;
+        }
+        let listed_hashes = self.library.list_member_hashes();
+        if listed_hashes.is_empty() {
+            return;
+        }
+        let new_jobs = self.jobs.iter().filter(|job| job.is_new_content);
+        let withdrawn_files = self.withdrawals.iter().flat_map(|withdrawal| &withdrawal.files);
+        let by_path: HashMap<_, _> = (new_jobs.map(|job| (job.path(), job.stamp)))
+            .chain(withdrawn_files.map(|(path, stamp)| (path.as_path(), *stamp)))
+            .collect();
+        let by_id: HashMap<_, _> = (by_path.iter())
+            .filter_map(|(path, stamp)| Some((stamp.get_any_id()?, (path, stamp))))
+            .collect();
+        for (_, entry) in self.iter_unseen() {
+            // A hint alone may be that of another file.
+            let renamed =
+                (entry.stamp.get_any_id().and_then(|id| by_id.get(&id))).filter(|(path, stamp)| {
+                    stamp.file_id().is_some() || path.parent() == entry.path().parent()
+                });
+            if let Some(&stamp) = renamed.map(|file| file.1).or(by_path.get(entry.path()))
+                && Stamp::read(entry.path())
+                    .is_none_or(|own| own.version() != entry.stamp.version())
+            {
+                let hash = entry.hash();
+                self.index.update_restrictions(&entry.path, None, |restrictions| {
+                    restrictions.link_edit(hash, listed_hashes.contains(&hash), stamp)
+                });
+            }
+        }
+    }
+
     /// Marks each restricted file that has both a new name and new content, as after a tag editor.
     fn restrict_renamed_edits(&self) {
         let new_jobs = self.jobs.iter().filter(|job| job.is_new_content);
