@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use vesna_proto::{ContentHash, Resume};
 
-use crate::{CollectionOrigin, Download, DownloadFailure};
+use crate::{CollectionOrigin, Download, DownloadFailure, NameCheck};
 
 /// Work for the caller. Actions on the storage for one hash must run in order.
 #[derive(Debug, PartialEq)]
@@ -47,6 +47,9 @@ pub enum Action {
     },
     /// Move files of one collection, and answer with `handle_moved`.
     MoveFiles(Vec<FileMove>),
+    /// Look for other content at the paths of a signed collection, and answer with
+    /// `handle_names_checked`.
+    CheckNames(NameCheck),
     /// Save nothing in this directory but the members of its collection.
     ReserveDirectory(PathBuf),
     /// End the reservation of this directory.

@@ -11,6 +11,7 @@ use vesna_proto::{ContentHash, Time};
 
 use crate::edition::Fingerprint;
 use crate::request::Request;
+use crate::signed_names::NameCheckStage;
 use crate::{
     Action, Change, DownloadFailure, Downloads, FailureCause, Label, MAX_UNFINISHED_COUNT,
     Selection, Target,
@@ -35,6 +36,8 @@ pub struct CollectionListing {
     pub origin: CollectionOrigin,
     /// The files, in order.
     pub members: Vec<Member>,
+    /// The sanitized path and the hash of each member that is not saved under its listed path.
+    pub sanitized_files: Vec<(String, ContentHash)>,
 }
 
 /// One file of a [`CollectionListing`].
@@ -80,6 +83,12 @@ pub(crate) struct Collection {
     pub(crate) fingerprints: BTreeSet<Fingerprint>,
     /// For the fingerprint of each path that a signed collection lists, that of its hash.
     pub(crate) hashes_by_path: BTreeMap<Fingerprint, Fingerprint>,
+    /// The fingerprints of [`CollectionListing::sanitized_files`], if the collection is signed.
+    pub(crate) sanitized_files: Vec<(Fingerprint, Fingerprint)>,
+    /// Whether no [`crate::NameCheck`] has passed since the last request for the collection.
+    pub(crate) needs_name_check: bool,
+    #[serde(skip)]
+    pub(crate) name_check_stage: Option<NameCheckStage>,
     /// Whether the collection is being fetched again, to request more of its files.
     pub(crate) is_reloading: bool,
     /// Whether no lookup of its stable link has been completed and stored since it was opened.

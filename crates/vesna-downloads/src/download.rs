@@ -101,6 +101,11 @@ pub enum DownloadFailure {
     FalseSize { listed_size: u64, size: u64 },
     #[error("the collection has no file or directory {path:?}")]
     UnknownMember { path: String },
+    #[error(
+        "{path:?} is not the file that the publisher has signed under this name; move or rename \
+         it, and repeat the request"
+    )]
+    NameConflict { path: String },
 }
 
 /// The error behind a [`DownloadFailure`].

@@ -24,7 +24,7 @@ use crate::{
 
 /// Recognizes a path or a hash that an edition has listed. It is stored for every file alike, so it
 /// does not tell a deleted file from one that was never requested.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Fingerprint(u64);
 
 impl Fingerprint {
@@ -148,39 +148,13 @@ impl Downloads {
         for (member_id, index) in unlisted_ids.zip(file_count..) {
             self.retract_member(now, member_id, Membership { id, index }, is_signed);
         }
-        self.mark_misnamed_members(now, id);
+        self.restore_signed_names(now, id);
         if state == DownloadState::Running {
             let selected =
                 selections.iter().flat_map(|selection| self.list_selected_members(id, selection));
             for member_id in BTreeSet::from_iter(selected.chain(correction_ids)) {
                 self.resume_request(now, member_id);
             }
-        }
-    }
-
-    /// Marks each member of the signed collection `id` for a move, if the user has given its file a
-    /// path that the collection lists with other content.
-    pub(crate) fn mark_misnamed_members(&mut self, now: Time, id: u64) {
-        let Some(collection) =
-            self.requests.get(id).and_then(|request| request.collection.as_ref())
-        else {
-            return;
-        };
-        let find_listed_hash = |member: &Request| {
-            let path = member.saved_path()?.strip_prefix(&collection.directory).ok()?;
-            let names: Option<Vec<_>> = path.iter().map(|name| name.to_str()).collect();
-            collection.hashes_by_path.get(&Fingerprint::new(names?.join("/").as_bytes()))
-        };
-        let misnamed_members = self.requests.iter_members(id).filter(|member| {
-            member.has_file()
-                && !member.needs_move
-                && member.removal.is_none()
-                && find_listed_hash(member)
-                    .is_some_and(|&hash| hash != Fingerprint::new(&member.hash.0))
-        });
-        for member_id in Vec::from_iter(misnamed_members.map(|member| member.id)) {
-            self.requests.update(member_id, |member| member.needs_move = true);
-            self.stop_member(now, member_id);
         }
     }
 
@@ -215,13 +189,21 @@ impl Downloads {
         }
     }
 
-    /// Adds the fingerprints of its members to the collection `id`. Format version 2 stored none.
+    /// Adds the fingerprints of its members to the collection `id`. Format version 2 stored none,
+    /// and a list of version 3 may lack [`Collection::hashes_by_path`].
     pub(crate) fn add_member_fingerprints(&mut self, id: u64) {
         let members = self.requests.iter_members(id).filter(|member| !member.is_retracted);
-        let fingerprints: Vec<Fingerprint> = members
-            .flat_map(|member| Fingerprint::from_file(&member.hash, &member.label.to_path()))
+        let fingerprints: Vec<[Fingerprint; 2]> = members
+            .map(|member| Fingerprint::from_file(&member.hash, &member.label.to_path()))
             .collect();
-        self.update_collection(id, |collection| collection.fingerprints.extend(fingerprints));
+        self.update_collection(id, |collection| {
+            collection.fingerprints.extend(fingerprints.as_flattened());
+            if collection.publisher_key.is_some() && collection.hashes_by_path.is_empty() {
+                collection
+                    .hashes_by_path
+                    .extend(fingerprints.iter().map(|&[hash, path]| (path, hash)));
+            }
+        });
     }
 
     /// A list of format version 2 may have several editions in one `directory`.
@@ -298,6 +280,9 @@ fn build_collection(listing: &CollectionListing, directory: &Path) -> Collection
     let fingerprints = (listing.members.iter())
         .map(|member| Fingerprint::from_file(&member.hash, &member.label.to_path()));
     let signed_fingerprints = fingerprints.clone().filter(|_| listing.publisher_key.is_some());
+    let sanitized_files = (listing.sanitized_files.iter())
+        .filter(|_| listing.publisher_key.is_some())
+        .map(|(path, hash)| Fingerprint::from_file(hash, path));
     Collection {
         directory: directory.to_owned(),
         publisher_key: listing.publisher_key.clone(),
@@ -306,6 +291,7 @@ fn build_collection(listing: &CollectionListing, directory: &Path) -> Collection
         listed_file_count: listing.members.len(),
         fingerprints: fingerprints.flatten().collect(),
         hashes_by_path: signed_fingerprints.map(|[hash, path]| (path, hash)).collect(),
+        sanitized_files: sanitized_files.map(|[hash, path]| (path, hash)).collect(),
         ..Collection::default()
     }
 }

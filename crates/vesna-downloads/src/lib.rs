@@ -22,6 +22,7 @@ mod recovery;
 mod removal;
 mod request;
 mod selection;
+mod signed_names;
 mod transfer;
 
 pub use action::{
@@ -38,3 +39,4 @@ pub use presence::{FileChange, Presence};
 pub use removal::{DeletedFile, Removal};
 pub use request::{Label, NewRequest};
 pub use selection::Selection;
+pub use signed_names::NameCheck;

@@ -43,6 +43,8 @@ pub struct Downloads {
     pub(crate) unstored_ids: BTreeSet<u64>,
     /// The members whose files the storage is moving, each with the path of its source.
     pub(crate) moving_ids: BTreeMap<u64, PathBuf>,
+    /// The number of [`Action::CheckNames`] so far.
+    pub(crate) name_check_count: u64,
     /// The time of the next progress report, while a request is running.
     pub(crate) report_time: Option<Time>,
 }
@@ -69,6 +71,7 @@ impl Downloads {
             actions: VecDeque::new(),
             unstored_ids: BTreeSet::new(),
             moving_ids: BTreeMap::new(),
+            name_check_count: 0,
             report_time: None,
         };
         let collections = downloads.iter_collections();
@@ -177,7 +180,7 @@ impl Downloads {
             for shown_id in [id].into_iter().chain(self.requests.list_member_ids(id)) {
                 self.set_hidden(shown_id, false);
             }
-            self.mark_misnamed_members(now, id);
+            self.restore_signed_names(now, id);
             self.reload_collection(now, id, &selection);
             for selected_id in [id].into_iter().chain(self.list_selected_members(id, &selection)) {
                 self.resume_request(now, selected_id);
@@ -207,7 +210,7 @@ impl Downloads {
         let is_completed = |request: &Request| request.state == DownloadState::Completed;
         let resumed_ids = self.list_with_members(ids, |request| !is_completed(request))?;
         for &id in ids {
-            self.mark_misnamed_members(now, id);
+            self.restore_signed_names(now, id);
             if self.requests.get(id).is_some_and(|request| request.state.is_finished()) {
                 self.reload_collection(now, id, &Selection::All);
             }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use vesna_proto::{StallReason, Time};
 
 use crate::request::{Activity, Request};
-use crate::{Change, CollectionSummary, DownloadState, Downloads, Presence};
+use crate::{Change, CollectionSummary, DownloadFailure, DownloadState, Downloads, Presence};
 
 /// Members start in order, while fewer than this many are running or the running ones lack fewer
 /// than [`WINDOW_BYTES`]. The first episodes are so the first to be playable, and the next member's
@@ -172,16 +172,23 @@ impl Downloads {
         }
     }
 
+    /// Returns the state and the failure that its members give the collection `id`, if it is expanded.
+    fn derive_state(&mut self, id: u64) -> Option<(DownloadState, Option<DownloadFailure>)> {
+        self.requests.get(id).filter(|request| request.is_expanded())?;
+        let first = self.find_first_member(id)?;
+        Some(match (MemberStage::from_member(first), first.state) {
+            (MemberStage::Moving, _) => (DownloadState::Running, None),
+            (_, DownloadState::Completed) => self.advance_name_check(id),
+            (_, state) => (state, first.failure.clone()),
+        })
+    }
+
     fn sum_members(&mut self, id: u64) {
-        let request = self.requests.get(id).filter(|request| request.is_expanded());
+        let Some((state, failure)) = self.derive_state(id) else { return };
         let (Some(request), Some(members), Some(first)) =
-            (request, self.requests.get_members(id), self.find_first_member(id))
+            (self.requests.get(id), self.requests.get_members(id), self.find_first_member(id))
         else {
             return;
-        };
-        let (state, failure) = match MemberStage::from_member(first) {
-            MemberStage::Moving => (DownloadState::Running, None),
-            _ => (first.state, first.failure.clone()),
         };
         let activity = Activity {
             bytes_per_s: self.iter_window(id).map(|member| member.activity.bytes_per_s).sum(),

@@ -12,6 +12,7 @@ mod partial;
 mod publish;
 mod relocation;
 mod saved;
+mod signed_names;
 mod space;
 
 use std::collections::HashSet;
@@ -19,13 +20,14 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 
-use vesna_downloads::{Deletion, FileMove, Recovery, SavedFile, Target};
+use vesna_downloads::{Deletion, FileMove, NameCheck, Recovery, SavedFile, Target};
 use vesna_proto::{ContentHash, WriteError, WriteStatus};
 
 pub use self::collection::expects_collection;
 pub use self::destination::{Output, OutputKind, check_download_directory};
 use self::directories::Directories;
 use self::flusher::Flusher;
+pub use self::name::sanitize_path;
 use self::operations::Operations;
 use self::partial::{OpenPartials, PartialPaths};
 pub use self::relocation::Relocation;
@@ -48,6 +50,7 @@ pub(crate) struct DownloadStore {
     probes: JobQueue,
     /// The checks of the completed files.
     checks: JobQueue,
+    name_checks: JobQueue,
     jobs: Arc<JobQueue<ContentHash>>,
     flusher: Flusher,
 }
@@ -85,6 +88,8 @@ pub enum DownloadEvent {
     Moved(Vec<(FileMove, Result<(), Error>)>),
     /// The answer to [`crate::Store::check_downloads`], which follows the events of the changes.
     Checked,
+    /// The answer to [`crate::Store::check_signed_names`], with a file that fails the check.
+    NamesChecked(NameCheck, Option<PathBuf>),
     /// The answer to [`crate::Store::remove_download`].
     Removed {
         /// The request.
@@ -115,6 +120,7 @@ impl DownloadStore {
             writer,
             probes: JobQueue::new("probe", 1),
             checks: JobQueue::new("check", 1),
+            name_checks: JobQueue::new("name check", 1),
             jobs: JobQueue::new("download", MAX_THREAD_COUNT).into(),
             flusher,
         }
@@ -166,6 +172,15 @@ impl DownloadStore {
             operations.library.import_downloads(&listed_files);
             operations.library.check_downloads();
             operations.report(DownloadEvent::Checked);
+        });
+    }
+
+    pub(crate) fn check_names(&self, check: NameCheck) {
+        let operations = self.operations.clone();
+        self.name_checks.submit((), move || {
+            let is_cancelled = || operations.is_stopping.load(Ordering::Relaxed);
+            let path = signed_names::find_conflicting_file(&check, is_cancelled);
+            operations.report(DownloadEvent::NamesChecked(check, path));
         });
     }
 

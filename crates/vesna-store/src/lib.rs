@@ -41,7 +41,7 @@ pub use directory::{
 };
 pub use download::{
     DownloadEvent, Output, OutputKind, RecordedFile, RecordedFileList, Relocation,
-    check_download_directory, expects_collection,
+    check_download_directory, expects_collection, sanitize_path,
 };
 pub use error::{Error, ErrorKind};
 pub use event::{Event, EventQueue, IndexProgress};

@@ -71,6 +71,7 @@ pub use self::content::ContentReader;
 pub(crate) use self::downloads::Completion;
 pub use self::downloads::SavedDownload;
 pub use self::expected_content::ExpectedContent;
+pub(crate) use self::expected_content::compute_file_hash;
 pub use self::file_table::Totals;
 use self::index::Index;
 pub use self::listing::{LocalFile, Page};

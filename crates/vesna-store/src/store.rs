@@ -281,6 +281,11 @@ impl Store {
         self.downloads.move_files(moves);
     }
 
+    /// Executes [`vesna_downloads::Action::CheckNames`].
+    pub fn check_signed_names(&self, check: vesna_downloads::NameCheck) {
+        self.downloads.check_names(check);
+    }
+
     /// Deletes `file` and its records, or ends its offer, after all earlier operations on `hash`.
     /// Answers with [`crate::DownloadEvent::Removed`].
     pub fn remove_download(

@@ -22,6 +22,7 @@ pub(crate) fn create_listing(
         Member { hash: create_hash(number), label }
     };
     CollectionListing {
+        sanitized_files: Vec::new(),
         title: "Series".into(),
         publisher_key: publisher_key.map(Into::into),
         serial: 0,

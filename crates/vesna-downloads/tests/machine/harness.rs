@@ -93,6 +93,9 @@ impl Harness {
                     self.store_time = Some(self.store_time.map_or(time, |old| old.min(time)));
                 }
                 Action::StoreEdition(id) => self.downloads.handle_edition_stored(self.now, id),
+                Action::CheckNames(check) => {
+                    self.downloads.handle_names_checked(self.now, check, None)
+                }
                 Action::Notify(..) => {}
                 action => self.pending.push(action),
             }

@@ -46,6 +46,7 @@ impl DownloadDriver {
                 store.remove_download(id, hash, file, deletion);
             }
             Action::MoveFiles(moves) => store.move_downloads(moves),
+            Action::CheckNames(check) => store.check_signed_names(check),
             Action::ReserveDirectory(path) => store.reserve_directory(path),
             Action::ReleaseDirectory(path) => self.release_directory(context, &path),
             Action::StoreEdition(id) => {
@@ -93,6 +94,9 @@ impl DownloadDriver {
                 self.machine.handle_moved(context.time, results.collect());
             }
             DownloadEvent::Checked => self.finish_check(),
+            DownloadEvent::NamesChecked(check, conflicting_path) => {
+                self.machine.handle_names_checked(context.time, check, conflicting_path);
+            }
             DownloadEvent::Removed { id, result } => {
                 self.handle_removed(context, id, result.map_err(Error::from));
             }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use vesna_downloads::{CollectionListing, CollectionOrigin, Label, Member, Target, TargetKind};
 use vesna_proto::{ContentHash, FileInfo, StallReason};
-use vesna_store::{Collection, CollectionMember};
+use vesna_store::{Collection, CollectionMember, sanitize_path};
 
 use super::DownloadDriver;
 use super::actions::to_failure_cause;
@@ -75,6 +75,13 @@ impl DownloadDriver {
             context.protocol.storage().library().is_key_retired(&link, collection.serial)
                 || resolution.is_some_and(|resolution| resolution.is_key_retired(link.key))
         });
+        let members = Vec::from_iter(collection.members.iter().cloned().map(to_member));
+        let sanitized_files = (members.iter().zip(&collection.members))
+            .map(|(Member { label, .. }, listed)| {
+                (sanitize_path(&label.directory, &label.name), listed)
+            })
+            .filter_map(|(path, listed)| (path != listed.path).then_some((path, listed.hash)))
+            .collect();
         CollectionListing {
             origin: match self.find_origin(context, *id, collection) {
                 CollectionOrigin::KnownPublisher if is_key_retired => CollectionOrigin::Stranger,
@@ -84,7 +91,8 @@ impl DownloadDriver {
             publisher_key: collection.publisher_key.map(|key| key.to_string()),
             serial: collection.serial,
             is_key_retired,
-            members: collection.members.iter().cloned().map(to_member).collect(),
+            members,
+            sanitized_files,
         }
     }
 

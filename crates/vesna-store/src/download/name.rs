@@ -80,6 +80,11 @@ pub(super) fn sanitize_directory(directory: &str) -> Vec<String> {
     components.take(MAX_DIRECTORY_COUNT).map(sanitize_name).take_while(is_within_limit).collect()
 }
 
+/// Returns the preferred relative path of the file `name` in `directory`, joined by `/`.
+pub fn sanitize_path(directory: &str, name: &str) -> String {
+    [sanitize_directory(directory), vec![sanitize_name(name)]].concat().join("/")
+}
+
 /// Like [`iter_candidates`], but a directory's name has no extension.
 pub(super) fn iter_directory_candidates(name: String) -> impl Iterator<Item = String> {
     (1..u32::MAX).map(move |number| {

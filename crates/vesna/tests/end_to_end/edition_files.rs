@@ -12,11 +12,11 @@ use crate::harness::{TestNode, start_line, wait_until};
 /// The names and the contents of files.
 type Files<'a> = &'a [(&'a str, &'a str)];
 
-const DIRECTORY: &str = "data/downloads/News";
+pub(crate) const DIRECTORY: &str = "data/downloads/News";
 const FIRST_EDITION: Files = &[("01.mp3", "take 1"), ("02.mp3", "take 2"), ("03.mp3", "take 3")];
 
 /// Signs `files` as the collection `News`, and returns its hash link.
-fn publish_edition(publisher: &TestNode, files: Files) -> String {
+pub(crate) fn publish_edition(publisher: &TestNode, files: Files) -> String {
     for earlier in publisher.query_json(&["collection", "list"]) {
         publisher.expect_success(&["collection", "remove", earlier["path"].as_str().unwrap()]);
     }
@@ -333,15 +333,52 @@ fn other_download_that_overwrites_an_episode_gives_up_the_signed_name() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: another file keeps the name of a deleted episode")]
-fn known_issue_other_file_keeps_the_name_of_a_deleted_episode() {
-    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
-    listener.expect_success(&["download", "delete", &find_id(listener, "01.mp3")]);
-    listener.write_file(&format!("{DIRECTORY}/01.mp3"), b"other");
-    let (status, _) = run_command(listener, &["get", &get_stable_link(publisher)]);
-    let has_name = listener.resolve_path(DIRECTORY).join("01.mp3").exists();
-    assert!(
-        status != Some(0) || !has_name,
-        "known issue: another file keeps the name of a deleted episode"
-    );
+fn other_file_under_the_name_of_a_deleted_episode_fails_the_request() {
+    for (name, saved_name) in [("01.mp3", "01.mp3"), ("Why?.mp3", "Why_.mp3")] {
+        let [mut listener, publisher] = fetch_first_edition(&[(name, "take 1"), FIRST_EDITION[1]]);
+        let (path, link) = (format!("{DIRECTORY}/{saved_name}"), get_stable_link(&publisher));
+        listener.expect_success(&["download", "delete", &find_id(&listener, name)]);
+        listener.write_file(&path, b"other");
+        let (status, stderr) = run_command(&listener, &["get", &link]);
+        assert!(status == Some(1) && stderr.contains(saved_name), "{status:?}: {stderr}");
+        listener.kill();
+        listener.run(&[]);
+        wait_until(|| list_downloads(&listener)[0]["failure"]["reason"] == "name_conflict");
+        assert_eq!(listener.read_file(&path), b"other");
+
+        listener.write_file(&path, b"take 1");
+        listener.expect_success(&["download", "resume", &find_id(&listener, "News")]);
+        wait_until(|| list_downloads(&listener)[0]["state"] == "completed");
+    }
+}
+
+#[test]
+fn other_file_under_the_name_of_a_new_episode_fails_the_request() {
+    let [listener, publisher] = &fetch_first_edition(&FIRST_EDITION[..1]);
+    listener.write_file(&format!("{DIRECTORY}/02.mp3"), b"other");
+    let link = publish_edition(publisher, &FIRST_EDITION[..2]);
+    let (status, stderr) = run_command(listener, &["get", &link]);
+    assert!(status == Some(1) && stderr.contains("02.mp3"), "{status:?}: {stderr}");
+    assert_directory(listener, &[FIRST_EDITION[0], ("02.mp3", "other"), ("02 (2).mp3", "take 2")]);
+    listener.expect_success(&["download", "delete", &find_id(listener, "News")]);
+    assert_directory(listener, &[("02.mp3", "other")]);
+}
+
+#[test]
+fn swapped_episodes_with_sanitized_names_are_moved_back() {
+    let [listener, publisher] = &fetch_first_edition(&[("1?.mp3", "take 1"), ("2?.mp3", "take 2")]);
+    let directory = listener.resolve_path(DIRECTORY);
+    for (old_name, name) in [("1_.mp3", "x"), ("2_.mp3", "1_.mp3"), ("x", "2_.mp3")] {
+        fs::rename(directory.join(old_name), directory.join(name)).unwrap();
+    }
+    listener.expect_success(&["get", &get_stable_link(publisher)]);
+    assert_directory(listener, &[("1_.mp3", "take 1"), ("2_.mp3", "take 2")]);
+}
+
+#[test]
+fn episodes_that_share_a_sanitized_name_are_no_conflict() {
+    let files = [("1*.mp3", "take 1"), ("1?.mp3", "take 2"), ("1_.mp3", "take 3")];
+    let [listener, publisher] = &fetch_first_edition(&files);
+    listener.expect_success(&["get", &get_stable_link(publisher)]);
+    assert_eq!(read_directory(listener.resolve_path(DIRECTORY)).len(), files.len());
 }

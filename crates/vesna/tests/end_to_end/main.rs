@@ -22,6 +22,7 @@ mod download_origin;
 mod downloads;
 mod edition_files;
 mod edition_integrity;
+mod edition_model;
 mod editions;
 mod entries;
 mod fetch;

@@ -32,6 +32,7 @@ pub(super) fn execute_action(
         Action::DiscardPartial(_) | Action::StoreList { .. } => {}
         // No scenario has a collection.
         Action::MoveFiles(_)
+        | Action::CheckNames(_)
         | Action::StoreEdition(_)
         | Action::ReserveDirectory(_)
         | Action::ReleaseDirectory(_) => {}

@@ -2,13 +2,11 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vesna_downloads::SavedFile;
-use vesna_proto::ContentHash;
 use walkdir::WalkDir;
 
 use super::{Change, DownloadRecord, RETENTION_S, Restrictions, Verdict};
@@ -16,7 +14,7 @@ use crate::RecordedFile;
 use crate::library::downloads::Origin;
 use crate::library::entry::Stamp;
 use crate::library::fingerprint::{Fingerprint, FingerprintKey, Subject};
-use crate::library::{ExpectedContent, Presence};
+use crate::library::{ExpectedContent, Presence, compute_file_hash};
 
 /// How many directory levels below its old one a moved download is still found. The output
 /// directory may be the home directory, so the search must be shallow.
@@ -214,8 +212,8 @@ impl Tombstones {
 
     /// Returns the fingerprint of the content at `path`, if that is restricted as a download.
     fn read_downloaded_content(&self, path: &Path) -> Option<Fingerprint> {
-        let hash = blake3::Hasher::new().update_reader(File::open(path).ok()?).ok()?.finalize();
-        let content = self.key.compute_fingerprint(Subject::Content(ContentHash(hash.into())));
+        let content =
+            self.key.compute_fingerprint(Subject::Content(compute_file_hash(path, || false).ok()?));
         self.download_marks.contains(&content).then_some(content)
     }
 
@@ -268,6 +266,8 @@ impl Tombstones {
 
 #[cfg(test)]
 mod tests {
+    use vesna_proto::ContentHash;
+
     use super::*;
 
     #[test]

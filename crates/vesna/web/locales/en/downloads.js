@@ -96,6 +96,8 @@ export const DOWNLOADS = {
   "stall.source_unavailable": "The source no longer has this recording. Looking for another.",
   "stall.corrupt_data": "A source sent damaged data, which was discarded. Looking for another.",
 
+  "failure.name_conflict":
+    "“{path}” is not the file that the publisher signed under this name. Move or rename it, and try again.",
   "failure.unknown_member": "The collection has no file or folder “{path}”.",
   "failure.save_failed": "The file cannot be saved. Check the download folder in Settings.",
   "failure.unstable_disk": "The downloaded data keeps changing on disk. The disk may be failing.",
