@@ -11,4 +11,4 @@ older event cannot replace a newer state.
 
 **Cost.** `get` reads the list once.
 
-**Test.** `edition_files::get_fails_for_a_collection_whose_directory_was_just_deleted`. Before, the status was 0.
+**Test.** `edition_directory::deleted_directory_is_fetched_again`. Before, the status was 0 and the directory was absent.

@@ -15,7 +15,7 @@ A member followed its file, and counted as completed at any path.
 ## Fix
 
 A request or a new edition moves each member back whose path the collection lists with another hash. Moving at once was rejected: it would
-interfere with a rename in progress. A file that is no member, under the name of an absent episode, is still not noticed.
+interfere with a rename in progress. For a file that is no member, see bug-other-file-keeps-signed-name.md.
 
 A download from another directory that overwrites an episode is not followed. It counts as an edit of the episode, and is retracted
 (`edition_files::other_download_that_overwrites_an_episode_gives_up_the_signed_name`).

@@ -86,8 +86,11 @@ pub struct Target {
     pub kind: TargetKind,
     /// Whether it is a member of a signed collection.
     pub is_signed: bool,
-    /// For a member, the file of another member of its collection that has the same content.
+    /// For a member, the file of another member of its collection that has the same content, or
+    /// else its own file if the user has moved that out of the directory.
     pub sibling_path: Option<PathBuf>,
+    /// For a member, its file in the collection's directory, which the user may have renamed.
+    pub saved_file: Option<SavedFile>,
 }
 
 impl Target {

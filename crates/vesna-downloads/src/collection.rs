@@ -89,6 +89,8 @@ pub(crate) struct Collection {
     pub(crate) needs_name_check: bool,
     #[serde(skip)]
     pub(crate) name_check_stage: Option<NameCheckStage>,
+    /// Whether the collection is signed, and `directory` was absent when a file was last found gone.
+    pub(crate) is_directory_deleted: bool,
     /// Whether the collection is being fetched again, to request more of its files.
     pub(crate) is_reloading: bool,
     /// Whether no lookup of its stable link has been completed and stored since it was opened.
@@ -118,8 +120,7 @@ impl Downloads {
             self.open_edition(now, id, listing, &directory);
             self.mark_superseded_editions(id);
             // After a crash, only the stored list says whose the files in the directory are.
-            self.unstored_ids.insert(id);
-            self.actions.push_back(Action::StoreEdition(id));
+            self.store_edition(id);
         }
         if !is_accepted || directory != vacant_directory {
             self.actions.push_back(Action::ReleaseDirectory(vacant_directory));
@@ -166,6 +167,12 @@ impl Downloads {
         for id in self.requests.list_ids(hash, |request| request.collection.is_some()) {
             self.update_collection(id, |collection| collection.needs_lookup = needs_lookup);
         }
+    }
+
+    /// Keeps the collection `id` from starting a member and from completing until the list is stored.
+    pub(crate) fn store_edition(&mut self, id: u64) {
+        self.unstored_ids.insert(id);
+        self.actions.push_back(Action::StoreEdition(id));
     }
 
     /// Handles the answer to [`Action::StoreEdition`].

@@ -44,8 +44,8 @@ impl Fingerprint {
 #[derive(Default)]
 struct EarlierEdition {
     fingerprints: BTreeSet<Fingerprint>,
-    /// Of the paths whose content the new edition still lists, so that other content there is no
-    /// correction.
+    /// Of the paths whose content the new edition lists under a new path, so that other content there
+    /// is no correction.
     vacated_paths: BTreeSet<Fingerprint>,
     /// Of the files that are members, and are neither gone nor retracted.
     kept_fingerprints: BTreeSet<Fingerprint>,
@@ -99,8 +99,9 @@ impl Downloads {
         directory: &Path,
     ) {
         let mut earlier = self.find_earlier_edition(directory, &listing);
+        let added_selection = self.resolve_selection(directory, Selection::Added);
         let inherited = self.replace_earlier_editions(id, directory);
-        let Some((state, selections)) = self.requests.update(id, |request| {
+        let Some((state, mut selections)) = self.requests.update(id, |request| {
             let is_reloaded = request.collection.is_some();
             let default_selection = if is_reloaded { Selection::All } else { Selection::Added };
             request.label = Label { name: listing.title.clone(), ..Label::default() };
@@ -118,6 +119,9 @@ impl Downloads {
         }) else {
             return;
         };
+        for selection in selections.iter_mut().filter(|selection| **selection == Selection::Added) {
+            *selection = added_selection.clone();
+        }
         self.requests.stale_collections.insert(id);
         let is_signed = listing.publisher_key.is_some();
 
@@ -212,15 +216,19 @@ impl Downloads {
         directory: &Path,
         listing: &CollectionListing,
     ) -> EarlierEdition {
-        let listed_hashes: BTreeSet<_> =
-            listing.members.iter().map(|member| Fingerprint::new(&member.hash.0)).collect();
+        let listed_files = (listing.members.iter())
+            .map(|member| Fingerprint::from_file(&member.hash, &member.label.to_path()));
         let mut earlier = EarlierEdition::default();
         for (request, collection) in
             self.iter_collections().filter(|(_, collection)| collection.directory == directory)
         {
             earlier.fingerprints.extend(&collection.fingerprints);
-            let vacated =
-                (collection.hashes_by_path.iter()).filter(|(_, hash)| listed_hashes.contains(hash));
+            let renamed_hashes: BTreeSet<_> = (listed_files.clone())
+                .filter(|[hash, path]| collection.hashes_by_path.get(path) != Some(hash))
+                .map(|[hash, _]| hash)
+                .collect();
+            let vacated = (collection.hashes_by_path.iter())
+                .filter(|(_, hash)| renamed_hashes.contains(hash));
             earlier.vacated_paths.extend(vacated.map(|(&path, _)| path));
             for member in self.requests.iter_members(request.id) {
                 let is_altered = member.is_retracted && member.state == DownloadState::Missing;

@@ -9,6 +9,7 @@
 
 mod action;
 mod collection;
+mod directory;
 mod download;
 mod edition;
 mod list;
@@ -30,6 +31,7 @@ pub use action::{
     TargetKind,
 };
 pub use collection::{CollectionListing, CollectionOrigin, Member};
+pub use directory::DirectoryRename;
 pub use download::{
     CollectionSummary, Download, DownloadFailure, DownloadState, FailureCause, Membership,
 };

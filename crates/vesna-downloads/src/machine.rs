@@ -175,13 +175,25 @@ impl Downloads {
         self.check_capacity(new_requests.iter().filter(|new| !self.is_requested(new)).count())?;
         let mut ids = Vec::new();
         for new in new_requests {
-            let selection = new.selection.clone().unwrap_or(Selection::All);
+            let selection = new.selection.clone();
             let id = self.add_request(new);
+            let resolve_selection = |default| {
+                let selection = selection.clone().unwrap_or(default);
+                match self.get_collection(id) {
+                    Some(collection) => self.resolve_selection(&collection.directory, selection),
+                    None => selection,
+                }
+            };
+            // By default all members are verified, and a signed collection gains no declined file.
+            let is_signed = self.requests.get(id).is_some_and(Request::is_signed);
+            let reloaded =
+                resolve_selection(if is_signed { Selection::Added } else { Selection::All });
+            let selection = resolve_selection(Selection::All);
             for shown_id in [id].into_iter().chain(self.requests.list_member_ids(id)) {
                 self.set_hidden(shown_id, false);
             }
             self.restore_signed_names(now, id);
-            self.reload_collection(now, id, &selection);
+            self.reload_collection(now, id, &reloaded);
             for selected_id in [id].into_iter().chain(self.list_selected_members(id, &selection)) {
                 self.resume_request(now, selected_id);
             }
@@ -232,7 +244,8 @@ impl Downloads {
             }
             _ if request.is_retracted || request.removal.is_some() => {}
             _ if self.moving_ids.contains_key(&id) => {}
-            _ if request.needs_move && request.presence != Presence::Altered => {}
+            _ if request.needs_move
+                && !matches!(request.presence, Presence::Altered | Presence::DiskAbsent) => {}
             (DownloadState::Running, Some(StallReason::NotFound)) => {
                 self.stop_receiving(hash);
                 self.change_state(now, id, DownloadState::Running);
@@ -373,6 +386,12 @@ impl Downloads {
         };
         let sibling = self.requests.iter_by_hash(request.hash).find(is_sibling);
         let parent = request.member_of.and_then(|membership| self.requests.get(membership.id));
+        let own = Some(request).filter(|request| parent.is_some() && request.presence.is_present());
+        let saved_file = own.and_then(|own| own.file.clone()).filter(|file| {
+            self.find_collection(request)
+                .is_some_and(|found| file.path.starts_with(&found.directory))
+        });
+        let sibling = sibling.or(own.filter(|_| saved_file.is_none()));
         Target {
             id: request.id,
             completion_count: request.completion_count,
@@ -388,6 +407,7 @@ impl Downloads {
             },
             is_signed: parent.is_some_and(Request::is_signed),
             sibling_path: sibling.and_then(Request::saved_path).map(Into::into),
+            saved_file,
         }
     }
 

@@ -178,6 +178,9 @@ impl Downloads {
         let first = self.find_first_member(id)?;
         Some(match (MemberStage::from_member(first), first.state) {
             (MemberStage::Moving, _) => (DownloadState::Running, None),
+            (_, DownloadState::Completed) if self.unstored_ids.contains(&id) => {
+                (DownloadState::Running, None)
+            }
             (_, DownloadState::Completed) => self.advance_name_check(id),
             (_, state) => (state, first.failure.clone()),
         })

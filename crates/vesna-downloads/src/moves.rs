@@ -3,6 +3,7 @@
 //! Each such member is marked in the stored list until its file has moved, so a crash leaves no
 //! retracted file under a signed name.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use vesna_proto::Time;
@@ -26,6 +27,12 @@ impl Downloads {
     ) {
         let hashes =
             Vec::from_iter(results.iter().map(|(file_move, _)| file_move.retracted_target.hash));
+        // After a crash, a stored mark would take a file of a completed edition from its name again.
+        let members = results
+            .iter()
+            .filter_map(|(file_move, _)| self.requests.get(file_move.retracted_target.id));
+        let collection_ids =
+            BTreeSet::from_iter(members.filter_map(|member| Some(member.member_of?.id)));
         let mut paths = Vec::new();
         for (file_move, result) in results {
             let Target { id, hash, .. } = file_move.retracted_target;
@@ -58,6 +65,7 @@ impl Downloads {
         for (path, hash) in paths {
             self.release_path(now, &path, |other| other == hash);
         }
+        collection_ids.into_iter().for_each(|id| self.store_edition(id));
         // The removals that have waited need the new paths of all files.
         hashes.into_iter().for_each(|hash| self.advance_transfer(now, hash));
         self.refresh_collections(now);
@@ -99,7 +107,7 @@ impl Downloads {
     fn build_move(&self, member: &Request) -> Option<FileMove> {
         let directory = &self.find_collection(member)?.directory;
         let name = directory.file_name()?.to_string_lossy();
-        let target = Target { sibling_path: None, ..self.build_target(member) };
+        let target = Target { sibling_path: None, saved_file: None, ..self.build_target(member) };
         let retracted_target = Target {
             output_path: Some(directory.parent()?.join("")),
             directory: format!("{name}{RETRACTED_SUFFIX}/{}", target.directory),

@@ -86,7 +86,11 @@ impl Downloads {
             });
             if *presence == Presence::Gone {
                 // The library may see the node's own deletion, whose command has decided already.
-                if self.requests.get(id).is_some_and(|request| request.removal.is_none()) {
+                if self
+                    .requests
+                    .get(id)
+                    .is_some_and(|request| request.removal.is_none() && !request.is_retracted)
+                {
                     self.set_retained(id, *has_directory, true);
                 }
             } else if *presence == Presence::Altered && is_verifying == Some(true) {

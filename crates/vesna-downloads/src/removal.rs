@@ -42,6 +42,8 @@ pub struct DeletedFile {
     pub hash: ContentHash,
     /// Where its file is, if it has one.
     pub path: Option<PathBuf>,
+    /// Its size in bytes, if that is known.
+    pub size: Option<u64>,
     /// What is at `path`.
     pub presence: Presence,
 }
@@ -95,6 +97,11 @@ impl Downloads {
             self.requests.update(membership.id, |request| {
                 request.is_retained = is_retained && request.is_signed();
                 request.is_retained_by_directory = request.is_retained && is_by_directory;
+                let is_deleted = is_by_directory && !is_retained && request.is_signed();
+                request
+                    .collection
+                    .iter_mut()
+                    .for_each(|found| found.is_directory_deleted = is_deleted);
             });
         }
     }
@@ -112,6 +119,9 @@ impl Downloads {
 
     /// Ends the retention of `id`, one of [`Self::list_retaining_directories`].
     pub fn handle_directory_deletion(&mut self, now: Time, id: u64) {
+        if self.requests.get(id).is_some_and(|request| request.is_retained_by_directory) {
+            self.update_collection(id, |collection| collection.is_directory_deleted = true);
+        }
         self.requests
             .update(id, |request| request.is_retained &= !request.is_retained_by_directory);
         self.report_change(id, Change::State);
@@ -148,7 +158,15 @@ impl Downloads {
         });
         let describe_file = |request: &Request| {
             let path = request.saved_path().map(Into::into);
-            (request.id, DeletedFile { hash: request.hash, path, presence: request.presence })
+            (
+                request.id,
+                DeletedFile {
+                    hash: request.hash,
+                    path,
+                    size: request.label.size,
+                    presence: request.presence,
+                },
+            )
         };
         Ok(requests.chain(same_files).map(describe_file).collect())
     }

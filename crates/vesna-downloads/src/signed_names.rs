@@ -48,12 +48,22 @@ impl Downloads {
         if hashes_by_path.is_empty() {
             return;
         }
+        // The episode has got a numbered name while another file had its own.
+        let displaced_hash = match &collection.name_check_stage {
+            Some(NameCheckStage::Failed { path }) => {
+                fingerprint_path(&collection.directory, path.as_ref())
+                    .and_then(|path| hashes_by_path.get(&path))
+            }
+            _ => None,
+        };
         let misnamed_members = self.requests.iter_members(id).filter(|member| {
             member.has_file()
                 && !member.needs_move
                 && member.removal.is_none()
                 && collection.fingerprint_file(member).is_some_and(|(path, hash)| {
-                    hashes_by_path.get(&path).is_some_and(|&expected| expected != hash)
+                    hashes_by_path
+                        .get(&path)
+                        .map_or(displaced_hash == Some(&hash), |&expected| expected != hash)
                 })
         });
         for member_id in Vec::from_iter(misnamed_members.map(|member| member.id)) {
@@ -128,7 +138,7 @@ impl Downloads {
         self.refresh_collections(now);
     }
 
-    fn get_collection(&self, id: u64) -> Option<&Collection> {
+    pub(crate) fn get_collection(&self, id: u64) -> Option<&Collection> {
         self.requests.get(id)?.collection.as_deref()
     }
 }

@@ -216,6 +216,7 @@ fn measure_large_files(root: &Path) -> Result {
         mount_point: None,
         is_signed: false,
         sibling_path: None,
+        saved_file: None,
     };
     let mut indexes: Vec<u32> = (0..tree::count_chunks(file.size)).collect();
     for order in ["in order", "in random order"] {

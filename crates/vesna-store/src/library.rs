@@ -50,6 +50,7 @@ mod stamp_checker;
 mod suspected_directories;
 mod tags;
 pub(crate) mod term_index;
+mod unindexed_copies;
 mod walk;
 mod watcher;
 mod withdrawals;

@@ -247,3 +247,19 @@ fn collection_goes_although_the_library_has_seen_its_files_being_deleted() {
     harness.confirm_removals();
     assert!(harness.downloads.list_downloads().is_empty());
 }
+
+#[test]
+fn edition_completes_only_when_its_moves_are_stored() {
+    let (mut harness, _) = fetch_first_edition();
+    let id = open_collection(&mut harness, 1002, create_edition(2, 1));
+    let Some(Action::MoveFiles(moves)) =
+        harness.pending.extract_if(.., |action| matches!(action, Action::MoveFiles(_))).next()
+    else {
+        panic!("expected moves")
+    };
+    let results = moves.into_iter().map(|file_move| (file_move, Ok(()))).collect();
+    harness.downloads.handle_moved(harness.now, results);
+    assert_eq!(harness.downloads.get_download(id).unwrap().state, DownloadState::Running);
+    harness.run_actions();
+    assert_eq!(harness.get(id).state, DownloadState::Completed);
+}

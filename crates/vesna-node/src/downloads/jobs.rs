@@ -14,6 +14,8 @@ type Continuation = Box<dyn FnOnce(&mut DownloadDriver, &mut Context) + Send>;
 /// another.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum JobKind {
+    CopySearch,
+    DeletionPlan,
     Destinations,
     Directories,
     Filter,

@@ -81,25 +81,40 @@ impl DownloadDriver {
         }
     }
 
-    /// Ends a check of the files, once the directories of the retained collections are checked too.
+    /// Ends a check of the files, once the directories of the collections are checked too.
     pub(super) fn finish_check(&mut self) {
         let mut directories = self.machine.list_retaining_directories();
-        if directories.is_empty() {
+        let mut renames = self.machine.list_directory_renames();
+        if directories.is_empty() && renames.is_empty() {
             return self.queries.ended_check_count += 1;
         }
-        let list_deleted = move || {
+        let check_directories = move || {
             directories.retain(|(_, path, mount_point)| {
                 Output::is_directory_deleted(path, mount_point.as_deref())
             });
-            directories
+            renames.retain(Output::is_directory_renamed);
+            (directories, renames)
         };
-        self.jobs.submit(JobKind::Directories, list_deleted, |downloads, context, deleted| {
-            for (id, ..) in deleted {
-                downloads.machine.handle_directory_deletion(context.time, id);
-            }
-            downloads.queries.ended_check_count += 1;
-            downloads.run_actions(context);
-        });
+        self.jobs.submit(
+            JobKind::Directories,
+            check_directories,
+            |downloads, context, (deleted, renames)| {
+                for rename in renames {
+                    if downloads.machine.handle_directory_rename(&rename) {
+                        downloads.fetched_collections.move_collection(
+                            context,
+                            rename.old_directory,
+                            rename.directory,
+                        );
+                    }
+                }
+                for (id, ..) in deleted {
+                    downloads.machine.handle_directory_deletion(context.time, id);
+                }
+                downloads.queries.ended_check_count += 1;
+                downloads.run_actions(context);
+            },
+        );
     }
 
     /// Makes the stored list and the library's records agree, after a crash or an upgrade.

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use vesna_downloads::{Presence, Removal};
@@ -19,6 +20,9 @@ use crate::channel::Responder;
 use crate::context::Context;
 use crate::documents::Document;
 use crate::error::downloads::DownloadCommandError;
+
+/// How long a deletion without [`DeleteOptions::all_copies`] waits for a share's disk.
+const COPY_SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The options of [`crate::Handle::delete_downloads`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -149,7 +153,66 @@ impl DownloadDriver {
         options: DeleteOptions,
         responder: Responder<Vec<OtherCopy>>,
     ) {
-        let mut copies = match self.plan_deletion(context, &ids) {
+        let timeout = (!options.all_copies).then_some(COPY_SEARCH_TIMEOUT);
+        self.prepare_plan(context, ids.clone(), timeout, |downloads, context, plan| {
+            downloads.execute_plan(context, ids, plan, options, responder);
+        });
+    }
+
+    /// Replies with what deleting the requests `ids` and their members would do.
+    pub(crate) fn plan_deletion(
+        &self,
+        context: &Context,
+        ids: Vec<u64>,
+        responder: Responder<DeletionPlan>,
+    ) {
+        self.prepare_plan(context, ids, Some(COPY_SEARCH_TIMEOUT), |_, _, plan| {
+            responder.send(plan)
+        });
+    }
+
+    /// Searches the shares for unindexed copies of `ids` until `timeout`, and then passes
+    /// `continuation` the plan.
+    fn prepare_plan(
+        &self,
+        context: &Context,
+        ids: Vec<u64>,
+        timeout: Option<Duration>,
+        continuation: impl FnOnce(&mut Self, &mut Context, Result<DeletionPlan, Error>) + Send + 'static,
+    ) {
+        let files = self.machine.list_deleted_requests(&ids).unwrap_or_default().into_values();
+        let sizes_by_hash = files.filter_map(|file| Some((file.hash, file.size?))).collect();
+        let library = context.protocol.storage().library().clone();
+        let (sender, receiver) = mpsc::channel();
+        let search_shares = move || {
+            library
+                .find_unindexed_copies(&sizes_by_hash, |hash, path| _ = sender.send((hash, path)));
+        };
+        self.jobs.submit(JobKind::CopySearch, search_shares, |_, _, ()| {});
+        let deadline = timeout.map(|timeout| context.now + timeout);
+        let receive_copy = move || match deadline {
+            Some(deadline) => {
+                receiver.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok()
+            }
+            None => receiver.recv().ok(),
+        };
+        let kind = if timeout.is_some() { JobKind::DeletionPlan } else { JobKind::Withdrawal };
+        let collect_copies = move || std::iter::from_fn(receive_copy).collect();
+        self.jobs.submit(kind, collect_copies, move |downloads, context, unindexed_copies| {
+            let plan = downloads.build_plan(context, &ids, unindexed_copies);
+            continuation(downloads, context, plan);
+        });
+    }
+
+    fn execute_plan(
+        &mut self,
+        context: &mut Context,
+        ids: Vec<u64>,
+        plan: Result<DeletionPlan, Error>,
+        options: DeleteOptions,
+        responder: Responder<Vec<OtherCopy>>,
+    ) {
+        let mut copies = match plan {
             Ok(plan) if options.files.as_ref().is_some_and(|shown| !is_confirmed(&plan, shown)) => {
                 return responder.send(Err(DownloadCommandError::DeletionChanged.into()));
             }
@@ -221,10 +284,11 @@ impl DownloadDriver {
     }
 
     /// Returns what deleting the requests `ids` and their members would do.
-    pub(crate) fn plan_deletion(
+    fn build_plan(
         &self,
         context: &Context,
         ids: &[u64],
+        unindexed_copies: Vec<(ContentHash, PathBuf)>,
     ) -> Result<DeletionPlan, Error> {
         let deleted = self.machine.list_deleted_requests(ids)?;
         let store = context.protocol.storage();
@@ -286,6 +350,14 @@ impl DownloadDriver {
             }
             if store.has_deposited_copy(&hash) {
                 copies.push(OtherCopy::new(hash, CopyKind::Deposit, None, store.has_deposits()));
+            }
+        }
+        for (hash, path) in unindexed_copies {
+            if library.get_download(&path).is_none_or(|saved| !saved.content.matches_hash(hash))
+                && copies.iter().all(|copy| copy.exact_path != path)
+            {
+                // The next scan offers it.
+                copies.push(OtherCopy::new(hash, CopyKind::OwnFile, Some(path), true));
             }
         }
         let to_planned = |(path, presence): (&Path, _)| PlannedFile {

@@ -82,7 +82,9 @@ impl Handle {
 
     /// Returns the files that [`Self::delete_downloads`] would delete, and the copies that it would leave.
     pub fn plan_deletion(&self, ids: Vec<u64>) -> Reply<DeletionPlan> {
-        self.query_downloads(None, move |driver, context| driver.plan_deletion(context, &ids))
+        self.run_when_current(None, move |downloads, context, responder| {
+            downloads.plan_deletion(context, ids, responder);
+        })
     }
 
     /// Deletes the files of `ids` and every record of them, and returns the copies that remain.

@@ -5,7 +5,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use vesna_downloads::{SavedFile, Target, TargetKind};
+use vesna_downloads::{DirectoryRename, SavedFile, Target, TargetKind};
+use walkdir::WalkDir;
 
 use super::directories::Directories;
 use super::name;
@@ -145,6 +146,18 @@ impl Output {
         directory.try_exists().is_ok_and(|exists| !exists)
             && directory.parent().is_some_and(Path::is_dir)
             && check_mount_point(mount_point, directory).is_ok()
+    }
+
+    /// Returns whether the old directory of `rename` is deleted, and the new one has no visible file
+    /// but those of the collection. Otherwise it may be a directory of the user's.
+    pub fn is_directory_renamed(rename: &DirectoryRename) -> bool {
+        let mut entries = WalkDir::new(&rename.directory).into_iter().flatten();
+        Self::is_directory_deleted(&rename.old_directory, rename.mount_point.as_deref())
+            && entries.all(|entry| {
+                entry.file_type().is_dir()
+                    || entry.file_name().as_encoded_bytes().starts_with(b".")
+                    || rename.paths.contains(entry.path())
+            })
     }
 }
 

@@ -34,7 +34,7 @@ impl Operations {
             recorded.content.is_some_and(|content| content.matches_hash(target.hash))
         });
         let Some(recorded) = recorded else { return Ok(()) };
-        if recorded.is_disk_absent {
+        if recorded.is_disk_absent && !self.library.has_download_disk(&file.path) {
             return Err(io::ErrorKind::NotFound.into()).add_context("move", &file.path);
         }
         let destination = Destination::resolve(&self.directories, target);

@@ -34,6 +34,7 @@ impl Operations {
             let destination = Destination::resolve(&self.directories, target);
             let has_saved_file = destination.iter_existing_paths().next().is_some();
             let has_source = target.sibling_path.is_some()
+                || target.saved_file.is_some()
                 || (uses_library && !self.list_download_paths(&target.hash).is_empty());
             !(content.exists() || tree.exists() || has_saved_file || has_source)
         };
@@ -93,7 +94,7 @@ impl Operations {
         if let Some((path, size)) = attempt.find_saved_copy() {
             return describe_copy(&path, size);
         }
-        destination.iter_existing_paths().for_each(|path| self.check_download(&path, target.hash));
+        attempt.iter_existing_paths().for_each(|path| self.check_download(&path, target.hash));
         let download_paths = uses_library.then(|| self.list_download_paths(&target.hash));
         let mut source_paths = target.sibling_path.iter().chain(download_paths.iter().flatten());
         if let Some(path) = source_paths.find(|path| attempt.has_content(path))
@@ -142,7 +143,8 @@ impl Operations {
             Some(path) => (path, None),
             None => self.write_file(target, &attempt, &partial)?,
         };
-        let file = destination.to_saved_file(path, size);
+        let file = (target.saved_file.clone().filter(|file| file.path == path && !is_new))
+            .unwrap_or_else(|| destination.to_saved_file(path, size));
         // An offer of a local copy would show that the node has held the file before.
         let is_local_copy = is_new && tree_path.is_none();
         let completion = Completion {
@@ -235,6 +237,7 @@ impl Operations {
             hash: target.hash,
             completion_id: target.completion_id(),
             size,
+            saved_path: target.saved_file.as_ref().map(|file| file.path.clone()),
             destination,
             is_cancelled,
         }

@@ -28,14 +28,23 @@ pub(super) struct SaveAttempt<'a> {
     pub(super) completion_id: CompletionId,
     /// The content's size. Only [`Self::find_saved_copy`] works without it.
     pub(super) size: Option<u64>,
+    /// The path of [`vesna_downloads::Target::saved_file`].
+    pub(super) saved_path: Option<PathBuf>,
     pub(super) destination: &'a Destination,
     pub(super) is_cancelled: &'a AtomicBool,
 }
 
 impl SaveAttempt<'_> {
+    /// Returns `saved_path`, and then the other paths of the destination that exist.
+    pub(super) fn iter_existing_paths(&self) -> impl Iterator<Item = PathBuf> {
+        let paths = self.destination.iter_existing_paths();
+        (self.saved_path.clone().into_iter())
+            .chain(paths.filter(|path| Some(path) != self.saved_path.as_ref()))
+    }
+
     /// Returns the path and the size of a file at the destination that has the content.
     pub(super) fn find_saved_copy(&self) -> Option<(PathBuf, u64)> {
-        let path = self.destination.iter_existing_paths().find(|path| self.has_content(path))?;
+        let path = self.iter_existing_paths().find(|path| self.has_content(path))?;
         fs::metadata(&path).ok().map(|data| (path, data.len()))
     }
 

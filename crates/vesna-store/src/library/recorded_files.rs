@@ -5,6 +5,7 @@ use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
 use super::Library;
+use super::entry::find_absent_mount_point;
 use super::fingerprint::FingerprintKey;
 use super::restrictions::{DownloadRecord, Restrictions, decode_restrictions};
 use crate::directory::RESTRICTIONS;
@@ -37,6 +38,15 @@ impl Library {
     pub fn list_recorded_files(&self) -> RecordedFileList {
         let list_files = prepare_file_list(&self.index.restrictions.read());
         list_files()
+    }
+
+    /// Returns whether the disk of the absent download at `path` is mounted and readable, as after
+    /// the deletion of its output directory.
+    pub(crate) fn has_download_disk(&self, path: &Path) -> bool {
+        self.find_record(path).is_some_and(|(path, record)| {
+            let path = Path::new(&path);
+            path.try_exists().is_ok() && find_absent_mount_point(path, record.device).is_none()
+        })
     }
 
     /// Returns the download that was saved as `path`, with what the disk now says of it.

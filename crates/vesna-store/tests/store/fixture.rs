@@ -51,6 +51,7 @@ impl Recording {
             mount_point: None,
             is_signed: false,
             sibling_path: None,
+            saved_file: None,
         }
     }
 

@@ -150,6 +150,22 @@ fn restored_download_that_is_requested_again_stays_a_download() {
 }
 
 #[test]
+fn deletion_finds_a_copy_that_no_scan_has_hashed() {
+    let [node, source] = &start_line();
+    node.share_file("own.mp3", b"own");
+    for (name, options) in [("named.mp3", &[][..]), ("withdrawn.mp3", &["--all-copies"])] {
+        source.share_file(name, name.as_bytes());
+        let download = &node.query_json(&["get", &create_link(name, name.as_bytes())])[0];
+        node.expect_success(&["share", "add", download["path"].as_str().unwrap()]);
+        node.write_file(&format!("radio/{name}"), name.as_bytes());
+        let id = download["id"].to_string();
+        let (_, stderr) = run_command(node, &[&["download", "delete", &id], options].concat());
+        assert!(stderr.contains(name), "{stderr}");
+    }
+    assert!(!list_offered_files(node).contains("withdrawn.mp3"));
+}
+
+#[test]
 #[should_panic(expected = "known issue: an unshared original that replaces a download is deleted")]
 fn known_issue_unshared_original_that_has_replaced_a_download_is_deleted() {
     let [node, source] = &start_line();

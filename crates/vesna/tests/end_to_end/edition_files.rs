@@ -1,6 +1,8 @@
 //! After `get` has succeeded, each name in a signed directory has the content that the edition lists.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
@@ -10,10 +12,11 @@ use crate::downloads::{connect_client, list_downloads};
 use crate::harness::{TestNode, start_line, wait_until};
 
 /// The names and the contents of files.
-type Files<'a> = &'a [(&'a str, &'a str)];
+pub(crate) type Files<'a> = &'a [(&'a str, &'a str)];
 
 pub(crate) const DIRECTORY: &str = "data/downloads/News";
-const FIRST_EDITION: Files = &[("01.mp3", "take 1"), ("02.mp3", "take 2"), ("03.mp3", "take 3")];
+pub(crate) const FIRST_EDITION: Files =
+    &[("01.mp3", "take 1"), ("02.mp3", "take 2"), ("03.mp3", "take 3")];
 
 /// Signs `files` as the collection `News`, and returns its hash link.
 pub(crate) fn publish_edition(publisher: &TestNode, files: Files) -> String {
@@ -30,19 +33,19 @@ pub(crate) fn publish_edition(publisher: &TestNode, files: Files) -> String {
     publisher.expect_success(&arguments).trim_end().to_owned()
 }
 
-fn get_stable_link(publisher: &TestNode) -> String {
+pub(crate) fn get_stable_link(publisher: &TestNode) -> String {
     publisher.query_json(&["collection", "list"])[0]["stable_link"].as_str().unwrap().to_owned()
 }
 
 /// Returns a listener that has fetched `files`, and their publisher.
-fn fetch_first_edition(files: Files) -> [TestNode; 2] {
+pub(crate) fn fetch_first_edition(files: Files) -> [TestNode; 2] {
     let [listener, publisher] = start_line();
     listener.expect_success(&["get", &publish_edition(&publisher, files)]);
     [listener, publisher]
 }
 
 #[track_caller]
-fn assert_directory(node: &TestNode, expected: Files) {
+pub(crate) fn assert_directory(node: &TestNode, expected: Files) {
     assert_eq!(read_directory(node.resolve_path(DIRECTORY)), to_map(expected));
 }
 
@@ -111,14 +114,6 @@ fn damaged_episode_gives_up_the_signed_name() {
         let retracted = read_directory(listener.resolve_path(format!("{DIRECTORY} (retracted)")));
         assert_eq!(retracted, to_map(&[("01.mp3", content)]));
     }
-}
-
-#[test]
-fn get_fails_for_a_collection_whose_directory_was_just_deleted() {
-    let [listener, publisher] = &fetch_first_edition(FIRST_EDITION);
-    fs::remove_dir_all(listener.resolve_path(DIRECTORY)).unwrap();
-    let (status, stderr) = run_command(listener, &["get", &get_stable_link(publisher)]);
-    assert!(status == Some(1) && stderr.contains("deleted"), "{stderr}");
 }
 
 #[test]
@@ -360,8 +355,12 @@ fn other_file_under_the_name_of_a_new_episode_fails_the_request() {
     let (status, stderr) = run_command(listener, &["get", &link]);
     assert!(status == Some(1) && stderr.contains("02.mp3"), "{status:?}: {stderr}");
     assert_directory(listener, &[FIRST_EDITION[0], ("02.mp3", "other"), ("02 (2).mp3", "take 2")]);
+    let directory = listener.resolve_path(DIRECTORY);
+    fs::rename(directory.join("02.mp3"), directory.join("own.mp3")).unwrap();
+    listener.expect_success(&["get", &link]);
+    assert_directory(listener, &[FIRST_EDITION[0], FIRST_EDITION[1], ("own.mp3", "other")]);
     listener.expect_success(&["download", "delete", &find_id(listener, "News")]);
-    assert_directory(listener, &[("02.mp3", "other")]);
+    assert_directory(listener, &[("own.mp3", "other")]);
 }
 
 #[test]
@@ -381,4 +380,55 @@ fn episodes_that_share_a_sanitized_name_are_no_conflict() {
     let [listener, publisher] = &fetch_first_edition(&files);
     listener.expect_success(&["get", &get_stable_link(publisher)]);
     assert_eq!(read_directory(listener.resolve_path(DIRECTORY)).len(), files.len());
+}
+
+#[test]
+fn correction_of_a_duplicated_episode_is_fetched() {
+    let [listener, publisher] = &fetch_first_edition(&[("01.mp3", "take 1"), ("02.mp3", "take 1")]);
+    listener.expect_success(&[
+        "get",
+        &publish_edition(publisher, FIRST_EDITION),
+        "--only",
+        "03.mp3",
+    ]);
+    assert_directory(listener, FIRST_EDITION);
+}
+
+#[test]
+fn renamed_episode_is_verified_without_a_holder() {
+    let [listener, _relay, mut publisher] = start_line();
+    let link = publish_edition(&publisher, FIRST_EDITION);
+    listener.expect_success(&["get", &link]);
+    publisher.stop_process();
+    let directory = listener.resolve_path(DIRECTORY);
+    fs::rename(directory.join("01.mp3"), directory.join("heard.mp3")).unwrap();
+    fs::rename(directory.join("02.mp3"), directory.with_file_name("02.mp3")).unwrap();
+    listener.expect_success(&["get", &link]);
+    assert_directory(&listener, &[("heard.mp3", "take 1"), FIRST_EDITION[1], FIRST_EDITION[2]]);
+}
+
+#[test]
+fn repeated_hash_link_fetches_no_declined_episode() {
+    let [listener, publisher] = &start_line();
+    let link = publish_edition(publisher, FIRST_EDITION);
+    listener.expect_success(&["get", &link, "--only", "01.mp3", "02.mp3"]);
+    listener.expect_success(&["download", "delete", &find_id(listener, "02.mp3")]);
+    listener.expect_success(&["get", &link]);
+    assert_directory(listener, &FIRST_EDITION[..1]);
+    listener.expect_success(&["get", &link, "--all"]);
+    assert_directory(listener, FIRST_EDITION);
+}
+
+#[test]
+fn get_waits_for_the_holder_of_a_stable_link() {
+    let [listener, mut publisher] = start_line();
+    publish_edition(&publisher, FIRST_EDITION);
+    let mut command = listener.build_command(&["get", &get_stable_link(&publisher), "--wait"]);
+    publisher.stop_process();
+    let mut process = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(process.stderr.take().unwrap()).lines();
+    let notice = lines.next();
+    publisher.run(&[]);
+    assert!(process.wait().unwrap().success(), "{notice:?}");
+    assert_directory(&listener, FIRST_EDITION);
 }

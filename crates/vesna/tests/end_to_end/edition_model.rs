@@ -84,6 +84,17 @@ impl Model {
             contains(&self.expected_files, content)
                 || !(is_deleted(content) || corrected.is_some_and(is_deleted))
         });
+        // A file keeps the name that the user gave it, unless the edition renames it or lists that name.
+        for (name, content) in
+            self.expected_files.iter().filter(|(name, _)| !edition.contains_key(*name))
+        {
+            let is_unmoved = |listed_name: &String, listed: &mut String| {
+                listed == content && self.edition.get(listed_name) == Some(content)
+            };
+            if files.extract_if(.., is_unmoved).count() > 0 {
+                files.insert(name.clone(), content.clone());
+            }
+        }
         files
     }
 

@@ -20,6 +20,7 @@ mod download_identity;
 mod download_memory;
 mod download_origin;
 mod downloads;
+mod edition_directory;
 mod edition_files;
 mod edition_integrity;
 mod edition_model;

@@ -62,6 +62,17 @@ impl Library {
         })
     }
 
+    /// Durably moves the fetched collection of `old_directory` to `directory`.
+    pub fn move_fetched_collection(
+        &self,
+        old_directory: &Path,
+        directory: &Path,
+    ) -> Result<(), Error> {
+        let [old_root, root] = [old_directory, directory].map(|path| self.resolve_known_path(path));
+        let relocation = Relocation::new(Some(&old_root), &root);
+        relocation.map_or(Ok(()), |relocation| self.relocate_fetched_collections(&relocation))
+    }
+
     /// Durably moves the fetched collections whose directories have moved with the data directory.
     pub(in crate::library) fn relocate_fetched_collections(
         &self,

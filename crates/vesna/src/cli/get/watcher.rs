@@ -10,7 +10,7 @@ use ureq::http::Method;
 use vesna_node::{Download, DownloadError, DownloadState, Event, StallReason};
 
 use crate::api::types::{DownloadBatch, DownloadList, FriendList};
-use crate::api::{Client, Lines};
+use crate::api::{Client, ClientError, Lines};
 use crate::cli::download::{
     describe_amount, describe_bytes, describe_rate, describe_signature, describe_state,
 };
@@ -18,6 +18,9 @@ use crate::cli::output::{ProgressDisplay, format_count, print_notice};
 
 /// The least time between two sums over the downloads, of which there may be thousands.
 const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The wait before a stable link that has no edition is looked up again.
+const LOOKUP_RETRY_DELAY: Duration = Duration::from_secs(20);
 
 pub(super) struct Watcher<'a> {
     client: &'a Client,
@@ -43,7 +46,7 @@ impl<'a> Watcher<'a> {
         batch: &DownloadBatch,
         waits_for_holder: bool,
     ) -> Result<Self> {
-        let DownloadList { downloads } = client.post("downloads/batch", batch)?;
+        let DownloadList { downloads } = request_batch(client, batch, waits_for_holder)?;
         // An earlier subscription would deliver states from before the request.
         let events = client.open_stream(Method::GET, "events", &())?;
         let to_entry = |download: Download| (download.id, Watched { download, is_removed: false });
@@ -212,6 +215,31 @@ impl<'a> Watcher<'a> {
             rate => describe_rate(rate, Some(size.saturating_sub(verified_bytes) / rate)),
         };
         self.progress.update(verified_bytes, size, &format!("{amount}, {state}"));
+    }
+}
+
+/// With `waits_for_holder`, repeats `batch` until each of its stable links has an edition.
+fn request_batch(
+    client: &Client,
+    batch: &DownloadBatch,
+    waits_for_holder: bool,
+) -> Result<DownloadList> {
+    let mut is_reported = false;
+    loop {
+        match client.post("downloads/batch", batch) {
+            Err(ClientError::Rejected(error))
+                if waits_for_holder
+                    && matches!(&*error.reason, "edition_not_found" | "edition_offline") =>
+            {
+                if !std::mem::replace(&mut is_reported, true) {
+                    print_notice(
+                        "Waiting: no edition of the link is reachable. Keep `get` running.",
+                    );
+                }
+                std::thread::sleep(LOOKUP_RETRY_DELAY);
+            }
+            result => return Ok(result?),
+        }
     }
 }
 

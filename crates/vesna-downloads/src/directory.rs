@@ -1,0 +1,81 @@
+//! Follows a collection's directory when the user renames or deletes it.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use crate::request::Request;
+use crate::{Action, Change, Downloads, Selection};
+
+/// A directory beside that of a collection, in which all of its files now are.
+#[derive(Debug, PartialEq)]
+pub struct DirectoryRename {
+    /// The directory of the collection.
+    pub old_directory: PathBuf,
+    /// Where its disk is mounted.
+    pub mount_point: Option<PathBuf>,
+    /// The directory that has `paths`.
+    pub directory: PathBuf,
+    /// The files of the members that are not retracted.
+    pub paths: BTreeSet<PathBuf>,
+    id: u64,
+}
+
+impl Downloads {
+    /// Returns the renames that the paths of the members suggest. The disk must confirm them.
+    pub fn list_directory_renames(&self) -> Vec<DirectoryRename> {
+        self.iter_collections().filter_map(|(request, _)| self.find_rename(request)).collect()
+    }
+
+    fn find_rename(&self, request: &Request) -> Option<DirectoryRename> {
+        let members = (self.requests.iter_members(request.id))
+            .filter(|member| member.has_file() && !member.is_retracted);
+        let mut members = members.peekable();
+        let [retracted_directory, old_directory] = self.find_directories(request)?;
+        let parent = old_directory.parent()?;
+        let directory =
+            parent.join(members.peek()?.saved_path()?.strip_prefix(parent).ok()?.iter().next()?);
+        if [&old_directory, &retracted_directory].contains(&&directory)
+            || self.iter_collections().any(|(_, other)| other.directory.starts_with(&directory))
+        {
+            return None;
+        }
+        let get_path = |member: &Request| {
+            let is_inside =
+                |path: &&Path| path.parent().is_some_and(|path| path.starts_with(&directory));
+            member.saved_path().filter(is_inside).filter(|_| !member.needs_move).map(PathBuf::from)
+        };
+        let paths = members.map(get_path).collect::<Option<_>>()?;
+        let (id, mount_point) = (request.id, request.mount_point.clone());
+        Some(DirectoryRename { old_directory, mount_point, directory, paths, id })
+    }
+
+    /// Applies the confirmed `rename` and returns true, unless the members have changed since.
+    pub fn handle_directory_rename(&mut self, rename: &DirectoryRename) -> bool {
+        let DirectoryRename { old_directory, directory, id, .. } = rename;
+        if self.requests.get(*id).and_then(|request| self.find_rename(request)).as_ref()
+            != Some(rename)
+        {
+            return false;
+        }
+        self.update_collection(*id, |collection| collection.directory = directory.clone());
+        for member_id in self.requests.list_member_ids(*id) {
+            self.requests.update(member_id, |member| member.output_path = Some(directory.join("")));
+        }
+        self.actions.push_back(Action::ReserveDirectory(directory.clone()));
+        self.actions.push_back(Action::ReleaseDirectory(old_directory.clone()));
+        self.report_change(*id, Change::State);
+        true
+    }
+
+    /// Returns `selection` for the collection in `directory`. Once the user has deleted that as a
+    /// whole, every file counts as added.
+    pub(crate) fn resolve_selection(&self, directory: &Path, selection: Selection) -> Selection {
+        let is_deleted = self.iter_collections().any(|(request, collection)| {
+            collection.is_directory_deleted
+                && collection.directory == directory
+                && (self.requests.iter_members(request.id))
+                    .all(|member| member.is_retracted || !member.has_file())
+        });
+        if is_deleted && selection == Selection::Added { Selection::All } else { selection }
+    }
+}
