@@ -17,6 +17,7 @@ pub(crate) const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 pub(crate) struct TestNode {
     process: Option<Child>,
     home: PathBuf,
+    clock_offset_days: i32,
 }
 
 impl TestNode {
@@ -27,7 +28,7 @@ impl TestNode {
 
     /// Takes over the directory `home`, which is deleted when the node is dropped.
     pub(crate) fn adopt(home: PathBuf) -> Self {
-        Self { process: None, home }
+        Self { process: None, home, clock_offset_days: 0 }
     }
 
     /// Creates and starts a node.
@@ -49,6 +50,7 @@ impl TestNode {
 
     pub(crate) fn run_with_stderr(&mut self, options: &[&str], stderr: impl Into<Stdio>) {
         let mut command = self.build_command(&["run"]);
+        self.apply_clock_offset(&mut command);
         self.process = Some(command.args(options).stderr(stderr).spawn().unwrap());
         wait_until(|| Endpoint::read(&self.resolve_path("data")).is_ok());
     }
@@ -56,10 +58,17 @@ impl TestNode {
     /// Starts a node on which [`Self::set_writes_failing`] works.
     #[cfg(target_os = "linux")]
     pub(crate) fn run_with_faulty_disk(&mut self) {
+        self.run_with_faulty_disk_and_options(&[]);
+    }
+
+    #[cfg(target_os = "linux")]
+    pub(crate) fn run_with_faulty_disk_and_options(&mut self, options: &[&str]) {
         let mut command = Command::new("sh");
         command
-            .args(["-c", r#"trap '' XFSZ; exec "$0" --data-dir data run"#])
-            .arg(get_binary_path());
+            .args(["-c", r#"trap '' XFSZ; exec "$0" --data-dir data run "$@""#])
+            .arg(get_binary_path())
+            .args(options);
+        self.apply_clock_offset(&mut command);
         command.current_dir(&self.home).env("HOME", &self.home).stdin(Stdio::null());
         self.process = Some(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
         wait_until(|| Endpoint::read(&self.resolve_path("data")).is_ok());
@@ -73,6 +82,23 @@ impl TestNode {
         assert!(
             Command::new("prlimit").args(["--pid", &process_id, limit]).status().unwrap().success()
         );
+    }
+
+    /// Shifts the node's wall clock by `offset_days` from its next start. It needs libfaketime.
+    #[cfg(target_os = "linux")]
+    pub(crate) fn set_clock_offset(&mut self, offset_days: i32) {
+        self.clock_offset_days = offset_days;
+        let mut command = Command::new("true");
+        self.apply_clock_offset(&mut command);
+        assert!(command.output().unwrap().stderr.is_empty(), "libfaketime is not installed");
+    }
+
+    fn apply_clock_offset(&self, command: &mut Command) {
+        if self.clock_offset_days != 0 {
+            command.env("LD_PRELOAD", "/usr/$LIB/faketime/libfaketimeMT.so.1");
+            command.env("FAKETIME", format!("{:+}d", self.clock_offset_days));
+            command.envs([("FAKETIME_DONT_FAKE_MONOTONIC", "1"), ("NO_FAKE_STAT", "1")]);
+        }
     }
 
     pub(crate) fn wait_for_indexing(&self) {

@@ -38,7 +38,7 @@ fn accept_neighbours(previous: &TestNode, custodian: &TestNode, next: &TestNode)
     }
 }
 
-fn find_largest_file(directory: PathBuf) -> PathBuf {
+pub(crate) fn find_largest_file(directory: PathBuf) -> PathBuf {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     paths.max_by_key(|path| path.metadata().unwrap().len()).unwrap()
 }

@@ -8,22 +8,30 @@
 //! | `MODEL_SEEDS` | `0..4` | One sequence runs for each seed. |
 //! | `MODEL_STEPS` | 60 | The length of a sequence |
 //! | `MODEL_ROUNDS` | 12 | The length of a sequence of [`deposits`] |
+//! | `MODEL_MIRROR_ROUNDS` | 2 | The length of a sequence of [`mirrors`] |
 //! | `MODEL_MOUNTS` | unset | If set, disks are real mounts. Run as root, under `unshare --mount`. |
 
 mod deposits;
 mod disks;
 mod expectation;
+mod mirrors;
 mod steps;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
-use std::{env, thread};
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
 
 use self::deposits::DepositSequence;
+use self::mirrors::MirrorSequence;
 use self::steps::Sequence;
+use crate::catalogs::get_text;
+use crate::harness::{TestNode, WAIT_TIMEOUT};
 
 const THREAD_COUNT: usize = 4;
+const PASSPHRASE: [&str; 2] = ["--passphrase-file", "passphrase.txt"];
 
 fn read_seeds() -> Option<Range<u64>> {
     let seeds = env::var("MODEL_SEEDS").ok()?;
@@ -52,6 +60,41 @@ fn run_sequences<T>(
     assert_eq!(failed_seeds.into_inner().unwrap(), [0_u64; 0]);
 }
 
+/// Calls `find_difference` with a search timeout in seconds, until it returns `None`.
+fn wait_for_agreement(find_difference: impl Fn(u32) -> Option<String>) {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    // A longer list needs more pages, and a loaded machine more time.
+    let mut search_timeout_s = 3;
+    while let Some(difference) = find_difference(search_timeout_s) {
+        assert!(Instant::now() < deadline, "{difference}");
+        search_timeout_s += 3;
+        thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// Returns the name of each hash that `node` finds, or `None` if the search is incomplete.
+fn search_recordings(node: &TestNode, timeout_s: u32) -> Option<BTreeMap<String, String>> {
+    let results = node.query_json(&["search", "эфир", "--timeout", &timeout_s.to_string()]);
+    let names = results.iter().map(|result| (get_text(result, "hash"), get_text(result, "name")));
+    results.iter().all(|result| result["is_complete"] == true).then(|| names.collect())
+}
+
+/// Restores `node` from a new backup, and updates the `options` with which it starts.
+fn replace_by_backup(node: &mut TestNode, options: &mut &[&str]) {
+    node.write_file("passphrase.txt", b"five words for a test");
+    let export = ["backup", "export", "backup", "--backup-passphrase-file", "passphrase.txt"];
+    node.expect_success(&[&export, *options].concat());
+    *options = &PASSPHRASE;
+    node.kill();
+    fs::remove_dir_all(node.resolve_path("data")).unwrap();
+    node.expect_success(&[&["backup", "import", "backup"], *options].concat());
+    fs::remove_file(node.resolve_path("backup")).unwrap();
+    node.run(options);
+    for friend in node.query_json(&["friend", "list"]) {
+        node.expect_success(&["friend", "restore", &get_text(&friend, "name")]);
+    }
+}
+
 #[test]
 fn library_and_downloads_agree_with_the_model() {
     let step_count = env::var("MODEL_STEPS").map_or(60, |count| count.parse().unwrap());
@@ -64,4 +107,11 @@ fn deposits_agree_with_the_model() {
     let round_count = env::var("MODEL_ROUNDS").map_or(12, |count| count.parse().unwrap());
     let run = |sequence: &mut DepositSequence| sequence.run_rounds(round_count);
     run_sequences(DepositSequence::new, run, |sequence| &sequence.history);
+}
+
+#[test]
+fn mirrors_and_catalogs_agree_with_the_model() {
+    let round_count = env::var("MODEL_MIRROR_ROUNDS").map_or(2, |count| count.parse().unwrap());
+    let run = |sequence: &mut MirrorSequence| sequence.run_rounds(round_count);
+    run_sequences(MirrorSequence::new, run, |sequence| &sequence.history);
 }

@@ -6,16 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::Write;
-use std::time::Instant;
 
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 
+use super::{replace_by_backup, search_recordings, wait_for_agreement};
 use crate::deposits::{get_status, start_deposit, wait_for_deposit};
-use crate::harness::{TestNode, WAIT_TIMEOUT, start_line};
+use crate::harness::{TestNode, start_line};
 
-const PASSPHRASE: [&str; 2] = ["--passphrase-file", "passphrase.txt"];
 const INITIAL_FILE_COUNT: u64 = 6;
 
 /// What the user did to a recording.
@@ -144,13 +143,7 @@ impl DepositSequence {
     }
 
     fn wait_for_agreement(&self) {
-        let deadline = Instant::now() + WAIT_TIMEOUT;
-        // A longer list needs more pages, and a loaded machine more time.
-        let mut search_timeout_s = 3;
-        while let Some(difference) = self.find_difference(search_timeout_s) {
-            assert!(Instant::now() < deadline, "{difference}");
-            search_timeout_s += 3;
-        }
+        wait_for_agreement(|search_timeout_s| self.find_difference(search_timeout_s));
     }
 
     fn find_difference(&self, search_timeout_s: u32) -> Option<String> {
@@ -160,14 +153,9 @@ impl DepositSequence {
             (files.iter().filter(|file| file["state"] != "queued"))
                 .map(|file| file["hash"].as_str().unwrap()),
         );
-        let timeout = search_timeout_s.to_string();
-        let results = self.stranger.query_json(&["search", "эфир", "--timeout", &timeout]);
-        if results.iter().any(|result| result["is_complete"] != true) {
+        let Some(served) = search_recordings(&self.stranger, search_timeout_s) else {
             return Some("the search is incomplete".into());
-        }
-        let served = BTreeMap::from_iter(
-            results.iter().map(|result| (result["hash"].as_str().unwrap(), &result["name"])),
-        );
+        };
         if own["state"] != "complete" || own["withdrawal_count"] != 0 {
             return Some(format!("the deposit is not complete: {own}"));
         }
@@ -181,7 +169,7 @@ impl DepositSequence {
             if expected_service.is_some_and(|expected| expected != served_name.is_some()) {
                 return Some(format!("{name} is {status:?}, and is served as {served_name:?}"));
             }
-            if *status == Status::Present && served_name.is_some_and(|actual| *actual != name) {
+            if *status == Status::Present && served_name.is_some_and(|actual| actual != name) {
                 return Some(format!("{name} is served as {served_name:?}"));
             }
         }
@@ -272,16 +260,7 @@ impl DepositSequence {
 
     fn restore_backup(&mut self) {
         self.history.push("restore".into());
-        self.publisher.write_file("passphrase.txt", b"five words for a test");
-        let export = ["backup", "export", "backup", "--backup-passphrase-file", "passphrase.txt"];
-        self.publisher.expect_success(&[&export, self.publisher_options].concat());
-        self.publisher_options = &PASSPHRASE;
-        self.restart_publisher(|Self { publisher, .. }| {
-            fs::remove_dir_all(publisher.resolve_path("data")).unwrap();
-            publisher.expect_success(&[&["backup", "import", "backup"][..], &PASSPHRASE].concat());
-            fs::remove_file(publisher.resolve_path("backup")).unwrap();
-        });
-        self.publisher.expect_success(&["friend", "restore", "next"]);
+        replace_by_backup(&mut self.publisher, &mut self.publisher_options);
         self.has_edition = false;
     }
 
