@@ -200,7 +200,10 @@ impl Catalogs {
     pub fn find_own_description(&self, hash: &ContentHash) -> Option<FileInfo> {
         let document = self.document.get_snapshot();
         let removed = document.removed.iter().rfind(|file| file.hash == *hash).cloned();
-        removed.or_else(|| self.library.find_by_locator(&hash.to_locator())).filter(Shard::can_list)
+        removed
+            .into_iter()
+            .chain(self.library.find_by_locator(&hash.to_locator()))
+            .find(Shard::can_list)
     }
 
     /// Returns the link of `title` under the user's key, unless this node has just changed that
@@ -222,7 +225,7 @@ impl Catalogs {
     ///
     /// `fetch_shards` gets the hashes of the shards that are missing here, and returns the results
     /// for the first ones. What has arrived is kept after an error, so that another call goes on.
-    /// With `drops_missing`, the catalog loses the shards that do not arrive.
+    /// With `drops_missing`, the catalog loses the shards that do not arrive, and mirrors keep their files.
     pub fn restore_catalog(
         &self,
         title: &str,
@@ -248,7 +251,12 @@ impl Catalogs {
         {
             return Err(CatalogError::CatalogShardsNotFound { count }.into());
         }
-        self.publish_session(title, &EditingSession::open(catalog, shards)?)
+        let mut session = EditingSession::open(catalog, shards)?;
+        if session.editor.catalog().has_dropped_slot() {
+            session.editor.recover_dropped_entries(shards).add_context("read", shards.path())?;
+            self.store_shards(shards, &session.editor.finish())?;
+        }
+        self.publish_session(title, &session)
     }
 
     /// Loads the shards, if there are any, so that they are offered.

@@ -26,7 +26,7 @@ pub struct CatalogChange {
     pub announcements: Vec<Announcement>,
     /// Whether the newly listed files and those of `named` get priority.
     pub has_priority: bool,
-    /// The files to withdraw. Each must be listed.
+    /// The files to withdraw. Each must be listed, unless the catalog has a dropped slot.
     pub removed: Vec<ContentHash>,
 }
 
@@ -78,7 +78,11 @@ impl EditingSession {
         {
             return Err(CatalogError::CatalogInvalidFile { hash: file.hash }.into());
         }
-        if let Some(&hash) = change.removed.iter().find(|hash| !self.editor.is_listed(hash)) {
+        let has_dropped_slot = self.editor.catalog().has_dropped_slot();
+        let can_withdraw = |hash| {
+            self.editor.is_listed(hash) || (has_dropped_slot && !self.editor.is_withdrawn(hash))
+        };
+        if let Some(&hash) = change.removed.iter().find(|hash| !can_withdraw(hash)) {
             return Err(CatalogError::CatalogLacksFile { hash }.into());
         }
         let old_size = self.editor.totals().total_size;
@@ -112,6 +116,10 @@ impl EditingSession {
         for hash in &removed {
             self.announcements.remove(hash);
             withdrawn.extend(self.editor.remove_file(shards, hash, true)?);
+            if !self.editor.is_withdrawn(hash) {
+                self.editor.withdraw_unlisted_file(shards, hash)?;
+                withdrawn.push(FileInfo::new_unnamed(*hash, 0));
+            }
         }
         Ok((new_hashes.len(), withdrawn))
     }

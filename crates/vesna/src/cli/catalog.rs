@@ -48,7 +48,7 @@ pub(super) enum CatalogCommand {
     Restore {
         /// The catalog's link, or the hash of an edition of the last 30 days
         link: String,
-        /// Go on without the shards that no reachable node has; their files are no longer listed
+        /// Go on without the shards that no reachable node has; their files are no longer listed, and mirrors keep them
         #[arg(long)]
         drop_missing: bool,
     },

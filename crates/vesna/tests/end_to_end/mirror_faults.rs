@@ -266,6 +266,30 @@ fn mirror_of_the_planned_size_offers_every_copy_after_the_catalog_has_outgrown_i
 }
 
 #[test]
+fn restore_without_the_shard_of_an_offline_mirror_hides_only_withdrawn_files() {
+    let [mut maintainer, listener, mut mirror] = start_line();
+    let names = ["Эфир 1.mp3", "Эфир 2.mp3"];
+    let link = mirror_files(&maintainer, &mirror, &names);
+    mirror.stop_process();
+    maintainer.kill();
+    fs::remove_dir_all(maintainer.resolve_path("data/catalogs")).unwrap();
+    maintainer.run(&[]);
+    maintainer.wait_for_friends();
+    maintainer.expect_success(&["share", "remove", "radio"]);
+    let restored = maintainer.query_json(&["catalog", "restore", &link, "--drop-missing"]);
+    assert_eq!(restored[0]["file_count"], 0);
+
+    mirror.run(&[]);
+    wait_for_mirror(&mirror, "unlisted_count", 2);
+    wait_for_settled_mirror(&mirror);
+    assert_eq!(search_names(&listener), names);
+    maintainer.expect_success(&["catalog", "remove", &blake3::hash(names[1].as_bytes()).to_hex()]);
+    mirror.expect_success(&["mirror", "follow", &link]);
+    wait_for_mirror(&mirror, "hidden_count", 1);
+    assert_eq!(search_names(&listener), names[..1]);
+}
+
+#[test]
 fn upgrade_keeps_a_link_only_if_it_was_chosen_while_the_mirror_was_off() {
     for was_mirror_on in [false, true] {
         let mut fixture = Fixture::extract();

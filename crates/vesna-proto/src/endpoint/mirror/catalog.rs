@@ -8,7 +8,8 @@
 //! ```
 //!
 //! A catalog is the body of a signed edition. A shard keeps its index in it for good, so that
-//! changing the shard moves none of its files to other mirrors.
+//! changing the shard moves none of its files to other mirrors. An ordinary slot whose hash is
+//! [`DROPPED_SHARD_HASH`] is a *dropped* one: it lists nothing, and mirrors keep what it listed.
 
 use std::collections::BTreeSet;
 
@@ -32,6 +33,9 @@ const MAX_SHARD_SIZE: u32 = 2 << 20;
 
 /// Above the footprint of such a shard, and low enough that no sum of footprints overflows.
 const MAX_SHARD_FOOTPRINT: u64 = u64::MAX / MAX_SHARD_COUNT as u64;
+
+/// No content has this hash, so a mirror that does not know it keeps the slot's previous shard.
+const DROPPED_SHARD_HASH: ContentHash = ContentHash([0; 32]);
 
 /// The position of a shard in its catalog.
 pub(super) type ShardIndex = u32;
@@ -120,17 +124,32 @@ impl Catalog {
         self.iter_entries().map(|(_, entry)| entry.hash)
     }
 
-    /// Empties the slots of the shards whose hashes `is_kept` rejects.
+    /// Drops the ordinary slots, and empties the priority ones, whose hashes `is_kept` rejects.
     pub fn retain_shards(&mut self, is_kept: impl Fn(&ContentHash) -> bool) {
-        self.slots.iter_mut().for_each(|slot| _ = slot.take_if(|entry| !is_kept(&entry.hash)));
+        for slot in &mut self.slots {
+            if let Some(entry) = slot.take_if(|entry| !is_kept(&entry.hash)) {
+                let dropped = ShardEntry { hash: DROPPED_SHARD_HASH, footprint: 0, ..entry };
+                *slot = (!entry.is_priority).then_some(dropped);
+            }
+        }
+    }
+
+    /// Returns whether mirrors may have files of this catalog that its maintainer does not know.
+    pub fn has_dropped_slot(&self) -> bool {
+        (0..self.slots.len() as ShardIndex).any(|index| self.is_dropped(index))
+    }
+
+    pub(super) fn is_dropped(&self, index: ShardIndex) -> bool {
+        matches!(self.slots.get(index as usize), Some(Some(entry)) if entry.hash == DROPPED_SHARD_HASH)
     }
 
     pub(super) fn iter_entries(&self) -> impl Iterator<Item = (ShardIndex, ShardEntry)> {
-        (0..).zip(&self.slots).filter_map(|(index, slot)| Some((index, (*slot)?)))
+        let indexes = 0..self.slots.len() as ShardIndex;
+        indexes.filter_map(|index| Some((index, self.get_entry(index)?)))
     }
 
     pub(super) fn get_entry(&self, index: ShardIndex) -> Option<ShardEntry> {
-        *self.slots.get(index as usize)?
+        self.slots.get(index as usize)?.filter(|entry| entry.hash != DROPPED_SHARD_HASH)
     }
 
     /// Returns the footprint of the priority shards, or of the ordinary ones.

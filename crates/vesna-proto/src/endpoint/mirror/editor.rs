@@ -130,7 +130,13 @@ impl CatalogEditor {
             let fingerprint = Fingerprint::from(&file.hash);
             let index = match self.locations.get(&fingerprint) {
                 Some((_, true)) => continue,
-                Some(&(index, false)) => index,
+                Some(&(index, false)) => {
+                    // Otherwise the withdrawal would count again if the file's slot is dropped.
+                    if let Some(list_index) = self.withdrawal_index {
+                        self.edit_shard(source, list_index)?.withdrawals.remove(&fingerprint);
+                    }
+                    index
+                }
                 None => self.find_open_shard(source, false)?,
             };
             self.record_listed(&file, index);
@@ -188,6 +194,43 @@ impl CatalogEditor {
         Ok(removed)
     }
 
+    /// Withdraws the file `hash`, which is not listed, but may have been in a dropped slot.
+    pub fn withdraw_unlisted_file(
+        &mut self,
+        source: &dyn ShardSource,
+        hash: &ContentHash,
+    ) -> io::Result<()> {
+        self.open_withdrawal_list(source)?.withdrawals.insert(hash.into());
+        self.insert_withdrawal(source, hash.into())
+    }
+
+    /// Returns to ordinary shards the files and withdrawals of dropped slots that priority shards repeat.
+    pub fn recover_dropped_entries(&mut self, source: &dyn ShardSource) -> io::Result<()> {
+        let entries = self.catalog.iter_entries().filter(|(_, entry)| entry.is_priority);
+        let mut withdrawals = Vec::new();
+        for (_, entry) in Vec::from_iter(entries) {
+            let mut shard = source.read_shard(&entry.hash)?;
+            shard.files.retain(|file| !self.is_withdrawn(&file.hash));
+            self.add_files(source, shard.files)?;
+            withdrawals.extend(shard.withdrawals);
+        }
+        withdrawals.into_iter().try_for_each(|file| self.insert_withdrawal(source, file))
+    }
+
+    /// Adds `fingerprint` to the withdrawals of an ordinary shard, unless one has an entry for it.
+    fn insert_withdrawal(
+        &mut self,
+        source: &dyn ShardSource,
+        fingerprint: Fingerprint,
+    ) -> io::Result<()> {
+        if !self.locations.contains_key(&fingerprint) {
+            let index = self.find_open_shard(source, false)?;
+            self.edit_shard(source, index)?.withdrawals.insert(fingerprint);
+            self.locations.insert(fingerprint, (index, false));
+        }
+        Ok(())
+    }
+
     /// Applies the changes to the catalog, and returns the contents of its new shards. The caller
     /// stores them before it publishes the catalog.
     pub fn finish(&mut self) -> Vec<Vec<u8>> {
@@ -199,7 +242,8 @@ impl CatalogEditor {
             let footprint =
                 shard.sum_file_footprints() + CopyState::Offered.compute_footprint(size.into());
             let entry = ShardEntry { hash, size, footprint, is_priority };
-            let slot = (shard.count_entries() > 0).then_some(entry);
+            let is_used = shard.count_entries() > 0 || Some(index) == self.withdrawal_index;
+            let slot = is_used.then_some(entry);
             if std::mem::replace(&mut self.catalog.slots[index as usize], slot) != slot {
                 contents.extend(slot.map(|_| content));
             }

@@ -38,6 +38,9 @@ pub(super) struct Listing {
     pub(super) metadata: BTreeMap<ContentHash, (FileInfo, CopyClass)>,
     pub(super) files: BTreeMap<ContentHash, ListedFile>,
     pub(super) withdrawals: BTreeSet<Fingerprint>,
+    /// The files of the last shards of dropped slots, and whether one of those shards is unreadable.
+    dropped_files: BTreeSet<ContentHash>,
+    has_unreadable_dropped_shard: bool,
     /// Whether a file that is not in `files` is known to be unlisted. It is not without a catalog,
     /// nor while a shard that was read before is lost.
     pub(super) is_complete: bool,
@@ -62,6 +65,11 @@ impl Listing {
         self.files.contains_key(&hash)
             || self.edition == Some(hash)
             || (copy.file.name.is_empty() && self.metadata.contains_key(&hash))
+    }
+
+    /// Returns whether the file `hash` may be unlisted only because its maintainer lost the shard.
+    pub(super) fn is_dropped(&self, hash: &ContentHash) -> bool {
+        self.has_unreadable_dropped_shard || self.dropped_files.contains(hash)
     }
 
     /// Returns the missing files that only a priority shard lists, and that would take reserved
@@ -124,8 +132,14 @@ impl ListingReader {
             listing
                 .placement
                 .retain_shards(catalog, state.shards.keys().chain(former_indexes).copied());
-            ready!(self.poll_shards(storage, copies, &listing.placement, state));
+            let mut dropped = state.shards.clone();
+            dropped.retain(|&index, _| catalog.is_dropped(index));
+            let entries = (listing.placement.shards.iter())
+                .flat_map(|(index, newest)| [newest].into_iter().chain(state.shards.get(index)));
+            ready!(self.poll_shards(storage, copies, entries.chain(dropped.values())));
             self.add_shards(&mut listing, copies, state);
+            dropped.values().for_each(|entry| self.add_dropped_shard(&mut listing, entry));
+            state.shards.extend(dropped);
         }
         for edition in publication.edition.iter().chain(&state.edition) {
             listing.add_metadata(edition, CopyClass::Catalog);
@@ -171,28 +185,36 @@ impl ListingReader {
         Poll::Ready(())
     }
 
-    /// Reads the stored versions of the shards of `placement`.
-    fn poll_shards(
+    /// Reads those of the shards `entries` that are stored.
+    fn poll_shards<'a>(
         &mut self,
         storage: &mut dyn MirrorStorage,
         copies: &Copies,
-        placement: &Placement,
-        state: &MirrorState,
+        entries: impl Iterator<Item = &'a ShardEntry>,
     ) -> Poll<()> {
         let mut result = Poll::Ready(());
-        for (index, newest) in &placement.shards {
-            for entry in [newest].into_iter().chain(state.shards.get(index)) {
-                if !self.shards.contains_key(&entry.hash)
-                    && has_complete_copy(copies, &entry.to_file_info())
-                {
-                    match storage.poll_shard(&entry.hash) {
-                        Poll::Ready(shard) => _ = self.shards.insert(entry.hash, shard),
-                        Poll::Pending => result = Poll::Pending,
-                    }
+        for entry in entries {
+            if !self.shards.contains_key(&entry.hash)
+                && has_complete_copy(copies, &entry.to_file_info())
+            {
+                match storage.poll_shard(&entry.hash) {
+                    Poll::Ready(shard) => _ = self.shards.insert(entry.hash, shard),
+                    Poll::Pending => result = Poll::Pending,
                 }
             }
         }
         result
+    }
+
+    /// Keeps `entry`, the last shard of a dropped slot, and its files. They may have no other copy.
+    fn add_dropped_shard(&self, listing: &mut Listing, entry: &ShardEntry) {
+        listing.add_metadata(&entry.to_file_info(), CopyClass::Shard);
+        let Some(Some(shard)) = self.shards.get(&entry.hash) else {
+            listing.has_unreadable_dropped_shard = true;
+            return;
+        };
+        listing.dropped_files.extend(shard.files.iter().map(|file| file.hash));
+        listing.withdrawals.extend(&shard.withdrawals);
     }
 
     /// Adds the newest version that has arrived of each selected shard, and records it in `state`.

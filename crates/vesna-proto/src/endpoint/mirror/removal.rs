@@ -152,7 +152,9 @@ impl RemovalState {
         for (hash, copy) in unlisted {
             let since = previous.get(hash).copied().unwrap_or(uptime);
             let is_withdrawn = listing.withdrawals.contains(&hash.into());
-            if copy.is_damaged && !is_withdrawn {
+            let is_dropped =
+                copy.is_signed_file() && copy.state.is_offered() && listing.is_dropped(hash);
+            if (copy.is_damaged || is_dropped) && !is_withdrawn {
                 continue;
             }
             if (copy.state == CopyState::Partial && !copy.is_damaged)

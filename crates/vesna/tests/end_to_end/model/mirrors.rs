@@ -185,9 +185,8 @@ impl MirrorSequence {
     }
 
     fn find_status_difference(&self) -> Option<String> {
-        let count_recordings = |predicate: fn(&&Recording) -> bool| {
-            self.recordings.iter().filter(predicate).count()
-        };
+        let count_recordings =
+            |predicate: fn(&&Recording) -> bool| self.recordings.iter().filter(predicate).count();
         let hidden_count = count_recordings(|found| found.has_copy && !found.is_listed);
         let expected = json!({
             "/catalog/file_count": 1 + count_recordings(|found| found.is_listed),

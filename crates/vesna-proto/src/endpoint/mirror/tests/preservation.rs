@@ -134,6 +134,35 @@ fn damaged_copy_without_a_source_is_deleted_only_after_a_withdrawal() {
     }
 }
 
+#[test]
+fn files_of_dropped_slots_stay_until_they_are_withdrawn() {
+    let mut testbed = Testbed::with_copies(50);
+    testbed.remove_files(0..2, true);
+    testbed.add_files(1..2);
+    testbed.run_for(HOUR);
+    // The mirror gets no shard of this edition.
+    testbed.editor.prioritize_file(&testbed.catalog, &describe_file(48).hash).unwrap();
+    testbed.remove_files(49..50, true);
+    let mut catalog = testbed.editor.catalog().clone();
+    let kept = Vec::from_iter(catalog.iter_entries().filter(|(_, entry)| entry.is_priority));
+    catalog.retain_shards(|hash| kept.iter().any(|(_, entry)| entry.hash == *hash));
+    testbed.editor = CatalogEditor::open(catalog, &testbed.catalog, |_| {}).unwrap();
+    testbed.editor.recover_dropped_entries(&testbed.catalog).unwrap();
+    assert!(testbed.editor.is_listed(&describe_file(48).hash));
+    assert!(testbed.editor.is_withdrawn(&describe_file(49).hash));
+    testbed.publish_edition();
+    for _ in 0..2 {
+        testbed.run_for(GRACE_PERIOD + DAY);
+        assert_eq!((testbed.count_offered(1..49), testbed.count_stored(0..50)), (48, 48));
+        testbed.restart_mirror();
+    }
+    testbed.editor.withdraw_unlisted_file(&testbed.catalog, &describe_file(1).hash).unwrap();
+    testbed.publish_edition();
+    testbed.run_for(HOUR);
+    assert_eq!((testbed.count_offered(1..2), testbed.count_offered(2..49)), (0, 47));
+    assert_eq!(testbed.policy.purge_unlisted(&mut testbed.storage), Some(47));
+}
+
 /// Creates a mirror of the files `0..40`, which a seized key has filled with the files `40..900`.
 fn create_filled_mirror() -> Testbed {
     let mut testbed = Testbed::new(1000, 1000);
