@@ -112,7 +112,7 @@ impl OpenedBackup {
             mut friends,
             publishers,
             custodian,
-            accounts,
+            mut accounts,
             mirror_catalog,
             mirror_purges,
             settings: _,
@@ -130,6 +130,7 @@ impl OpenedBackup {
             friends.trust.entry_vacancy_count = 0;
         }
         let custodian = custodian.map(Choice::into_restored);
+        accounts.iter_mut().flatten().for_each(|(_, account)| account.skip_missed_releases());
 
         directory.save(format::FORMAT, &friends)?;
         publishers.map_or(Ok(()), |document| directory.save(PUBLISHERS, &document))?;

@@ -128,9 +128,10 @@ impl CopyStore {
         known_ids.extend(self.pending_deletions.lock().keys());
         known_ids.extend(self.foreign_ids.lock().iter());
         ids.retain(|id| !known_ids.contains(id));
-        let usage = self.get_usage();
-        let result = self.load_files(ids, &AtomicBool::new(false));
-        self.external_change_count.fetch_add((self.get_usage() != usage).into(), Ordering::Relaxed);
+        let result = self.load_files(ids.clone(), &AtomicBool::new(false));
+        let loaded_ids = self.index.lock().collect_ids();
+        let has_changed = ids.iter().any(|id| loaded_ids.contains(id));
+        self.external_change_count.fetch_add(has_changed.into(), Ordering::Relaxed);
         result
     }
 

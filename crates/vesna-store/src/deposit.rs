@@ -119,6 +119,10 @@ impl CustodianStorage for DepositStore {
         self.find_store(id).map_or(0, |store| store.get_usage().copy_count as usize)
     }
 
+    fn get_external_change_count(&self, id: DepositId) -> u64 {
+        self.find_store(id).map_or(0, |store| store.get_external_change_count())
+    }
+
     fn verify_files(&mut self, id: DepositId) {
         if let Ok(store) = self.find_store(id) {
             store.verify_next_copies();

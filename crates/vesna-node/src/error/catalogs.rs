@@ -20,6 +20,10 @@ pub(crate) enum CatalogCommandError {
         "no entry is online, so a newer edition of the catalog cannot be ruled out; repeat the command when one is"
     )]
     CatalogOffline,
+    #[error(
+        "this node has lost the list of your deposit, which may have a newer edition of the catalog; repeat the command when your custodian is online"
+    )]
+    CatalogDepositUnknown,
     #[error("no reachable node offers {hash}, so its name and size are unknown")]
     CatalogFileNotFound { hash: ContentHash },
     #[error(
@@ -32,7 +36,9 @@ impl Cause for CatalogCommandError {
     fn kind(&self) -> ErrorKind {
         match self {
             Self::NotACatalog => ErrorKind::InvalidInput,
-            Self::MirrorNotReady | Self::CatalogOffline => ErrorKind::Busy,
+            Self::MirrorNotReady | Self::CatalogOffline | Self::CatalogDepositUnknown => {
+                ErrorKind::Busy
+            }
             Self::CatalogExistsElsewhere { .. } | Self::CatalogFileAmbiguous { .. } => {
                 ErrorKind::Conflict
             }

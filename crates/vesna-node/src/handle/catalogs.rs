@@ -1,9 +1,12 @@
 //! The commands on the catalogs that the user maintains.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
+use vesna_proto::deposit::{DepositedFile, FileKind, FileState};
+use vesna_proto::tree;
 use vesna_store::{
     COLLECTION_SUFFIX, CatalogChange, Catalogs, Collection, CollectionError, CollectionMember,
     Edition, describe_unsigned,
@@ -14,7 +17,7 @@ use crate::error::catalogs::CatalogCommandError;
 use crate::mirror::find_catalog;
 use crate::{
     Announcement, CatalogUpdate, ContentHash, ContentLink, Error, FileInfo, Handle, Link,
-    OwnCatalog, Reply, Resolution, Resolved,
+    OwnCatalog, Reply, Resolution, Resolved, StableLink,
 };
 
 /// The time for which the hits for a file's link are collected.
@@ -74,9 +77,11 @@ impl Handle {
             let is_resolved = matches!(link, Link::Stable(_));
             let hash = match link {
                 Link::Content(link) => link.hash,
-                Link::Stable(link) => handle.resolve_link(link).wait()?.require_edition()?.hash,
+                Link::Stable(link) => handle.resolve_catalog_link(link)?.require_edition()?.hash,
             };
-            let content = handle.fetch_catalog_part(hash).wait()?;
+            let deposited = handle.list_deposited_parts()?;
+            let fetch_part = |hash| handle.fetch_catalog_part(hash, deposited.get(&hash).cloned());
+            let content = fetch_part(hash).wait()?;
             let (title, body) =
                 Edition::split_catalog(&content).ok_or(CatalogCommandError::NotACatalog)?;
             let catalogs = handle.get_catalogs()?;
@@ -86,10 +91,7 @@ impl Handle {
                 handle.resolve_link(own_link).wait()?;
             }
             Ok(catalogs.restore_catalog(&title, body, drops_missing, |hashes| {
-                let replies = hashes
-                    .iter()
-                    .take(MAX_PARALLEL_COUNT)
-                    .map(|&hash| handle.fetch_catalog_part(hash));
+                let replies = hashes.iter().copied().take(MAX_PARALLEL_COUNT).map(fetch_part);
                 Vec::from_iter(replies).into_iter().map(|reply| reply.wait().ok()).collect()
             })?)
         })
@@ -108,7 +110,7 @@ impl Handle {
         if !has_friends && !catalogs.has_key_moved() {
             return Ok(());
         }
-        let resolved = self.resolve_link(link.clone()).wait()?;
+        let resolved = self.resolve_catalog_link(link.clone())?;
         let own = catalogs.find_edition(Some(title)).ok().map(|edition| edition.announcement);
         // Signing refuses a key that redirects to another, with the reason.
         let newest = find_catalog(&resolved.resolution).filter(|newest| newest.key == link.key);
@@ -121,9 +123,49 @@ impl Handle {
         Ok(())
     }
 
-    /// A node's own queries never reach its mirror, which may have the only copy.
-    fn fetch_catalog_part(&self, hash: ContentHash) -> Reply<Vec<u8>> {
+    /// Resolves `link`, also among the editions that wait at the custodian, which no search finds.
+    fn resolve_catalog_link(&self, link: StableLink) -> Result<Resolved, Error> {
+        let mut resolved = self.resolve_link(link).wait()?;
+        if self.get_deposit_status().wait()?.own.is_some_and(|own| own.progress.is_list_lost) {
+            return Err(CatalogCommandError::CatalogDepositUnknown.into());
+        }
+        let parts = self.list_deposited_parts()?;
+        let announcements = parts.values().filter_map(|part| Announcement::from_file(&part.file));
+        resolved.resolution.merge(&Vec::from_iter(announcements));
+        Ok(resolved)
+    }
+
+    /// Returns the editions, shards and statements that the custodian has.
+    fn list_deposited_parts(&self) -> Result<HashMap<ContentHash, DepositedFile>, Error> {
+        let files = self.list_deposited_files(0, usize::MAX).wait()?.files;
+        let parts = files.into_iter().filter(|DepositedFile { file, state, .. }| {
+            *state != FileState::Queued && FileKind::from_name(&file.name) != FileKind::Recording
+        });
+        Ok(parts.map(|part| (part.file.hash, part)).collect())
+    }
+
+    /// Returns the content of the deposited `file`.
+    fn recover_content(&self, file: &FileInfo) -> Result<Vec<u8>, Error> {
+        Collection::check_size(file.size).map_err(vesna_store::Error::from)?;
+        let indexes = 0..tree::count_chunks(file.size);
+        let chunks = indexes.map(|index| self.recover_deposited_chunk(file.hash, index).wait());
+        Ok(chunks.collect::<Result<Vec<_>, _>>()?.concat())
+    }
+
+    /// A node's own queries never reach its mirror, nor an unreleased `deposited` file. Either may
+    /// be the only copy.
+    fn fetch_catalog_part(
+        &self,
+        hash: ContentHash,
+        deposited: Option<DepositedFile>,
+    ) -> Reply<Vec<u8>> {
         self.run_procedure(move |handle| {
+            let is_unreleased = |part: &DepositedFile| part.state != FileState::Released;
+            if let Some(part) = deposited.filter(is_unreleased)
+                && let Ok(content) = handle.recover_content(&part.file)
+            {
+                return Ok(content);
+            }
             let copies = handle.call(Command::Mirror, |_, context| {
                 Ok(context.protocol.storage().get_mirror_copies())
             });

@@ -40,6 +40,12 @@ impl Account {
         }
     }
 
+    /// Prepares an account of a backup. The release times since then may have been served.
+    pub fn skip_missed_releases(&mut self) {
+        self.max_release_unix_s = self.get_max_release_time();
+        self.next_release_unix_s = u64::MAX;
+    }
+
     /// Replaces the schedule, whose first release is after `unix_s` and after every earlier reading.
     pub(super) fn set_schedule(&mut self, schedule: Schedule, unix_s: u64) {
         let reached_unix_s =

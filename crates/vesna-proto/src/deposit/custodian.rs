@@ -209,8 +209,11 @@ impl Custodian {
             storage.verify_files(id);
             // After a failure of the disk, the next check tries again.
             self.reopen_if_changed(storage, id).ok();
-            if (is_online && now >= self.release_at) || !self.accounts[&id].is_release_due(unix_s) {
-                self.release_if_due(unix_s, storage, id).ok();
+            let is_due = self.accounts[&id].is_release_due(unix_s);
+            let is_delayed = is_due && !(is_online && now >= self.release_at);
+            let is_released = !is_delayed && self.release_if_due(unix_s, storage, id).is_ok();
+            if let Some(inventory) = self.inventories.get_mut(&id) {
+                inventory.set_release_overdue(is_due && !is_released);
             }
         }
         self.flush_accounts(storage);
@@ -299,17 +302,13 @@ impl Custodian {
         Ok((*account, self.inventories.get_mut(id).ok_or(Refusal::DiskError)?))
     }
 
-    /// Opens a deposit that is new or has lost a damaged file, which its publisher then sends again.
+    /// Opens a deposit that is new or has changed on the disk, and lets its publisher correct it.
     fn reopen_if_changed(
         &mut self,
         storage: &mut impl CustodianStorage,
         id: DepositId,
     ) -> io::Result<()> {
-        if self
-            .inventories
-            .get(&id)
-            .is_none_or(|inventory| inventory.count_files() != storage.count_files(id))
-        {
+        if self.inventories.get(&id).is_none_or(|inventory| inventory.is_outdated(storage)) {
             self.inventories.insert(id, Inventory::open(storage, id)?);
             self.notify_publisher(id);
         }

@@ -20,6 +20,10 @@ pub(super) struct Inventory {
     pub(super) digest: Digest,
     /// The files up to this serial are offered.
     pub(super) released_serial: u64,
+    /// `released_serial` and the highest waiting serial at the start of the delay of a due release.
+    overdue_serials: Option<(u64, u64)>,
+    /// [`CustodianStorage::get_external_change_count`] before `files` was read.
+    external_change_count: u64,
     partial: Option<Partial>,
 }
 
@@ -31,6 +35,7 @@ struct Partial {
 
 impl Inventory {
     pub(super) fn open(storage: &mut impl CustodianStorage, id: DepositId) -> io::Result<Self> {
+        let external_change_count = storage.get_external_change_count(id);
         let files = storage.open_deposit(id)?;
         let offered_serials =
             files.iter().filter_map(|(stored, is_offered)| is_offered.then_some(stored.serial));
@@ -41,6 +46,8 @@ impl Inventory {
             used_bytes: 0,
             digest: 0,
             released_serial,
+            overdue_serials: None,
+            external_change_count,
             partial: None,
         };
         let mut interrupted_files = Vec::new();
@@ -52,6 +59,12 @@ impl Inventory {
         }
         storage.commit_files(id, &interrupted_files, true)?;
         Ok(inventory)
+    }
+
+    /// Returns whether `storage` has lost or found a file since this was opened.
+    pub(super) fn is_outdated(&self, storage: &impl CustodianStorage) -> bool {
+        self.count_files() != storage.count_files(self.id)
+            || self.external_change_count != storage.get_external_change_count(self.id)
     }
 
     pub(super) fn count_files(&self) -> usize {
@@ -168,11 +181,25 @@ impl Inventory {
     /// The editions and shards that were sent after a recording are so released with it.
     pub(super) fn find_batch_end(&self, max_count: usize) -> Option<u64> {
         let mut recording_count = 0;
-        let files = self.list_waiting(u64::MAX).into_iter().take_while(|stored| {
-            recording_count += usize::from(is_recording(&stored.file));
-            recording_count <= max_count
-        });
+        let (released_serial, max_serial) =
+            self.overdue_serials.unwrap_or((self.released_serial, u64::MAX));
+        let files =
+            self.list_between(released_serial, max_serial).into_iter().take_while(|stored| {
+                recording_count += usize::from(is_recording(&stored.file));
+                recording_count <= max_count
+            });
         files.last().map(|stored| stored.serial)
+    }
+
+    /// While a release `is_overdue`, its batch is taken from the files that waited at first. An old
+    /// disk may find a release overdue that took place, and which the publisher is about to repeat.
+    pub(super) fn set_release_overdue(&mut self, is_overdue: bool) {
+        if !is_overdue {
+            self.overdue_serials = None;
+        } else if self.overdue_serials.is_none() {
+            let max_serial = self.find_batch_end(usize::MAX).unwrap_or(0);
+            self.overdue_serials = Some((self.released_serial, max_serial));
+        }
     }
 
     /// Offers the files up to `max_serial`, in their order.
@@ -181,18 +208,19 @@ impl Inventory {
         storage: &mut impl CustodianStorage,
         max_serial: u64,
     ) -> io::Result<()> {
-        let files = Vec::from_iter(self.list_waiting(max_serial).into_iter().cloned());
+        let files = Vec::from_iter(
+            self.list_between(self.released_serial, max_serial).into_iter().cloned(),
+        );
         storage.commit_files(self.id, &files, true)?;
         self.released_serial = files.last().map_or(self.released_serial, |stored| stored.serial);
         Ok(())
     }
 
-    /// Returns the files up to `max_serial` that are neither released nor withheld, in their order.
-    fn list_waiting(&self, max_serial: u64) -> Vec<&StoredFile> {
+    /// Returns the files above `released_serial` and up to `max_serial` that are not withheld, in order.
+    fn list_between(&self, released_serial: u64, max_serial: u64) -> Vec<&StoredFile> {
         let max_serial = max_serial.min(StoredFile::WITHHELD_SERIAL - 1);
-        let is_waiting = |stored: &&StoredFile| {
-            self.released_serial < stored.serial && stored.serial <= max_serial
-        };
+        let is_waiting =
+            |stored: &&StoredFile| released_serial < stored.serial && stored.serial <= max_serial;
         let mut files: Vec<_> = self.files.values().filter(is_waiting).collect();
         files.sort_by_key(|stored| stored.serial);
         files

@@ -86,7 +86,7 @@ pub struct Ledger {
     inherited_due_serial: u64,
     /// Whether the user has given up the files of a lost list, and the list has not arrived since.
     #[serde(default)]
-    is_list_abandoned: bool,
+    pub(super) is_list_abandoned: bool,
     /// Whether the custodian has ever accepted this deposit.
     #[serde(default)]
     pub(super) was_accepted: bool,
@@ -379,20 +379,28 @@ impl Ledger {
         self.records.values_mut().for_each(|record| record.digest = None);
         let was_list_lost = std::mem::take(&mut self.is_list_lost);
         let retractions = std::mem::take(&mut self.inherited_retractions);
-        let is_new = self.records.values().all(|record| record.serial.is_none());
-        if is_new && files.iter().any(|stored| !self.may_have_stored(stored)) {
-            // A node that was restored from before its request has found a deposit, with embargoes.
-            self.cancel_backlog();
-        }
         let last_known_serial = self.inherited_serial.unwrap_or(self.last_serial);
         let is_foreign = |stored: &StoredFile| {
             stored.serial > last_known_serial && stored.serial != StoredFile::WITHHELD_SERIAL
         };
+        let is_new = self.records.values().all(|record| record.serial.is_none());
+        if files
+            .iter()
+            .any(|stored| (is_new || is_foreign(stored)) && !self.may_have_stored(stored))
+        {
+            // This ledger is older than the deposit, which may have embargoes.
+            self.cancel_backlog();
+        } else if !self.is_backlog_closed && self.released_serial > last_known_serial {
+            // The backlog may have ended since this ledger was saved, so no newer file joins it.
+            self.is_backlog_closed = true;
+            self.records.values_mut().for_each(|record| record.is_backlog &= record.may_be_stored);
+        }
         let has_foreign_serials = self.inherited_serial.is_some()
             && (files.iter().any(is_foreign) || self.released_serial > self.inherited_due_serial);
         let released_hashes = self.select_hashes(|record| {
             record.serial.is_some_and(|serial| serial <= self.inherited_due_serial)
         });
+        let mut abandoned_hashes = BTreeSet::new();
         for stored in files {
             let hash = stored.file.hash;
             if self.withdrawals.contains(&hash)
@@ -401,9 +409,12 @@ impl Ledger {
             {
                 self.withdrawals.insert(hash);
             } else {
+                if self.is_list_abandoned && !self.records.contains_key(&hash) {
+                    abandoned_hashes.insert(hash);
+                }
                 // A serial of this ledger without a record may be that of a withdrawn file.
                 let record = self.records.entry(hash).or_insert_with(|| Record {
-                    is_hidden: stored.serial <= last_known_serial,
+                    is_hidden: !is_foreign(&stored),
                     ..Record::new(stored.file.clone(), false)
                 });
                 record.needs_new_serial |= has_foreign_serials
@@ -419,6 +430,7 @@ impl Ledger {
             }
             self.record_stored(&stored);
         }
+        self.withdraw_files(&abandoned_hashes);
         // The other deposit's releases must not include the files that wait in this one.
         for (hash, record) in self.records.iter_mut().filter(|_| has_foreign_serials) {
             if record.digest.is_none() && !released_hashes.contains(hash) {

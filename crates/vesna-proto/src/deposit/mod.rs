@@ -24,10 +24,9 @@ pub use self::publisher::{
     Publisher, RecoveryError, SessionState,
 };
 pub use self::schedule::Schedule;
-use self::storage::FileKind;
 pub use self::storage::{
-    Absence, AbsentFile, CustodianStorage, FileOrigin, LibraryFile, Member, PublisherStorage,
-    Removal, StoredFile,
+    Absence, AbsentFile, CustodianStorage, FileKind, FileOrigin, LibraryFile, Member,
+    PublisherStorage, Removal, StoredFile,
 };
 use crate::time::WallClock;
 use crate::{LinkId, Time};

@@ -26,10 +26,12 @@ impl StoredFile {
 
 /// What a deposited file is, going by its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum FileKind {
+pub enum FileKind {
     /// Any file of a share.
     Recording,
+    /// An edition of a collection.
     Collection,
+    /// An edition of a catalog.
     Catalog,
     /// A redirect or a revocation.
     Statement,
@@ -38,7 +40,8 @@ pub(super) enum FileKind {
 }
 
 impl FileKind {
-    pub(super) fn from_name(name: &str) -> Self {
+    /// Returns the kind of the file with `name`.
+    pub fn from_name(name: &str) -> Self {
         match name.rsplit_once(".vesna-").map(|(_, suffix)| suffix) {
             Some("collection") => Self::Collection,
             Some("catalog") => Self::Catalog,
@@ -59,6 +62,11 @@ pub trait CustodianStorage {
 
     /// Counts the complete files of an open deposit. One that is found damaged is no longer counted.
     fn count_files(&self, id: DepositId) -> usize;
+
+    /// Counts the times that files of an open deposit were lost or found, as when its disk is mounted.
+    fn get_external_change_count(&self, _id: DepositId) -> u64 {
+        0
+    }
 
     /// Checks a bounded part of the files of an open deposit for damage.
     fn verify_files(&mut self, _id: DepositId) {}

@@ -220,3 +220,24 @@ fn withdrawal_works_while_neither_side_can_write() {
     nodes.iter().for_each(|node| node.set_writes_failing(false));
     wait_for_deposit(publisher, "complete", [0, 2, 0, 0]);
 }
+
+#[cfg(unix)]
+#[test]
+fn disk_that_is_mounted_late_does_not_keep_an_old_version_served() {
+    let [publisher, mut custodian, stranger] = start_line();
+    start_deposit(&publisher, &custodian);
+    publisher.share_file("Эфир 1.mp3", b"first");
+    wait_for_deposit(&publisher, "complete", [0, 0, 1, 0]);
+    custodian.stop_process();
+    let [path, absent_path, covered_path] =
+        ["data/deposits", "absent", "covered"].map(|name| custodian.resolve_path(name));
+    fs::rename(&path, &absent_path).unwrap();
+    publisher.share_file("Эфир 1.mp3", b"edited");
+    custodian.run(&[]);
+    wait_for_deposit(&publisher, "complete", [0, 1, 0, 1]);
+    fs::rename(&path, covered_path).unwrap();
+    fs::rename(absent_path, path).unwrap();
+    wait_until(|| get_status(&publisher)["own"]["withheld"]["file_count"] == 1);
+    stranger.wait_for_friends();
+    assert_eq!(search_names(&stranger), [""; 0]);
+}

@@ -290,6 +290,24 @@ fn restore_without_the_shard_of_an_offline_mirror_hides_only_withdrawn_files() {
 }
 
 #[test]
+fn restored_maintainer_continues_from_the_edition_that_waits_at_its_custodian() {
+    let [mut maintainer, custodian] = start_line();
+    let link = create_catalog(&maintainer);
+    start_deposit(&maintainer, &custodian);
+    wait_for_deposit(&maintainer, "complete", [0, 0, 1, 0]);
+    maintainer.expect_success(&["catalog", "add", &maintainer.share_file("1.mp3", b"first")]);
+    wait_for_deposit(&maintainer, "complete", [0, 3, 1, 0]);
+    let mut restored = export_to_new_home(&maintainer);
+    maintainer.kill();
+    import_and_run(&mut restored);
+    let early_output = restored.build_command(&["catalog", "restore", &link]).output().unwrap();
+    restored.expect_success(&["friend", "restore", "next"]);
+    wait_for_deposit(&restored, "complete", [0, 3, 1, 4]);
+    assert_eq!(restored.query_json(&["catalog", "restore", &link])[0]["file_count"], 1);
+    assert!(String::from_utf8_lossy(&early_output.stderr).contains("custodian is online"));
+}
+
+#[test]
 fn upgrade_keeps_a_link_only_if_it_was_chosen_while_the_mirror_was_off() {
     for was_mirror_on in [false, true] {
         let mut fixture = Fixture::extract();

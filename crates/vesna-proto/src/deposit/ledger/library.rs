@@ -75,6 +75,8 @@ impl Ledger {
     ) -> usize {
         if selected_hash.is_none() && std::mem::take(&mut self.is_list_lost) {
             self.is_list_abandoned = true;
+            // The library's files keep their records, which exempt them when the list arrives.
+            self.prepare_commits();
         }
         let hashes = self.select_hashes(|record| {
             record.is_missing() && selected_hash.is_none_or(|hash| hash == record.file.hash)
@@ -199,7 +201,7 @@ impl Ledger {
     /// Withdraws the files with `hashes`, and the editions that name one of them. An edition that the
     /// library lists, or whose members are unknown, is withheld instead. A released one stays if the
     /// file has a new version at the same path.
-    fn withdraw_files(&mut self, hashes: &BTreeSet<ContentHash>) {
+    pub(super) fn withdraw_files(&mut self, hashes: &BTreeSet<ContentHash>) {
         if hashes.is_empty() {
             return;
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{Ledger, Record};
-use crate::deposit::{FileOrigin, Member};
+use crate::deposit::{FileOrigin, Member, StoredFile};
 
 impl Ledger {
     /// Withholds each collection with a serial above `max_released_serial` that has a retracted
@@ -39,9 +39,9 @@ impl Ledger {
         });
         // An adopted collection may name any recording that was stored before it.
         let first_retracted_serial = (self.records.values())
-            .filter(|record| record.is_recording() && record.must_be_withheld())
+            .filter(|record| record.is_recording() && !record.was_released(max_released_serial))
+            .filter(|record| record.must_be_withheld() || record.has_unsent_rename())
             .filter_map(Record::get_release_serial)
-            .filter(|&serial| serial > max_released_serial)
             .min();
         let adopted_hashes = first_retracted_serial.map_or_else(BTreeSet::new, |serial| {
             self.select_hashes(|record| {
@@ -60,6 +60,13 @@ impl Record {
     fn was_released(&self, released_serial: u64) -> bool {
         let serial = self.get_release_serial().or(self.former_serial);
         serial.is_some_and(|serial| serial <= released_serial)
+    }
+
+    /// Returns whether the custodian has this file under another description than the library.
+    fn has_unsent_rename(&self) -> bool {
+        self.digest.zip(self.serial).is_some_and(|(digest, serial)| {
+            digest != StoredFile { file: self.file.clone(), serial }.compute_digest()
+        })
     }
 
     /// Returns whether the path of `member` is one that this file had, and no longer has.

@@ -55,7 +55,7 @@ pub struct DepositProgress {
     pub withheld: FileTotals,
     /// Whether the ledger was lost, so that the totals lack files until the custodian connects.
     pub is_list_lost: bool,
-    /// The number of withdrawals that the custodian has not confirmed.
+    /// The number of withdrawals that the custodian has not confirmed. That of a lost list counts as one.
     pub withdrawal_count: usize,
     /// Whether the waiting files are released as soon as none is queued, and not by the schedule.
     pub has_backlog: bool,
@@ -90,7 +90,8 @@ impl Publisher {
             missing: count_files(|_, is_missing| is_missing),
             withheld: count_files(|state, _| state == FileState::Withheld),
             is_list_lost: self.ledger.is_list_lost,
-            withdrawal_count: self.ledger.withdrawals.len(),
+            withdrawal_count: self.ledger.withdrawals.len()
+                + usize::from(self.ledger.is_list_abandoned),
             has_backlog: self.ledger.has_backlog(),
             is_padding: self.ledger.is_padding,
             quota_bytes: report.map(|report| report.quota_bytes),

@@ -135,6 +135,62 @@ fn lost_ledger_releases_no_scheduled_file_and_ends_no_deposit_unasked() {
 }
 
 #[test]
+fn withdrawal_of_the_missing_files_of_a_lost_list_applies_when_the_list_arrives() {
+    let mut testbed = deposit_backlog();
+    testbed.add_file("b", 1);
+    release_now(&mut testbed);
+    testbed.publisher.disk.ledger = Ledger::default();
+    testbed.publisher.disk.library.remove("a");
+    testbed.restart_publisher();
+    let Node { deposits, disk, .. } = &mut testbed.publisher;
+    deposits.publisher.withdraw_missing_files(disk, None).unwrap();
+    // The command did not name `b`, which is missing only afterwards.
+    disk.is_library_unmounted = true;
+    testbed.restart_publisher();
+    testbed.run_until_idle();
+    assert_eq!((&*testbed.list_offered(), testbed.custodian.disk.copies.len()), ("b", 1));
+    assert_eq!(testbed.get_progress().withdrawal_count, 0);
+}
+
+#[test]
+fn old_disk_of_a_custodian_releases_no_second_batch() {
+    for has_copies in [true, false] {
+        let mut testbed = deposit_backlog();
+        (0..25).for_each(|index| testbed.add_file(&format!("b{index:02}"), 1));
+        testbed.run_until_idle();
+        let mut old_disk = testbed.custodian.disk.clone();
+        old_disk.copies.retain(|_, _| has_copies);
+        testbed.unix_s += 4 * DAY_S;
+        testbed.run_until_idle();
+        testbed.custodian.disk = old_disk;
+        testbed.restart_custodian();
+        for expected_last in ["b19", "b24"] {
+            testbed.run_until_idle();
+            assert!(testbed.list_offered().ends_with(expected_last), "has_copies: {has_copies}");
+            testbed.unix_s += 7 * DAY_S;
+        }
+    }
+}
+
+#[test]
+fn old_disk_of_a_publisher_does_not_reopen_the_backlog() {
+    for is_sent in [true, false] {
+        let mut testbed = Testbed::start_deposit();
+        testbed.add_file("a", 1);
+        testbed.add_file("b", 100);
+        testbed.run_steps(300);
+        let old_ledger = testbed.publisher.disk.ledger.clone();
+        testbed.run_until_idle();
+        testbed.add_file("embargoed", 1);
+        testbed.run_steps(if is_sent { 4500 } else { 0 });
+        testbed.publisher.disk.ledger = old_ledger;
+        testbed.restart_publisher();
+        testbed.run_until_idle();
+        assert_eq!(testbed.list_offered(), "a b", "is_sent: {is_sent}");
+    }
+}
+
+#[test]
 fn new_request_for_an_existing_deposit_releases_nothing() {
     let mut testbed = deposit_backlog();
     testbed.add_file("embargoed", 1);

@@ -175,3 +175,39 @@ fn deposit_that_exists_after_its_end_loses_no_only_copy() {
         ("", 1, Some(FormerState::HasUnknownFiles))
     );
 }
+
+#[test]
+fn rename_withholds_a_waiting_edition_whose_members_are_lost() {
+    for is_renamed_before_list in [false, true] {
+        let mut testbed = deposit_backlog();
+        testbed.add_file("secret name", 1);
+        testbed.add_edition(&["secret name"], 1);
+        testbed.run_until_idle();
+        testbed.publisher.disk.ledger = Ledger::default();
+        testbed.publisher.disk.library.remove(EDITION);
+        testbed.restart_publisher();
+        testbed.run_steps(if is_renamed_before_list { 0 } else { 4500 });
+        let library = &mut testbed.change_library().library;
+        let content = library.remove("secret name").unwrap();
+        library.insert("b".into(), content);
+        testbed.run_until_idle();
+        release_now(&mut testbed);
+        assert_eq!(testbed.list_offered(), "a b", "before the list: {is_renamed_before_list}");
+    }
+}
+
+#[test]
+fn exclusion_that_was_confirmed_before_a_restore_withholds_no_edition() {
+    let mut testbed = deposit_backlog();
+    let disk = testbed.change_library();
+    let content = disk.library.remove("a").unwrap();
+    disk.withdrawn_hashes.insert(describe_file("a", &content).hash);
+    testbed.add_file("b", 1);
+    testbed.add_edition(&["b"], 1);
+    release_now(&mut testbed);
+    testbed.publisher.disk.ledger = Ledger::default();
+    testbed.publisher.disk.library.clear();
+    testbed.restart_publisher();
+    testbed.run_until_idle();
+    assert_eq!(testbed.list_offered(), format!("b {EDITION}"));
+}

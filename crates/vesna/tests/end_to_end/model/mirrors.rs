@@ -295,7 +295,8 @@ impl MirrorSequence {
         self.history.push(format!("full disk: purge {}", self.recordings[index].name));
         if !run_on_a_full_disk(&mut self.mirror, self.mirror_options, &command) {
             // The copy may be deleted, and the hash is unknown until the catalog has been read.
-            wait_until(|| self.mirror.build_command(&command).output().unwrap().status.success());
+            wait_for_mirror(&self.mirror, "is_idle", true);
+            self.mirror.expect_success(&command);
         }
         (self.recordings[index].is_purged, self.recordings[index].has_copy) = (true, false);
         self.change_catalog();

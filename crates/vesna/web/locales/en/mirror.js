@@ -46,6 +46,8 @@ export const MIRROR = {
   "error.catalog_link_required":
     "Enter the link of a catalog. To follow none, turn the mirror off, which deletes its copies.",
   "error.mirror_key_lost": "The key of the mirror’s copies is missing or damaged.",
+  "error.catalog_deposit_unknown":
+    "Your custodian may have a newer edition of the catalog. Try again when they are online.",
   "error.catalog_offline":
     "No entry friend is online, so a newer edition of the catalog cannot be ruled out.",
   "error.mirror_not_ready": "The mirror is still starting or reading its catalog. Try again later.",
