@@ -30,6 +30,9 @@ use crate::{
 /// The name of the document with the [`MirrorState`].
 const MIRROR_STATE: &str = "mirror-state";
 
+/// That document and its copy. Without the state, the files of a changed shard would be unlisted.
+const STATE_DOCUMENTS: [&str; 2] = [MIRROR_STATE, "mirror-state-copy"];
+
 /// The name of the document with the purges. It outlasts the state, the key and the copies.
 pub const MIRROR_PURGES: &str = "mirror-purges";
 
@@ -259,7 +262,10 @@ impl SharedMirror {
             let copies = Arc::new(CopyStore::new(path.clone(), &*self.load_key(&path)?));
             let saved_purges: Option<MirrorState> =
                 self.directory.load_replaceable(MIRROR_PURGES)?;
-            let state = self.directory.load_replaceable(MIRROR_STATE)?;
+            let state = match self.directory.load_redundant(STATE_DOCUMENTS) {
+                Err(Error::Damaged { .. }) => None,
+                result => result?,
+            };
             let state =
                 state.into_iter().chain(saved_purges.clone()).reduce(MirrorState::merge_purges);
             *self.cache.lock() =
@@ -302,7 +308,7 @@ impl SharedMirror {
             self.directory.save(MIRROR_PURGES, &purges)?;
             self.cache.lock().saved_purges = purges;
         }
-        self.directory.save(MIRROR_STATE, &state)?;
+        self.directory.save_redundant(STATE_DOCUMENTS, &state)?;
         self.cache.lock().unsaved_state = None;
         Ok(())
     }
@@ -326,7 +332,7 @@ impl SharedMirror {
         {
             self.directory.save(MIRROR_PURGES, &purges)?;
         }
-        self.directory.destroy_document(MIRROR_STATE)
+        STATE_DOCUMENTS.iter().rev().try_for_each(|name| self.directory.destroy_document(name))
     }
 
     fn measure_free_space(&self) -> u64 {

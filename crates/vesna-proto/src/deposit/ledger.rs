@@ -257,6 +257,18 @@ impl Ledger {
         hashes
     }
 
+    /// Returns whether the user has taken back `stored`, a file of this or an earlier deposit.
+    pub(super) fn is_retracted(&self, StoredFile { file, serial }: &StoredFile) -> bool {
+        match self.records.get(&file.hash) {
+            Some(record) => record.must_be_withheld(),
+            None => {
+                self.withdrawals.contains(&file.hash)
+                    || self.inherited_retractions.contains(&file.hash)
+                    || self.tombstones.get(serial) == Some(&file.hash.0[0])
+            }
+        }
+    }
+
     /// Returns whether the custodian's list is needed even if its digest is the expected one.
     pub(super) fn needs_list(&self) -> bool {
         self.is_list_lost || self.inherited_serial.is_some()

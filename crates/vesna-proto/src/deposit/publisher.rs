@@ -519,6 +519,7 @@ impl Publisher {
             let choice = Choice { retracted_hashes, ..self.choice.clone() };
             storage.save_choice(&choice)?;
             self.choice = choice;
+            self.review_former_deposits();
         }
         Ok(())
     }

@@ -25,6 +25,7 @@ const FILE_NAMES: &[&str] = &[
     "mirror-key-copy",
     "mirror-purges",
     "mirror-state",
+    "mirror-state-copy",
     "reserve",
     "uplink",
     "usage",

@@ -241,3 +241,31 @@ fn disk_that_is_mounted_late_does_not_keep_an_old_version_served() {
     stranger.wait_for_friends();
     assert_eq!(search_names(&stranger), [""; 0]);
 }
+
+#[test]
+fn former_custodian_of_a_restored_publisher_withholds_what_was_taken_back_after_the_change() {
+    let [current, mut publisher, mut former, stranger] = start_line();
+    (1..=3).for_each(|number| _ = publisher.share_file(&format!("Эфир {number}.mp3"), &[number]));
+    start_deposit(&publisher, &former);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 0]);
+    former.stop_process();
+    current.expect_success(&["mirror", "quota", "1"]);
+    publisher.expect_success(&["deposit", "request", "previous"]);
+    wait_until(|| get_status(&current)["requests"] == json!(["next"]));
+    current.expect_success(&["deposit", "accept", "next", "--quota-gb", "0.5"]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 3, 0]);
+    publisher.expect_success(&["share", "remove", "radio/Эфир 1.mp3"]);
+    wait_for_deposit(&publisher, "complete", [0, 0, 2, 0]);
+    publisher.stop_process();
+
+    let mut restored = export_to_new_home(&publisher);
+    import_and_run(&mut restored);
+    former.run(&[]);
+    for name in ["previous", "next"] {
+        restored.expect_success(&["friend", "restore", name]);
+    }
+    wait_for_deposit(&restored, "complete", [0, 0, 2, 2]);
+    wait_until(|| get_status(&restored)["former_custodians_with_unknown_files"] == json!(["next"]));
+    restored.expect_success(&["deposit", "withdraw", &blake3::hash(&[2]).to_hex()]);
+    wait_until(|| search_names(&stranger) == ["Эфир 3.mp3"]);
+}

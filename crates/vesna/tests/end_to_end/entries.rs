@@ -105,3 +105,19 @@ fn status_promises_default_entries_only_while_a_new_friend_becomes_one() {
     node.expect_success(&["friend", "remove", "next"]);
     assert!(!is_promised(&node));
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "known issue: a wrong clock")]
+fn known_issue_wrong_clock_finds_nothing_through_a_leaf_entry() {
+    let [holder, _relay, mut searcher, _leaf] = start_line();
+    holder.share_file("Interview.mp3", b"interview");
+    searcher.expect_success(&["entry", "remove", "previous"]);
+    searcher.search_first_line(&["interview"]);
+    searcher.stop_process();
+    searcher.set_clock_offset(400);
+    searcher.run(&[]);
+    searcher.wait_for_friends();
+    let results = searcher.query_json(&["search", "interview"]);
+    assert!(!results.is_empty(), "known issue: a wrong clock finds nothing through a leaf entry");
+}

@@ -95,6 +95,7 @@ fn purge_outlasts_a_damaged_state_and_a_restore() {
     let mut restored = export_to_new_home(&mirror);
     mirror.kill();
     mirror.write_file("data/mirror-state.vesna", b"damaged");
+    mirror.write_file("data/mirror-state-copy.vesna", b"damaged");
     mirror.run(&[]);
     wait_for_settled_mirror(&mirror);
     assert_eq!(get_mirror_status(&mirror)["copy_count"], 1);
@@ -280,7 +281,9 @@ fn restore_without_the_shard_of_an_offline_mirror_hides_only_withdrawn_files() {
     assert_eq!(restored[0]["file_count"], 0);
 
     mirror.run(&[]);
-    wait_for_mirror(&mirror, "unlisted_count", 2);
+    mirror.wait_for_friends();
+    mirror.expect_success(&["mirror", "follow", &link]);
+    wait_until(|| get_mirror_status(&mirror)["catalog"]["file_count"] == 0);
     wait_for_settled_mirror(&mirror);
     assert_eq!(search_names(&listener), names);
     maintainer.expect_success(&["catalog", "remove", &blake3::hash(names[1].as_bytes()).to_hex()]);

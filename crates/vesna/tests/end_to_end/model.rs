@@ -60,21 +60,18 @@ fn run_sequences<T>(
     assert_eq!(failed_seeds.into_inner().unwrap(), [0_u64; 0]);
 }
 
-/// Calls `find_difference` with a search timeout in seconds, until it returns `None`.
-fn wait_for_agreement(find_difference: impl Fn(u32) -> Option<String>) {
+/// Calls `find_difference` until it returns `None`.
+fn wait_for_agreement(find_difference: impl Fn() -> Option<String>) {
     let deadline = Instant::now() + WAIT_TIMEOUT;
-    // A longer list needs more pages, and a loaded machine more time.
-    let mut search_timeout_s = 3;
-    while let Some(difference) = find_difference(search_timeout_s) {
+    while let Some(difference) = find_difference() {
         assert!(Instant::now() < deadline, "{difference}");
-        search_timeout_s += 3;
         thread::sleep(Duration::from_millis(100));
     }
 }
 
 /// Returns the name of each hash that `node` finds, or `None` if the search is incomplete.
-fn search_recordings(node: &TestNode, timeout_s: u32) -> Option<BTreeMap<String, String>> {
-    let results = node.query_json(&["search", "эфир", "--timeout", &timeout_s.to_string()]);
+fn search_recordings(node: &TestNode) -> Option<BTreeMap<String, String>> {
+    let results = node.query_json(&["search", "эфир"]);
     let names = results.iter().map(|result| (get_text(result, "hash"), get_text(result, "name")));
     results.iter().all(|result| result["is_complete"] == true).then(|| names.collect())
 }

@@ -123,6 +123,15 @@ impl Publisher {
         formers.find(|former| former.custodian.link() == link && !self.is_custodian(link))
     }
 
+    /// Lists the deposits again in which former custodians keep files.
+    pub(super) fn review_former_deposits(&mut self) {
+        for connection in self.connections.values_mut() {
+            if matches!(&connection.former_step, Step::Withdraw(hashes) if hashes.is_empty()) {
+                connection.former_step = Step::Hello;
+            }
+        }
+    }
+
     pub(super) fn poll_former_request(&self) -> Option<(LinkId, Request)> {
         self.connections.iter().find_map(|(&link, connection)| {
             let key = self.find_former(link)?.custodian.key;
@@ -170,7 +179,27 @@ impl Publisher {
                 if kept.is_empty() {
                     Step::End { last_serial: last_serial.unwrap_or(0) }
                 } else {
-                    kept.retain(|stored| former.has_serial(stored));
+                    // A restored node knows no serials, but knows what the user has taken back.
+                    let is_retracted = |stored: &StoredFile| {
+                        let hash = &stored.file.hash;
+                        former.withdrawals.contains(hash)
+                            || storage.is_withdrawn(hash)
+                            || self.ledger.is_retracted(stored)
+                    };
+                    // Any collection may name such a file.
+                    let has_retraction = known.iter().chain(&kept).any(|stored| {
+                        stored.serial != StoredFile::WITHHELD_SERIAL && is_retracted(stored)
+                    });
+                    let is_collection = |stored: &StoredFile| {
+                        FileKind::from_name(&stored.file.name) == FileKind::Collection
+                    };
+                    kept.retain(|stored| {
+                        former.has_serial(stored)
+                            || is_retracted(stored)
+                            || (has_retraction && is_collection(stored))
+                    });
+                    // The last is withheld first, so an interruption leaves `has_retraction` true.
+                    kept.sort_by_key(is_collection);
                     let hashes = known.iter().map(|stored| stored.file.hash).collect();
                     Step::from_remaining_files(kept, hashes)
                 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::{Poll, ready};
 
-use super::catalog::{Fingerprint, ShardEntry, ShardIndex};
+use super::catalog::{Fingerprint, ShardEntry};
 use super::placement::Placement;
 use super::queue::CopyClass;
 use super::{
@@ -122,16 +122,13 @@ impl ListingReader {
             let quota_bytes = storage.get_space().unwrap_or_default().quota_bytes;
             listing.placement =
                 Placement::new(catalog, &state.secret, quota_bytes, &state.repair.shards);
-            let is_unexamined = |&(&index, examined_hash): &(&ShardIndex, &Option<ContentHash>)| {
-                catalog.get_entry(index).is_some_and(|entry| {
-                    Some(entry.hash) != *examined_hash || copies.contains_key(&entry.hash)
-                })
-            };
-            let former_indexes =
-                state.former_shards.iter().filter(is_unexamined).map(|(index, _)| index);
-            listing
-                .placement
-                .retain_shards(catalog, state.shards.keys().chain(former_indexes).copied());
+            // A stored shard is retained even if the state was lost, or written without this disk.
+            let held = catalog.iter_entries().filter(|(index, entry)| {
+                copies.contains_key(&entry.hash)
+                    || state.shards.contains_key(index)
+                    || state.former_shards.get(index).is_some_and(|&hash| hash != Some(entry.hash))
+            });
+            listing.placement.retain_shards(catalog, held.map(|(index, _)| index));
             let mut dropped = state.shards.clone();
             dropped.retain(|&index, _| catalog.is_dropped(index));
             let entries = (listing.placement.shards.iter())

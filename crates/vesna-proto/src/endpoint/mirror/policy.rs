@@ -404,9 +404,18 @@ fn announce_edition(
     let announced = state.edition.clone().filter(|_| listing.placement.offers_catalog);
     let previous =
         std::mem::replace(&mut state.announced_edition, announced.as_ref().map(|file| file.hash));
-    let replaced = (previous.filter(|&hash| Some(hash) != state.announced_edition))
-        .and_then(|hash| Some(FileInfo::new_unnamed(hash, copies.get(&hash)?.file.size)));
-    for file in replaced.into_iter().chain(announced) {
+    // After a lost state or a late mount, other editions than `previous` have their announcements.
+    let is_edition = |file: &FileInfo| {
+        let has_same_link =
+            |edition: &FileInfo| edition.name == file.name && edition.tags.title == file.tags.title;
+        Some(file.hash) == previous
+            || (state.edition.as_ref().is_some_and(has_same_link)
+                && !listing.files.contains_key(&file.hash))
+    };
+    let replaced = (copies.values().map(|copy| &copy.file))
+        .filter(|file| Some(file.hash) != state.announced_edition && is_edition(file))
+        .map(|file| FileInfo::new_unnamed(file.hash, file.size));
+    for file in Vec::from_iter(replaced.chain(announced)) {
         if let Some(copy) = copies.get_mut(&file.hash)
             && copy.state != CopyState::Partial
             && (&copy.file, copy.state) != (&file, CopyState::Offered)

@@ -143,17 +143,17 @@ impl DepositSequence {
     }
 
     fn wait_for_agreement(&self) {
-        wait_for_agreement(|search_timeout_s| self.find_difference(search_timeout_s));
+        wait_for_agreement(|| self.find_difference());
     }
 
-    fn find_difference(&self, search_timeout_s: u32) -> Option<String> {
+    fn find_difference(&self) -> Option<String> {
         let own = get_status(&self.publisher)["own"].take();
         let files = self.publisher.query_json(&["deposit", "files"]);
         let stored = BTreeSet::from_iter(
             (files.iter().filter(|file| file["state"] != "queued"))
                 .map(|file| file["hash"].as_str().unwrap()),
         );
-        let Some(served) = search_recordings(&self.stranger, search_timeout_s) else {
+        let Some(served) = search_recordings(&self.stranger) else {
             return Some("the search is incomplete".into());
         };
         if own["state"] != "complete" || own["withdrawal_count"] != 0 {

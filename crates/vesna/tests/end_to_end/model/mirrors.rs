@@ -19,8 +19,7 @@ use crate::harness::{TestNode, generate_content, start_line, wait_until};
 use crate::mirror::get_mirror_status;
 use crate::mirror_faults::find_largest_file;
 
-/// With the large file, these fill two shards.
-const INITIAL_FILE_COUNT: usize = 12;
+const INITIAL_FILE_COUNT: usize = 6;
 
 /// A mirror hides or renames 5% of its bytes. A file of this size makes that more than
 /// [`MAX_REMOVAL_COUNT`] recordings.
@@ -67,13 +66,15 @@ const CATALOG_STEPS: [Step; 6] = [
     MirrorSequence::change_planned_size,
 ];
 
-const MAINTAINER_FAULTS: [fn(&mut MirrorSequence); 6] = [
+const MAINTAINER_FAULTS: [fn(&mut MirrorSequence); 8] = [
     MirrorSequence::step_maintainer_clock,
     MirrorSequence::step_maintainer_clock,
+    MirrorSequence::restore_maintainer_backup,
+    MirrorSequence::step_maintainer_clock,
+    MirrorSequence::restore_maintainer_image,
+    MirrorSequence::restore_maintainer_image,
     MirrorSequence::withdraw_on_a_full_disk,
     MirrorSequence::lose_shards,
-    MirrorSequence::restore_maintainer_backup,
-    MirrorSequence::restore_maintainer_image,
 ];
 
 /// Each calls [`MirrorSequence::change_catalog`].
@@ -128,8 +129,10 @@ impl MirrorSequence {
         self.check_round();
         for round in 0..round_count {
             // A round takes many seconds, so the first seeds cover every fault in order.
-            let ordered_fault = MIRROR_FAULTS.get(self.seed * round_count + round);
-            ordered_fault.or(MIRROR_FAULTS.choose(&mut self.rng)).unwrap()(self);
+            for faults in [&MAINTAINER_FAULTS, &MIRROR_FAULTS] {
+                let ordered_fault = faults.get(self.seed * round_count + round);
+                ordered_fault.or(faults.choose(&mut self.rng)).unwrap()(self);
+            }
             assert_eq!(get_mirror_status(&self.mirror)["catalog"]["link"], self.link);
             self.share_uncopied_files();
             self.mirror.wait_for_friends();
@@ -146,6 +149,8 @@ impl MirrorSequence {
     }
 
     fn start_catalog(&mut self) {
+        // `known_issue_wrong_clock_finds_nothing_through_a_leaf_entry` has the other case.
+        self.mirror.expect_success(&["entry", "remove", "next"]);
         let hash = self.listener.share_file("large.mp3", &generate_content(LARGE_FILE_SIZE));
         let mut lines = String::new();
         for _ in 0..INITIAL_FILE_COUNT {
@@ -161,7 +166,7 @@ impl MirrorSequence {
     }
 
     fn share_uncopied_files(&self) {
-        for recording in self.recordings.iter().filter(|recording| !recording.has_copy) {
+        for recording in self.recordings.iter().filter(|found| found.is_listed && !found.has_copy) {
             let path = format!("radio/new/{}.mp3", recording.get_hash());
             self.listener.write_file(&path, &recording.content);
         }
@@ -170,14 +175,14 @@ impl MirrorSequence {
 
     fn check_round(&mut self) {
         self.recordings.iter_mut().for_each(|found| found.has_copy |= found.is_offered());
-        wait_for_agreement(|_| self.find_status_difference());
+        wait_for_agreement(|| self.find_status_difference());
         let _ = fs::remove_dir_all(self.listener.resolve_path("radio/new"));
         self.listener.expect_success(&["share", "add", "radio"]);
         let offered = self.recordings.iter().filter(|recording| recording.is_offered());
         let expected =
             BTreeMap::from_iter(offered.map(|found| (found.get_hash(), found.name.clone())));
-        wait_for_agreement(|search_timeout_s| {
-            let served = search_recordings(&self.listener, search_timeout_s);
+        wait_for_agreement(|| {
+            let served = search_recordings(&self.listener);
             (served.as_ref() != Some(&expected))
                 .then(|| format!("served: {served:?}, expected: {expected:?}"))
         });
@@ -203,7 +208,6 @@ impl MirrorSequence {
     }
 
     fn change_catalog(&mut self) {
-        MAINTAINER_FAULTS.choose(&mut self.rng).unwrap()(self);
         for _ in 0..self.rng.random_range(2..=4) {
             CATALOG_STEPS.choose(&mut self.rng).unwrap()(self);
         }
@@ -226,14 +230,20 @@ impl MirrorSequence {
         wait_for_mirror(&self.mirror, "is_loading", false);
     }
 
-    fn choose_clock_offset(&mut self) -> i32 {
-        *[-400, -2, 0, 40, 400].choose(&mut self.rng).unwrap()
+    /// Gives one of the two nodes a wrong clock. Two would outvote the relay between them.
+    fn step_clock(&mut self, is_mirror_wrong: bool) {
+        let offset_days = *[-400, -2, 40, 400].choose(&mut self.rng).unwrap();
+        let [maintainer_days, mirror_days] =
+            if is_mirror_wrong { [0, offset_days] } else { [offset_days, 0] };
+        let format_offset = |days| format!("clock {days:+} days");
+        self.restart_maintainer(&format_offset(maintainer_days), |node| {
+            node.set_clock_offset(maintainer_days)
+        });
+        self.restart_mirror(&format_offset(mirror_days), |node| node.set_clock_offset(mirror_days));
     }
 
     fn step_maintainer_clock(&mut self) {
-        let offset_days = self.choose_clock_offset();
-        let description = format!("clock {offset_days:+} days");
-        self.restart_maintainer(&description, |node| node.set_clock_offset(offset_days));
+        self.step_clock(false);
     }
 
     /// A withdrawal that is confirmed must survive the kill.
@@ -282,20 +292,21 @@ impl MirrorSequence {
     }
 
     fn step_mirror_clock(&mut self) {
-        let offset_days = self.choose_clock_offset();
-        let description = format!("clock {offset_days:+} days");
-        self.restart_mirror(&description, |node| node.set_clock_offset(offset_days));
+        self.step_clock(true);
         self.change_catalog();
     }
 
     /// A purge that is confirmed must survive the kill. One that fails is repeated.
     fn purge_on_a_full_disk(&mut self) {
-        let index = self.choose_recording(Recording::is_offered).unwrap();
+        let Some(index) = self.choose_recording(Recording::is_offered) else { return };
         let command = ["mirror", "purge", &self.recordings[index].get_hash()];
         self.history.push(format!("full disk: purge {}", self.recordings[index].name));
         if !run_on_a_full_disk(&mut self.mirror, self.mirror_options, &command) {
             // The copy may be deleted, and the hash is unknown until the catalog has been read.
-            wait_for_mirror(&self.mirror, "is_idle", true);
+            wait_until(|| {
+                let status = get_mirror_status(&self.mirror);
+                status["is_idle"] == true || status["missing_count"] != 0
+            });
             self.mirror.expect_success(&command);
         }
         (self.recordings[index].is_purged, self.recordings[index].has_copy) = (true, false);
@@ -313,6 +324,11 @@ impl MirrorSequence {
     }
 
     fn lose_state(&mut self) {
+        // Only the state then says which shards the mirror has, and the edition changes them.
+        if !self.has_grown {
+            self.change_planned_size();
+        }
+        self.mirror.kill();
         self.change_catalog();
         self.lose_document("mirror-state");
     }
@@ -335,6 +351,9 @@ impl MirrorSequence {
 
     fn restore_mirror_backup(&mut self) {
         self.change_catalog();
+        if self.has_grown {
+            self.change_planned_size();
+        }
         self.history.push("mirror: restore a backup".into());
         self.recordings.iter_mut().for_each(|recording| recording.has_copy = false);
         self.share_uncopied_files();
@@ -364,7 +383,7 @@ impl MirrorSequence {
             fs::rename(&path, &absent_path).unwrap();
             fs::create_dir(&path).unwrap();
         });
-        wait_for_mirror(&self.mirror, "copy_count", 1);
+        wait_until(|| fs::read_dir(&path).unwrap().count() > 0);
         wait_until(|| {
             let _ = fs::remove_dir_all(&path);
             fs::rename(&absent_path, &path).is_ok()

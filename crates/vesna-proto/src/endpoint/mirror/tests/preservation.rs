@@ -163,6 +163,17 @@ fn files_of_dropped_slots_stay_until_they_are_withdrawn() {
     assert_eq!(testbed.policy.purge_unlisted(&mut testbed.storage), Some(47));
 }
 
+#[test]
+fn lost_state_unlists_no_copy() {
+    let mut testbed = Testbed::with_copies(50);
+    change_planned_count(&mut testbed, 900);
+    testbed.storage.save_state(&MirrorState::default());
+    testbed.restart_mirror();
+    testbed.run_for(HOUR);
+    // The replaced edition must not count as a file, nor use the budget for removals.
+    assert_eq!((testbed.count_offered(0..50), testbed.get_progress().unlisted_count), (50, 0));
+}
+
 /// Creates a mirror of the files `0..40`, which a seized key has filled with the files `40..900`.
 fn create_filled_mirror() -> Testbed {
     let mut testbed = Testbed::new(1000, 1000);
