@@ -45,6 +45,8 @@ pub(super) struct MirrorSequence {
     recordings: Vec<Recording>,
     link: String,
     has_grown: bool,
+    /// Whether the large file is among the oldest copies, which alone limit their renames.
+    can_rename: bool,
     removal_count: usize,
     maintainer: TestNode,
     _relay: TestNode,
@@ -114,6 +116,7 @@ impl MirrorSequence {
             recordings: Vec::new(),
             link: String::new(),
             has_grown: false,
+            can_rename: true,
             removal_count: 0,
             maintainer,
             _relay,
@@ -350,6 +353,7 @@ impl MirrorSequence {
     }
 
     fn restore_mirror_backup(&mut self) {
+        self.can_rename = false;
         self.change_catalog();
         if self.has_grown {
             self.change_planned_size();
@@ -361,6 +365,7 @@ impl MirrorSequence {
     }
 
     fn truncate_copy(&mut self) {
+        self.can_rename = false;
         self.restart_mirror("truncate the large file", |node| {
             let path = find_largest_file(node.resolve_path("data/mirror"));
             let file = File::options().write(true).open(path).unwrap();
@@ -450,7 +455,7 @@ impl MirrorSequence {
 
     /// Gives a recording the name of any one, which may be listed too.
     fn rename_file(&mut self) -> Option<()> {
-        let index = self.withdraw_recording()?;
+        let index = self.can_rename.then(|| self.withdraw_recording())??;
         self.recordings[index].name = self.recordings.choose(&mut self.rng)?.name.clone();
         self.list_recording(index);
         Some(())
