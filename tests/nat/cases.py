@@ -525,6 +525,26 @@ def test_report_from_outside_the_vpn_is_not_published(network: Network) -> None:
     assert list_invite_addresses(anna, "boris") == [f"10.8.0.2:{PORT}"]
 
 
+def test_unchanged_public_address_outlasts_a_new_private_one(network: Network) -> None:
+    anna, vera = network.add_home_host("anna"), network.add_public_host("vera")
+    anna.start()
+    vera.start()
+    make_friends(vera, anna)
+    wait_for_address(anna, anna.router.public_ip)
+    new_ip = "192.168.1.3"
+    # The interface keeps its route, and the router its public port.
+    anna.run("sysctl", "-qw", "net.ipv4.conf.eth0.promote_secondaries=1")
+    anna.configure(f"address add {new_ip}/24 dev eth0")
+    rule = f'iifname "wan" udp dport {PORT} dnat ip to {new_ip}'
+    anna.router.run("nft", f"add rule inet router port_mappings {rule}")
+    anna.router.run("nft", "insert rule inet router forward ip saddr 192.168.1.2 drop")
+    anna.router.run("conntrack", "--flush")
+    anna.configure("address del 192.168.1.2/24 dev eth0")
+    wait_for_address(anna, new_ip)
+    wait_for_address(anna, anna.router.public_ip)
+    assert f"{anna.router.public_ip}:{PORT}" in list_invite_addresses(anna, "boris")
+
+
 def test_report_of_a_neighbor_is_not_published_behind_a_vpn(network: Network) -> None:
     anna, vera = network.add_public_host("anna"), network.add_public_host("vera")
     marker_ip = "192.0.2.78"

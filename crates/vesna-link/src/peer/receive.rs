@@ -96,9 +96,7 @@ impl Peer {
         let Arrival { time, source, local_ip, answer_ip } = arrival;
         if let (Some(connection), Some(trailer)) = (&mut self.connection, trailer) {
             connection.handle_trailer(time, trailer, context);
-            // A change alone is sent with the next advertisement, since it may come with each packet.
-            context.is_topology_changed |= connection.arrival_ip.is_none() && local_ip.is_some();
-            connection.arrival_ip = local_ip;
+            context.is_topology_changed |= connection.record_arrival_ip(time, local_ip);
             if connection.follow_source(time, (source, answer_ip), trailer.send_stamp) {
                 self.learn_addresses(None, context);
             }

@@ -30,7 +30,7 @@ use crate::congestion::path::{Feedback, Path};
 use crate::context::Context;
 use crate::event::{Event, OfflineReason, Transport};
 use crate::io::socket::Socket;
-use crate::timing::BULK_LINGER;
+use crate::timing::{BULK_LINGER, LINK_TIMEOUT};
 
 /// QUIC's timers run this much late, because a busy friend reads its socket only once a tick.
 const TIMER_LAG: Duration = Duration::from_millis(50);
@@ -73,7 +73,9 @@ pub(crate) struct Connection {
     pub(crate) observed_address: Option<SocketAddr>,
     /// The address of this machine at which the last UDP packet arrived.
     pub(crate) arrival_ip: Option<IpAddr>,
-    /// The value of `arrival_ip` when `observed_address` was reported.
+    /// When `arrival_ip` last changed.
+    arrival_change_time: Instant,
+    /// The value of `arrival_ip` for which `observed_address` is known to hold.
     pub(crate) report_arrival_ip: Option<IpAddr>,
     /// The last [`Signal::Addresses`] sent.
     pub(crate) advertisement: Option<Signal>,
@@ -107,6 +109,7 @@ impl Connection {
             receive_rate: PeakRate::default(),
             observed_address: None,
             arrival_ip: None,
+            arrival_change_time: now,
             report_arrival_ip: None,
             advertisement: None,
         }
@@ -154,6 +157,18 @@ impl Connection {
             return true;
         }
         false
+    }
+
+    /// Records that a packet has arrived at `local_ip`. Returns whether an advertisement may change.
+    pub(crate) fn record_arrival_ip(&mut self, time: Instant, local_ip: Option<IpAddr>) -> bool {
+        if self.arrival_ip != local_ip {
+            self.arrival_change_time = time;
+            // A later change is not advertised at once, since it may come with each packet.
+            return std::mem::replace(&mut self.arrival_ip, local_ip).is_none();
+        }
+        // The friend repeats no unchanged report, and a changed one would have arrived by now.
+        time >= self.arrival_change_time + LINK_TIMEOUT
+            && std::mem::replace(&mut self.report_arrival_ip, local_ip) != local_ip
     }
 
     /// Reads the TCP connections, if there are any, and opens those that bulk needs.
