@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use vesna::api::types::StatusResponse;
 use vesna_node::{ContentHash, Status};
 use vesna_scenario::{
-    Action, Fault, FaultAction, FaultPhase, Fetch, HistoryEvent, Id, NodeId, Scenario,
+    Action, Fault, FaultAction, FaultPhase, Fetch, HistoryEvent, Id, NodeId, Scenario, Search,
 };
 
 use crate::catalog::Catalog;
@@ -110,6 +110,7 @@ impl<'a> Driver<'a> {
             self.recorder.start_clock(self.shard.start_time.resolve_instant().await?);
             first_s = self.recorder.get_time_s();
             self.resume_fetches(&mut operations);
+            self.record_missed_operations(first_s);
         } else {
             let start = self.shard.start_time.get_fixed_instant();
             self.wait_until_ready(start).await;
@@ -322,6 +323,32 @@ impl<'a> Driver<'a> {
             } else {
                 let (op, reason) = (fetch.id.clone(), "the harness ended during the search".into());
                 self.recorder.record_event(|t_s| HistoryEvent::Failed { op, t_s, reason });
+            }
+        }
+    }
+
+    /// Records the operations that were due during the outage, which ended at `resumed_s`, as failed.
+    fn record_missed_operations(&self, resumed_s: f64) {
+        let issued_ids: HashSet<_> = (self.earlier_records.iter())
+            .filter_map(|record| match record {
+                Record::Event(HistoryEvent::Issued { op, .. }) => Some(op),
+                _ => None,
+            })
+            .collect();
+        for action in self.scenario.actions.iter().filter(|action| action.at_s() < resumed_s) {
+            if let Action::Search(Search { id, .. }) | Action::Fetch(Fetch { id, .. }) = action
+                && !issued_ids.contains(id)
+            {
+                let reason = "the machine had no power".into();
+                self.recorder.record(&Record::Event(HistoryEvent::Issued {
+                    op: id.clone(),
+                    t_s: action.at_s(),
+                }));
+                self.recorder.record_event(|t_s| HistoryEvent::Failed {
+                    op: id.clone(),
+                    t_s,
+                    reason,
+                });
             }
         }
     }

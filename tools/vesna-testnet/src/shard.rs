@@ -103,6 +103,7 @@ impl Shard<'_> {
         let recorder = Arc::new(Recorder::open(&records_path, scenario.header.duration_s)?);
         let mut driver =
             Driver::new(self, &scenario, whole_scenario, &files, recorder.clone(), earlier_records);
+        recorder.flush()?;
 
         eprintln!("{} nodes set up in {:.1} s", nodes.len(), began.elapsed().as_secs_f64());
 

@@ -176,3 +176,34 @@ fn unlisted_file_of_an_offline_holder_is_fetched_from_its_custodian() {
     assert!(spawn_run(directory.path()).wait().unwrap().success());
     assert_delivered(&load_history(directory.path()));
 }
+
+#[test]
+fn resumed_shard_records_the_operations_of_its_outage_as_failed() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    write_scenario(path, 3, 12, &[build_fetch(0)]);
+    let get_unix_s = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let start_time = get_unix_s() + 20;
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let arguments = format!(
+        "shard input.jsonl --hosts 127.202.{high}.{low} --index 0 --start-time {start_time} \
+         --output-directory out --work-directory work"
+    );
+    let mut shard = spawn_harness(path, &arguments);
+    wait_until(|| count_node_processes(path) == 3);
+    shard.kill().unwrap();
+    shard.wait().unwrap();
+    wait_until(|| count_node_processes(path) == 0 && get_unix_s() > start_time);
+    for arguments in [
+        &format!("{arguments} --resume"),
+        "merge input.jsonl out/shard-0.jsonl --output-directory out",
+    ] {
+        assert!(spawn_harness(path, arguments).wait().unwrap().success());
+    }
+    let mut history = load_history(path);
+    history.retain(|event| event.op().is_some());
+    assert!(
+        matches!(history[..], [HistoryEvent::Issued { .. }, HistoryEvent::Failed { .. }]),
+        "{history:?}"
+    );
+}
